@@ -122,7 +122,7 @@ var explanations = map[string]string{
 	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
 }
 
-func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run uint32, id uint64, all bool) error {
+func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run ids.Run, id uint64, all bool) error {
 	d, err := r.Lookup(cmd.Context(), run, id)
 	if err != nil {
 		return err

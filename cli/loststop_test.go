@@ -36,7 +36,7 @@ func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
 	listener, err := link.ListenTLS(s.Of(site.Control)[0].TLSAddr(), creds.ServerTLS())
 	must(err)
 	var tried atomic.Bool
-	ended := api.Run{Number: 1, Ended: true}
+	ended := api.Run{Number: 1, Period: api.Period{Ended: true}}
 	control := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = runs
 		if r.URL.Path == api.CallStopRun.Path {
@@ -60,7 +60,7 @@ func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
 }
 
 func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
-	if said, err := stopBefore(t, api.RunInfo{Run: api.Run{Number: 1, Ended: true}}); err != nil || !strings.HasPrefix(said, "run 1 has ended") {
+	if said, err := stopBefore(t, api.RunInfo{Run: api.Run{Number: 1, Period: api.Period{Ended: true}}}); err != nil || !strings.HasPrefix(said, "run 1 has ended") {
 		t.Errorf("it says %q, %v", said, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -17,7 +18,7 @@ type trialSample struct {
 	files    []string
 	recorded bool
 	parked   bool
-	run      uint32
+	run      ids.Run
 	stream   string
 	scenario string
 	limit    int
@@ -59,7 +60,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&sample.scenario, "scenario", "", "generate the sample from this scenario `file`")
-	flags.Uint32Var(&sample.run, "run", 0, "take the sample from this run (0: the newest)")
+	flags.Uint32Var((*uint32)(&sample.run), "run", 0, "take the sample from this run (0: the newest)")
 	flags.StringVar(&sample.stream, "stream", "unbiased", "the run's stream to take it from")
 	flags.BoolVar(&sample.parked, "parked", false, "take it from the run's events that wait for stage two")
 	cmd.MarkFlagsMutuallyExclusive("parked", "stream")

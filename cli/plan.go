@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/capacity"
 	"valmont.example/kestrel/internal/site"
@@ -81,7 +82,7 @@ func (o *options) findNeeds(cmd *cobra.Command, args []string, n *capacity.Needs
 	}
 	if flags.Changed("run") {
 		run, _ := flags.GetUint32("run") // the flag has this type
-		return o.withReader(cmd, func(reader *archive.Reader) error { return n.Measure(cmd.Context(), reader, run) })
+		return o.withReader(cmd, func(reader *archive.Reader) error { return n.Measure(cmd.Context(), reader, ids.Run(run)) })
 	}
 	if given := flags.Changed("pass") && flags.Changed("stage1") && flags.Changed("stage2"); !s.Synthetic() && !given {
 		n.Basis = append(n.Basis, "the menu's costs are the reference menu's; measure yours with --run, or give --pass, --stage1 and --stage2")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/util/pace"
@@ -21,14 +22,14 @@ import (
 
 // selection holds the flags with which the reading commands choose their data.
 type selection struct {
-	run    uint32
+	run    ids.Run
 	blocks string
 	stream string
 	from   string // a URL
 }
 
 func (s *selection) addRun(cmd *cobra.Command) {
-	cmd.Flags().Uint32Var(&s.run, "run", 0, "run `number` (default: the newest)")
+	cmd.Flags().Uint32Var((*uint32)(&s.run), "run", 0, "run `number` (default: the newest)")
 }
 
 func (s *selection) addRunAndBlocks(cmd *cobra.Command) {

@@ -70,7 +70,7 @@ that lack boards, and that waited for such results, then count, and the block ca
 			return o.sayDone(cmd, request, "the block is closed, or closing", "block %d of run %d closes once the stores have answered and stage two has done its part", request.Block, request.Run)
 		}),
 	}
-	closing.Flags().Uint32Var(&request.Run, "run", 0, "the block's run")
+	closing.Flags().Uint32Var((*uint32)(&request.Run), "run", 0, "the block's run")
 	cobra.CheckErr(closing.MarkFlagRequired("run"))
 	return commandGroup("block", "Close a block whose data is gone", closing)
 }

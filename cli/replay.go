@@ -98,7 +98,7 @@ func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
 	} else {
 		var text string
 		for _, d := range t.Differences {
-			text += fmt.Sprintf("run %d: %v\n", d.Run, d)
+			text += fmt.Sprintf("run %d: %v\n", d.Fill, d)
 		}
 		_, err = io.WriteString(cmd.OutOrStdout(), text+fmt.Sprintf("Replayed %d events: %d identical, %d different.\n", t.Events, t.Events-t.Differing, t.Differing))
 	}

@@ -70,8 +70,8 @@ func actAs(ctx context.Context, env node.Env) (err error) {
 		accepting.Go(func() { acceptMenus(ctx, env) })
 	}
 	env.Heartbeats(ctx, nil, func(orders api.Orders) {
-		if run := orders.Run; env.Node.Role == site.Readout && run != nil && run.Stop {
-			_, err = env.Control.ReportBlocks(ctx, api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{}}, Ended: true, Total: 1})
+		if fill := orders.Fill; env.Node.Role == site.Readout && fill != nil && fill.Stop {
+			_, err = env.Control.ReportBlocks(ctx, api.BlockReport{Fill: fill.Number, Blocks: []api.BlockCut{{}}, Ended: true, Total: 1})
 		}
 	})
 	return err

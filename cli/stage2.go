@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
@@ -41,7 +42,7 @@ func newStageTwoCommand(o *options) *cobra.Command {
 }
 
 func newStageTwoMoveCommand(o *options) *cobra.Command {
-	var run uint32
+	var run ids.Run
 	var force bool
 	cmd := &cobra.Command{
 		Use:   "move MENU",
@@ -76,7 +77,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			return o.sayDone(cmd, moved, done, "%s", done)
 		}),
 	}
-	cmd.Flags().Uint32Var(&run, "run", 0, "the run's `number` (default: the newest)")
+	cmd.Flags().Uint32Var((*uint32)(&run), "run", 0, "the run's `number` (default: the newest)")
 	cmd.Flags().BoolVar(&force, "force", false, "move without trying the menu on a sample")
 	return cmd
 }
@@ -84,7 +85,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 func init() { control.TryMove = tryMoveAsNode }
 
 // tryMoveAsNode is tryMove for a control node, on behalf of a caller of the API.
-func tryMoveAsNode(ctx context.Context, s *site.Site, run uint32, version string) error {
+func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version string) error {
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
 	if err != nil {
 		return notTried(err)
@@ -104,7 +105,7 @@ func notTried(err error) error {
 }
 
 // tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
-func tryMove(ctx context.Context, reader *archive.Reader, number uint32, version string, warn func(string)) error {
+func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, warn func(string)) error {
 	run, err := reader.Run(ctx, number)
 	if errors.Is(err, api.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
 		return err

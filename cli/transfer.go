@@ -45,7 +45,7 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 		}),
 	}
 	flags := cmd.Flags()
-	flags.Uint32Var(&c.Run, "run", 0, "run `number`")
+	flags.Uint32Var((*uint32)(&c.Run), "run", 0, "run `number`")
 	flags.StringVar(&c.To, "to", "", "file:// or s3:// `URL`; the run gets a folder there")
 	flags.BoolVar(&c.Free, "free", false, "delete the stores' copies of the events once they are verified there")
 	flags.BoolVar(&c.Follow, "follow", false, "copy blocks as they complete, until the run is done")

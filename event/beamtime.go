@@ -63,12 +63,12 @@ type Clock struct {
 }
 
 // Index works like the package's Index, and also records the beam times of the fragments that it finds.
-func (c *Clock) Index(data []byte, from, to int, run uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
-	if indexInOrder(data[:to], from, run, id, firstBoard, offsets) {
+func (c *Clock) Index(data []byte, from, to int, fill uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
+	if indexInOrder(data[:to], from, fill, id, firstBoard, offsets) {
 		c.note(lastBeamTime(data[from:to]))
 		return true
 	}
-	whole = indexAnyOrder(data[:to], from, run, id, firstBoard, offsets)
+	whole = indexAnyOrder(data[:to], from, fill, id, firstBoard, offsets)
 	for _, at := range offsets {
 		if at != Absent {
 			c.note(lastBeamTime(fragmentAt(data, at)))

@@ -20,8 +20,11 @@ func TooLarge(id uint64, bytes int) error {
 
 // Event is a view of one collision's fragments. It owns none of its memory.
 type Event struct {
-	Run uint32
-	ID  uint64
+	// Fill is the number of the fill in which the event was taken, which equals the number of that fill's first run.
+	// It does not change when `kestrel run next` begins another run, so do not use it to look up conditions by run.
+	Fill uint32
+	// ID identifies the event within its fill.
+	ID uint64
 	// Data may hold other events too, so it is nil in the view that an algorithm gets.
 	Data []byte
 	// Offsets[board] is the place in Data of a fragment that Index verified, Absent or Unfetched.
@@ -34,7 +37,7 @@ type Event struct {
 // Watching returns the view of the event that an algorithm gets. The view shows only this event's fragments, and sets
 // *asked if it is asked about an Unfetched board.
 func (e *Event) Watching(asked *bool) Event {
-	return Event{Run: e.Run, ID: e.ID, Offsets: e.Offsets, hidden: e.Memory(), asked: asked}
+	return Event{Fill: e.Fill, ID: e.ID, Offsets: e.Offsets, hidden: e.Memory(), asked: asked}
 }
 
 // Memory is what Offsets point into, for assembly that unpacks many boards in one call.
@@ -108,7 +111,7 @@ func (e *Event) AppendTo(dst []byte) []byte {
 
 // Parse verifies the fragments of one event, given in any order, and returns a
 // view of them. whole reports whether every board is there.
-func Parse(data []byte, run uint32, id uint64, boards int) (e Event, whole bool) {
-	e = Event{Run: run, ID: id, Data: data, Offsets: make([]uint32, boards)}
-	return e, Index(data, 0, len(data), run, id, 0, e.Offsets)
+func Parse(data []byte, fill uint32, id uint64, boards int) (e Event, whole bool) {
+	e = Event{Fill: fill, ID: id, Data: data, Offsets: make([]uint32, boards)}
+	return e, Index(data, 0, len(data), fill, id, 0, e.Offsets)
 }

@@ -100,7 +100,7 @@ func checkKernels(t *testing.T, data []byte, from, firstBoard, boards int) {
 		for _, copied := range []bool{false, true} {
 			got, memory := make([]uint32, boards), make([]byte, len(data)+300)
 			w := walk{
-				records: data[from:], lengths: []uint32{uint32(len(data) - from)}, place: from, run: testRun, id: testID,
+				records: data[from:], lengths: []uint32{uint32(len(data) - from)}, place: from, fill: testRun, id: testID,
 				offsets: got, firstBoard: firstBoard, boards: boards,
 			}
 			if copied {

@@ -34,7 +34,7 @@ var (
 
 // AppendFragment appends a fragment to dst, padding the payload with zeros to
 // a multiple of 8 bytes. It panics if the payload exceeds MaxPayloadBytes.
-func AppendFragment(dst []byte, board uint16, run uint32, id uint64, beamNs int64, payload []byte) []byte {
+func AppendFragment(dst []byte, board uint16, fill uint32, id uint64, beamNs int64, payload []byte) []byte {
 	if len(payload) > MaxPayloadBytes {
 		panic("event: payload longer than MaxPayloadBytes")
 	}
@@ -46,13 +46,13 @@ func AppendFragment(dst []byte, board uint16, run uint32, id uint64, beamNs int6
 	dst = append(append(dst, payload...), padding...)
 	dst = le.AppendUint64(dst, id)
 	dst = le.AppendUint64(dst, uint64(beamNs))
-	dst = le.AppendUint32(dst, run)
+	dst = le.AppendUint32(dst, fill)
 	return le.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
 
 // intact returns the length and board of the fragment at the start of data, or
-// length 0 unless it is undamaged and belongs to this run and event.
-func intact(data []byte, run uint32, id uint64) (length, board int) {
+// length 0 unless it is undamaged and belongs to this fill and event.
+func intact(data []byte, fill uint32, id uint64) (length, board int) {
 	if len(data) < MinFragmentBytes || data[0] != Magic || data[1] != Version {
 		return 0, 0
 	}
@@ -61,7 +61,7 @@ func intact(data []byte, run uint32, id uint64) (length, board int) {
 		return 0, 0
 	}
 	tail := data[n-TailBytes : n]
-	if le.Uint64(tail) != id || le.Uint32(tail[16:]) != run || le.Uint32(tail[20:]) != crc32.Checksum(data[:n-4], castagnoli) {
+	if le.Uint64(tail) != id || le.Uint32(tail[16:]) != fill || le.Uint32(tail[20:]) != crc32.Checksum(data[:n-4], castagnoli) {
 		return 0, 0
 	}
 	return int(n), int(le.Uint16(data[2:]))

@@ -11,19 +11,19 @@ const disputed = Absent - 1
 // there. data must be shorter than 4 GiB.
 //
 // Damage costs only the fragments it touches. Exact repeats, and fragments of
-// another run, event or board, are passed over. A board with two different
+// another fill, event or board, are passed over. A board with two different
 // intact fragments is Absent, since nothing says which is true.
-func Index(data []byte, from, to int, run uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
-	return indexInOrder(data[:to], from, run, id, firstBoard, offsets) || indexAnyOrder(data[:to], from, run, id, firstBoard, offsets)
+func Index(data []byte, from, to int, fill uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
+	return indexInOrder(data[:to], from, fill, id, firstBoard, offsets) || indexAnyOrder(data[:to], from, fill, id, firstBoard, offsets)
 }
 
 // indexAnyOrder defines the result of Index, and handles what is irregular.
-func indexAnyOrder(data []byte, at int, run uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
+func indexAnyOrder(data []byte, at int, fill uint32, id uint64, firstBoard int, offsets []uint32) (whole bool) {
 	for i := range offsets {
 		offsets[i] = Absent
 	}
 	for at < len(data) {
-		length, board := intact(data[at:], run, id)
+		length, board := intact(data[at:], fill, id)
 		if length == 0 {
 			at += 8 // its length cannot be trusted, so try every place where a head may be
 			continue

@@ -11,7 +11,7 @@
 	MOVQ walk_records(R15), SI \
 	MOVQ SI, R8                \
 	SUBQ walk_place(R15), R8   \
-	MOVL walk_run(R15), R10    \
+	MOVL walk_fill(R15), R10   \
 	MOVQ walk_id(R15), R11     \
 	XORL R14, R14
 

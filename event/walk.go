@@ -9,7 +9,7 @@ type walk struct {
 	records []byte
 	lengths []uint32
 	place   int // the offset of the first record
-	run     uint32
+	fill    uint32
 	id      uint64 // of the first record
 
 	// The rows are stride entries apart in offsets. Each has the offsets of the boards from firstBoard on, and boards
@@ -35,9 +35,9 @@ func (w *walk) do() int {
 }
 
 // indexInOrder is Index for data[from:], if that is a regular record.
-func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, offsets []uint32) (regular bool) {
+func indexInOrder(data []byte, from int, fill uint32, id uint64, firstBoard int, offsets []uint32) (regular bool) {
 	w := walk{
-		records: data[from:], lengths: []uint32{uint32(len(data) - from)}, place: from, run: run, id: id,
+		records: data[from:], lengths: []uint32{uint32(len(data) - from)}, place: from, fill: fill, id: id,
 		offsets: offsets, firstBoard: firstBoard, boards: len(offsets),
 	}
 	return w.do() == 1
@@ -46,7 +46,7 @@ func indexInOrder(data []byte, from int, run uint32, id uint64, firstBoard int, 
 // Arrival is one readout's records, which a builder verifies in the cache while it copies them to their place.
 // Verifying waits for multiplications and copying waits for memory, so one loop does both in little more than the time of either.
 type Arrival struct {
-	Run                uint32
+	Fill               uint32
 	FirstBoard, Boards int
 	// Offsets has a row of all the detector's boards for each event from FirstID on, and Clocks has a clock.
 	FirstID uint64
@@ -69,7 +69,7 @@ func (a *Arrival) Begin(data []byte, place int, records []byte) {
 func (a *Arrival) IndexRegular(from int, id uint64, lengths []uint32) (records, bytes int) {
 	first, stride := int(id-a.FirstID), len(a.Offsets)/len(a.Clocks)
 	w := walk{
-		records: a.records[from-a.place:], lengths: lengths, place: from, run: a.Run, id: id,
+		records: a.records[from-a.place:], lengths: lengths, place: from, fill: a.Fill, id: id,
 		offsets: a.Offsets[first*stride+a.FirstBoard:], stride: stride, firstBoard: a.FirstBoard, boards: a.Boards, copying: a.copying,
 	}
 	records = w.do()

@@ -55,7 +55,7 @@ func TestKernelsPassExactlyTheRecordsBeforeAFlaw(t *testing.T) {
 		}
 		for name, kernel := range kernels() {
 			got := slices.Repeat([]uint32{untouched}, events*stride)
-			w := walk{records: records, lengths: lengths, run: testRun, id: testID, offsets: got, stride: stride, firstBoard: firstBoard, boards: boards}
+			w := walk{records: records, lengths: lengths, fill: testRun, id: testID, offsets: got, stride: stride, firstBoard: firstBoard, boards: boards}
 			if kernel(&w); spoilt < events {
 				copy(got[spoilt*stride:][:boards], want[spoilt*stride:])
 			}
@@ -73,7 +73,7 @@ func TestAnArrivalIsCopiedIndexedAndTimed(t *testing.T) {
 	const events, skipped, firstBoard, boards, stride, place = 20, 3, 1, 2, 4, 72
 	records, lengths := flawedRecords(rand.New(rand.NewPCG(3, 4)), events, firstBoard, boards, -1)
 	a := Arrival{
-		Run: testRun, FirstBoard: firstBoard, Boards: boards, FirstID: testID - skipped,
+		Fill: testRun, FirstBoard: firstBoard, Boards: boards, FirstID: testID - skipped,
 		Offsets: make([]uint32, (skipped+events)*stride), Clocks: make([]Clock, skipped+events),
 	}
 	for i := range events { // another readout has given each event a time, and one of them the wrong one

@@ -14,7 +14,7 @@ func TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack(t *test
 		r.write(100, 104)
 		r.HangUp()
 		time.Sleep(time.Second)
-		r.Welcome(api.Run{Number: 4, Start: r.settings.Start.Add(-10 * time.Minute), Block: r.Block}, board.Status{})
+		r.Welcome(api.Fill{Number: 4, Period: api.Period{Start: r.settings.Start.Add(-10 * time.Minute), Block: r.Block}}, board.Status{})
 		synctest.Wait()
 		if r.live.Err() == nil {
 			t.Error("the feeder takes the new fill for an old one, and stays in the last")

@@ -235,7 +235,7 @@ func (c *connection) next() (kind uint32, next board.Mark, packets []packet) {
 	if m.ns == boundaryNs {
 		st.nextBlock++
 	}
-	next = board.Mark{BeamNs: m.ns, NextID: m.id, Run: uint64(st.Number)}
+	next = board.Mark{BeamNs: m.ns, NextID: m.id, Fill: uint64(st.Number)}
 	to := c.firstAfter(st.Run, m.id)
 	if to < len(c.kept) && c.kept[to].run == st.Run && c.kept[to].First < m.id {
 		to++

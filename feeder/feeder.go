@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -214,7 +215,9 @@ func (f *feeder) update(change func()) {
 func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run) *Run {
 	at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs })
 	if at < 0 {
-		if slices.ContainsFunc(f.runs, func(r *Run) bool { return w.Run <= r.Number && (w.StartUnixNs < r.startUnixNs || status.Ended != 0) }) {
+		if slices.ContainsFunc(f.runs, func(r *Run) bool {
+			return w.Fill <= ids.Fill(r.Number) && (w.StartUnixNs < r.startUnixNs || status.Ended != 0)
+		}) {
 			return nil
 		}
 		next := f.newRun(w, status, settings)

@@ -23,7 +23,7 @@ const ms = int64(time.Millisecond)
 type rig struct {
 	*boardtest.Readout
 	*Run
-	settings api.Run
+	settings api.Fill
 	live     context.Context
 	finish   chan error // what take is to return
 	served   chan error
@@ -47,7 +47,7 @@ func withRingOf(t *testing.T, ringBytes int64, test func(r *rig)) {
 				}
 			})
 		}()
-		r.settings = api.Run{Number: 3, Start: time.Now().Add(time.Second), Block: 10 * time.Millisecond}
+		r.settings = api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(time.Second), Block: 10 * time.Millisecond}}
 		r.Welcome(r.settings, board.Status{})
 		if <-taken; r.Now() != 0 {
 			t.Errorf("the run was handed over at %d ns", r.Now())
@@ -109,7 +109,7 @@ func TestEventsBringTheirMarksAndAreSentAgain(t *testing.T) {
 
 		r.must(r.Event(108, 46*ms, payloadOf(108), []byte{}))
 		r.finish <- nil
-		if ends := r.Got().Ends; !slices.Equal(ends, []board.Mark{{BeamNs: 46*ms + 1, NextID: 109, Run: 3}}) {
+		if ends := r.Got().Ends; !slices.Equal(ends, []board.Mark{{BeamNs: 46*ms + 1, NextID: 109, Fill: 3}}) {
 			t.Errorf("the run ends at %+v", ends)
 		}
 		r.want(ids.Range{First: 103, End: 109}, 2, 107, 108, 108)
@@ -121,7 +121,7 @@ func TestAWelcomeToAnOlderRunDoesNotEndThePresentOne(t *testing.T) {
 		r.write(100, 104)
 		r.HangUp()
 		time.Sleep(time.Second)
-		r.Welcome(api.Run{Number: 2, Start: r.settings.Start.Add(-time.Hour), Block: r.Block}, board.Status{})
+		r.Welcome(api.Fill{Number: 2, Period: api.Period{Start: r.settings.Start.Add(-time.Hour), Block: r.Block}}, board.Status{})
 		r.Welcome(r.settings, board.Status{})
 		r.write(104, 108)
 		if r.must(r.Mark(25*ms, 108)); r.live.Err() != nil {

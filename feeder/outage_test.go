@@ -31,8 +31,8 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 					return nil
 				})
 			}()
-			run := api.Run{Number: 3, Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond, Detector: api.Detector{Boards: c.siteBoards}}
-			readout.Welcome(run, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
+			fill := api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond, Detector: api.Detector{Boards: c.siteBoards}}}
+			readout.Welcome(fill, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
 			var got []uint64
 			for _, m := range readout.Got().Marks {
 				got = append(got, m.NextID)

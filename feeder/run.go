@@ -98,7 +98,7 @@ type packet struct {
 func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *Run {
 	now := time.Now() // Start gets its monotonic reading, so that a step of the clock does not move the beam
 	r := &Run{
-		Number: w.Run, Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
+		Number: uint32(w.Fill), Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
 		feeder: f, startUnixNs: w.StartUnixNs, takenID: status.TakenID, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
 	}
 	var site struct{ Detector struct{ Boards int } }
@@ -243,7 +243,7 @@ func (r *Run) reserve(events Events, dataBytes int) (p Packet, fits bool) {
 			return p, false
 		}
 	}
-	p.head = board.PacketHead{Range: span, Run: r.Number, StartUnixNs: r.startUnixNs, FirstNs: events.FirstNs, LastNs: events.LastNs}
+	p.head = board.PacketHead{Range: span, Fill: ids.Fill(r.Number), StartUnixNs: r.startUnixNs, FirstNs: events.FirstNs, LastNs: events.LastNs}
 	if f.Lanes > 0 {
 		r.unmarked, f.serial = append(r.unmarked, packet{Range: span, run: r, serial: f.serial, message: p.message, next: r.position}), f.serial+1
 	}

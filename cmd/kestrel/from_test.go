@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // answers is what the reading commands say of a run, from a site or from a copy, but for where the events are kept.
@@ -23,7 +25,7 @@ func (s scratch) answers(run int, source string) map[string]string {
 		s.Fatal(err)
 	}
 	got["export"] = fmt.Sprint(exported[struct {
-		Run     uint32    `parquet:"run"`
+		Run     ids.Run   `parquet:"run"`
 		Event   uint64    `parquet:"event"`
 		BeamNs  int64     `parquet:"beam_ns"`
 		Muons   []float64 `parquet:"muons_pt,list"`

@@ -126,10 +126,10 @@ func TestADefaultNeverRecablesRealBoards(t *testing.T) {
 		last    api.Run
 		refused bool
 	}{
-		"of an early release": {api.Run{External: true}, true},
-		"cabled as before":    {api.Run{External: true, Detector: api.DetectorOf(before)}, true},
-		"cabled as now":       {api.Run{External: true, Detector: api.DetectorOf(after)}, false},
-		"generated":           {api.Run{Detector: api.DetectorOf(before)}, false},
+		"of an early release": {api.Run{Period: api.Period{External: true}}, true},
+		"cabled as before":    {api.Run{Period: api.Period{External: true, Detector: api.DetectorOf(before)}}, true},
+		"cabled as now":       {api.Run{Period: api.Period{External: true, Detector: api.DetectorOf(after)}}, false},
+		"generated":           {api.Run{Period: api.Period{Detector: api.DetectorOf(before)}}, false},
 	} {
 		if err := (&leader{site: after}).checkCabling([]api.RunInfo{{Run: c.last}}, api.DetectorOf(after)); (err != nil) != c.refused {
 			t.Errorf("after a run %s: %v", name, err)

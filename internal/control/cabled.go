@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -23,7 +24,7 @@ const (
 type vigil struct {
 	holder string // its address
 	boot   uint64
-	fill   uint32
+	fill   ids.Fill
 	// rivalBytes and siteBytes are what the other process, and all readouts that have places, had taken when it began.
 	rivalBytes, siteBytes int64
 	beamSince             time.Time
@@ -71,7 +72,7 @@ func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heart
 	if r.fedAt[name] == holder.Node.DataAddr() || !barren(holder.Heartbeat, orders) {
 		return false
 	}
-	if fill := orders.Run.Number; v == nil || v.holder != holder.Node.DataAddr() || v.boot != holder.Boot || v.fill != fill {
+	if fill := orders.Fill.Number; v == nil || v.holder != holder.Node.DataAddr() || v.boot != holder.Boot || v.fill != fill {
 		v = &vigil{holder: holder.Node.DataAddr(), boot: holder.Boot, fill: fill, rivalBytes: bytesIn(rival), siteBytes: r.siteBytes()}
 		r.vigils[name] = v
 	}
@@ -90,7 +91,7 @@ func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heart
 // barren reports whether a readout has never had an event, though a fill needs its boards and no feeder is pointed at it.
 // One that has resumed a fill from its disk may have had some in an earlier process, which this leader need not have heard.
 func barren(beat *api.Heartbeat, orders *api.Orders) bool {
-	return orders != nil && orders.Run != nil && orders.Run.External && len(orders.Open) > 0 &&
+	return orders != nil && orders.Fill != nil && orders.Fill.External && len(orders.Open) > 0 &&
 		!api.AllMasked(beat.Node, orders.Masked) && !slices.Contains(orders.Absent, beat.Node.Index) &&
 		!beat.Fed && bytesIn(beat) == 0 && beat.Metrics.Gauges["spill_fill"] == 0 && beat.Metrics.Gauges["resumed_a_run"] == 0
 }

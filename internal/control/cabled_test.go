@@ -37,8 +37,8 @@ func (c contest) beam(fed ...*api.Heartbeat) (host string, moves int) {
 	at, _ := c.lg.ReadoutAt("readout-0")
 	host = at.Host
 	for range 40 {
-		run := api.Run{Number: 1, External: true}
-		c.lg.Orders().Run, c.lg.Orders().Open = &run, []api.OpenRun{{Run: run}} // a door's ledger has no stores, and can start none
+		fill := api.Fill{Number: 1, Period: api.Period{External: true}}
+		c.lg.Orders().Fill, c.lg.Orders().Open = &fill, []api.OpenFill{{Fill: fill}} // a door's ledger has no stores, and can start none
 		c.lg.Orders().Masked = c.masked
 		for _, beat := range []*api.Heartbeat{c.old, c.spare, c.other} {
 			if slices.Contains(fed, beat) || beat == c.cabled && beat.Node.Host == host {

@@ -15,7 +15,7 @@ import (
 
 func TestATasksCommitIsNeverRefusedForItsSize(t *testing.T) {
 	c := newCluster(t)
-	part := api.Part{Run: 1}
+	part := api.Part{Fill: 1}
 	for id := uint64(1 << 60); len(part.IDs) < 1000; id += 2 {
 		part.IDs.Add(ids.One(id))
 	}

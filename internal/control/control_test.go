@@ -209,7 +209,7 @@ func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 
 	beat := api.Heartbeat{Node: c.site.Of(site.Readout)[0]}
 	orders := must(c.node.Heartbeat(ctx, beat))
-	if orders.Run.Number != 1 || string(orders.Menus[orders.Menu].Text) != string(menu.None) {
+	if orders.Fill.Number != 1 || string(orders.Menus[orders.Menu].Text) != string(menu.None) {
 		t.Fatalf("the orders are %+v", orders)
 	}
 	beat.Seen = orders.Version
@@ -246,7 +246,7 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 			}
 		}
 	}()
-	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Run: 1, IDs: ids.Of(ids.One(3))}}}
+	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Fill: 1, IDs: ids.Of(ids.One(3))}}}
 	c.syncStates[0].Sealed(offer.Segment, offer.Parts)
 	for must(c.reader.Status(ctx)).Backlog.Offers == 0 {
 		if len(tasks) > 0 {

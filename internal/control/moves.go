@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
@@ -17,7 +18,7 @@ import (
 
 // TryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own. Like
 // CheckForReaders, it is set by the program.
-var TryMove = func(_ context.Context, _ *site.Site, _ uint32, _ string) error { return nil }
+var TryMove = func(_ context.Context, _ *site.Site, _ ids.Run, _ string) error { return nil }
 
 // trialTime leaves time to answer within the minute that the server gives a call.
 const trialTime = 40 * time.Second

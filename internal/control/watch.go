@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -21,7 +22,7 @@ func (l *leader) look() api.Status {
 }
 
 // snapshot copies what the monitor needs to know. It is the only part of a look that holds the ledger's lock.
-func (l *leader) snapshot(runs []uint32) (s monitor.Snapshot) {
+func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 	var members []ledger.Member
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		s.Status, members = lg.Status(now), lg.Members()

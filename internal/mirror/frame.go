@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/uvarint"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
@@ -45,12 +46,12 @@ func newFrame(at mirrorwire.Position, changes []byte) []byte {
 	frame := append(make([]byte, 0, headBytes+len(changes)+crc32.Size), magic...)
 	frame = le.AppendUint32(append(frame, version, 0), uint32(len(changes)))
 	frame = le.AppendUint64(le.AppendUint64(le.AppendUint64(frame, uint64(at.Era)), at.Seq), at.Term)
-	frame = append(le.AppendUint32(frame, at.Run), changes...)
+	frame = append(le.AppendUint32(frame, uint32(at.Run)), changes...)
 	return le.AppendUint32(frame, crc32.Checksum(frame, castagnoli))
 }
 
 func positionOf(frame []byte) mirrorwire.Position {
-	return mirrorwire.Position{Era: int64(le.Uint64(frame[8:])), Seq: le.Uint64(frame[16:]), Term: le.Uint64(frame[24:]), Run: le.Uint32(frame[32:])}
+	return mirrorwire.Position{Era: int64(le.Uint64(frame[8:])), Seq: le.Uint64(frame[16:]), Term: le.Uint64(frame[24:]), Run: ids.Run(le.Uint32(frame[32:]))}
 }
 
 // Reader replays a mirror up to its end, or its first torn or damaged frame. It takes frames of any size, since earlier

@@ -54,7 +54,7 @@ func TestARunWithOtherReadoutsThanTheSiteFileRaisesAnAlarm(t *testing.T) {
 		cabling       []int
 		ended, raised bool
 	}{{[]int{4, 4}, false, false}, {nil, false, false}, {[]int{8}, false, true}, {[]int{3, 3, 2}, false, true}, {[]int{8}, true, false}} {
-		run := &api.RunInfo{Run: api.Run{Ended: c.ended, Detector: api.Detector{Cabling: c.cabling}}}
+		run := &api.RunInfo{Run: api.Run{Period: api.Period{Ended: c.ended, Detector: api.Detector{Cabling: c.cabling}}}}
 		o := &observation{Status: &api.Status{Run: run, Nodes: []api.NodeStatus{{Role: site.Readout}, {Role: site.Readout}, {Role: site.Farm}}}}
 		if cablingAlarm(o); c.raised != (len(o.raised) == 1) {
 			t.Errorf("%+v: %+v", c, o.raised)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/linerates"
 	"valmont.example/kestrel/internal/monitor/logbook"
@@ -37,7 +38,7 @@ type memory struct {
 
 // runFigures is what the nodes have measured since the newest run began.
 type runFigures struct {
-	Number           uint32                 `json:"run"`
+	Number           ids.Run                `json:"run"`
 	Source           uint32                 `json:"source"` // a hash of the beam's source: real boards, or one synthetic scenario
 	WorstResidenceUs int64                  `json:"worst_residence_us"`
 	DimuonMeV        telemetry.Distribution `json:"dimuon_mass_mev"`

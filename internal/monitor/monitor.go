@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/costs"
 	"valmont.example/kestrel/internal/monitor/linerates"
@@ -83,7 +84,7 @@ func (m *Monitor) Hear(beat api.Heartbeat, now time.Time) {
 
 // Look makes a status from a new snapshot, and records it in the logbook. The snapshot must include the runs that it is
 // asked for. Look must be called at least once a second. All callers that arrive during one look share the next.
-func (m *Monitor) Look(snapshot func(runs []uint32) Snapshot) api.Status {
+func (m *Monitor) Look(snapshot func(runs []ids.Run) Snapshot) api.Status {
 	asked := time.Now()
 	m.looking.Lock()
 	defer m.looking.Unlock()
@@ -219,7 +220,7 @@ func (m *Monitor) Past(span time.Duration, now time.Time) api.Past {
 	defer m.looking.Unlock()
 	past := api.Past{Time: now, Span: span, Alarms: m.logbook.AlarmsSince(now.Add(-span))}
 	past.Points, past.Step = m.logbook.Trends(span, now)
-	past.Losses = map[uint32]api.Losses{}
+	past.Losses = map[ids.Run]api.Losses{}
 	for _, r := range m.account.Runs {
 		past.Losses[r.Number] = r.Losses()
 	}

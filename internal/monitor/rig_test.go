@@ -63,7 +63,7 @@ func newRig(t *testing.T) *rig {
 		}
 	}
 	r.ledger.InForce, r.ledger.Status.MaxLevel = api.Menu{Version: "v", Text: []byte(rigMenu)}, 11
-	r.runs = []api.RunInfo{{Run: api.Run{Number: 1, Start: r.now, Block: time.Second}, Fill: 1}}
+	r.runs = []api.RunInfo{{Run: api.Run{Number: 1, Period: api.Period{Start: r.now, Block: time.Second}}, Fill: 1}}
 	r.dispatcher().Gauge("dispatching").Set(1)
 	r.elect()
 	r.pass(12, nil)
@@ -84,7 +84,7 @@ func (r *rig) elect() {
 func (r *rig) nextRun() {
 	r.run().Ended = true
 	r.runs = append(r.runs, api.RunInfo{
-		Run: api.Run{Number: r.run().Number + 1, Start: r.now, Block: time.Second}, Fill: 1, OffsetNs: int64(r.now.Sub(r.runs[0].Start)),
+		Run: api.Run{Number: r.run().Number + 1, Period: api.Period{Start: r.now, Block: time.Second}}, Fill: 1, OffsetNs: int64(r.now.Sub(r.runs[0].Start)),
 	})
 }
 

@@ -110,7 +110,7 @@ func playBuilders(load boardLoad) error {
 			time.Sleep(time.Until(load.Start.Add(grantAfter + time.Duration(float64(end)/load.Rate*1e9))))
 			for piece.Answer = wire.NotYet; piece.Answer == wire.NotYet && err == nil; {
 				mu.Lock()
-				grant := wire.Grant{Run: 1, Events: ids.Of(slice), Release: release}
+				grant := wire.Grant{Fill: 1, Events: ids.Of(slice), Release: release}
 				mu.Unlock()
 				_, failed := conn.Write(grant.Append(nil))
 				body, unread := in.Expect(wire.KindPiece)
@@ -195,9 +195,9 @@ func serveOneBoard(b *testing.B, tenths, lanes int) {
 	}
 	boardCPU, readoutCPU := cpu(boards.Process.Pid), cpu(os.Getpid())
 	load.Start = time.Now().Add(2 * time.Second)
-	run := api.Run{Number: 1, Start: load.Start, Block: time.Second, Rate: load.Rate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}
-	r.duty.state.Store(&follower.State{Fills: []follower.Fill{{Run: run}}})
-	must(r.intake.take([]api.Run{run}, nil))
+	fill := api.Fill{Number: 1, Period: api.Period{Start: load.Start, Block: time.Second, Rate: load.Rate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}}
+	r.duty.state.Store(&follower.State{Fills: []follower.Fill{{Fill: fill}}})
+	must(r.intake.take([]api.Fill{fill}, nil))
 	builders := start("builders")
 	must(builders.Wait())
 

@@ -9,12 +9,12 @@ import (
 	"valmont.example/kestrel/internal/readout/buffer"
 )
 
-// Buffers returns the buffer of a run, or nil if that run is not open. The buffer may be closed at any time.
-type Buffers func(run uint32) *buffer.Buffer
+// Buffers returns the buffer of a fill, or nil if that fill is not open. The buffer may be closed at any time.
+type Buffers func(fill ids.Fill) *buffer.Buffer
 
-func (in *intake) bufferOf(run uint32) *buffer.Buffer {
+func (in *intake) bufferOf(fill ids.Fill) *buffer.Buffer {
 	for _, t := range *in.taking.Load() {
-		if t.Number == run {
+		if t.Number == fill {
 			return t.buffer
 		}
 	}
@@ -22,8 +22,8 @@ func (in *intake) bufferOf(run uint32) *buffer.Buffer {
 }
 
 // Progress is part of follower.Buffers.
-func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p wire.FillProgress, open bool) {
-	h := b(run)
+func (b Buffers) Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.FillProgress, open bool) {
+	h := b(fill)
 	if h == nil {
 		return p, false
 	}
@@ -43,24 +43,24 @@ func (b Buffers) Progress(run uint32, fromBlock uint64, count int) (p wire.FillP
 }
 
 // RecalledBoundaries is part of follower.Buffers.
-func (b Buffers) RecalledBoundaries(run uint32) []uint64 {
-	if h := b(run); h != nil {
+func (b Buffers) RecalledBoundaries(fill ids.Fill) []uint64 {
+	if h := b(fill); h != nil {
 		return h.RecalledBoundaries()
 	}
 	return nil
 }
 
 // Free is part of follower.Buffers.
-func (b Buffers) Free(run uint32, released, givenUp ids.Set) {
-	if h := b(run); h != nil {
+func (b Buffers) Free(fill ids.Fill, released, givenUp ids.Set) {
+	if h := b(fill); h != nil {
 		h.GiveUp(givenUp)
 		h.Release(released)
 	}
 }
 
 // HoldSpill is part of follower.Buffers.
-func (b Buffers) HoldSpill(run uint32) {
-	if h := b(run); h != nil {
+func (b Buffers) HoldSpill(fill ids.Fill) {
+	if h := b(fill); h != nil {
 		h.HoldSpill()
 	}
 }
@@ -69,11 +69,11 @@ func (b Buffers) HoldSpill(run uint32) {
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state := r.duty.state.Load()
-		var runs []api.Run
+		var fills []api.Fill
 		for _, open := range state.Fills {
-			runs = append(runs, open.Run)
+			fills = append(fills, open.Fill)
 		}
-		if err := r.intake.take(runs, r.duty.reopen.Swap(nil)); err != nil {
+		if err := r.intake.take(fills, r.duty.reopen.Swap(nil)); err != nil {
 			return err
 		}
 		r.intake.sweep(state.Orders.Epoch().Ended)

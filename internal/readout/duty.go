@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -160,7 +161,7 @@ func (d *duty) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader
 }
 
 // stopOf implements StopOf in feed.Config.
-func (d *duty) stopOf(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) {
+func (d *duty) stopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
 	d.act(func(f *follower.Follower, now time.Time) { stopBlock, mayMark = f.StopOf(now, fill, headNs) })
 	return stopBlock, mayMark
 }

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
-// granter serves grants from a readout whose runs 2 and 3 are marked up to ID 100. Run 2 has ended at 80.
+// granter serves grants from a readout whose fills 2 and 3 are marked up to ID 100. Fill 2 has ended at 80.
 func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	must := func(err error) {
 		if err != nil {
@@ -24,14 +24,14 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	}
 	r := &readout{intake: &intake{}, duty: &duty{}}
 	state, open := &follower.State{}, []taking(nil)
-	for _, run := range []api.Run{{Number: 2}, {Number: 3}} {
-		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: run.Number, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
+	for _, fill := range []api.Fill{{Number: 2}, {Number: 3}} {
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: fill.Number, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		must(err)
 		t.Cleanup(func() { _ = h.Close() })
 		must(h.Mark(0, 0, nil, nil))
 		must(h.Mark(1, 100, nil, nil))
-		open, state.Fills = append(open, taking{run, h}), append(state.Fills, follower.Fill{Run: run})
-		state.Orders.Open = append(state.Orders.Open, api.OpenRun{Run: run})
+		open, state.Fills = append(open, taking{fill, h}), append(state.Fills, follower.Fill{Fill: fill})
+		state.Orders.Open = append(state.Orders.Open, api.OpenFill{Fill: fill})
 	}
 	state.Fills[0].End = new(uint64(80))
 	r.intake.taking.Store(&open)
@@ -69,17 +69,17 @@ func TestEachGrantGetsItsAnswer(t *testing.T) {
 		answer wire.Answer
 		gone   ids.Set
 	}{
-		{"up to the run's end", wire.Grant{Run: 2, Events: span(70, 80)}, wire.Sent, nil},
-		{"past the run's end", wire.Grant{Run: 2, Events: span(70, 81)}, wire.NotYet, nil},
-		{"a later part past the end", wire.Grant{Run: 2, Events: append(span(70, 75), span(90, 95)...)}, wire.NotYet, nil},
-		{"not marked yet", wire.Grant{Run: 3, Events: span(90, 101)}, wire.NotYet, nil},
-		{"a run that is over", wire.Grant{Run: 1, Events: span(0, 10)}, wire.Deposed, nil},
-		{"a run not heard of", wire.Grant{Run: 4, Events: span(0, 10)}, wire.NotYet, nil},
-		{"released by the grant itself", wire.Grant{Run: 2, Term: 1, Events: span(5, 15), Release: wire.NewRelease(9, span(0, 10), span(20, 30))}, wire.Released, span(0, 10)},
-		{"given up", wire.Grant{Run: 2, Events: span(5, 25)}, wire.GivenUp, span(20, 25)},
-		{"released by a new dispatcher", wire.Grant{Run: 2, Term: 2, Events: span(10, 15), Release: wire.NewRelease(1, span(0, 12), nil)}, wire.Released, span(0, 12)},
-		{"released in the next run", wire.Grant{Run: 3, Term: 2, Events: span(0, 15), Release: wire.NewRelease(1, span(0, 5), nil)}, wire.Released, span(0, 5)},
-		{"given up after its release", wire.Grant{Run: 3, Term: 2, Events: span(0, 5), Release: wire.NewRelease(2, nil, span(0, 5))}, wire.Released, span(0, 5)},
+		{"up to the run's end", wire.Grant{Fill: 2, Events: span(70, 80)}, wire.Sent, nil},
+		{"past the run's end", wire.Grant{Fill: 2, Events: span(70, 81)}, wire.NotYet, nil},
+		{"a later part past the end", wire.Grant{Fill: 2, Events: append(span(70, 75), span(90, 95)...)}, wire.NotYet, nil},
+		{"not marked yet", wire.Grant{Fill: 3, Events: span(90, 101)}, wire.NotYet, nil},
+		{"a run that is over", wire.Grant{Fill: 1, Events: span(0, 10)}, wire.Deposed, nil},
+		{"a run not heard of", wire.Grant{Fill: 4, Events: span(0, 10)}, wire.NotYet, nil},
+		{"released by the grant itself", wire.Grant{Fill: 2, Term: 1, Events: span(5, 15), Release: wire.NewRelease(9, span(0, 10), span(20, 30))}, wire.Released, span(0, 10)},
+		{"given up", wire.Grant{Fill: 2, Events: span(5, 25)}, wire.GivenUp, span(20, 25)},
+		{"released by a new dispatcher", wire.Grant{Fill: 2, Term: 2, Events: span(10, 15), Release: wire.NewRelease(1, span(0, 12), nil)}, wire.Released, span(0, 12)},
+		{"released in the next run", wire.Grant{Fill: 3, Term: 2, Events: span(0, 15), Release: wire.NewRelease(1, span(0, 5), nil)}, wire.Released, span(0, 5)},
+		{"given up after its release", wire.Grant{Fill: 3, Term: 2, Events: span(0, 5), Release: wire.NewRelease(2, nil, span(0, 5))}, wire.Released, span(0, 5)},
 	} {
 		if piece := grant(c.grant); piece.Answer != c.answer || !slices.Equal(piece.Gone, c.gone) {
 			t.Errorf("%s: the answer is %d, with %v gone; want %d, with %v", c.name, piece.Answer, piece.Gone, c.answer, c.gone)

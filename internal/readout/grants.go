@@ -88,12 +88,12 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 	if err := s.Releases.Take(g, s.Buffers.Free); err != nil {
 		return err
 	}
-	h, span := s.Buffers(g.Run), g.Events.Span()
+	h, span := s.Buffers(g.Fill), g.Events.Span()
 	if h != nil && g.HoldSpill {
 		h.HoldSpill()
 	}
 	arrived := h != nil && s.await(ctx, h, span.End)
-	refusal := wire.Piece{Answer: s.State.Load().Fence(g.Run, span, arrived)}
+	refusal := wire.Piece{Answer: s.State.Load().Fence(g.Fill, span, arrived)}
 	if refusal.Answer == wire.Sent {
 		switch err := s.read(ctx, h, g); {
 		case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):

@@ -29,7 +29,7 @@ func TestAPieceEndsWithinItsGrant(t *testing.T) {
 // Each refusal brings another grant, which costs a readout that is behind the processor that it lacks.
 func TestAReadoutThatIsBehindKeepsGrantsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: 1, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 1, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		if err != nil {
 			t.Fatal(err)
 		}

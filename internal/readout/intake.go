@@ -28,7 +28,7 @@ type intake struct {
 	node.Env
 	boards  *feed.Server
 	program *boardProgram
-	swept   uint32 // the files of the runs up to this one have been deleted
+	swept   ids.Fill // the files of the runs up to this one have been deleted
 	// cleaning deletes finished runs' files, so that the next run never waits for a disk that hangs.
 	cleaning  sync.WaitGroup
 	discarded follower.WrongHead // the last for which a run was taken afresh
@@ -46,9 +46,9 @@ type intake struct {
 // standbyPatience is long enough for control to hear of a feeder, which can be a reason to give this readout the place.
 const standbyPatience = time.Second
 
-// taking is a run that is open.
+// taking is a fill that is open.
 type taking struct {
-	api.Run
+	api.Fill
 	buffer *buffer.Buffer
 }
 
@@ -116,8 +116,8 @@ func (in *intake) standBy(beat *api.Heartbeat, now time.Time) {
 
 // take makes exactly these runs open, oldest first. It deletes the files of any run that leaves the list, and begins a
 // run afresh if wrong names its head. Calls must not overlap.
-func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
-	if wrong != nil && *wrong == in.discarded && slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == wrong.Fill && o.StopBlock != 0 }) {
+func (in *intake) take(orders []api.Fill, wrong *follower.WrongHead) error {
+	if wrong != nil && *wrong == in.discarded && slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == wrong.Fill && o.StopBlock != 0 }) {
 		wrong = nil // the feeder only repeats its mistake, which must not keep the run from ending
 	}
 	was := slices.DeleteFunc(slices.Clone(*in.taking.Load()), func(t taking) bool { return in.discard(t, wrong) })
@@ -125,7 +125,7 @@ func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
 	var buffers []*buffer.Buffer
 	for _, o := range orders {
 		at := slices.IndexFunc(was, func(t taking) bool { return t.Number == o.Number && t.Start.Equal(o.Start) })
-		t := taking{Run: o}
+		t := taking{Fill: o}
 		if at >= 0 {
 			t.buffer = was[at].buffer
 		} else if err := in.open(&t); err != nil {
@@ -139,7 +139,7 @@ func (in *intake) take(orders []api.Run, wrong *follower.WrongHead) error {
 	for _, t := range was {
 		if !slices.Contains(buffers, t.buffer) {
 			t.buffer.Abandon()
-			replaced := slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == t.Number })
+			replaced := slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == t.Number })
 			in.cleaning.Go(func() {
 				if _ = t.buffer.Close(); !replaced { // a journal that could not be saved is about to be deleted
 					in.remove(t.Number)
@@ -165,10 +165,10 @@ func (in *intake) discard(t taking, wrong *follower.WrongHead) bool {
 
 func (in *intake) open(t *taking) (err error) {
 	in.Log.Info("taking a run", "run", t.Number)
-	fill := wire.FillIDOf(&t.Run)
+	fill := wire.FillIDOf(&t.Fill)
 	in.lacked.begin(fill)
 	t.buffer, err = buffer.Open(buffer.Config{
-		Disk: disk.Uncached{Folder: disk.Folder(in.runDir(t.Number))}, Run: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
+		Disk: disk.Uncached{Folder: disk.Folder(in.fillDir(t.Number))}, Fill: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
 		OnLack: func(r ids.Range) { in.lacked.add(fill, r) },
 	})
@@ -181,25 +181,27 @@ func (in *intake) open(t *taking) (err error) {
 	return nil
 }
 
-func (in *intake) runDir(run uint32) string { return filepath.Join(in.Dir, fmt.Sprintf("run-%d", run)) }
+func (in *intake) fillDir(fill ids.Fill) string {
+	return filepath.Join(in.Dir, fmt.Sprintf("run-%d", fill))
+}
 
 // sweep deletes the files of fills that ended while this readout was away, except those that it still takes.
-func (in *intake) sweep(over uint32) {
-	var runs []uint32
+func (in *intake) sweep(over ids.Fill) {
+	var fills []ids.Fill
 	for ; in.swept < over; in.swept++ {
 		if in.bufferOf(in.swept+1) == nil {
-			runs = append(runs, in.swept+1)
+			fills = append(fills, in.swept+1)
 		}
 	}
 	in.cleaning.Go(func() {
-		for _, run := range runs {
-			in.remove(run)
+		for _, fill := range fills {
+			in.remove(fill)
 		}
 	})
 }
 
-func (in *intake) remove(run uint32) {
-	if err := os.RemoveAll(in.runDir(run)); err != nil {
+func (in *intake) remove(fill ids.Fill) {
+	if err := os.RemoveAll(in.fillDir(fill)); err != nil {
 		in.Log.Warn("cannot delete a finished run's files", "error", err)
 	}
 }

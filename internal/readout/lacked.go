@@ -74,10 +74,10 @@ func (l *lacked) add(fill wire.FillID, r ids.Range) {
 	l.saveDue.Ask()
 }
 
-func (l *lacked) all() map[uint32]ids.Set {
+func (l *lacked) all() map[ids.Fill]ids.Set {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	all := map[uint32]ids.Set{}
+	all := map[ids.Fill]ids.Set{}
 	for _, f := range l.fills {
 		all[f.Fill.Number] = f.IDs.Clone()
 	}

@@ -11,7 +11,7 @@ import (
 func TestAReadoutKeepsEachMenuWhileItsOrdersNameIt(t *testing.T) {
 	dir := t.TempDir()
 	obey := func(carried string, named ...string) {
-		orders := api.Orders{Menu: carried, Menus: map[string]api.MenuText{carried: {Text: []byte("name: " + carried)}}, Open: make([]api.OpenRun, 1)}
+		orders := api.Orders{Menu: carried, Menus: map[string]api.MenuText{carried: {Text: []byte("name: " + carried)}}, Open: make([]api.OpenFill, 1)}
 		for _, version := range named {
 			orders.Open[0].Menus = append(orders.Open[0].Menus, api.MenuChange{Menu: version})
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/dispatch/host"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -32,7 +33,7 @@ func Run(ctx context.Context, env node.Env) error {
 	defer r.intake.close()
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
-	r.intake.boards.MasksOf = func(fill uint32) []api.MaskChange {
+	r.intake.boards.MasksOf = func(fill ids.Fill) []api.MaskChange {
 		for _, open := range r.duty.state.Load().Orders.Open {
 			if open.Number == fill {
 				return open.Masks

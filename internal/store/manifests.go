@@ -20,7 +20,7 @@ func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
 	s.manifests = nil
 	for _, id := range orders.ReadManifests {
 		err = errors.Join(err, s.inspect(context.Background(), id, urgent, func(r *segment.Reader) error {
-			return r.Scan(ids.Of(segment.Everything), func(_ uint32, e parcel.Stored) error {
+			return r.Scan(ids.Of(segment.Everything), func(_ ids.Fill, e parcel.Stored) error {
 				from := min(max(orders.ReadFrom[id.Name], 0), len(e.Data))
 				end := min(from+api.MaxManifestPiece, len(e.Data))
 				s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: slices.Clone(e.Data[from:end]), Offset: from, More: end < len(e.Data)})

@@ -106,7 +106,7 @@ func holds(t *testing.T, path string, want []byte) {
 func TestCopyIsOfferedAsTheOriginalIsAndAgainAfterARestart(t *testing.T) {
 	c, ledger, id, file := twoCopies(t, segment.Buffer)
 	original := ledger.await(t, 0, "the segment is offered", offers).Offers
-	if p := original[0].Parts; len(p) != 6 || !reflect.DeepEqual(p[5], api.Part{Run: 7, Block: 5, IDs: ids.Set{{First: 5000, End: 6000}}}) {
+	if p := original[0].Parts; len(p) != 6 || !reflect.DeepEqual(p[5], api.Part{Fill: 7, Block: 5, IDs: ids.Set{{First: 5000, End: 6000}}}) {
 		t.Fatalf("offered %+v", original)
 	}
 	c.Stop(0)
@@ -175,7 +175,7 @@ func TestAnUnmendableSegmentNamesItsSpoiledEvents(t *testing.T) {
 			flip(t, c.Path(0, id), id.Bytes/2) // the other copy has this record
 			ledger.order(0, copyOrder(id, c.Nodes[1]))
 			found := ledger.await(t, 0, "the copy fails", failure).Failed[0].Salvage
-			if found == nil || len(found.Spoiled) != 1 || !slices.Equal(found.Spoiled[0].IDs, ids.Of(ids.One(first.Events[0].ID))) || found.Spoiled[0].Run != first.Sheet.Run {
+			if found == nil || len(found.Spoiled) != 1 || !slices.Equal(found.Spoiled[0].IDs, ids.Of(ids.One(first.Events[0].ID))) || found.Spoiled[0].Fill != first.Sheet.Fill {
 				t.Fatalf("it can salvage %+v", found)
 			}
 			for store := range 2 {

@@ -60,13 +60,13 @@ func survey(r *segment.Reader, unmendable error) error {
 		return err
 	}
 	if r.ID.Kind != segment.Buffer {
-		for _, run := range slices.Sorted(maps.Keys(spoiled)) {
-			parts = append(parts, api.Part{Run: run, IDs: spoiled[run]})
+		for _, fill := range slices.Sorted(maps.Keys(spoiled)) {
+			parts = append(parts, api.Part{Fill: fill, IDs: spoiled[fill]})
 		}
 	}
 	found := salvageable{&api.Salvage{}}
 	for _, p := range parts {
-		if p.IDs = p.IDs.Intersect(spoiled[p.Run]); len(p.IDs) > 0 {
+		if p.IDs = p.IDs.Intersect(spoiled[p.Fill]); len(p.IDs) > 0 {
 			found.Spoiled = append(found.Spoiled, p)
 		}
 	}

@@ -66,7 +66,7 @@ func write(t *testing.T, w *storeclient.Writer, from, to uint64) {
 
 // scan verifies the events of a segment, and returns their IDs.
 func scan(client *storeclient.Client, id segment.ID, stores []string, want ids.Set) (got []uint64, err error) {
-	err = client.Scan(context.Background(), id, stores, want, func(_ uint32, e parcel.Stored) error {
+	err = client.Scan(context.Background(), id, stores, want, func(_ ids.Fill, e parcel.Stored) error {
 		if got = append(got, e.ID); !bytes.Equal(e.Data, segmenttest.Event(e.ID, eventBytes)) {
 			return fmt.Errorf("event %d has changed", e.ID)
 		}

@@ -51,7 +51,7 @@ func (c *Client) Cursors(ctx context.Context, id segment.ID, stores []string, wa
 
 // Scan calls fn, in the order written, for each event in want, or for all if want
 // is nil. No other event is read. The event's Data is valid only during fn.
-func (c *Client) Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
+func (c *Client) Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(fill ids.Fill, e parcel.Stored) error) error {
 	return c.Read(ctx, id, stores, func(r *segment.Reader) error { return r.Scan(want, fn) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/storeclient/placement"
@@ -286,13 +287,13 @@ func (ac *allClear) awaited() (names []string) {
 	if !ac.commits.current() {
 		return ac.staleCheck.unchecked()
 	}
-	oldest := uint32(math.MaxUint32)
+	oldest := ids.Fill(math.MaxUint32)
 	if at := slices.IndexFunc(ac.fills.list, (*fill).needsRound); at >= 0 {
 		oldest = ac.fills.list[at].Number
 	}
 	for s := range ac.segments.offers {
 		if s.offer.provisional {
-			oldest = min(oldest, s.offer.firstRun)
+			oldest = min(oldest, s.offer.firstFill)
 		}
 	}
 	if oldest == math.MaxUint32 || ac.rounds.offeredUpTo(oldest) > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -159,7 +160,7 @@ func (an *answers) awaitAnnouncements(vital bool) {
 func (an *answers) requireCurrent() { an.refusal = cmp.Or(an.uncheckedError(), an.refusal) }
 
 // awaitRuns makes the answer wait until the numbers of the runs up to this one are safe.
-func (an *answers) awaitRuns(number uint32) {
+func (an *answers) awaitRuns(number ids.Run) {
 	vital := int(number) > len(an.fills.announced())
 	an.awaitAnnouncements(vital)
 	if seq, _ := an.commits.unsafe(labels); vital {
@@ -169,14 +170,14 @@ func (an *answers) awaitRuns(number uint32) {
 
 // confirmRun makes a command's reply wait until the run that it began or ended is safe. If the mirrors are stalled, the
 // command is already on record, so the reply says that its outcome is unconfirmed.
-func (an *answers) confirmRun(number uint32) {
+func (an *answers) confirmRun(number ids.Run) {
 	if an.awaitRuns(number); errors.Is(an.refusal, errUnmirrored) {
 		an.refusal = errUnconfirmed
 	}
 }
 
 // findRun returns the run that a user names. Number 0 is the current one.
-func (an *answers) findRun(number uint32) (*run, error) {
+func (an *answers) findRun(number ids.Run) (*run, error) {
 	if r := currentOf(an.fills.runs); number == 0 && r != nil {
 		number = r.Number
 	}
@@ -192,7 +193,7 @@ func (an *answers) findRun(number uint32) (*run, error) {
 
 // findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of
 // which nodes know nothing.
-func (an *answers) findFill(number uint32) (*fill, error) {
+func (an *answers) findFill(number ids.Fill) (*fill, error) {
 	seq, firstUnsafe := an.commits.unsafe(0)
 	an.await(seq, uint64(number) >= firstUnsafe)
 	if f := an.fills.get(number); f != nil {

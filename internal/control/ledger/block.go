@@ -14,9 +14,9 @@ import (
 // blockKey names a block by its fill's number and its own.
 type blockKey [2]uint64
 
-func keyOf(run uint32, block uint64) blockKey { return blockKey{uint64(run), block} }
+func keyOf(fill ids.Fill, block uint64) blockKey { return blockKey{uint64(fill), block} }
 
-func (k blockKey) fill() uint32 { return uint32(k[0]) }
+func (k blockKey) fill() ids.Fill { return ids.Fill(k[0]) }
 
 func (k blockKey) block() uint64 { return k[1] }
 
@@ -78,7 +78,7 @@ func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sou
 			own := s.readable(slices.Index(s.Blocks, k))
 			if twice := own.Intersect(given); len(twice) > 0 {
 				twice.AddSet(source.Lost[k.fill()])
-				source.Lost = map[uint32]ids.Set{k.fill(): twice}
+				source.Lost = map[ids.Fill]ids.Set{k.fill(): twice}
 			}
 			given.AddSet(own)
 		}

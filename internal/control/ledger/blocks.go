@@ -118,7 +118,7 @@ func (bl *blocks) reopen(f *fill, b *block, why string) {
 	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s", run, number, why))
 	if archive != nil {
 		s := bl.segments.byID[*archive]
-		s.IDs, s.Lost = []ids.Set{decided}, map[uint32]packedSet{f.Number: {decided.Missing(b.Range())}}
+		s.IDs, s.Lost = []ids.Set{decided}, map[ids.Fill]packedSet{f.Number: {decided.Missing(b.Range())}}
 		bl.segments.save(s)
 		bl.fills.joinWork(s)
 	}

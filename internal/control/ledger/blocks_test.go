@@ -25,9 +25,9 @@ func TestADoubleDoesNotMakeUpForAMissingID(t *testing.T) {
 func TestBlocksCloseAtATrickleAndWithNoFurtherInput(t *testing.T) {
 	r := newRig(t, 2)
 	r.park(span(0, 100), 0, 1)
-	r.park([]api.Part{{Run: 1, Block: 1, IDs: ids.Of(ids.One(100))}}, 2, 3)
+	r.park([]api.Part{{Fill: 1, Block: 1, IDs: ids.Of(ids.One(100))}}, 2, 3)
 	r.drain(0, 1) // the results are in before the blocks' ranges are
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Blocks: []api.BlockCut{
 		{Block: 0, End: 100}, {Block: 1, First: 100, End: 101}, {Block: 2, First: 101, End: 101},
 	}}, r.clock)
 	r.must(err)
@@ -40,8 +40,8 @@ func TestBlocksCloseAtATrickleAndWithNoFurtherInput(t *testing.T) {
 func TestEmptyBlocksAndTheRunsEndDoNotHideAFullOne(t *testing.T) {
 	r := newRig(t, 2)
 	r.HoldStageTwo("op", true, r.clock)
-	r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{End: 100})}}, 0, 1)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: 4, Blocks: []api.BlockCut{
+	r.park([]api.Part{{Fill: 1, Block: 2, IDs: ids.Of(ids.Range{End: 100})}}, 0, 1)
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: 4, Blocks: []api.BlockCut{
 		{Block: 0}, {Block: 1}, {Block: 2, End: 100}, {Block: 3, First: 100, End: 100},
 	}}, r.clock)
 	r.must(err)
@@ -86,15 +86,15 @@ func TestBlockReportsMayRepeatButNotSkipOrOverlap(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(2, false)
 	r.cut(3, false)
-	next, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: 5, Blocks: []api.BlockCut{{Block: 4, First: 400, End: 500}}}, r.clock)
+	next, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: 5, Blocks: []api.BlockCut{{Block: 4, First: 400, End: 500}}}, r.clock)
 	if r.must(err); next != 3 || r.Runs()[0].Ended {
 		t.Fatalf("after a gap next is %d, and the run is %+v", next, r.Runs()[0])
 	}
-	_, err = r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: 3, First: 400, End: 300}}}, r.clock)
+	_, err = r.ReportBlocks(api.BlockReport{Fill: 1, Blocks: []api.BlockCut{{Block: 3, First: 400, End: 300}}}, r.clock)
 	if !errors.Is(err, api.ErrInvalid) {
 		t.Fatalf("a block that ends before it begins gave %v", err)
 	}
-	_, err = r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{{Block: 3, First: 299, End: 400}}}, r.clock)
+	_, err = r.ReportBlocks(api.BlockReport{Fill: 1, Blocks: []api.BlockCut{{Block: 3, First: 299, End: 400}}}, r.clock)
 	if r.must(err); r.blocks(1)[3].Range() != (ids.Range{First: 300, End: 400}) {
 		t.Fatalf("an overlapping block was recorded with %v", r.blocks(1)[3].Range())
 	}
@@ -111,8 +111,8 @@ func TestASecondRunStartsWhileTheFirstDrains(t *testing.T) {
 	r.cut(1, false)
 	r.end(1)
 	r.start("two")
-	r.park(append(span(0, 100), api.Part{Run: 2, IDs: ids.Of(ids.Range{End: 7})}), 0, 1)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 2, Ended: true, Total: 1, Blocks: []api.BlockCut{{End: 7}}}, r.clock)
+	r.park(append(span(0, 100), api.Part{Fill: 2, IDs: ids.Of(ids.Range{End: 7})}), 0, 1)
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 2, Ended: true, Total: 1, Blocks: []api.BlockCut{{End: 7}}}, r.clock)
 	r.must(err)
 	r.drain(0, 1)
 	if runs := r.Runs(); runs[0].Totals.Rejected != 100 || runs[1].Totals.Rejected != 7 {

@@ -26,7 +26,7 @@ type offer struct {
 	deadIn      uint32     // if it has dead time in a shaken block: the epoch in which that is to count
 	asked       uint64     // the serial at which that epoch began
 	deferred    []api.Part // see deferred.go
-	firstRun    uint32     // the oldest fill among its parts; set only if it is provisional
+	firstFill   ids.Fill   // the oldest fill among its parts; set only if it is provisional
 }
 
 // byBlock groups IDs by the block that they are in.
@@ -73,7 +73,7 @@ type claims struct {
 // undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
 // out, unless the offer may have returned from lost disks.
 func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
-	f := cl.fills.get(p.Run)
+	f := cl.fills.get(p.Fill)
 	free := p.IDs.Minus(f.claimed)
 	switch b := f.blocks[p.Block]; {
 	case b == nil || len(b.Dead.Set) == 0 || o.broughtBack:
@@ -89,12 +89,12 @@ func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
 // because all stores had offered their results by then. The exception is when an operator wrote off a store that the
 // block was waiting for.
 func (cl *claims) winnable(o *offer, p api.Part) ids.Set {
-	f, free := cl.fills.get(p.Run), cl.undecided(o, p)
+	f, free := cl.fills.get(p.Fill), cl.undecided(o, p)
 	switch {
 	case len(free) == 0 || f.takes(p.Block) || p.Block >= f.count():
 	case p.Grade == parcel.ProvisionalDead || f.isFreed(p.Block):
 		return nil
-	case f.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Run }):
+	case f.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Fill }):
 		return nil
 	}
 	return free
@@ -107,7 +107,7 @@ func (cl *claims) canWin(o *offer) bool {
 // canClaim reports whether every block in which an offer could win IDs is unfiled. It queues a filed one to be unfiled.
 func (cl *claims) canClaim(s *seg) bool {
 	return !slices.ContainsFunc(s.offer.parts, func(p api.Part) bool {
-		return cl.fills.get(p.Run).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Run, p.Block))
+		return cl.fills.get(p.Fill).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Fill, p.Block))
 	})
 }
 
@@ -115,7 +115,7 @@ func (cl *claims) canClaim(s *seg) bool {
 func (cl *claims) pendingIn(f *fill) bool {
 	for s := range cl.segments.offers {
 		canStillWin := func(p api.Part) bool {
-			return p.Run == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
+			return p.Fill == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
 		}
 		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
 			return true
@@ -127,7 +127,7 @@ func (cl *claims) pendingIn(f *fill) bool {
 // openOffer enters a buffer segment that the ledger has not seen before. If the segment names an unknown fill, it
 // returns nil and the segment is left on its store.
 func (cl *claims) openOffer(o api.Offer) *seg {
-	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.fills.get(p.Run) == nil }) {
+	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.fills.get(p.Fill) == nil }) {
 		return nil
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now}}
@@ -135,7 +135,7 @@ func (cl *claims) openOffer(o api.Offer) *seg {
 	if slices.ContainsFunc(o.Parts, api.Part.Provisional) {
 		s.offer.provisional, cl.lastProvisional = true, s.Order
 		cl.rounds.askAfter(s.Order)
-		s.offer.firstRun = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Run, b.Run) }).Run
+		s.offer.firstFill = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Fill, b.Fill) }).Fill
 	}
 	cl.segments.addOffer(s)
 	return s
@@ -191,22 +191,22 @@ func (cl *claims) winAll(offers []*offer) []byBlock {
 // win claims the free IDs in an offer's parts of one grade, and adds them to won. It updates each fill's claimed set
 // only once, since that set can be large.
 func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
-	byRun := map[uint32]ids.Set{}
+	byFill := map[ids.Fill]ids.Set{}
 	for _, p := range o.parts {
 		if p.Grade != grade {
 			continue
 		}
-		free, all := cl.winnable(o, p), byRun[p.Run]
+		free, all := cl.winnable(o, p), byFill[p.Fill]
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
 		if len(free) > 0 && !cl.noteProvisional(p, free, o.deadIn) {
-			won.add(keyOf(p.Run, p.Block), free)
+			won.add(keyOf(p.Fill, p.Block), free)
 			all.AddSet(free)
-			byRun[p.Run] = all
+			byFill[p.Fill] = all
 		}
 	}
-	for number, all := range byRun {
+	for number, all := range byFill {
 		cl.add(cl.fills.get(number), all)
 		cl.noteCoverable(cl.fills.get(number), grade, all)
 	}
@@ -218,16 +218,16 @@ func (cl *claims) accept(s *seg, won byBlock) {
 		return
 	}
 	for _, p := range s.offer.parts {
-		if lost := p.IDs.Minus(won[keyOf(p.Run, p.Block)]); len(lost) > 0 {
+		if lost := p.IDs.Minus(won[keyOf(p.Fill, p.Block)]); len(lost) > 0 {
 			if s.Lost == nil {
-				s.Lost = map[uint32]packedSet{}
+				s.Lost = map[ids.Fill]packedSet{}
 			}
 			if p.IDs = lost; cl.hidden(s.offer, p) || cl.forestalled(s.offer, p, s.holders()) {
 				cl.deletions.markForGood(s.id)
 			}
-			all := s.Lost[p.Run]
+			all := s.Lost[p.Fill]
 			all.AddSet(lost)
-			s.Lost[p.Run] = all
+			s.Lost[p.Fill] = all
 		}
 	}
 	if s.Blocks, s.WonSum = won.keys(), won.sum(); len(won) == 0 {
@@ -253,11 +253,11 @@ func (cl *claims) makeWay(won byBlock) {
 func (cl *claims) dismiss(s *seg, o *offer) {
 	holders := s.holders()
 	needed := func(p api.Part) bool {
-		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Run, p.Block))
+		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Fill, p.Block))
 	}
 	forGood := func(p api.Part) bool { return cl.hidden(o, p) || cl.forestalled(o, p, holders) }
 	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
-		return needed(p) || cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
+		return needed(p) || cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
 	}
 	inQuestion := func() bool {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
@@ -279,8 +279,8 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 
 // forestalled reports whether a part has lost to a verdict that did not wait for its stores, or its block was freed without it.
 func (cl *claims) forestalled(o *offer, p api.Part, holders []*store) bool {
-	f := cl.fills.get(p.Run)
-	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Run })
+	f := cl.fills.get(p.Fill)
+	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Fill })
 	tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
 	mayBeBetter := f.Doubted.Has(p.Block) && (!f.Itemised.Has(p.Block) || f.beats(p))
 	return p.Grade != parcel.ProvisionalDead && (tooLate || overruled && mayBeBetter)
@@ -291,8 +291,8 @@ func (cl *claims) resultAtRisk(p api.Part) bool {
 	if p.Grade == parcel.ProvisionalDead {
 		return false
 	}
-	if w := cl.fills.get(p.Run).open[p.Block]; w != nil {
+	if w := cl.fills.get(p.Fill).open[p.Block]; w != nil {
 		return slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind != segment.Buffer && s.danger > leaving })
 	}
-	return !cl.fills.get(p.Run).takes(p.Block) && cl.deletions.archived(keyOf(p.Run, p.Block), p.IDs) == notYet
+	return !cl.fills.get(p.Fill).takes(p.Block) && cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
 }

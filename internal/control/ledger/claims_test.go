@@ -130,7 +130,7 @@ func TestAnotherLedgersStoreIsRefused(t *testing.T) {
 
 func TestUnsortedIDsAreRefused(t *testing.T) {
 	r := newRig(t, 2)
-	parts := []api.Part{{Run: 1, IDs: ids.Set{{First: 5, End: 9}, {First: 0, End: 7}}}}
+	parts := []api.Part{{Fill: 1, IDs: ids.Set{{First: 5, End: 9}, {First: 0, End: 7}}}}
 	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Offers: []api.Offer{{Parts: parts}}}, r.clock)
 	if !errors.Is(err, api.ErrInvalid) {
 		t.Fatalf("got %v, want invalid", err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -45,8 +46,8 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 }
 
 // StopOnce is StopRun under Once. Only the run's number is remembered, since its beam profile can be large.
-func (l *Ledger) StopOnce(token, who string, number uint32, now time.Time) (api.Run, error) {
-	stopped, err := Once(l, token, func() (uint32, error) {
+func (l *Ledger) StopOnce(token, who string, number ids.Run, now time.Time) (api.Run, error) {
+	stopped, err := Once(l, token, func() (ids.Run, error) {
 		run, err := l.StopRun(who, number, now)
 		return run.Number, err
 	})

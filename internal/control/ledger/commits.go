@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
@@ -34,19 +35,19 @@ type mirrorRecord struct {
 	Breaks []recoveryBreak     `json:"breaks,omitempty"`
 }
 
-// recoveryBreak is a recovery that went on without some commits. Those may have used the run numbers from Run on, in
+// recoveryBreak is a recovery that went on without some commits. Those may have used the fill numbers from Fill on, in
 // segments that were named in terms up to Term.
 type recoveryBreak struct {
-	Term uint64 `json:"term"`
-	Run  uint32 `json:"run"`
+	Term uint64   `json:"term"`
+	Fill ids.Fill `json:"run"`
 }
 
-// unsafeChange is a commit that users may not be shown yet. It changed the decisions of fill Run, from Block on. If Run
+// unsafeChange is a commit that users may not be shown yet. It changed the decisions of fill Fill, from Block on. If Fill
 // is 0 the commit made an announcement, and Block is the number of the new run, or noRun.
 type unsafeChange struct {
-	Seq   uint64 `json:"seq"`
-	Run   uint32 `json:"run,omitempty"`
-	Block uint64 `json:"block,omitempty"`
+	Seq   uint64   `json:"seq"`
+	Fill  ids.Fill `json:"run,omitempty"`
+	Block uint64   `json:"block,omitempty"`
 }
 
 const (
@@ -93,9 +94,9 @@ func (cm *commits) nextCommit() uint64 {
 // noteDecision holds back answers about a fill, from the given block on, until the next commit is safe.
 func (cm *commits) noteDecision(k blockKey) {
 	change := unsafeChange{cm.nextCommit(), k.fill(), k.block()}
-	for i := len(cm.Unsafe) - 1; i >= 0 && (cm.Unsafe[i].Seq == change.Seq || len(cm.Unsafe) >= maxUnsafe && change.Run != 0); i-- {
-		if cm.Unsafe[i].Run == change.Run {
-			cm.Unsafe[i] = unsafeChange{change.Seq, change.Run, min(cm.Unsafe[i].Block, change.Block)}
+	for i := len(cm.Unsafe) - 1; i >= 0 && (cm.Unsafe[i].Seq == change.Seq || len(cm.Unsafe) >= maxUnsafe && change.Fill != 0); i-- {
+		if cm.Unsafe[i].Fill == change.Fill {
+			cm.Unsafe[i] = unsafeChange{change.Seq, change.Fill, min(cm.Unsafe[i].Block, change.Block)}
 			return
 		}
 	}
@@ -108,13 +109,13 @@ func (cm *commits) announce(run uint64) { cm.noteDecision(blockKey{0, run}) }
 
 // unannounced reports whether a commit made an announcement that is not safe yet.
 func (cm *commits) unannounced(seq uint64) bool {
-	return slices.ContainsFunc(cm.Unsafe, func(c unsafeChange) bool { return c.Run == 0 && c.Seq == seq })
+	return slices.ContainsFunc(cm.Unsafe, func(c unsafeChange) bool { return c.Fill == 0 && c.Seq == seq })
 }
 
 // unsafe returns the last unsafe commit that changed a fill, and the first block that any unsafe commit changed.
-func (cm *commits) unsafe(run uint32) (seq, block uint64) {
+func (cm *commits) unsafe(fill ids.Fill) (seq, block uint64) {
 	for _, c := range cm.Unsafe {
-		if c.Run == run {
+		if c.Fill == fill {
 			if seq == 0 || c.Block < block {
 				block = c.Block
 			}
@@ -135,10 +136,10 @@ func (cm *commits) beginEra(snapshot func() mirror.Snapshot) {
 	cm.nextCommit()
 }
 
-// mayBeLostRun reports whether a segment may be of a run that a recovery has lost, and not of the one that has its
+// mayBeLostFill reports whether a segment may be of a fill that a recovery has lost, and not of the one that has its
 // number now.
-func (cm *commits) mayBeLostRun(name uint64, run uint32) bool {
-	return slices.ContainsFunc(cm.Breaks, func(b recoveryBreak) bool { return name>>termShift <= b.Term && run >= b.Run })
+func (cm *commits) mayBeLostFill(name uint64, fill ids.Fill) bool {
+	return slices.ContainsFunc(cm.Breaks, func(b recoveryBreak) bool { return name>>termShift <= b.Term && fill >= b.Fill })
 }
 
 // resumeAfter numbers a recovered ledger's commits after the newest one that any store has heard of. tied means that
@@ -189,7 +190,7 @@ func (cm *commits) tick(now time.Time) {
 // number assigns the next commit its position in the mirrors.
 func (cm *commits) number(runs int) {
 	if cm.current() && len(cm.dirty) > 0 {
-		cm.At.Seq, cm.At.Term, cm.At.Run = cm.nextCommit(), cm.head.Term, uint32(runs)
+		cm.At.Seq, cm.At.Term, cm.At.Run = cm.nextCommit(), cm.head.Term, ids.Run(runs)
 	}
 }
 

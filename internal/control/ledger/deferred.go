@@ -9,11 +9,12 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
-func blockOf(p api.Part) blockKey { return keyOf(p.Run, p.Block) }
+func blockOf(p api.Part) blockKey { return keyOf(p.Fill, p.Block) }
 
 // idle reports whether a buffer segment is on record only for its deferred verdicts. Its Lost then has all its IDs.
 func (s *seg) idle() bool { return len(s.Deferred) > 0 && s.WonSum == 0 }
@@ -47,7 +48,7 @@ func (sg *segments) keepDeferred(old *seg, judged byBlock) {
 // deferInDoubt makes an offer's verdicts that lack boards count as dead time, in the blocks that are in doubt.
 func (cl *claims) deferInDoubt(o *offer) {
 	for i, p := range o.parts {
-		f := cl.fills.get(p.Run)
+		f := cl.fills.get(p.Fill)
 		if p.Grade == parcel.Firm || p.Grade == parcel.ProvisionalDead || !f.InDoubt.Has(p.Block) || !cl.members.stillLacking(f) {
 			continue
 		}
@@ -59,7 +60,7 @@ func (cl *claims) deferInDoubt(o *offer) {
 // unclaimed is the rest of some parts, without the IDs that have been won.
 func (cl *claims) unclaimed(parts []api.Part) (rest []api.Part) {
 	for _, p := range parts {
-		if p.IDs = p.IDs.Minus(cl.fills.get(p.Run).claimed); len(p.IDs) > 0 {
+		if p.IDs = p.IDs.Minus(cl.fills.get(p.Fill).claimed); len(p.IDs) > 0 {
 			rest = append(rest, p)
 		}
 	}
@@ -70,7 +71,7 @@ func (cl *claims) unclaimed(parts []api.Part) (rest []api.Part) {
 func (cl *claims) noteDeferred(parts []api.Part) {
 	for i, p := range parts {
 		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q api.Part) bool { return blockOf(q) == blockOf(p) }) {
-			run, block := cl.fills.get(p.Run).place(p.Block)
+			run, block := cl.fills.get(p.Fill).place(p.Block)
 			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("run %d, block %d: events that lack boards are dead time while their whole results may return; "+
 				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", run, block))
 		}
@@ -91,7 +92,7 @@ func (cl *claims) resumeDeferred() {
 		}
 		o := &offer{broughtBack: true}
 		for _, p := range cl.unclaimed(s.Deferred) {
-			if k := blockOf(p); cl.fills.get(p.Run).InDoubt.Has(p.Block) || waiting[k] || !cl.volumes.unfiled(k) {
+			if k := blockOf(p); cl.fills.get(p.Fill).InDoubt.Has(p.Block) || waiting[k] || !cl.volumes.unfiled(k) {
 				o.deferred = append(o.deferred, p)
 			} else {
 				o.parts = append(o.parts, p)
@@ -146,7 +147,7 @@ func (cl *claims) resume(old *seg, deferred []api.Part, won byBlock) {
 // without is the record of a buffer segment in which some IDs no longer count, and which has nothing to judge.
 func (s *seg) without(judged byBlock) segRecord {
 	r := segRecord{Order: s.Order}
-	r.Lost, r.Deferred = map[uint32]packedSet{}, s.Deferred
+	r.Lost, r.Deferred = map[ids.Fill]packedSet{}, s.Deferred
 	maps.Copy(r.Lost, s.Lost)
 	for k, set := range judged {
 		r.Lost[k.fill()] = packedSet{union(r.Lost[k.fill()].Clone(), set)}

@@ -136,11 +136,11 @@ func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
 		o.Parts = dl.fills.locate(o.Parts)
 	}
 	for _, p := range o.Parts {
-		if dl.commits.mayBeLostRun(o.Segment.Name, p.Run) {
+		if dl.commits.mayBeLostFill(o.Segment.Name, p.Fill) {
 			return wanting
 		}
 		if p.Grade != parcel.ProvisionalDead {
-			verdict = max(verdict, dl.archived(keyOf(p.Run, p.Block), p.IDs))
+			verdict = max(verdict, dl.archived(keyOf(p.Fill, p.Block), p.IDs))
 		}
 	}
 	return verdict

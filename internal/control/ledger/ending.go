@@ -38,7 +38,7 @@ type endings struct {
 // the ledger still lacks.
 func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, error) {
 	en.now = now
-	f, err := en.answers.findFill(report.Run)
+	f, err := en.answers.findFill(report.Fill)
 	if err != nil {
 		return 0, err
 	}

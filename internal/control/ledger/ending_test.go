@@ -33,10 +33,10 @@ func TestARunReachesAsFarAsAnyResultWhateverTheReadoutsRemember(t *testing.T) {
 			r.drain(0, 1)
 			r.park(span(150, 210), 2) // its other copy is lost
 			r.park(span(230, 250), 0, 1)
-			report.Run, report.Ended = 1, true
+			report.Fill, report.Ended = 1, true
 			_, err := r.ReportBlocks(report, r.clock)
 			r.must(err)
-			if r.elect(); r.Runs()[0].Ended || !r.Orders().Run.Ended {
+			if r.elect(); r.Runs()[0].Ended || !r.Orders().Fill.Ended {
 				t.Fatal("the run's end is told before the stores are asked, or kept from the readouts")
 			}
 			r.drain(0, 1)

@@ -164,7 +164,7 @@ func (fi *filing) holdBack(stretches []stretch) []stretch {
 
 // gather makes the manifest of a range of closed blocks. It returns nil if one of their archives needs repair.
 func (fi *filing) gather(f *fill, blocks ids.Range) *manifest {
-	m := &manifest{Version: manifestVersion, Run: f.Run}
+	m := &manifest{Version: manifestVersion, Fill: f.Fill}
 	for number := blocks.First; number < blocks.End; number++ {
 		b := filedBlock{block: *f.blocks[number]}
 		if !b.closed() {

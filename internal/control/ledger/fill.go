@@ -92,7 +92,7 @@ type fill struct {
 }
 
 type fillRecord struct {
-	api.Run // its first run
+	api.Fill // its first run
 	origin
 	Schedule api.Schedule `json:"schedule,omitzero"`
 	// StopNs is the beam time by the clock at which the fill was told to stop.

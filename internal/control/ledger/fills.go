@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -25,13 +26,13 @@ func (fs *fills) add(record fillRecord) *fill {
 		blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{},
 	}
 	fs.list = append(fs.list, f)
-	fs.addRun(runRecord{Number: f.Number, Fill: f.Number, Menu: f.Menu, origin: f.origin})
+	fs.addRun(runRecord{Number: f.Number.FirstRun(), Fill: f.Number, Menu: f.Menu, origin: f.origin})
 	return f
 }
 
 // get returns the fill with this number, or nil.
-func (fs *fills) get(number uint32) *fill {
-	if at, found := slices.BinarySearchFunc(fs.list, number, func(f *fill, number uint32) int { return cmp.Compare(f.Number, number) }); found {
+func (fs *fills) get(number ids.Fill) *fill {
+	if at, found := slices.BinarySearchFunc(fs.list, number, func(f *fill, number ids.Fill) int { return cmp.Compare(f.Number, number) }); found {
 		return fs.list[at]
 	}
 	return nil
@@ -40,7 +41,7 @@ func (fs *fills) get(number uint32) *fill {
 func (fs *fills) newest() *fill { return fs.get(fs.newestNumber()) }
 
 // newestNumber is the number of the newest fill, or 0 if there has been none.
-func (fs *fills) newestNumber() uint32 {
+func (fs *fills) newestNumber() ids.Fill {
 	if len(fs.list) == 0 {
 		return 0
 	}

@@ -143,7 +143,7 @@ func TestAResultPastTheEndOfAFreedRunIsDecidedInALateRun(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
 	r.members.stores[5].Overruled = 1
-	r.park([]api.Part{{Run: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+	r.park([]api.Part{{Fill: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 	r.drainLate()
 	r.wantStates(api.Complete, api.Complete, api.Complete)
 	r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310})

@@ -24,7 +24,7 @@ func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
 	}{
 		"IDs that the block lacks": {parts: span(30, 50)},
 		"a block past the end":     {parts: span(200, 210)},
-		"an empty block":           {parts: []api.Part{{Run: 1, Block: 1, IDs: ids.Of(ids.One(100))}}},
+		"an empty block":           {parts: []api.Part{{Fill: 1, Block: 1, IDs: ids.Of(ids.One(100))}}},
 		"a destroyed archive":      {parts: span(40, 50), destroy: true},
 	} {
 		for filed, volumeBlocks := range map[string]int{"filed": 1, "not filed": 100} {
@@ -33,7 +33,7 @@ func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
 				r.config.VolumeBlocks = volumeBlocks
 				r.elect()
 				r.park(span(40, 100), 0, 1)
-				_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 100}}}, r.clock)
+				_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 100}}}, r.clock)
 				r.must(err)
 				if r.drain(0, 1); c.destroy {
 					r.silence(0, 1)
@@ -91,7 +91,7 @@ func TestAManifestThatARecoveryMayHaveLostIsKept(t *testing.T) {
 
 func TestASegmentOfAnUnknownRunIsLeftAlone(t *testing.T) {
 	r := newRig(t, 2)
-	stranger := r.park([]api.Part{{Run: 7, IDs: ids.Of(ids.One(0))}}, 0, 1)
+	stranger := r.park([]api.Part{{Fill: 7, IDs: ids.Of(ids.One(0))}}, 0, 1)
 	r.pass(10 * time.Second)
 	r.wantOn(stranger, 0, 1)
 }
@@ -356,7 +356,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 func TestASegmentWinsAnIDOnceThoughItHasItInTwoBlocks(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(2, false)
-	r.park(append(span(0, 100), api.Part{Run: 1, Block: 1, IDs: ids.Of(ids.One(99))}), 0, 1)
+	r.park(append(span(0, 100), api.Part{Fill: 1, Block: 1, IDs: ids.Of(ids.One(99))}), 0, 1)
 	r.pass(time.Second)
 	r.wantWinners(1)
 }
@@ -368,7 +368,7 @@ func TestAStoreThatWasNotWaitedForLeavesACompleteLastBlockAsItIs(t *testing.T) {
 		r.elect() // the manifest must be fetched, while the offer waits
 		r.pass(time.Second)
 		r.members.stores[5].Overruled = 1
-		r.park([]api.Part{{Run: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+		r.park([]api.Part{{Fill: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 		r.drainLate()
 		r.wantStates(api.Complete, api.Complete, api.Complete)
 		if runs := r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310}); runs[1].Totals.Rejected != 10 {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -40,13 +41,13 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 
 // beyond returns a readout that knows of a fill which a ledger lacks, or "".
 func (k knownRuns) beyond(fs *fills) (readout string) {
-	newest := api.Epoch{Run: fs.newestNumber()}
-	if newest.Run > 0 {
+	newest := api.Epoch{Fill: fs.newestNumber()}
+	if newest.Fill > 0 {
 		newest.StartNs = fs.newest().Start.UnixNano()
 	}
 	for _, name := range slices.Sorted(maps.Keys(k)) {
 		e := k[name]
-		if e.Ended = 0; e.Run > k[readout].Run && e.Run <= maxRuns && newest.Lacks(e) {
+		if e.Ended = 0; e.Fill > k[readout].Fill && e.Fill <= maxRuns && newest.Lacks(e) {
 			readout = name
 		}
 	}
@@ -57,24 +58,24 @@ func (k knownRuns) beyond(fs *fills) (readout string) {
 func (k knownRuns) refuseGoingBack(fs *fills) error {
 	if readout := k.beyond(fs); readout != "" {
 		return api.ErrConflict.With("%s has taken a run %d of which control has no record; bring back the stores' disks and run `kestrel recover`, "+
-			"or go on without that run with `kestrel recover --lose-data`", readout, k[readout].Run)
+			"or go on without that run with `kestrel recover --lose-data`", readout, k[readout].Fill)
 	}
 	return nil
 }
 
 // passKnownRuns uses up the numbers of the fills that only readouts know of, and then those up to the given one.
-func (r *recovery) passKnownRuns(known knownRuns, upTo uint32) {
+func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 	for {
 		readout, number := known.beyond(r.fills), r.fills.nextNumber()
 		if readout == "" && number > upTo {
 			return
 		}
-		lost := api.Run{Number: number, Ended: true}
-		if e := known[readout]; e.Run == number { // readouts take orders only from a ledger that knows their fill
+		lost := api.Fill{Number: ids.Fill(number), Period: api.Period{Ended: true}}
+		if e := known[readout]; e.Fill.FirstRun() == number { // readouts take orders only from a ledger that knows their fill
 			lost.Start = time.Unix(0, e.StartNs).UTC()
 		}
-		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: startedByUnknown}, Run: lost}))
-		if other := known[readout].Run; other < number && number > upTo { // it obeys only a later fill
+		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: startedByUnknown}, Fill: lost}))
+		if other := known[readout].Fill; other.FirstRun() < number && number > upTo { // it obeys only a later fill
 			r.history.record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
 		} else {
 			r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
@@ -90,18 +91,18 @@ func (f *fill) lost() bool { return f.StartedBy == startedByUnknown && f.Block =
 // goOnWithout records that a silent store may hold runs under numbers that are about to be used.
 func (r *recovery) goOnWithout(name string) {
 	if m := r.members.byName[name]; !m.Emptied {
-		m.LostFrom = cmp.Or(m.LostFrom, r.fills.nextNumber())
+		m.LostFrom = cmp.Or(m.LostFrom, ids.Fill(r.fills.nextNumber()))
 		r.members.save(m)
 		r.orders.revise()
 	}
 }
 
-// keepIfOfLostRun reports whether a buffer segment is of a run that a recovery has lost, and keeps it if so. That goes
-// on record, since nothing in the segment tells it from those of another run of that number.
-func (dl *deletions) keepIfOfLostRun(st *store, o api.Offer) bool {
+// keepIfOfLostFill reports whether a buffer segment is of a fill that a recovery has lost, and keeps it if so. That goes
+// on record, since nothing in the segment tells it from those of another fill of that number.
+func (dl *deletions) keepIfOfLostFill(st *store, o api.Offer) bool {
 	lost := func(p api.Part) bool {
-		f := dl.fills.get(p.Run)
-		return st.LostFrom > 0 && p.Run >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
+		f := dl.fills.get(p.Fill)
+		return st.LostFrom > 0 && p.Fill >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
 	}
 	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
 		return false
@@ -117,13 +118,13 @@ func (r *recovery) catchUp(loseData bool) error {
 		return r.known.refuseGoingBack(r.fills)
 	}
 	readout := r.known.beyond(r.fills)
-	r.commits.markStale(fmt.Sprintf("%s knows of run %d", readout, r.known[readout].Run))
+	r.commits.markStale(fmt.Sprintf("%s knows of run %d", readout, r.known[readout].Fill))
 	return nil
 }
 
 // firstForgotten is the first run that the stale ledger has told users of and that the ledger found in a mirror lacks,
 // or 0. There is one if an earlier release, which keeps no mirror, has gone on from a backup.
-func (r *recovery) firstForgotten(found *Ledger) uint32 {
+func (r *recovery) firstForgotten(found *Ledger) ids.Run {
 	for _, own := range r.fills.announced() {
 		if other := found.fills.run(own.Number); other == nil || !found.commits.Lossy && !other.fill.Start.Equal(own.fill.Start) {
 			return own.Number

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/api"
@@ -67,8 +68,8 @@ func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
 		if r.Orders().Epoch().Lacks(beat.Knows) {
 			t.Errorf("with a disk that is %s, a readout at %+v refuses orders of %+v", disk, beat.Knows, r.Orders().Epoch())
 		}
-		if run := r.start("three"); run.Number != 3 {
-			t.Errorf("with a disk that is %s, the next run is number %d", disk, run.Number)
+		if fill := r.start("three"); fill.Number != 3 {
+			t.Errorf("with a disk that is %s, the next run is number %d", disk, fill.Number)
 		}
 	}
 }
@@ -115,10 +116,10 @@ func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) 
 	}
 	r.start("two")
 	parts := span(0, blockIDs)
-	parts[0].Run = 2
+	parts[0].Fill = 2
 	r.park(parts, 0, 1)
 	for range 2 {
-		_, err := r.ReportBlocks(api.BlockReport{Run: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+		_, err := r.ReportBlocks(api.BlockReport{Fill: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
 		r.must(err)
 		r.drain(0, 1)
 	}
@@ -136,7 +137,7 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		r := newRig(t, 2)
 		r.finish()
 		parts := span(0, blockIDs)
-		parts[0].Run = 2
+		parts[0].Fill = 2
 		lost, holders := segment.ID{Kind: segment.Buffer, Name: 1 << 50, Bytes: 1}, []int{1, 3}
 		for _, d := range r.disks {
 			d.silent = d.node.Rack == 2 || d.node.Index%2 == 1 && away || d.node.Index == 3
@@ -166,7 +167,7 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		}
 		r.park(parts, 1, 3)
 		for range 2 {
-			_, err := r.ReportBlocks(api.BlockReport{Run: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+			_, err := r.ReportBlocks(api.BlockReport{Fill: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
 			r.must(err)
 			r.drain(0, 1)
 		}
@@ -186,12 +187,12 @@ func TestWhatIsLeftOfALostRunIsKeptAndMakesNoLateRun(t *testing.T) {
 	rollBack()
 	r.restore(nil)
 	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
-	beat.Leftovers = []uint32{2}
+	beat.Leftovers = []ids.Fill{2}
 	if r.Heard(&beat, r.clock); len(r.Orders().Late) > 0 || !slices.Equal(r.Orders().Lost, beat.Leftovers) {
 		t.Errorf("the late fills are %+v, and the lost ones %v", r.Orders().Late, r.Orders().Lost)
 	}
 	parts := span(0, blockIDs)
-	parts[0].Run = 2
+	parts[0].Fill = 2
 	parked := segment.ID{Kind: segment.Buffer, Name: 1 << 50, Bytes: 1}
 	r.write(parked, parts, 0, 1)
 	if r.pass(time.Minute); len(r.Runs()) != 2 {

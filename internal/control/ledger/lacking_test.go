@@ -18,7 +18,7 @@ func TestARunKeepsAReadoutsWordThatItLackedEvents(t *testing.T) {
 	r.park(span(0, 700), 0, 1)
 	r.drain(0, 1)
 	r.pass(3 * time.Second)
-	beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Lacked: map[uint32]ids.Set{1: {{First: 5, End: 9}, {First: 650, End: 651}}, 9: {{End: 900}}}}
+	beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Lacked: map[ids.Fill]ids.Set{1: {{First: 5, End: 9}, {First: 650, End: 651}}, 9: {{End: 900}}}}
 	if r.NoteLacking(&beat, r.clock); slices.ContainsFunc(r.Runs(), func(run api.RunInfo) bool { return !run.Drained || run.Lacking != nil }) {
 		t.Fatalf("a finished run of whole events has changed: %+v", r.Runs())
 	}

@@ -89,7 +89,7 @@ func (f *fill) lateRuns() (late []runRecord) {
 func (fs *fills) locate(parts []api.Part) []api.Part {
 	located := make([]api.Part, 0, len(parts))
 	for _, p := range parts {
-		if f := fs.get(p.Run); f != nil {
+		if f := fs.get(p.Fill); f != nil {
 			located = f.appendLocated(located, p)
 		} else {
 			located = append(located, p)
@@ -101,7 +101,7 @@ func (fs *fills) locate(parts []api.Part) []api.Part {
 func (f *fill) appendLocated(located []api.Part, p api.Part) []api.Part {
 	place := func(span ids.Range, block uint64) {
 		if own := p.IDs.Within(span); len(own) > 0 {
-			located, p.IDs = append(located, api.Part{Run: p.Run, Block: block, IDs: own, Grade: p.Grade}), p.IDs.Minus(own)
+			located, p.IDs = append(located, api.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade}), p.IDs.Minus(own)
 		}
 	}
 	for _, g := range f.Gaps {

@@ -21,7 +21,7 @@ func (r *rig) drainLate() {
 // finishedAt has run 1 end and drain at an ID, which may lie within a block.
 func finishedAt(t *testing.T, end uint64) *rig {
 	r := newRig(t, 2)
-	report := api.BlockReport{Run: 1, Ended: true, Front: api.Front{NextID: end, BeamNs: int64(end) * 1e9 / blockIDs}}
+	report := api.BlockReport{Fill: 1, Ended: true, Front: api.Front{NextID: end, BeamNs: int64(end) * 1e9 / blockIDs}}
 	for _, p := range span(0, end) {
 		report.Total++
 		report.Blocks = append(report.Blocks, api.BlockCut{Block: p.Block, First: p.IDs[0].First, End: p.IDs[0].End, Menu: "v1"})
@@ -44,7 +44,7 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 		"within the last block":   {150, span(150, 420), 4, 1e9},
 		"incomplete":              {200, graded(parcel.ProvisionalIncomplete, span(200, 420)), 3, 2e9},
 		"dead time":               {200, provisional(span(200, 420)), 3, 2e9},
-		"marked in another way":   {200, []api.Part{{Run: 1, IDs: ids.Of(ids.Range{First: 100, End: 420})}}, 1, 2e9},
+		"marked in another way":   {200, []api.Part{{Fill: 1, IDs: ids.Of(ids.Range{First: 100, End: 420})}}, 1, 2e9},
 		"in a fill without block": {0, span(0, 420), 5, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestALateRunStaysOpenWhileADispatcherHasMoreForIt(t *testing.T) {
 	r.park(span(200, 250), 4, 5)
 	for range 4 * lateQuiet / time.Second {
 		r.pass(time.Second)
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{NextID: 400}}, r.clock)
+		_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{NextID: 400}}, r.clock)
 		r.must(err)
 	}
 	r.park(span(250, 400), 4, 5)

@@ -17,7 +17,7 @@ import (
 type unconfirmedChange struct {
 	Seq    uint64       `json:"seq"`
 	Term   uint64       `json:"term"`
-	Fill   uint32       `json:"fill"`
+	Fill   ids.Fill     `json:"fill"`
 	Before api.Schedule `json:"before"`
 }
 

@@ -20,7 +20,7 @@ func (r *rig) mask(board int, masked bool) api.Mask {
 func (r *rig) beamTime() time.Duration { return r.clock.Sub(r.Orders().Open[0].Start) }
 
 func (r *rig) report(report api.BlockReport) {
-	report.Run = 1
+	report.Fill = 1
 	_, err := r.ReportBlocks(report, r.clock)
 	r.must(err)
 }

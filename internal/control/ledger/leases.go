@@ -178,7 +178,7 @@ func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
 	if !ok {
 		return nil, nil
 	}
-	out := &api.Task{Kind: api.Archive, Run: f.Number, Block: number, Cut: f.block(number).BlockCut, Gone: gone}
+	out := &api.Task{Kind: api.Archive, Fill: f.Number, Block: number, Cut: f.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
 	inputs, out.Inputs = f.open[number].sources(t.block, func(s *seg) bool { return len(s.IDs) > 0 })
 	return out, inputs

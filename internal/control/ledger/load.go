@@ -133,7 +133,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 
 // ofKey returns the fill whose number follows the key's prefix, or nil.
 func (fs *fills) ofKey(key, prefix string) *fill {
-	var number uint32
+	var number ids.Fill
 	if _, err := fmt.Sscanf(key[len(prefix):], "%x", &number); err != nil {
 		return nil
 	}
@@ -153,7 +153,7 @@ func (fs *fills) loadRun(_ string, record *runRecord) error {
 	switch {
 	case f == nil || record.Number > maxRuns:
 		return errOutOfPlace
-	case record.Number == record.Fill && record.First == 0 && !record.Late:
+	case record.Number == record.Fill.FirstRun() && record.First == 0 && !record.Late:
 		known.runRecord = *record
 	case known != nil || record.Number < f.lastRun().Number || record.First < f.lastRun().First:
 		return errOutOfPlace
@@ -174,12 +174,12 @@ func (fs *fills) loadClaimed(key string, claimed *packedSet) error {
 }
 
 func (fs *fills) loadReach(key string, end *uint64) error {
-	var run uint32
+	var fill ids.Fill
 	var number uint64
-	if _, err := fmt.Sscanf(key[len(reachPrefix):], "%x/%x", &run, &number); err != nil || fs.get(run) == nil {
+	if _, err := fmt.Sscanf(key[len(reachPrefix):], "%x/%x", &fill, &number); err != nil || fs.get(fill) == nil {
 		return errOutOfPlace
 	}
-	fs.get(run).reach[number] = *end
+	fs.get(fill).reach[number] = *end
 	return nil
 }
 

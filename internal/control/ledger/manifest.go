@@ -21,7 +21,7 @@ const manifestVersion = 1
 
 type manifest struct {
 	Version int          `json:"version"`
-	Run     api.Run      `json:"run"`
+	Fill    api.Fill     `json:"run"`
 	Blocks  []filedBlock `json:"blocks"`
 }
 
@@ -42,7 +42,7 @@ func (m *manifest) encode() []byte {
 
 // sum is a checksum of the blocks, which does not depend on where their archives are.
 func (m *manifest) sum() uint64 {
-	sum := uint64(m.Run.Start.UnixNano())
+	sum := uint64(m.Fill.Start.UnixNano())
 	for i := range m.Blocks {
 		sum = crc64.Update(sum, sumTable, mustJSON(&m.Blocks[i].block))
 	}

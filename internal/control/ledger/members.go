@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
@@ -29,24 +30,24 @@ type memberRecord struct {
 	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	// A sweep of all stores clears it.
-	Boot      uint64 `json:"boot,omitempty"`
-	Unsettled uint32 `json:"unsettled,omitempty"`
+	Boot      uint64   `json:"boot,omitempty"`
+	Unsettled ids.Fill `json:"unsettled,omitempty"`
 	// Untied means that the store's last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
 	Untied bool `json:"untied,omitempty"`
 	// Changed is the fill that was newest when the store last started with an empty or old disk.
-	Changed uint32 `json:"changed,omitempty"`
+	Changed ids.Fill `json:"changed,omitempty"`
 	// Overruled is the fill that was newest when an operator last wrote the store off while verdicts were waiting for
 	// it.
-	Overruled uint32 `json:"overruled,omitempty"`
+	Overruled ids.Fill `json:"overruled,omitempty"`
 	// Returned is the fill that was newest when the store was taken back after a write-off. It is cleared once the
 	// store has offered all that it holds, and BroughtBack then lists those of its offers that are still undecided.
-	Returned    uint32       `json:"returned,omitempty"`
+	Returned    ids.Fill     `json:"returned,omitempty"`
 	BroughtBack []segment.ID `json:"brought_back,omitempty"`
 	// LostFrom is the first run number that was free when a recovery went on without a word from the store. What it
 	// returns with under such a number is of a lost run. It is cleared like Returned.
-	LostFrom uint32 `json:"lost_from,omitempty"`
-	Silent   bool   `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
-	Emptied  bool   `json:"emptied,omitempty"` // it is retired and can be switched off, or has not called since it was
+	LostFrom ids.Fill `json:"lost_from,omitempty"`
+	Silent   bool     `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
+	Emptied  bool     `json:"emptied,omitempty"` // it is retired and can be switched off, or has not called since it was
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
 	Keeps bool `json:"keeps,omitempty"`
 	whereabouts
@@ -137,9 +138,9 @@ func (ms *members) notice() time.Duration {
 	return 600*time.Millisecond + api.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
 }
 
-// lacksStore reports whether a store that may hold results of the run is written off.
-func (ms *members) lacksStore(run uint32) bool {
-	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= run })
+// lacksStore reports whether a store that may hold results of the fill is written off.
+func (ms *members) lacksStore(fill ids.Fill) bool {
+	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= fill })
 }
 
 // excuseDeparted upgrades a ledger from before there were mirrors. Stores that it had retired or written off never got
@@ -168,8 +169,8 @@ func (ms *members) unused(st *store) bool {
 
 // mayHold reports whether a store may have parcels of a fill. Builders may go on writing
 // to a retired store for the rest of the fill in which it was retired.
-func (ms *members) mayHold(st *store, run uint32) bool {
-	return !ms.unused(st) && (st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= run)
+func (ms *members) mayHold(st *store, fill ids.Fill) bool {
+	return !ms.unused(st) && (st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= fill)
 }
 
 // farmUnheard reports whether a farm node that is present has fallen silent. It may well be building still.

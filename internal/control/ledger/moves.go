@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -24,7 +25,7 @@ type moveRecord struct {
 
 // BacklogMenus lists the menus under which a run's undecided events may have been parked. Number 0 means the current
 // run.
-func (ls *leases) BacklogMenus(number uint32) (run uint32, versions []string, err error) {
+func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, err error) {
 	r, err := ls.answers.findRun(number)
 	if err != nil {
 		return 0, nil, err
@@ -51,7 +52,7 @@ func (ls *leases) BacklogMenus(number uint32) (run uint32, versions []string, er
 // MoveBacklog makes stage two decide a run's events under the menu to, if they were parked under one of the menus in
 // from. The caller has checked that their stage one is identical. Open leases on those events are ended, so every later
 // commit uses the new menu.
-func (ls *leases) MoveBacklog(who string, number uint32, from []string, to string, now time.Time) {
+func (ls *leases) MoveBacklog(who string, number ids.Run, from []string, to string, now time.Time) {
 	ls.now = now
 	defer ls.answers.awaitAnnouncements(true)
 	r := ls.fills.run(number)
@@ -84,7 +85,7 @@ func (ls *leases) MoveBacklog(who string, number uint32, from []string, to strin
 }
 
 func (r *run) ownMoves() *moveRecord {
-	if r.Number == r.Fill {
+	if r.Number == r.Fill.FirstRun() {
 		return &r.fill.moveRecord
 	}
 	return &r.moveRecord
@@ -130,7 +131,7 @@ func (m *moveRecord) targets() []string {
 
 func (fs *fills) saveMoves(r *run, m moveRecord) {
 	m.Former = r.ownMoves().targets()
-	if *r.ownMoves() = m; r.Number == r.Fill {
+	if *r.ownMoves() = m; r.Number == r.Fill.FirstRun() {
 		fs.save(r.fill)
 	} else {
 		fs.saveRun(r)
@@ -197,7 +198,7 @@ func (fs *fills) movesFor(s *seg) (moves []api.Move) {
 }
 
 func (r *run) listMoves() (moves []api.Move) {
-	move := api.Move{Run: r.fill.Number}
+	move := api.Move{Fill: r.fill.Number}
 	if r.Late {
 		move.IDs.First = r.span().First
 	} else {

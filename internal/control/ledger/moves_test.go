@@ -29,15 +29,15 @@ func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
 	r.recover()
 	r.pass(time.Second)
 	r.wantInHistory("stage2 move", "run 1 from v1 to v2")
-	if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, []api.Move{{Run: 1, From: "v1", To: "v2"}}) {
+	if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, []api.Move{{Fill: 1, From: "v1", To: "v2"}}) {
 		t.Fatalf("after recovery the task has the moves %v", task.Moves)
 	}
 	for _, c := range []struct {
 		to   string
 		want []api.Move
 	}{
-		{"v3", []api.Move{{Run: 1, From: "v1", To: "v3"}, {Run: 1, From: "v2", To: "v3"}}},
-		{"v1", []api.Move{{Run: 1, From: "v2", To: "v1"}, {Run: 1, From: "v3", To: "v1"}}},
+		{"v3", []api.Move{{Fill: 1, From: "v1", To: "v3"}, {Fill: 1, From: "v2", To: "v3"}}},
+		{"v1", []api.Move{{Fill: 1, From: "v2", To: "v1"}, {Fill: 1, From: "v3", To: "v1"}}},
 	} {
 		r.MoveBacklog("op", 1, []string{"v1"}, c.to, r.clock)
 		if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, c.want) {
@@ -71,7 +71,7 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 	r.pass(time.Second)
 	moves := r.Lease("farm-0", r.clock).Moves
 	for block, want := range map[uint64]string{second - 1: "v2", second: "v3"} {
-		sheet := parcel.Sheet{Run: 1, Block: block, Setting: parcel.Setting{Menu: "v1"}, Verdicts: []parcel.Verdict{{Range: ids.One(100 * block)}}}
+		sheet := parcel.Sheet{Fill: 1, Block: block, Setting: parcel.Setting{Menu: "v1"}, Verdicts: []parcel.Verdict{{Range: ids.One(100 * block)}}}
 		covering := slices.DeleteFunc(slices.Clone(moves), func(m api.Move) bool { return len(m.Covers(&sheet)) == 0 })
 		if len(covering) != 1 || covering[0].To != want {
 			t.Errorf("block %d has the moves %+v; want one, to %s", block, covering, want)
@@ -81,7 +81,7 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 
 // decidedUnder is the menu that stage two is told to use for a block that was parked under version.
 func (r *rig) decidedUnder(version string, block uint64) string {
-	sheet := parcel.Sheet{Run: 1, Block: block, Setting: parcel.Setting{Menu: version}, Verdicts: []parcel.Verdict{{Range: ids.One(0)}}}
+	sheet := parcel.Sheet{Fill: 1, Block: block, Setting: parcel.Setting{Menu: version}, Verdicts: []parcel.Verdict{{Range: ids.One(0)}}}
 	for _, m := range r.fills.movesFor(&seg{segRecord: segRecord{Blocks: []blockKey{keyOf(1, block)}}}) {
 		if len(m.Covers(&sheet)) > 0 {
 			return m.To

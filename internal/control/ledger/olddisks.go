@@ -69,7 +69,7 @@ func (f *fill) hasOpenShaken() bool { return !f.drained() && f.Shaken.Span().End
 // beginEpoch begins one for the offers of dead time in shaken blocks that have none yet.
 func (cl *claims) beginEpoch() {
 	yields := func(p api.Part) bool {
-		return p.Grade == parcel.ProvisionalDead && cl.fills.get(p.Run).Shaken.Has(p.Block)
+		return p.Grade == parcel.ProvisionalDead && cl.fills.get(p.Fill).Shaken.Has(p.Block)
 	}
 	var asked uint64
 	var epoch uint32
@@ -131,7 +131,7 @@ func (o *offer) returned(f *fill, block uint64) bool {
 // hidden reports whether a part of an offer is a result that old disks may have hidden while a lesser verdict won.
 // An inherited one that does not win its dead time counts so too, since a recovery can set the epoch back.
 func (cl *claims) hidden(o *offer, p api.Part) bool {
-	f := cl.fills.get(p.Run)
+	f := cl.fills.get(p.Fill)
 	if o.inherited && p.Grade != parcel.ProvisionalDead && len(p.IDs.Intersect(f.Yielding.Set).Minus(f.claimed)) > 0 {
 		return true
 	}

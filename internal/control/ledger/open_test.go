@@ -30,5 +30,5 @@ func TestARecoveryThatLosesDataUsesNoRunsNumberAgain(t *testing.T) {
 	_, err := r.tryRecover(api.Recover{LoseData: true})
 	r.must(err)
 	r.pass(time.Second)
-	openbug.Expect(t, r.fills.nextNumber() == lost.Number, "a run of which no answering node knows loses its number to the next")
+	openbug.Expect(t, r.fills.nextNumber() == lost.Number.FirstRun(), "a run of which no answering node knows loses its number to the next")
 }

@@ -72,10 +72,10 @@ func (od *orders) revise() {
 		orders.Ledger = od.head.ID
 	}
 	if f := od.fills.newest(); f != nil {
-		orders.Run = new(f.Run)
+		orders.Fill = new(f.Fill)
 	}
 	for _, f := range od.fills.open() {
-		orders.Open = append(orders.Open, api.OpenRun{Run: f.Run, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
+		orders.Open = append(orders.Open, api.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
 	}
 	for _, st := range od.members.stores {
 		if st.Standing != api.Absent {

@@ -22,7 +22,7 @@ func TestTheSiteFileSaysWhoIsFirstInLine(t *testing.T) {
 
 func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
 	r := newRig(t, 1)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{NextID: 5000, BeamNs: 5e9, Rate: 1000}}, r.clock)
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{NextID: 5000, BeamNs: 5e9, Rate: 1000}}, r.clock)
 	r.must(err)
 	for _, refused := range [][]int{{-1}, {4}, {0, 1, 2, 3}} {
 		if _, err := r.MaskBoards("op", api.MaskBoards{Boards: refused, Masked: true}, 4, r.clock); err == nil {
@@ -72,7 +72,7 @@ func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 func TestTheNextRunNeverStartsInThePast(t *testing.T) {
 	r := newRig(t, 2)
 	r.pass(20 * time.Second)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock) // it awaits a readout
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock) // it awaits a readout
 	r.must(err)
 	if next, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || !next.Start.After(r.clock) {
 		t.Errorf("at %v the next run starts at %v (%v)", r.clock, next.Start, err)
@@ -110,15 +110,15 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 				r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
 				r.pass(20 * time.Second)
 				if front != nil {
-					_, err := r.ReportBlocks(api.BlockReport{Run: 1, Front: *front}, r.clock)
+					_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: *front}, r.clock)
 					r.must(err)
 				}
 				_, err := r.SwitchMenu("op", "v2", r.clock)
 				r.must(err)
-				run := r.Orders().Open[0]
-				change := run.Menus[len(run.Menus)-1]
-				wait := run.Start.Add(time.Duration(change.FromBlock) * run.Block).Sub(r.clock)
-				if notice := r.members.notice(); change.Menu != "v2" || wait < notice || wait > notice+run.Block {
+				fill := r.Orders().Open[0]
+				change := fill.Menus[len(fill.Menus)-1]
+				wait := fill.Start.Add(time.Duration(change.FromBlock) * fill.Block).Sub(r.clock)
+				if notice := r.members.notice(); change.Menu != "v2" || wait < notice || wait > notice+fill.Block {
 					t.Errorf("%s of run %d, external: %v: %+v begins in %v", name, number, external, change, wait)
 				}
 			}

@@ -27,7 +27,7 @@ func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
 			r := newRig(t, 2)
 			r.readoutsUnheard = true
 			r.park(append(span(0, 250), span(280, 300)...), 0, 1)
-			r.report(api.BlockReport{Run: 1, Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
+			r.report(api.BlockReport{Fill: 1, Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
 			r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Readout}, FillsEnded: 1}, r.clock)
 			r.pass(time.Minute)
 			r.drainLate()

@@ -68,20 +68,20 @@ func (cl *claims) settleProvisional() {
 	wait := func(s *seg) {
 		for _, p := range s.offer.parts {
 			for worse := p.Grade + 1; worse < parcel.Grades; worse++ {
-				waiting[worse].add(keyOf(p.Run, p.Block), cl.winnable(s.offer, p))
+				waiting[worse].add(keyOf(p.Fill, p.Block), cl.winnable(s.offer, p))
 			}
 		}
 	}
 	contested := func(p api.Part) bool {
-		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Run, p.Block)].Overlaps)
+		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Fill, p.Block)].Overlaps)
 	}
-	offered := map[uint32]uint64{} // by fill
+	offered := map[ids.Fill]uint64{} // by fill
 	heard := func(s *seg) bool {
-		run := s.offer.firstRun
-		if _, known := offered[run]; !known {
-			offered[run] = cl.rounds.offeredUpTo(run)
+		fill := s.offer.firstFill
+		if _, known := offered[fill]; !known {
+			offered[fill] = cl.rounds.offeredUpTo(fill)
 		}
-		return s.Order < offered[run] && s.offer.asked < offered[run]
+		return s.Order < offered[fill] && s.offer.asked < offered[fill]
 	}
 	anyProvisional := false
 	for s := range cl.segments.offers {
@@ -115,8 +115,8 @@ func (cl *claims) settleProvisional() {
 
 // mayBeBeaten reports whether a better verdict than a part's may be on a store that has not offered it.
 func (cl *claims) mayBeBeaten(p api.Part) bool {
-	f := cl.fills.get(p.Run)
-	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Run) || f.InDoubt.Has(p.Block) || f.Shaken.Has(p.Block))
+	f := cl.fills.get(p.Fill)
+	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Fill) || f.InDoubt.Has(p.Block) || f.Shaken.Has(p.Block))
 }
 
 // noteProvisional records the IDs that a part wins while a store is away.
@@ -125,7 +125,7 @@ func (cl *claims) noteProvisional(p api.Part, free ids.Set, epoch uint32) (uncla
 	if !cl.mayBeBeaten(p) {
 		return false
 	}
-	f, k := cl.fills.get(p.Run), keyOf(p.Run, p.Block)
+	f, k := cl.fills.get(p.Fill), keyOf(p.Fill, p.Block)
 	cl.noteShaken(f, p, free, epoch)
 	if cl.fills.save(f); p.Grade != parcel.ProvisionalDead {
 		if f.Shaken.Has(p.Block) && !f.Doubted.Has(p.Block) {

@@ -30,7 +30,7 @@ func (qu *queries) Runs() []api.RunInfo {
 	// A run whose commit is not known to be safe cannot be left out of the list, because an earlier leader may have
 	// shown it.
 	runs := qu.fills.runs
-	qu.answers.awaitRuns(uint32(len(runs)))
+	qu.answers.awaitRuns(ids.Run(len(runs)))
 	for _, f := range qu.fills.list {
 		seq, _ := qu.commits.unsafe(f.Number)
 		qu.answers.await(seq, false)

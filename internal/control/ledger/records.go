@@ -84,11 +84,13 @@ func numberedKey(prefix string, n uint64) string { return fmt.Sprintf("%s%016x",
 
 func segmentKey(id segment.ID) string { return segmentPrefix + id.String() }
 
-func runRecordKey(prefix string, run uint32, n uint64) string {
-	return numberedKey(numberedKey(prefix, uint64(run))+"/", n)
+func runRecordKey(prefix string, fill ids.Fill, n uint64) string {
+	return numberedKey(numberedKey(prefix, uint64(fill))+"/", n)
 }
 
-func blockRecordKey(run uint32, block uint64) string { return runRecordKey(blockPrefix, run, block) }
+func blockRecordKey(fill ids.Fill, block uint64) string {
+	return runRecordKey(blockPrefix, fill, block)
+}
 
 func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)

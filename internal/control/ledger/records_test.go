@@ -31,7 +31,7 @@ func everyKindOfRecord(t testing.TB) *rig {
 	r.drain(1, 2)
 	r.park(span(140, 200), 3, 4)
 	r.pass(time.Second)
-	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Crashes: []api.EventRef{{Run: 1, ID: 160}}}, r.clock)
+	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Crashes: []api.EventRef{{Fill: 1, ID: 160}}}, r.clock)
 	r.flush()
 	return r
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -259,11 +260,11 @@ func (r *recovery) counterparts(found *Ledger, reports map[int]storeReport) map[
 
 // goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is
 // the first run that it and the stale ledger disagree on, or 0.
-func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgotten uint32) {
+func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgotten ids.Run) {
 	r.commits.resumeAfter(newest, tied, lossy)
 	if r.head.Term = max(r.head.Term, newest.Term); lossy {
 		r.head.Term += unheardTerms
-		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, cmp.Or(forgotten, r.fills.nextNumber())})
+		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
 	}
 	r.orders.reissue()
 }

@@ -292,8 +292,8 @@ func TestWithNoWholeMirrorAnOperatorDecidesAndNoNumberIsUsedAgain(t *testing.T) 
 	r.drain(0, 1)
 	r.wantOn(archive, 3, 4)
 	r.wantInHistory("segment kept", archive.String())
-	if run := r.start("three"); run.Number != 3 {
-		t.Fatalf("the next run is number %d", run.Number)
+	if fill := r.start("three"); fill.Number != 3 {
+		t.Fatalf("the next run is number %d", fill.Number)
 	}
 }
 
@@ -324,7 +324,7 @@ func TestASegmentThatTheLedgerDoesNotKnowGoesOnlyOnceItsBlockIsArchived(t *testi
 	r.pass(time.Second)
 	abandoned, _ := r.perform(r.Lease("farm-0", r.clock), 2, 3)
 	stranger := segment.ID{Kind: segment.Archive, Name: 1, Bytes: 1}
-	r.write(stranger, []api.Part{{Run: 9, IDs: span(0, 100)[0].IDs}}, 2, 3)
+	r.write(stranger, []api.Part{{Fill: 9, IDs: span(0, 100)[0].IDs}}, 2, 3)
 	r.pass(time.Minute)
 	r.wantOn(abandoned.Segment, 2, 3)
 	r.drain(0, 1)
@@ -343,7 +343,7 @@ func TestAnEmptyLedgerWaitsForEveryStoreIfAReadoutKnowsOfARun(t *testing.T) {
 		}
 	}
 	r.restore(nil)
-	if _, err := r.ReportBlocks(api.BlockReport{Run: 1}, r.clock); err == nil {
+	if _, err := r.ReportBlocks(api.BlockReport{Fill: 1}, r.clock); err == nil {
 		t.Fatal("the ledger takes blocks of a run that it lacks")
 	}
 	r.pass(time.Minute)

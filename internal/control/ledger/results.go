@@ -55,7 +55,7 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 	re.leases.end(held)
 	if held.seg != nil && held.seg.Salvage != nil { // it may have been read before some of the damage
 		for i, p := range held.seg.Salvage.Spoiled {
-			held.seg.Salvage.Spoiled[i].IDs = p.IDs.Minus(written[keyOf(p.Run, p.Block)])
+			held.seg.Salvage.Spoiled[i].IDs = p.IDs.Minus(written[keyOf(p.Fill, p.Block)])
 		}
 	}
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
@@ -102,7 +102,7 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 		commit.Parts, commit.Suspects = re.fills.locate(commit.Parts), re.fills.locate(commit.Suspects)
 	}
 	for _, p := range commit.Parts {
-		written.add(keyOf(p.Run, p.Block), p.IDs)
+		written.add(keyOf(p.Fill, p.Block), p.IDs)
 	}
 	accounted := written
 	if held.seg != nil && held.seg.Salvage != nil {
@@ -115,7 +115,7 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
 	}
 	for _, p := range commit.Suspects {
-		if held.seg == nil || held.seg.id.Kind != segment.Buffer && !held.partial || len(p.IDs.Minus(written[keyOf(p.Run, p.Block)])) > 0 {
+		if held.seg == nil || held.seg.id.Kind != segment.Buffer && !held.partial || len(p.IDs.Minus(written[keyOf(p.Fill, p.Block)])) > 0 {
 			return nil, api.ErrInvalid.With("%v may not leave %v undecided", commit.Segment, p.IDs)
 		}
 	}
@@ -135,7 +135,7 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 func (re *results) commitResult(result, input *seg, written byBlock, undecided []api.Part) {
 	suspects := byBlock{}
 	for _, p := range undecided {
-		suspects.add(keyOf(p.Run, p.Block), p.IDs)
+		suspects.add(keyOf(p.Fill, p.Block), p.IDs)
 	}
 	if len(suspects) > 0 {
 		result.WonSum = suspects.sum()

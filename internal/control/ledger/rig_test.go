@@ -100,11 +100,11 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) start(token string) api.Run {
+func (r *rig) start(token string) api.Fill {
 	r.Helper()
 	run, err := r.StartRun("op", api.StartRun{Token: token, Menu: "v1", Rate: blockIDs, Block: time.Second}, nil, r.clock)
 	r.must(err)
-	return run
+	return api.Fill{Number: ids.Fill(run.Number), Period: run.Period}
 }
 
 func (r *rig) flush() {
@@ -143,7 +143,7 @@ func (r *rig) pass(d time.Duration) {
 			r.end(r.endsAt)
 		}
 		if ended := r.Orders().Epoch().Ended; !r.readoutsUnheard {
-			r.orders.beats.fillsEnded = map[int]uint32{0: ended, 1: ended}
+			r.orders.beats.fillsEnded = map[int]ids.Fill{0: ended, 1: ended}
 			if r.readoutCutOff {
 				delete(r.orders.beats.fillsEnded, 1)
 			}
@@ -307,7 +307,7 @@ func (d *disk) wipe() {
 func span(first, end uint64) []api.Part {
 	var parts []api.Part
 	for b := first / blockIDs; b*blockIDs < end; b++ {
-		parts = append(parts, api.Part{Run: 1, Block: b, IDs: ids.Of(ids.Range{First: max(first, b*blockIDs), End: min(end, (b+1)*blockIDs)})})
+		parts = append(parts, api.Part{Fill: 1, Block: b, IDs: ids.Of(ids.Range{First: max(first, b*blockIDs), End: min(end, (b+1)*blockIDs)})})
 	}
 	return parts
 }
@@ -327,7 +327,7 @@ func (r *rig) park(parts []api.Part, stores ...int) segment.ID {
 	id := segment.ID{Kind: segment.Buffer, Name: r.names, Bytes: 1}
 	r.write(id, parts, stores...)
 	for _, p := range parts {
-		if p.Run == 1 {
+		if p.Fill == 1 {
 			r.parked.AddSet(p.IDs)
 		}
 	}
@@ -345,7 +345,7 @@ func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []str
 // end has the readouts end run 1 now.
 func (r *rig) end(blocks uint64) {
 	r.Helper()
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Ended: true, Total: blocks, Front: api.Front{NextID: blocks * blockIDs}}, r.clock)
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: blocks, Front: api.Front{NextID: blocks * blockIDs}}, r.clock)
 	r.must(err)
 	r.endsAt = 0
 }
@@ -356,7 +356,7 @@ func (r *rig) cut(blocks uint64, ended bool) {
 	if ended {
 		r.endsAt = blocks
 	}
-	report := api.BlockReport{Run: 1, Total: blocks}
+	report := api.BlockReport{Fill: 1, Total: blocks}
 	for b := range blocks {
 		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * blockIDs, End: (b + 1) * blockIDs, Menu: "v1"})
 	}
@@ -373,7 +373,7 @@ func (r *rig) counted(source api.Source) (parts []api.Part, ok bool) {
 	for _, d := range r.disks {
 		if f := d.files[source.Segment]; f != nil && f.yields(source) && !d.silent && slices.Contains(source.Stores, d.node.Name()) {
 			for _, p := range f.parts {
-				parts = append(parts, api.Part{Run: p.Run, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Run])})
+				parts = append(parts, api.Part{Fill: p.Fill, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Fill])})
 			}
 			return parts, true
 		}
@@ -396,12 +396,12 @@ func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool
 		commit.Counts = parcel.Counts{DeadTime: task.Gone.Len()}
 		all := task.Gone.Clone()
 		for _, p := range commit.Parts {
-			if p.Run == task.Run {
+			if p.Fill == task.Fill {
 				all.AddSet(p.IDs.Within(task.Cut.Range()))
 				commit.Counts.Rejected += p.IDs.Within(task.Cut.Range()).Len() // a double would show here
 			}
 		}
-		commit.Parts = []api.Part{{Run: task.Run, Block: task.Block, IDs: all}}
+		commit.Parts = []api.Part{{Fill: task.Fill, Block: task.Block, IDs: all}}
 	}
 	commit.Stores = r.write(commit.Segment, commit.Parts, stores...)
 	return commit, true
@@ -433,7 +433,7 @@ func (r *rig) page(query api.BlockQuery) (api.BlockPage, error) {
 	return r.Blocks(query)
 }
 
-func (r *rig) blocks(run uint32) (blocks []api.Block) {
+func (r *rig) blocks(run ids.Run) (blocks []api.Block) {
 	r.Helper()
 	for {
 		page, err := r.page(api.BlockQuery{Run: run, From: uint64(len(blocks)), Sources: true})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -54,10 +55,10 @@ func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 
 // offeredUpTo returns a serial such that every result of the fill that was on two racks before that serial has been
 // offered. It returns 0 while a store that is needed does not answer.
-func (ro *rounds) offeredUpTo(run uint32) uint64 {
+func (ro *rounds) offeredUpTo(fillNumber ids.Fill) uint64 {
 	offered := map[int]uint64{} // by rack: the oldest round that one of its stores has finished last
 	for _, st := range ro.members.stores {
-		if !ro.members.mayHold(st, run) {
+		if !ro.members.mayHold(st, fillNumber) {
 			continue
 		}
 		own := max(st.offered, 1)
@@ -73,11 +74,11 @@ func (ro *rounds) offeredUpTo(run uint32) uint64 {
 	}
 	racks := slices.SortedFunc(maps.Keys(offered), func(a, b int) int { return cmp.Or(cmp.Compare(offered[a], offered[b]), cmp.Compare(a, b)) })
 	last := racks[0]
-	if slices.ContainsFunc(ro.members.stores, func(st *store) bool { return st.Node.Rack != last && st.Unsettled >= run }) {
+	if slices.ContainsFunc(ro.members.stores, func(st *store) bool { return st.Node.Rack != last && st.Unsettled >= fillNumber }) {
 		return offered[last]
 	}
 	// Dead time in a shaken block would yield to whatever the last rack starts with, and the block would open again.
-	shaken := func(f *fill) bool { return f.Number >= run && f.hasOpenShaken() }
+	shaken := func(f *fill) bool { return f.Number >= fillNumber && f.hasOpenShaken() }
 	if slices.ContainsFunc(ro.members.fills.list, shaken) {
 		return offered[last]
 	}

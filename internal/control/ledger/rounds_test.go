@@ -103,7 +103,7 @@ func TestARetiredStoreIsAwaitedOnlyInTheRunsThatKnewIt(t *testing.T) {
 	r.start("two")
 	r.disks[0].wipe()
 	later := provisional(span(0, 100))
-	later[0].Run = 2
+	later[0].Fill = 2
 	r.park(later, 0, 1)
 	r.pass(time.Second)
 	if b := r.Status(r.clock).Backlog; b.Offers != 1 || b.Segments != 1 {

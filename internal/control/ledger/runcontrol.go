@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
@@ -38,7 +39,7 @@ func (rc *runControl) StartRun(who string, request api.StartRun, notReady error,
 		at, err = len(rc.fills.runs), rc.beginFill(who, request, notReady)
 	}
 	if err != nil {
-		rc.answers.awaitRuns(uint32(len(rc.fills.runs))) // the error may name the newest run
+		rc.answers.awaitRuns(ids.Run(len(rc.fills.runs))) // the error may name the newest run
 		return api.Run{}, err
 	}
 	r := rc.fills.runs[at]
@@ -76,9 +77,11 @@ func (rc *runControl) beginFill(who string, request api.StartRun, notReady error
 		return err
 	}
 	f := rc.fills.add(fillRecord{
-		Run: api.Run{
-			Number: rc.fills.nextNumber(), Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External,
-			Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
+		Fill: api.Fill{
+			Number: ids.Fill(rc.fills.nextNumber()), Period: api.Period{
+				Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External,
+				Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
+			},
 		},
 		origin:   origin{Token: request.Token, StartedBy: who, Absent: rc.members.indexes(site.Readout, false)},
 		Schedule: rc.schedules.first(),
@@ -117,7 +120,7 @@ func (rc *runControl) beginNext(by origin) error {
 
 // StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
 // nothing, since it has already ended.
-func (rc *runControl) StopRun(who string, number uint32, now time.Time) (api.Run, error) {
+func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (api.Run, error) {
 	rc.now = now
 	if err := rc.answers.staleError(); err != nil {
 		rc.answers.awaitAll()

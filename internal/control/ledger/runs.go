@@ -25,8 +25,8 @@ type origin struct {
 // runRecord is a run as it is stored. A fill's first run is derived from the fill's record, and gets a record of its
 // own only when it changes.
 type runRecord struct {
-	Number uint32 `json:"run"`
-	Fill   uint32 `json:"fill"`
+	Number ids.Run  `json:"run"`
+	Fill   ids.Fill `json:"fill"`
 	// First is the fill's block, as the ledger numbers it, that is the run's block 0.
 	First uint64 `json:"first"`
 	// Marked is the number that the boards' marks give to that block. It differs from First only in
@@ -81,8 +81,8 @@ func (r *run) offset() time.Duration { return time.Duration(r.Marked) * r.fill.B
 
 // describe returns the run as users see it, with the detector and beam of its fill.
 func (r *run) describe() api.Run {
-	run := r.fill.Run
-	run.Number, run.Start, run.Menu = r.Number, run.Start.Add(r.offset()), r.Menu
+	run := api.Run{Number: r.Number, Period: r.fill.Period}
+	run.Start, run.Menu = run.Start.Add(r.offset()), r.Menu
 	run.Stop, run.Ended = run.Stop || r.next != nil && !r.next.Late, r.ended()
 	return run
 }
@@ -92,7 +92,7 @@ func (r *run) describe() api.Run {
 func (r *run) masks() (masks []api.MaskChange) {
 	span := r.span()
 	for _, change := range r.fill.Schedule.Masks {
-		if r.Number != r.Fill && change.Begins() < span.First {
+		if r.Number != r.Fill.FirstRun() && change.Begins() < span.First {
 			if masks, change.FromID, change.BeganID = nil, span.First, 0; change.Boards.Empty() {
 				continue
 			}
@@ -136,7 +136,7 @@ func (f *fill) marked(number uint64) uint64 {
 }
 
 // place converts a fill's block number into the run and block number that users see.
-func (f *fill) place(number uint64) (run uint32, block uint64) {
+func (f *fill) place(number uint64) (run ids.Run, block uint64) {
 	r := f.runOfBlock(number)
 	return r.Number, number - r.First
 }
@@ -165,10 +165,10 @@ func (fs *fills) beginRun(record runRecord) *run {
 }
 
 // nextNumber is the number of the next run. A new fill takes that number too.
-func (fs *fills) nextNumber() uint32 { return uint32(len(fs.runs)) + 1 }
+func (fs *fills) nextNumber() ids.Run { return ids.Run(len(fs.runs)) + 1 }
 
 // run returns the run with this number, or nil.
-func (fs *fills) run(number uint32) *run {
+func (fs *fills) run(number ids.Run) *run {
 	if number == 0 || int(number) > len(fs.runs) {
 		return nil
 	}
@@ -178,7 +178,7 @@ func (fs *fills) run(number uint32) *run {
 // announced lists the runs whose commits are safe, and which users may therefore be shown.
 func (fs *fills) announced() []*run {
 	told := fs.runs
-	for _, kind := range [...]uint32{0, labels} {
+	for _, kind := range [...]ids.Fill{0, labels} {
 		if seq, first := fs.commits.unsafe(kind); seq != 0 && first <= uint64(len(told)) {
 			told = told[:first-1]
 		}

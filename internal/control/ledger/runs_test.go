@@ -18,7 +18,7 @@ import (
 // nextAt gives `run next` in the middle of the fill's block before first.
 func (r *rig) nextAt(first uint64) api.Run {
 	r.Helper()
-	fill := r.Orders().Run
+	fill := r.Orders().Fill
 	r.pass(fill.Start.Add(time.Duration(first)*fill.Block - fill.Block/2).Sub(r.clock))
 	run, err := r.StartRun("op", api.StartRun{Token: fmt.Sprint("at ", first), Next: true}, nil, r.clock)
 	r.must(err)
@@ -53,7 +53,7 @@ func TestRunNextIsOneCommitOfWhichNoNodeHears(t *testing.T) {
 	r.pass(time.Second)
 	orders := r.Orders()
 	next := r.nextAt(3)
-	if r.pass(time.Second); r.Orders() != orders || next.Number != 2 || next.Stop || !next.Start.Equal(orders.Run.Start.Add(3*time.Second)) {
+	if r.pass(time.Second); r.Orders() != orders || next.Number != 2 || next.Stop || !next.Start.Equal(orders.Fill.Start.Add(3*time.Second)) {
 		t.Errorf("the next run is %+v, and the orders are %+v", next, r.Orders())
 	}
 	if again := r.nextAt(3); again.Number != 2 || len(r.Runs()) != 2 {
@@ -86,14 +86,14 @@ func TestRunsShareOutTheirFillThroughFilingElectionsAndRecovery(t *testing.T) {
 			}
 			r.wantAllFiled()
 		}
-		for run, want := range map[uint32]int{1: 0, 2: 0, 3: 1} {
+		for run, want := range map[ids.Run]int{1: 0, 2: 0, 3: 1} {
 			page, err := r.page(api.BlockQuery{Run: run, ID: new(uint64(512))})
 			if err != nil || len(page.Blocks) != want || want == 1 && (page.Blocks[0].Block != 1 || page.Blocks[0].FillBlock != 5) {
 				t.Errorf("ID 512 in run %d: %+v, %v", run, page, err)
 			}
 		}
 		r.wantOnlyArchives()
-		if fill := r.start("the next fill"); fill.Number != 4 || r.Orders().Run.Number != 4 {
+		if fill := r.start("the next fill"); fill.Number != 4 || r.Orders().Fill.Number != 4 {
 			t.Errorf("the next fill is %+v", fill)
 		}
 	}
@@ -161,7 +161,7 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 		t.Errorf("the run is on record, and the operator is told: %v", refusal)
 	}
 	_, _ = r.StopRun("op", 0, r.clock)
-	if r.pass(mirrorPatience); !r.MayOrder() || !r.Orders().Run.Stop {
+	if r.pass(mirrorPatience); !r.MayOrder() || !r.Orders().Fill.Stop {
 		t.Error("the label holds back a stop")
 	}
 	for _, d := range r.disks {
@@ -196,7 +196,7 @@ func TestEachRunHasItsOwnMenuMasksAndAbsentReadouts(t *testing.T) {
 	r.park(span(0, 100), 0, 1)
 	r.cut(1, false)
 	r.pass(time.Second)
-	_, err := r.ReportBlocks(api.BlockReport{Run: 1, Skipped: []int{1}, Blocks: []api.BlockCut{
+	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Skipped: []int{1}, Blocks: []api.BlockCut{
 		{Block: 1, First: 100, End: 200, Menu: "v1"}, {Block: 2, First: 200, End: 300, Menu: "v1"}, {Block: 3, First: 300, End: 400, Menu: "v2"},
 	}}, r.clock)
 	r.must(err)

@@ -18,10 +18,10 @@ import (
 const salvageRecheck = 30 * time.Second
 
 // spoiledIn is the spoiled IDs of one fill.
-func (s *seg) spoiledIn(fill uint32) (spoiled ids.Set) {
+func (s *seg) spoiledIn(fill ids.Fill) (spoiled ids.Set) {
 	if s.Salvage != nil {
 		for _, p := range s.Salvage.Spoiled {
-			if p.Run == fill {
+			if p.Fill == fill {
 				spoiled.AddSet(p.IDs)
 			}
 		}
@@ -45,7 +45,7 @@ func (s *seg) spoiledWon() byBlock {
 	won := byBlock{}
 	if s.Salvage != nil {
 		for _, p := range s.Salvage.Spoiled {
-			won.add(keyOf(p.Run, p.Block), p.IDs.Minus(s.Lost[p.Run].Set))
+			won.add(keyOf(p.Fill, p.Block), p.IDs.Minus(s.Lost[p.Fill].Set))
 		}
 	}
 	return won

@@ -26,7 +26,7 @@ const (
 // productionPart is the slices of the nth segment, which interleave with all the
 // other segments of its block.
 func productionPart(n uint64) api.Part {
-	p := api.Part{Run: 1, Block: n / segmentsPerBlock}
+	p := api.Part{Fill: 1, Block: n / segmentsPerBlock}
 	for i := range uint64(slicesPerSegment) {
 		first := p.Block*productionIDs + (i*segmentsPerBlock+n*7%segmentsPerBlock)*sliceIDs
 		p.IDs = append(p.IDs, ids.Range{First: first, End: first + sliceIDs})
@@ -46,7 +46,7 @@ func (r *rig) offerProduction(n uint64) {
 	}
 	if n%segmentsPerBlock == 0 {
 		cut := api.BlockCut{Block: p.Block, First: p.Block * productionIDs, End: (p.Block + 1) * productionIDs}
-		_, err := r.ReportBlocks(api.BlockReport{Run: 1, Blocks: []api.BlockCut{cut}}, r.clock)
+		_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Blocks: []api.BlockCut{cut}}, r.clock)
 		r.must(err)
 	}
 	if n%10 == 0 { // a commit every 10 ms of beam
@@ -63,7 +63,7 @@ func (r *rig) commitProduction() api.TaskKind {
 		commit.Parts = []api.Part{productionPart(task.Inputs[0].Segment.Name)}
 	} else {
 		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: productionIDs}
-		commit.Parts = []api.Part{{Run: 1, Block: task.Block, IDs: ids.Of(task.Cut.Range())}}
+		commit.Parts = []api.Part{{Fill: 1, Block: task.Block, IDs: ids.Of(task.Cut.Range())}}
 	}
 	r.must(r.Commit(commit, r.clock))
 	return task.Kind

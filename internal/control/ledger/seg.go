@@ -46,12 +46,12 @@ type segRecord struct {
 
 // segRareFields is the part of a record that is nearly always empty.
 type segRareFields struct {
-	Lost    map[uint32]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
-	Crashes []api.Crash          `json:"strikes,omitempty"`
-	Avoid   string               `json:"avoid,omitempty"`   // the node of the last crash
-	Gone    bool                 `json:"gone,omitempty"`    // no copy can be read
-	Salvage *api.Salvage         `json:"salvage,omitempty"` // set while it is being salvaged
-	Freed   bool                 `json:"freed,omitempty"`   // it is gone, and was a freed block's archive
+	Lost    map[ids.Fill]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
+	Crashes []api.Crash            `json:"strikes,omitempty"`
+	Avoid   string                 `json:"avoid,omitempty"`   // the node of the last crash
+	Gone    bool                   `json:"gone,omitempty"`    // no copy can be read
+	Salvage *api.Salvage           `json:"salvage,omitempty"` // set while it is being salvaged
+	Freed   bool                   `json:"freed,omitempty"`   // it is gone, and was a freed block's archive
 	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
 	Deferred []api.Part `json:"deferred,omitempty"`
 }
@@ -124,15 +124,15 @@ func (s *seg) source() api.Source {
 		source.Stores = append(source.Stores, st.Node.Name())
 	}
 	if len(s.Lost) > 0 {
-		source.Lost = map[uint32]ids.Set{}
-		for run, lost := range s.Lost {
-			source.Lost[run] = lost.Set
+		source.Lost = map[ids.Fill]ids.Set{}
+		for fill, lost := range s.Lost {
+			source.Lost[fill] = lost.Set
 		}
 	}
 	for _, k := range s.Blocks {
 		if spoiled := s.spoiledIn(k.fill()); len(spoiled) > 0 {
 			if source.Lost == nil {
-				source.Lost = map[uint32]ids.Set{}
+				source.Lost = map[ids.Fill]ids.Set{}
 			}
 			spoiled.AddSet(source.Lost[k.fill()])
 			source.Lost[k.fill()] = spoiled

@@ -76,7 +76,7 @@ func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err
 	r.Blocks = make([]blockKey, in.Length())
 	var last uint64
 	for i := range r.Blocks {
-		r.Blocks[i] = keyOf(uint32(in.Number()), last+in.Number())
+		r.Blocks[i] = keyOf(ids.Fill(in.Number()), last+in.Number())
 		last = r.Blocks[i].block()
 	}
 	r.IDs = make([]ids.Set, in.Length())

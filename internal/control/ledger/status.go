@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -29,7 +30,7 @@ func (qu *queries) timedInfo(r *run, now time.Time) api.RunInfo {
 }
 
 // RunsBefore describes those of the numbered runs that are older than newest.
-func (qu *queries) RunsBefore(newest uint32, numbers []uint32) (list []api.RunInfo) {
+func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []api.RunInfo) {
 	for _, r := range qu.fills.announced() {
 		if r.Number < newest && slices.Contains(numbers, r.Number) {
 			list = append(list, qu.timedInfo(r, qu.now))

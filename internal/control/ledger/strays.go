@@ -24,7 +24,7 @@ func (f *fill) follow(cut api.BlockCut) api.BlockCut {
 func (cl *claims) placeStrays(o *offer) {
 	found := false
 	for _, p := range o.parts {
-		f := cl.fills.get(p.Run)
+		f := cl.fills.get(p.Fill)
 		gaps := len(f.Gaps)
 		for _, r := range f.strays(p) {
 			f.addGaps(r)

@@ -16,8 +16,8 @@ func TestAResultWhoseSheetNamesAnotherBlockCountsInTheLedgers(t *testing.T) {
 			r.cut(1+known, false)
 			r.park(span(0, 50), 0, 1)
 			r.park([]api.Part{
-				{Run: 1, Block: 0, IDs: ids.Of(ids.Range{First: 50, End: boundary})},
-				{Run: 1, Block: 1, IDs: ids.Of(ids.Range{First: boundary, End: 200})},
+				{Fill: 1, Block: 0, IDs: ids.Of(ids.Range{First: 50, End: boundary})},
+				{Fill: 1, Block: 1, IDs: ids.Of(ids.Range{First: boundary, End: 200})},
 			}, 0, 1)
 			r.pass(time.Second)
 			r.elect()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -28,9 +29,9 @@ type heartbeats struct {
 	// busyMachines holds the machines that run a readout or a control member.
 	busyMachines map[string]bool
 	// leftovers has, by readout, the ended fills that it holds.
-	leftovers map[int][]uint32
+	leftovers map[int][]ids.Fill
 	// fillsEnded has, by readout, the last of the fills whose end it knows of.
-	fillsEnded map[int]uint32
+	fillsEnded map[int]ids.Fill
 }
 
 // farmBeat is when a heartbeat came, and how many had come from the whole farm by then.
@@ -49,7 +50,7 @@ func (od *orders) Heard(beat *api.Heartbeat, now time.Time) {
 	}
 	if beat.Node.Role == site.Readout && od.commits.current() {
 		if od.beats.fillsEnded == nil {
-			od.beats.fillsEnded = map[int]uint32{}
+			od.beats.fillsEnded = map[int]ids.Fill{}
 		}
 		od.beats.fillsEnded[beat.Node.Index] = beat.FillsEnded
 	}
@@ -59,7 +60,7 @@ func (od *orders) Heard(beat *api.Heartbeat, now time.Time) {
 		od.revise()
 	case beat.Node.Role == site.Readout && !slices.Equal(hb.leftovers[index], beat.Leftovers):
 		if hb.leftovers == nil {
-			hb.leftovers = map[int][]uint32{}
+			hb.leftovers = map[int][]ids.Fill{}
 		}
 		hb.leftovers[index] = beat.Leftovers
 		od.revise()
@@ -159,7 +160,7 @@ func (ms *members) succession() []int {
 }
 
 // late lists the ended fills of which some readout still holds events, and apart from them those that are lost.
-func (od *orders) late() (late []api.LateFill, lost []uint32) {
+func (od *orders) late() (late []api.LateFill, lost []ids.Fill) {
 	numbers := slices.Concat(slices.Collect(maps.Values(od.beats.leftovers))...)
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
@@ -174,7 +175,7 @@ func (od *orders) late() (late []api.LateFill, lost []uint32) {
 		for last.next != nil && !last.next.Late {
 			last = last.next
 		}
-		l := api.LateFill{OpenRun: api.OpenRun{Run: f.Run, Schedule: f.schedule()}, Blocks: last.blocks().End, End: last.span().End}
+		l := api.LateFill{OpenFill: api.OpenFill{Fill: f.Fill, Schedule: f.schedule()}, Blocks: last.blocks().End, End: last.span().End}
 		if f.Last != nil {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}

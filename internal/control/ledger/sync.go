@@ -45,12 +45,12 @@ func checkSync(sync api.StoreSync) error {
 func checkParts(parts []api.Part) error {
 	for _, p := range parts {
 		if p.Grade >= parcel.Grades {
-			return api.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Run, p.Block, p.Grade)
+			return api.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Fill, p.Block, p.Grade)
 		}
 		var last ids.Range
 		for i, r := range p.IDs {
 			if r.Empty() || i > 0 && r.First <= last.End {
-				return api.ErrInvalid.With("the IDs of run %d, block %d are not sorted, separate ranges at %v", p.Run, p.Block, r)
+				return api.ErrInvalid.With("the IDs of run %d, block %d are not sorted, separate ranges at %v", p.Fill, p.Block, r)
 			}
 			last = r
 		}
@@ -186,7 +186,7 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 		return false // the store will offer it again
 	case o.Segment.Kind != segment.Buffer:
 		return sy.deletions.takeOrphan(st, o)
-	case sy.deletions.keepIfOfLostRun(st, o):
+	case sy.deletions.keepIfOfLostFill(st, o):
 		return true
 	default:
 		if s = sy.claims.openOffer(o); s == nil {

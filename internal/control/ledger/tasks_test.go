@@ -85,7 +85,7 @@ func TestAWrongResultIsRefused(t *testing.T) {
 }
 
 func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
-	killer := api.EventRef{Run: 1, ID: 7}
+	killer := api.EventRef{Fill: 1, ID: 7}
 	r, _ := leased(t, 2)
 	r.pass(api.LeaseLife + time.Second) // the node's own death counts against no event
 	task := r.Lease("farm-1", r.clock)
@@ -98,13 +98,13 @@ func TestAnEventIsConvictedOnlyOnASecondNode(t *testing.T) {
 		t.Fatal("the segment went back to the node on which it crashed")
 	}
 	task = r.Lease("farm-0", r.clock)
-	if !task.Confirms(killer, "farm-0") || task.Confirms(api.EventRef{Run: 1, ID: 8}, "farm-0") {
+	if !task.Confirms(killer, "farm-0") || task.Confirms(api.EventRef{Fill: 1, ID: 8}, "farm-0") {
 		t.Fatalf("the second node should try event 7 alone: %+v", task)
 	}
 }
 
 func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
-	killer := api.EventRef{Run: 1, ID: 7}
+	killer := api.EventRef{Fill: 1, ID: 7}
 	r, task := leased(t, 1)
 	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
 	if task = r.Lease("farm-0", r.clock); task == nil || !task.Confirms(killer, "farm-0") {
@@ -113,7 +113,7 @@ func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
 }
 
 func TestACrashWaitsForASecondNodeOnlyWhileOneCouldCome(t *testing.T) {
-	killer := api.EventRef{Run: 1, ID: 7}
+	killer := api.EventRef{Fill: 1, ID: 7}
 	for other, waits := range map[string]time.Duration{"is dead": witnessWait, "cannot run the menu": 0} {
 		r, task := leased(t, 2)
 		r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)

@@ -40,7 +40,7 @@ func (f *fill) unjudged(number uint64, set ids.Set) ids.Set {
 
 // unproven is the inherited IDs of a part whose winner is not known to exist. If it does, it may still be parked.
 func (cl *claims) unproven(p api.Part) ids.Set {
-	f := cl.fills.get(p.Run)
+	f := cl.fills.get(p.Fill)
 	if !f.Unsummed || p.Grade == parcel.ProvisionalDead {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (w *work) judging() bool {
 // unaccounted is the IDs of a part that are claimed, and whose winner is in no record. It is false if that cannot be told
 // yet, because a parked segment's record does not list its IDs.
 func (cl *claims) unaccounted(p api.Part) (_ ids.Set, known bool) {
-	f, set := cl.fills.get(p.Run), cl.unproven(p)
+	f, set := cl.fills.get(p.Fill), cl.unproven(p)
 	if len(set) == 0 || f.open[p.Block].judging() {
 		return nil, len(set) == 0
 	}
@@ -101,7 +101,7 @@ func (sg *segments) hasUnreadable(f *fill) bool {
 func (cl *claims) freeUnaccounted(o *offer) {
 	for _, p := range o.parts {
 		if set, _ := cl.unaccounted(p); len(set) > 0 {
-			f := cl.fills.get(p.Run)
+			f := cl.fills.get(p.Fill)
 			f.claimed, cl.inherited[f] = f.claimed.Minus(set), cl.inherited[f].Minus(set)
 		}
 	}

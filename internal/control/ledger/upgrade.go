@@ -102,24 +102,24 @@ func (u *upgrade) catalog(key string) error {
 }
 
 func (u *upgrade) volumes(key string, value []byte) error {
-	var run uint32
+	var fill ids.Fill
 	var filed struct {
 		FirstID uint64            `json:"first_id"`
 		Volumes []json.RawMessage `json:"volumes"`
 	}
 	text, err := unseal(key, value)
-	if _, bad := fmt.Sscanf(key[len(oldFiledPrefix):], "%x", &run); err == nil {
+	if _, bad := fmt.Sscanf(key[len(oldFiledPrefix):], "%x", &fill); err == nil {
 		err = errors.Join(bad, json.Unmarshal(text, &filed))
 	}
 	u.old = append(u.old, key)
 	last := api.BlockCut{Block: 1<<64 - 1, End: filed.FirstID}
 	for i := 0; i < len(filed.Volumes) && err == nil; i++ {
 		var in *uvarint.Reader
-		in, err = u.cold(runRecordKey(oldVolumePrefix, run, uint64(i)))
+		in, err = u.cold(runRecordKey(oldVolumePrefix, fill, uint64(i)))
 		for rows := new([7]series); err == nil && len(in.Rest) > 0; {
 			var b block
 			b, err = readOldBlock(in, rows, last)
-			key := blockRecordKey(run, b.Block)
+			key := blockRecordKey(fill, b.Block)
 			u.puts[key], last = seal(key, mustJSON(b)), b.BlockCut
 		}
 	}

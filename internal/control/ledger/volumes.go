@@ -149,7 +149,7 @@ func (vs *volumes) takeManifest(sent api.Manifest) {
 		}
 		return
 	}
-	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Run.Number != v.fill.Number || m.Blocks[0].Block != v.Blocks.First) {
+	if err == nil && (uint64(len(m.Blocks)) != v.Blocks.Len() || m.Fill.Number != v.fill.Number || m.Blocks[0].Block != v.Blocks.First) {
 		err = errOutOfPlace
 	}
 	if err != nil {

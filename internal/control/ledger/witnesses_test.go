@@ -8,7 +8,7 @@ import (
 )
 
 func TestACrashDoesNotWaitForANodeWhoseTasksAllFail(t *testing.T) {
-	killer := api.EventRef{Run: 1, ID: 7}
+	killer := api.EventRef{Fill: 1, ID: 7}
 	r, task := leased(t, 2)
 	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
 	began := r.clock

@@ -78,8 +78,8 @@ func BenchmarkCalls(b *testing.B) {
 	server := NewServer(node.Env{Site: s, Node: self, Credentials: &credentials.Set{DataKey: benchKey}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)}, nil)
 	server.Control = api.NewClient(s, server.Credentials, self)
 	server.reporting.Do(func() {}) // there is no control
-	fill := api.OpenRun{Run: api.Run{Number: 1, Start: start, Block: time.Second}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
-	server.Obey(api.Orders{Version: 1, Run: &fill.Run, Open: []api.OpenRun{fill}, Hosts: []site.Node{self}})
+	fill := api.OpenFill{Fill: api.Fill{Number: 1, Period: api.Period{Start: start, Block: time.Second}}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
+	server.Obey(api.Orders{Version: 1, Fill: &fill.Fill, Open: []api.OpenFill{fill}, Hosts: []site.Node{self}})
 	go server.Run(b.Context())
 	time.Sleep(2 * time.Second)
 	began, cpu := time.Now(), cpuSeconds()

@@ -60,7 +60,7 @@ func TestAWipedDispatcherGetsTheOrdersFromTheOthersWithControlDown(t *testing.T)
 	r.run(2500 * ms)
 	r.down = true
 	r.kill(0)
-	r.machines[0].disk, r.machines[0].runs = readout.State{}, map[uint32]*wire.FillProgress{}
+	r.machines[0].disk, r.machines[0].fills = readout.State{}, map[ids.Fill]*wire.FillProgress{}
 	r.start(0)
 	r.run(time.Second)
 	if last := r.built[len(r.built)-1]; last.Range.End < firstID+3400 || last.Setting.Menu != "b" || last.by != 0 {
@@ -154,7 +154,7 @@ func TestMaskingADeadReadoutsBoardsEndsTheWaitForIt(t *testing.T) {
 	}
 	r.startRun()
 	r.run(3 * time.Second)
-	if first := r.built[slices.IndexFunc(r.built, func(b built) bool { return b.run == 2 })]; first.Setting.Masked != parcel.SetOf(4, 5) {
+	if first := r.built[slices.IndexFunc(r.built, func(b built) bool { return b.fill == 2 })]; first.Setting.Masked != parcel.SetOf(4, 5) {
 		t.Errorf("the next run begins with %+v", first)
 	}
 	r.stopRun()
@@ -359,7 +359,7 @@ func TestAReadoutWhoseCounterRanAheadIsTakenBackOnceItIsPutRight(t *testing.T) {
 		r.run(2 * time.Second)
 		m.skew = 0
 		r.run(1500 * ms)
-		if h, head := r.machines[0].Health(r.now), m.runs[1].NextID; head != firstID+5000 || len(h.OutOfStep)+len(h.Awaited)+len(h.Skipped) > 0 {
+		if h, head := r.machines[0].Health(r.now), m.fills[1].NextID; head != firstID+5000 || len(h.OutOfStep)+len(h.Awaited)+len(h.Skipped) > 0 {
 			t.Errorf("%+v: it is at ID %d, and the dispatcher says %+v", at, head, h)
 		}
 		if r.finish(1); len(r.ids(1, func(b built) bool { return b.Dead })) > 0 {
@@ -426,9 +426,9 @@ func TestARunEndsAfterTheLastEventThatAnyReadoutHas(t *testing.T) {
 			r := newRig(t, 3)
 			r.startRun()
 			r.run(c.at)
-			end := r.machines[0].runs[1].NextID
+			end := r.machines[0].fills[1].NextID
 			for i, m := range r.machines {
-				p := m.runs[1]
+				p := m.fills[1]
 				if p.Ended = true; i == odd {
 					p.NextID, p.Filled = end+c.marked, end+c.filled
 				}
@@ -451,13 +451,13 @@ func TestARunIsStoppedWhenOneFeedersEndIsLost(t *testing.T) {
 		r.run(1490 * ms)
 		r.machines[lost].stalled = true
 		r.run(10 * ms)
-		r.machines[1-lost].runs[1].Ended = true
+		r.machines[1-lost].fills[1].Ended = true
 		r.run(1500 * ms)
 		state, _ := r.machines[lost].duty.State()
 		if h := r.machines[0].Health(r.now); state.Fills[0].StopBlock == 0 || !slices.Equal(h.Awaited, []int{lost}) {
 			t.Fatalf("the stop is %d, and the dispatcher says %+v", state.Fills[0].StopBlock, h)
 		}
-		r.machines[lost].runs[1].Ended = true // as a readout with a stop and no feeder does
+		r.machines[lost].fills[1].Ended = true // as a readout with a stop and no feeder does
 		if span := r.finish(1); span.Len() != 1500 || r.ids(1, without(lost)).Len() != 10 {
 			t.Errorf("the run has %v, and %v are incomplete", span, r.ids(1, without(lost)))
 		}
@@ -487,8 +487,8 @@ func TestTheEndIsReportedOnlyOnceEveryReadoutHasItOnDisk(t *testing.T) {
 		r.run(10 * ms)
 	}
 	for i, m := range r.machines {
-		if restarted := m.disk; restarted.Fence(1, ids.One(firstID+1000), true) == wire.Sent || !m.runs[1].Released.Covers(ids.Range{First: firstID, End: firstID + 1000}) {
-			t.Errorf("readout %d has %+v on disk, and has released %v", i, restarted.Fills, m.runs[1].Released)
+		if restarted := m.disk; restarted.Fence(1, ids.One(firstID+1000), true) == wire.Sent || !m.fills[1].Released.Covers(ids.Range{First: firstID, End: firstID + 1000}) {
+			t.Errorf("readout %d has %+v on disk, and has released %v", i, restarted.Fills, m.fills[1].Released)
 		}
 	}
 }
@@ -534,15 +534,15 @@ func TestAnOldDiskReleasesNothingAndReopensNoRun(t *testing.T) {
 		disk := r.machines[old].disk
 		span := r.finish(1)
 		r.kill(old)
-		r.machines[old].disk, r.machines[old].runs, r.down = disk, map[uint32]*wire.FillProgress{}, true
+		r.machines[old].disk, r.machines[old].fills, r.down = disk, map[ids.Fill]*wire.FillProgress{}, true
 		r.part(0, 1)
 		r.start(old)
 		r.run(3 * time.Second)
 		clear(r.cut)
 		r.run(time.Second)
 		m := r.machines[old]
-		if state, _ := m.duty.State(); len(state.Fills) != len(state.Leftovers()) || m.runs[1].Released.Span().End > span.End || r.ids(1, all).Span() != span {
-			t.Errorf("readout %d takes %+v and has released %v, of %v", old, state.Fills, m.runs[1].Released, span)
+		if state, _ := m.duty.State(); len(state.Fills) != len(state.Leftovers()) || m.fills[1].Released.Span().End > span.End || r.ids(1, all).Span() != span {
+			t.Errorf("readout %d takes %+v and has released %v, of %v", old, state.Fills, m.fills[1].Released, span)
 		}
 		r.down = false
 		r.run(2 * time.Second)
@@ -577,7 +577,7 @@ func TestALedgerThatHasLostARunsEndIsToldAgain(t *testing.T) {
 	m := r.machines[0]
 	m.Obey(r.now, before)
 	report, due := m.BlockReport(r.now)
-	if state, _ := m.duty.State(); !due || report.Run != 1 || !report.Ended || len(state.Fills) > 0 {
+	if state, _ := m.duty.State(); !due || report.Fill != 1 || !report.Ended || len(state.Fills) > 0 {
 		t.Errorf("it takes %+v, and reports %+v", state.Fills, report)
 	}
 }
@@ -590,10 +590,10 @@ func TestARunKeepsTheBlocksThatOneReadoutMarkedAfterTheOthersEnded(t *testing.T)
 			r.startRun()
 			r.run(2 * time.Second)
 			for i, m := range r.machines {
-				m.runs[1].Ended = i != last
+				m.fills[1].Ended = i != last
 			}
 			r.run(2500 * ms)
-			p := r.machines[last].runs[1]
+			p := r.machines[last].fills[1]
 			if p.Ended, p.Filled = true, firstID+2000; successor {
 				r.kill(0)
 				r.start(0)
@@ -608,11 +608,11 @@ func TestARunKeepsTheBlocksThatOneReadoutMarkedAfterTheOthersEnded(t *testing.T)
 
 func TestControlIsRemindedOfAnEndThatOnlyAnotherReadoutHeardOf(t *testing.T) {
 	r := newRig(t, 1)
-	n, run := r.machines[0].Node, api.Run{Number: 1, Start: r.now, Block: time.Second}
-	n.Obey(r.now, api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
-	n.Adopt(r.now, &api.Orders{Version: 2, Run: &run})
+	n, fill := r.machines[0].Node, api.Fill{Number: 1, Period: api.Period{Start: r.now, Block: time.Second}}
+	n.Obey(r.now, api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
+	n.Adopt(r.now, &api.Orders{Version: 2, Fill: &fill})
 	n.Step(r.now)
-	if report, due := n.BlockReport(r.now); !due || report.Run != 1 || !report.Ended {
+	if report, due := n.BlockReport(r.now); !due || report.Fill != 1 || !report.Ended {
 		t.Errorf("the report is %+v; due: %v", report, due)
 	}
 }

@@ -47,7 +47,7 @@ type lead struct {
 // tracker follows one fill on all readouts.
 type tracker struct {
 	id      wire.FillID
-	ordered *api.OpenRun
+	ordered *api.OpenFill
 	// late is nil unless the fill has ended in the ledger.
 	late *api.LateFill
 	dating
@@ -115,8 +115,8 @@ func (t *tracker) release(durable ids.Set) {
 // track keeps a tracker for each fill that the orders have open or late.
 func (l *lead) track(now time.Time) {
 	var fills []*tracker
-	follow := func(ordered *api.OpenRun, late *api.LateFill) {
-		id := wire.FillIDOf(&ordered.Run)
+	follow := func(ordered *api.OpenFill, late *api.LateFill) {
+		id := wire.FillIDOf(&ordered.Fill)
 		t := &tracker{id: id, dating: dating{ordered.StartOn(now), now}, vote: marks.Vote{Block: ordered.Block}, stamps: newStamps()}
 		if i := slices.IndexFunc(l.fills, func(t *tracker) bool { return t.id == id && (t.late == nil) == (late == nil) }); i >= 0 {
 			t = l.fills[i]
@@ -134,7 +134,7 @@ func (l *lead) track(now time.Time) {
 		follow(&orders.Open[i], nil)
 	}
 	for i := range orders.Late {
-		follow(&orders.Late[i].OpenRun, &orders.Late[i])
+		follow(&orders.Late[i].OpenFill, &orders.Late[i])
 	}
 	l.fills = fills
 	if s := l.session; s.fill != nil && !slices.Contains(fills, s.fill) {

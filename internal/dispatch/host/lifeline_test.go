@@ -39,7 +39,7 @@ func TestAStopWaitsForAReadoutBehindAFirewallThatRejects(t *testing.T) {
 	r.stopRun()
 	r.run(4 * time.Second)
 	r.isolate(2, false)
-	if span, end := r.finish(1), r.machines[2].runs[1].NextID; end != span.End {
+	if span, end := r.finish(1), r.machines[2].fills[1].NextID; end != span.End {
 		t.Errorf("the readout ended at %d, and the fill has %v", end, span)
 	}
 	r.wantAllWhole(1)

@@ -15,7 +15,7 @@ func TestAMaskedReadoutThatIsSlightlyAheadEndsWithTheRest(t *testing.T) {
 		r.maskReadouts(1)
 		r.stopRun()
 		r.run(2 * time.Second)
-		if a, b := r.machines[0].runs[1], r.machines[1].runs[1]; !a.Ended || a.BeamNs != b.BeamNs {
+		if a, b := r.machines[0].fills[1], r.machines[1].fills[1]; !a.Ended || a.BeamNs != b.BeamNs {
 			t.Errorf("stopped at %v, one readout ends at %v and the other at %v", at, time.Duration(a.BeamNs), time.Duration(b.BeamNs))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/dispatch/succession"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -48,9 +49,9 @@ type Node struct {
 	stepped    time.Time
 
 	orders   api.Orders
-	open     []api.OpenRun // in control's last orders, which may be older
-	readouts []int         // in the order of succession
-	peers    []contact     // by readout
+	open     []api.OpenFill // in control's last orders, which may be older
+	readouts []int          // in the order of succession
+	peers    []contact      // by readout
 	// lostReadouts counts the peers that are lost.
 	lostReadouts int
 	lacksControl bool
@@ -104,8 +105,8 @@ func (n *Node) takePlace(now time.Time) {
 
 // forgotten returns the number of a fill that has ended, although control's last orders still show it as open. It
 // returns 0 if there is none.
-func (n *Node) forgotten() uint32 {
-	if len(n.open) > 0 && n.orders.Epoch().Over(n.open[0].Number) && !n.open[0].Start.After(n.orders.Run.Start) {
+func (n *Node) forgotten() ids.Fill {
+	if len(n.open) > 0 && n.orders.Epoch().Over(n.open[0].Number) && !n.open[0].Start.After(n.orders.Fill.Start) {
 		return n.open[0].Number
 	}
 	return 0

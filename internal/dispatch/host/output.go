@@ -2,6 +2,7 @@ package host
 
 import (
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -19,7 +20,7 @@ type Output struct {
 	Summon []site.Node
 	// Counts holds the dispatcher's counts of the events of Fill.
 	dispatch.Counts
-	Fill uint32
+	Fill ids.Fill
 }
 
 // Message is one thing to send to a builder: a Setup if that is set, the end of the connection if Close is set, and

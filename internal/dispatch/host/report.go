@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -27,7 +28,7 @@ func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
 	}
 	if fill := n.forgotten(); fill != 0 && now.Sub(n.lead.reminded) >= frontEvery { // the stores will show how far it went
 		n.lead.reminded = now
-		return api.BlockReport{Run: fill, Ended: true}, true
+		return api.BlockReport{Fill: fill, Ended: true}, true
 	}
 	var oldest *tracker
 	for _, t := range n.lead.fills {
@@ -46,7 +47,7 @@ func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
 }
 
 // Reported records the ledger's answer to a report, which is the first block that the ledger lacks.
-func (n *Node) Reported(fill uint32, lacking uint64) {
+func (n *Node) Reported(fill ids.Fill, lacking uint64) {
 	if n.lead == nil {
 		return
 	}
@@ -61,7 +62,7 @@ func (n *Node) Reported(fill uint32, lacking uint64) {
 func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 	v := &t.vote
 	report := api.BlockReport{
-		Run: t.id.Number, Total: v.Wanted(),
+		Fill: t.id.Number, Total: v.Wanted(),
 		Front: api.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start)), ClockAgeNs: int64(now.Sub(t.dated))},
 	}
 	if t == l.session.fill {

@@ -45,7 +45,7 @@ type rig struct {
 
 type built struct {
 	wire.Assign
-	run  uint32
+	fill ids.Fill
 	by   int
 	late time.Duration // since its first collision
 }
@@ -60,7 +60,7 @@ type machine struct {
 	// While diskHangs, a write of the state in written does not return.
 	diskHangs, writing bool
 	written            readout.State
-	runs               map[uint32]*wire.FillProgress
+	fills              map[ids.Fill]*wire.FillProgress
 	seen               uint64
 	due                []time.Time // by readout: the next call
 	stepAt             time.Time
@@ -102,7 +102,7 @@ func newRig(t *testing.T, readouts int) *rig { return newSite(t, readouts, 0) }
 func newSite(t *testing.T, readouts, farmNodes int) *rig {
 	r := &rig{T: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), cut: map[[2]int]bool{}, readouts: readouts}
 	for range readouts + farmNodes {
-		r.machines = append(r.machines, &machine{runs: map[uint32]*wire.FillProgress{}})
+		r.machines = append(r.machines, &machine{fills: map[ids.Fill]*wire.FillProgress{}})
 	}
 	r.resetLedger()
 	for i := range r.machines {
@@ -230,11 +230,11 @@ func (r *rig) mask(masked bool, boards ...int) api.Mask {
 	return mask
 }
 
-func (m *machine) Progress(run uint32, fromBlock uint64, count int) (wire.FillProgress, bool) {
-	if m.runs[run] == nil {
+func (m *machine) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillProgress, bool) {
+	if m.fills[fill] == nil {
 		return wire.FillProgress{}, false
 	}
-	p := *m.runs[run]
+	p := *m.fills[fill]
 	rest := p.Boundaries[min(fromBlock, uint64(len(p.Boundaries))):]
 	p.FromBlock, p.Boundaries, p.Released = fromBlock, slices.Clone(rest[:min(count, len(rest))]), p.Released.Clone()
 	p.Load = wire.Load{Oldest: p.NextID, SpillFill: m.spillFill, Void: m.void}
@@ -245,56 +245,56 @@ func (m *machine) Progress(run uint32, fromBlock uint64, count int) (wire.FillPr
 	if m.babbles {
 		p.Load.MemoryFill = 1
 	}
-	if m.ordered && m.skew > 0 && len(m.runs[run].Boundaries) > 3 { // nobody releases what it has under IDs to come
+	if m.ordered && m.skew > 0 && len(m.fills[fill].Boundaries) > 3 { // nobody releases what it has under IDs to come
 		p.Load = wire.Load{Oldest: p.Released.Span().End, Age: time.Second, MemoryFill: 1}
 	}
 	return p, true
 }
 
-func (m *machine) Free(run uint32, released, _ ids.Set) {
-	if p := m.runs[run]; p != nil {
+func (m *machine) Free(fill ids.Fill, released, _ ids.Set) {
+	if p := m.fills[fill]; p != nil {
 		p.Released.AddSet(released)
 	}
 }
 
-// markAsAllowed moves a run's marks towards the present, and asks the follower again at each boundary.
-func (m *machine) markAsAllowed(run api.Run, now time.Time) {
-	feederNow := run.Start.Add(now.Sub(run.Start) / (1 + m.slowed))
-	if !feederNow.Before(run.Start) {
+// markAsAllowed moves a fill's marks towards the present, and asks the follower again at each boundary.
+func (m *machine) markAsAllowed(fill api.Fill, now time.Time) {
+	feederNow := fill.Start.Add(now.Sub(fill.Start) / (1 + m.slowed))
+	if !feederNow.Before(fill.Start) {
 		feederNow = feederNow.Add(m.early)
 	}
 	for was := int64(-1); ; {
-		head, _ := m.Progress(run.Number, 0, 0)
-		if _, mayMark := m.duty.StopOf(now, run.Number, head.BeamNs); !mayMark || head.BeamNs == was {
+		head, _ := m.Progress(fill.Number, 0, 0)
+		if _, mayMark := m.duty.StopOf(now, fill.Number, head.BeamNs); !mayMark || head.BeamNs == was {
 			return
 		}
 		was = head.BeamNs
-		boundary := time.Duration(was).Truncate(run.Block) + run.Block
+		boundary := time.Duration(was).Truncate(fill.Block) + fill.Block
 		if m.ordered { // its head may be ahead of the next boundary's ID
-			boundary = feederNow.Sub(run.Start)
+			boundary = feederNow.Sub(fill.Start)
 		}
-		m.mark(run, run.Start.Add(min(feederNow.Sub(run.Start), boundary)))
+		m.mark(fill, fill.Start.Add(min(feederNow.Sub(fill.Start), boundary)))
 	}
 }
 
-// mark moves a run's marks up to the present. It ends at its stop, or at its next boundary if it is past that.
-func (m *machine) mark(run api.Run, now time.Time) {
-	if m.runs[run.Number] == nil {
-		m.runs[run.Number] = &wire.FillProgress{}
+// mark moves a fill's marks up to the present. It ends at its stop, or at its next boundary if it is past that.
+func (m *machine) mark(fill api.Fill, now time.Time) {
+	if m.fills[fill.Number] == nil {
+		m.fills[fill.Number] = &wire.FillProgress{}
 	}
-	p, at := m.runs[run.Number], now.Sub(run.Start)
+	p, at := m.fills[fill.Number], now.Sub(fill.Start)
 	if at < 0 || p.Ended || m.stalled {
 		return
 	}
-	if stop := max(time.Duration(run.StopBlock)*run.Block, (time.Duration(p.BeamNs) + run.Block - 1).Truncate(run.Block)); run.StopBlock != 0 && at >= stop {
+	if stop := max(time.Duration(fill.StopBlock)*fill.Block, (time.Duration(p.BeamNs) + fill.Block - 1).Truncate(fill.Block)); fill.StopBlock != 0 && at >= stop {
 		at, p.Ended = stop, true
 	}
 	idAt := func(at time.Duration) uint64 { return firstID + uint64(max(at-m.early, 0)/ms) + m.skew }
 	if m.ordered && idAt(at) < p.NextID {
 		return
 	}
-	for block := len(p.Boundaries); time.Duration(block)*run.Block <= at; block++ {
-		p.Boundaries = append(p.Boundaries, idAt(time.Duration(block)*run.Block))
+	for block := len(p.Boundaries); time.Duration(block)*fill.Block <= at; block++ {
+		p.Boundaries = append(p.Boundaries, idAt(time.Duration(block)*fill.Block))
 	}
 	p.NextID, p.Filled, p.BeamNs = idAt(at), idAt(at), int64(at)
 }
@@ -320,7 +320,7 @@ func (r *rig) step(i int, m *machine) {
 	if m.duty != nil {
 		state, _ := m.duty.State()
 		for _, run := range state.Fills {
-			m.markAsAllowed(run.Run, r.now)
+			m.markAsAllowed(run.Fill, r.now)
 		}
 		m.save(r.now)
 		m.duty.Step(r.now)
@@ -355,7 +355,7 @@ func (r *rig) step(i int, m *machine) {
 	})
 	if report, due := m.BlockReport(r.now); due && !r.down && !m.deaf {
 		if lacking, err := r.ledger.ReportBlocks(report, r.now); err == nil {
-			m.Reported(report.Run, lacking)
+			m.Reported(report.Fill, lacking)
 		}
 	}
 }
@@ -397,8 +397,8 @@ func (r *rig) answer(m *machine, sent *wire.Call) wire.Status {
 	call, err := wire.DecodeCall(body(sent.Append(nil)))
 	r.must(err)
 	status := m.duty.Answer(r.now, &call)
-	if w := m.duty.Reopen(); w != nil && m.runs[w.Fill].NextID == w.NextID {
-		m.runs[w.Fill] = &wire.FillProgress{}
+	if w := m.duty.Reopen(); w != nil && m.fills[w.Fill].NextID == w.NextID {
+		m.fills[w.Fill] = &wire.FillProgress{}
 	}
 	status, err = wire.DecodeStatus(body(status.Append(nil)))
 	r.must(err)
@@ -489,14 +489,14 @@ func (r *rig) build() {
 }
 
 func (r *rig) try(a wire.Assign, able bool) (result wire.Result, over bool) {
-	run := r.builder.setup.Run
+	fill := r.builder.setup.Fill
 	for i, m := range r.machines[:r.readouts] {
 		if !able || slices.Contains(a.Skip, i) {
 			continue
 		}
 		if m.Node == nil {
 			able = false
-		} else if state, _ := m.duty.State(); state.Fence(run, a.Range, m.runs[run] != nil && m.runs[run].NextID >= a.Range.End) != wire.Sent {
+		} else if state, _ := m.duty.State(); state.Fence(fill, a.Range, m.fills[fill] != nil && m.fills[fill].NextID >= a.Range.End) != wire.Sent {
 			able = false
 		}
 	}
@@ -506,14 +506,14 @@ func (r *rig) try(a wire.Assign, able bool) (result wire.Result, over bool) {
 	if r.builder.setup.Menus[a.Setting.Menu] == nil {
 		r.Fatalf("%v has menu %q, which the builder was not sent", a.Range, a.Setting.Menu)
 	}
-	r.built = append(r.built, built{a, run, r.builder.at, a.Age})
+	r.built = append(r.built, built{a, fill, r.builder.at, a.Age})
 	return wire.Result{Attempt: a.Attempt, Ending: wire.Durable, Bytes: 1000 * int(a.Range.Len())}, true
 }
 
 // ids is those of a run that were built in slices that are wanted.
-func (r *rig) ids(run uint32, want func(built) bool) (s ids.Set) {
+func (r *rig) ids(run ids.Run, want func(built) bool) (s ids.Set) {
 	for _, b := range r.built {
-		if b.run == run && want(b) {
+		if b.fill.FirstRun() == run && want(b) {
 			s.Add(b.Range)
 		}
 	}
@@ -542,7 +542,7 @@ func (r *rig) wantDispatchers(want ...int) {
 }
 
 // finish stops a run, and checks that the ledger has just the IDs that were built, each in its own block.
-func (r *rig) finish(number uint32) ids.Range {
+func (r *rig) finish(number ids.Run) ids.Range {
 	r.Helper()
 	r.stopRun()
 	r.run(3 * time.Second)
@@ -568,13 +568,13 @@ func (r *rig) finish(number uint32) ids.Range {
 	return span
 }
 
-func (r *rig) wantAllWhole(run uint32) {
+func (r *rig) wantAllWhole(run ids.Run) {
 	r.Helper()
 	if partial := r.ids(run, func(b built) bool { return len(b.Skip) > 0 }); len(partial) > 0 {
 		r.Errorf("%v were built without a readout", partial)
 	}
 }
 
-func (m *machine) RecalledBoundaries(uint32) []uint64 { return nil }
+func (m *machine) RecalledBoundaries(ids.Fill) []uint64 { return nil }
 
-func (m *machine) HoldSpill(uint32) {}
+func (m *machine) HoldSpill(ids.Fill) {}

@@ -62,7 +62,7 @@ func TestWhatOnlyAMaskedReadoutMarksIsNoEvent(t *testing.T) {
 	r.maskReadouts(1)
 	r.startRun()
 	r.run(1500 * ms)
-	r.machines[0].runs[1].Ended = true
+	r.machines[0].fills[1].Ended = true
 	r.run(2 * time.Second)
 	if r.wantNothingLeft(); len(r.ledger.Orders().Open) > 0 || !slices.Equal(r.ids(1, all), ids.Set{{First: firstID, End: firstID + 1500}}) {
 		t.Errorf("%v were built, and %v are open", r.ids(1, all), r.ledger.Orders().Open)
@@ -77,7 +77,7 @@ func TestTwoReadoutsWithOneWrongCounterDoNotOutvoteTheRest(t *testing.T) {
 			r.run(from)
 			for _, i := range wrong {
 				if r.machines[i].skew = 20e6; from == 0 {
-					clear(r.machines[i].runs)
+					clear(r.machines[i].fills)
 				}
 			}
 			r.run(3500*ms - from)
@@ -115,17 +115,17 @@ func TestAFillDoesNotStopUnaskedWhenOneFeederHasEndedAndTheOtherIsLate(t *testin
 		"cut off before the other's end": func(r *rig) {
 			r.machines[0].stalled = true
 			r.run(2 * time.Second)
-			r.machines[1].runs[1].Ended = true
+			r.machines[1].fills[1].Ended = true
 		},
 		"held up after the other's end": func(r *rig) {
-			r.machines[1].runs[1].Ended = true
+			r.machines[1].fills[1].Ended = true
 			r.run(2 * time.Second)
 			r.machines[0].stalled = true
 		},
 		"held up as a masked feeder ends": func(r *rig) {
 			r.maskReadouts(1)
 			r.run(2 * time.Second)
-			r.machines[0].stalled, r.machines[1].runs[1].Ended = true, true
+			r.machines[0].stalled, r.machines[1].fills[1].Ended = true, true
 		},
 	} {
 		r := newSite(t, 2, 2)
@@ -206,7 +206,7 @@ func TestAReadoutWhoseLastMarkIsFarAheadDoesNotSetTheEnd(t *testing.T) {
 	r := newSite(t, 3, 2)
 	r.startRun()
 	r.run(1500 * ms)
-	wrong := r.machines[2].runs[1]
+	wrong := r.machines[2].fills[1]
 	wrong.Ended, wrong.NextID, wrong.Filled = true, wrong.NextID+65536, wrong.NextID+65536
 	r.run(2 * time.Second)
 	if span := r.finish(1); span.Len() != 4000 {
@@ -283,10 +283,10 @@ func TestACounterThatJumpsJustBeforeTheFeedersEndInventsNoID(t *testing.T) {
 		r := newRig(t, readouts)
 		r.startRun()
 		r.run(2500 * ms)
-		end, wrong := r.machines[0].runs[1].NextID, r.machines[1].runs[1]
+		end, wrong := r.machines[0].fills[1].NextID, r.machines[1].fills[1]
 		wrong.NextID, wrong.Filled = end+65536, end+65536
 		for _, m := range r.machines {
-			m.runs[1].Ended = true
+			m.fills[1].Ended = true
 		}
 		r.run(10 * time.Second)
 		if state, _ := r.machines[1].duty.State(); len(state.Fills) > 0 || r.ids(1, all).Span().End != end {

@@ -124,9 +124,9 @@ func (s *Server) reportBlocks(ctx context.Context) {
 		}
 		lacking, err := s.Control.ReportBlocks(ctx, report)
 		if err == nil {
-			s.act(func(n *Node, _ time.Time) { n.Reported(report.Run, lacking) })
+			s.act(func(n *Node, _ time.Time) { n.Reported(report.Fill, lacking) })
 		} else if !failing && ctx.Err() == nil {
-			s.Log.Warn("cannot report blocks", "fill", report.Run, "error", err)
+			s.Log.Warn("cannot report blocks", "fill", report.Fill, "error", err)
 		}
 		failing = err != nil
 	}

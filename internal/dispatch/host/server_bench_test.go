@@ -81,7 +81,7 @@ func (m *modelBuffers) Progress(_ uint32, fromBlock uint64, count int) wire.Fill
 	return p
 }
 
-// listeningDispatcher is readout 0 of the production site, with orders for a run.
+// listeningDispatcher is readout 0 of the production site, with orders for a fill.
 func listeningDispatcher(b *testing.B, buffers *modelBuffers) (*Server, site.Node) {
 	listener, err := link.Listen("127.0.0.1:0", benchKey)
 	if err != nil {
@@ -93,8 +93,8 @@ func listeningDispatcher(b *testing.B, buffers *modelBuffers) (*Server, site.Nod
 		s.FragmentBytes = append(s.FragmentBytes, dispatchtest.EventBytes/dispatchtest.Readouts)
 	}
 	d := NewServer(node.Env{Site: s, Node: s.Nodes[0], Metrics: telemetry.NewSet()}, nil)
-	run := api.OpenRun{Run: api.Run{Number: 1, Start: buffers.start, Block: time.Second}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
-	d.Obey(api.Orders{Version: 1, Run: &run.Run, Open: []api.OpenRun{run}})
+	fill := api.OpenFill{Fill: api.Fill{Number: 1, Period: api.Period{Start: buffers.start, Block: time.Second}}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
+	d.Obey(api.Orders{Version: 1, Fill: &fill.Fill, Open: []api.OpenFill{fill}})
 	d.act(func(n *Node, now time.Time) { n.Step(now) })
 	go d.hear(b.Context())
 	go wire.Serve(b.Context(), listener, slog.Default(), map[wire.Purpose]wire.Handler{wire.ForSlices: d.ServeBuilder})

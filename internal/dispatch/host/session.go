@@ -142,7 +142,7 @@ func (s *session) revise() {
 	orders := &s.lead.node.orders
 	setup := wire.Setup{Session: s.number, Stores: orders.Stores, Ledger: orders.Ledger, Epoch: orders.Epoch(), Moved: orders.Moved}
 	if s.fill != nil {
-		setup.Run, setup.Menus, setup.Cabling = s.fill.id.Number, s.neededMenus(), s.fill.ordered.Detector.Cabling
+		setup.Fill, setup.Menus, setup.Cabling = s.fill.id.Number, s.neededMenus(), s.fill.ordered.Detector.Cabling
 	}
 	for i := range s.unasked {
 		if s.lead.skipped(i) || s.notNeeded(i) {
@@ -151,7 +151,7 @@ func (s *session) revise() {
 	}
 	old := s.setup
 	sameKey := func(_, _ []byte) bool { return true }
-	if setup.Session == old.Session && setup.Run == old.Run && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
+	if setup.Session == old.Session && setup.Fill == old.Fill && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
 		setup.Ledger == old.Ledger && slices.Equal(setup.Stores, old.Stores) && slices.Equal(setup.Moved, old.Moved) && slices.Equal(setup.Skipped, old.Skipped) {
 		return
 	}

@@ -14,7 +14,7 @@ import (
 func (r *rig) wantLateIDsBuilt(readout int, end uint64) {
 	r.Helper()
 	m := r.machines[readout]
-	marked := ids.Range{First: firstID, End: m.runs[1].NextID}
+	marked := ids.Range{First: firstID, End: m.fills[1].NextID}
 	if got := r.ids(1, all); marked.End <= end || !slices.Equal(got, ids.Of(marked)) {
 		r.Errorf("the fill ended at %d, readout %d marked %v, and %v were built", end, readout, marked, got)
 	}
@@ -72,7 +72,7 @@ func TestAStopWaitsForAReadoutThatIsCutOffAndCostsNoEvent(t *testing.T) {
 				r.isolate(away, false)
 				span := r.finish(1)
 				for i, m := range r.machines[:3] {
-					if end := m.runs[1].NextID; end != span.End {
+					if end := m.fills[1].NextID; end != span.End {
 						t.Errorf("with readout %d cut off %v before the stop, readout %d ended at %d, and the fill has %v", away, before, i, end, span)
 					}
 				}
@@ -95,7 +95,7 @@ func TestAStopWaitsForAReadoutNoLongerThanEventsDo(t *testing.T) {
 		r.stopRun()
 		r.run(4 * time.Second)
 		giveUp(r)
-		if r.run(2 * time.Second); !r.machines[0].runs[1].Ended {
+		if r.run(2 * time.Second); !r.machines[0].fills[1].Ended {
 			t.Errorf("%s: the fill goes on", name)
 		}
 	}
@@ -118,9 +118,9 @@ func TestWhatAReadoutMarksPastAStopThatItMissedIsBuilt(t *testing.T) {
 				t.Fatal("the fill has ended without a readout that is still waited for")
 			}
 			r.isolate(away, false)
-			stop := r.machines[(away+1)%3].runs[1].NextID
+			stop := r.machines[(away+1)%3].fills[1].NextID
 			span := r.finish(1)
-			if partial := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }); span.End != r.machines[away].runs[1].NextID ||
+			if partial := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }); span.End != r.machines[away].fills[1].NextID ||
 				stop > firstID+2000 || !slices.Equal(partial, ids.Set{{First: stop, End: span.End}}) {
 				t.Errorf("with readout %d away, the others stopped at %d, the run has %v, and %v are incomplete", away, stop, span, partial)
 			}
@@ -323,7 +323,7 @@ func TestAReadoutThatHearsOfAStopLateEndsWithTheOthers(t *testing.T) {
 				clear(r.cut)
 				span := r.finish(1)
 				for i, m := range r.machines[:3] {
-					if end := m.runs[1].NextID; end != span.End {
+					if end := m.fills[1].NextID; end != span.End {
 						t.Errorf("stop at %v, readout %d late, host dies: %v: readout %d ended at %d, and the fill has %v", at, late, hostDies, i, end, span)
 					}
 				}
@@ -369,7 +369,7 @@ func TestAMaskEndsAFillWhoseReadoutDiedAfterItsEnd(t *testing.T) {
 	r.startRun()
 	r.run(1500 * ms)
 	r.stopRun()
-	for !r.machines[2].runs[1].Ended {
+	for !r.machines[2].fills[1].Ended {
 		r.run(ms)
 	}
 	r.kill(2)

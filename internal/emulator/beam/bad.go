@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -94,7 +95,7 @@ func (s *spoiler) bad(id uint64) Bad {
 }
 
 // spoil applies bad to the fragment data[at:end]. The fragment belongs to the last event in data.
-func (s *spoiler) spoil(data []byte, at, end int, bad Bad, run uint32, id uint64, beamNs int64) []byte {
+func (s *spoiler) spoil(data []byte, at, end int, bad Bad, fill ids.Fill, id uint64, beamNs int64) []byte {
 	trap := collision.TrapPanic
 	switch bad.Kind {
 	case Corrupt:
@@ -108,5 +109,5 @@ func (s *spoiler) spoil(data []byte, at, end int, bad Bad, run uint32, id uint64
 		trap = [...]collision.TrapKind{collision.TrapExit, collision.TrapHang}[s.pick(id, drawBits, 2)]
 	}
 	payload := collision.Trap(trap, data[at+event.HeadBytes:end-event.TailBytes])
-	return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(bad.Board), run, id, beamNs, payload)...)
+	return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(bad.Board), uint32(fill), id, beamNs, payload)...)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 var (
@@ -105,7 +106,7 @@ func (b *blanks) load(collision int) {
 }
 
 // fillIn copies a blank record to dst, which is as long, with the given identity.
-func fillIn(dst, blank []byte, run uint32, id uint64, beamNs int64) {
+func fillIn(dst, blank []byte, fill ids.Fill, id uint64, beamNs int64) {
 	copy(dst, blank)
 	var change uint64
 	for end := 0; end < len(blank); {
@@ -115,8 +116,8 @@ func fillIn(dst, blank []byte, run uint32, id uint64, beamNs int64) {
 		le.PutUint64(tail, id)
 		le.PutUint64(tail[8:], uint64(beamNs))
 		if first {
-			le.PutUint32(tail[16:], run)
-			change = uint64(run) | uint64(crc32.Checksum(tail[:identityBytes], castagnoli)^blankCRC)<<32
+			le.PutUint32(tail[16:], uint32(fill))
+			change = uint64(fill) | uint64(crc32.Checksum(tail[:identityBytes], castagnoli)^blankCRC)<<32
 		}
 		le.PutUint64(tail[16:], le.Uint64(blank[end-8:])^change)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -43,7 +44,7 @@ func (s *Source) Sick(id uint64) (boards []uint16) {
 }
 
 // sicken applies a fault to the fragment data[at:end]. The fragment belongs to the last event in data.
-func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, run uint32, id uint64) []byte {
+func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, fill ids.Fill, id uint64) []byte {
 	switch scenario.Action(f.Do) {
 	case scenario.GarbleBoard:
 		noise := rand.NewPCG(s.spoiler.hash(id, drawBits), uint64(f.Board))
@@ -55,7 +56,7 @@ func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, run uint
 		next := s.blanks.record(s.pick(id + 1))
 		from, to := s.place(next, f.Board)
 		payload := next[from+event.HeadBytes : to-event.TailBytes]
-		return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(f.Board), run, id, s.schedule.TimeOf(id+1), payload)...)
+		return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(f.Board), uint32(fill), id, s.schedule.TimeOf(id+1), payload)...)
 	}
 	return slices.Delete(data, at, end)
 }

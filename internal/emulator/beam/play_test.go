@@ -31,7 +31,7 @@ func TestAnExportIsPlayedInALoopUnderNewIdentities(t *testing.T) {
 	check(err)
 	var recorded []event.Event
 	check(in.Events(func(stored parcel.Stored) error {
-		if e, whole := event.Parse(bytes.Clone(stored.Data), in.Sheet.Run, stored.ID, in.Header.Boards); whole {
+		if e, whole := event.Parse(bytes.Clone(stored.Data), uint32(in.Sheet.Fill), stored.ID, in.Header.Boards); whole {
 			recorded = append(recorded, e)
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/emulator/recording"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -89,17 +90,17 @@ func (s *Source) MeanBytes() float64 { return s.meanBytes }
 func (s *Source) Bad(id uint64) Bad { return s.spoiler.bad(id) }
 
 // Append appends this source's record of an event: its fragments in board order.
-func (s *Source) Append(dst []byte, run uint32, id uint64, beamNs int64) []byte {
+func (s *Source) Append(dst []byte, fill ids.Fill, id uint64, beamNs int64) []byte {
 	blank := s.blanks.record(s.pick(id))
 	start := len(dst)
 	dst = slices.Grow(dst, len(blank))[:start+len(blank)]
-	fillIn(dst[start:], blank, run, id, beamNs)
+	fillIn(dst[start:], blank, fill, id, beamNs)
 
 	// Fragments are changed from the last to the first, so each is still where the blank has it.
 	bad, spoiled := s.spoils(id)
 	spoil := func() {
 		at, end := s.place(blank, bad.Board)
-		dst = s.spoiler.spoil(dst, start+at, start+end, bad, run, id, beamNs)
+		dst = s.spoiler.spoil(dst, start+at, start+end, bad, fill, id, beamNs)
 	}
 	for _, f := range slices.Backward(s.faultsAt(beamNs)) {
 		if spoiled && bad.Board > f.Board {
@@ -107,7 +108,7 @@ func (s *Source) Append(dst []byte, run uint32, id uint64, beamNs int64) []byte 
 		}
 		spoiled = spoiled && bad.Board < f.Board
 		at, end := s.place(blank, f.Board)
-		dst = s.sicken(dst, start+at, start+end, f, run, id)
+		dst = s.sicken(dst, start+at, start+end, f, fill, id)
 	}
 	if spoiled {
 		spoil()
@@ -141,7 +142,7 @@ type Place struct {
 // Emit writes the same records as Append, and is faster if nothing will read them soon. It takes up to MaxPlaces
 // places. The records of one collision are written one after another, so that the collision is read from memory only
 // once.
-func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
+func (s *Source) Emit(places []Place, schedule Schedule, fill ids.Fill) {
 	var memory [MaxPlaces]uint64
 	order := memory[:len(places)]
 	for i, p := range places {
@@ -159,9 +160,9 @@ func (s *Source) Emit(places []Place, schedule Schedule, run uint32) {
 		p, next := places[key%MaxPlaces], order[min(i+1, len(order)-1)]
 		beamNs := schedule.TimeOf(p.ID)
 		if _, mine := s.spoils(p.ID); mine || s.faultsAt(beamNs) != nil {
-			copy(p.Room, s.Append(nil, run, p.ID, beamNs))
+			copy(p.Room, s.Append(nil, fill, p.ID, beamNs))
 		} else {
-			s.blanks.stream(p.Room, int(key/MaxPlaces), int(next/MaxPlaces), run, p.ID, beamNs)
+			s.blanks.stream(p.Room, int(key/MaxPlaces), int(next/MaxPlaces), fill, p.ID, beamNs)
 		}
 	}
 }

@@ -20,13 +20,13 @@
 	ADDQ       $64, SI        \
 	INCQ       BX
 
-// func streamAVX512(dst *byte, n int, src, tails *byte, shift int, next *byte, run uint32, id uint64, beamNs int64)
+// func streamAVX512(dst *byte, n int, src, tails *byte, shift int, next *byte, fill ids.Fill, id uint64, beamNs int64)
 // dst and n are multiples of 8, and n is at least 128.
 TEXT ·streamAVX512(SB), NOSPLIT, $0-72
 	// Z0, Z1, Z2: the three words to xor into each tail.
 	MOVQ         id+56(FP), R9
 	MOVQ         beamNs+64(FP), R10
-	MOVL         run+48(FP), R11
+	MOVL         fill+48(FP), R11
 	XORL         AX, AX
 	CRC32Q       R9, AX
 	CRC32Q       R10, AX

@@ -2,6 +2,8 @@
 
 package beam
 
-func (b *blanks) stream(dst []byte, collision, _ int, run uint32, id uint64, beamNs int64) {
-	fillIn(dst, b.record(collision), run, id, beamNs)
+import "valmont.example/kestrel/internal/format/ids"
+
+func (b *blanks) stream(dst []byte, collision, _ int, fill ids.Fill, id uint64, beamNs int64) {
+	fillIn(dst, b.record(collision), fill, id, beamNs)
 }

@@ -59,7 +59,7 @@ type share struct {
 
 // generate writes a run's collisions as their times come, and never waits for room.
 func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
-	var settings api.Run
+	var settings api.Fill
 	if err := json.Unmarshal(fed.Settings, &settings); err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (s *share) emit(r *run) {
 	ends, places := s.ends, s.places[:0]
 	for _, p := range s.packets {
 		if len(places)+int(p.Len()) > beam.MaxPlaces {
-			r.source.Emit(places, r.schedule, r.Number)
+			r.source.Emit(places, r.schedule, ids.Fill(r.Number))
 			places = places[:0]
 		}
 		if p.fits {
@@ -166,6 +166,6 @@ func (s *share) emit(r *run) {
 		}
 		ends = ends[p.Len():]
 	}
-	r.source.Emit(places, r.schedule, r.Number)
+	r.source.Emit(places, r.schedule, ids.Fill(r.Number))
 	s.places = places
 }

@@ -39,9 +39,9 @@ type rig struct {
 	source *beam.Source
 }
 
-// welcomed is a run, as the test knows it.
+// welcomed is a fill, as the test knows it.
 type welcomed struct {
-	api.Run
+	api.Fill
 	schedule beam.Schedule
 }
 
@@ -65,9 +65,11 @@ func newRig(t *testing.T, ringBytes int64) rig {
 	return g
 }
 
-func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...profile.Phase) *welcomed {
-	settings := api.Run{Number: number, Start: time.Now().Add(in), Block: time.Second, Rate: rate, Beam: phases,
-		Faults: []profile.BoardFault{{Do: string(scenario.SilenceBoard), Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}}}
+func (g rig) welcome(number ids.Fill, in time.Duration, rate float64, phases ...profile.Phase) *welcomed {
+	settings := api.Fill{Number: number, Period: api.Period{
+		Start: time.Now().Add(in), Block: time.Second, Rate: rate, Beam: phases,
+		Faults: []profile.BoardFault{{Do: string(scenario.SilenceBoard), Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}},
+	}}
 	g.Welcome(settings, board.Status{})
 	return &welcomed{settings, beam.NewSchedule(rate, phases)}
 }
@@ -76,7 +78,7 @@ func (g rig) welcome(number uint32, in time.Duration, rate float64, phases ...pr
 func (g rig) mark(r *welcomed) (newest time.Duration) {
 	got := g.Got()
 	for _, m := range slices.Concat(got.Marks, got.Ends) {
-		if m.Run != uint64(r.Number) {
+		if m.Fill != uint64(r.Number) {
 			continue
 		}
 		if newest = time.Duration(m.BeamNs); m.NextID != r.schedule.IDAt(m.BeamNs) {
@@ -90,7 +92,7 @@ func (g rig) mark(r *welcomed) (newest time.Duration) {
 func (g rig) written(r *welcomed) (events ids.Set) {
 	source := g.source.WithFaults(r.Faults, r.schedule)
 	for _, p := range g.Got().Packets {
-		if p.Run != r.Number {
+		if p.Fill != r.Number {
 			continue
 		}
 		for i := range p.Len() {
@@ -105,7 +107,7 @@ func (g rig) written(r *welcomed) (events ids.Set) {
 
 func (g rig) want(r *welcomed, first, end uint64) {
 	g.Helper()
-	ended := slices.ContainsFunc(g.Got().Ends, func(m board.Mark) bool { return m.Run == uint64(r.Number) && m.NextID == end })
+	ended := slices.ContainsFunc(g.Got().Ends, func(m board.Mark) bool { return m.Fill == uint64(r.Number) && m.NextID == end })
 	if got, mark := g.written(r), g.mark(r); !slices.Equal(got, ids.Of(ids.Range{First: first, End: end})) || !ended {
 		g.Errorf("run %d is at %v, with the events %v; want [%d,%d) and its end", r.Number, mark, got, first, end)
 	}

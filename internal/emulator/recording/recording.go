@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -40,8 +41,8 @@ type Recording struct {
 }
 
 type identity struct {
-	run uint32
-	id  uint64
+	fill ids.Fill
+	id   uint64
 }
 
 var errEnough = errors.New("enough has been read")
@@ -96,11 +97,11 @@ func (r *Recording) readFile(path string) error {
 }
 
 func (r *Recording) add(of *raw.Front, stored parcel.Stored) error {
-	if r.seen[identity{of.Sheet.Run, stored.ID}] { // it is in several streams
+	if r.seen[identity{of.Sheet.Fill, stored.ID}] { // it is in several streams
 		return nil
 	}
-	r.seen[identity{of.Sheet.Run, stored.ID}] = true
-	e, _ := event.Parse(stored.Data, of.Sheet.Run, stored.ID, len(r.bytes))
+	r.seen[identity{of.Sheet.Fill, stored.ID}] = true
+	e, _ := event.Parse(stored.Data, uint32(of.Sheet.Fill), stored.ID, len(r.bytes))
 	if missing := of.Sheet.Mask(e.Offsets); len(missing) > 0 {
 		r.Incomplete++
 		return nil

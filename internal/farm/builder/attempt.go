@@ -78,9 +78,9 @@ type Attempt struct {
 func (l *Limits) NewAttempt(now time.Duration, assign wire.Assign, setup *wire.Setup, readouts []site.Node) *Attempt {
 	a := &Attempt{Assign: assign, limits: l, since: now, Result: wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped}}
 	a.Setting.Masked = a.Setting.Masked.Intersect(parcel.SetBelow(boardsOf(readouts)))
-	a.heading = parcel.Sheet{Run: setup.Run, Block: a.Block, Setting: a.Setting}
+	a.heading = parcel.Sheet{Fill: setup.Fill, Block: a.Block, Setting: a.Setting}
 	a.Job = fetch.Job{
-		Term: setup.Session, Run: setup.Run, Range: a.Range, Release: a.Release, Readouts: readouts, Absent: assign.Skip, Masked: a.Setting.Masked,
+		Term: setup.Session, Fill: setup.Fill, Range: a.Range, Release: a.Release, Readouts: readouts, Absent: assign.Skip, Masked: a.Setting.Masked,
 		HoldSpill: a.HoldSpill,
 	}
 	return a

@@ -43,7 +43,7 @@ type driver struct {
 func (d *driver) run(assign wire.Assign) *driver {
 	limits := &Limits{Timing: timing.For(480, 2*time.Second), SliceBytes: 1 << 20, MostBytes: 1 << 20}
 	assign.Range = ids.Range{End: sliceEvents}
-	d.Attempt = limits.NewAttempt(0, assign, &wire.Setup{Run: 1}, twoReadouts)
+	d.Attempt = limits.NewAttempt(0, assign, &wire.Setup{Fill: 1}, twoReadouts)
 	room := Room{Data: make([]byte, 1<<16), To: 1 << 16, Table: func(n int) []uint32 { return make([]uint32, n) }, Scratch: new(Scratch)}
 	var err error
 	for stage := d.Begin(0, room, cmp.Or(d.start, parcel.SetOf(7))); stage != Ended; stage = d.Next(d.now, err) {

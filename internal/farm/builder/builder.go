@@ -18,6 +18,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -136,10 +137,10 @@ func (b *Builder) locate(epoch api.Epoch, ledger string, stores, moved []site.No
 	b.fetcher.Move(moved)
 }
 
-// MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a run. It takes none
-// once it is retired, and none of a run that has ended: a readout with an old disk would take that up again.
-func MayTake(orders *api.Orders, farmNode int, run uint32) bool {
-	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Finished(run)
+// MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a fill. It takes none
+// once it is retired, and none of a fill that has ended: a readout with an old disk would take that up again.
+func MayTake(orders *api.Orders, farmNode int, fill ids.Fill) bool {
+	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Finished(fill)
 }
 
 // Run builds until ctx ends, and then stops the builder's processes.

@@ -95,7 +95,7 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 
 func (c *connection) able() bool {
 	return c.setup != nil && (len(c.refused) == 0 || len(c.refused) < len(c.setup.Menus)) &&
-		MayTake(c.orders.Load(), c.Node.Index, c.setup.Run) && c.fetcher.Connected(c.setup.Skipped)
+		MayTake(c.orders.Load(), c.Node.Index, c.setup.Fill) && c.fetcher.Connected(c.setup.Skipped)
 }
 
 func (c *connection) locked(do func(now time.Duration)) {

@@ -82,7 +82,7 @@ func (s *slice) event(id uint64) event.Event { return eventOf(s.Job, id) }
 
 func eventOf(j *fetch.Job, id uint64) event.Event {
 	boards := len(j.Offsets) / int(j.Range.Len())
-	return event.Event{Run: j.Run, ID: id, Data: j.Data, Offsets: j.Offsets[int(id-j.Range.First)*boards:][:boards]}
+	return event.Event{Fill: uint32(j.Fill), ID: id, Data: j.Data, Offsets: j.Offsets[int(id-j.Range.First)*boards:][:boards]}
 }
 
 // busyEvents lists the places of the events that have brought half as much again as the median. A search's
@@ -183,8 +183,8 @@ func (s *slice) appendEvent(dst []byte, e *event.Event, v parcel.Verdict) []byte
 		part := event.Event{Data: e.Data, Offsets: e.Offsets[r.FirstBoard:][:r.Boards]}
 		arrived = part.AppendTo(arrived)
 	}
-	alone := parcel.Sheet{Run: e.Run, Setting: s.sheet.Setting, Verdicts: []parcel.Verdict{v}}
-	read, _ := event.Parse(arrived, e.Run, e.ID, len(e.Offsets))
+	alone := parcel.Sheet{Fill: ids.Fill(e.Fill), Setting: s.sheet.Setting, Verdicts: []parcel.Verdict{v}}
+	read, _ := event.Parse(arrived, e.Fill, e.ID, len(e.Offsets))
 	if len(arrived) > event.MaxEventBytes || !bytes.Equal(read.AppendTo(nil), dst[start:]) ||
 		alone.Boards(parcel.Stored{ID: e.ID, Data: arrived}) != len(e.Offsets) {
 		return dst

@@ -60,7 +60,7 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		"absent, wanted":   {absent: true, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, provisional: true, held: first},
 		"absent, unwanted": {absent: true, stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, provisional: true},
 	} {
-		job := &fetch.Job{Run: 1, Range: ids.One(5), Data: slices.Concat(first, c.last), Offsets: make([]uint32, 3), Clocks: make([]event.Clock, 1)}
+		job := &fetch.Job{Fill: 1, Range: ids.One(5), Data: slices.Concat(first, c.last), Offsets: make([]uint32, 3), Clocks: make([]event.Clock, 1)}
 		job.Clocks[0].Index(job.Data, 0, len(first), 1, 5, 0, job.Offsets[:2])
 		if whole := job.Clocks[0].Index(job.Data, len(first), len(job.Data), 1, 5, 2, job.Offsets[2:]); c.absent {
 			job.Absent = []int{1}
@@ -69,7 +69,7 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		}
 		var samples sampleBudget
 		samples.bytes.Store(c.budget)
-		s := newSlice(job, readouts, parcel.Sheet{Run: 1, Setting: parcel.Setting{Masked: c.masked}})
+		s := newSlice(job, readouts, parcel.Sheet{Fill: 1, Setting: parcel.Setting{Masked: c.masked}})
 		p := s.pack([]parcel.Outcome{{Reason: c.stageOne}}, new([]byte), &samples)
 		v, _ := p.Sheet.Find(5)
 		var held []byte
@@ -94,22 +94,22 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 }
 
 func TestAnEventThatEveryReadoutForgotIsDeadTime(t *testing.T) {
-	job := &fetch.Job{Run: 1, Range: ids.One(5), Offsets: []uint32{event.Absent}, Flaws: []fetch.Flaw{{ID: 5, Entry: wire.Lost}}}
-	p := newSlice(job, []site.Node{{Boards: 1}}, parcel.Sheet{Run: 1}).pack(make([]parcel.Outcome, 1), new([]byte), new(sampleBudget))
+	job := &fetch.Job{Fill: 1, Range: ids.One(5), Offsets: []uint32{event.Absent}, Flaws: []fetch.Flaw{{ID: 5, Entry: wire.Lost}}}
+	p := newSlice(job, []site.Node{{Boards: 1}}, parcel.Sheet{Fill: 1}).pack(make([]parcel.Outcome, 1), new([]byte), new(sampleBudget))
 	if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime || v.Held || !p.Sheet.Provisional {
 		t.Errorf("verdict %+v, provisional %v", v, p.Sheet.Provisional)
 	}
 }
 
 func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T) {
-	job := &fetch.Job{Run: 1, Range: ids.One(5)}
+	job := &fetch.Job{Fill: 1, Range: ids.One(5)}
 	for board := uint16(0); len(job.Data) <= event.MaxEventBytes; board++ {
 		job.Offsets = append(job.Offsets, uint32(len(job.Data)))
 		job.Data = event.AppendFragment(job.Data, board, 1, 5, 0, make([]byte, 60_000))
 	}
 	job.Bytes = len(job.Data)
 	for _, stageOne := range []parcel.Reason{parcel.Stage1, parcel.Unjudged} {
-		p := newSlice(job, nil, parcel.Sheet{Run: 1}).pack([]parcel.Outcome{{Reason: stageOne}}, new([]byte), new(sampleBudget))
+		p := newSlice(job, nil, parcel.Sheet{Fill: 1}).pack([]parcel.Outcome{{Reason: stageOne}}, new([]byte), new(sampleBudget))
 		if v, _ := p.Sheet.Find(5); v.Reason != parcel.DeadTime {
 			t.Errorf("after %v, the verdict is %v", stageOne, v.Reason)
 		}
@@ -117,7 +117,7 @@ func TestAnOversizedEventGetsOneVerdictWhetherOrNotItIsJudgedInTime(t *testing.T
 }
 
 func TestAnIncompleteEventAmongNeighboursWithItsOutcomeKeepsItsOwnVerdict(t *testing.T) {
-	job := &fetch.Job{Run: 1, Range: ids.Range{First: 10, End: 16}, Offsets: make([]uint32, 12), Clocks: make([]event.Clock, 6)}
+	job := &fetch.Job{Fill: 1, Range: ids.Range{First: 10, End: 16}, Offsets: make([]uint32, 12), Clocks: make([]event.Clock, 6)}
 	for i := range job.Clocks {
 		id, from := job.Range.First+uint64(i), len(job.Data)
 		if job.Data = event.AppendFragment(job.Data, 0, 1, id, 7, nil); id != 12 {
@@ -129,7 +129,7 @@ func TestAnIncompleteEventAmongNeighboursWithItsOutcomeKeepsItsOwnVerdict(t *tes
 	}
 	outcomes := slices.Repeat([]parcel.Outcome{{Reason: parcel.Stage1}}, 6)
 	outcomes[5].Unexamined = parcel.SetOf(1)
-	sheet := newSlice(job, []site.Node{{Boards: 2}}, parcel.Sheet{Run: 1}).pack(outcomes, new([]byte), new(sampleBudget)).Sheet
+	sheet := newSlice(job, []site.Node{{Boards: 2}}, parcel.Sheet{Fill: 1}).pack(outcomes, new([]byte), new(sampleBudget)).Sheet
 	var ends []uint64
 	for _, v := range sheet.Verdicts {
 		ends = append(ends, v.End)

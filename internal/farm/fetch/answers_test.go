@@ -74,7 +74,7 @@ func fetchFrom(t *testing.T, answers ...answer) (*Job, error) {
 	for ctx.Err() == nil && !f.Connected(nil) {
 		time.Sleep(time.Millisecond)
 	}
-	job := &Job{Readouts: []site.Node{readout}, Run: 1, Range: ids.One(5), Data: make([]byte, 1024), To: 1024, Offsets: make([]uint32, 1)}
+	job := &Job{Readouts: []site.Node{readout}, Fill: 1, Range: ids.One(5), Data: make([]byte, 1024), To: 1024, Offsets: make([]uint32, 1)}
 	job.AskAll()
 	return job, f.Fetch(ctx, job)
 }

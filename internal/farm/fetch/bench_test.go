@@ -53,7 +53,7 @@ func BenchmarkFill(b *testing.B) {
 			began := processorTime()
 			for turn := 0; b.Loop(); turn++ {
 				from := turn % slots * slotBytes
-				j := &Job{Readouts: readouts, Run: testRun, Range: ids.Range{End: events}, Data: arena.Bytes, From: from, To: from + slotBytes, Offsets: offsets}
+				j := &Job{Readouts: readouts, Fill: testRun, Range: ids.Range{End: events}, Data: arena.Bytes, From: from, To: from + slotBytes, Offsets: offsets}
 				j.AskAll()
 				for i, asked := range j.Take() {
 					socket.Reset(records[i])

@@ -36,7 +36,7 @@ type Flaw struct {
 // and what their answers mean, with no I/O. Its memory is the fetcher's until Fetch returns.
 type Job struct {
 	Term    uint64
-	Run     uint32
+	Fill    ids.Fill
 	Range   ids.Range
 	Release wire.Release
 	// HoldSpill goes out on each grant.
@@ -170,7 +170,7 @@ func (j *Job) Take() []Request {
 
 // Grant is the message that makes a request.
 func (r *Request) Grant() wire.Grant {
-	g := wire.Grant{Term: r.job.Term, Run: r.job.Run, Events: r.Events, WantHash: r.wantHash, HoldSpill: r.job.HoldSpill, Release: r.job.Release}
+	g := wire.Grant{Term: r.job.Term, Fill: r.job.Fill, Events: r.Events, WantHash: r.wantHash, HoldSpill: r.job.HoldSpill, Release: r.job.Release}
 	if r.boards < r.job.Readouts[r.Readout].Boards {
 		g.FirstBoard, g.Boards = r.firstBoard, r.boards
 	}

@@ -207,7 +207,7 @@ func (r *rig) windowNow() window {
 func (r *rig) job(first, end uint64) *Job {
 	entries := int(end-first) * len(r.sources) * boardsEach
 	data := make([]byte, 2*(entries+20*int(r.busy.Len())*len(r.sources)*boardsEach)*fragmentBytes+4096)
-	return &Job{Readouts: r.env.Site.Nodes, Run: testRun, Range: ids.Range{First: first, End: end}, Data: data, To: len(data), Offsets: make([]uint32, entries)}
+	return &Job{Readouts: r.env.Site.Nodes, Fill: testRun, Range: ids.Range{First: first, End: end}, Data: data, To: len(data), Offsets: make([]uint32, entries)}
 }
 
 func (r *rig) fetchWhole(ctx context.Context, j *Job) error {

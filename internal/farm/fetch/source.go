@@ -36,7 +36,7 @@ type source struct {
 
 func (s *source) grant(r Request, maxBytes int) {
 	g := r.Grant()
-	id := wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial}
+	id := wire.ReleaseID{Fill: g.Fill, Term: g.Term, Serial: g.Release.Serial}
 	if id == s.told {
 		g.Release = wire.Release{}
 	}

@@ -39,7 +39,7 @@ func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
 // take verifies the next records, and copies them to their place.
 func (v *verifier) take(records []byte, index []uint32) {
 	j, r := v.job, v.request
-	arrival := event.Arrival{Run: j.Run, FirstBoard: r.firstBoard, Boards: r.boards, FirstID: j.Range.First, Offsets: j.Offsets, Clocks: j.Clocks}
+	arrival := event.Arrival{Fill: uint32(j.Fill), FirstBoard: r.firstBoard, Boards: r.boards, FirstID: j.Range.First, Offsets: j.Offsets, Clocks: j.Clocks}
 	arrival.Begin(j.Data, v.at, records)
 	defer arrival.Finish()
 	for len(index) > 0 {
@@ -63,7 +63,7 @@ func (v *verifier) takeIrregular(id uint64, entry uint32) {
 	j, r, end := v.job, v.request, v.at+wire.RecordBytes(entry)
 	i, boards := int(id-j.Range.First), len(j.Offsets)/int(j.Range.Len())
 	row := j.Offsets[i*boards+r.firstBoard:][:r.boards]
-	if !j.Clocks[i].Index(j.Data, v.at, end, j.Run, id, r.firstBoard, row) && !j.onlyMasked(row, r.firstBoard) {
+	if !j.Clocks[i].Index(j.Data, v.at, end, uint32(j.Fill), id, r.firstBoard, row) && !j.onlyMasked(row, r.firstBoard) {
 		flaw := Flaw{ID: id, Readout: r.Readout, Entry: entry, Record: j.Data[v.at:end]}
 		if intact := (event.Event{Data: j.Data, Offsets: row}); intact.Size() == len(flaw.Record) {
 			v.flaws = append(v.flaws, flaw)

@@ -66,7 +66,7 @@ func (a *archived) add(sheets []parcel.Sheet) {
 	for _, s := range sheets {
 		at := slices.IndexFunc(*a, func(sum archivedShare) bool { return sum.share.Setting == s.Setting })
 		if at < 0 {
-			at, *a = len(*a), append(*a, archivedShare{api.Share{Setting: s.Setting}, api.Part{Run: s.Run, Block: s.Block}})
+			at, *a = len(*a), append(*a, archivedShare{api.Share{Setting: s.Setting}, api.Part{Fill: s.Fill, Block: s.Block}})
 		}
 		(*a)[at].share.Counts.Add(s.Counts())
 		(*a)[at].part.IDs.AddSet(s.IDs())

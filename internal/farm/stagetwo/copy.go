@@ -20,19 +20,19 @@ const (
 	parcelBytes  = 32 << 20 // of events, after which a sheet is cut
 )
 
-// byRun is a set of events that may belong to several runs.
-type byRun map[uint32]ids.Set
+// byFill is a set of events that may belong to several fills.
+type byFill map[ids.Fill]ids.Set
 
-func (b byRun) add(run uint32, more ids.Set) {
-	set := b[run]
+func (b byFill) add(fill ids.Fill, more ids.Set) {
+	set := b[fill]
 	set.AddSet(more)
-	b[run] = set
+	b[fill] = set
 }
 
-func heldBy(sheets []parcel.Sheet) byRun {
-	held := byRun{}
+func heldBy(sheets []parcel.Sheet) byFill {
+	held := byFill{}
 	for _, s := range sheets {
-		held.add(s.Run, s.Held())
+		held.add(s.Fill, s.Held())
 	}
 	return held
 }
@@ -40,7 +40,7 @@ func heldBy(sheets []parcel.Sheet) byRun {
 // input is a segment that a task takes events from.
 type input struct {
 	api.Source
-	held     byRun
+	held     byFill
 	shadowed map[api.EventRef]int
 }
 
@@ -64,7 +64,7 @@ func (r *Runner) readEach(ctx context.Context, inputs int, read func(ctx context
 }
 
 // scan calls fn once for each wanted event, with the record that counts.
-func (r *Runner) scan(ctx context.Context, in *input, want byRun, fn func(run uint32, e parcel.Stored) error) error {
+func (r *Runner) scan(ctx context.Context, in *input, want byFill, fn func(fill ids.Fill, e parcel.Stored) error) error {
 	var anyRun ids.Set
 	for _, set := range want {
 		anyRun.AddSet(set)
@@ -73,13 +73,13 @@ func (r *Runner) scan(ctx context.Context, in *input, want byRun, fn func(run ui
 		return nil
 	}
 	seen := map[api.EventRef]int{}
-	return r.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(run uint32, e parcel.Stored) error {
+	return r.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(fill ids.Fill, e parcel.Stored) error {
 		r.advance()
-		event := api.EventRef{Run: run, ID: e.ID}
-		if seen[event]++; !want[run].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
+		event := api.EventRef{Fill: fill, ID: e.ID}
+		if seen[event]++; !want[fill].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
 			return nil
 		}
-		return fn(run, e)
+		return fn(fill, e)
 	})
 }
 
@@ -113,7 +113,7 @@ func (r *Runner) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 				return err
 			}
 		}
-		fetched, err := r.fetch(ctx, inputs, s.Run, window)
+		fetched, err := r.fetch(ctx, inputs, s.Fill, window)
 		if err != nil {
 			return err
 		}
@@ -125,14 +125,14 @@ func (r *Runner) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 }
 
 // fetch returns copies of the events with the given IDs, which are sorted.
-func (r *Runner) fetch(ctx context.Context, inputs []input, run uint32, window []uint64) ([]parcel.Stored, error) {
+func (r *Runner) fetch(ctx context.Context, inputs []input, fill ids.Fill, window []uint64) ([]parcel.Stored, error) {
 	var want ids.Set
 	for _, id := range window {
 		want.Add(ids.One(id))
 	}
 	found := make([][]parcel.Stored, len(inputs))
 	if err := r.readEach(ctx, len(inputs), func(ctx context.Context, i int) error {
-		return r.scan(ctx, &inputs[i], byRun{run: inputs[i].held[run].Intersect(want)}, func(_ uint32, e parcel.Stored) error {
+		return r.scan(ctx, &inputs[i], byFill{fill: inputs[i].held[fill].Intersect(want)}, func(_ ids.Fill, e parcel.Stored) error {
 			found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
 			return nil
 		})
@@ -142,7 +142,7 @@ func (r *Runner) fetch(ctx context.Context, inputs []input, run uint32, window [
 	events := slices.Concat(found...)
 	slices.SortFunc(events, func(a, b parcel.Stored) int { return cmp.Compare(a.ID, b.ID) })
 	if !slices.EqualFunc(events, window, func(e parcel.Stored, id uint64) bool { return e.ID == id }) {
-		return nil, fmt.Errorf("the sheets of run %d hold %d events in %v, but their segments gave %d", run, len(window), want.Span(), len(events))
+		return nil, fmt.Errorf("the sheets of run %d hold %d events in %v, but their segments gave %d", fill, len(window), want.Span(), len(events))
 	}
 	return events, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -20,7 +21,7 @@ import (
 type crashesError []api.EventRef
 
 func (c crashesError) Error() string {
-	return fmt.Sprintf("a second node must confirm the failures on %d events, the first being %d of run %d", len(c), c[0].ID, c[0].Run)
+	return fmt.Sprintf("a second node must confirm the failures on %d events, the first being %d of run %d", len(c), c[0].ID, c[0].Fill)
 }
 
 // judging is a judge task under way. It keeps verdicts but not events' bytes, so the few events that are saved are read
@@ -30,16 +31,16 @@ type judging struct {
 	task     *api.Task
 	input    input
 	sheets   []parcel.Sheet
-	menus    []*menu.Menu   // for each sheet that has events to judge
-	boards   map[uint32]int // by run
+	menus    []*menu.Menu     // for each sheet that has events to judge
+	boards   map[ids.Fill]int // by run
 	verdicts map[api.EventRef]judge.Judged
 	crashes  crashesError
-	alone    byRun        // the suspects that have killed or held up a process
+	alone    byFill       // the suspects that have killed or held up a process
 	left     map[int]bool // the sheets whose menus this node cannot run
 }
 
 func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{Runner: r, task: task, boards: map[uint32]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[api.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return api.Commit{}, err
@@ -60,7 +61,7 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 	}
 	r.count = func() {
 		for i := range decided {
-			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Run]).Len()))
+			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Fill]).Len()))
 			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], &decided[i])
 		}
 	}
@@ -72,7 +73,7 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 }
 
 // open reads the task's sheets and their menus, and lists the events to judge.
-func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
+func (j *judging) open(ctx context.Context) (undecided byFill, err error) {
 	source := j.task.Inputs[0]
 	all, err := j.Stores.Sheets(ctx, source.Segment, source.Stores)
 	if err != nil {
@@ -82,9 +83,9 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		return nil, err
 	}
 	j.input = input{Source: source, held: heldBy(j.sheets), shadowed: shadowed(all, source.Lost)}
-	undecided, j.menus, j.alone, j.left = byRun{}, make([]*menu.Menu, len(j.sheets)), byRun{}, map[int]bool{}
+	undecided, j.menus, j.alone, j.left = byFill{}, make([]*menu.Menu, len(j.sheets)), byFill{}, map[int]bool{}
 	for i := 0; j.task.Suspects && i < len(all); i++ { // a panic harms no other event, so it needs no process of its own
-		j.alone.add(all[i].Run, all[i].Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect && v.Failed.Empty() }))
+		j.alone.add(all[i].Fill, all[i].Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect && v.Failed.Empty() }))
 	}
 	var refusal error
 	for i, s := range j.sheets {
@@ -101,7 +102,7 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 		if !j.task.Suspects { // suspects wait for a task of their own
 			waiting = waiting.Minus(s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))
 		}
-		undecided.add(s.Run, waiting)
+		undecided.add(s.Fill, waiting)
 	}
 	if refusal != nil && !slices.ContainsFunc(j.menus, func(m *menu.Menu) bool { return m != nil }) {
 		return nil, refusal
@@ -109,23 +110,23 @@ func (j *judging) open(ctx context.Context) (undecided byRun, err error) {
 	return undecided, nil
 }
 
-func (j *judging) produce(ctx context.Context, undecided byRun, add func(judge.Case) error) error {
-	return j.scan(ctx, &j.input, undecided, func(run uint32, e parcel.Stored) error {
+func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.Case) error) error {
+	return j.scan(ctx, &j.input, undecided, func(fill ids.Fill, e parcel.Stored) error {
 		i := slices.IndexFunc(j.sheets, func(s parcel.Sheet) bool {
 			_, ok := s.Find(e.ID)
-			return ok && s.Run == run
+			return ok && s.Fill == fill
 		})
-		if j.boards[run] == 0 {
-			j.boards[run] = j.sheets[i].Boards(e)
+		if j.boards[fill] == 0 {
+			j.boards[fill] = j.sheets[i].Boards(e)
 		}
-		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Run: run, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[run], Suspect: j.alone[run].Has(e.ID)})
+		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Fill: fill, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[fill], Suspect: j.alone[fill].Has(e.ID)})
 	})
 }
 
 // consume takes a verdict. This node's machine may be to blame for a panic, as for a crash, so the event is set aside
 // as a suspect until two nodes agree. Its verdict meanwhile names the lines that failed.
 func (j *judging) consume(judged judge.Judged) {
-	event := api.EventRef{Run: judged.Run, ID: judged.First}
+	event := api.EventRef{Fill: judged.Fill, ID: judged.First}
 	j.judged.Add(1)
 	if judged.Panicked && !j.task.Suspects {
 		judged.Outcome = parcel.Outcome{Reason: parcel.Suspect, Failed: judged.Failed}
@@ -141,7 +142,7 @@ func (j *judging) decide() (decided []parcel.Sheet, err error) {
 			decided = append(decided, s)
 			continue
 		}
-		of := func(id uint64) judge.Judged { return j.verdicts[api.EventRef{Run: s.Run, ID: id}] }
+		of := func(id uint64) judge.Judged { return j.verdicts[api.EventRef{Fill: s.Fill, ID: id}] }
 		if len(s.Undecided()) > 0 {
 			s.JudgedBy(program.ID())
 		}

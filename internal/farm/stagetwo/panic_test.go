@@ -11,7 +11,7 @@ import (
 
 // The node cannot know whether the event or its own machine is to blame.
 func TestAPanicAmongSoundEventsNeedsASecondNodesWord(t *testing.T) {
-	n, poison, event := start(t), toy{Pt: []float64{30}, Fault: menutest.Panic}, api.EventRef{Run: 1, ID: 3}
+	n, poison, event := start(t), toy{Pt: []float64{30}, Fault: menutest.Panic}, api.EventRef{Fill: 1, ID: 3}
 	lines := menutest.Hard.Union(menutest.Soft)
 	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: wanted}))))
 	o := n.read(first)
@@ -29,7 +29,7 @@ func TestAPanicAmongSoundEventsNeedsASecondNodesWord(t *testing.T) {
 func TestASecondNodesWordOnOnePanicDoesNotConfirmTheOthers(t *testing.T) {
 	n, poison := start(t), toy{Fault: menutest.Panic}
 	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{3: poison, 4: poison, 5: poison}))))
-	events := []api.EventRef{{Run: 1, ID: 3}, {Run: 1, ID: 4}, {Run: 1, ID: 5}}
+	events := []api.EventRef{{Fill: 1, ID: 3}, {Fill: 1, ID: 4}, {Fill: 1, ID: 5}}
 	var confirmed []api.Crash
 	for _, event := range events {
 		if got := do[api.Failure](n, suspectsOf(first, confirmed...)).Crashes; !slices.Equal(got, events) {
@@ -47,6 +47,6 @@ func TestASoundNodeDecidesAnEventOnWhichAnotherPanicked(t *testing.T) {
 	result := n.built(1, 0, span(3, 4), parcel.Suspect, map[uint64]toy{3: wanted})
 	result.Sheet.Verdicts[0].Failed = menutest.Hard
 	task := toJudge(n.put(result))
-	task.Suspects, task.Crashes = true, []api.Crash{{EventRef: api.EventRef{Run: 1, ID: 3}, Nodes: []string{"farm-1"}}}
+	task.Suspects, task.Crashes = true, []api.Crash{{EventRef: api.EventRef{Fill: 1, ID: 3}, Nodes: []string{"farm-1"}}}
 	n.read(do[api.Commit](n, task)).expect(1, 3, saved, false, wanted.Bytes(1, 3))
 }

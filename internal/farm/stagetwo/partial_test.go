@@ -19,7 +19,7 @@ func TestANodeLeavesTheEventsOfAMenuThatItCannotRunToAnother(t *testing.T) {
 	o := n.read(commit)
 	o.expect(1, 3, saved, false, wanted.Bytes(1, 3))
 	o.expect(1, 10, parcel.Outcome{Reason: parcel.Unjudged}, false, wanted.Bytes(1, 10))
-	if !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 1, Block: 1, IDs: ids.Of(ids.One(10))}}) {
+	if !reflect.DeepEqual(commit.Suspects, []api.Part{{Fill: 1, Block: 1, IDs: ids.Of(ids.One(10))}}) {
 		t.Errorf("it leaves %v", commit.Suspects)
 	}
 	task = suspectsOf(commit)

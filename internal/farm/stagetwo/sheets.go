@@ -16,10 +16,10 @@ import (
 
 // winning returns the verdicts that count in one segment. They are merged into one sheet for each block and setting, in
 // order of run and block.
-func winning(sheets []parcel.Sheet, lost map[uint32]ids.Set) ([]parcel.Sheet, error) {
+func winning(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) ([]parcel.Sheet, error) {
 	byBlock := map[[2]uint64][]parcel.Sheet{}
 	for _, s := range parcel.Winners(sheets, lost) {
-		if key := [2]uint64{uint64(s.Run), s.Block}; len(s.Verdicts) > 0 {
+		if key := [2]uint64{uint64(s.Fill), s.Block}; len(s.Verdicts) > 0 {
 			byBlock[key] = append(byBlock[key], s)
 		}
 	}
@@ -57,14 +57,14 @@ func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 // shadowed counts, for each event that a segment holds more than once, the
 // records that come before the one whose verdict counts. They may differ, as
 // when a provisional sheet quarantines part of an event that a later one has whole.
-func shadowed(sheets []parcel.Sheet, lost map[uint32]ids.Set) map[api.EventRef]int {
-	counts, decided := map[api.EventRef]int{}, map[uint32]ids.Set{}
+func shadowed(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) map[api.EventRef]int {
+	counts, decided := map[api.EventRef]int{}, map[ids.Fill]ids.Set{}
 	for i, won := range parcel.Winners(sheets, lost) {
-		run := decided[won.Run]
+		run := decided[won.Fill]
 		run.AddSet(won.IDs())
-		decided[won.Run] = run
-		for id := range each(sheets[i].Held().Minus(run).Minus(lost[won.Run])) {
-			counts[api.EventRef{Run: won.Run, ID: id}]++
+		decided[won.Fill] = run
+		for id := range each(sheets[i].Held().Minus(run).Minus(lost[won.Fill])) {
+			counts[api.EventRef{Fill: won.Fill, ID: id}]++
 		}
 	}
 	return counts
@@ -86,7 +86,7 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 				v.Reason = parcel.Suspect
 			}
 			if !v.Reason.Final() && v.Reason != parcel.Suspect {
-				return parcel.Sheet{}, fmt.Errorf("event %d of run %d is parked, but its segment does not hold it", id, s.Run)
+				return parcel.Sheet{}, fmt.Errorf("event %d of run %d is parked, but its segment does not hold it", id, s.Fill)
 			}
 			v.Range, v.Held = ids.One(id), true
 			v.Late = before.Reason != parcel.Parked && v.Reason != parcel.Debug
@@ -105,7 +105,7 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 // blockSheets merges the inputs' verdicts on a stretch of a block into one sheet for each setting. It fails unless they
 // give each ID of the stretch exactly one final verdict.
 func blockSheets(task *api.Task, stretch ids.Range, parts []parcel.Sheet) ([]parcel.Sheet, error) {
-	gone := parcel.Sheet{Run: task.Run, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
+	gone := parcel.Sheet{Fill: task.Fill, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
 	for _, r := range task.Gone.Within(stretch) {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	}
@@ -118,14 +118,14 @@ func blockSheets(task *api.Task, stretch ids.Range, parts []parcel.Sheet) ([]par
 		final.AddSet(s.Select(func(v *parcel.Verdict) bool { return v.Reason.Final() }))
 	}
 	if missing := final.Missing(stretch); len(missing) > 0 {
-		return nil, fmt.Errorf("run %d block %d has no final verdict on %v", task.Run, task.Block, missing[0])
+		return nil, fmt.Errorf("run %d block %d has no final verdict on %v", task.Fill, task.Block, missing[0])
 	}
 	return shares, nil
 }
 
 // partOf is the part of a result's sheet that belongs in a stretch of the task's block.
 func partOf(task *api.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet {
-	if s.Run != task.Run {
+	if s.Fill != task.Fill {
 		return parcel.Sheet{}
 	}
 	s.Block = task.Block                                               // the ledger's number, which in a late run is not the boards'
@@ -138,9 +138,9 @@ func commitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []str
 	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, s := range sheets {
 		suspects := s.Undecided()
-		commit.Parts = append(commit.Parts, api.Part{Run: s.Run, Block: s.Block, IDs: s.IDs()})
+		commit.Parts = append(commit.Parts, api.Part{Fill: s.Fill, Block: s.Block, IDs: s.IDs()})
 		if len(suspects) > 0 {
-			commit.Suspects = append(commit.Suspects, api.Part{Run: s.Run, Block: s.Block, IDs: suspects})
+			commit.Suspects = append(commit.Suspects, api.Part{Fill: s.Fill, Block: s.Block, IDs: suspects})
 		}
 	}
 	return commit

@@ -37,7 +37,7 @@ func (s *shelf) Cursors(_ context.Context, id segment.ID, _ []string, want ids.R
 	return s.reader(id).Cursors(want)
 }
 
-func (s *shelf) Scan(_ context.Context, id segment.ID, _ []string, want ids.Set, fn func(uint32, parcel.Stored) error) error {
+func (s *shelf) Scan(_ context.Context, id segment.ID, _ []string, want ids.Set, fn func(ids.Fill, parcel.Stored) error) error {
 	return s.reader(id).Scan(want, fn)
 }
 
@@ -57,7 +57,7 @@ func results(t testing.TB, builders, blocks int, blockIDs uint64, level func(sli
 	const sliceIDs = 1000
 	stores, random := &shelf{files: map[segment.ID][]byte{}}, rand.New(rand.NewPCG(1, 2))
 	middle := uint64(blocks / 2)
-	task := &api.Task{Kind: api.Archive, Run: 1, Block: middle, Cut: api.BlockCut{First: middle * blockIDs, End: (middle + 1) * blockIDs}}
+	task := &api.Task{Kind: api.Archive, Fill: 1, Block: middle, Cut: api.BlockCut{First: middle * blockIDs, End: (middle + 1) * blockIDs}}
 	for name := range uint64(builders) {
 		var records []byte
 		for block := range uint64(blocks) {
@@ -76,7 +76,7 @@ func results(t testing.TB, builders, blocks int, blockIDs uint64, level func(sli
 				}
 			}
 			for level, p := range byLevel {
-				if p.Sheet.Run, p.Sheet.Block, p.Sheet.Level = 1, block, level; len(p.Sheet.Verdicts) > 0 {
+				if p.Sheet.Fill, p.Sheet.Block, p.Sheet.Level = 1, block, level; len(p.Sheet.Verdicts) > 0 {
 					records = segment.AppendParcel(records, &p)
 				}
 			}
@@ -142,7 +142,7 @@ func TestStretchesAddUpToTheWholeBlock(t *testing.T) {
 	// The second level begins later and judges more, so only the whole block says that its share is first.
 	stores, task := results(t, 7, 3, 600_000, func(slice uint64) int { return int(min(slice%600/150, slice%8, 1)) })
 	task.Gone = ids.Set{span(task.Cut.First+parcel.StretchIDs-500, task.Cut.First+parcel.StretchIDs+500)}
-	parts := []parcel.Sheet{{Run: 1, Block: 1, Verdicts: []parcel.Verdict{{Range: task.Gone[0], Outcome: parcel.Outcome{Reason: parcel.DeadTime}}}}}
+	parts := []parcel.Sheet{{Fill: 1, Block: 1, Verdicts: []parcel.Verdict{{Range: task.Gone[0], Outcome: parcel.Outcome{Reason: parcel.DeadTime}}}}}
 	for id := range stores.files {
 		sheets, _ := stores.reader(id).Sheets(segment.Everything)
 		for _, s := range sheets {
@@ -166,7 +166,7 @@ func TestStretchesAddUpToTheWholeBlock(t *testing.T) {
 		t.Errorf("the %d sheets that were written are not the block's verdicts: %v", len(written), err)
 	}
 	shares := []api.Share{api.ShareOf(&want[0]), api.ShareOf(&want[1])}
-	wantCommit := api.Commit{Shares: shares, Counts: api.SumOf(shares), Parts: []api.Part{{Run: 1, Block: 1, IDs: want[0].IDs()}, {Run: 1, Block: 1, IDs: want[1].IDs()}}}
+	wantCommit := api.Commit{Shares: shares, Counts: api.SumOf(shares), Parts: []api.Part{{Fill: 1, Block: 1, IDs: want[0].IDs()}, {Fill: 1, Block: 1, IDs: want[1].IDs()}}}
 	if !reflect.DeepEqual(commit, wantCommit) {
 		t.Errorf("committed %+v, want %+v", commit.Shares, shares)
 	}

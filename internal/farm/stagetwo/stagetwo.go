@@ -54,7 +54,7 @@ type Ledger interface {
 type Stores interface {
 	Sheets(ctx context.Context, id segment.ID, stores []string) ([]parcel.Sheet, error)
 	Cursors(ctx context.Context, id segment.ID, stores []string, want ids.Range) ([]parcel.Cursor, error)
-	Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(run uint32, e parcel.Stored) error) error
+	Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(fill ids.Fill, e parcel.Stored) error) error
 	Put(ctx context.Context, kind segment.Kind, name uint64, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error)
 }
 

@@ -106,13 +106,13 @@ func (n *node) check(err error) {
 }
 
 // built is a builder's parcel for a range: events parked for a reason, and the rest rejected.
-func (n *node) built(run uint32, block uint64, r ids.Range, reason parcel.Reason, events map[uint64]toy) *parcel.Parcel {
-	p := &parcel.Parcel{Sheet: parcel.Sheet{Run: run, Block: block, Setting: parcel.Setting{Menu: n.menu.Version}}}
+func (n *node) built(fill ids.Fill, block uint64, r ids.Range, reason parcel.Reason, events map[uint64]toy) *parcel.Parcel {
+	p := &parcel.Parcel{Sheet: parcel.Sheet{Fill: fill, Block: block, Setting: parcel.Setting{Menu: n.menu.Version}}}
 	for id := range each(ids.Of(r)) {
 		v := parcel.Verdict{Range: ids.One(id), Outcome: rejected}
 		if e, ok := events[id]; ok {
 			v.Outcome, v.Held = parcel.Outcome{Reason: reason}, true
-			p.Events = append(p.Events, parcel.Stored{ID: id, Data: e.Bytes(run, id)})
+			p.Events = append(p.Events, parcel.Stored{ID: id, Data: e.Bytes(fill, id)})
 		}
 		p.Sheet.Add(v)
 	}
@@ -167,27 +167,27 @@ func (n *node) read(c api.Commit) output {
 	var err error
 	o.sheets, err = n.stores.Sheets(n.t.Context(), c.Segment, c.Stores)
 	n.check(err)
-	n.check(n.stores.Scan(n.t.Context(), c.Segment, c.Stores, nil, func(run uint32, e parcel.Stored) error {
-		o.order, o.events[api.EventRef{Run: run, ID: e.ID}] = append(o.order, e.ID), slices.Clone(e.Data)
+	n.check(n.stores.Scan(n.t.Context(), c.Segment, c.Stores, nil, func(fill ids.Fill, e parcel.Stored) error {
+		o.order, o.events[api.EventRef{Fill: fill, ID: e.ID}] = append(o.order, e.ID), slices.Clone(e.Data)
 		return nil
 	}))
 	return o
 }
 
 // expect checks an event's verdict, and its bytes if there should be any.
-func (o output) expect(run uint32, id uint64, outcome parcel.Outcome, late bool, data []byte) {
+func (o output) expect(fill ids.Fill, id uint64, outcome parcel.Outcome, late bool, data []byte) {
 	o.t.Helper()
 	var got []parcel.Verdict
 	for _, s := range o.sheets {
-		if v, ok := s.Find(id); ok && s.Run == run {
+		if v, ok := s.Find(id); ok && s.Fill == fill {
 			got = append(got, v)
 		}
 	}
 	if len(got) != 1 || got[0].Outcome != outcome || got[0].Late != late || got[0].Held != (data != nil) {
-		o.t.Errorf("event %d of run %d has verdicts %#v", id, run, got)
+		o.t.Errorf("event %d of run %d has verdicts %#v", id, fill, got)
 	}
-	if !bytes.Equal(o.events[api.EventRef{Run: run, ID: id}], data) {
-		o.t.Errorf("event %d of run %d has the wrong bytes", id, run)
+	if !bytes.Equal(o.events[api.EventRef{Fill: fill, ID: id}], data) {
+		o.t.Errorf("event %d of run %d has the wrong bytes", id, fill)
 	}
 }
 
@@ -206,12 +206,12 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 		n.built(1, 1, span(41, 43), parcel.Parked, map[uint64]toy{41: dud}),
 		n.built(2, 0, span(0, 10), parcel.Suspect, map[uint64]toy{1: dud, 5: wanted}),
 	)
-	source.Lost = map[uint32]ids.Set{1: {span(4, 7)}}
+	source.Lost = map[ids.Fill]ids.Set{1: {span(4, 7)}}
 	n.cluster.Stop(slices.IndexFunc(n.cluster.Nodes, func(s site.Node) bool { return s.Name() == source.Stores[0] }))
 
 	commit := do[api.Commit](n, toJudge(source))
 	want := []api.Part{
-		{Run: 1, Block: 0, IDs: ids.Set{span(0, 4), span(7, 20)}}, {Run: 1, Block: 1, IDs: ids.Set{span(40, 43)}}, {Run: 2, IDs: ids.Set{span(0, 10)}},
+		{Fill: 1, Block: 0, IDs: ids.Set{span(0, 4), span(7, 20)}}, {Fill: 1, Block: 1, IDs: ids.Set{span(40, 43)}}, {Fill: 2, IDs: ids.Set{span(0, 10)}},
 	}
 	if !reflect.DeepEqual(commit.Parts, want) || commit.Segment.Kind != segment.Result || commit.Segment.Name != commit.Lease {
 		t.Errorf("committed %+v", commit)
@@ -226,10 +226,10 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Suspect, Failed: menutest.Hard.Union(menutest.Soft)}, true, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
 	o.expect(1, 41, saved, false, wanted.Bytes(1, 41))
-	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Run: 1, IDs: ids.Set{span(14, 15)}}, {Run: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
+	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Fill: 1, IDs: ids.Set{span(14, 15)}}, {Fill: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
 		t.Errorf("the result holds events %v, and its suspects are %v", o.order, commit.Suspects)
 	}
-	o = n.read(do[api.Commit](n, suspectsOf(commit, api.Crash{EventRef: api.EventRef{Run: 1, ID: 14}, Nodes: []string{"farm-1"}})))
+	o = n.read(do[api.Commit](n, suspectsOf(commit, api.Crash{EventRef: api.EventRef{Fill: 1, ID: 14}, Nodes: []string{"farm-1"}})))
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(2, 1, failed, true, nil)
 	o.expect(2, 5, saved, true, wanted.Bytes(2, 5))
@@ -240,7 +240,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 	for name, fault := range map[string]menutest.Fault{"exit": menutest.Exit, "hang": menutest.Sleep} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
-			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Run: 1, ID: 3}
+			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Fill: 1, ID: 3}
 			first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: wanted, 3: killer, 4: dud}))))
 			o := n.read(first) // its neighbours do not wait
 			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
@@ -253,7 +253,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 			}
 			second := do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-1"}}))
 			o = n.read(do[api.Commit](n, api.Task{
-				Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
+				Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
 			}))
 			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
@@ -267,7 +267,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 func TestOneCrashElsewhereSendsNothingToDebug(t *testing.T) {
 	n := start(t)
 	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{4: dud}))))
-	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Run: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
+	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Fill: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
 }
 
 func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
@@ -291,14 +291,14 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 	result := n.built(1, 0, span(0, 9), 0, nil)
 	result.Sheet.Add(parcel.Verdict{Range: span(9, 10), Outcome: saved, Held: true})
 	for want, task := range map[string]api.Task{
-		"but their segments gave 0": {Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(result)}},
+		"but their segments gave 0": {Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(result)}},
 		"which this binary lacks":   toJudge(n.put(foreign)),
 		"does not hold it":          toJudge(n.put(hollow)),
 		"no final verdict on [9,10)": {
-			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
+			Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
 		},
 		"has two verdicts": {
-			Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version},
+			Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version},
 			Inputs: []api.Source{n.put(n.built(1, 0, span(0, 5), 0, nil)), n.put(n.built(1, 0, span(4, 9), 0, nil))},
 		},
 	} {
@@ -311,8 +311,8 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 func TestAnArchiveLeavesOutWhatItsInputsHaveLost(t *testing.T) {
 	n := start(t)
 	old := n.put(n.built(1, 0, span(0, 9), 0, nil))
-	old.Lost = map[uint32]ids.Set{1: {span(4, 9)}}
-	task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: []api.Source{old, n.put(n.built(1, 0, span(4, 9), 0, nil))}}
+	old.Lost = map[ids.Fill]ids.Set{1: {span(4, 9)}}
+	task := api.Task{Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: []api.Source{old, n.put(n.built(1, 0, span(4, 9), 0, nil))}}
 	if commit := do[api.Commit](n, task); commit.Counts.Events() != 9 {
 		t.Errorf("committed %+v", commit)
 	}
@@ -330,13 +330,13 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 			for i := range uint64(10) {
 				halves[i%2] = append(halves[i%2], n.built(1, i/7, span(100*i, 100*i+100), parcel.Parked, all))
 			}
-			task := api.Task{Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
+			task := api.Task{Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
 			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: wanted})}} {
 				result := do[api.Commit](n, toJudge(n.put(parcels...)))
 				task.Inputs = append(task.Inputs, api.Source{Segment: result.Segment, Stores: result.Stores})
 			}
 			commit := do[api.Commit](n, task)
-			if c := commit.Counts; c.Saved != 600 || c.DeadTime != 100 || c.Events() != 700 || !reflect.DeepEqual(commit.Parts, []api.Part{{Run: 1, IDs: ids.Set{span(0, 700)}}}) {
+			if c := commit.Counts; c.Saved != 600 || c.DeadTime != 100 || c.Events() != 700 || !reflect.DeepEqual(commit.Parts, []api.Part{{Fill: 1, IDs: ids.Set{span(0, 700)}}}) {
 				t.Errorf("committed %+v", commit)
 			}
 			o := n.read(commit)
@@ -358,7 +358,7 @@ func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	middle.Sheet.Level = 1
 	result := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
 	commit := do[api.Commit](n, api.Task{
-		Kind: api.Archive, Run: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
+		Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
 		Inputs: []api.Source{{Segment: result.Segment, Stores: result.Stores}},
 	})
 	if s := commit.Shares; len(s) != 2 || s[0].Level != 0 || s[0].Counts.Events() != 7 || s[1].Level != 1 || commit.Counts.Saved != 3 {

@@ -111,7 +111,7 @@ func addAll(counts map[int]int64, members parcel.Set, n uint64) {
 
 func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
 	version, loss := sheet.Menu, api.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
-	loss.Report(t.metrics, sheet.Run)
+	loss.Report(t.metrics, sheet.Fill)
 	t.add("events_saved", counts.Saved)
 	t.add("events_debug", counts.Debug)
 	t.addByStream("stream_saved", counts.Streams)

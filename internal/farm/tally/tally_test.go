@@ -14,7 +14,7 @@ import (
 func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 	m := &menu.Menu{Lines: []menu.Line{{Name: "z"}, {Name: "d0"}}, Streams: []menu.Stream{{Name: "charm"}, {Name: "muons"}}}
 	z, d0, charm, muons := parcel.SetOf(0), parcel.SetOf(1), parcel.SetOf(0), parcel.SetOf(1)
-	before, after := parcel.Sheet{Run: 3, Setting: parcel.Setting{Menu: "v"}}, parcel.Sheet{Run: 3, Setting: parcel.Setting{Menu: "v"}}
+	before, after := parcel.Sheet{Fill: 3, Setting: parcel.Setting{Menu: "v"}}, parcel.Sheet{Fill: 3, Setting: parcel.Setting{Menu: "v"}}
 	var next uint64
 	add := func(n uint64, first, then parcel.Outcome, boards ...uint16) {
 		r := ids.Range{First: next, End: next + n}

@@ -7,6 +7,8 @@ package board
 import (
 	"encoding/binary"
 	"fmt"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // The protocol's identity, and the length of a message's header.
@@ -55,18 +57,19 @@ const (
 	Notices   = 2 // it knows KindNotice
 )
 
-// Mark is a feeder's statement that the events of a run before the beam time BeamNs are exactly those with IDs below
-// NextID. Version 1 of the protocol has no Run.
+// Mark is a feeder's statement that the events of a fill before the beam time BeamNs are exactly those with IDs below
+// NextID. Version 1 of the protocol has no Fill.
 type Mark struct {
 	BeamNs int64
 	NextID uint64
-	Run    uint64
+	Fill   uint64
 }
 
-// Welcome tells a feeder the facts that stay the same throughout a run.
+// Welcome tells a feeder the facts that stay the same throughout a fill.
 type Welcome struct {
 	Magic              [4]byte
-	Version, Run       uint32
+	Version            uint32
+	Fill               ids.Fill
 	FirstBoard, Boards uint16
 	StartUnixNs        int64
 	BlockNs            int64

@@ -20,8 +20,8 @@ const (
 // PacketHead names the consecutive events of a packet.
 type PacketHead struct {
 	ids.Range
-	Run uint32
-	// StartUnixNs is the run's start. It tells this run from any other that had the same number.
+	Fill ids.Fill
+	// StartUnixNs is the fill's start. It tells this fill from any other that had the same number.
 	StartUnixNs     int64
 	FirstNs, LastNs int64
 }
@@ -41,7 +41,7 @@ func PacketBytes(events, dataBytes int) int { return PacketHeadBytes + (4*events
 // that the caller must fill with data.
 func (h *PacketHead) Lay(message []byte, ends []uint32) (data []byte) {
 	b := le.AppendUint32(le.AppendUint32(message[:0], KindPacket), uint32(len(message)-HeaderBytes))
-	b = le.AppendUint32(le.AppendUint32(b, h.Run), uint32(len(ends)))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(h.Fill)), uint32(len(ends)))
 	for _, field := range [...]uint64{uint64(h.StartUnixNs), h.First, uint64(h.FirstNs), uint64(h.LastNs)} {
 		b = le.AppendUint64(b, field)
 	}
@@ -72,7 +72,7 @@ func ParsePacketHead(message []byte, bytes int) (h PacketHead, err error) {
 		return h, err
 	}
 	events, first := uint64(le.Uint32(message[12:])), le.Uint64(message[24:])
-	h = PacketHead{Range: ids.Range{First: first, End: first + events}, Run: le.Uint32(message[8:]), StartUnixNs: int64(le.Uint64(message[16:]))}
+	h = PacketHead{Range: ids.Range{First: first, End: first + events}, Fill: ids.Fill(le.Uint32(message[8:])), StartUnixNs: int64(le.Uint64(message[16:]))}
 	h.LastNs = max(int64(le.Uint64(message[40:])), 0)
 	h.FirstNs = min(max(int64(le.Uint64(message[32:])), 0), h.LastNs)
 	switch {

@@ -1,5 +1,5 @@
-// Package ids holds ranges and sets of event IDs. A fill has over a trillion
-// IDs, so nothing that outlives a slice may keep them one by one.
+// Package ids holds the numbers of fills and runs, and ranges and sets of event IDs.
+// A fill has over a trillion IDs, so nothing that outlives a slice may keep them one by one.
 package ids
 
 import (

@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 const (
@@ -62,17 +63,17 @@ func Append(dst, data []byte) (_ []byte, ok bool) {
 // identity is what all of an event's fragments have at the start of their tails.
 type identity struct {
 	id, beamNs uint64
-	run        uint32
+	fill       ids.Fill
 }
 
 func identityAt(tail []byte) identity {
-	return identity{le.Uint64(tail), le.Uint64(tail[8:]), le.Uint32(tail[16:])}
+	return identity{le.Uint64(tail), le.Uint64(tail[8:]), ids.Fill(le.Uint32(tail[16:]))}
 }
 
 func (i identity) put(tail []byte) {
 	le.PutUint64(tail, i.id)
 	le.PutUint64(tail[8:], i.beamNs)
-	le.PutUint32(tail[16:], i.run)
+	le.PutUint32(tail[16:], uint32(i.fill))
 }
 
 // packFragments writes a row of fragments, which must all have that identity, and returns the length of that.

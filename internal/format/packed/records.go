@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/uvarint"
 )
 
@@ -39,7 +40,7 @@ func (p *Packer) Add(record []byte) {
 	p.out = slices.Grow(p.out, len(record)+mostGrowthBytes+slackBytes)
 	if len(record) >= event.MinFragmentBytes {
 		next := identityAt(record[len(record)-event.TailBytes:])
-		out := binary.AppendUvarint(append(p.out, packedRecord), uint64(next.run-p.last.run))
+		out := binary.AppendUvarint(append(p.out, packedRecord), uint64(next.fill-p.last.fill))
 		out = binary.AppendUvarint(binary.AppendUvarint(out, next.id-p.last.id), next.beamNs-p.last.beamNs)
 		if n, ok := packFragments(out[len(out):cap(out)], record, next); ok {
 			p.out, p.last = out[:len(out)+n], next
@@ -77,7 +78,7 @@ func (u *Unpacker) Next(record []byte) error {
 		return ErrMalformed
 	}
 	in := uvarint.Reader{Rest: u.Rest[1:]}
-	u.last.run += uint32(in.Number())
+	u.last.fill += ids.Fill(in.Number())
 	u.last.id += in.Number()
 	u.last.beamNs += in.Number()
 	var ok bool

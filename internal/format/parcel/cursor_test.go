@@ -29,7 +29,7 @@ func cursorsOn(t *testing.T, sheets []Sheet, want ids.Range) (segments [][]Curso
 func TestStretchesTileTheRangeAndAddUpToTheSheets(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		sheets := []Sheet{{Run: 1}, {Run: 2, Provisional: true}, {Run: 3, Programs: []string{"a"}}}
+		sheets := []Sheet{{Fill: 1}, {Fill: 2, Provisional: true}, {Fill: 3, Programs: []string{"a"}}}
 		for id := uint64(0); id < 2000; {
 			v := Verdict{Range: ids.Range{First: id, End: id + 1 + random.Uint64N(1<<random.IntN(9))}, Outcome: Outcome{Reason: Stage2, Passed: SetOf(random.IntN(40))}}
 			if at := random.IntN(len(sheets) + 1); at < len(sheets) {

@@ -48,7 +48,7 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 		d.tagBits = v1TagBits
 	}
 	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered))
-	s := Sheet{Provisional: flags&isProvisional != 0, Covered: flags&isCovered != 0, Run: uint32(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
+	s := Sheet{Provisional: flags&isProvisional != 0, Covered: flags&isCovered != 0, Fill: ids.Fill(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
 	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
 	if !d.v1 {
 		s.Masked = SetOf(d.members()...)

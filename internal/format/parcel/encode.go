@@ -77,7 +77,7 @@ func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
 	dst = append(append(dst, magic...), byte(version-flag(!s.Covered, 1)),
 		byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)|flag(s.Covered, isCovered)))
-	dst = appendUvarints(dst, uint64(s.Run), s.Block, uint64(s.Level), uint64(len(s.Menu)))
+	dst = appendUvarints(dst, uint64(s.Fill), s.Block, uint64(s.Level), uint64(len(s.Menu)))
 	dst = appendSet(append(dst, s.Menu...), s.Masked)
 	if len(s.Programs) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(s.Programs)))

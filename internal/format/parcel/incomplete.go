@@ -26,7 +26,7 @@ func (s Setting) Mask(offsets []uint32) (missing []uint16) {
 func (s *Sheet) Boards(stored Stored) (boards int) {
 	v, _ := s.Find(stored.ID)
 	known := s.Masked.Union(SetOf(v.Boards...))
-	e, _ := event.Parse(stored.Data, s.Run, stored.ID, len(stored.Data)/event.MinFragmentBytes+known.Len())
+	e, _ := event.Parse(stored.Data, uint32(s.Fill), stored.ID, len(stored.Data)/event.MinFragmentBytes+known.Len())
 	for board, at := range slices.Backward(e.Offsets) {
 		if at != event.Absent || known.Has(board) {
 			return board + 1
@@ -87,7 +87,7 @@ func (s *Sheet) AsBuilt(stored Stored) Stored {
 	if len(v.Boards) == 0 || len(stored.Data) <= formerFragmentBytes {
 		return stored
 	}
-	e, _ := event.Parse(slices.Clone(stored.Data), s.Run, stored.ID, int(slices.Max(v.Boards))+1)
+	e, _ := event.Parse(slices.Clone(stored.Data), uint32(s.Fill), stored.ID, int(slices.Max(v.Boards))+1)
 	for _, board := range v.Boards {
 		if fragment := e.Fragment(int(board)); len(fragment) > formerFragmentBytes {
 			clear(fragment)

@@ -48,7 +48,7 @@ func checkApart(shares []Sheet) error {
 	var seen ids.Set
 	for _, s := range shares {
 		own := s.IDs()
-		if s.Run != shares[0].Run || s.Block != shares[0].Block {
+		if s.Fill != shares[0].Fill || s.Block != shares[0].Block {
 			return fmt.Errorf("cannot join a sheet of %s with one of %s", s.label(), shares[0].label())
 		}
 		if twice := own.Intersect(seen); len(twice) > 0 {

@@ -21,7 +21,7 @@ type Verdict struct {
 
 // Sheet is verdicts on some events of one block, all under one setting.
 type Sheet struct {
-	Run   uint32
+	Fill  ids.Fill
 	Block uint64
 	Setting
 	// Provisional marks a sheet on which some event lacks a board, or a readout. A whole result for its ID may exist
@@ -156,7 +156,7 @@ func Merge(sheets []Sheet) (Sheet, error) {
 	out, total := sheets[0], 0
 	out.Covered = false
 	for _, s := range sheets {
-		if s.Run != out.Run || s.Block != out.Block || s.Setting != out.Setting {
+		if s.Fill != out.Fill || s.Block != out.Block || s.Setting != out.Setting {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())
 		}
 		out.Provisional = out.Provisional || s.Provisional
@@ -192,5 +192,5 @@ func (s *Sheet) first() uint64 {
 }
 
 func (s *Sheet) label() string {
-	return fmt.Sprintf("run %d block %d (%s)", s.Run, s.Block, s.Describe())
+	return fmt.Sprintf("run %d block %d (%s)", s.Fill, s.Block, s.Describe())
 }

@@ -11,7 +11,7 @@ import (
 
 // example has every reason, every flag and a gap.
 func example() Sheet {
-	s := Sheet{Run: 7, Block: 3, Setting: Setting{Menu: "0123abcd", Level: 2}, Provisional: true}
+	s := Sheet{Fill: 7, Block: 3, Setting: Setting{Menu: "0123abcd", Level: 2}, Provisional: true}
 	at := uint64(1) << 40
 	add := func(n uint64, v Verdict) {
 		v.Range = ids.Range{First: at, End: at + n}
@@ -134,16 +134,16 @@ func TestCounts(t *testing.T) {
 }
 
 func TestWinnersPreferTheFirstRealVerdict(t *testing.T) {
-	sheet := func(run uint32, provisional bool, first, end uint64) Sheet {
+	sheet := func(fill ids.Fill, provisional bool, first, end uint64) Sheet {
 		v := Verdict{Range: ids.Range{First: first, End: end}}
 		if provisional {
 			v.Reason = Incomplete
 		}
-		return Sheet{Run: run, Provisional: provisional, Verdicts: []Verdict{v}}
+		return Sheet{Fill: fill, Provisional: provisional, Verdicts: []Verdict{v}}
 	}
 	got := Winners(
 		[]Sheet{sheet(1, true, 0, 30), sheet(1, false, 5, 15), sheet(1, false, 10, 20), sheet(2, false, 0, 30)},
-		map[uint32]ids.Set{1: {{First: 0, End: 6}}},
+		map[ids.Fill]ids.Set{1: {{First: 0, End: 6}}},
 	)
 	want := []Sheet{sheet(1, true, 20, 30), sheet(1, false, 6, 15), sheet(1, false, 15, 20), sheet(2, false, 0, 30)}
 	if !reflect.DeepEqual(got, want) {

@@ -37,17 +37,17 @@ func (s *Sheet) Graded(g Grade) ids.Set {
 // Winners resolves the overlaps between the sheets of one segment. It returns the sheets in the same order, each
 // restricted to the IDs on which its verdict counts. If an ID has several verdicts, the first one of the lowest grade
 // counts. No verdict counts for the IDs in lost, which is indexed by run.
-func Winners(sheets []Sheet, lost map[uint32]ids.Set) []Sheet {
+func Winners(sheets []Sheet, lost map[ids.Fill]ids.Set) []Sheet {
 	beaten := make([]ids.Set, len(sheets))
-	taken := make(map[uint32]ids.Set)
+	taken := make(map[ids.Fill]ids.Set)
 	for grade := range Grades {
 		for i := range sheets {
 			s := &sheets[i]
-			all, before := s.Graded(grade), taken[s.Run]
-			won := all.Minus(before).Minus(lost[s.Run])
+			all, before := s.Graded(grade), taken[s.Fill]
+			won := all.Minus(before).Minus(lost[s.Fill])
 			beaten[i].AddSet(all.Minus(won))
 			before.AddSet(won)
-			taken[s.Run] = before
+			taken[s.Fill] = before
 		}
 	}
 	out := make([]Sheet, len(sheets))

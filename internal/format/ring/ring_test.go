@@ -30,7 +30,7 @@ func must(t testing.TB, err error) {
 func put(r *Ring, id uint64, size int) bool {
 	room, next := r.Reserve(r.Head(), board.PacketBytes(1, size))
 	if room != nil {
-		head := board.PacketHead{Range: ids.One(id), Run: 3, StartUnixNs: 77, FirstNs: 5, LastNs: 5}
+		head := board.PacketHead{Range: ids.One(id), Fill: 3, StartUnixNs: 77, FirstNs: 5, LastNs: 5}
 		copy(head.Lay(room, []uint32{uint32(size)}), bytes.Repeat([]byte{byte(id)}, size))
 		r.Publish(next)
 	}

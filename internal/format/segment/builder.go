@@ -135,7 +135,7 @@ func (b *Builder) commit() error {
 		return b.refuse(err.Error())
 	}
 	b.sheets = append(binary.AppendUvarint(b.sheets, uint64(len(b.sheet))), b.sheet...)
-	for _, v := range [...]uint64{uint64(sheet.Run), uint64(len(b.sheet)), b.eventCount} {
+	for _, v := range [...]uint64{uint64(sheet.Fill), uint64(len(b.sheet)), b.eventCount} {
 		b.index = binary.AppendUvarint(b.index, v)
 	}
 	b.index = append(b.index, b.events...)

@@ -105,7 +105,7 @@ var Everything = ids.Range{End: math.MaxUint64}
 
 // place is where the index says that an event lies.
 type place struct {
-	run    uint32
+	fill   ids.Fill
 	id     uint64
 	offset int64
 	length int
@@ -124,10 +124,10 @@ func (r *Reader) places(want ids.Set) ([]place, error) {
 	in := uvarint.Reader{Rest: rest}
 	var places []place
 	for offset := int64(HeaderBytes); !in.Bad && len(in.Rest) > 0; {
-		run, sheet, id := uint32(in.UpTo(math.MaxUint32)), in.UpTo(MaxPayloadBytes), uint64(0)
+		fill, sheet, id := ids.Fill(in.UpTo(math.MaxUint32)), in.UpTo(MaxPayloadBytes), uint64(0)
 		for count := in.Length(); !in.Bad && count > 0; count-- {
 			id += in.Number()
-			p := place{run, id, offset, int(in.UpTo(MaxPayloadBytes))}
+			p := place{fill, id, offset, int(in.UpTo(MaxPayloadBytes))}
 			if want == nil || want.Has(id) {
 				places = append(places, p)
 			}
@@ -145,7 +145,7 @@ var unpackingMemory = sync.Pool{New: func() any { return new([]byte) }}
 
 // Scan calls fn, in file order, for each event whose ID is in want, or for all
 // if want is nil. It reads no other event. The event's Data is valid only during fn.
-func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
+func (r *Reader) Scan(want ids.Set, fn func(fill ids.Fill, e parcel.Stored) error) error {
 	places, err := r.places(want)
 	if err != nil {
 		return err
@@ -171,7 +171,7 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 			}
 			data = *unpacked
 		}
-		if err := fn(p.run, parcel.Stored{ID: p.id, Data: slices.Clip(data)}); err != nil {
+		if err := fn(p.fill, parcel.Stored{ID: p.id, Data: slices.Clip(data)}); err != nil {
 			return err
 		}
 	}
@@ -180,7 +180,7 @@ func (r *Reader) Scan(want ids.Set, fn func(run uint32, e parcel.Stored) error) 
 
 // Spoiled returns, by run, the events whose records are bad in every copy. It fails if there are more than most, or if
 // the verdicts or the index cannot be read.
-func (r *Reader) Spoiled(most int) (map[uint32]ids.Set, error) {
+func (r *Reader) Spoiled(most int) (map[ids.Fill]ids.Set, error) {
 	if _, err := r.Cursors(Everything); err != nil {
 		return nil, err
 	}
@@ -188,7 +188,7 @@ func (r *Reader) Spoiled(most int) (map[uint32]ids.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	spoiled := map[uint32]ids.Set{}
+	spoiled := map[ids.Fill]ids.Set{}
 	for _, p := range places {
 		_, err := r.record(p.offset, eventRecord, p.length, p.offset+windowBytes)
 		if err == nil {
@@ -196,9 +196,9 @@ func (r *Reader) Spoiled(most int) (map[uint32]ids.Set, error) {
 		} else if most--; most < 0 || !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		set := spoiled[p.run]
+		set := spoiled[p.fill]
 		set.Add(ids.One(p.id))
-		spoiled[p.run] = set
+		spoiled[p.fill] = set
 	}
 	return spoiled, nil
 }

@@ -69,8 +69,8 @@ func expectParcels(t *testing.T, r *Reader, want []*parcel.Parcel) {
 		wantSheets, wantEvents = append(wantSheets, p.Sheet), append(wantEvents, p.Events...)
 	}
 	sheets, err := r.Sheets(Everything)
-	err = errors.Join(err, r.Verify(), r.Scan(nil, func(run uint32, e parcel.Stored) error {
-		if run == 7 {
+	err = errors.Join(err, r.Verify(), r.Scan(nil, func(fill ids.Fill, e parcel.Stored) error {
+		if fill == 7 {
 			events = append(events, parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
 		}
 		return nil
@@ -229,7 +229,7 @@ func TestSheetsAndOneEventAreReadAlone(t *testing.T) {
 		t.Fatalf("read %d bytes for the sheets: %v", counted.bytes, err)
 	}
 	var got []uint64
-	err := r.Scan(ids.Of(ids.One(1201)), func(_ uint32, e parcel.Stored) error { got = append(got, e.ID); return nil })
+	err := r.Scan(ids.Of(ids.One(1201)), func(_ ids.Fill, e parcel.Stored) error { got = append(got, e.ID); return nil })
 	if err != nil || !slices.Equal(got, []uint64{1201}) || counted.bytes > tailGuessBytes+HeadBytes+eventBytes {
 		t.Fatalf("read %d bytes for events %v: %v", counted.bytes, got, err)
 	}
@@ -249,7 +249,7 @@ func FuzzBuilder(f *testing.F) {
 		id, file, _ := build(records, 1+step&1023)
 		r := reader(id, file)
 		_, err := r.Sheets(Everything)
-		if err = errors.Join(err, r.Verify(), r.Scan(nil, func(uint32, parcel.Stored) error { return nil })); err != nil {
+		if err = errors.Join(err, r.Verify(), r.Scan(nil, func(ids.Fill, parcel.Stored) error { return nil })); err != nil {
 			t.Fatalf("what the builder took cannot be read: %v", err)
 		}
 	})
@@ -267,7 +267,7 @@ func FuzzReader(f *testing.F) {
 		b := Builder{name: testName, committed: int64(HeaderBytes + len(body)), sheets: sheets, index: index}
 		r := reader(b.ID(), slices.Concat(AppendHeader(nil, Buffer, testName), body, b.Tail()))
 		_, err := r.Sheets(Everything)
-		for _, err := range []error{err, r.Verify(), r.Scan(nil, func(uint32, parcel.Stored) error { return nil })} {
+		for _, err := range []error{err, r.Verify(), r.Scan(nil, func(ids.Fill, parcel.Stored) error { return nil })} {
 			if err != nil && !errors.Is(err, ErrDamaged) {
 				t.Fatalf("bad bytes gave %v", err)
 			}

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -94,17 +95,17 @@ func (r *Readout) must(_ int, err error) {
 	synctest.Wait()
 }
 
-// Welcome announces a run.
-func (r *Readout) Welcome(run api.Run, status board.Status) {
-	settings, err := json.Marshal(run)
+// Welcome announces a fill.
+func (r *Readout) Welcome(fill api.Fill, status board.Status) {
+	settings, err := json.Marshal(fill)
 	r.must(0, err)
-	welcome := board.Welcome{Magic: [4]byte([]byte(board.Magic)), Version: board.Version, Run: run.Number, StartUnixNs: run.Start.UnixNano(), BlockNs: int64(run.Block)}
+	welcome := board.Welcome{Magic: [4]byte([]byte(board.Magic)), Version: board.Version, Fill: fill.Number, StartUnixNs: fill.Start.UnixNano(), BlockNs: int64(fill.Block)}
 	r.must(r.link().Write(board.Encode(board.KindWelcome, welcome, status, settings)))
 }
 
-// Tell sends a run's status.
-func (r *Readout) Tell(run uint32, status board.Status) {
-	r.must(r.link().Write(board.Encode(board.KindStatus, status, uint64(run))))
+// Tell sends a fill's status.
+func (r *Readout) Tell(fill ids.Fill, status board.Status) {
+	r.must(r.link().Write(board.Encode(board.KindStatus, status, uint64(fill))))
 }
 
 // HangUp ends the connection.

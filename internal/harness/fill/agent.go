@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/launch/firewall"
@@ -167,7 +168,7 @@ func (a *agent) status(ctx context.Context) (api.Status, error) {
 		}
 		a.mu.Unlock()
 	}
-	if run := status.Run; run != nil && (run.Number != run.Fill || run.Ended) { // a late run follows only one that has ended
+	if run := status.Run; run != nil && (run.Number != run.Fill.FirstRun() || run.Ended) { // a late run follows only one that has ended
 		runs, err := a.runsOf(ctx, run.Fill)
 		if err != nil {
 			return status, err
@@ -177,7 +178,7 @@ func (a *agent) status(ctx context.Context) (api.Status, error) {
 	return status, err
 }
 
-func (a *agent) runsOf(ctx context.Context, fill uint32) ([]api.RunInfo, error) {
+func (a *agent) runsOf(ctx context.Context, fill ids.Fill) ([]api.RunInfo, error) {
 	runs, err := a.Control.Runs(ctx)
 	if runs = api.RunsOfFill(runs, fill); err == nil && len(runs) == 0 {
 		err = api.ErrNotFound.With("control no longer knows of run %d", fill)
@@ -230,7 +231,7 @@ func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	runs, err := a.runsOf(ctx, a.run.Number)
+	runs, err := a.runsOf(ctx, ids.Fill(a.run.Number))
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func goodFill(t *testing.T) evidence {
 	return evidence{
 		site: sitefile.Local(scenario.Default(), t.TempDir()),
 		run: api.RunInfo{
-			Run: api.Run{Number: 1, Start: start}, IDs: ids.Range{End: 300_000},
+			Run: api.Run{Number: 1, Period: api.Period{Start: start}}, IDs: ids.Range{End: 300_000},
 			Blocks: 30, Complete: 30, Drained: true, LastClosed: start.Add(32 * time.Second),
 			Totals: api.Totals{Rejected: 299_970, Saved: 30, Stage1Passed: 10_000},
 		},

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -122,7 +123,7 @@ func (l *lead) readoutLost(e evidence) bool {
 // readLedger fetches the blocks, with their settings.
 func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 	e.fills, e.loads = l.fills, l.loads
-	runs, err := l.runsOf(ctx, l.run.Number)
+	runs, err := l.runsOf(ctx, ids.Fill(l.run.Number))
 	for _, run := range runs {
 		err = errors.Join(err, l.Control.EachBlock(ctx, api.BlockQuery{Run: run.Number}, func(b api.Block) error {
 			b.Block += uint64(run.OffsetNs / int64(run.Block)) // the report counts through the fill
@@ -136,7 +137,7 @@ func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 // keep leaves the run's scenario and report beside the nodes' folders, since the
 // next fill there replaces the scenario in the site file.
 func (l *lead) keep(report *Report) error {
-	path := KeptScenario(l.Layout.Site, l.run.Number)
+	path := KeptScenario(l.Layout.Site, ids.Fill(l.run.Number))
 	text, err := l.Layout.Scenario.Marshal()
 	if err != nil {
 		return err
@@ -145,6 +146,6 @@ func (l *lead) keep(report *Report) error {
 }
 
 // KeptScenario is the path at which a fill leaves the scenario of its run.
-func KeptScenario(s *site.Site, run uint32) string {
-	return filepath.Join(s.Dir, fmt.Sprintf("run-%d.yaml", run))
+func KeptScenario(s *site.Site, fill ids.Fill) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("run-%d.yaml", fill))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/offline/audit"
 	"valmont.example/kestrel/internal/proto/api"
@@ -24,7 +25,7 @@ type Report struct {
 	Name   string  `json:"name"`
 	Seed   uint64  `json:"seed"`
 	Rate   float64 `json:"rate"`
-	Run    uint32  `json:"run"`
+	Run    ids.Run `json:"run"`
 	Events uint64  `json:"events"`
 	BeamS  float64 `json:"beam_s"`
 

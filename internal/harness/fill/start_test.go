@@ -16,12 +16,12 @@ func TestAFillLeavesAloneARunThatNoFillBegan(t *testing.T) {
 		held, drained bool
 		want          error
 	}{
-		"real boards":          {api.Run{External: true, Beam: finite}, false, false, api.ErrConflict},
+		"real boards":          {api.Run{Period: api.Period{External: true, Beam: finite}}, false, false, api.ErrConflict},
 		"an endless run":       {api.Run{}, false, false, api.ErrConflict},
-		"its held backlog":     {api.Run{External: true, Ended: true}, true, false, api.ErrConflict},
-		"one that is draining": {api.Run{External: true, Ended: true}, false, false, nil},
-		"one that is done":     {api.Run{External: true, Ended: true}, true, true, nil},
-		"an earlier fill's":    {api.Run{Beam: finite}, true, false, nil},
+		"its held backlog":     {api.Run{Period: api.Period{External: true, Ended: true}}, true, false, api.ErrConflict},
+		"one that is draining": {api.Run{Period: api.Period{External: true, Ended: true}}, false, false, nil},
+		"one that is done":     {api.Run{Period: api.Period{External: true, Ended: true}}, true, true, nil},
+		"an earlier fill's":    {api.Run{Period: api.Period{Beam: finite}}, true, false, nil},
 	} {
 		status := api.Status{Run: &api.RunInfo{Run: c.run, Drained: c.drained}}
 		if status.Backlog.Held = c.held; !errors.Is(checkUnused(status), c.want) {

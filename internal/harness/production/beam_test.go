@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -30,7 +31,7 @@ func localSite(cluster scenario.Cluster, dir string) *site.Site {
 // taking is a run whose builders park their slices on the disks.
 type taking struct {
 	*dispatchtest.Run
-	number    uint32
+	number    ids.Fill
 	disks     *disks
 	sealAfter time.Duration
 	unsealed  []openSegment
@@ -45,7 +46,7 @@ type openSegment struct {
 	due    time.Duration
 }
 
-func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.Duration, d *disks) *taking {
+func newTaking(number ids.Fill, farm dispatchtest.Config, length, sealAfter time.Duration, d *disks) *taking {
 	t := &taking{number: number, disks: d, sealAfter: sealAfter, unsealed: make([]openSegment, farm.Builders)}
 	for i := range t.unsealed {
 		t.unsealed[i].due = sealAfter * time.Duration(i) / time.Duration(farm.Builders)
@@ -58,7 +59,7 @@ func newTaking(number uint32, farm dispatchtest.Config, length, sealAfter time.D
 func (t *taking) park(builder int, a wire.Assign) (bytes int64) {
 	open := &t.unsealed[builder]
 	if open.file == nil {
-		open.file, open.stores = &file{run: t.number}, t.disks.pair()
+		open.file, open.stores = &file{fill: t.number}, t.disks.pair()
 	}
 	open.file.ids.Add(a.Range)
 	half := int64(a.Range.Len()) * parkedPerEvent / 2
@@ -91,7 +92,7 @@ func (t *taking) over() bool { return t.Now > t.Beam.Length+time.Minute }
 
 // blocks reports those whose beam time is over, from the given one.
 func (t *taking) blocks(from uint64, menu string) api.BlockReport {
-	report := api.BlockReport{Run: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
+	report := api.BlockReport{Fill: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
 	for b := from; b < min(uint64(t.Now/time.Second), report.Total); b++ {
 		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -120,7 +121,7 @@ func (f *fills) startRun(length time.Duration) {
 	run, err := f.ledger.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	f.began, f.told = f.now, 0
-	f.taking = newTaking(run.Number, dispatchtest.Config{
+	f.taking = newTaking(ids.Fill(run.Number), dispatchtest.Config{
 		Builders: len(f.lanes) / 2, EventBytes: dispatchtest.EventBytes / coarseness, Levels: 6, Step: beamStep, FaultEvery: 5 * time.Second,
 	}, length, f.sealAfter, f.disks)
 }

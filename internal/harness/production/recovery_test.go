@@ -32,9 +32,9 @@ func (f *fills) park(blocks uint64) {
 			for in := b - b%span; in <= b; in++ {
 				own = append(own, ids.Range{First: in*size + i*size/builders, End: in*size + (i+1)*size/builders})
 			}
-			f.disks.write(segment.ID{Name: f.disks.random.Uint64(), Bytes: 1}, &file{run: run.Number, ids: own}, f.disks.pair()...)
+			f.disks.write(segment.ID{Name: f.disks.random.Uint64(), Bytes: 1}, &file{fill: ids.Fill(run.Number), ids: own}, f.disks.pair()...)
 		}
-		_, err = f.ledger.ReportBlocks(api.BlockReport{Run: run.Number, Blocks: []api.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
+		_, err = f.ledger.ReportBlocks(api.BlockReport{Fill: ids.Fill(run.Number), Blocks: []api.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
 		if f.must(err); b%blocksPerStep == 0 {
 			f.serve()
 			f.now += time.Second

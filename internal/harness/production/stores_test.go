@@ -33,7 +33,7 @@ type disks struct {
 
 // file is a sealed segment, with IDs in place of verdicts and events.
 type file struct {
-	run  uint32
+	fill ids.Fill
 	ids  ids.Set
 	text []byte // of a manifest
 	on   []*store
@@ -67,7 +67,7 @@ func (d *disks) parts(f *file) (parts []api.Part) {
 		block := rest.First / d.blockIDs
 		rest.First = (block + 1) * d.blockIDs
 		if in := f.ids.Within(ids.Range{First: block * d.blockIDs, End: rest.First}); len(in) > 0 {
-			parts = append(parts, api.Part{Run: f.run, Block: block, IDs: in})
+			parts = append(parts, api.Part{Fill: f.fill, Block: block, IDs: in})
 		}
 	}
 	return parts
@@ -202,8 +202,8 @@ func (d *disks) perform(task *api.Task) (api.Commit, error) {
 		if in == nil {
 			return commit, fmt.Errorf("no store serves %v", input.Segment)
 		}
-		if out.run = in.run; task.Kind == api.Judge {
-			out.ids = in.ids.Minus(input.Lost[in.run])
+		if out.fill = in.fill; task.Kind == api.Judge {
+			out.ids = in.ids.Minus(input.Lost[in.fill])
 		} else {
 			out.ids = append(out.ids, in.ids.Within(task.Cut.Range())...)
 		}

@@ -23,14 +23,14 @@ func (f *fills) hurry(blocks uint64) {
 	size := f.disks.blockIDs
 	for first := uint64(0); first < blocks; first += blocksPerSegment {
 		end := min(first+blocksPerSegment, blocks)
-		report := api.BlockReport{Run: run.Number, Ended: end == blocks, Total: blocks}
+		report := api.BlockReport{Fill: ids.Fill(run.Number), Ended: end == blocks, Total: blocks}
 		for b := first; b < end; b++ {
 			report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"})
 		}
 		_, err = f.ledger.ReportBlocks(report, f.clock())
 		f.must(err)
 		f.segments++
-		f.disks.write(segment.ID{Name: f.segments, Bytes: 1}, &file{run: run.Number, ids: ids.Of(ids.Range{First: first * size, End: end * size})}, f.disks.pair()...)
+		f.disks.write(segment.ID{Name: f.segments, Bytes: 1}, &file{fill: ids.Fill(run.Number), ids: ids.Of(ids.Range{First: first * size, End: end * size})}, f.disks.pair()...)
 	}
 	f.settle()
 }

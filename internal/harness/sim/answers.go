@@ -41,16 +41,16 @@ func (c *checker) shown(sources []api.Source) {
 // verdict checks a verdict that counts.
 func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
 	// Past the readouts' end, an ID of which nothing survives is dead time. So is one that only a late attempt has, and no readout released.
-	forgotten := v.Reason == parcel.DeadTime && !e.inTime && !e.released && c.mayEndShort(s.Run, id)
+	forgotten := v.Reason == parcel.DeadTime && !e.inTime && !e.released && c.mayEndShort(s.Fill, id)
 	switch e.yieldTo(v); {
 	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e):
-		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Run, v.Reason, e.worst)
+		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Fill, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome, e.lost == allLost && lossOf(v) < allLost && !e.mayYield():
-		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Run, e.outcome.Reason, v.Reason)
+		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Fill, e.outcome.Reason, v.Reason)
 	case e.decided && e.setting != s.Setting:
-		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %v", id, s.Run, e.setting, s.Setting)
-	case v.Reason.Final() && lossOf(v) == nothingLost && asIfWhole(v.Outcome) != decision(s.Run, id, s.Setting):
-		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Run, v.Reason)
+		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %v", id, s.Fill, e.setting, s.Setting)
+	case v.Reason.Final() && lossOf(v) == nothingLost && asIfWhole(v.Outcome) != decision(s.Fill, id, s.Setting):
+		c.w.failf("wrong decision: event %d of run %d is %v", id, s.Fill, v.Reason)
 	case v.Reason.Final():
 		e.decided, e.outcome, e.setting, e.lost = true, v.Outcome, s.Setting, lossOf(v)
 	}
@@ -58,28 +58,28 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 
 // kept checks that a saved event is in its parcel once, and whole.
 func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
-	if v.Reason != parcel.Saved || c.event(p.Sheet.Run, id).transferred {
+	if v.Reason != parcel.Saved || c.event(p.Sheet.Fill, id).transferred {
 		return
 	}
 	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
 	if len(copies) != 1 {
-		c.w.failf("not whole: saved event %d of run %d is in its segment %d times", id, p.Sheet.Run, len(copies))
-	} else if e, _ := event.Parse(copies[0].Data, p.Sheet.Run, id, len(c.w.readouts)); !parcel.SetOf(e.Missing()...).Minus(p.Sheet.Masked).Empty() {
-		c.w.failf("not whole: saved event %d of run %d lacks a fragment", id, p.Sheet.Run)
+		c.w.failf("not whole: saved event %d of run %d is in its segment %d times", id, p.Sheet.Fill, len(copies))
+	} else if e, _ := event.Parse(copies[0].Data, uint32(p.Sheet.Fill), id, len(c.w.readouts)); !parcel.SetOf(e.Missing()...).Minus(p.Sheet.Masked).Empty() {
+		c.w.failf("not whole: saved event %d of run %d lacks a fragment", id, p.Sheet.Fill)
 	}
 }
 
 // surveyed takes control's answer to a reader.
 func (c *checker) surveyed(s survey) {
 	for _, run := range s.runs {
-		if _, told := c.blocks[blockRef{run.Number, run.Blocks}]; told {
+		if _, told := c.blocks[blockRef{run.Fill, run.Blocks}]; told {
 			c.w.failf("not final: run %d had more than %d blocks", run.Number, run.Blocks)
 		}
 	}
 	for _, b := range s.blocks {
-		ref := blockRef{b.Run, b.Block}
+		ref := blockRef{b.Fill, b.Block}
 		before, known := c.blocks[ref]
-		marked := c.rangeOf(c.markedAs(b.Run, b.Block))
+		marked := c.rangeOf(c.markedAs(b.Fill, b.Block))
 		if known || b.State != api.Open || len(b.Sources) > 0 { // a range alone is no decision
 			c.blocks[ref] = b
 		}
@@ -91,8 +91,8 @@ func (c *checker) surveyed(s survey) {
 				c.w.seen["freed block"]++
 				c.closed(b)
 			}
-		case b.Range() == ids.Range{First: marked.End, End: marked.End} && c.markedAs(b.Run, b.Block) != b.Block: // a late run begins with the rest of a block
-		case b.Range() != marked && (!c.mayEndShort(b.Run, marked.First) || !b.Range().Empty() && b.End > marked.End):
+		case b.Range() == ids.Range{First: marked.End, End: marked.End} && c.markedAs(b.Fill, b.Block) != b.Block: // a late run begins with the rest of a block
+		case b.Range() != marked && (!c.mayEndShort(b.Fill, marked.First) || !b.Range().Empty() && b.End > marked.End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), marked)
 		case !b.Range().Empty():
 			if c.shown(b.Sources); b.State != api.Open {
@@ -130,7 +130,7 @@ func (c *checker) closed(b api.Block) {
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
 		shares = append(shares, api.ShareOf(&sheet))
 		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined && c.mayEndShort(sheet.Run, id)), false
+			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined && c.mayEndShort(sheet.Fill, id)), false
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))
 			}
@@ -200,18 +200,18 @@ func (c *checker) untidy(s survey) string {
 
 // finish checks that every event that was released has been given its decision.
 func (c *checker) finish(s survey) {
-	if c.w.losses = c.lossesOf(s.runs[0].Number, s.runs[0].IDs); c.w.lossless && len(c.w.losses.lost) > 0 {
+	if c.w.losses = c.lossesOf(s.runs[0].Fill, s.runs[0].IDs); c.w.lossless && len(c.w.losses.lost) > 0 {
 		c.w.failf("needless loss: %v are incomplete or dead time", c.w.losses.lost)
 	}
 	for _, run := range s.runs {
 		end := run.IDs.End
 		for ref, e := range c.events {
-			if ref.Run == run.Number && e.released {
+			if ref.Fill == run.Fill && e.released {
 				end = max(end, ref.ID+1)
 			}
 		}
 		for id := range end {
-			if e := c.event(run.Number, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
+			if e := c.event(run.Fill, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
 			} else if e.lost == allLost && e.released && e.worst < allLost {
 				c.w.failf("lost after release: event %d of run %d stays dead time, though a better verdict (%d) was released", id, run.Number, e.worst)
@@ -222,12 +222,12 @@ func (c *checker) finish(s survey) {
 	}
 }
 
-// mayEndShort reports whether the readouts may end a run before an ID: if it is past their stop, the boards stayed off,
-// or they went on without each other. Every ID of the run must be decided all the same.
-func (c *checker) mayEndShort(run uint32, id uint64) bool {
-	stop, ended := c.stops[run]
-	if first, known := c.firstStops[run]; known {
+// mayEndShort reports whether the readouts may end a fill before an ID: if it is past their stop, the boards stayed off,
+// or they went on without each other. Every ID of the fill must be decided all the same.
+func (c *checker) mayEndShort(fill ids.Fill, id uint64) bool {
+	stop, ended := c.stops[fill]
+	if first, known := c.firstStops[fill]; known {
 		stop = min(stop, first)
 	}
-	return ended && id >= c.rangeOf(stop).First || c.w.isDark(run)
+	return ended && id >= c.rangeOf(stop).First || c.w.isDark(fill)
 }

@@ -131,9 +131,9 @@ func (w *work) judgeFrom(i int) {
 	}
 	id := w.Range.First + uint64(i)
 	begins := max(w.workerFreeAt, w.hungUntil, w.now)
-	w.workerFreeAt = begins + w.stageOneCost(begins, w.Job.Run, id, w.Setting)
+	w.workerFreeAt = begins + w.stageOneCost(begins, w.Job.Fill, id, w.Setting)
 	w.later(w.workerFreeAt-w.now, func() {
-		w.Outcomes[i] = stageOne(w.Job.Run, id, w.Setting, w.Partly)
+		w.Outcomes[i] = stageOne(w.Job.Fill, id, w.Setting, w.Partly)
 		w.Judged.Add(1)
 		w.judgeFrom(i + 1)
 	})
@@ -142,7 +142,7 @@ func (w *work) judgeFrom(i int) {
 func (w *work) write() {
 	p := w.Parcel
 	w.logf("built %v of run %d block %d (%s), provisional %v, flaws %d, absent %v, unjudged %d, given up %v",
-		w.Range, p.Sheet.Run, w.Block, w.Setting.Describe(), p.Sheet.Provisional, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
+		w.Range, p.Sheet.Fill, w.Block, w.Setting.Describe(), p.Sheet.Provisional, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
 	for what, taken := range map[string]bool{"given up": w.Dead, "parked unjudged": w.Result.Unjudged > 0, "built in two steps": p.Sheet.Counts().PartlyBuilt > 0} {
 		if taken {
 			w.seen[what]++

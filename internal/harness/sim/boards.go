@@ -19,10 +19,10 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// boards feeds one run to the product's buffer in one readout process, through a ring.
+// boards feeds one fill to the product's buffer in one readout process, through a ring.
 type boards struct {
 	*readoutNode
-	run      api.Run
+	fill     api.Fill
 	buffer   *buffer.Buffer
 	schedule beam.Schedule
 	ring     *ring.Reader
@@ -34,15 +34,15 @@ type boards struct {
 	doubtful       ids.Set // a failed disk may have only seemed to spill these
 }
 
-func (r *readoutNode) openRun(run api.Run) *boards {
+func (r *readoutNode) openFill(fill api.Fill) *boards {
 	if r.readoutDisks == nil {
-		r.readoutDisks = map[uint32]*disktest.Memory{}
+		r.readoutDisks = map[ids.Fill]*disktest.Memory{}
 	}
-	if r.readoutDisks[run.Number] == nil {
-		r.readoutDisks[run.Number] = disktest.New()
+	if r.readoutDisks[fill.Number] == nil {
+		r.readoutDisks[fill.Number] = disktest.New()
 	}
-	b := &boards{readoutNode: r, openedAt: r.now, run: run, schedule: beam.NewSchedule(run.Rate, run.Beam)}
-	if run.External {
+	b := &boards{readoutNode: r, openedAt: r.now, fill: fill, schedule: beam.NewSchedule(fill.Rate, fill.Beam)}
+	if fill.External {
 		b.lag = r.between(0, 250*time.Millisecond)
 		r.seen["fed beam"]++
 	}
@@ -52,26 +52,26 @@ func (r *readoutNode) openRun(run api.Run) *boards {
 	metrics := telemetry.NewSet()
 	var err error
 	if b.buffer, err = buffer.Open(buffer.Config{
-		Disk: r.mount(r.readoutDisks[run.Number]), Run: run.Number, Start: run.Start, Block: run.Block,
+		Disk: r.mount(r.readoutDisks[fill.Number]), Fill: fill.Number, Start: fill.Start, Block: fill.Block,
 		Depth: readoutBuffer, SpillBytes: int64(min(syncs, mostSpillSyncs)) * disk.BlockBytes, Metrics: metrics, Clock: r.process,
 	}); err != nil {
 		panic(err)
 	}
 	if resumed, _ := b.buffer.Resumed(); !r.feedersResend {
-		b.resume(r.rings[run.Number])
+		b.resume(r.rings[fill.Number])
 	} else if resumed {
 		r.seen["events sent again"]++
 	}
 	if r.rings == nil {
-		r.rings = map[uint32]*boards{}
+		r.rings = map[ids.Fill]*boards{}
 	}
-	r.rings[run.Number] = b
+	r.rings[fill.Number] = b
 	spilled := metrics.Counter("spilled_events")
 	r.every(r.markEvery, func() bool {
 		if spilled.Value() > 0 {
 			r.seen["spill"] = 1
 		}
-		open := slices.Contains(r.runs, b)
+		open := slices.Contains(r.fills, b)
 		if open {
 			b.generate()
 		}
@@ -103,14 +103,14 @@ func (b *boards) resume(last *boards) {
 // mostSpillSyncs is more than a run has marks.
 const mostSpillSyncs = 256
 
-func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.run.Start) - b.lag) }
+func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.fill.Start) - b.lag) }
 
 func (b *boards) generate() {
 	head, _ := b.buffer.Head()
 	switch {
 	case !b.mayMark(head) || b.nowNs() < 0 || head.Ended:
-	case b.isDark(b.run.Number):
-		if b.run.StopBlock != 0 {
+	case b.isDark(b.fill.Number):
+		if b.fill.StopBlock != 0 {
 			b.buffer.End()
 		}
 	default:
@@ -125,28 +125,28 @@ func (b *boards) generate() {
 
 // mayMark asks the readout where the run stops, and reports whether a mark may follow the head.
 func (b *boards) mayMark(head buffer.Head) bool {
-	stopBlock, mayMark := b.duty.StopOf(b.wallClock(), b.run.Number, head.BeamNs)
-	b.run.StopBlock = max(b.run.StopBlock, stopBlock)
+	stopBlock, mayMark := b.duty.StopOf(b.wallClock(), b.fill.Number, head.BeamNs)
+	b.fill.StopBlock = max(b.fill.StopBlock, stopBlock)
 	return mayMark
 }
 
 // advance ends the run at its stop, or moves the mark towards the present, but not past a block boundary.
 // It returns false if it has to wait for room.
 func (b *boards) advance(head buffer.Head) bool {
-	block := head.BeamNs / int64(b.run.Block)
-	if stop := b.run.StopBlock; stop != 0 && uint64(block) >= stop && head.BeamNs%int64(b.run.Block) == 0 {
+	block := head.BeamNs / int64(b.fill.Block)
+	if stop := b.fill.StopBlock; stop != 0 && uint64(block) >= stop && head.BeamNs%int64(b.fill.Block) == 0 {
 		b.buffer.End()
-		b.logf("ends run %d at block %d", b.run.Number, block)
-		if b.state.Load().Orders.Epoch().Over(b.run.Number) { // the end of a leftover says nothing about the fill's
+		b.logf("ends run %d at block %d", b.fill.Number, block)
+		if b.state.Load().Orders.Epoch().Over(b.fill.Number) { // the end of a leftover says nothing about the fill's
 			return true
 		}
-		if end, _ := b.buffer.Head(); end.BeamNs%int64(b.run.Block) != 0 { // an earlier process had marked this far
-			b.checker.stops[b.run.Number] = uint64(end.BeamNs / int64(b.run.Block))
+		if end, _ := b.buffer.Head(); end.BeamNs%int64(b.fill.Block) != 0 { // an earlier process had marked this far
+			b.checker.stops[b.fill.Number] = uint64(end.BeamNs / int64(b.fill.Block))
 		}
-		b.checker.ended(b.run, uint64(block))
+		b.checker.ended(b.fill, uint64(block))
 		return true
 	}
-	toNs := min(b.nowNs(), (block+1)*int64(b.run.Block))
+	toNs := min(b.nowNs(), (block+1)*int64(b.fill.Block))
 	if head.BeamNs < b.missedNs {
 		b.mark(min(toNs, b.missedNs), nil, nil)
 		return true
@@ -163,8 +163,8 @@ func (b *boards) advance(head buffer.Head) bool {
 		b.mark(toNs, nil, ids.Of(events))
 	} else {
 		b.taken.Add(events)
-		if slices.ContainsFunc(b.state.Load().Fills, func(f follower.Fill) bool { return f.Number == b.run.Number }) { // or it is being closed
-			b.entered[b.run.Number] = events.End
+		if slices.ContainsFunc(b.state.Load().Fills, func(f follower.Fill) bool { return f.Number == b.fill.Number }) { // or it is being closed
+			b.entered[b.fill.Number] = events.End
 		}
 		b.mark(toNs, []*eventindex.Batch{packet}, nil)
 		packet.Unpin()
@@ -181,7 +181,7 @@ func (b *boards) packet(events ids.Range, atNs int64) *eventindex.Batch {
 	lease.Reserved = b.feedersResend
 	part := eventindex.Part{Offsets: make([]uint32, 1, events.Len()+1), Data: room[:0], Lease: lease}
 	for id := events.First; id < events.End; id++ {
-		part.Data = appendFragment(part.Data, b.node.Index, b.run.Number, id)
+		part.Data = appendFragment(part.Data, b.node.Index, b.fill.Number, id)
 		part.Offsets = append(part.Offsets, uint32(len(part.Data)))
 	}
 	return &eventindex.Batch{Range: events, FirstNs: atNs, LastNs: atNs, Parts: []eventindex.Part{part}}
@@ -197,7 +197,7 @@ func (b *boards) mark(beamNs int64, packets []*eventindex.Batch, overflow ids.Se
 func (b *boards) checkLosses(g *wire.Grant, index []uint32) {
 	for _, events := range g.Events {
 		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
-			if g.Run == b.run.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) && !b.excused.Has(id) {
+			if g.Fill == b.fill.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) && !b.excused.Has(id) {
 				b.failf("%s has dropped event %d without its release", b.node.Name(), id)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -76,12 +77,12 @@ func (f *farmNode) slowDown(until time.Duration) {
 }
 
 // stageOneCost is the time to judge an event whose turn comes at begins. Most of it is the low-priority line's.
-func (f *farmNode) stageOneCost(begins time.Duration, run uint32, id uint64, s parcel.Setting) time.Duration {
+func (f *farmNode) stageOneCost(begins time.Duration, fill ids.Fill, id uint64, s parcel.Setting) time.Duration {
 	cost := f.between(100*time.Microsecond, 2*time.Millisecond)
 	if begins < f.slowUntil {
 		cost = f.slowCost
 	}
-	if !examinesLow(run, id, s) {
+	if !examinesLow(fill, id, s) {
 		cost /= 5
 	}
 	return cost
@@ -134,7 +135,7 @@ func (c *connection) able() bool {
 			return false
 		}
 	}
-	return c.setup != nil && builder.MayTake(c.orders, c.node.Index, c.setup.Run)
+	return c.setup != nil && builder.MayTake(c.orders, c.node.Index, c.setup.Fill)
 }
 
 func (c *connection) obstacles() (o wire.Obstacles) {

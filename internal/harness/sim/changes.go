@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -21,7 +22,7 @@ const (
 
 // move says that some of a run's backlog may be decided under a menu.
 type move struct {
-	run uint32
+	run ids.Run
 	to  string
 }
 
@@ -65,15 +66,15 @@ func (c *checker) maskOrdered(orders *api.Orders) {
 
 // stamped checks that one dispatcher gives an event one mask, however often it gives it out.
 func (c *checker) stamped(s *parcel.Sheet, session uint64) {
-	if !slices.Contains(c.sessions[s.Run], session) {
-		c.sessions[s.Run] = append(c.sessions[s.Run], session)
+	if !slices.Contains(c.sessions[s.Fill], session) {
+		c.sessions[s.Fill] = append(c.sessions[s.Fill], session)
 	}
 	c.eachEvent(s, func(id uint64, _ parcel.Verdict, _ *history) {
-		at := sessionEvent{session, api.EventRef{Run: s.Run, ID: id}}
+		at := sessionEvent{session, api.EventRef{Fill: s.Fill, ID: id}}
 		if before, known := c.masksGiven[at]; s.Covered {
 			return
 		} else if known && before != s.Masked {
-			c.w.failf("flips back: one dispatcher gave event %d of run %d the masks %v and %v", id, s.Run, before, s.Masked)
+			c.w.failf("flips back: one dispatcher gave event %d of run %d the masks %v and %v", id, s.Fill, before, s.Masked)
 		}
 		c.masksGiven[at] = s.Masked
 	})
@@ -83,14 +84,14 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 // are the recorded ones. A successor knows only a bound on where a mask that came late began, so drawn schedules ask that only of a lone dispatcher.
 // Of any other they ask that a change holds from its recorded beginning on.
 func (c *checker) followed(fill api.RunInfo) {
-	lone := len(c.sessions[fill.Number]) == 1 || c.w.scripted
+	lone := len(c.sessions[fill.Fill]) == 1 || c.w.scripted
 	onRecord := lone && !c.w.quorum.tampered && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(fill.Start) })
 	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m api.MaskChange) bool { return m.BeganID != 0 }) {
 		c.w.failf("late: run %d has the masks %+v", fill.Number, fill.Masks)
 	}
 	var spells []stamp
 	for id := fill.IDs.First; id < fill.IDs.End; id++ {
-		e := c.event(fill.Number, id)
+		e := c.event(fill.Fill, id)
 		if !e.decided || e.lost == allLost || slices.Contains(e.covered, e.setting.Masked) {
 			continue
 		}
@@ -103,9 +104,9 @@ func (c *checker) followed(fill api.RunInfo) {
 		if !c.w.quorum.tampered && maskBehindRecord(fill.Masks, id, e.setting.Masked) {
 			c.w.failf("not as recorded: event %d of run %d still has the mask %v, and the record says %+v", id, fill.Number, e.setting.Masked, fill.Masks)
 		}
-		c.moveOrdered(fill.Number, id, e.setting.Menu)
+		c.moveOrdered(fill.Fill, id, e.setting.Menu)
 	}
-	if changes := c.changes[fill.Number]; len(spells) > changes+1 && lone && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
+	if changes := c.changes[fill.Fill]; len(spells) > changes+1 && lone && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
 		c.w.failf("flips back: run %d had %d changes of menu or mask, and its events have in turn %v", fill.Number, changes, spells)
 	} else if len(spells) > changes+1 {
 		c.w.seen["late order and a second dispatcher"]++
@@ -129,7 +130,7 @@ func maskAt(changes []api.MaskChange, id uint64) (masked parcel.Set) {
 }
 
 // moveOrdered checks that an event has moved to another menu only if its own run's backlog was to.
-func (c *checker) moveOrdered(fill uint32, id uint64, menu string) {
+func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
 	if menu == stageOneOf(menu) {
 		return
 	}
@@ -141,7 +142,7 @@ func (c *checker) moveOrdered(fill uint32, id uint64, menu string) {
 
 // expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
 // commands, the stop must soon reach the boards, unless control or a node on its way has a fault.
-func (c *checker) expectStop(fill uint32) {
+func (c *checker) expectStop(fill ids.Fill) {
 	w, asked, leader := c.w, epoch.Add(c.w.now), c.w.quorum.leader
 	if len(c.sessions[fill]) == 0 { // the readouts may not have heard of the fill either
 		return

@@ -22,26 +22,26 @@ type checker struct {
 	w          *world
 	schedule   beam.Schedule
 	events     map[api.EventRef]*history
-	changes    map[uint32]int      // by fill: how many of menu or mask any leader has recorded
-	sessions   map[uint32][]uint64 // by fill: the dispatchers for which something was built
+	changes    map[ids.Fill]int      // by fill: how many of menu or mask any leader has recorded
+	sessions   map[ids.Fill][]uint64 // by fill: the dispatchers for which something was built
 	masksGiven map[sessionEvent]parcel.Set
 	moves      map[move]bool
 	menus      map[sessionBlock]string
-	masks      map[uint32][]api.MaskChange // by run
-	parcels    map[string]*parcelHistory   // by their records
+	masks      map[ids.Fill][]api.MaskChange // by run
+	parcels    map[string]*parcelHistory     // by their records
 	segments   map[segment.ID]*segmentHistory
 	blocks     map[blockRef]api.Block // as last seen
 	absent     []int                  // the readouts, in the last orders
 	sidelined  bool                   // some readout has been absent or masked
-	stopAsked  map[uint32]time.Time   // by run
-	firstStops map[uint32]uint64      // by run: where a readout first ended it
+	stopAsked  map[ids.Fill]time.Time // by run
+	firstStops map[ids.Fill]uint64    // by run: where a readout first ended it
 	told       []api.RunInfo          // the runs, as a reader was last told
 	deferring  []*history             // the events that have been shown as dead time for now
-	stops      map[uint32]uint64      // the blocks after which the readouts first said that each run ends
+	stops      map[ids.Fill]uint64    // the blocks after which the readouts first said that each run ends
 }
 
 type blockRef struct {
-	run   uint32
+	fill  ids.Fill
 	block uint64
 }
 
@@ -64,7 +64,7 @@ type segmentHistory struct {
 	file    []byte
 	content content
 	racks   rackSet
-	judged  map[uint32]ids.Set // by run; dead time aside
+	judged  map[ids.Fill]ids.Set // by run; dead time aside
 	shown   bool
 }
 
@@ -110,15 +110,15 @@ type history struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		changes: map[uint32]int{}, sessions: map[uint32][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
-		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[uint32][]api.MaskChange{},
-		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, stops: map[uint32]uint64{},
-		stopAsked: map[uint32]time.Time{}, firstStops: map[uint32]uint64{},
+		changes: map[ids.Fill]int{}, sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
+		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]api.MaskChange{},
+		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, stops: map[ids.Fill]uint64{},
+		stopAsked: map[ids.Fill]time.Time{}, firstStops: map[ids.Fill]uint64{},
 	}
 }
 
-func (c *checker) event(run uint32, id uint64) *history {
-	ref := api.EventRef{Run: run, ID: id}
+func (c *checker) event(fill ids.Fill, id uint64) *history {
+	ref := api.EventRef{Fill: fill, ID: id}
 	if c.events[ref] == nil {
 		c.events[ref] = &history{}
 	}
@@ -128,7 +128,7 @@ func (c *checker) event(run uint32, id uint64) *history {
 func (c *checker) eachEvent(s *parcel.Sheet, do func(id uint64, v parcel.Verdict, e *history)) {
 	for _, v := range s.Verdicts {
 		for id := v.First; id < v.End; id++ {
-			do(id, v, c.event(s.Run, id))
+			do(id, v, c.event(s.Fill, id))
 		}
 	}
 }
@@ -142,15 +142,15 @@ func (c *checker) rangeOf(block uint64) ids.Range {
 // built is called with each parcel as it leaves a builder. One block can get two menus only from two dispatchers.
 func (c *checker) built(p *parcel.Parcel, session uint64) {
 	s := &p.Sheet
-	at := sessionBlock{session, blockRef{s.Run, s.Block}}
+	at := sessionBlock{session, blockRef{s.Fill, s.Block}}
 	if first := cmp.Or(c.menus[at], s.Menu); first != s.Menu {
-		c.w.failf("two menus: one dispatcher gave block %d of run %d both %s and %s", s.Block, s.Run, first, s.Menu)
+		c.w.failf("two menus: one dispatcher gave block %d of run %d both %s and %s", s.Block, s.Fill, first, s.Menu)
 	}
 	c.menus[at] = s.Menu
 	c.masked(s)
 	c.stamped(s, session)
 	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
-		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Run)
+		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Fill)
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
 		e.attempted = e.attempted || lossOf(v) < allLost
@@ -182,7 +182,7 @@ func (c *checker) synced(name uint64, file []byte, rack int) {
 		}
 		before := p.racks
 		if p.racks |= 1 << rack; p.racks.two() && !before.two() {
-			_, ended := c.stops[p.sheet.Run]
+			_, ended := c.stops[p.sheet.Fill]
 			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable, e.inTime = true, e.inTime || !ended })
 		}
 	}
@@ -198,11 +198,11 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 		if err != nil {
 			c.w.failf("not synced: %v has its name before its bytes: %v", id, err)
 		}
-		s := &segmentHistory{file: slices.Clone(file), content: parcels, judged: map[uint32]ids.Set{}}
+		s := &segmentHistory{file: slices.Clone(file), content: parcels, judged: map[ids.Fill]ids.Set{}}
 		for _, p := range parcels {
-			judged := s.judged[p.Sheet.Run]
+			judged := s.judged[p.Sheet.Fill]
 			judged.AddSet(p.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason != parcel.DeadTime }))
-			s.judged[p.Sheet.Run] = judged
+			s.judged[p.Sheet.Fill] = judged
 		}
 		c.segments[id] = s
 	}
@@ -230,24 +230,24 @@ func (c *checker) deleted(id segment.ID) {
 		}
 	}
 	for _, p := range c.segments[id].content {
-		run := p.Sheet.Run
+		fill := p.Sheet.Fill
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
 			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
-			keeps := func(s *segmentHistory) bool { return s.judged[run].Has(id) && (!saved || s.content.holds(run, id)) }
+			keeps := func(s *segmentHistory) bool { return s.judged[fill].Has(id) && (!saved || s.content.holds(fill, id)) }
 			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
-				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, run, saved)
+				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, fill, saved)
 			}
 		})
 	}
 }
 
 // released takes a readout's freeing of events.
-func (c *checker) released(run uint32, freed ids.Set) {
+func (c *checker) released(fill ids.Fill, freed ids.Set) {
 	for _, r := range freed {
 		for id := r.First; id < r.End; id++ {
-			e := c.event(run, id)
+			e := c.event(fill, id)
 			if e.released = true; !e.durable {
-				c.w.failf("early release: event %d of run %d was freed before its verdict was synced on two racks", id, run)
+				c.w.failf("early release: event %d of run %d was freed before its verdict was synced on two racks", id, fill)
 			}
 		}
 	}

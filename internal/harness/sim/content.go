@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 )
@@ -20,7 +21,7 @@ func contentOf(r *segment.Reader) (c content, err error) {
 		return nil, err
 	}
 	var events []parcel.Stored
-	err = r.Scan(nil, func(_ uint32, e parcel.Stored) error {
+	err = r.Scan(nil, func(_ ids.Fill, e parcel.Stored) error {
 		events = append(events, parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
 		return nil
 	})
@@ -42,8 +43,8 @@ func (c content) sheets() []parcel.Sheet {
 	return sheets
 }
 
-func (c content) holds(run uint32, id uint64) bool {
+func (c content) holds(fill ids.Fill, id uint64) bool {
 	return slices.ContainsFunc(c, func(p *parcel.Parcel) bool {
-		return p.Sheet.Run == run && slices.ContainsFunc(p.Events, func(e parcel.Stored) bool { return e.ID == id })
+		return p.Sheet.Fill == fill && slices.ContainsFunc(p.Events, func(e parcel.Stored) bool { return e.ID == id })
 	})
 }

@@ -172,15 +172,15 @@ func (h *hostNode) reportBlocks() {
 		if len(report.Blocks) > 0 || report.Ended {
 			h.logf("reports %+v", report)
 		}
-		if _, known := h.checker.stops[report.Run]; report.Ended && !known {
-			h.checker.stops[report.Run] = report.Total
+		if _, known := h.checker.stops[report.Fill]; report.Ended && !known {
+			h.checker.stops[report.Fill] = report.Total
 		}
 		if len(report.Skipped) > 0 {
 			h.seen["readout skipped"]++
 		}
 		askDurably(h.process, func(l *ledger.Ledger, now time.Time) (uint64, error) { return l.ReportBlocks(report, now) }, func(lacking uint64, err error) {
 			if err == nil {
-				h.duty.Reported(report.Run, lacking)
+				h.duty.Reported(report.Fill, lacking)
 			} else if !h.mayRefuse(err) {
 				h.failf("the ledger refuses blocks: %v", err)
 			}

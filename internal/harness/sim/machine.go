@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
@@ -36,12 +37,12 @@ type machine struct {
 	crashAtChange func()
 
 	stateFile    []byte
-	readoutDisks map[uint32]*disktest.Memory // by run
+	readoutDisks map[ids.Fill]*disktest.Memory // by run
 	// A readout's ring outlasts its process, but not its power. It has what each run's last buffer had not freed.
-	rings     map[uint32]*boards
+	rings     map[ids.Fill]*boards
 	ringSince time.Duration
 	// entered is, by fill, the end of the IDs that the readout's present process has taken.
-	entered     map[uint32]uint64
+	entered     map[ids.Fill]uint64
 	storeDisk   storeDisk
 	hasStarted  bool
 	lossUnheard bool // it has lost data, and has not since finished a round for the ledger
@@ -87,8 +88,8 @@ func (m *machine) crash(down time.Duration, powerLost bool) {
 	if powerLost {
 		m.darkUntil, m.ringSince = m.downUntil, m.downUntil
 		m.storeDisk = m.afterPowerCut()
-		for _, run := range slices.Sorted(maps.Keys(m.readoutDisks)) {
-			m.readoutDisks[run] = m.readoutDisks[run].PowerCut(m.random)
+		for _, fill := range slices.Sorted(maps.Keys(m.readoutDisks)) {
+			m.readoutDisks[fill] = m.readoutDisks[fill].PowerCut(m.random)
 		}
 	}
 	if p := m.running; p != nil {

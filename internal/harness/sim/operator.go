@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -25,10 +26,10 @@ type operator struct {
 	awayUntil time.Duration // nobody reads the blocks until then
 	left      string        // to do, by the last survey that waited for no manifest
 	started   int
-	numbers   map[int]uint32 // of the runs that it has started, since a recovery may pass some over
-	given     uint64         // commands so far
-	done      uint64         // the last that a leader has run
-	resume    uint64         // the last that resumes stage two
+	numbers   map[int]ids.Run // of the runs that it has started, since a recovery may pass some over
+	given     uint64          // commands so far
+	done      uint64          // the last that a leader has run
+	resume    uint64          // the last that resumes stage two
 }
 
 type command func(l *ledger.Ledger, now time.Time) error
@@ -49,7 +50,7 @@ type survey struct {
 }
 
 func startOperator(p *process) {
-	o := &operator{process: p, numbers: map[int]uint32{}}
+	o := &operator{process: p, numbers: map[int]ids.Run{}}
 	p.operator = o
 	for _, menu := range menus {
 		moved := menu
@@ -132,7 +133,7 @@ func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, er
 func (o *operator) stopRun(number int) {
 	o.command(fmt.Sprintf("run %d: stop", number), func(l *ledger.Ledger, now time.Time) error {
 		run := o.numbers[number]
-		if open := l.Orders().Open; len(open) > 0 && open[0].Number <= run {
+		if open := l.Orders().Open; len(open) > 0 && open[0].Number.FirstRun() <= run {
 			run = 0 // the shifter may have begun another run of that fill
 		}
 		_, err := l.StopRun("sim", run, now)

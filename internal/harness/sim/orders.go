@@ -13,11 +13,11 @@ import (
 // ordered records the masks that a leader has ordered, whether or not they will last.
 func (c *checker) ordered(orders *api.Orders) {
 	c.absent, c.sidelined = orders.Absent, c.sidelined || len(orders.Absent) > 0 || !orders.Masked.Empty()
-	for _, run := range orders.Open {
-		c.masks[run.Number] = append(c.masks[run.Number], run.Masks...)
-		if _, known := c.stopAsked[run.Number]; run.Stop && !known {
-			c.stopAsked[run.Number] = epoch.Add(c.w.now)
-			c.expectStop(run.Number)
+	for _, fill := range orders.Open {
+		c.masks[fill.Number] = append(c.masks[fill.Number], fill.Masks...)
+		if _, known := c.stopAsked[fill.Number]; fill.Stop && !known {
+			c.stopAsked[fill.Number] = epoch.Add(c.w.now)
+			c.expectStop(fill.Number)
 		}
 	}
 }
@@ -33,18 +33,18 @@ func (c *checker) masked(s *parcel.Sheet) {
 		c.w.seen["mask that reached back"]++
 		c.eachEvent(s, func(_ uint64, _ parcel.Verdict, e *history) { e.covered = append(e.covered, s.Masked) })
 	}
-	if !slices.ContainsFunc(c.masks[s.Run], func(m api.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) && !s.Covered {
-		c.w.failf("early mask: event %d of run %d was built with boards %v masked, and control recorded %v", first, s.Run, s.Masked, c.masks[s.Run])
+	if !slices.ContainsFunc(c.masks[s.Fill], func(m api.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) && !s.Covered {
+		c.w.failf("early mask: event %d of run %d was built with boards %v masked, and control recorded %v", first, s.Fill, s.Masked, c.masks[s.Fill])
 	}
 }
 
 // maskRecorded checks that the run's record, in the end, has the mask under which an event was decided.
 func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
-	e := c.event(run.Number, id)
+	e := c.event(run.Fill, id)
 	boards := e.setting.Masked
 	recorded := slices.ContainsFunc(run.Masks, func(m api.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
 	if slices.Contains(e.covered, boards) {
-		for _, m := range c.masks[run.Number] { // a run lists no change that another replaced before the run began
+		for _, m := range c.masks[run.Fill] { // a run lists no change that another replaced before the run began
 			boards = boards.Minus(m.Boards)
 		}
 	}
@@ -53,20 +53,20 @@ func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
 	}
 }
 
-// ended is called when a readout ends a run. The readout may drop no collision from before the order to stop. A readout
+// ended is called when a readout ends a fill. The readout may drop no collision from before the order to stop. A readout
 // that ends before another drops fragments that the other keeps, and only a readout that was out of reach excuses that.
-func (c *checker) ended(run api.Run, stop uint64) {
+func (c *checker) ended(fill api.Fill, stop uint64) {
 	const clocks = time.Second / 2
-	asked, known := c.stopAsked[run.Number]
-	if at := run.Start.Add(time.Duration(stop) * run.Block); !known || at.Before(asked.Add(-clocks)) {
-		c.w.failf("early stop: run %d ends at block %d, before it was asked to", run.Number, stop)
+	asked, known := c.stopAsked[fill.Number]
+	if at := fill.Start.Add(time.Duration(stop) * fill.Block); !known || at.Before(asked.Add(-clocks)) {
+		c.w.failf("early stop: run %d ends at block %d, before it was asked to", fill.Number, stop)
 	}
-	if first, known := c.firstStops[run.Number]; !known {
-		if c.firstStops[run.Number] = stop; c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout() {
+	if first, known := c.firstStops[fill.Number]; !known {
+		if c.firstStops[fill.Number] = stop; c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout() {
 			c.w.seen["stop after a readout was skipped"]++
 		}
 	} else if first != stop && !slices.ContainsFunc(c.w.readouts, func(m *machine) bool { return m.outOfReachSince(asked) }) {
-		c.w.failf("two stops: run %d ends at block %d, and at block %d", run.Number, first, stop)
+		c.w.failf("two stops: run %d ends at block %d, and at block %d", fill.Number, first, stop)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -26,25 +27,25 @@ func stageOneOf(version string) string { return strings.ToLower(version) }
 
 const fragmentBytes = event.HeadBytes + 8 + event.TailBytes
 
-func appendFragment(dst []byte, board int, run uint32, id uint64) []byte {
+func appendFragment(dst []byte, board int, fill ids.Fill, id uint64) []byte {
 	var payload [8]byte
 	binary.LittleEndian.PutUint64(payload[:], id)
-	return event.AppendFragment(dst, uint16(board), run, id, 0, payload[:])
+	return event.AppendFragment(dst, uint16(board), uint32(fill), id, 0, payload[:])
 }
 
-func hashOf(run uint32, id uint64, menu string) uint64 {
-	return rand.NewPCG(id, uint64(run)<<8|uint64(stageOneOf(menu)[0])).Uint64()
+func hashOf(fill ids.Fill, id uint64, menu string) uint64 {
+	return rand.NewPCG(id, uint64(fill)<<8|uint64(stageOneOf(menu)[0])).Uint64()
 }
 
 // decision is an event's one right outcome under a setting, were it built whole.
-func decision(run uint32, id uint64, s parcel.Setting) parcel.Outcome {
-	hash := hashOf(run, id, s.Menu)
+func decision(fill ids.Fill, id uint64, s parcel.Setting) parcel.Outcome {
+	hash := hashOf(fill, id, s.Menu)
 	kind := hash % 8
 	if s.Menu != stageOneOf(s.Menu) && (kind == 0 || kind == 2) {
 		kind = 2 - kind
 	}
 	switch {
-	case kind != 0 && kind != 2 && !examinesLow(run, id, s):
+	case kind != 0 && kind != 2 && !examinesLow(fill, id, s):
 		return parcel.Outcome{Reason: parcel.Stage1, Unexamined: parcel.SetOfWord(2)}
 	case kind == 0:
 		return parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(1), Fired: parcel.SetOfWord(1), Streams: parcel.SetOfWord(1)}
@@ -59,15 +60,15 @@ func decision(run uint32, id uint64, s parcel.Setting) parcel.Outcome {
 }
 
 // examinesLow reports whether the low-priority line runs.
-func examinesLow(run uint32, id uint64, s parcel.Setting) bool {
-	return !s.Early || hashOf(run, id, s.Menu)>>8%(1<<s.Level) == 0
+func examinesLow(fill ids.Fill, id uint64, s parcel.Setting) bool {
+	return !s.Early || hashOf(fill, id, s.Menu)>>8%(1<<s.Level) == 0
 }
 
 // stageOne leaves Unjudged what it cannot reject on a part of the event.
-func stageOne(run uint32, id uint64, s parcel.Setting, partly bool) parcel.Outcome {
-	full := decision(run, id, s)
+func stageOne(fill ids.Fill, id uint64, s parcel.Setting, partly bool) parcel.Outcome {
+	full := decision(fill, id, s)
 	switch kept := full.Reason == parcel.Saved || full.Reason == parcel.Stage2; {
-	case partly && (kept || hashOf(run, id, s.Menu)%8 == 3):
+	case partly && (kept || hashOf(fill, id, s.Menu)%8 == 3):
 		return parcel.Outcome{}
 	case kept:
 		return parcel.Outcome{Reason: parcel.Parked, Passed: full.Passed}

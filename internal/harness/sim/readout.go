@@ -26,7 +26,7 @@ type readoutNode struct {
 	saving   bool
 	releases follower.Releases
 	buffers  watchedBuffers
-	runs     []*boards // of state.Fills
+	fills    []*boards // of state.Fills
 }
 
 func startReadout(p *process) {
@@ -39,7 +39,7 @@ func startReadout(p *process) {
 	p.readout = r
 	startHost(p)
 	p.host.duty.Adopt(p.wallClock(), &r.state.Load().Orders)
-	r.soon(r.takeRuns)
+	r.soon(r.takeFills)
 	r.every(follower.StepEvery, func() bool { r.duty.Step(r.wallClock()); r.follow(); return true })
 	r.heartbeat(0, func(orders *api.Orders) { r.duty.Obey(*orders); r.follow(); p.host.obey(orders) })
 }
@@ -60,7 +60,7 @@ func (r *readoutNode) follow() {
 		if len(state.Orders.Late) > 0 && len(state.Leftovers()) > 0 {
 			r.seen["fill held past its end"]++
 		}
-		r.soon(r.takeRuns)
+		r.soon(r.takeFills)
 		r.save()
 	}
 }
@@ -96,31 +96,31 @@ func (m *machine) savedState() follower.State {
 	return state
 }
 
-// takeRuns holds the runs that are open, and no others.
-func (r *readoutNode) takeRuns() {
-	was, runs := r.runs, r.state.Load().Fills
-	r.runs = nil
+// takeFills holds the fills that are open, and no others.
+func (r *readoutNode) takeFills() {
+	was, runs := r.fills, r.state.Load().Fills
+	r.fills = nil
 	for _, run := range runs {
-		i := slices.IndexFunc(was, func(b *boards) bool { return b.run.Number == run.Number && b.run.Start.Equal(run.Start) })
+		i := slices.IndexFunc(was, func(b *boards) bool { return b.fill.Number == run.Number && b.fill.Start.Equal(run.Start) })
 		if i < 0 {
-			i, was = len(was), append(was, r.openRun(run.Run))
+			i, was = len(was), append(was, r.openFill(run.Fill))
 		}
-		was[i].run.StopBlock, r.runs = run.StopBlock, append(r.runs, was[i])
+		was[i].fill.StopBlock, r.fills = run.StopBlock, append(r.fills, was[i])
 	}
 	for _, b := range was {
-		if !slices.Contains(r.runs, b) {
+		if !slices.Contains(r.fills, b) {
 			r.spawn(func() { _ = b.buffer.Close() }) // its journal is of no more use
-			if r.bufferOf(b.run.Number) == nil {
-				delete(r.readoutDisks, b.run.Number)
-				delete(r.rings, b.run.Number)
+			if r.bufferOf(b.fill.Number) == nil {
+				delete(r.readoutDisks, b.fill.Number)
+				delete(r.rings, b.fill.Number)
 			}
 		}
 	}
 }
 
-func (r *readoutNode) bufferOf(run uint32) *buffer.Buffer {
-	for _, b := range r.runs {
-		if b.run.Number == run {
+func (r *readoutNode) bufferOf(fill ids.Fill) *buffer.Buffer {
+	for _, b := range r.fills {
+		if b.fill.Number == fill {
 			return b.buffer
 		}
 	}
@@ -133,21 +133,21 @@ type watchedBuffers struct {
 	checker *checker
 }
 
-func (w watchedBuffers) Free(run uint32, released, givenUp ids.Set) {
-	w.show(run, released)
-	w.Buffers.Free(run, released, givenUp)
+func (w watchedBuffers) Free(fill ids.Fill, released, givenUp ids.Set) {
+	w.show(fill, released)
+	w.Buffers.Free(fill, released, givenUp)
 }
 
-func (w watchedBuffers) show(run uint32, released ids.Set) {
-	if h := w.Buffers(run); h != nil {
-		w.checker.released(run, released.Minus(h.Released()))
+func (w watchedBuffers) show(fill ids.Fill, released ids.Set) {
+	if h := w.Buffers(fill); h != nil {
+		w.checker.released(fill, released.Minus(h.Released()))
 	}
 }
 
 // answer gives a grant to the product's Sender, and passes on what that sends.
 func (r *readoutNode) answer(g wire.Grant, reply func(piece)) {
 	if released, _, err := g.Release.Decode(); err == nil {
-		r.buffers.show(g.Run, released)
+		r.buffers.show(g.Fill, released)
 	}
 	r.spawn(func() {
 		var out pieceSocket
@@ -161,7 +161,7 @@ func (r *readoutNode) answer(g wire.Grant, reply func(piece)) {
 		if path, rare := rareAnswers[out.Answer]; rare {
 			r.seen[path]++
 		}
-		for _, b := range r.runs {
+		for _, b := range r.fills {
 			b.checkLosses(&g, out.Index)
 		}
 		reply(out.piece)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -15,7 +16,7 @@ func (c *checker) labelled(runs []api.RunInfo) {
 		c.w.failf("not final: there were %d runs, and now are %d", len(c.told), len(runs))
 		return
 	}
-	lastOf := map[uint32]api.RunInfo{}
+	lastOf := map[ids.Fill]api.RunInfo{}
 	for i, run := range runs {
 		if last, follows := lastOf[run.Fill]; follows && last.Ended && last.Blocks > 0 && run.IDs.First != last.IDs.End {
 			c.w.failf("wrong run: run %d has %v, and run %d after it has %v", last.Number, last.IDs, run.Number, run.IDs)
@@ -42,19 +43,19 @@ func (s survey) byFill() survey {
 	runs := s.runs
 	s.runs, s.blocks = nil, slices.Clone(s.blocks)
 	for _, run := range runs {
-		if run.Number == run.Fill {
+		if run.Number == run.Fill.FirstRun() {
 			s.runs = append(s.runs, api.JoinRuns(api.RunsOfFill(runs, run.Fill)))
 		}
 	}
 	for i := range s.blocks {
 		b := &s.blocks[i]
-		b.Run, b.Block = b.Fill, b.FillBlock
+		b.Run, b.Block = b.Fill.FirstRun(), b.FillBlock
 	}
 	return s
 }
 
 // markedAs is the number that the boards' marks give to one of a fill's blocks. In a late run the ledger's is higher.
-func (c *checker) markedAs(fill uint32, block uint64) uint64 {
+func (c *checker) markedAs(fill ids.Fill, block uint64) uint64 {
 	for _, run := range c.told {
 		if run.Fill == fill && block < run.Blocks {
 			return uint64(run.OffsetNs/int64(run.Block)) + block
@@ -70,7 +71,7 @@ func (c *checker) stranded() string {
 	fills := survey{runs: c.told}.byFill().runs
 	for _, m := range c.w.readouts {
 		for _, fill := range fills {
-			if end := m.entered[fill.Number]; end > fill.IDs.End {
+			if end := m.entered[fill.Fill]; end > fill.IDs.End {
 				return fmt.Sprintf("event %d has no decision: it entered %s, and fill %d has only %v", end-1, m.node.Name(), fill.Number, fill.IDs)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -21,7 +22,7 @@ var shifterCommands = []fault{
 	{"command: run next", func(w *world, _ time.Duration) { w.orderNextRun() }},
 	{"command: run stop", func(w *world, _ time.Duration) { w.orderStop() }},
 	{"command: menu switch", func(w *world, _ time.Duration) { w.orderMenu(pick(w, menus...).Version) }},
-	{"command: stage2 move", func(w *world, _ time.Duration) { w.orderMove(uint32(w.random.IntN(3)), pick(w, menus...).Version) }},
+	{"command: stage2 move", func(w *world, _ time.Duration) { w.orderMove(ids.Run(w.random.IntN(3)), pick(w, menus...).Version) }},
 	{"command: board mask and unmask", func(w *world, lasts time.Duration) {
 		board := pick(w, w.readouts...).node.Index
 		w.orderBoard(board, true)
@@ -108,7 +109,7 @@ func (w *world) orderBoard(board int, masked bool) {
 }
 
 // orderMove has a run's backlog under a menu decided under the one that differs from it only in stage two.
-func (w *world) orderMove(run uint32, from string) {
+func (w *world) orderMove(run ids.Run, from string) {
 	to := movedMenu(from)
 	w.shift(fmt.Sprintf("move of run %d to %s", run, to), func(l *ledger.Ledger, now time.Time) error {
 		number, _, err := l.BacklogMenus(run)

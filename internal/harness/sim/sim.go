@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 )
@@ -181,7 +182,7 @@ func (w *world) addMachines(role site.Role, count int, program func(*process)) [
 	var added []*machine
 	for i := range count {
 		m := &machine{
-			entered: map[uint32]uint64{}, world: w, number: len(w.machines), program: program, skew: w.between(0, 60*time.Millisecond),
+			entered: map[ids.Fill]uint64{}, world: w, number: len(w.machines), program: program, skew: w.between(0, 60*time.Millisecond),
 			node: site.Node{Role: role, Index: i, Host: "sim", Rack: i % w.racks},
 		}
 		if role == site.Readout {
@@ -192,7 +193,9 @@ func (w *world) addMachines(role site.Role, count int, program func(*process)) [
 	return added
 }
 
-func (w *world) isDark(run uint32) bool { return w.dark != 0 && w.operator.numbers[w.dark] == run }
+func (w *world) isDark(fill ids.Fill) bool {
+	return w.dark != 0 && w.operator.numbers[w.dark] == fill.FirstRun()
+}
 
 func nodesOf(machines []*machine) []site.Node {
 	nodes := make([]site.Node, len(machines))

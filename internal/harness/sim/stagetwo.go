@@ -102,7 +102,7 @@ func (r *runner) Cursors(ctx context.Context, id segment.ID, stores []string, wa
 	return cursors, r.note(err)
 }
 
-func (r *runner) Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(uint32, parcel.Stored) error) error {
+func (r *runner) Scan(ctx context.Context, id segment.ID, stores []string, want ids.Set, fn func(ids.Fill, parcel.Stored) error) error {
 	return r.note(r.stores.Scan(ctx, id, stores, want, fn))
 }
 
@@ -118,12 +118,12 @@ func (r *runner) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 func (r *runner) judge(ctx context.Context, produce func(func(judge.Case) error) error, consume func(judge.Judged)) error {
 	r.Wait(ctx, r.between(time.Millisecond, pick[time.Duration](r.world, 20, 20, 20, 400)*time.Millisecond), nil)
 	return produce(func(c judge.Case) error {
-		v := parcel.Verdict{Range: ids.One(c.ID), Outcome: decision(c.Run, c.ID, c.Setting)}
+		v := parcel.Verdict{Range: ids.One(c.ID), Outcome: decision(c.Fill, c.ID, c.Setting)}
 		if c.ID%suspectOneIn == 0 && !c.Suspect {
 			r.seen["suspect"]++
 			v.Outcome = parcel.Outcome{Reason: parcel.Suspect}
 		}
-		consume(judge.Judged{Verdict: v, Run: c.Run, Bytes: len(c.Data)})
+		consume(judge.Judged{Verdict: v, Fill: c.Fill, Bytes: len(c.Data)})
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -16,12 +17,12 @@ func transferAndFree(w *world, lasts time.Duration) {
 	follow = func() {
 		request := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
 		for ref, b := range w.checker.blocks {
-			if ref.run != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Final() {
+			if ref.fill.FirstRun() != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Final() {
 				continue
 			}
 			request.Blocks[b.Block] = api.Freed{URL: "sim://far", Segment: wherever(b).Archive.Segment, SHA256: strings.Repeat("0", 64)}
 			for id := b.First; id < b.End; id++ {
-				w.checker.event(b.Run, id).transferred = true
+				w.checker.event(ids.Fill(b.Run), id).transferred = true
 			}
 		}
 		askDurably(o.process, func(l *ledger.Ledger, now time.Time) (int, error) { return l.Free("sim", request, now) }, func(int, error) {

@@ -88,7 +88,7 @@ func excess(with, without []losses) (least, most uint64) {
 }
 
 // lossesOf is what a fill has lost, once it has drained.
-func (c *checker) lossesOf(fill uint32, span ids.Range) losses {
+func (c *checker) lossesOf(fill ids.Fill, span ids.Range) losses {
 	l := losses{end: span.End, fillEnd: span.End}
 	if stop, ended := c.firstStops[fill]; ended && c.mayEndApart(fill) {
 		l.end = min(l.end, c.rangeOf(stop).First)
@@ -104,7 +104,7 @@ func (c *checker) lossesOf(fill uint32, span ids.Range) losses {
 // mayEndApart reports whether a stop may have gone ahead without a readout, which could then take events that lack the others' fragments.
 // That takes a readout that was given up on, or one that was halted and could not hear of the stop as it came back.
 // A sole readout has nobody to hear it from, if its disk has lost its end.
-func (c *checker) mayEndApart(fill uint32) bool {
+func (c *checker) mayEndApart(fill ids.Fill) bool {
 	halted := map[*machine]bool{}
 	for _, p := range c.w.processes {
 		if p.readout != nil && (p.dead || p.pausedUntil > 0) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/api"
@@ -55,7 +56,7 @@ func (c *checker) started(m *machine) {
 		for _, records := range parcels {
 			if p := c.parcels[string(records)]; p != nil {
 				c.eachEvent(p.sheet, func(id uint64, v parcel.Verdict, e *history) {
-					e.atStart = e.atStart || lossOf(v) < allLost && (shaken || c.mayEndShort(p.sheet.Run, id))
+					e.atStart = e.atStart || lossOf(v) < allLost && (shaken || c.mayEndShort(p.sheet.Fill, id))
 				})
 			}
 		}
@@ -66,7 +67,7 @@ func (c *checker) started(m *machine) {
 func (c *checker) reopens(b api.Block) bool {
 	var dead []*history
 	for id := b.First; id < b.End; id++ {
-		if e := c.event(b.Run, id); e.lost == allLost || e.yielded {
+		if e := c.event(ids.Fill(b.Run), id); e.lost == allLost || e.yielded {
 			dead = append(dead, e)
 		}
 	}
@@ -93,7 +94,7 @@ func (e *history) yieldTo(v parcel.Verdict) {
 // defers reports whether a released event may be dead time for now. It must have lacked boards, stores in two racks
 // must have lost data with no all-clear in between that the ledger can trust, and the reader must be told that its block is not final.
 func (c *checker) defers(s *parcel.Sheet, v parcel.Verdict, e *history) bool {
-	if v.Reason != parcel.DeadTime || e.worst == nothingLost && len(e.covered) == 0 || !c.blocks[blockRef{s.Run, s.Block}].Reopenable ||
+	if v.Reason != parcel.DeadTime || e.worst == nothingLost && len(e.covered) == 0 || !c.blocks[blockRef{s.Fill, s.Block}].Reopenable ||
 		!c.w.lossesPaired && (!c.w.harmed.two() || !c.w.quorum.tampered) {
 		return false
 	}

@@ -49,7 +49,7 @@ type burst struct {
 
 // Run is one run's losses.
 type Run struct {
-	Number uint32 `json:"run"`
+	Number ids.Run `json:"run"`
 	// Shown is the total that users see. Counted is the ledger's count when that was last complete, plus what the nodes
 	// have reported since.
 	Shown   counts `json:"shown,omitempty"`
@@ -104,7 +104,7 @@ func (r *Run) Losses() api.Losses {
 
 // Report is a node's count of the losses in one block of a fill.
 type Report struct {
-	Fill uint32
+	Fill ids.Fill
 	api.BlockLoss
 }
 
@@ -119,7 +119,7 @@ type Change struct {
 }
 
 // Followed lists the runs that Update must be given, besides the newest.
-func (a *Account) Followed() (runs []uint32) {
+func (a *Account) Followed() (runs []ids.Run) {
 	for _, r := range a.Runs {
 		runs = append(runs, r.Number)
 	}

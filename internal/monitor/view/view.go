@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -37,7 +38,7 @@ type View struct {
 	Boards  Map         `json:"boards"`
 	Roles   []Map       `json:"roles,omitempty"`
 	// Running is the run that takes beam, or 0.
-	Running uint32 `json:"running"`
+	Running ids.Run `json:"running"`
 	// Missing names the nodes that are down, if a run can start without them.
 	Missing string `json:"missing,omitempty"`
 	// Masses is the dimuon mass spectrum of saved events, in MeV.

@@ -36,7 +36,7 @@ func TestBanner(t *testing.T) {
 		{taking(same, line), "Data is being lost at line a, line b, line c and 1 more", Warning},
 		{taking(func(s *api.Status) { s.DeadTimeEvents, s.IncompleteEvents = 258, 10000 }, api.Alarm{}), "Taking data, live time 100%; run 3 has lost 10,258 events", Warning},
 		{taking(func(s *api.Status) { s.Storage.Gone = 1 }), "Data has been lost", Critical},
-		{api.Status{Run: &api.RunInfo{Run: api.Run{Ended: true}}}, "Draining", Good},
+		{api.Status{Run: &api.RunInfo{Run: api.Run{Period: api.Period{Ended: true}}}}, "Draining", Good},
 	} {
 		if v := Of(c.status); v.Headline != c.text || v.Tone != c.tone {
 			t.Errorf("got %q (%s), want %q (%s)", v.Headline, v.Tone, c.text, c.tone)

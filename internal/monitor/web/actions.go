@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -18,13 +19,13 @@ const maxActionBytes = 4 << 10
 
 // action is an operator's request. Each path reads the fields that it needs.
 type action struct {
-	Run     uint32 `json:"run"`
-	Token   string `json:"token"`
-	Boards  bool   `json:"boards"`
-	Menu    string `json:"menu"`
-	Partial bool   `json:"partial"`
-	Board   string `json:"board"` // numbers, ranges and readouts
-	Alarm   string `json:"alarm"`
+	Run     ids.Run `json:"run"`
+	Token   string  `json:"token"`
+	Boards  bool    `json:"boards"`
+	Menu    string  `json:"menu"`
+	Partial bool    `json:"partial"`
+	Board   string  `json:"board"` // numbers, ranges and readouts
+	Alarm   string  `json:"alarm"`
 }
 
 func (r *room) routeActions(mux *http.ServeMux) {

@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -31,7 +32,7 @@ type Control interface {
 	Menus(context.Context) ([]api.Menu, error)
 
 	StartRun(context.Context, api.StartRun) (api.Run, error)
-	StopRun(context.Context, uint32) (api.Run, error)
+	StopRun(context.Context, ids.Run) (api.Run, error)
 	SwitchMenu(context.Context, string) (api.Menu, error)
 	MaskBoards(context.Context, api.MaskBoards) (api.Mask, error)
 	Acknowledge(context.Context, string) error

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
@@ -91,7 +92,7 @@ func (l *leader) Status(context.Context) (api.Status, error) {
 func (l *leader) Past(_ context.Context, span time.Duration) (api.Past, error) {
 	now := time.Now()
 	past := api.Past{
-		Time: now, Span: span, Step: span / 240, Runs: []api.RunInfo{{Run: api.Run{Number: 7, Start: now.Add(-11 * time.Hour)}}},
+		Time: now, Span: span, Step: span / 240, Runs: []api.RunInfo{{Run: api.Run{Number: 7, Period: api.Period{Start: now.Add(-11 * time.Hour)}}}},
 		Changes: []api.Change{{Time: now.Add(-time.Minute), Action: "menu switch", Detail: markup, Who: "ada"}},
 	}
 	if span > time.Hour {
@@ -120,7 +121,7 @@ func (l *leader) StartRun(_ context.Context, r api.StartRun) (api.Run, error) {
 	return api.Run{Number: 8}, nil
 }
 
-func (l *leader) StopRun(_ context.Context, run uint32) (api.Run, error) {
+func (l *leader) StopRun(_ context.Context, run ids.Run) (api.Run, error) {
 	l.orders <- fmt.Sprint("stop ", run)
 	return api.Run{}, nil
 }

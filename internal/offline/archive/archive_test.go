@@ -95,7 +95,7 @@ func TestOpenBlockShowsOnlyWhatIsCommitted(t *testing.T) {
 	sheet := b.Sheet
 	sheet.Verdicts = []parcel.Verdict{verdict(0, 20, parcel.Stage1), verdict(20, 21, parcel.Parked), verdict(21, 30, parcel.DeadTime)}
 	buffer := c.Put(t, segment.Buffer, parcel.Parcel{Sheet: sheet}, run.Blocks[1].Parcel)
-	buffer.Lost = map[uint32]ids.Set{archivetest.Number: {{First: 0, End: 10}}}
+	buffer.Lost = map[ids.Fill]ids.Set{archivetest.Number: {{First: 0, End: 10}}}
 	c.Reopen(0, buffer) // block 0's archive is on the stores, but the ledger does not name it
 
 	var got []string

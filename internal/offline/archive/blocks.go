@@ -42,7 +42,7 @@ func ParseBlocks(text string) (ids.Range, error) {
 
 // Query chooses blocks of a run.
 type Query struct {
-	Run    uint32
+	Run    ids.Run
 	Blocks ids.Range // block numbers
 	// Sources asks for the segments of open blocks too. They are needed to read such blocks.
 	Sources bool

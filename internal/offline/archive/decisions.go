@@ -13,7 +13,7 @@ import (
 
 // Decision is what became of a range of events, in the names that users see.
 type Decision struct {
-	Run      uint32          `json:"run"`
+	Run      ids.Run         `json:"run"`
 	Block    uint64          `json:"block"`
 	First    uint64          `json:"first"`
 	Last     uint64          `json:"last"` // inclusive
@@ -229,7 +229,7 @@ func (w *walk) describe(v *parcel.Verdict, share *Share, destroyed bool) *Decisi
 
 // Lookup gives the Decision on one event. It reads one block, and decodes one
 // verdict of it, however long the run is. Run 0 means the newest.
-func (r *Reader) Lookup(ctx context.Context, run uint32, id uint64) (Decision, error) {
+func (r *Reader) Lookup(ctx context.Context, run ids.Run, id uint64) (Decision, error) {
 	info, err := r.Run(ctx, run)
 	if err != nil {
 		return Decision{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -11,7 +12,7 @@ import (
 
 // Detector returns the detector with which a run was taken, whatever the site has today. Early releases did not record
 // it. For their runs Cabling is empty, and Boards is counted from a stored event.
-func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, error) {
+func (r *Reader) Detector(ctx context.Context, number ids.Run) (api.Detector, error) {
 	if known, ok := r.detectors.Load(number); ok {
 		return known.(api.Detector), nil
 	}
@@ -34,7 +35,7 @@ func (r *Reader) Detector(ctx context.Context, number uint32) (api.Detector, err
 
 // storedBoards counts the boards in one stored event of the run, and returns 0 if the run stored none. It prefers a
 // whole event, because a quarantined one may hold any bytes.
-func (r *Reader) storedBoards(ctx context.Context, run uint32) (boards int, err error) {
+func (r *Reader) storedBoards(ctx context.Context, run ids.Run) (boards int, err error) {
 	found := errors.New("found")
 	var unread error
 	for _, whole := range []bool{true, false} {

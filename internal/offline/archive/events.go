@@ -56,7 +56,7 @@ func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) 
 
 // Event is a stored event that has just been read and verified.
 type Event struct {
-	Run        uint32     `json:"run"`
+	Run        ids.Run    `json:"run"`
 	Block      uint64     `json:"block"`
 	ID         uint64     `json:"id"`
 	Streams    []string   `json:"streams"`
@@ -193,7 +193,7 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 		sum := sha256.Sum256(stored.Data)
 		v, share := l.contents.find(stored.ID)
 		b, m := &l.contents.Block, share.Menu
-		parsed, _ := event.Parse(share.Sheet.AsBuilt(stored).Data, b.Fill, stored.ID, l.boards)
+		parsed, _ := event.Parse(share.Sheet.AsBuilt(stored).Data, uint32(b.Fill), stored.ID, l.boards)
 		e = Event{
 			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
 			Failed: m.LineNames(v.Failed), Menu: share.Sheet.Menu, Boards: share.Sheet.Mask(parsed.Offsets), Masked: share.Sheet.Masked,

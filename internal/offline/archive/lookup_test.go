@@ -22,7 +22,7 @@ func BenchmarkLookupInProductionFill(b *testing.B) {
 		ledger[i] = api.Block{Run: archivetest.Number, Fill: archivetest.Number, FillBlock: n, State: api.Complete, BlockCut: api.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
 	}
 	last := &ledger[blocks-1]
-	sheet := parcel.Sheet{Run: last.Run, Block: last.Block, Setting: parcel.Setting{Menu: last.Menu}}
+	sheet := parcel.Sheet{Fill: last.Fill, Block: last.Block, Setting: parcel.Setting{Menu: last.Menu}}
 	rng := rand.New(rand.NewPCG(1, 2))
 	for at := last.First; at < last.End; {
 		parked := min(at+uint64(rng.ExpFloat64()*29.5), last.End-1)

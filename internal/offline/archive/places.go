@@ -38,7 +38,7 @@ func (r *Reader) ReadSegment(ctx context.Context, source api.Source, use func(*s
 }
 
 // ScanSegment calls fn for each event of a segment that is in want, or for all if want is nil.
-func (r *Reader) ScanSegment(ctx context.Context, source api.Source, want ids.Set, fn func(run uint32, e parcel.Stored) error) error {
+func (r *Reader) ScanSegment(ctx context.Context, source api.Source, want ids.Set, fn func(fill ids.Fill, e parcel.Stored) error) error {
 	return r.ReadSegment(ctx, source, func(s *segment.Reader) error { return s.Scan(want, fn) })
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"k8s.io/utils/lru"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
@@ -107,7 +108,7 @@ func (r *Reader) Racks(stores []string) int {
 }
 
 // Run describes a run; number 0 means the one that api.CurrentRun picks.
-func (r *Reader) Run(ctx context.Context, number uint32) (api.RunInfo, error) {
+func (r *Reader) Run(ctx context.Context, number ids.Run) (api.RunInfo, error) {
 	runs, err := r.Ledger.Runs(ctx)
 	if err != nil {
 		return api.RunInfo{}, err

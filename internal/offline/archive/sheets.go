@@ -53,7 +53,7 @@ type Encoded struct {
 // Fetch reads the sheets of a block that have verdicts on the IDs in want.
 func (r *Reader) Fetch(ctx context.Context, b api.Block, want ids.Range) (*Encoded, error) {
 	if b.Fill == 0 { // The third release wrote this record, and every run was then a fill of its own.
-		b.Fill, b.FillBlock = b.Run, b.Block
+		b.Fill, b.FillBlock = ids.Fill(b.Run), b.Block
 	}
 	e := &Encoded{Block: b, reader: r, want: want.Clip(b.Range()), cursors: make([][]parcel.Cursor, len(sources(b)))}
 	group, reading := errgroup.WithContext(ctx)
@@ -90,7 +90,7 @@ func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
 	b, found := &e.Block, false
 	err := parcel.Stretches(e.cursors, e.want, parcel.StretchIDs, func(_ ids.Range, sheets [][]parcel.Sheet) error {
 		for i, source := range sources(*b) {
-			sheets[i] = slices.DeleteFunc(source.Counting(sheets[i]), func(s parcel.Sheet) bool { return s.Run != b.Fill || len(s.Verdicts) == 0 })
+			sheets[i] = slices.DeleteFunc(source.Counting(sheets[i]), func(s parcel.Sheet) bool { return s.Fill != b.Fill || len(s.Verdicts) == 0 })
 			for j := range sheets[i] {
 				// IDs decide the block. In a late run, a sheet that is not yet archived has another block number.
 				sheets[i][j].Block, found = b.FillBlock, true
@@ -133,7 +133,7 @@ func (r *Reader) Read(ctx context.Context, b api.Block, choice Choice) (*Content
 		return nil, err
 	}
 	if digests.Sort(); len(digests) == 0 {
-		digests = parcel.Digests{{Sheet: parcel.Sheet{Run: e.Block.Fill, Block: e.Block.FillBlock, Setting: b.EveryShare()[0].Setting}}}
+		digests = parcel.Digests{{Sheet: parcel.Sheet{Fill: e.Block.Fill, Block: e.Block.FillBlock, Setting: b.EveryShare()[0].Setting}}}
 	}
 	for _, d := range digests {
 		m, err := r.Menu(ctx, d.Sheet.Menu)
@@ -194,12 +194,12 @@ func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Eve
 }
 
 // scan calls fn once for each event of want in the source, and returns those it did not reach.
-func (r *Reader) scan(ctx context.Context, fill uint32, source api.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
+func (r *Reader) scan(ctx context.Context, fill ids.Fill, source api.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
 	if len(want) == 0 {
 		return nil, nil
 	}
 	var seen ids.Set
-	err := r.ScanSegment(ctx, source, want, func(of uint32, e parcel.Stored) error {
+	err := r.ScanSegment(ctx, source, want, func(of ids.Fill, e parcel.Stored) error {
 		if of != fill || seen.Has(e.ID) {
 			return nil
 		}

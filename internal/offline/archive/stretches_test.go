@@ -37,7 +37,7 @@ func TestALargeBlockIsListedWithoutSeams(t *testing.T) {
 	}
 	for i := range 4 {
 		s := &sheets[i/2][i%2].Sheet
-		s.Run, s.Menu, s.Level = b.Fill, b.Menu, i%2
+		s.Fill, s.Menu, s.Level = b.Fill, b.Menu, i%2
 	}
 	c.Set(b)
 	c.Reopen(0, c.Put(t, segment.Result, sheets[0][:]...), c.Put(t, segment.Result, sheets[1][:]...))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -14,9 +15,9 @@ import (
 
 // Summary is a block's record in the names that users see.
 type Summary struct {
-	Run   uint32 `json:"run"`
-	Block uint64 `json:"block"`
-	First uint64 `json:"first"`
+	Run   ids.Run `json:"run"`
+	Block uint64  `json:"block"`
+	First uint64  `json:"first"`
 	// Last is inclusive. It is First-1 if the block is empty, and so may be -1.
 	Last   json.Number    `json:"last"`
 	State  api.BlockState `json:"state"`

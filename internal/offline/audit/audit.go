@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/replay"
 	"valmont.example/kestrel/internal/proto/api"
@@ -35,7 +36,7 @@ type Config struct {
 	Scenario *scenario.Scenario
 	// Source, if set, is the scenario's for all boards. It saves simulating the collisions again.
 	Source *beam.Source
-	Run    uint32 // 0: the newest
+	Run    ids.Run // 0: the newest
 	// The audit takes the blocks whose number is Shard modulo Shards. Shards 0 means 1.
 	Shard, Shards int
 	// ReadoutLost allows events that lack all the boards of any readout. Without it, an event may lack only those
@@ -51,7 +52,7 @@ type Config struct {
 // Result is what an audit found. Dead time is counted in Totals and is no
 // violation in itself, as long as its block is marked damaged.
 type Result struct {
-	Run        uint32   `json:"run"`
+	Run        ids.Run  `json:"run"`
 	Violations []string `json:"violations"` // the first MaxViolations
 	Found      uint64   `json:"violations_found"`
 

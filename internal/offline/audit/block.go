@@ -162,7 +162,7 @@ func (b *blockAudit) readSheets(ctx context.Context) (stores []string) {
 func (b *blockAudit) digest(cursors []parcel.Cursor) error {
 	var digests parcel.Digests
 	err := parcel.EachShare(cursors, segment.Everything, func(share *parcel.Sheet) error {
-		if d := digests.Of(share.Setting); d != nil && (d.Sheet.Run != share.Run || d.Sheet.Block != share.Block) {
+		if d := digests.Of(share.Setting); d != nil && (d.Sheet.Fill != share.Fill || d.Sheet.Block != share.Block) {
 			return errors.New("its parts are of different blocks")
 		}
 		digests.Add(share, share.Held())
@@ -185,11 +185,11 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		var s parcel.Sheet
 		var counts parcel.Counts
 		if i < len(b.digests) {
-			if s, counts = b.digests[i].Sheet, b.digests[i].Counts; s.Run != block.Fill || s.Block != block.FillBlock || s.Setting != want.Setting {
-				b.violate("its sheet is of run %d, block %d, %s, but the ledger has %s", s.Run, s.Block, s.Describe(), want.Describe())
+			if s, counts = b.digests[i].Sheet, b.digests[i].Counts; s.Fill != block.Fill || s.Block != block.FillBlock || s.Setting != want.Setting {
+				b.violate("its sheet is of run %d, block %d, %s, but the ledger has %s", s.Fill, s.Block, s.Describe(), want.Describe())
 			}
 		}
-		s.Run, s.Block, s.Setting = block.Fill, block.FillBlock, want.Setting
+		s.Fill, s.Block, s.Setting = block.Fill, block.FillBlock, want.Setting
 		outline, err := b.Reader.Menu(ctx, want.Menu)
 		if err != nil {
 			return nil, err

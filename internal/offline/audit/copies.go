@@ -45,10 +45,10 @@ func (b *blockAudit) eventsOn(stores ...string) api.Source {
 func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, first digests) {
 	var seen ids.Set
 	var savedBytes, sampleBytes int
-	err := b.Reader.ScanSegment(ctx, b.eventsOn(store), nil, func(run uint32, e parcel.Stored) error {
+	err := b.Reader.ScanSegment(ctx, b.eventsOn(store), nil, func(fill ids.Fill, e parcel.Stored) error {
 		switch {
-		case run != b.block.Fill || !held.Has(e.ID):
-			b.violate("%s holds event %d of run %d, which the sheet does not keep", store, e.ID, run)
+		case fill != b.block.Fill || !held.Has(e.ID):
+			b.violate("%s holds event %d of run %d, which the sheet does not keep", store, e.ID, fill)
 			return nil
 		case seen.Has(e.ID):
 			b.violate("%s holds event %d twice", store, e.ID)
@@ -83,7 +83,7 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 		return
 	}
 	v, setting := b.verdict(stored.ID)
-	e, _ := event.Parse((&parcel.Sheet{Run: b.block.Fill, Verdicts: []parcel.Verdict{v}}).AsBuilt(stored).Data, b.block.Fill, stored.ID, b.detector.Boards)
+	e, _ := event.Parse((&parcel.Sheet{Fill: b.block.Fill, Verdicts: []parcel.Verdict{v}}).AsBuilt(stored).Data, uint32(b.block.Fill), stored.ID, b.detector.Boards)
 	switch missing := setting.Mask(e.Offsets); {
 	case !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
@@ -105,7 +105,7 @@ func (b *blockAudit) asGenerated(stored *event.Event, v *parcel.Verdict, setting
 	if setting.Masked.Empty() && len(v.Boards) == 0 && len(sent) == stored.Size() && bytes.Equal(stored.Data, sent) {
 		return true // nothing was sent twice or left out, as with nearly every event
 	}
-	made, _ := event.Parse(sent, stored.Run, stored.ID, len(stored.Offsets))
+	made, _ := event.Parse(sent, stored.Fill, stored.ID, len(stored.Offsets))
 	setting.Masked = setting.Masked.Union(parcel.SetOf(v.Boards...)) // checkBoards sees to it that they are the right ones
 	setting.Mask(made.Offsets)
 	if v.Reason != parcel.Incomplete {

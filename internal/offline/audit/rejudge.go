@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -46,7 +47,7 @@ func (b *shareAudit) asBuilt(id uint64, missing []uint16) []byte {
 	if len(missing) == 0 {
 		return sent
 	}
-	e, _ := event.Parse(sent, b.block.Fill, id, b.detector.Boards)
+	e, _ := event.Parse(sent, uint32(b.block.Fill), id, b.detector.Boards)
 	parcel.Setting{Masked: parcel.SetOf(missing...)}.Mask(e.Offsets)
 	return e.AppendTo(nil)
 }
@@ -58,7 +59,7 @@ func (b *shareAudit) stored(ctx context.Context, stores []string) parcel.Events 
 		if len(stores) == 0 || len(held) == 0 {
 			return nil
 		}
-		return b.Reader.ScanSegment(ctx, b.eventsOn(stores...), held, func(_ uint32, e parcel.Stored) error { return add(e) })
+		return b.Reader.ScanSegment(ctx, b.eventsOn(stores...), held, func(_ ids.Fill, e parcel.Stored) error { return add(e) })
 	}
 }
 

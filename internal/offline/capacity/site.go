@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/api"
@@ -45,7 +46,7 @@ const (
 
 // Measure takes the rate and the share that passes stage one from a finished run of the site. It takes
 // sizes and times from the run's saved events, which it judges again under the run's first menu.
-func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number uint32) error {
+func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number ids.Run) error {
 	run, err := reader.Run(ctx, number)
 	if err != nil {
 		return err

@@ -81,12 +81,12 @@ func boardColumns(name string, get func(*row) parcel.Set) []column {
 
 func eventColumns() []column {
 	return slices.Concat([]column{
-		scalar("run", func(r *row) uint32 { return r.block.Run }),
+		scalar("run", func(r *row) uint32 { return uint32(r.block.Run) }),
 		scalar("block", func(r *row) uint64 { return r.block.Block }),
 		scalar("luminosityBlock", func(r *row) uint32 { return uint32(lumi.CMSNumber(r.block.Block)) }),
 		scalar("event", func(r *row) uint64 { return r.id }),
 		scalar("beam_ns", func(r *row) int64 { return r.beamNs }),
-		scalar("fill", func(r *row) uint32 { return r.block.Fill }),
+		scalar("fill", func(r *row) uint32 { return uint32(r.block.Fill) }),
 		scalar("offset_ns", func(r *row) int64 { return r.offsetNs }),
 		scalar("menu", func(r *row) string { return r.sheet.Menu }),
 		scalar("prescale_level", func(r *row) int32 { return int32(r.sheet.Level) }),

@@ -36,7 +36,7 @@ const followPeriod = 500 * time.Millisecond
 // Config says what to export, and where to.
 type Config struct {
 	Reader *archive.Reader
-	Run    uint32    // 0: the newest
+	Run    ids.Run   // 0: the newest
 	Blocks ids.Range // block numbers
 	Stream string    // see archive.Stream
 	Format Format
@@ -61,7 +61,7 @@ type Config struct {
 
 // File is the state of one block's export, or of several in one file.
 type File struct {
-	Run      uint32         `json:"run"`
+	Run      ids.Run        `json:"run"`
 	Block    uint64         `json:"block"`
 	Blocks   uint64         `json:"blocks"` // from Block on
 	State    api.BlockState `json:"state"`

@@ -49,7 +49,7 @@ func TestParkedEventsAreExportedWithTheConstantsThatWillDecideThem(t *testing.T)
 	}
 	parked, before := sample()
 	c.Edit(func(info *api.RunInfo, blocks []api.Block) []api.Block {
-		info.Moves = []api.Move{{Run: archivetest.Number, From: run.Menus[0].Version, To: calibrated.Version}}
+		info.Moves = []api.Move{{Fill: archivetest.Number, From: run.Menus[0].Version, To: calibrated.Version}}
 		return blocks
 	})
 	menus, after := sample()

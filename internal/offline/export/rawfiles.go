@@ -40,11 +40,11 @@ func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *a
 		Menu:   share.Menu.Text,
 		Sheet:  share.Sheet,
 	}
-	front.Header.Run, front.Header.Block = c.Block.Fill, c.Block.FillBlock // as in its sheet and fragments
+	front.Header.Run, front.Header.Block = c.Block.Fill.FirstRun(), c.Block.FillBlock // as in its sheet and fragments
 	if share == &c.Shares[0] {
 		front.Header.Destroyed = c.Block.Gone.Len()
 	}
-	if c.Block.Run != c.Block.Fill {
+	if c.Block.Run != c.Block.Fill.FirstRun() {
 		front.Header.InRun = &raw.InRun{Run: c.Block.Run, Block: c.Block.Block, OffsetNs: e.offsetNs}
 	}
 	return want.Len(), e.writer.Put(ctx, filepath.Base(path), func(w io.Writer) error { return raw.Write(w, front, e.Reader.Scan(ctx, c, want)) })

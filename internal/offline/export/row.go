@@ -134,7 +134,7 @@ func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, sh
 			if err := e.fillRow(r, stored); err != nil || ask == nil {
 				return err
 			}
-			c := judge.Case{Stored: stored, Run: r.sheet.Run, Menu: m.Menu, Setting: r.sheet.Setting, Boards: e.boards}
+			c := judge.Case{Stored: stored, Fill: r.sheet.Fill, Menu: m.Menu, Setting: r.sheet.Setting, Boards: e.boards}
 			return ask(c, uvarint.AppendBytes(uvarint.AppendBytes(nil, algorithms), toMark(r)))
 		})
 	}
@@ -155,7 +155,7 @@ func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, sh
 // fillRow sets all that needs no algorithm.
 func (e *exporter) fillRow(r *row, stored parcel.Stored) error {
 	r.Verdict, _ = r.sheet.Find(stored.ID)
-	parsed, _ := event.Parse(stored.Data, r.sheet.Run, stored.ID, e.boards)
+	parsed, _ := event.Parse(stored.Data, uint32(r.sheet.Fill), stored.ID, e.boards)
 	if missing := r.sheet.Mask(parsed.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
 		return fmt.Errorf("saved event %d lacks boards %v", r.id, missing)
 	}

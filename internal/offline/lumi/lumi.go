@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
 )
@@ -44,9 +45,9 @@ func ParseFlaws(names []string) (flaws []Flaw, err error) {
 
 // Block is the exposure of one block.
 type Block struct {
-	Run    uint32 `json:"run"`
-	Block  uint64 `json:"block"`
-	Events uint64 `json:"events"`
+	Run    ids.Run `json:"run"`
+	Block  uint64  `json:"block"`
+	Events uint64  `json:"events"`
 	// Live counts the events that were neither dead time nor incomplete, and LiveTime is their share of all events.
 	Live     uint64  `json:"live_events"`
 	LiveTime float64 `json:"live_time"`
@@ -163,11 +164,11 @@ type GoodList map[uint32][][2]uint64
 
 // Add takes a block, which must come after the others of its run.
 func (l GoodList) Add(b Block) {
-	ranges := l[b.Run]
+	ranges := l[uint32(b.Run)]
 	if n := len(ranges); n > 0 && ranges[n-1][1]+1 == b.Block {
 		ranges[n-1][1]++
 	} else {
-		l[b.Run] = append(ranges, [2]uint64{b.Block, b.Block})
+		l[uint32(b.Run)] = append(ranges, [2]uint64{b.Block, b.Block})
 	}
 }
 

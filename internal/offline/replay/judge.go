@@ -36,12 +36,12 @@ const (
 
 // Difference is an event whose outcome on replay is not the recorded one.
 type Difference struct {
-	Run      uint32 `json:"run"`
-	Block    uint64 `json:"block"`
-	ID       uint64 `json:"id"`
-	Menu     string `json:"menu"`
-	Recorded string `json:"recorded"`
-	Replayed string `json:"replayed"`
+	Fill     ids.Fill `json:"run"`
+	Block    uint64   `json:"block"`
+	ID       uint64   `json:"id"`
+	Menu     string   `json:"menu"`
+	Recorded string   `json:"recorded"`
+	Replayed string   `json:"replayed"`
 }
 
 func (d Difference) String() string {
@@ -71,7 +71,7 @@ func (t *Tally) Add(o Tally) {
 		return
 	}
 	t.Differences = append(t.Differences, o.Differences...)
-	slices.SortFunc(t.Differences, func(a, b Difference) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(t.Differences, func(a, b Difference) int { return cmp.Or(cmp.Compare(a.Fill, b.Fill), cmp.Compare(a.ID, b.ID)) })
 	t.Differences = t.Differences[:min(len(t.Differences), MaxDifferences)]
 }
 
@@ -179,7 +179,7 @@ func (b *batch) add(e parcel.Stored) {
 func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sheet, events []parcel.Stored) (Tally, error) {
 	cases := make([]judge.Case, len(events))
 	for i, e := range events {
-		cases[i] = judge.Case{Stored: sheet.AsBuilt(e), Run: sheet.Run, Menu: m, Setting: sheet.Setting, Boards: j.boards}
+		cases[i] = judge.Case{Stored: sheet.AsBuilt(e), Fill: sheet.Fill, Menu: m, Setting: sheet.Setting, Boards: j.boards}
 	}
 	replayed, err := j.replayer.Replay(ctx, cases)
 	if err != nil {
@@ -204,7 +204,7 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 		}
 		if v.Outcome != again.Outcome || !slices.Equal(v.Boards, again.Boards) {
 			t.Differing++
-			t.Differences = append(t.Differences, Difference{sheet.Run, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
+			t.Differences = append(t.Differences, Difference{sheet.Fill, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
 		}
 	}
 	return t, nil

@@ -97,7 +97,7 @@ func TestOldDecisionsReplayAsTheyRanWithAWarning(t *testing.T) {
 		{hard + "\nfingerprints: {program: old, algorithms: {toy_particles: fatal}}", debug, 0, "slow to set up"},
 		{hard, debug, 1, ""},
 	} {
-		sheet := parcel.Sheet{Run: 1, Setting: parcel.Setting{Menu: version}}
+		sheet := parcel.Sheet{Fill: 1, Setting: parcel.Setting{Menu: version}}
 		sheet.Add(parcel.Verdict{Range: ids.One(5), Outcome: c.recorded, Held: true})
 		tally, err := j.Compare(t.Context(), fmt.Appendf(nil, text, c.stored), &sheet, func(add func(parcel.Stored) error) error {
 			return add(parcel.Stored{ID: 5, Data: menutest.Event{Pt: []float64{30}}.Bytes(1, 5)})

@@ -17,7 +17,7 @@ import (
 )
 
 // Cluster replays the committed events of a stream; see archive.Stream.
-func Cluster(ctx context.Context, r *archive.Reader, run uint32, blocks ids.Range, stream string, o Options) (total Tally, err error) {
+func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Range, stream string, o Options) (total Tally, err error) {
 	detector, err := r.Detector(ctx, run)
 	if err != nil {
 		return total, err

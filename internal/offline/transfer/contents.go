@@ -59,7 +59,7 @@ func (t *transfer) readVerdicts(r *segment.Reader) (contents, error) {
 	var all ids.Set
 	err = parcel.EachShare(cursors, segment.Everything, func(share *parcel.Sheet) error {
 		c.Block = share.Block - t.origin.FillBlock
-		c.ofRun = share.Run == t.origin.Fill && share.Block >= t.origin.FillBlock && c.Block < maxBlocks
+		c.ofRun = share.Fill == t.origin.Fill && share.Block >= t.origin.FillBlock && c.Block < maxBlocks
 		c.Saved += share.Counts().Saved
 		if !slices.Contains(c.menus, share.Menu) {
 			c.menus = append(c.menus, share.Menu)
@@ -86,7 +86,7 @@ func (t *transfer) readContents(r *segment.Reader) (contents, error) {
 		return c, err
 	}
 	c.events = map[uint64][sha256.Size]byte{}
-	return c, r.Scan(nil, func(_ uint32, e parcel.Stored) error {
+	return c, r.Scan(nil, func(_ ids.Fill, e parcel.Stored) error {
 		c.events[e.ID] = sha256.Sum256(e.Data)
 		return nil
 	})

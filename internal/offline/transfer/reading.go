@@ -29,14 +29,14 @@ import (
 // so the same code reads it as reads a site. The blocks that it lacks appear as open.
 type Copy struct {
 	*archive.Reader
-	Number   uint32
+	Number   ids.Run
 	URL      string // of the run's folder
 	Complete bool
 	Lacking  ids.Set // block numbers
 }
 
 // Open reads the manifest of a run at a destination. The URL may also be that of the run's own folder, and the run may then be 0.
-func Open(ctx context.Context, url string, run uint32) (*Copy, error) {
+func Open(ctx context.Context, url string, run ids.Run) (*Copy, error) {
 	folder, m, err := findRun(ctx, url, run)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func Open(ctx context.Context, url string, run uint32) (*Copy, error) {
 	return c, err
 }
 
-func findRun(ctx context.Context, url string, run uint32) (folder destination.Destination, m Manifest, err error) {
+func findRun(ctx context.Context, url string, run ids.Run) (folder destination.Destination, m Manifest, err error) {
 	if folder, err = openRun(url, run); err != nil {
 		return nil, m, err
 	}
@@ -100,7 +100,7 @@ type listedBlock struct {
 
 func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLedger, error) {
 	l := &manifestLedger{folder: folder, run: m.Run, menus: m.Menus}
-	l.run.Fill = cmp.Or(l.run.Fill, l.run.Number) // the third release knew no fills
+	l.run.Fill = cmp.Or(l.run.Fill, ids.Fill(l.run.Number)) // the third release knew no fills
 	if _, kept := m.Menus[l.run.Menu]; !kept && len(m.Menus) > 0 {
 		l.run.Menu = slices.Min(slices.Collect(maps.Keys(m.Menus))) // the third release kept only the menus that had judged events
 	}

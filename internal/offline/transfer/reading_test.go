@@ -52,7 +52,7 @@ func (r rig) readAll(reader *archive.Reader) (all []told) {
 	return all
 }
 
-func (r rig) open(run uint32) *transfer.Copy {
+func (r rig) open(run ids.Run) *transfer.Copy {
 	r.Helper()
 	c, err := transfer.Open(r.Context(), "file://"+r.to, run)
 	r.must(err)
@@ -104,7 +104,7 @@ func TestACopyNamesWhatItLacks(t *testing.T) {
 		t.Errorf("it lacks %v, and block 1 is %+v", c.Lacking, got[1].Summary)
 	}
 
-	refused := func(url string, run uint32, want string) {
+	refused := func(url string, run ids.Run, want string) {
 		t.Helper()
 		if _, err := transfer.Open(t.Context(), "file://"+url, run); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("run %d in %s gives %v, want %q", run, url, err, want)

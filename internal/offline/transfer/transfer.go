@@ -39,7 +39,7 @@ const (
 // Config says what to transfer.
 type Config struct {
 	Reader  *archive.Reader
-	Run     uint32
+	Run     ids.Run
 	To      string // a URL; the run gets a folder there
 	Follow  bool   // wait for blocks to close, until the run is done
 	Workers int    // blocks at a time
@@ -64,7 +64,7 @@ type Progress struct {
 
 // Result sums up a transfer.
 type Result struct {
-	Run     uint32  `json:"run"`
+	Run     ids.Run `json:"run"`
 	URL     string  `json:"url"` // of the run's folder
 	Copied  int     `json:"copied_blocks"`
 	Resumed int     `json:"resumed_blocks"`
@@ -198,7 +198,7 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 }
 
 // openRun returns a run's folder at a destination.
-func openRun(url string, run uint32) (destination.Destination, error) {
+func openRun(url string, run ids.Run) (destination.Destination, error) {
 	return destination.Open(url, fmt.Sprint("run-", run))
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
@@ -91,7 +92,7 @@ func (s Shift) Gross() string {
 
 // Move judges a sample of a run's backlog under the menus that would decide it after the run's earlier moves, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
-func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32, earlier ...api.Move) (_ Shift, err error) {
+func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Run, earlier ...api.Move) (_ Shift, err error) {
 	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
@@ -114,7 +115,7 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run uint32
 }
 
 // tryRun adds a run's parked events to the shift, and its saved ones if those are few.
-func (m *move) tryRun(ctx context.Context, reader *archive.Reader, run uint32, suits func(*menu.Menu) bool) error {
+func (m *move) tryRun(ctx context.Context, reader *archive.Reader, run ids.Run, suits func(*menu.Menu) bool) error {
 	before := m.shift.Events
 	err := m.try(ctx, reader, run, archive.ParkedSample, moveEvents, suits)
 	if m.shift.Discards = m.shift.Discards || m.shift.discards(); err == nil && m.shift.Events-before < fewParked {
@@ -125,7 +126,7 @@ func (m *move) tryRun(ctx context.Context, reader *archive.Reader, run uint32, s
 }
 
 // tryEarlierRuns adds to the sample of a young run what its fill has recorded before under the same menu.
-func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, number uint32) error {
+func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, number ids.Run) error {
 	run, err := reader.Run(ctx, number)
 	if err != nil || run.Ended { // it parks no more than it has
 		return err
@@ -144,7 +145,7 @@ func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, numbe
 }
 
 // try adds up to so many events of a stream to the shift.
-func (m *move) try(ctx context.Context, reader *archive.Reader, run uint32, stream string, events uint64, suits func(*menu.Menu) bool) error {
+func (m *move) try(ctx context.Context, reader *archive.Reader, run ids.Run, stream string, events uint64, suits func(*menu.Menu) bool) error {
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
 	s := &sample{left: events, suits: suits, instead: m.moved, take: func(c judge.Case, _ parcel.Verdict) error {

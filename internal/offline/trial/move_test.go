@@ -65,7 +65,7 @@ func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
 	first := run.Menus[0]
 	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
 	run.Menus = append(slices.Clone(run.Menus), wrong)
-	earlier := api.Move{Run: archivetest.Number, From: first.Version, To: wrong.Version}
+	earlier := api.Move{Fill: archivetest.Number, From: first.Version, To: wrong.Version}
 	shift, err := Move(t.Context(), first, run.Serve(t).Reader, archivetest.Number, earlier)
 	if err != nil || shift.Discards || !shift.Saved.gross() {
 		t.Errorf("moving back gives %+v and %v", shift.Saved, err)

@@ -74,16 +74,16 @@ func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, 
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()
 		}
-		e, _ := event.Parse(stored.Data, sheet.Run, stored.ID, boards)
+		e, _ := event.Parse(stored.Data, uint32(sheet.Fill), stored.ID, boards)
 		if missing := sheet.Mask(e.Offsets); len(missing) > 0 {
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
 		v, _ := sheet.Find(stored.ID)
-		return cmp.Or(s.take(judge.Case{Stored: stored, Run: sheet.Run, Menu: was, Setting: sheet.Setting, Boards: boards}, v), ctx.Err())
+		return cmp.Or(s.take(judge.Case{Stored: stored, Fill: sheet.Fill, Menu: was, Setting: sheet.Setting, Boards: boards}, v), ctx.Err())
 	})
 }
 
-func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run uint32, stream string) error {
+func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Run, stream string) error {
 	detector, err := reader.Detector(ctx, run)
 	if err != nil {
 		return err

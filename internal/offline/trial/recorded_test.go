@@ -30,7 +30,7 @@ lines:
 // tryExport tries that menu on its raw export of a stream. The events have a particle of each pt, and are in debug if it is negative.
 func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
 	m := menutest.Parse(t, everything)
-	front := raw.Front{Header: raw.Header{Boards: menutest.Boards, Stream: stream}, Menu: m.Text, Sheet: parcel.Sheet{Run: 1, Setting: parcel.Setting{Menu: m.Version, Level: level}}}
+	front := raw.Front{Header: raw.Header{Boards: menutest.Boards, Stream: stream}, Menu: m.Text, Sheet: parcel.Sheet{Fill: 1, Setting: parcel.Setting{Menu: m.Version, Level: level}}}
 	front.Header.Run, front.Header.Menu, front.Header.Level = 1, m.Version, level
 	for id, pt := range pts {
 		lines, reason := parcel.SetOf(1), parcel.Saved
@@ -91,7 +91,7 @@ func TestAStreamThatNoBlindLineFeedsIsBiased(t *testing.T) {
 }
 
 func TestTheInputRateOfRealBoardsIsMeasured(t *testing.T) {
-	run := api.RunInfo{Run: api.Run{External: true, Rate: 5000, Block: 2 * time.Second}, Blocks: 3, IDs: ids.Range{First: 100, End: 3100}}
+	run := api.RunInfo{Run: api.Run{Period: api.Period{External: true, Rate: 5000, Block: 2 * time.Second}}, Blocks: 3, IDs: ids.Range{First: 100, End: 3100}}
 	if rate := inputRate(run); rate != 500 {
 		t.Errorf("the rate is %v", rate)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/api"
@@ -49,7 +50,7 @@ func Generated(ctx context.Context, m *menu.Menu, sc scenario.Scenario) (Report,
 			for board := range boards {
 				*data = event.AppendFragment(*data, uint16(board), 1, uint64(i), 0, library.Payload(i, board))
 			}
-			c := judge.Case{Stored: parcel.Stored{ID: uint64(i), Data: *data}, Run: 1, Boards: boards}
+			c := judge.Case{Stored: parcel.Stored{ID: uint64(i), Data: *data}, Fill: 1, Boards: boards}
 			return Event{Case: c, Weight: weight, Classes: []string{processNames[library.Truth(i).Process]}}
 		})
 	}
@@ -80,7 +81,7 @@ func weigh(library *collision.Library) []float64 {
 }
 
 // Run tries a menu on up to limit events that a run saved to a stream, or that are in archive.ParkedSample.
-func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number uint32, stream string, limit int) (Report, error) {
+func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number ids.Run, stream string, limit int) (Report, error) {
 	run, err := reader.Run(ctx, number)
 	if err == nil {
 		err = reader.CheckStream(ctx, run, stream)

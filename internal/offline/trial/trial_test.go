@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 func toyCase(e menutest.Event) judge.Case {
-	return judge.Case{Stored: parcel.Stored{ID: 1, Data: e.Bytes(1, 1)}, Run: 1, Boards: menutest.Boards}
+	return judge.Case{Stored: parcel.Stored{ID: 1, Data: e.Bytes(1, 1)}, Fill: 1, Boards: menutest.Boards}
 }
 
 func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
@@ -126,7 +126,7 @@ func TestRunSample(t *testing.T) {
 
 func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	m := menutest.Parse(t, withBlindLine)
-	front := raw.Front{Header: raw.Header{Boards: menutest.Boards}, Menu: m.Text, Sheet: parcel.Sheet{Run: 1, Setting: parcel.Setting{Menu: m.Version}}}
+	front := raw.Front{Header: raw.Header{Boards: menutest.Boards}, Menu: m.Text, Sheet: parcel.Sheet{Fill: 1, Setting: parcel.Setting{Menu: m.Version}}}
 	front.Header.Run, front.Header.Menu = 1, m.Version
 	front.Sheet.Add(parcel.Verdict{Range: ids.Range{End: 4}, Outcome: parcel.Outcome{Reason: parcel.Saved, Passed: parcel.SetOfWord(4), Fired: parcel.SetOfWord(4), Streams: menutest.Physics}, Held: true})
 	var file strings.Builder

@@ -21,9 +21,9 @@ const (
 // Block is the ledger's record of one block whose beam time is over.
 type Block struct {
 	BlockCut
-	Run uint32 `json:"run"`
+	Run ids.Run `json:"run"`
 	// Fill and FillBlock are the run and block numbers that the block's archive carries. See [RunInfo].
-	Fill      uint32        `json:"fill"`
+	Fill      ids.Fill      `json:"fill"`
 	FillBlock uint64        `json:"fill_block"`
 	State     BlockState    `json:"state"`
 	Counts    parcel.Counts `json:"counts"`          // zero while it is open
@@ -51,7 +51,7 @@ const MaxBlockPage = 2048
 
 // BlockQuery selects blocks of a run.
 type BlockQuery struct {
-	Run     uint32  `json:"run"`
+	Run     ids.Run `json:"run"`
 	From    uint64  `json:"from,omitempty"`
 	Limit   int     `json:"limit,omitempty"`   // 0: MaxBlockPage
 	ID      *uint64 `json:"id,omitempty"`      // instead of From and Limit: the block with this event
@@ -94,7 +94,7 @@ func (c *Client) EachBlock(ctx context.Context, query BlockQuery, fn func(Block)
 type RunInfo struct {
 	Run
 	// Fill is the number of the fill's first run. Fragments, sheets and prescales' hashes use it.
-	Fill uint32 `json:"fill"`
+	Fill ids.Fill `json:"fill"`
 	// OffsetNs is the fill's beam time at the run's Start.
 	OffsetNs int64 `json:"offset_ns"`
 	// Late marks a run that control opened for IDs that turned up after their fill had finished.

@@ -3,10 +3,12 @@ package api
 import (
 	"slices"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // RunsOfFill picks a fill's runs from the list of all.
-func RunsOfFill(runs []RunInfo, fill uint32) []RunInfo {
+func RunsOfFill(runs []RunInfo, fill ids.Fill) []RunInfo {
 	return slices.DeleteFunc(slices.Clone(runs), func(r RunInfo) bool { return r.Fill != fill })
 }
 

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // Change is one entry of the history: an operator's command, an act of control, or a loss of data.
@@ -12,7 +14,7 @@ type Change struct {
 	Who    string    `json:"who"`
 	Action string    `json:"action"`
 	Detail string    `json:"detail"`
-	Run    uint32    `json:"run,omitempty"` // the newest at the time
+	Run    ids.Run   `json:"run,omitempty"` // the newest at the time
 }
 
 // MaxHistoryPage is the most changes in one reply.

@@ -25,7 +25,7 @@ type BlockLoss struct {
 const lossFamily = "loss"
 
 // Report adds the loss to a node's next heartbeat.
-func (l BlockLoss) Report(metrics *telemetry.Set, fill uint32) {
+func (l BlockLoss) Report(metrics *telemetry.Set, fill ids.Fill) {
 	add := func(cause string, index, events uint64) {
 		if events > 0 {
 			metrics.AddTally(telemetry.Labelled(lossFamily, fmt.Sprintf("%d/%d/%s", fill, l.Block, cause)), map[int]int64{int(index): int64(events)})
@@ -44,7 +44,7 @@ func (l BlockLoss) Report(metrics *telemetry.Set, fill uint32) {
 }
 
 // Losses yields what the node has reported with BlockLoss.Report, each with its fill.
-func (h Heartbeat) Losses(yield func(fill uint32, loss BlockLoss) bool) {
+func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
 	for label, tally := range telemetry.Family(h.Metrics.Tallies, lossFamily) {
 		parts := append(strings.SplitN(label, "/", 4), "", "", "")
 		fill, badFill := strconv.ParseUint(parts[0], 10, 32)
@@ -62,7 +62,7 @@ func (h Heartbeat) Losses(yield func(fill uint32, loss BlockLoss) bool) {
 				loss.Unexamined = map[string]uint64{parts[3]: events}
 			}
 		}
-		if badFill == nil && badBlock == nil && !yield(uint32(fill), loss) {
+		if badFill == nil && badBlock == nil && !yield(ids.Fill(fill), loss) {
 			return
 		}
 	}

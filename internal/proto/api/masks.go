@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
 )
@@ -22,7 +23,7 @@ type MaskBoards struct {
 // Mask is all the boards that are masked, and since when.
 type Mask struct {
 	Boards parcel.Set `json:"masked"`
-	Run    uint32     `json:"run"` // 0 if none is being taken
+	Run    ids.Run    `json:"run"` // 0 if none is being taken
 	FromID uint64     `json:"from_id"`
 }
 

@@ -12,9 +12,9 @@ import (
 // Move says that a run's undecided events under one menu are to be decided under another,
 // whose stage one is identical. Those that are decided keep their version.
 type Move struct {
-	Run  uint32 `json:"run"` // the fill
-	From string `json:"from"`
-	To   string `json:"to"`
+	Fill ids.Fill `json:"run"` // the fill
+	From string   `json:"from"`
+	To   string   `json:"to"`
 	// Blocks, by the boards' marks, and IDs bound the run within its fill. An End of 0 is no bound.
 	Blocks ids.Range `json:"blocks,omitzero"`
 	IDs    ids.Range `json:"ids,omitzero"`
@@ -22,7 +22,7 @@ type Move struct {
 
 // Covers is the IDs of a sheet to which the move applies, whether they are decided or not.
 func (m Move) Covers(s *parcel.Sheet) ids.Set {
-	if m.Run != s.Run || m.From != s.Menu || s.Block < m.Blocks.First || m.Blocks.End != 0 && s.Block >= m.Blocks.End {
+	if m.Fill != s.Fill || m.From != s.Menu || s.Block < m.Blocks.First || m.Blocks.End != 0 && s.Block >= m.Blocks.End {
 		return nil
 	}
 	return s.IDs().Within(ids.Range{First: m.IDs.First, End: cmp.Or(m.IDs.End, math.MaxUint64)})
@@ -46,15 +46,15 @@ func AfterMoves(sheets []parcel.Sheet, moves []Move) (out []parcel.Sheet) {
 
 // MoveBacklog asks for a run's backlog to be decided under a stored menu. Run 0 is the newest.
 type MoveBacklog struct {
-	Run  uint32 `json:"run"`
-	Menu string `json:"menu"`
+	Run  ids.Run `json:"run"`
+	Menu string  `json:"menu"`
 	// Force skips control's trial of the menu on a sample of the backlog.
 	Force bool `json:"force,omitempty"`
 }
 
 // Moved tells what became of each menu in the backlog.
 type Moved struct {
-	Run  uint32   `json:"run"`
+	Run  ids.Run  `json:"run"`
 	To   string   `json:"to"`
 	From []string `json:"from"`
 	// Left has, for each menu whose backlog does not move, the reason why.

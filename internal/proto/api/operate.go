@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
@@ -53,11 +54,11 @@ func (c *Client) NextRun(ctx context.Context) (Run, error) {
 
 // StopRun names the run to stop.
 type StopRun struct {
-	Run uint32 `json:"run"` // 0: the newest
+	Run ids.Run `json:"run"` // 0: the newest
 }
 
 // StopRun asks a run to end at a block boundary. Runs tells when it has.
-func (c *Client) StopRun(ctx context.Context, run uint32) (Run, error) {
+func (c *Client) StopRun(ctx context.Context, run ids.Run) (Run, error) {
 	return command(ctx, c, CallStopRun, StopRun{run}, 0)
 }
 

@@ -11,9 +11,20 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// Run is one period of data taking. In a node's orders it describes a fill.
+// Fill describes a fill, as the nodes' orders give it.
+type Fill struct {
+	Number ids.Fill `json:"run"` // from 1
+	Period
+}
+
+// Run describes a run, as users see it. A run is a range of one fill's blocks.
 type Run struct {
-	Number   uint32          `json:"run"`   // from 1
+	Number ids.Run `json:"run"` // from 1
+	Period
+}
+
+// Period has the settings and the state of a period of data taking, which is either a fill or a run.
+type Period struct {
 	Start    time.Time       `json:"start"` // the moment of beam time 0
 	Block    time.Duration   `json:"block_ns"`
 	External bool            `json:"external"`          // boards feed the readouts; no generator runs
@@ -50,7 +61,7 @@ func DetectorOf(s *site.Site) (d Detector) {
 
 // StartOn is Start with a reading of now's monotonic clock, so that beam time
 // counted from it is not moved by later steps of the wall clock.
-func (r Run) StartOn(now time.Time) time.Time { return now.Add(r.Start.Sub(now.Round(0))) }
+func (p Period) StartOn(now time.Time) time.Time { return now.Add(p.Start.Sub(now.Round(0))) }
 
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
@@ -63,18 +74,18 @@ type Orders struct {
 	Protocol int `json:"protocol,omitempty"`
 	// Ledger is the ledger's ID. It is empty while a new ledger cannot tell whether it stands in for one that is lost.
 	Ledger string `json:"ledger,omitempty"`
-	Run    *Run   `json:"run,omitempty"` // the newest
+	Fill   *Fill  `json:"run,omitempty"` // the newest
 	// Open is the fill that has not ended, if there is one. Orders that an earlier release stored can have two, oldest first.
-	Open []OpenRun `json:"open,omitempty"`
-	Menu string    `json:"menu"` // empty until a menu is put in force
+	Open []OpenFill `json:"open,omitempty"`
+	Menu string     `json:"menu"` // empty until a menu is put in force
 	// Menus has, by version, the texts of the first NamedMenus, as far as a MenuBudget admits them.
 	Menus map[string]MenuText `json:"menus,omitempty"`
-	// Masked is the boards that the next run will begin without.
+	// Masked is the boards that the next fill will begin without.
 	Masked parcel.Set `json:"masked,omitempty"`
 	// Late is the fills that have ended and that some readout still holds, oldest first.
 	Late []LateFill `json:"late,omitempty"`
 	// Lost is the fills that some readout still holds, and that a recovery has gone on without. Nothing of them is built.
-	Lost []uint32 `json:"lost,omitempty"`
+	Lost []ids.Fill `json:"lost,omitempty"`
 	// Hosts is the farm nodes that host the dispatcher. They precede the readouts in the order of succession.
 	Hosts []site.Node `json:"hosts,omitempty"`
 	// Succession is the order in which the readouts take over as dispatcher.
@@ -107,11 +118,11 @@ type Heartbeat struct {
 	// ClockNs is the node's clock, since 1970.
 	ClockNs int64 `json:"clock_ns,omitempty"`
 	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
-	Leftovers []uint32 `json:"leftovers,omitempty"`
+	Leftovers []ids.Fill `json:"leftovers,omitempty"`
 	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
-	FillsEnded uint32 `json:"fills_ended,omitempty"`
+	FillsEnded ids.Fill `json:"fills_ended,omitempty"`
 	// Lacked is the IDs, by fill, for which a readout has answered that it has nothing. It may have a few more.
-	Lacked map[uint32]ids.Set `json:"lacked,omitempty"`
+	Lacked map[ids.Fill]ids.Set `json:"lacked,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
@@ -159,9 +170,9 @@ func (c BlockCut) Range() ids.Range { return ids.Range{First: c.First, End: c.En
 // those that it has, and ignores any after a gap, so an empty report asks where
 // to go on from.
 type BlockReport struct {
-	Run    uint32     `json:"run"`
+	Fill   ids.Fill   `json:"run"`
 	Blocks []BlockCut `json:"blocks"`
-	Ended  bool       `json:"ended"` // the run ends once the ledger has Total blocks
+	Ended  bool       `json:"ended"` // the fill ends once the ledger has Total blocks
 	Total  uint64     `json:"total"`
 	Front  Front      `json:"front,omitzero"`
 	// Late is repeated in every report until the orders show where the late changes really began.

@@ -6,9 +6,9 @@ import (
 )
 
 func TestBeamTimeRunsOnTheMonotonicClock(t *testing.T) {
-	run := Run{Start: time.Now().Add(-time.Hour).UTC()}
-	start := run.StartOn(time.Now())
-	if hasReading := start != start.Round(0); !hasReading || !start.Round(0).Equal(run.Start) {
-		t.Errorf("%v became %v", run.Start, start)
+	fill := Fill{Period: Period{Start: time.Now().Add(-time.Hour).UTC()}}
+	start := fill.StartOn(time.Now())
+	if hasReading := start != start.Round(0); !hasReading || !start.Round(0).Equal(fill.Start) {
+		t.Errorf("%v became %v", fill.Start, start)
 	}
 }

@@ -1,6 +1,10 @@
 package api
 
-import "context"
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
 
 // Recover asks for a stale ledger to be rebuilt from the stores.
 type Recover struct {
@@ -31,8 +35,8 @@ func (c *Client) Recover(ctx context.Context, request Recover) (Recovery, error)
 
 // CloseBlock names a block whose missing results are not to be waited for.
 type CloseBlock struct {
-	Run   uint32 `json:"run"`
-	Block uint64 `json:"block"`
+	Run   ids.Run `json:"run"`
+	Block uint64  `json:"block"`
 }
 
 // CloseBlock has an open block end as damaged, once the stores have offered all that

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // The calls of the control room.
@@ -31,7 +33,7 @@ type Past struct {
 	Runs    []RunInfo     `json:"runs"`
 	Changes []Change      `json:"changes"`
 	// Losses has the totals, by run, of the runs whose open blocks may have lost more than Runs shows.
-	Losses map[uint32]Losses `json:"losses,omitempty"`
+	Losses map[ids.Run]Losses `json:"losses,omitempty"`
 }
 
 // TrendPoint is the control room's figures over a short time.

@@ -3,6 +3,7 @@ package api
 import (
 	"sort"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -73,11 +74,11 @@ func (s *Schedule) LastMask() parcel.Set {
 	return s.Masks[len(s.Masks)-1].Boards
 }
 
-// OpenRun is a run that has not ended.
-type OpenRun struct {
-	Run
+// OpenFill is a fill that has not ended.
+type OpenFill struct {
+	Fill
 	Schedule
-	// BlocksAtStop is how many blocks the ledger had when it was asked to stop the run. The readouts that marked them may be gone.
+	// BlocksAtStop is how many blocks the ledger had when it was asked to stop the fill. The readouts that marked them may be gone.
 	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
 }
 
@@ -87,19 +88,19 @@ type MenuText struct {
 }
 
 // Epoch orders Orders. Runs count for more than the version, so that a ledger that
-// was restored from a backup can take no readout back to a run that is over.
+// was restored from a backup can take no readout back to a fill that is over.
 type Epoch struct {
-	Run     uint32 `json:"run"` // the newest
-	StartNs int64  `json:"start_ns"`
-	Ended   uint32 `json:"ended"` // all runs up to this one have ended
-	Version uint64 `json:"version"`
+	Fill    ids.Fill `json:"run"` // the newest
+	StartNs int64    `json:"start_ns"`
+	Ended   ids.Fill `json:"ended"` // all fills up to this one have ended
+	Version uint64   `json:"version"`
 }
 
 // Epoch is the orders' place among all others.
 func (o *Orders) Epoch() Epoch {
 	e := Epoch{Version: o.Version}
-	if o.Run != nil {
-		e.Run, e.StartNs, e.Ended = o.Run.Number, o.Run.Start.UnixNano(), o.Run.Number
+	if o.Fill != nil {
+		e.Fill, e.StartNs, e.Ended = o.Fill.Number, o.Fill.Start.UnixNano(), o.Fill.Number
 	}
 	if len(o.Open) > 0 {
 		e.Ended = o.Open[0].Number - 1
@@ -107,17 +108,17 @@ func (o *Orders) Epoch() Epoch {
 	return e
 }
 
-// Over reports whether a run has ended.
-func (e Epoch) Over(run uint32) bool { return run != 0 && run <= e.Ended }
+// Over reports whether a fill has ended.
+func (e Epoch) Over(fill ids.Fill) bool { return fill != 0 && fill <= e.Ended }
 
 // Lacks reports whether e comes from a ledger that does not know of a run's start or end that o knows of.
 func (e Epoch) Lacks(o Epoch) bool {
-	return e.Run < o.Run || e.Run == o.Run && (e.StartNs != o.StartNs || e.Ended < o.Ended)
+	return e.Fill < o.Fill || e.Fill == o.Fill && (e.StartNs != o.StartNs || e.Ended < o.Ended)
 }
 
 // After reports whether orders of epoch e replace those of o.
 func (e Epoch) After(o Epoch) bool {
-	return !e.Lacks(o) && (e.Run > o.Run || e.Ended > o.Ended || e.Version > o.Version)
+	return !e.Lacks(o) && (e.Fill > o.Fill || e.Ended > o.Ended || e.Version > o.Version)
 }
 
 // Front is how far a run's beam has got: the events before BeamNs are those below NextID.

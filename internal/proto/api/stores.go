@@ -123,7 +123,7 @@ type Manifest struct {
 
 // Part is the IDs that a segment has verdicts for in one block.
 type Part struct {
-	Run   uint32       `json:"run"`
+	Fill  ids.Fill     `json:"run"`
 	Block uint64       `json:"block"`
 	Grade parcel.Grade `json:"grade,omitempty"` // verdicts of each grade form a part of their own
 	IDs   ids.Set      `json:"ids"`

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -41,7 +42,7 @@ func (o *Orders) Address(readout site.Node) site.Node {
 // LateFill is a fill that has ended in the ledger, and that some readout still holds. That readout may have
 // taken IDs past the end while it was away. They are built as backlog whenever no fill is open.
 type LateFill struct {
-	OpenRun
+	OpenFill
 	// Blocks is the number of blocks with which the fill ended. They hold the IDs below End.
 	Blocks uint64 `json:"blocks"`
 	End    uint64 `json:"end"`
@@ -54,7 +55,7 @@ type LateFill struct {
 }
 
 // LateFill returns the entry of Late for a fill, or nil.
-func (o *Orders) LateFill(fill uint32) *LateFill {
+func (o *Orders) LateFill(fill ids.Fill) *LateFill {
 	if i := slices.IndexFunc(o.Late, func(l LateFill) bool { return l.Number == fill }); i >= 0 {
 		return &o.Late[i]
 	}
@@ -62,4 +63,4 @@ func (o *Orders) LateFill(fill uint32) *LateFill {
 }
 
 // Finished reports whether a fill has ended, and nothing more of it is to be built.
-func (o *Orders) Finished(fill uint32) bool { return o.Epoch().Over(fill) && o.LateFill(fill) == nil }
+func (o *Orders) Finished(fill ids.Fill) bool { return o.Epoch().Over(fill) && o.LateFill(fill) == nil }

@@ -50,7 +50,7 @@ type Task struct {
 	Inputs []Source `json:"inputs"`
 
 	// For Archive only.
-	Run   uint32   `json:"run,omitempty"`
+	Fill  ids.Fill `json:"run,omitempty"`
 	Block uint64   `json:"block,omitempty"`
 	Cut   BlockCut `json:"cut,omitzero"`
 	// Gone is the block's IDs whose verdicts were destroyed with all their copies.
@@ -72,9 +72,9 @@ type Task struct {
 // Its verdicts on the IDs in Lost do not count, since another segment won them.
 // If one segment has several verdicts on an ID, parcel.Winners says which counts.
 type Source struct {
-	Segment segment.ID         `json:"segment"`
-	Stores  []string           `json:"stores"`         // names, best first
-	Lost    map[uint32]ids.Set `json:"lost,omitempty"` // by run
+	Segment segment.ID           `json:"segment"`
+	Stores  []string             `json:"stores"`         // names, best first
+	Lost    map[ids.Fill]ids.Set `json:"lost,omitempty"` // by run
 }
 
 // Counting is the verdicts that a reader is to take from the segment's sheets. A result's
@@ -89,8 +89,8 @@ func (s Source) Counting(sheets []parcel.Sheet) []parcel.Sheet {
 
 // EventRef names one event.
 type EventRef struct {
-	Run uint32 `json:"run"`
-	ID  uint64 `json:"id"`
+	Fill ids.Fill `json:"run"`
+	ID   uint64   `json:"id"`
 }
 
 // Crash records the nodes on which an event, judged alone in a supervised

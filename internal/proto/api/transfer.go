@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 )
 
@@ -25,7 +26,7 @@ const (
 // Free is an operator's statement that the archives of some final blocks are synced outside the site, and have been
 // read back from there.
 type Free struct {
-	Run    uint32           `json:"run"`
+	Run    ids.Run          `json:"run"`
 	Blocks map[uint64]Freed `json:"blocks"`
 }
 

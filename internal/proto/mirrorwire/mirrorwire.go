@@ -2,7 +2,11 @@
 // They travel in the store's calls to control. Package mirror has both sides of the protocol.
 package mirrorwire
 
-import "cmp"
+import (
+	"cmp"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
 
 // Position names a commit. The zero Position is before all others.
 type Position struct {
@@ -11,8 +15,8 @@ type Position struct {
 	Era int64  `json:"era"`
 	Seq uint64 `json:"seq"` // counts commits, through all eras
 	// Term and Run are the newest at that commit. Neither may ever be used again.
-	Term uint64 `json:"term"`
-	Run  uint32 `json:"run"`
+	Term uint64  `json:"term"`
+	Run  ids.Run `json:"run"`
 }
 
 // Compare orders positions, the later leader's last.

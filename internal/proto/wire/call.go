@@ -59,12 +59,12 @@ func (c Claim) Outranks(other Claim) bool {
 
 // FillID tells a fill from one that got its number from another ledger.
 type FillID struct {
-	Number  uint32
+	Number  ids.Fill
 	StartNs int64
 }
 
 // FillIDOf names a fill.
-func FillIDOf(fill *api.Run) FillID { return FillID{fill.Number, fill.Start.UnixNano()} }
+func FillIDOf(fill *api.Fill) FillID { return FillID{fill.Number, fill.Start.UnixNano()} }
 
 // Regard tells a readout how the dispatcher sees its part in the fill.
 type Regard struct {
@@ -286,7 +286,7 @@ func (f *fields) clock() api.ClockReading {
 	return api.ClockReading{Beam: time.Duration(f.Number()), Age: time.Duration(f.Number())}
 }
 
-func (f *fields) fillNumber() uint32 { return uint32(f.UpTo(1<<32 - 1)) }
+func (f *fields) fillNumber() ids.Fill { return ids.Fill(f.UpTo(1<<32 - 1)) }
 
 func (f *fields) fillID() FillID { return FillID{f.fillNumber(), int64(f.Number())} }
 
@@ -296,11 +296,11 @@ func appendOrders(dst []byte, e api.Epoch, orders *api.Orders) []byte {
 	if orders != nil {
 		text, _ = json.Marshal(orders) // they came as JSON
 	}
-	return appendText(appendNumbers(dst, uint64(e.Run), uint64(e.StartNs), uint64(e.Ended), e.Version), string(text))
+	return appendText(appendNumbers(dst, uint64(e.Fill), uint64(e.StartNs), uint64(e.Ended), e.Version), string(text))
 }
 
 func (f *fields) orders() (e api.Epoch, orders *api.Orders, err error) {
-	e = api.Epoch{Run: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
+	e = api.Epoch{Fill: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
 	if text := f.text(); text != "" {
 		orders = new(api.Orders)
 		if err := json.Unmarshal([]byte(text), orders); err != nil {

@@ -11,7 +11,7 @@ import (
 
 var (
 	claim   = Claim{Candidate{Farm: true, Index: 1999}, 1, Behind, Lacks{Readouts: 3, Control: true}}
-	epoch   = api.Epoch{Run: 4, StartNs: 1 << 60, Ended: 3, Version: 1 << 50}
+	epoch   = api.Epoch{Fill: 4, StartNs: 1 << 60, Ended: 3, Version: 1 << 50}
 	fillID  = FillID{Number: 4, StartNs: 1 << 60}
 	aCall   = Call{claim, epoch, &api.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, 6, 1 << 63, 3, 4, api.ClockReading{Beam: -time.Second, Age: time.Minute}, []Missed{{false, 3, 99}}}}, true, true, true, Regard{Hurried: true}}
 	aStatus = Status{epoch, nil, claim, time.Second, true, []FillStatus{{

@@ -33,9 +33,9 @@ func (r Release) Decode() (durable, givenUp ids.Set, err error) {
 	return durable, givenUp, f.err()
 }
 
-// ReleaseID names a release among those of all runs and terms, so that it is sent and taken once.
+// ReleaseID names a release among those of all fills and terms, so that it is sent and taken once.
 type ReleaseID struct {
-	Run          uint32
+	Fill         ids.Fill
 	Term, Serial uint64
 }
 
@@ -55,7 +55,7 @@ const MaxExerciseBytes = 128 << 10
 type Grant struct {
 	// Term is that of the dispatcher that gave the slice out.
 	Term uint64
-	Run  uint32
+	Fill ids.Fill
 	// Events all lie within MaxSliceEvents of the first.
 	Events ids.Set
 	// If Boards is not 0, only that many boards from FirstBoard on are wanted. The readout may send more.
@@ -74,7 +74,7 @@ type Grant struct {
 // Append frames the grant onto dst.
 func (g *Grant) Append(dst []byte) []byte {
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Run), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes), bit(g.HoldSpill))
+		b = appendNumbers(b, g.Term, uint64(g.Fill), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes), bit(g.HoldSpill))
 		return g.Release.append(g.Events.Append(b))
 	})
 }
@@ -83,7 +83,7 @@ func (g *Grant) Append(dst []byte) []byte {
 func DecodeGrant(body []byte) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
-		Term: f.Number(), Run: uint32(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
+		Term: f.Number(), Fill: ids.Fill(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
 		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Events: f.set(), Release: f.release(),
 	}
 	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents

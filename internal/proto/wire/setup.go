@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/site"
 )
@@ -8,9 +9,9 @@ import (
 // Setup is what a builder needs for the slices that follow it.
 type Setup struct {
 	// Session differs for each dispatcher and run.
-	Session uint64 `json:"session"`
-	Run     uint32 `json:"run"` // 0 between runs
-	// Cabling is how many boards each readout has in the run, which counts even if the site file has changed.
+	Session uint64   `json:"session"`
+	Fill    ids.Fill `json:"run"` // 0 between runs
+	// Cabling is how many boards each readout has in the fill, which counts even if the site file has changed.
 	Cabling []int `json:"cabling,omitempty"`
 	// Menus has, by version, those that a slice may yet be stamped with. Texts beyond an api.MenuBudget are empty.
 	Menus  map[string][]byte `json:"menus,omitempty"`

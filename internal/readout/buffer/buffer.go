@@ -33,11 +33,11 @@ var ErrClosed = errors.New("the buffer is closed")
 // Head is the newest mark.
 type Head = eventindex.Head
 
-// Config describes a run as one readout sees it.
+// Config describes a fill as one readout sees it.
 type Config struct {
 	// Disk is where the buffer makes a folder of its own.
 	Disk  disk.FS
-	Run   uint32
+	Fill  ids.Fill
 	Start time.Time // of beam time 0
 	// Block is the beam time in a block. Depth is how long memory is meant to last.
 	Block, Depth time.Duration
@@ -87,7 +87,7 @@ func Open(c Config) (*Buffer, error) {
 	buf := &Buffer{
 		config: c,
 		// The start time keeps apart two runs that got one number from different ledgers.
-		dir:         fmt.Sprintf("run-%d-%d", c.Run, c.Start.UnixMilli()),
+		dir:         fmt.Sprintf("run-%d-%d", c.Fill, c.Start.UnixMilli()),
 		eventsIn:    c.Metrics.Counter("events_in"),
 		bytesIn:     c.Metrics.Counter("bytes_in"),
 		files:       spillFiles{limit: c.SpillBytes},
@@ -95,7 +95,7 @@ func Open(c Config) (*Buffer, error) {
 		wakeJournal: pace.NewWakeUp(),
 	}
 	if err := buf.recover(); err != nil {
-		return nil, fmt.Errorf("recover run %d: %w", c.Run, err)
+		return nil, fmt.Errorf("recover run %d: %w", c.Fill, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	buf.stop, buf.workers = stop, c.Clock.Group()
@@ -105,7 +105,7 @@ func Open(c Config) (*Buffer, error) {
 }
 
 func (buf *Buffer) recover() error {
-	state, err := readJournal(buf.config.Disk, buf.dir, buf.config.Run)
+	state, err := readJournal(buf.config.Disk, buf.dir, buf.config.Fill)
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (buf *Buffer) recover() error {
 		Residence: func(age time.Duration, events uint64) { residence.Record(age.Microseconds(), int64(events)) },
 	})
 	buf.index.Depth = buf.config.Depth
-	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Run, &buf.files)
+	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Fill, &buf.files)
 	for _, b := range spilled {
 		buf.index.Add(b)
 	}

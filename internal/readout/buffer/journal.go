@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -22,7 +23,7 @@ const (
 type journal struct {
 	disk            disk.FS
 	dir             string
-	run             uint32
+	fill            ids.Fill
 	out             disk.File // nil: the next save writes a new file
 	saved           checkpoint
 	size, rewritten int64 // the file's size now, and just after it was last written afresh
@@ -31,7 +32,7 @@ type journal struct {
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
 // kept out of the spiller's goroutine because deleting a large file can be slow.
 func (buf *Buffer) journalLoop(ctx context.Context) {
-	j := journal{disk: buf.config.Disk, dir: buf.dir, run: buf.config.Run}
+	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill}
 	defer j.close()
 	clock := buf.config.Clock
 	for began, open := clock.Now(), true; open; {
@@ -45,7 +46,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 
 		err := j.save(c)
 		if err != nil && buf.journalErr == nil {
-			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Run, "error", err)
+			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
 		}
 		buf.journalErr = err
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
@@ -73,7 +74,7 @@ func (j *journal) save(c checkpoint) (err error) {
 	if j.out == nil || j.size-j.rewritten > journalSlackBytes {
 		err = j.rewrite(c)
 	} else {
-		err = j.writeSynced(appendEntry(nil, j.run, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))
+		err = j.writeSynced(appendEntry(nil, j.fill, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))
 	}
 	if err != nil {
 		j.close() // nothing may follow an entry that could be torn
@@ -95,7 +96,7 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 		return err
 	}
 	j.size = 0
-	if err := j.writeSynced(appendEntry(nil, j.run, c, 0)); err != nil {
+	if err := j.writeSynced(appendEntry(nil, j.fill, c, 0)); err != nil {
 		return err
 	}
 	j.rewritten = j.size

@@ -38,7 +38,7 @@ type checkpoint struct {
 }
 
 // appendEntry encodes c for a journal that has its first kept boundaries already.
-func appendEntry(dst []byte, run uint32, c checkpoint, kept int) []byte {
+func appendEntry(dst []byte, fill ids.Fill, c checkpoint, kept int) []byte {
 	var flags uint32
 	if c.marks.Head.Started {
 		flags |= flagStarted
@@ -46,7 +46,7 @@ func appendEntry(dst []byte, run uint32, c checkpoint, kept int) []byte {
 	if c.marks.Head.Ended {
 		flags |= flagEnded
 	}
-	body := le.AppendUint32(le.AppendUint32(nil, run), flags)
+	body := le.AppendUint32(le.AppendUint32(nil, uint32(fill)), flags)
 	body = le.AppendUint64(le.AppendUint64(body, c.marks.Head.NextID), uint64(c.marks.Head.BeamNs))
 	body = le.AppendUint32(le.AppendUint64(body, uint64(kept)), uint32(len(c.marks.Boundaries)-kept))
 	for _, id := range c.marks.Boundaries[kept:] {
@@ -61,7 +61,7 @@ func appendEntry(dst []byte, run uint32, c checkpoint, kept int) []byte {
 }
 
 // parseJournal returns the state after the last good entry, and what follows that entry.
-func parseJournal(data []byte, run uint32) (c checkpoint, rest []byte, err error) {
+func parseJournal(data []byte, fill ids.Fill) (c checkpoint, rest []byte, err error) {
 	for len(data) >= journalHeadBytes+4 && string(data[:4]) == journalMagic {
 		end := journalHeadBytes + int(le.Uint32(data[8:]))
 		if end+4 > len(data) || le.Uint32(data[end:]) != checksum(data[:end]) {
@@ -70,7 +70,7 @@ func parseJournal(data []byte, run uint32) (c checkpoint, rest []byte, err error
 		if version := le.Uint32(data[4:]); version == 0 || version > journalVersion {
 			return c, data, fmt.Errorf("journal format %d: this program reads up to %d", version, journalVersion)
 		}
-		if err := c.apply(data[journalHeadBytes:end], run); err != nil {
+		if err := c.apply(data[journalHeadBytes:end], fill); err != nil {
 			return c, data, err
 		}
 		data = bytes.TrimLeft(data[end+4:], "\x00")
@@ -78,12 +78,12 @@ func parseJournal(data []byte, run uint32) (c checkpoint, rest []byte, err error
 	return c, data, nil
 }
 
-func (c *checkpoint) apply(body []byte, run uint32) error {
+func (c *checkpoint) apply(body []byte, fill ids.Fill) error {
 	malformed := errors.New("malformed journal entry")
 	if len(body) < journalFixedBytes {
 		return malformed
 	}
-	if other := le.Uint32(body); other != run {
+	if other := le.Uint32(body); ids.Fill(other) != fill {
 		return fmt.Errorf("the journal is of run %d", other)
 	}
 	flags, kept, added := le.Uint32(body[4:]), le.Uint64(body[24:]), int(le.Uint32(body[32:]))
@@ -102,13 +102,13 @@ func (c *checkpoint) apply(body []byte, run uint32) error {
 	return nil
 }
 
-func readJournal(d disk.FS, dir string, run uint32) (checkpoint, error) {
+func readJournal(d disk.FS, dir string, fill ids.Fill) (checkpoint, error) {
 	path := filepath.Join(dir, journalName)
 	data, err := readAll(d, path)
 	if err != nil && !gone(err) {
 		return checkpoint{}, err
 	}
-	c, rest, err := parseJournal(data, run)
+	c, rest, err := parseJournal(data, fill)
 	if err != nil {
 		return checkpoint{}, fmt.Errorf("%s: %w", path, err)
 	}

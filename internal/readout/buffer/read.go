@@ -181,7 +181,7 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 
 // readSpilled returns the records of b, or no part if the disk no longer has them intact.
 func (buf *Buffer) readSpilled(b *eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
-	part, err := readSpillRecord(buf.config.Disk, buf.dir, buf.config.Run, b, buffer)
+	part, err := readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, b, buffer)
 	if errors.Is(err, errDamaged) {
 		// The file is also gone when its events have just been released.
 		buf.mu.Lock()

@@ -31,7 +31,7 @@ type rig struct {
 
 func newRig(t *testing.T, memoryBytes int64, change ...func(*Config)) *rig {
 	t.Helper()
-	c := Config{Disk: disk.Uncached{Folder: disk.Folder(t.TempDir())}, Run: 9, Start: time.Now(), Block: time.Second, Depth: 2 * time.Second, SpillBytes: 64 << 20, Metrics: telemetry.NewSet()}
+	c := Config{Disk: disk.Uncached{Folder: disk.Folder(t.TempDir())}, Fill: 9, Start: time.Now(), Block: time.Second, Depth: 2 * time.Second, SpillBytes: 64 << 20, Metrics: telemetry.NewSet()}
 	for _, f := range change {
 		f(&c)
 	}

@@ -143,7 +143,7 @@ func (s *spiller) closeSpent() {
 		return
 	}
 	if needed && len(s.records) >= leastListed {
-		_ = s.append(encodeFooter(s.config.Run, s.records)) // a restart scans a file whose footer is not sound
+		_ = s.append(encodeFooter(s.config.Fill, s.records)) // a restart scans a file whose footer is not sound
 	}
 	s.closeFile()
 }
@@ -182,7 +182,7 @@ func (s *spiller) write(due []eventindex.Batch) error {
 	group := s.buffer[:0]
 	for i := range due {
 		at := len(group)
-		group = appendSpillRecord(group, s.config.Run, &due[i])
+		group = appendSpillRecord(group, s.config.Fill, &due[i])
 		due[i].Unpin()
 		s.lent.Add(-1)
 		due[i].Place = eventindex.Place{At: int64(at), Bytes: int64(len(group) - at)}
@@ -251,7 +251,7 @@ func (s *spiller) noteBlocked(err error) {
 	s.files.blocked = err != nil
 	s.mu.Unlock()
 	if err != nil && !was {
-		slog.Error("cannot spill: dead time follows when readout memory is full", "run", s.config.Run, "error", err)
+		slog.Error("cannot spill: dead time follows when readout memory is full", "run", s.config.Fill, "error", err)
 	}
 }
 

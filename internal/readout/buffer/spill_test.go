@@ -291,7 +291,7 @@ func TestAHoleInTheSpillIsFilledByWhatIsSentAgain(t *testing.T) {
 
 func TestATornJournalGivesAnEarlierState(t *testing.T) {
 	dir := t.TempDir()
-	j := journal{disk: disk.Folder(dir), dir: ".", run: 9}
+	j := journal{disk: disk.Folder(dir), dir: ".", fill: 9}
 	defer j.close()
 	c := checkpoint{marks: eventindex.Marks{Block: 10}}
 	var sizes []int

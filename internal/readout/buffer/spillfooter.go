@@ -24,7 +24,7 @@ const (
 func footerBytes(entries int) int { return disk.RoundUp(entries*entryBytes + trailerBytes) }
 
 // encodeFooter returns the footer, in aligned memory.
-func encodeFooter(run uint32, records []eventindex.Batch) []byte {
+func encodeFooter(fill ids.Fill, records []eventindex.Batch) []byte {
 	footer := disk.Aligned(footerBytes(len(records)))
 	dst := footer[:0]
 	for _, b := range records {
@@ -32,12 +32,12 @@ func encodeFooter(run uint32, records []eventindex.Batch) []byte {
 		dst = le.AppendUint32(le.AppendUint32(dst, uint32(b.Len())), uint32(b.Place.Bytes))
 	}
 	dst = le.AppendUint32(append(footer[:len(footer)-trailerBytes], footerMagic...), footerVersion)
-	dst = le.AppendUint32(le.AppendUint32(dst, run), uint32(len(records)))
+	dst = le.AppendUint32(le.AppendUint32(dst, uint32(fill)), uint32(len(records)))
 	return le.AppendUint32(dst, checksum(dst))
 }
 
 // readFooter lists a file's batches, or returns nil if it has no sound footer.
-func readFooter(f disk.File, size int64, run uint32, file uint64) (found []*eventindex.Batch) {
+func readFooter(f disk.File, size int64, fill ids.Fill, file uint64) (found []*eventindex.Batch) {
 	tail := func(bytes int) []byte {
 		if int64(bytes) > size || size%disk.BlockBytes != 0 {
 			return nil
@@ -50,7 +50,7 @@ func readFooter(f disk.File, size int64, run uint32, file uint64) (found []*even
 		return nil
 	}
 	trailer := last[len(last)-trailerBytes:]
-	if string(trailer[:4]) != footerMagic || le.Uint32(trailer[4:]) != footerVersion || le.Uint32(trailer[8:]) != run {
+	if string(trailer[:4]) != footerMagic || le.Uint32(trailer[4:]) != footerVersion || ids.Fill(le.Uint32(trailer[8:])) != fill {
 		return nil
 	}
 	entries := int(le.Uint32(trailer[12:]))

@@ -58,9 +58,9 @@ func pad(dst []byte, to int) []byte {
 	return append(dst, make([]byte, roundUp(len(dst), to)-len(dst))...)
 }
 
-func appendSpillRecord(dst []byte, run uint32, b *eventindex.Batch) []byte {
+func appendSpillRecord(dst []byte, fill ids.Fill, b *eventindex.Batch) []byte {
 	start := len(dst)
-	dst = le.AppendUint32(le.AppendUint32(append(dst, spillMagic...), spillVersion), run)
+	dst = le.AppendUint32(le.AppendUint32(append(dst, spillMagic...), spillVersion), uint32(fill))
 	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Len())), b.First)
 	dst = le.AppendUint64(le.AppendUint32(dst, uint32(b.Bytes())), 0)
 	for id := b.First; id < b.End; id++ {
@@ -76,8 +76,8 @@ func appendSpillRecord(dst []byte, run uint32, b *eventindex.Batch) []byte {
 	return dst
 }
 
-// parseSpillHeader returns the IDs of a spill record of this run, and its length.
-func parseSpillHeader(header []byte, run uint32) (ids.Range, int, error) {
+// parseSpillHeader returns the IDs of a spill record of this fill, and its length.
+func parseSpillHeader(header []byte, fill ids.Fill) (ids.Range, int, error) {
 	if len(header) < spillHeaderBytes || string(header[:4]) != spillMagic || le.Uint32(header[32:]) != checksum(header[:32]) {
 		return ids.Range{}, 0, errDamaged
 	}
@@ -86,15 +86,15 @@ func parseSpillHeader(header []byte, run uint32) (ids.Range, int, error) {
 	}
 	first, dataBytes := le.Uint64(header[16:]), le.Uint32(header[24:])
 	r := ids.Range{First: first, End: first + uint64(le.Uint32(header[12:]))}
-	if le.Uint32(header[8:]) != run || r.Empty() || r.Len() > eventindex.MaxBatchEvents || dataBytes > maxBatchBytes {
+	if ids.Fill(le.Uint32(header[8:])) != fill || r.Empty() || r.Len() > eventindex.MaxBatchEvents || dataBytes > maxBatchBytes {
 		return ids.Range{}, 0, errDamaged
 	}
 	return r, spillRecordBytes(r.Len(), int(dataBytes)), nil
 }
 
 // parseSpillRecord verifies that record is exactly a spill record that ends with the events in want, and returns those.
-func parseSpillRecord(record []byte, run uint32, want ids.Range) (eventindex.Part, error) {
-	r, bytes, err := parseSpillHeader(record, run)
+func parseSpillRecord(record []byte, fill ids.Fill, want ids.Range) (eventindex.Part, error) {
+	r, bytes, err := parseSpillHeader(record, fill)
 	if err != nil || r.First > want.First || r.End != want.End || bytes != len(record) || le.Uint32(record[28:]) != checksum(record[spillHeaderBytes:]) {
 		return eventindex.Part{}, errDamaged
 	}
@@ -120,7 +120,7 @@ func spillReadBytes(b *eventindex.Batch) int {
 
 // readSpillRecord reads a spilled batch. It returns errDamaged if the bytes are gone for good. Other errors, such as a
 // lack of descriptors, may pass.
-func readSpillRecord(d disk.FS, dir string, run uint32, b *eventindex.Batch, buffer []byte) (eventindex.Part, error) {
+func readSpillRecord(d disk.FS, dir string, fill ids.Fill, b *eventindex.Batch, buffer []byte) (eventindex.Part, error) {
 	f, err := d.Open(spillPath(dir, b.Place.File), disk.Cache)
 	if err == nil {
 		buffer, err = disk.ReadSpan(f, buffer, b.Place.At, int(b.Place.Bytes))
@@ -132,7 +132,7 @@ func readSpillRecord(d disk.FS, dir string, run uint32, b *eventindex.Batch, buf
 	case err != nil:
 		return eventindex.Part{}, err
 	}
-	return parseSpillRecord(buffer, run, b.Range)
+	return parseSpillRecord(buffer, fill, b.Range)
 }
 
 func gone(err error) bool {
@@ -165,7 +165,7 @@ func (h *headerReader) read(at int64) ([]byte, error) {
 
 // scanSpill lists the batches in one file by their headers. Bodies are checked
 // when they are read, so a restart does not wait for gigabytes.
-func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*eventindex.Batch, error) {
+func scanSpill(f disk.File, size int64, fill ids.Fill, file uint64) ([]*eventindex.Batch, error) {
 	var found []*eventindex.Batch
 	headers := headerReader{File: f, memory: disk.Aligned(int(min(size, scanBytes)))}
 	for at := int64(0); at+spillHeaderBytes <= size; {
@@ -173,7 +173,7 @@ func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*eventindex.
 		var bytes int
 		header, err := headers.read(at)
 		if err == nil {
-			r, bytes, err = parseSpillHeader(header, run)
+			r, bytes, err = parseSpillHeader(header, fill)
 		}
 		switch {
 		case errors.Is(err, errDamaged) || gone(err) || err == nil && at+int64(bytes) > size:
@@ -190,7 +190,7 @@ func scanSpill(f disk.File, size int64, run uint32, file uint64) ([]*eventindex.
 
 // recoverSpill enters the spill files of dir in files, and returns their batches
 // sorted and disjoint.
-func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*eventindex.Batch, error) {
+func recoverSpill(d disk.FS, dir string, fill ids.Fill, files *spillFiles) ([]*eventindex.Batch, error) {
 	entries, err := d.List(dir)
 	if err != nil && !absent(err) {
 		return nil, err
@@ -202,7 +202,7 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		if _, err := fmt.Sscanf(entry.Name, spillName, &file); err != nil || file == 0 || spillPath("", file) != entry.Name {
 			continue
 		}
-		batches, listed, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, run, file)
+		batches, listed, err := scanSpillFile(d, spillPath(dir, file), entry.Bytes, fill, file)
 		if err != nil {
 			return nil, err
 		}
@@ -217,7 +217,7 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		if whole[b.Place.File] || files.byNumber[b.Place.File].bytes-b.Place.At > groupBytes {
 			return false
 		}
-		_, err := readSpillRecord(d, dir, run, b, disk.Aligned(spillReadBytes(b)))
+		_, err := readSpillRecord(d, dir, fill, b, disk.Aligned(spillReadBytes(b)))
 		return errors.Is(err, errDamaged)
 	})
 	// A batch is written again after a failed write, so its last copy is the good one. Records also overlap where a
@@ -236,13 +236,13 @@ func recoverSpill(d disk.FS, dir string, run uint32, files *spillFiles) ([]*even
 		}
 	}
 	if len(kept) > 0 {
-		slog.Info("recovered the spill", "run", run, "batches", len(kept), "bytes", files.bytes)
+		slog.Info("recovered the spill", "run", fill, "batches", len(kept), "bytes", files.bytes)
 	}
 	return kept, nil
 }
 
 // scanSpillFile returns a file's batches, and whether its footer listed them.
-func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) (batches []*eventindex.Batch, listed bool, err error) {
+func scanSpillFile(d disk.FS, path string, size int64, fill ids.Fill, file uint64) (batches []*eventindex.Batch, listed bool, err error) {
 	f, err := d.Open(path, disk.Cache)
 	if gone(err) {
 		slog.Error("a spill file is damaged, and its events are lost unless they are sent again", "error", err)
@@ -251,12 +251,12 @@ func scanSpillFile(d disk.FS, path string, size int64, run uint32, file uint64) 
 		return nil, false, err
 	}
 	defer func() { _ = f.Close() }() // only read
-	if batches = readFooter(f, size, run, file); batches != nil {
+	if batches = readFooter(f, size, fill, file); batches != nil {
 		return batches, true, nil
 	}
 	// The last process may have died before its sync. If this one fails, the bytes are still worth having.
 	_ = f.Sync()
-	if batches, err = scanSpill(f, size, run, file); err != nil {
+	if batches, err = scanSpill(f, size, fill, file); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return batches, false, err

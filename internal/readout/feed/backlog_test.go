@@ -30,7 +30,7 @@ func (p *piped) heavy(first, end uint64, of uint16, bytes int) []byte {
 		data = append(data, heavyFragment(id, of, bytes)...)
 		ends = append(ends, uint32(len(data)))
 	}
-	head := board.PacketHead{Range: ids.Range{First: first, End: end}, Run: 3, StartUnixNs: p.run.Start.UnixNano(), FirstNs: nsOf(first), LastNs: nsOf(end - 1)}
+	head := board.PacketHead{Range: ids.Range{First: first, End: end}, Fill: 3, StartUnixNs: p.fill.Start.UnixNano(), FirstNs: nsOf(first), LastNs: nsOf(end - 1)}
 	message := make([]byte, board.PacketBytes(len(ends), len(data)))
 	copy(head.Lay(message, ends), data)
 	return message
@@ -209,7 +209,7 @@ func (c *feeder) sendAll(messages ...[]byte) {
 func TestPacketsThatWaitLeaveRoomForThoseThatTheyWaitFor(t *testing.T) {
 	const events, bytes = 2 * perBlock, 64 << 10
 	withMemory(t, 6<<20, func(p *piped) {
-		time.Sleep(3 * p.run.Block)
+		time.Sleep(3 * p.fill.Block)
 		start, marks := mark2(3, 0, 0), slices.Concat(mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(events), events))
 		first, second, other := p.connect(hello2(4, 1, 0, 2), start), p.connect(hello2(4, 1, 1, 2), start), p.connect(hello2(5, 1, 0, 1), start)
 		other.sendAll(p.heavy(0, 44, 5, bytes), mark2(3, nsOf(44), 44))
@@ -224,7 +224,7 @@ func TestPacketsThatWaitLeaveRoomForThoseThatTheyWaitFor(t *testing.T) {
 func TestPacketsOfAnEarlierDealGiveWay(t *testing.T) {
 	const events, bytes = perBlock, 64 << 10
 	withMemory(t, 3<<20, func(p *piped) {
-		time.Sleep(2 * p.run.Block)
+		time.Sleep(2 * p.fill.Block)
 		start, end := mark2(3, 0, 0), mark2(3, nsOf(events), events)
 		p.connect(hello2(0, 0, 0, 2), start)
 		p.connect(hello2(0, 0, 1, 2), start, p.heavy(20, 35, 4, bytes), p.heavy(35, 42, 4, bytes), p.heavy(42, 57, 4, bytes), mark2(3, nsOf(57), 57))

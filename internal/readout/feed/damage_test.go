@@ -51,7 +51,7 @@ func (f *fed) sized(first uint64, sizes ...int) []byte {
 		total += size &^ 7
 		ends = append(ends, uint32(total))
 	}
-	head := board.PacketHead{Range: ids.Range{First: first}, Run: f.run.Number, StartUnixNs: f.run.Start.UnixNano()}
+	head := board.PacketHead{Range: ids.Range{First: first}, Fill: f.fill.Number, StartUnixNs: f.fill.Start.UnixNano()}
 	message := make([]byte, board.PacketBytes(len(ends), total))
 	head.Lay(message, ends)
 	return message
@@ -111,7 +111,7 @@ func TestARingThatIsFullOfStraysIsFreedAndIsNoOverload(t *testing.T) {
 			time.Sleep(tickPeriod)
 			p.server.Heed(Regard{Reached: true})
 			d.write(p.packet(4*id, 4*id+4, 4, 5))
-			d.mark(int64(time.Since(p.run.Start)), 4*id+4)
+			d.mark(int64(time.Since(p.fill.Start)), 4*id+4)
 		}
 		p.wantGivenUp(nil)
 		p.wantWhole(4*(2+uint64(p.Depth()/2/tickPeriod)), 4*id)
@@ -127,7 +127,7 @@ func FuzzDriver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := &fed{TB: t, dir: t.TempDir(), kill: func() {}}
-		r.run.Number, r.run.Start, r.run.Block, r.run.External = 3, time.Now().Add(-time.Hour), 24*time.Hour, true // so old that all is spilled
+		r.fill.Number, r.fill.Start, r.fill.Block, r.fill.External = 3, time.Now().Add(-time.Hour), 24*time.Hour, true // so old that all is spilled
 		r.restart()
 		t.Cleanup(func() { r.kill() })
 		d := r.newDriver(0, 0)

@@ -8,7 +8,7 @@ import (
 func TestAPacketThatIsSlowToArriveCostsNoOtherLanesPackets(t *testing.T) {
 	const events, bytes = 2 * perBlock, 64 << 10
 	withMemory(t, 3<<20, func(p *piped) {
-		time.Sleep(3 * p.run.Block)
+		time.Sleep(3 * p.fill.Block)
 		start, boundary, end := mark2(3, 0, 0), mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(events), events)
 		slow, quick := p.connect(hello2(0, 0, 0, 2), start), p.connect(hello2(0, 0, 1, 2), start)
 		last := p.heavy(events-1, events, 4, bytes)

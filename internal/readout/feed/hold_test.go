@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 func TestMarksThatHavePiledUpAreTakenOnlyAsFarAsTheHold(t *testing.T) {
@@ -13,10 +14,10 @@ func TestMarksThatHavePiledUpAreTakenOnlyAsFarAsTheHold(t *testing.T) {
 	var away atomic.Bool
 	var stop atomic.Uint64
 	away.Store(true)
-	runs, _ := f.server.current()
-	r := runs[0]
+	fills, _ := f.server.current()
+	r := fills[0]
 	r.mu.Lock()
-	r.stopOf = func(_ uint32, headNs int64) (uint64, bool) {
+	r.stopOf = func(_ ids.Fill, headNs int64) (uint64, bool) {
 		stopBlock := stop.Load()
 		return stopBlock, !away.Load() && (stopBlock != 0 || headNs < 1000)
 	}

@@ -66,7 +66,7 @@ func TestARingKeepsItsEventsThroughARestartAndAWipe(t *testing.T) {
 	for _, wipe := range []bool{false, true} {
 		f := startFed(t)
 		d := f.newDriver(0, 0)
-		stale := packet(3, f.run.Start.UnixNano()-1, 0, 9, 4) // of another site's run 3
+		stale := packet(3, f.fill.Start.UnixNano()-1, 0, 9, 4) // of another site's run 3
 		d.write(stale, f.packet(0, 2, 4, 5), f.packet(2, 4, 4, 5))
 		d.send(mark2(3, 0, 0), mark2(3, 1000, 2), mark2(3, 1500, 4))
 		d.await(board.Status{NextBlock: 2, TakenNs: 1500, TakenID: 4})
@@ -137,7 +137,7 @@ func TestASilentRingIsWaitedForThenSkippedAndTakenBack(t *testing.T) {
 func TestAfterARestartEachRingsEventsAreServedWhateverTheOtherHas(t *testing.T) {
 	f := startFed(t)
 	drivers := []*driver{f.newDriver(4, 1), f.newDriver(5, 1)}
-	f.run.Start = time.Now().Add(-time.Millisecond)
+	f.fill.Start = time.Now().Add(-time.Millisecond)
 	f.restart()
 	for i, first := range []uint64{0, 2} {
 		drivers[i].write(f.packet(first, 4, uint16(4+i)))
@@ -149,13 +149,13 @@ func TestAfterARestartEachRingsEventsAreServedWhateverTheOtherHas(t *testing.T) 
 }
 
 // announceNext opens run 4, which begins after one block, and waits for the feeder's welcome to it.
-func (f *fed) announceNext(c *feeder) (api.Run, *buffer.Buffer) {
-	next := api.Run{Number: 4, Start: f.run.Start.Add(1000), Block: 1000, External: true}
+func (f *fed) announceNext(c *feeder) (api.Fill, *buffer.Buffer) {
+	next := api.Fill{Number: 4, Period: api.Period{Start: f.fill.Start.Add(1000), Block: 1000, External: true}}
 	h := f.open(next)
 	f.Cleanup(func() { must(f, h.Close()) })
-	f.run.StopBlock = 1
-	f.server.Take([]api.Run{f.run, next}, []*buffer.Buffer{f.Buffer, h})
-	for c.welcome.Run != 4 {
+	f.fill.StopBlock = 1
+	f.server.Take([]api.Fill{f.fill, next}, []*buffer.Buffer{f.Buffer, h})
+	for c.welcome.Fill != 4 {
 		if r := c.receive(); r != nil {
 			f.Fatal(r)
 		}

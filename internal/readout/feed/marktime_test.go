@@ -89,7 +89,7 @@ func TestAWrongMarkBeforeABreakCostsOnlyItself(t *testing.T) {
 func TestAWrongMarkThatTrailsItsEventsMovesNoBoundary(t *testing.T) {
 	const events, bytes = 2 * perBlock, 64
 	withMemory(t, 1<<20, func(p *piped) {
-		time.Sleep(2 * p.run.Block)
+		time.Sleep(2 * p.fill.Block)
 		p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.heavy(0, 90, 4, bytes), mark2(3, nsOf(10), 5010), p.heavy(90, events, 4, bytes),
 			mark2(3, nsOf(perBlock), perBlock), mark2(3, nsOf(events), events))
 		p.wantRecords(events, bytes, 4)

@@ -22,8 +22,8 @@ type Regard struct {
 
 // Heed takes the dispatcher's view of this readout. It must be called several times in each quarter of the buffer time.
 func (s *Server) Heed(regard Regard) {
-	runs, _ := s.current()
-	for _, r := range runs {
+	fills, _ := s.current()
+	for _, r := range fills {
 		r.heed(time.Now(), regard)
 	}
 }
@@ -42,7 +42,7 @@ func (s *standing) offered(now time.Time, depth time.Duration) bool {
 	return now.Sub(s.offeredSince) >= depth/2 && now.Sub(s.offeredUntil) <= depth/4
 }
 
-func (r *run) heed(now time.Time, regard Regard) {
+func (r *fill) heed(now time.Time, regard Regard) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, depth := &r.standing, r.buffer.Depth()
@@ -66,7 +66,7 @@ func (r *run) heed(now time.Time, regard Regard) {
 // giveUp makes dead time of a step's events that are too large, or that found no room in even one ring. The exception
 // is a ring that overflowed while the readout was away. That costs only the ring's own boards, and the events are built
 // without them.
-func (r *run) giveUp(s step) {
+func (r *fill) giveUp(s step) {
 	for _, k := range s.skips {
 		if now := time.Now(); now.Before(k.lane.overrunUntil) && r.standing.offered(now, r.buffer.Depth()) {
 			s.dropped.Add(k.Range)
@@ -86,7 +86,7 @@ func (r *run) giveUp(s step) {
 }
 
 // tooLarge tells the feeders of an event that their parts together make too large.
-func (r *run) tooLarge(id uint64, bytes int) {
+func (r *fill) tooLarge(id uint64, bytes int) {
 	for _, f := range r.feeders {
 		f.tooLarge(id, bytes)
 	}

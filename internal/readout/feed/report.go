@@ -50,28 +50,28 @@ func acknowledgePromptly(conn net.Conn) {
 	}
 }
 
-// news returns the messages that are due to the feeder: each status that has changed, and a welcome to each run that is
+// news returns the messages that are due to the feeder: each status that has changed, and a welcome to each fill that is
 // new to it.
 func (f *session) news() (out []byte, err error) {
-	runs, _ := f.current()
+	fills, _ := f.current()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
-		now := st.run.status()
+		now := st.fill.status()
 		out = append(out, f.protocol.status(st, now)...)
 		if now.Ended != 0 {
 			st.shelf.clear()
 		}
 		return now.Ended == board.Over
 	})
-	runs, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.External == (f.hello.Flags&board.Synthetic != 0) }))
-	for _, r := range runs {
-		if f.ctx.Err() != nil || slices.ContainsFunc(f.streams, func(st *stream) bool { return st.run == r }) {
+	fills, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(fills), func(r *fill) bool { return r.External == (f.hello.Flags&board.Synthetic != 0) }))
+	for _, r := range fills {
+		if f.ctx.Err() != nil || slices.ContainsFunc(f.streams, func(st *stream) bool { return st.fill == r }) {
 			continue
 		}
 		st := f.newStream(r)
 		f.streams, out = append(f.streams, st), append(out, f.protocol.welcome(st)...)
-		f.readRing(st, 0, 0) // free what is left of earlier runs in the ring
+		f.readRing(st, 0, 0) // free what is left of earlier fills in the ring
 	}
 	return append(out, f.notice()...), err
 }

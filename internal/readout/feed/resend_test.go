@@ -163,15 +163,15 @@ func TestTheNewerOfTwoConnectionsThatWaitedForARunKeepsTheBoards(t *testing.T) {
 func TestARestartedReadoutWelcomesNobodyToARunUntilItMayTakeMarks(t *testing.T) {
 	withPiped(t, func(p *piped) {
 		var informed atomic.Bool
-		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, StopOf: func(uint32, int64) (uint64, bool) { return 0, informed.Load() }})
+		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, StopOf: func(ids.Fill, int64) (uint64, bool) { return 0, informed.Load() }})
 		p.stopAt(0)
 		p.connect(hello2(0, 0, 0, 1))
-		runs, _ := p.server.current()
-		if p.runFor(time.Second); len(runs[0].feeders) > 0 {
+		fills, _ := p.server.current()
+		if p.runFor(time.Second); len(fills[0].feeders) > 0 {
 			t.Error("a feeder was welcomed to a run that only the disk names")
 		}
 		informed.Store(true)
-		if p.runFor(tickPeriod); len(runs[0].feeders) == 0 {
+		if p.runFor(tickPeriod); len(fills[0].feeders) == 0 {
 			t.Error("the feeder was not welcomed")
 		}
 	})

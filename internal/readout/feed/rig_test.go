@@ -39,21 +39,21 @@ type fed struct {
 	testing.TB
 	*buffer.Buffer
 	server    *Server
-	run       api.Run
+	fill      api.Fill
 	metrics   *telemetry.Set
 	addr, dir string
 	kill      func()
 }
 
 func startFed(t testing.TB) *fed {
-	f := &fed{TB: t, dir: t.TempDir(), run: api.Run{Number: 3, Start: time.Now().Add(time.Hour), Block: 1000, External: true}, kill: func() {}}
+	f := &fed{TB: t, dir: t.TempDir(), fill: api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(time.Hour), Block: 1000, External: true}}, kill: func() {}}
 	f.restart()
 	t.Cleanup(func() { f.kill() })
 	return f
 }
 
-func (f *fed) open(run api.Run) *buffer.Buffer {
-	h, err := buffer.Open(buffer.Config{Disk: disk.Folder(f.dir), Run: run.Number, Start: run.Start, Block: run.Block, Depth: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
+func (f *fed) open(fill api.Fill) *buffer.Buffer {
+	h, err := buffer.Open(buffer.Config{Disk: disk.Folder(f.dir), Fill: fill.Number, Start: fill.Start, Block: fill.Block, Depth: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
 	must(f, err)
 	return h
 }
@@ -62,7 +62,7 @@ func (f *fed) open(run api.Run) *buffer.Buffer {
 func (f *fed) restart() {
 	f.kill()
 	f.metrics = telemetry.NewSet()
-	f.Buffer, f.server = f.open(f.run), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
+	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
 	f.stopAt(0)
 	remote, err := link.Listen("127.0.0.1:0", boardKey)
 	must(f, err)
@@ -80,8 +80,8 @@ func (f *fed) restart() {
 }
 
 func (f *fed) stopAt(block uint64) {
-	f.run.StopBlock = block
-	f.server.Take([]api.Run{f.run}, []*buffer.Buffer{f.Buffer})
+	f.fill.StopBlock = block
+	f.server.Take([]api.Fill{f.fill}, []*buffer.Buffer{f.Buffer})
 }
 
 // read gives each record of a range to each, and returns the IDs that found no room.
@@ -107,10 +107,10 @@ func hello2(firstBoard, boards, lane, lanes uint16) []byte {
 }
 
 func mark2(run uint64, beamNs int64, id uint64) []byte {
-	return board.Encode(board.KindMark, board.Mark{BeamNs: beamNs, NextID: id, Run: run})
+	return board.Encode(board.KindMark, board.Mark{BeamNs: beamNs, NextID: id, Fill: run})
 }
 
-func packet(run uint32, startUnixNs int64, first, end uint64, boards ...uint16) []byte {
+func packet(fill ids.Fill, startUnixNs int64, first, end uint64, boards ...uint16) []byte {
 	var data []byte
 	var ends []uint32
 	for id := first; id < end; id++ {
@@ -119,14 +119,14 @@ func packet(run uint32, startUnixNs int64, first, end uint64, boards ...uint16) 
 		}
 		ends = append(ends, uint32(len(data)))
 	}
-	head := board.PacketHead{Range: ids.Range{First: first, End: end}, Run: run, StartUnixNs: startUnixNs}
+	head := board.PacketHead{Range: ids.Range{First: first, End: end}, Fill: fill, StartUnixNs: startUnixNs}
 	message := make([]byte, board.PacketBytes(len(ends), len(data)))
 	copy(head.Lay(message, ends), data)
 	return message
 }
 
 func (f *fed) packet(first, end uint64, boards ...uint16) []byte {
-	return packet(f.run.Number, f.run.Start.UnixNano(), first, end, boards...)
+	return packet(f.fill.Number, f.fill.Start.UnixNano(), first, end, boards...)
 }
 
 type feeder struct {
@@ -195,7 +195,7 @@ func (c *feeder) receive() *board.Refusal {
 
 func (c *feeder) await(want board.Status) {
 	c.Helper()
-	for c.welcome.Run == 0 || c.status != want {
+	for c.welcome.Fill == 0 || c.status != want {
 		if r := c.receive(); r != nil {
 			c.Fatalf("refused at %+v: %v", c.status, r)
 		}

@@ -19,13 +19,13 @@ const (
 	silentPatience = 30 * time.Second
 )
 
-// run carries one fill's data from its feeders to its buffer.
-type run struct {
-	api.Run
+// fill carries one fill's data from its feeders to its buffer.
+type fill struct {
+	api.Fill
 	buffer *buffer.Buffer
-	// onEnd tells the feeders that the run has ended, or is confirmed.
+	// onEnd tells the feeders that the fill has ended, or is confirmed.
 	onEnd  func()
-	stopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool) // or nil
+	stopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) // or nil
 	// heedMasks tells the merger which lanes are masked. It may be nil.
 	heedMasks func(*merger)
 
@@ -34,19 +34,19 @@ type run struct {
 	feeders   map[*lane]*session
 	stopBlock uint64
 	standing  standing
-	// now is how long the process has had this run, by the server's clock.
+	// now is how long the process has had this fill, by the server's clock.
 	now       time.Duration
 	moved     time.Duration // when the head last moved
 	fed       time.Duration // when a feeder was last connected
-	stopping  time.Duration // for how long the run has been due to end
+	stopping  time.Duration // for how long the fill has been due to end
 	confirmed bool          // it has been allowed to take a mark
-	closed    bool          // the run takes no more packets or marks
+	closed    bool          // the fill takes no more packets or marks
 	over      bool          // it is closed, and no feeder will be asked to resend any of it
 }
 
 // join makes a session the feeder of its lane. It returns the marks from which the feeder is to continue, and whether
 // earlier events may have been sent while nobody was listening.
-func (r *run) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
+func (r *fill) join(f *session) (l *lane, marks eventindex.Marks, gap bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	marks.Block, marks.Boundaries = r.Block, r.buffer.Boundaries(0)
@@ -86,7 +86,7 @@ func (f *session) yieldTo(newer *session) {
 }
 
 // sentTo is the ID after the highest that any lane of the same boards has sent.
-func (r *run) sentTo(l *lane) (id uint64) {
+func (r *fill) sentTo(l *lane) (id uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, sibling := range r.merger.lanes {
@@ -98,13 +98,13 @@ func (r *run) sentTo(l *lane) (id uint64) {
 }
 
 // reached is the ID after the newest packet of a lane.
-func (r *run) reached(l *lane) uint64 {
+func (r *fill) reached(l *lane) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return l.nextID
 }
 
-func (r *run) leave(l *lane, f *session) {
+func (r *fill) leave(l *lane, f *session) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.feeders[l] == f {
@@ -113,7 +113,7 @@ func (r *run) leave(l *lane, f *session) {
 }
 
 // add gives a packet to its lane, and takes over the packet's pin.
-func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
+func (r *fill) add(l *lane, f *session, packet *eventindex.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed || r.feeders[l] != f {
@@ -124,14 +124,14 @@ func (r *run) add(l *lane, f *session, packet *eventindex.Batch) {
 	r.imply(l)
 }
 
-func (r *run) imply(l *lane) {
+func (r *fill) imply(l *lane) {
 	if m, due := l.impliedMark(r.Block); due {
 		r.take(l, m)
 	}
 }
 
 // markBefore marks what a lane has, given the mark that is about to cover it and more.
-func (r *run) markBefore(l *lane, f *session, next mark) {
+func (r *fill) markBefore(l *lane, f *session, next mark) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if m, due := l.markBefore(next); due && !r.closed && r.feeders[l] == f {
@@ -142,7 +142,7 @@ func (r *run) markBefore(l *lane, f *session, next mark) {
 // clogged reports whether packets for which no mark can be implied hold half of an inbox of this size, or may leave no room
 // for one of so many bytes. A packet can need twice its size, since it never crosses the inbox's end. Packets that wait for
 // other lanes may hold the other half, so both kinds together must leave a third for the packets that they wait for.
-func (r *run) clogged(bytes, inbox int64) bool {
+func (r *fill) clogged(bytes, inbox int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var held int64
@@ -154,7 +154,7 @@ func (r *run) clogged(bytes, inbox int64) bool {
 	})
 }
 
-func (r *run) drop(l *lane, f *session, events ids.Range) {
+func (r *fill) drop(l *lane, f *session, events ids.Range) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed && r.feeders[l] == f {
@@ -162,7 +162,7 @@ func (r *run) drop(l *lane, f *session, events ids.Range) {
 	}
 }
 
-func (r *run) mark(l *lane, f *session, m mark) {
+func (r *fill) mark(l *lane, f *session, m mark) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed && r.feeders[l] == f {
@@ -170,28 +170,28 @@ func (r *run) mark(l *lane, f *session, m mark) {
 	}
 }
 
-func (r *run) take(l *lane, m mark) {
+func (r *fill) take(l *lane, m mark) {
 	m.arrived, m.backlog = r.now, r.buffer.Lag(m.beamNs) > r.buffer.Depth()/8
 	r.merger.mark(l, m)
 	r.advance(r.pressed())
 }
 
 // ahead reports whether a lane is to take no more until the others have caught up.
-func (r *run) ahead(l *lane) bool {
+func (r *fill) ahead(l *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(l.marks) > 0 && slices.ContainsFunc(r.merger.lanes, (*lane).ahead)
 }
 
 // makeWay drops or moves packets that are in the way of one lane's next. That lane's own are not, unless they wait for other lanes.
-func (r *run) makeWay(needy *lane) bool {
+func (r *fill) makeWay(needy *lane) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return l.dropEarlierDeal() || (l != needy || len(l.marks) > 0) && l.makeWay() })
 }
 
 // cramp notes that a lane has found no room. It reports whether some will come when the wait for the other lanes ends.
-func (r *run) cramp(l *lane) (hopeful bool) {
+func (r *fill) cramp(l *lane) (hopeful bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if hopeful = len(l.marks) > 0 && len(l.packets) > 0; hopeful {
@@ -203,13 +203,13 @@ func (r *run) cramp(l *lane) (hopeful bool) {
 // pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
 // board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
 // sending a backlog itself.
-func (r *run) pressed() bool {
+func (r *fill) pressed() bool {
 	return r.standing.Hurried || slices.ContainsFunc(r.merger.lanes, func(l *lane) bool {
 		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && r.now-r.moved >= r.merger.patience)
 	})
 }
 
-func (r *run) advance(pressed bool) {
+func (r *fill) advance(pressed bool) {
 	if !r.heedStop() || !pressed && slices.ContainsFunc(r.merger.lanes, func(l *lane) bool { return l.awaitedUntil > r.now }) {
 		return
 	}
@@ -235,7 +235,7 @@ func (r *run) advance(pressed bool) {
 // heedStop reports whether the run may take another mark. If the newest mark is the boundary of the stop's block, or of
 // a later block, it ends the fill there. It never goes back to a stop that it hears of late, since every marked event
 // must be decided.
-func (r *run) heedStop() (mayMark bool) {
+func (r *fill) heedStop() (mayMark bool) {
 	at := r.merger.head.BeamNs
 	if r.stopOf != nil {
 		stopBlock, mayMark := r.stopOf(r.Number, at)
@@ -253,7 +253,7 @@ func (r *run) heedStop() (mayMark bool) {
 	return true
 }
 
-func (r *run) close() {
+func (r *fill) close() {
 	r.closed = true
 	for _, l := range r.merger.lanes {
 		l.dropBelow(board.MaxID)
@@ -262,7 +262,7 @@ func (r *run) close() {
 }
 
 // refuseFeeders disconnects the run's feeders, so that they connect again to the run's new buffer.
-func (r *run) refuseFeeders() {
+func (r *fill) refuseFeeders() {
 	for _, f := range r.feeders {
 		f.cancel(board.Refuse(board.CodeOrder, "the marks ran ahead of the other readouts', so this one takes the run afresh"))
 	}
@@ -270,7 +270,7 @@ func (r *run) refuseFeeders() {
 
 // tick stops waiting for late feeders, and completes a stop that the feeders will never reach. It returns how long the
 // head has stood still, and the number of boards that are not waited for.
-func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
+func (r *fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -301,7 +301,7 @@ func (r *run) tick(elapsed time.Duration) (still time.Duration, silentBoards int
 	return r.now - r.moved, r.merger.silentBoards()
 }
 
-func (r *run) status() board.Status {
+func (r *fill) status() board.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	head, _ := r.buffer.Head()
@@ -319,13 +319,13 @@ func (r *run) status() board.Status {
 
 // isConfirmed reports whether feeders may be welcomed. A restarted readout first listens for newer orders, since its
 // disk may name a run that is long over, and a feeder could take that for the next.
-func (r *run) isConfirmed() bool {
+func (r *fill) isConfirmed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.confirmed || !r.closed && r.heedStop()
 }
 
-func (r *run) isClosed() bool {
+func (r *fill) isClosed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.closed

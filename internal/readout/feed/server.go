@@ -38,12 +38,12 @@ type Config struct {
 	Metrics *telemetry.Set
 	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
 	// the one at headNs. It may be nil.
-	StopOf func(fill uint32, headNs int64) (stopBlock uint64, mayMark bool)
+	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
-	MasksOf func(fill uint32) []api.MaskChange
+	MasksOf func(fill ids.Fill) []api.MaskChange
 }
 
-// Server speaks the board protocol, for all the runs that a readout takes.
+// Server speaks the board protocol, for all the fills that a readout takes.
 type Server struct {
 	Config
 	began time.Time
@@ -60,10 +60,10 @@ type Server struct {
 	populated chan struct{}
 
 	mu      sync.Mutex
-	runs    []*run // oldest first
+	fills   []*fill // oldest first
 	changed chan struct{}
 	rings   []*sharedRing
-	// attached lists the feeders of version 2 that could take a run.
+	// attached lists the feeders of version 2 that could take a fill.
 	attached []*session
 	// refusal is why a feeder's boards or ring were last refused.
 	refusal   error
@@ -124,30 +124,30 @@ func (s *Server) unfit(refusal error) error {
 	return refusal
 }
 
-// Take makes these the runs that feeders write to, oldest first, each with its
-// buffer. When it returns, nothing writes to any other. A run ends at its StopBlock, if
+// Take makes these the fills that feeders write to, oldest first, each with its
+// buffer. When it returns, nothing writes to any other. A fill ends at its StopBlock, if
 // set. An external run never goes back: if it is past that block, it ends at the next.
-func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
+func (s *Server) Take(orders []api.Fill, buffers []*buffer.Buffer) {
 	was, _ := s.current()
-	var runs []*run
+	var fills []*fill
 	for i, o := range orders {
-		r := s.newRun(o, buffers[i])
+		r := s.newFill(o, buffers[i])
 		if s.MasksOf != nil {
 			r.heedMasks = func(m *merger) { m.mask(s.MasksOf(o.Number), s.FirstBoard) }
 		}
-		if at := slices.IndexFunc(was, func(r *run) bool { return r.buffer == buffers[i] }); at >= 0 {
+		if at := slices.IndexFunc(was, func(r *fill) bool { return r.buffer == buffers[i] }); at >= 0 {
 			r = was[at]
 		}
 		r.mu.Lock()
 		r.stopBlock = max(r.stopBlock, o.StopBlock)
 		r.mu.Unlock()
-		runs = append(runs, r)
+		fills = append(fills, r)
 	}
 	for _, r := range was {
-		if !slices.Contains(runs, r) {
+		if !slices.Contains(fills, r) {
 			r.mu.Lock()
 			r.close()
-			if slices.ContainsFunc(orders, func(o api.Run) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
+			if slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
 				r.refuseFeeders()
 			} else {
 				r.over = !s.frozen.Load()
@@ -156,15 +156,15 @@ func (s *Server) Take(orders []api.Run, buffers []*buffer.Buffer) {
 		}
 	}
 	s.mu.Lock()
-	s.runs = runs
+	s.fills = fills
 	s.mu.Unlock()
 	s.announce()
 }
 
-func (s *Server) newRun(o api.Run, h *buffer.Buffer) *run {
+func (s *Server) newFill(o api.Fill, h *buffer.Buffer) *fill {
 	head, _ := h.Head()
 	resumed, _ := h.Resumed()
-	r := &run{Run: o, buffer: h, onEnd: s.announce, stopOf: s.StopOf, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
+	r := &fill{Fill: o, buffer: h, onEnd: s.announce, stopOf: s.StopOf, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
 	r.merger = merger{boards: s.Boards, patience: h.Depth() / 2, restarted: resumed || s.began.After(o.Start), head: head}
 	return r
 }
@@ -174,10 +174,10 @@ func (s *Server) newRun(o api.Run, h *buffer.Buffer) *run {
 func (s *Server) Freeze() { s.frozen.Store(true) }
 
 // current returns the runs, and a channel that closes when feeders have news to hear.
-func (s *Server) current() ([]*run, <-chan struct{}) {
+func (s *Server) current() ([]*fill, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.runs, s.changed
+	return s.fills, s.changed
 }
 
 func (s *Server) announce() {
@@ -217,8 +217,8 @@ func (s *Server) tick(elapsed time.Duration) {
 	s.sweepRings()
 	var longest time.Duration
 	var boards int
-	runs, _ := s.current()
-	for _, r := range runs {
+	fills, _ := s.current()
+	for _, r := range fills {
 		still, silent := r.tick(elapsed)
 		longest, boards = max(longest, still), max(boards, silent)
 	}
@@ -228,7 +228,7 @@ func (s *Server) tick(elapsed time.Duration) {
 
 // reserve finds room in the inbox for a lane, and returns no lease if there is none. It waits while room can come,
 // because a feeder that is catching up can send faster than any disk writes, and keeps the rest itself meanwhile.
-func (s *Server) reserve(ctx context.Context, of *run, l *lane, n int) ([]byte, *ring.Lease, error) {
+func (s *Server) reserve(ctx context.Context, of *fill, l *lane, n int) ([]byte, *ring.Lease, error) {
 	inbox, err := s.inbox()
 	if err != nil {
 		return nil, nil, err
@@ -239,10 +239,10 @@ func (s *Server) reserve(ctx context.Context, of *run, l *lane, n int) ([]byte, 
 		if room, lease := inbox.Reserve(n); lease != nil {
 			return room, lease, nil
 		}
-		runs, _ := s.current()
-		spilling := func() bool { return slices.ContainsFunc(runs, func(r *run) bool { return r.buffer.Spill() }) }
+		fills, _ := s.current()
+		spilling := func() bool { return slices.ContainsFunc(fills, func(r *fill) bool { return r.buffer.Spill() }) }
 		switch {
-		case inbox.Head() < lapEnd && slices.ContainsFunc(runs, func(r *run) bool { return r.makeWay(l) }):
+		case inbox.Head() < lapEnd && slices.ContainsFunc(fills, func(r *fill) bool { return r.makeWay(l) }):
 		case spilling() || of.cramp(l) || spilling() || arriving: // packets may have passed from the lane to the buffer meanwhile
 			if waited = true; !pace.Sleep(ctx, time.Millisecond) {
 				return nil, nil, ctx.Err()

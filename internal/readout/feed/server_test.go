@@ -23,7 +23,7 @@ func TestFragmentsInAnyOrderBecomeRecords(t *testing.T) {
 	f := startFed(t)
 	c := f.dial(hello)
 	c.await(board.Status{})
-	if want := (board.Welcome{Magic: [4]byte([]byte("KBRD")), Version: 1, Run: 3, FirstBoard: 4, Boards: 2, StartUnixNs: f.run.Start.UnixNano(), BlockNs: 1000}); c.welcome != want {
+	if want := (board.Welcome{Magic: [4]byte([]byte("KBRD")), Version: 1, Fill: 3, FirstBoard: 4, Boards: 2, StartUnixNs: f.fill.Start.UnixNano(), BlockNs: 1000}); c.welcome != want {
 		t.Errorf("welcome %+v", c.welcome)
 	}
 	c.send(markAt(0, 100), fragment(102, 5), fragment(104, 4), fragment(101, 4), fragment(102, 4), markAt(500, 103), markAt(500, 103),
@@ -183,14 +183,14 @@ func FuzzFeeder(f *testing.F) {
 	f.Add(slices.Concat(hello, markAt(0, 5), fragment(6, 5), whole(5), markAt(1000, 6), whole(7), markAt(1600, 8), endAt(2000, 9)), true)
 	f.Add(slices.Concat(hello2(4, 2, 0, 1), mark2(3, 0, 5), packet(3, 0, 5, 7, 4, 5), mark2(3, 1000, 6), mark2(3, 1500, 9)), false)
 	f.Fuzz(func(t *testing.T, data []byte, resumed bool) {
-		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Run: 3, Start: time.Now(), Block: 1000, Depth: time.Hour})
+		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 3, Start: time.Now(), Block: 1000, Depth: time.Hour})
 		must(t, err)
 		defer func() { must(t, h.Close()) }()
 		if resumed {
 			must(t, errors.Join(h.Mark(0, 5, nil, nil), h.Mark(1000, 6, nil, nil)))
 		}
 		s := NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 4096})
-		s.Take([]api.Run{{Number: 3, Start: time.Unix(0, 0), Block: 1000, External: true}}, []*buffer.Buffer{h})
+		s.Take([]api.Fill{{Number: 3, Period: api.Period{Start: time.Unix(0, 0), Block: 1000, External: true}}}, []*buffer.Buffer{h})
 		feeder, readout := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, feeder) }()
 		go func() { _, _ = feeder.Write(data); _ = feeder.Close() }()
@@ -255,7 +255,7 @@ func TestWhatAFeederSentBeforeItClosedIsTaken(t *testing.T) {
 // All readouts of the synthetic detector must end at the same ID.
 func TestASyntheticFillEndsAtItsNextBoundaryAfterAStopThatIsHeardLate(t *testing.T) {
 	f := startFed(t)
-	f.run.External = false
+	f.fill.External = false
 	f.restart()
 	d := f.newDriverWith(board.Encode(board.KindHello, []byte(board.Magic), uint32(2), board.Hello{FirstBoard: 4, Boards: 2, Lanes: 1, Flags: board.Synthetic}))
 	d.write(f.packet(0, 2, 4, 5), f.packet(2, 4, 4, 5), f.packet(4, 5, 4, 5))

@@ -166,7 +166,7 @@ func (f *session) leave() {
 	for _, st := range f.streams {
 		_ = st.checker.breakOff() // the connection is ending anyway
 		st.shelf.clear()
-		st.run.leave(st.lane, f)
+		st.fill.leave(st.lane, f)
 	}
 	if f.streams = nil; f.ring != nil {
 		f.detach(f.ring)

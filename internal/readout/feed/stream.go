@@ -19,10 +19,10 @@ const (
 	partBytes = 1 << 20
 )
 
-// stream is one connection's part in one run.
+// stream is one connection's part in one fill.
 type stream struct {
 	session  *session
-	run      *run
+	fill     *fill
 	lane     *lane
 	checker  checker
 	afterGap bool // events before its first may have been sent to nobody
@@ -31,8 +31,8 @@ type stream struct {
 	shelf    shelf  // guarded by the session's lock
 }
 
-func (f *session) newStream(r *run) *stream {
-	st := &stream{session: f, run: r, shelf: shelf{dir: f.Dir, used: &f.shelved}}
+func (f *session) newStream(r *fill) *stream {
+	st := &stream{session: f, fill: r, shelf: shelf{dir: f.Dir, used: &f.shelved}}
 	st.lane, st.checker.marks, st.afterGap = r.join(f)
 	if st.told, st.checker.resumed = r.status(), st.checker.marks.Head; f.hello.Lanes > 1 {
 		st.checker.shared = func() uint64 { return r.sentTo(st.lane) }
@@ -57,7 +57,7 @@ func (f *session) newStream(r *run) *stream {
 // so.
 func (f *session) streamOf(run uint64) *stream {
 	for _, st := range f.streams {
-		if uint64(st.run.Number) == run && !st.run.isClosed() {
+		if uint64(st.fill.Number) == run && !st.fill.isClosed() {
 			return st
 		}
 	}
@@ -65,7 +65,7 @@ func (f *session) streamOf(run uint64) *stream {
 }
 
 func (f *session) streamOfPacket(h *board.PacketHead) *stream {
-	if st := f.streamOf(uint64(h.Run)); st != nil && st.run.Start.UnixNano() == h.StartUnixNs {
+	if st := f.streamOf(uint64(h.Fill)); st != nil && st.fill.Start.UnixNano() == h.StartUnixNs {
 		return st
 	}
 	return nil
@@ -84,13 +84,13 @@ func (f *session) takeMark(run uint64, m mark) error {
 	if err := f.ctx.Err(); err != nil {
 		return err
 	}
-	lead := -st.run.buffer.Lag(m.beamNs)
+	lead := -st.fill.buffer.Lag(m.beamNs)
 	m.early = int64(lead) > st.checker.leapNs
 	err := st.checker.mark(m)
 	if doubted := st.checker.doubted; doubted != nil {
 		wait := doubtPeriod
 		if doubted.early { // a feeder whose ring lasts marks more often than this
-			wait = max(wait, min(lead, st.run.buffer.Depth()/2))
+			wait = max(wait, min(lead, st.fill.buffer.Depth()/2))
 		}
 		f.clock.after(wait, func() {
 			f.mu.Lock()
@@ -113,14 +113,14 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 	if f.ring == nil {
 		return
 	}
-	start := st.run.Start.UnixNano()
+	start := st.fill.Start.UnixNano()
 	covered := func(h *board.PacketHead) bool {
 		if h.StartUnixNs == start {
 			return h.First < below
 		} else if f.streamOfPacket(h) != nil { // starts are out of order if the clocks have been set back
-			return h.Run < st.run.Number && beamNs > 0
+			return h.Fill < st.fill.Number && beamNs > 0
 		}
-		return h.StartUnixNs < start || h.Run < st.run.Number
+		return h.StartUnixNs < start || h.Fill < st.fill.Number
 	}
 	for f.ctx.Err() == nil {
 		p := f.ring.next(covered, f.passOver)
@@ -128,8 +128,8 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 			break
 		}
 		of, fresh, err := f.check(&p.PacketHead)
-		if beamNs > 0 && (p.Run == st.run.Number) != (p.StartUnixNs == start) {
-			err = board.Refuse(board.CodeMalformed, "the packet of the events %v is of run %d with the start %d, but run %d has the start %d", p.Range, p.Run, p.StartUnixNs, st.run.Number, start)
+		if beamNs > 0 && (p.Fill == st.fill.Number) != (p.StartUnixNs == start) {
+			err = board.Refuse(board.CodeMalformed, "the packet of the events %v is of run %d with the start %d, but run %d has the start %d", p.Range, p.Fill, p.StartUnixNs, st.fill.Number, start)
 		}
 		if f.passOver(err); fresh {
 			f.ring.taken(p.lease, f.passOver)
@@ -139,7 +139,7 @@ func (f *session) readRing(st *stream, beamNs int64, below uint64) {
 		}
 	}
 	if st.checker.filled.id < below {
-		f.ring.starve(time.Now().Add(-st.run.buffer.Lag(beamNs)), st.run.buffer.Depth()/2)
+		f.ring.starve(time.Now().Add(-st.fill.buffer.Lag(beamNs)), st.fill.buffer.Depth()/2)
 	}
 }
 
@@ -153,7 +153,7 @@ func (f *session) check(h *board.PacketHead) (st *stream, fresh bool, err error)
 
 // add gives a packet to the run, which takes over the lease.
 func (st *stream) add(p board.Packet, lease *ring.Lease) {
-	st.run.add(st.lane, st.session, &eventindex.Batch{
+	st.fill.add(st.lane, st.session, &eventindex.Batch{
 		Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []eventindex.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}},
 	})
 }
@@ -192,11 +192,11 @@ func (st *stream) readPart(p board.Packet) error {
 	queued := len(st.shelf.packets) > 0
 	f.mu.Unlock()
 	read := func(room []byte) error { return st.readData(p, room) }
-	if !queued && !st.run.clogged(bytes, f.MemoryBytes) {
+	if !queued && !st.fill.clogged(bytes, f.MemoryBytes) {
 		if placed, err := st.place(p, read); placed || err != nil {
 			return err
 		}
-		if !st.run.clogged(bytes, f.MemoryBytes) { // other lanes may have filled the inbox since the first look
+		if !st.fill.clogged(bytes, f.MemoryBytes) { // other lanes may have filled the inbox since the first look
 			return st.pack(p, read)
 		}
 	}
@@ -207,11 +207,11 @@ func (st *stream) readPart(p board.Packet) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case st.run.isClosed() || st.shelf.put(p, st.run.buffer.SpillRoom()):
+	case st.fill.isClosed() || st.shelf.put(p, st.fill.buffer.SpillRoom()):
 	case len(st.shelf.packets) == 0:
 		return st.pack(p, func(room []byte) error { copy(room, p.Data); return nil })
 	default: // it may not overtake those
-		st.run.drop(st.lane, f, p.Range)
+		st.fill.drop(st.lane, f, p.Range)
 	}
 	return nil
 }
@@ -236,7 +236,7 @@ func cutPacket(p board.Packet) (first, rest board.Packet) {
 // readData reads a packet's data into its room in the inbox. A half-read packet blocks the whole inbox, so the time is
 // limited.
 func (st *stream) readData(p board.Packet, room []byte) error {
-	f, limit := st.session, st.run.buffer.Depth()/2
+	f, limit := st.session, st.fill.buffer.Depth()/2
 	defer f.clock.after(limit, func() { f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", limit)) })()
 	jumps := p.First != st.packedTo
 	p.Data, st.packedTo = room, p.End
@@ -250,14 +250,14 @@ func (st *stream) readData(p board.Packet, room []byte) error {
 func (f *session) ahead() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.ContainsFunc(f.streams, func(st *stream) bool { return st.run.ahead(st.lane) })
+	return slices.ContainsFunc(f.streams, func(st *stream) bool { return st.fill.ahead(st.lane) })
 }
 
 // pack puts a packet into the inbox, or drops it if there is no room.
 func (st *stream) pack(p board.Packet, write func(data []byte) error) error {
 	placed, err := st.place(p, write)
 	if !placed && err == nil {
-		st.run.drop(st.lane, st.session, p.Range)
+		st.fill.drop(st.lane, st.session, p.Range)
 	}
 	return err
 }
@@ -265,7 +265,7 @@ func (st *stream) pack(p board.Packet, write func(data []byte) error) error {
 // place puts a packet into the inbox, if there is room.
 func (st *stream) place(p board.Packet, write func(data []byte) error) (placed bool, err error) {
 	bytes := int(p.Offsets[p.Len()])
-	room, lease, err := st.session.reserve(st.session.ctx, st.run, st.lane, board.PacketBytes(int(p.Len()), bytes))
+	room, lease, err := st.session.reserve(st.session.ctx, st.fill, st.lane, board.PacketBytes(int(p.Len()), bytes))
 	if lease == nil {
 		return false, err
 	}
@@ -300,8 +300,8 @@ type covered struct {
 }
 
 func (c covered) pack(p board.Packet, write func(data []byte) error) error {
-	c.run.markBefore(c.lane, c.session, c.by)
-	for c.run.ahead(c.lane) && pace.Sleep(c.session.ctx, time.Millisecond) {
+	c.fill.markBefore(c.lane, c.session, c.by)
+	for c.fill.ahead(c.lane) && pace.Sleep(c.session.ctx, time.Millisecond) {
 	}
 	return c.stream.pack(p, write)
 }
@@ -309,7 +309,7 @@ func (c covered) pack(p board.Packet, write func(data []byte) error) error {
 // oversize makes dead time of an event that is too large to be kept.
 func (st *stream) oversize(id uint64, bytes int) {
 	st.session.tooLarge(id, bytes)
-	st.run.mu.Lock()
-	defer st.run.mu.Unlock()
+	st.fill.mu.Lock()
+	defer st.fill.mu.Unlock()
 	st.lane.oversize.Add(ids.One(id))
 }

@@ -11,12 +11,12 @@ import (
 )
 
 // version1 adapts the first protocol. There one connection serves all of a readout's boards
-// for one run, names no run in its messages, and sends single events in any order.
+// for one fill, names no fill in its messages, and sends single events in any order.
 type version1 struct {
 	*session
 	// These are guarded by the session's lock.
-	run      *run // nil until the welcome
-	finished bool // the readout has done with the run
+	fill     *fill // nil until the welcome
+	finished bool  // the readout has done with the fill
 	sorter   sorter
 }
 
@@ -57,7 +57,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 		if err != nil {
 			return err
 		}
-		return v.takeMark(uint64(v.run.Number), m)
+		return v.takeMark(uint64(v.fill.Number), m)
 	}
 	if err := checkFragmentBytes(bodyBytes); err != nil {
 		return err
@@ -76,7 +76,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	st := v.streamOf(uint64(v.run.Number))
+	st := v.streamOf(uint64(v.fill.Number))
 	if st == nil {
 		return nil
 	}
@@ -93,21 +93,21 @@ func (v *version1) cover(st *stream, from eventindex.Head, m mark) error {
 	return v.sorter.cover(from, m, covered{st, m})
 }
 
-// offer gives the connection the oldest run that has not ended, or else the newest, and then no other.
-func (v *version1) offer(runs []*run) ([]*run, error) {
+// offer gives the connection the oldest fill that has not ended, or else the newest, and then no other.
+func (v *version1) offer(fills []*fill) ([]*fill, error) {
 	switch {
 	case v.finished:
 		return nil, board.Refuse(board.CodeNoRun, "this readout has finished with the run")
-	case v.run != nil:
+	case v.fill != nil:
 		return nil, nil
-	case len(runs) == 0 || v.ctx.Err() != nil:
+	case len(fills) == 0 || v.ctx.Err() != nil:
 		return nil, board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")
 	}
-	v.run = runs[len(runs)-1]
-	if at := slices.IndexFunc(runs, func(r *run) bool { return !r.isClosed() }); at >= 0 {
-		v.run = runs[at]
+	v.fill = fills[len(fills)-1]
+	if at := slices.IndexFunc(fills, func(r *fill) bool { return !r.isClosed() }); at >= 0 {
+		v.fill = fills[at]
 	}
-	return []*run{v.run}, nil
+	return []*fill{v.fill}, nil
 }
 
 func (v *version1) welcome(st *stream) []byte {

@@ -27,9 +27,9 @@ func withPiped(t *testing.T, test func(p *piped)) { withSpill(t, 0, test) }
 
 func withSpill(t *testing.T, spillBytes int64, test func(p *piped)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fed{TB: t, run: api.Run{Number: 3, Start: time.Now(), Block: time.Hour, External: true}, metrics: telemetry.NewSet()}
+		f := &fed{TB: t, fill: api.Fill{Number: 3, Period: api.Period{Start: time.Now(), Block: time.Hour, External: true}}, metrics: telemetry.NewSet()}
 		var err error
-		f.Buffer, err = buffer.Open(buffer.Config{Disk: disktest.New(), Run: 3, Start: f.run.Start, Block: f.run.Block, Depth: 2 * time.Second, SpillBytes: spillBytes, Metrics: f.metrics})
+		f.Buffer, err = buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 3, Start: f.fill.Start, Block: f.fill.Block, Depth: 2 * time.Second, SpillBytes: spillBytes, Metrics: f.metrics})
 		must(t, err)
 		defer func() { must(t, f.Close()) }()
 		f.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: f.metrics})

@@ -46,7 +46,7 @@ func (w *window) next(covered func(*board.PacketHead) bool, passOver func(error)
 		w.fill(passOver)
 		at := -1
 		for i := range w.waiting {
-			if p := &w.waiting[i]; (at < 0 || inRunOrder(p, &w.waiting[at]) < 0) && covered(&p.PacketHead) {
+			if p := &w.waiting[i]; (at < 0 || inFillOrder(p, &w.waiting[at]) < 0) && covered(&p.PacketHead) {
 				at = i
 			}
 		}
@@ -62,7 +62,7 @@ func (w *window) next(covered func(*board.PacketHead) bool, passOver func(error)
 	}
 }
 
-func inRunOrder(a, b *ringPacket) int {
+func inFillOrder(a, b *ringPacket) int {
 	return cmp.Or(cmp.Compare(a.StartUnixNs, b.StartUnixNs), cmp.Compare(a.First, b.First))
 }
 
@@ -94,7 +94,7 @@ func checkLabel(p *board.Packet) error {
 		}
 		after, _ := slices.BinarySearch(p.Offsets, uint32(from)+1)
 		id, of := le.Uint64(p.Data[to-event.TailBytes:]), int(le.Uint16(p.Data[from+2:]))
-		return id != p.First+uint64(after-1) && event.Index(p.Data, from, to, p.Run, id, of, make([]uint32, 1))
+		return id != p.First+uint64(after-1) && event.Index(p.Data, from, to, uint32(p.Fill), id, of, make([]uint32, 1))
 	}
 	var wrong bool
 	err := ring.Guard(func() {
@@ -147,7 +147,7 @@ func (w *window) freeStrays(stray func(ringPacket) bool, passOver func(error)) (
 		if !stray(p) {
 			return false
 		}
-		passOver(board.Refuse(board.CodeOrder, "no mark covers the packet of the events %v of run %d, with the start %d", p.Range, p.Run, p.StartUnixNs))
+		passOver(board.Refuse(board.CodeOrder, "no mark covers the packet of the events %v of run %d, with the start %d", p.Range, p.Fill, p.StartUnixNs))
 		p.lease.Unpin()
 		found = true
 		return true

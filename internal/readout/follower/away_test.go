@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch/host"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
-func ordersFor(fill uint32) api.Orders {
-	run := api.Run{Number: fill, Block: time.Second}
-	return api.Orders{Version: uint64(fill), Run: &run, Open: []api.OpenRun{{Run: run}}}
+func ordersFor(fill ids.Fill) api.Orders {
+	ordered := api.Fill{Number: fill, Period: api.Period{Block: time.Second}}
+	return api.Orders{Version: uint64(fill), Fill: &ordered, Open: []api.OpenFill{{Fill: ordered}}}
 }
 
 func TestAReadoutWithOldOrdersWaitsForTheNewerOnesThatItsCallerHas(t *testing.T) {
 	start, old, newer := time.Unix(1000, 0), ordersFor(1), ordersFor(2)
-	f := follower.New(start, follower.Config{Buffer: 2 * time.Second}, follower.State{Orders: old, Fills: []follower.Fill{{Run: *old.Run}}})
+	f := follower.New(start, follower.Config{Buffer: 2 * time.Second}, follower.State{Orders: old, Fills: []follower.Fill{{Fill: *old.Fill}}})
 	f.Answer(start, &wire.Call{Claim: wire.Claim{Standing: wire.Unstaffed}, Informed: true, Epoch: newer.Epoch()})
 	if _, mayMark := f.StopOf(start, 1, 0); mayMark {
 		t.Error("it goes on with a fill that is over")

@@ -50,7 +50,7 @@ func (f *Follower) keepClock(fill *Fill, c *beamClock) {
 
 // beamTime is a fill's beam time by the clock, given the dispatcher's reading if there is one, and the readout's newest mark.
 func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading, headNs int64) api.ClockReading {
-	id := wire.FillIDOf(&fill.Run)
+	id := wire.FillIDOf(&fill.Fill)
 	if f.clocks[id] == nil {
 		maps.DeleteFunc(f.clocks, func(id wire.FillID, _ *beamClock) bool { return f.state.fill(id.Number) == nil })
 		f.clocks[id] = f.newClock(now, fill)

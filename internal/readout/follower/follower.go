@@ -26,13 +26,13 @@ const StepEvery = 50 * time.Millisecond
 type Buffers interface {
 	// Progress reports how far the fill has got on this readout, and whether its buffer is open. It lists at most count
 	// block boundaries, starting at fromBlock. With a count of 0 it gives only the newest mark.
-	Progress(fill uint32, fromBlock uint64, count int) (p wire.FillProgress, open bool)
+	Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.FillProgress, open bool)
 	// RecalledBoundaries is the first ID of each block whose boundary an earlier process had saved.
-	RecalledBoundaries(fill uint32) []uint64
+	RecalledBoundaries(fill ids.Fill) []uint64
 	// Free takes the IDs that are released, and those that are given up as dead time.
-	Free(fill uint32, released, givenUp ids.Set)
+	Free(fill ids.Fill, released, givenUp ids.Set)
 	// HoldSpill pauses the fill's spill for a moment.
-	HoldSpill(fill uint32)
+	HoldSpill(fill ids.Fill)
 }
 
 // Config describes a readout and its site.
@@ -66,21 +66,21 @@ type Follower struct {
 	hold      hold
 	told      map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
-	unrecalled map[wire.FillID]api.OpenRun
+	unrecalled map[wire.FillID]api.OpenFill
 	clocks     map[wire.FillID]*beamClock
 }
 
 // WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
 type WrongHead struct {
-	Fill   uint32
+	Fill   ids.Fill
 	NextID uint64
 }
 
 // New resumes a readout from the state on its disk, which may be old or empty.
 func New(now time.Time, c Config, state State) *Follower {
-	unrecalled := map[wire.FillID]api.OpenRun{}
+	unrecalled := map[wire.FillID]api.OpenFill{}
 	for _, open := range state.Orders.Open {
-		unrecalled[wire.FillIDOf(&open.Run)] = open
+		unrecalled[wire.FillIDOf(&open.Fill)] = open
 	}
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
@@ -163,7 +163,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	}
 	for i := range call.Fills {
 		about := &call.Fills[i]
-		if fill := f.state.fill(about.Number); fill == nil || wire.FillIDOf(&fill.Run) != about.FillID {
+		if fill := f.state.fill(about.Number); fill == nil || wire.FillIDOf(&fill.Fill) != about.FillID {
 			continue
 		}
 		f.recallTold(now, about.FillID)
@@ -213,10 +213,10 @@ type Health struct {
 
 // Health tells how this readout is doing.
 func (f *Follower) Health(now time.Time) Health {
-	return Health{Uncalled: now.Sub(f.calledAt), Unsaved: f.unsaved, OrdersRefused: f.refused, KnowsNoFill: f.state.Orders.Run == nil}
+	return Health{Uncalled: now.Sub(f.calledAt), Unsaved: f.unsaved, OrdersRefused: f.refused, KnowsNoFill: f.state.Orders.Fill == nil}
 }
 
-func (f *Follower) edit(number uint32, change func(*Fill)) {
+func (f *Follower) edit(number ids.Fill, change func(*Fill)) {
 	f.state.Fills = slices.Clone(f.state.Fills)
 	change(f.state.fill(number))
 	f.edits++

@@ -10,7 +10,7 @@ import (
 
 // Fence says whether a grant may be answered from the buffer, given whether its events have arrived. Grants past the
 // fill's end are refused, so a dispatcher that missed the stop gets no results there.
-func (s *State) Fence(fill uint32, events ids.Range, arrived bool) wire.Answer {
+func (s *State) Fence(fill ids.Fill, events ids.Range, arrived bool) wire.Answer {
 	switch open := s.fill(fill); {
 	case s.Orders.Finished(fill):
 		return wire.Deposed
@@ -26,16 +26,16 @@ type Releases struct {
 }
 
 // Take calls free with a grant's release, unless another grant has brought it or a newer one.
-func (r *Releases) Take(g *wire.Grant, free func(fill uint32, released, givenUp ids.Set)) error {
+func (r *Releases) Take(g *wire.Grant, free func(fill ids.Fill, released, givenUp ids.Set)) error {
 	last := r.last.Load()
-	if g.Release.Serial == 0 || last != nil && last.Run == g.Run && last.Term == g.Term && last.Serial >= g.Release.Serial {
+	if g.Release.Serial == 0 || last != nil && last.Fill == g.Fill && last.Term == g.Term && last.Serial >= g.Release.Serial {
 		return nil
 	}
-	r.last.Store(&wire.ReleaseID{Run: g.Run, Term: g.Term, Serial: g.Release.Serial})
+	r.last.Store(&wire.ReleaseID{Fill: g.Fill, Term: g.Term, Serial: g.Release.Serial})
 	released, givenUp, err := g.Release.Decode()
 	if err != nil {
 		return errors.Join(wire.ErrMalformed, err)
 	}
-	free(g.Run, released, givenUp)
+	free(g.Fill, released, givenUp)
 	return nil
 }

@@ -3,6 +3,7 @@ package follower
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -18,7 +19,7 @@ type hold struct {
 
 // of is the block at whose start a fill is held, or 0.
 func (h hold) of(fill *Fill) uint64 {
-	if h.fill != wire.FillIDOf(&fill.Run) {
+	if h.fill != wire.FillIDOf(&fill.Fill) {
 		return 0
 	}
 	return h.block
@@ -35,7 +36,7 @@ func (f *Follower) holdAt(id wire.FillID, block uint64) {
 
 // StopOf returns the block at whose start a fill is to end, or 0, and whether a mark may be taken after the one at headNs.
 // It must be asked before each mark.
-func (f *Follower) StopOf(now time.Time, number uint32, headNs int64) (stopBlock uint64, mayMark bool) {
+func (f *Follower) StopOf(now time.Time, number ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
 	f.wake(now)
 	fill := f.state.fill(number)
 	if fill == nil {

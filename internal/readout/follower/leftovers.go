@@ -9,7 +9,7 @@ import (
 
 // Leftovers lists the fills that have ended in the ledger, and that this readout still holds. The readout names them in
 // its heartbeats, and control then lists them in Orders.Late.
-func (s *State) Leftovers() (fills []uint32) {
+func (s *State) Leftovers() (fills []ids.Fill) {
 	for _, fill := range s.Fills {
 		if s.Orders.Epoch().Over(fill.Number) {
 			fills = append(fills, fill.Number)
@@ -90,7 +90,7 @@ func (f *Follower) ranAhead(late *api.LateFill) bool {
 // makeRoom gives up the events of a leftover fill that the spill has not taken, once a newer fill is open. The leftover
 // is built only after that newer fill, whose whole events need the memory now. The events given up are recorded as dead
 // time when the leftover is built.
-func (f *Follower) makeRoom(number uint32) {
+func (f *Follower) makeRoom(number ids.Fill) {
 	if own, _ := f.Buffers.Progress(number, 0, 1); len(f.state.Orders.Open) > 0 && own.Load.Age > f.Buffer*3/4 {
 		f.Buffers.Free(number, nil, ids.Of(ids.Range{First: own.Load.Oldest, End: own.NextID}))
 	}

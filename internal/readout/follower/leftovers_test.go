@@ -12,19 +12,19 @@ import (
 // unreleased is a buffer with a hundred events that have no result.
 type unreleased struct{}
 
-func (unreleased) Free(uint32, ids.Set, ids.Set)      {}
-func (unreleased) RecalledBoundaries(uint32) []uint64 { return nil }
-func (unreleased) HoldSpill(uint32)                   {}
-func (unreleased) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
+func (unreleased) Free(ids.Fill, ids.Set, ids.Set)      {}
+func (unreleased) RecalledBoundaries(ids.Fill) []uint64 { return nil }
+func (unreleased) HoldSpill(ids.Fill)                   {}
+func (unreleased) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true
 }
 
 func TestAFillThatARecoveryHasLostIsLetGo(t *testing.T) {
-	run := api.Run{Number: 2, Start: time.Now(), Block: time.Second}
-	f := New(run.Start, Config{Buffer: 2 * time.Second, Buffers: unreleased{}}, State{})
-	f.Obey(api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
-	for i, lost := range [][]uint32{nil, {2}} {
-		f.Obey(api.Orders{Version: uint64(2 + i), Run: &run, Lost: lost})
+	fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: unreleased{}}, State{})
+	f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
+	for i, lost := range [][]ids.Fill{nil, {2}} {
+		f.Obey(api.Orders{Version: uint64(2 + i), Fill: &fill, Lost: lost})
 		if state, _ := f.State(); len(state.Fills)+len(lost) != 1 {
 			t.Errorf("with the fills %v lost, it holds %+v", lost, state.Fills)
 		}
@@ -34,16 +34,16 @@ func TestAFillThatARecoveryHasLostIsLetGo(t *testing.T) {
 // pastTheEnd is a buffer whose second boundary is at ID 100.
 type pastTheEnd struct{ unreleased }
 
-func (pastTheEnd) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
+func (pastTheEnd) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, BeamNs: int64(time.Second), Ended: true, Boundaries: []uint64{0, 100}}, true
 }
 
 func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 	for _, atBoundary := range []bool{false, true} {
-		run := api.Run{Number: 2, Start: time.Now(), Block: time.Second}
-		f := New(run.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
-		f.Obey(api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
-		f.Obey(api.Orders{Version: 2, Run: &run, Late: []api.LateFill{{OpenRun: api.OpenRun{Run: run}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
+		fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+		f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
+		f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
+		f.Obey(api.Orders{Version: 2, Fill: &fill, Late: []api.LateFill{{OpenFill: api.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
 		if state, _ := f.State(); (len(state.Fills) == 0) != atBoundary {
 			t.Errorf("the fill ended at a boundary: %v; the readout holds %+v", atBoundary, state.Fills)
 		}
@@ -52,10 +52,10 @@ func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 
 func TestAReadoutWhoseEndWasOutvotedLeavesNothingToBuild(t *testing.T) {
 	for outvoted := range 2 {
-		run := api.Run{Number: 2, Start: time.Now(), Block: time.Second}
-		f := New(run.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
-		f.Obey(api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}})
-		f.Obey(api.Orders{Version: 2, Run: &run, Late: []api.LateFill{{OpenRun: api.OpenRun{Run: run}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
+		fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+		f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
+		f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
+		f.Obey(api.Orders{Version: 2, Fill: &fill, Late: []api.LateFill{{OpenFill: api.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
 		if state, _ := f.State(); len(state.Fills) != outvoted {
 			t.Errorf("readout %d was outvoted, and readout 0 holds %+v", outvoted, state.Fills)
 		}

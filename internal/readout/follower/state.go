@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/api"
 )
 
@@ -21,14 +22,14 @@ type State struct {
 
 // Fill is a fill that a readout takes.
 type Fill struct {
-	// Run's StopBlock is the block at whose start the fill is to end here, or 0.
-	api.Run
+	// Fill's StopBlock is the block at whose start the fill is to end here, or 0.
+	api.Fill
 	// End is set once the fill has ended here. No ID from it on is served.
 	End    *uint64 `json:"end,omitempty"`
 	Dating Dating  `json:"dating,omitzero"`
 }
 
-func (s *State) fill(number uint32) *Fill {
+func (s *State) fill(number ids.Fill) *Fill {
 	if i := slices.IndexFunc(s.Fills, func(f Fill) bool { return f.Number == number }); i >= 0 {
 		return &s.Fills[i]
 	}
@@ -64,7 +65,7 @@ func (f *Follower) adopt(orders *api.Orders) {
 	}
 	fills := slices.DeleteFunc(slices.Clone(f.state.Fills), func(held Fill) bool { return !orders.Epoch().Over(held.Number) })
 	for _, open := range orders.Open {
-		fill := Fill{Run: open.Run}
+		fill := Fill{Fill: open.Fill}
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
 			fill.StopBlock, fill.End, fill.Dating = old.StopBlock, old.End, old.Dating
@@ -79,7 +80,7 @@ func (f *Follower) adopt(orders *api.Orders) {
 // stopAt raises the block at whose start a fill is to end. If the marks are already past that block, the fill ends at
 // their next boundary. The dispatcher hears of that, and has the other readouts go on to the same boundary if they
 // still can.
-func (f *Follower) stopAt(number uint32, block uint64) {
+func (f *Follower) stopAt(number ids.Fill, block uint64) {
 	fill := f.state.fill(number)
 	if block <= fill.StopBlock {
 		return

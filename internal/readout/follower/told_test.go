@@ -18,20 +18,20 @@ type restarted struct {
 	nextID uint64
 }
 
-func (*restarted) RecalledBoundaries(uint32) []uint64 { return []uint64{0, 100} }
-func (b *restarted) Progress(uint32, uint64, int) (wire.FillProgress, bool) {
+func (*restarted) RecalledBoundaries(ids.Fill) []uint64 { return []uint64{0, 100} }
+func (b *restarted) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: b.nextID, BeamNs: int64(b.nextID) * 1e7, Released: ids.Of(ids.Range{End: 110}), Load: wire.Load{Recalled: 120}}, true
 }
 
 // afterRestart starts a readout at 1.5 s, and gives it a mask that was due at an ID. ask moves its marks on and makes a call.
 func afterRestart(due uint64) (ask func(nextID uint64, about wire.FillCall) []wire.Missed) {
-	run, b := api.Run{Number: 1, Start: time.Unix(1e9, 0), Block: time.Second}, &restarted{}
-	now := run.Start.Add(1500 * time.Millisecond)
-	saved := api.Orders{Version: 1, Run: &run, Open: []api.OpenRun{{Run: run}}}
-	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: saved, Fills: []Fill{{Run: run}}})
-	f.Obey(api.Orders{Version: 2, Run: &run, Open: []api.OpenRun{{Run: run, Schedule: api.Schedule{Masks: []api.MaskChange{{FromID: due, Boards: parcel.SetOf(1)}}}}}})
+	fill, b := api.Fill{Number: 1, Period: api.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
+	now := fill.Start.Add(1500 * time.Millisecond)
+	saved := api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}}
+	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: saved, Fills: []Fill{{Fill: fill}}})
+	f.Obey(api.Orders{Version: 2, Fill: &fill, Open: []api.OpenFill{{Fill: fill, Schedule: api.Schedule{Masks: []api.MaskChange{{FromID: due, Boards: parcel.SetOf(1)}}}}}})
 	return func(nextID uint64, about wire.FillCall) []wire.Missed {
-		b.nextID, about.FillID = nextID, wire.FillIDOf(&run)
+		b.nextID, about.FillID = nextID, wire.FillIDOf(&fill)
 		return f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}}).Fills[0].Missed
 	}
 }

@@ -40,5 +40,5 @@ func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool)
 			}
 		}
 	}
-	return parcel.Outcome{}, false, fmt.Errorf("judging processes keep dying on event %d of run %d, with no algorithm to blame", b.IDs[0], b.Run)
+	return parcel.Outcome{}, false, fmt.Errorf("judging processes keep dying on event %d of run %d, with no algorithm to blame", b.IDs[0], b.Fill)
 }

@@ -255,7 +255,7 @@ func (c *child) work(s *slot) (reply byte) {
 
 // view makes entry i the current event.
 func (c *child) view(s *slot, i uint32) *event.Event {
-	c.event = event.Event{Run: s.run, ID: s.entries[i].id, Data: c.arena.Bytes, Offsets: c.arena.Offsets(s.offsetsAt+4*s.boards*int(i), s.boards)}
+	c.event = event.Event{Fill: uint32(s.fill), ID: s.entries[i].id, Data: c.arena.Bytes, Offsets: c.arena.Offsets(s.offsetsAt+4*s.boards*int(i), s.boards)}
 	return &c.event
 }
 
@@ -301,7 +301,7 @@ func (c *child) judge(ev *evaluator, s *slot, r *result) (judged *menu.Result) {
 	}
 	if judged.Reason == parcel.Debug && !c.quiet {
 		if c.panics++; c.panics <= loggedPanics {
-			slog.Warn("event goes to debug", "run", s.run, "id", c.event.ID, "cause", ev.Failure())
+			slog.Warn("event goes to debug", "run", s.fill, "id", c.event.ID, "cause", ev.Failure())
 		}
 	}
 	return judged

@@ -24,10 +24,10 @@ const (
 // Case is a stored event to be judged in full.
 type Case struct {
 	parcel.Stored
-	Run     uint32
+	Fill    ids.Fill
 	Menu    *menu.Menu
 	Setting parcel.Setting
-	// Boards is the number in the run's detector.
+	// Boards is the number in the fill's detector.
 	Boards int
 	// Suspect sends the event straight to a child of its own.
 	Suspect bool
@@ -41,7 +41,7 @@ type Case struct {
 // field lists those that are missing.
 type Judged struct {
 	parcel.Verdict
-	Run   uint32
+	Fill  ids.Fill
 	Menu  *menu.Menu
 	Bytes int // of the event
 	// Fatal means that an algorithm killed or hung a child that had done nothing else.
@@ -136,10 +136,10 @@ func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error)
 	}
 	err := produce(func(next Case) error {
 		if len(next.Data) > event.MaxEventBytes {
-			return fmt.Errorf("event %d of run %d has %d bytes, more than any event may", next.ID, next.Run, len(next.Data))
+			return fmt.Errorf("event %d of run %d has %d bytes, more than any event may", next.ID, next.Fill, len(next.Data))
 		}
 		if next.Boards < 1 || 4*next.Boards > tableBytes {
-			return fmt.Errorf("event %d of run %d is of a detector with %d boards, which none can have", next.ID, next.Run, next.Boards)
+			return fmt.Errorf("event %d of run %d is of a detector with %d boards, which none can have", next.ID, next.Fill, next.Boards)
 		}
 		if !p.chunks[p.next].takes(&next) {
 			if err := advance(); err != nil {
@@ -166,7 +166,7 @@ func (p *Pipeline) Waiting() bool { return p.waiting.Load() }
 func (c *chunk) takes(next *Case) bool {
 	n := len(c.IDs)
 	return n == 0 || n < ChunkEvents && 4*c.Boards*(n+1) <= tableBytes && c.end < c.OffsetsAt+tableBytes+chunkFill &&
-		c.Run == next.Run && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Menu.Instances(next.Failing)
+		c.Fill == next.Fill && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Menu.Instances(next.Failing)
 }
 
 func (p *Pipeline) load(c *chunk, next *Case) {
@@ -174,14 +174,14 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 	to := from + copy(arena.Bytes[from:], next.Data)
 	c.end = (to + 7) &^ 7
 	offsets := arena.Offsets(c.OffsetsAt+4*next.Boards*len(c.IDs), next.Boards)
-	event.Index(arena.Bytes, from, to, next.Run, next.ID, 0, offsets)
+	event.Index(arena.Bytes, from, to, uint32(next.Fill), next.ID, 0, offsets)
 	missing := next.Setting.Mask(offsets)
-	c.Run, c.Menu, c.Setting, c.Boards = next.Run, next.Menu, next.Setting, next.Boards
+	c.Fill, c.Menu, c.Setting, c.Boards = next.Fill, next.Menu, next.Setting, next.Boards
 	if c.fatal = next.Menu.Instances(next.Failing); next.paper != 0 {
 		c.papers = append(c.papers, next.paper)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
-	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Run: next.Run, Menu: next.Menu, Bytes: len(next.Data)})
+	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data)})
 }
 
 func (p *Pipeline) send(ctx context.Context, c *chunk) {

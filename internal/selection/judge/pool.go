@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -53,8 +54,8 @@ type PoolConfig struct {
 type Batch struct {
 	Menu    *menu.Menu
 	Setting parcel.Setting
-	Run     uint32
-	// Boards is the number in the run's detector.
+	Fill    ids.Fill
+	// Boards is the number in the fill's detector.
 	Boards int
 	// Partly says that some offsets are [event.Unfetched]. An event that stage one does not reject from that part must
 	// be built whole and judged again.

@@ -74,7 +74,7 @@ func newRig(t testing.TB, config PoolConfig) *rig {
 
 // load fills the arena from its start, with IDs from 0.
 func (r *rig) load(events ...toy) Batch {
-	arena, b := r.config.Arena, Batch{Menu: r.menu, Run: testRun, Setting: testSetting, Boards: menutest.Boards, Full: true}
+	arena, b := r.config.Arena, Batch{Menu: r.menu, Fill: testRun, Setting: testSetting, Boards: menutest.Boards, Full: true}
 	at := 4 * menutest.Boards * len(events)
 	for id, e := range events {
 		end := at + copy(arena.Bytes[at:], e.Bytes(testRun, uint64(id)))

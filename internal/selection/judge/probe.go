@@ -37,7 +37,7 @@ func (p *Pool) offerProbe(b Batch) {
 	}
 	arena := p.config.Arena
 	e := event.Event{Data: arena.Bytes, Offsets: arena.Offsets(b.OffsetsAt, b.Boards)}
-	p.probes.next <- probe{Batch{Menu: b.Menu, Setting: b.Setting, Run: b.Run, Boards: b.Boards, IDs: []uint64{b.IDs[0]}}, e.AppendTo(nil)}
+	p.probes.next <- probe{Batch{Menu: b.Menu, Setting: b.Setting, Fill: b.Fill, Boards: b.Boards, IDs: []uint64{b.IDs[0]}}, e.AppendTo(nil)}
 }
 
 // runProbes runs until the pool closes. The longer suspects keep coming, the fewer it tries.
@@ -69,7 +69,7 @@ func (p *Pool) try(next probe) error {
 		return err
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
-	event.Index(arena.Bytes, table, end, next.Run, next.IDs[0], 0, arena.Offsets(0, next.Boards))
+	event.Index(arena.Bytes, table, end, uint32(next.Fill), next.IDs[0], 0, arena.Offsets(0, next.Boards))
 	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

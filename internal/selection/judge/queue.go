@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -103,7 +104,7 @@ func (q *queue) ready(w *worker, reply byte) {
 
 // died records a child's death. It gives the result r to the event that the child was judging, if any, and returns that
 // event.
-func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
+func (q *queue) died(w *worker, r result) (fill ids.Fill, id uint64, blamed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.idle, w.dead = without(q.idle, w), true
@@ -113,7 +114,7 @@ func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 				stateful.Store(j.batch.Menu.Algorithms[r.culprit].Name, true)
 			}
 		} else if !j.left {
-			run = j.slot.run
+			fill = j.slot.fill
 			if id, blamed = j.slot.finishFor(w.number, r); !blamed && r.death != frozen {
 				j.deaths++
 			}
@@ -124,7 +125,7 @@ func (q *queue) died(w *worker, r result) (run uint32, id uint64, blamed bool) {
 		q.release(w)
 	}
 	q.assign()
-	return run, id, blamed
+	return fill, id, blamed
 }
 
 func (q *queue) release(w *worker) {

@@ -26,7 +26,7 @@ func TestReplayIsolatesAndKeepsOrder(t *testing.T) {
 	var cases []Case
 	for id, e := range events {
 		stored := parcel.Stored{ID: uint64(id), Data: e.Bytes(testRun, uint64(id))}
-		cases = append(cases, Case{Stored: stored, Run: testRun, Menu: m, Setting: testSetting, Boards: menutest.Boards})
+		cases = append(cases, Case{Stored: stored, Fill: testRun, Menu: m, Setting: testSetting, Boards: menutest.Boards})
 	}
 	const hard = menutest.Hard
 	want[33] = parcel.Outcome{Reason: parcel.Debug, Failed: hard.Union(menutest.Soft)}

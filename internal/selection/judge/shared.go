@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -72,7 +73,7 @@ type slot struct {
 	next      atomic.Uint32 // a hint: every entry below it is claimed
 	count     uint32
 	task      task
-	run       uint32
+	fill      ids.Fill
 	boards    int
 	level     int
 	early     bool
@@ -137,7 +138,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.costs.clear(b.Menu)
 	copy(s.papers[:], b.papers)
 	s.next.Store(0)
-	s.count, s.task, s.run, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Run, b.Boards, b.OffsetsAt
+	s.count, s.task, s.fill, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Fill, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
 	s.alone, s.uncheckedBytes, s.placesBytes = b.alone, copy(s.unchecked[:], b.unchecked), copy(s.places[:], b.places)
 	s.briefCount = copy(s.briefs[:], b.briefs)

@@ -112,8 +112,8 @@ func (p *Pool) serve(w *worker) {
 	} else {
 		w.differences = 0
 	}
-	if run, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
-		slog.Warn("an event killed or held up its judging process", "run", run, "id", id, "exit", exit)
+	if fill, id, blamed := p.queue.died(w, r); blamed && r.death != frozen && !p.config.Quiet {
+		slog.Warn("an event killed or held up its judging process", "run", fill, "id", id, "exit", exit)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -227,12 +228,12 @@ func (ev *Evaluator) try(line, stage int, passing *[]int) {
 
 func (ev *Evaluator) samples(line int) bool {
 	l := &ev.lines[line]
-	return l.sample.keeps(ev.event.Run, ev.event.ID, l.oneIn)
+	return l.sample.keeps(ids.Fill(ev.event.Fill), ev.event.ID, l.oneIn)
 }
 
 func (ev *Evaluator) keeps(r *route, level int) bool {
 	return slices.ContainsFunc(r.streams, func(s int) bool {
-		return ev.prescales[s].keeps(ev.event.Run, ev.event.ID, ev.menu.Prescale(s, level))
+		return ev.prescales[s].keeps(ids.Fill(ev.event.Fill), ev.event.ID, ev.menu.Prescale(s, level))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -80,8 +81,8 @@ func TestAlgorithmsRunOnlyWhenNeededAndOnce(t *testing.T) {
 }
 
 // survivors is the IDs below n that are parked, if all hold the same particles.
-func survivors(ev *menu.Evaluator, run uint32, n uint64, level int, pt ...float64) (parked []uint64) {
-	e := toy{Pt: pt}.View(run, 0)
+func survivors(ev *menu.Evaluator, fill ids.Fill, n uint64, level int, pt ...float64) (parked []uint64) {
+	e := toy{Pt: pt}.View(fill, 0)
 	for e.ID = range n {
 		if ev.StageOne(e, parcel.Setting{Level: level}).Reason == parcel.Parked {
 			parked = append(parked, e.ID)

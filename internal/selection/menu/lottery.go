@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // lottery keeps one event in N, chosen by a hash of the event's identity and of the name of the line or stream. Replay
@@ -17,11 +19,11 @@ func newLottery(kind, name string) lottery {
 
 // keeps reports whether the hash lies in the lowest nth of its range. So what
 // is kept at one factor is also kept at every smaller one.
-func (l lottery) keeps(run uint32, id, n uint64) bool {
+func (l lottery) keeps(fill ids.Fill, id, n uint64) bool {
 	if n == 1 {
 		return true
 	}
-	nth, _ := bits.Mul64(mix(mix(uint64(l)+uint64(run))+id*0x9e3779b97f4a7c15), n)
+	nth, _ := bits.Mul64(mix(mix(uint64(l)+uint64(fill))+id*0x9e3779b97f4a7c15), n)
 	return nth == 0
 }
 

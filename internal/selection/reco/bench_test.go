@@ -46,14 +46,14 @@ func coldEvents(b *testing.B, s sample, collisions []int) []event.Event {
 	arena := memory.Bytes
 	data, events := arena[:0], make([]event.Event, len(collisions))
 	for i := range events {
-		events[i] = event.Event{Run: 1, ID: uint64(i), Data: arena, Offsets: make([]uint32, boards)}
+		events[i] = event.Event{Fill: 1, ID: uint64(i), Data: arena, Offsets: make([]uint32, boards)}
 	}
 	for slice := range slices.Chunk(events, sliceEvents) {
 		for readout := range readouts {
 			for _, e := range slice {
 				for board := readout * boards / readouts; board < (readout+1)*boards/readouts; board++ {
 					e.Offsets[board] = uint32(len(data))
-					data = event.AppendFragment(data, uint16(board), e.Run, e.ID, 0, s.Payload(collisions[e.ID], board))
+					data = event.AppendFragment(data, uint16(board), e.Fill, e.ID, 0, s.Payload(collisions[e.ID], board))
 				}
 			}
 		}

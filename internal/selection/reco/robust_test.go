@@ -110,7 +110,7 @@ func TestAbsentBoardsAreEmpty(t *testing.T) {
 		runAll(t, m, &e)
 	}
 	for _, boards := range []int{1, 4, 48} {
-		nothing := event.Event{Run: 1, ID: 1, Offsets: slices.Repeat([]uint32{event.Absent}, boards)}
+		nothing := event.Event{Fill: 1, ID: 1, Offsets: slices.Repeat([]uint32{event.Absent}, boards)}
 		if got := menu.NewEvaluator(m, boards).Full(&nothing, parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("an event with none of its %d boards gave %v", boards, got.Reason)
 		}

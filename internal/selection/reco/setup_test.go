@@ -62,10 +62,10 @@ func forBothSizes(t *testing.T, test func(*testing.T, sample)) {
 
 // build overwrites e with an event whose boards have the given payloads.
 func build(e *event.Event, boards int, payload func(board int) []byte) *event.Event {
-	e.Run, e.ID, e.Data, e.Offsets = 1, 1, e.Data[:0], e.Offsets[:0]
+	e.Fill, e.ID, e.Data, e.Offsets = 1, 1, e.Data[:0], e.Offsets[:0]
 	for board := range boards {
 		e.Offsets = append(e.Offsets, uint32(len(e.Data)))
-		e.Data = event.AppendFragment(e.Data, uint16(board), e.Run, e.ID, 0, payload(board))
+		e.Data = event.AppendFragment(e.Data, uint16(board), e.Fill, e.ID, 0, payload(board))
 	}
 	return e
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
@@ -125,7 +126,7 @@ func (p promised) kept(t *testing.T, s *Files, when string) {
 		}
 		r := &segment.Reader{ID: id, Copies: []io.ReaderAt{disk.Unaligned{File: f}}}
 		sheets, err := r.Sheets(segment.Everything)
-		err = errors.Join(err, r.Verify(), r.Scan(nil, func(_ uint32, e parcel.Stored) error {
+		err = errors.Join(err, r.Verify(), r.Scan(nil, func(_ ids.Fill, e parcel.Stored) error {
 			if !bytes.Equal(e.Data, segmenttest.Event(e.ID, eventBytes)) {
 				return fmt.Errorf("event %d has changed", e.ID)
 			}

@@ -20,12 +20,12 @@ func (l *partList) add(sheet *parcel.Sheet) {
 
 func (l *partList) addGraded(sheet *parcel.Sheet, grade parcel.Grade, set ids.Set) {
 	for i := len(*l) - 1; i >= 0; i-- {
-		if p := &(*l)[i]; p.Run == sheet.Run && p.Block == sheet.Block && p.Grade == grade {
+		if p := &(*l)[i]; p.Fill == sheet.Fill && p.Block == sheet.Block && p.Grade == grade {
 			p.IDs.AddSet(set)
 			return
 		}
 	}
-	*l = append(*l, api.Part{Run: sheet.Run, Block: sheet.Block, Grade: grade, IDs: set})
+	*l = append(*l, api.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: grade, IDs: set})
 }
 
 // Parts reads what the ledger needs to know of a sealed segment.

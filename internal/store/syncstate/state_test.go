@@ -12,7 +12,7 @@ import (
 
 var (
 	one, two = segment.ID{Name: 1}, segment.ID{Name: 2}
-	parts    = []api.Part{{Run: 1, IDs: ids.Of(ids.One(5))}}
+	parts    = []api.Part{{Fill: 1, IDs: ids.Of(ids.One(5))}}
 )
 
 func list(segments ...segment.ID) []segment.ID { return segments }

@@ -15,7 +15,7 @@ const IDsEach = 100
 // depend on the event's ID alone, and rejects the rest.
 func Parcel(n uint64, events, eventBytes int) *parcel.Parcel {
 	first, parked := n*IDsEach, n*IDsEach+uint64(events)
-	p := &parcel.Parcel{Sheet: parcel.Sheet{Run: 7, Block: n / 10, Setting: parcel.Setting{Menu: "menu"}}}
+	p := &parcel.Parcel{Sheet: parcel.Sheet{Fill: 7, Block: n / 10, Setting: parcel.Setting{Menu: "menu"}}}
 	p.Sheet.Add(parcel.Verdict{Range: ids.Range{First: first, End: parked}, Outcome: parcel.Outcome{Reason: parcel.Parked}, Held: true})
 	p.Sheet.Add(parcel.Verdict{Range: ids.Range{First: parked, End: first + IDsEach}, Outcome: parcel.Outcome{Reason: parcel.Stage1}})
 	for id := first; id < parked; id++ {

@@ -35,7 +35,7 @@ type Cluster struct {
 func (r *Run) Serve(t testing.TB) *Cluster {
 	t.Helper()
 	c := &Cluster{Nodes: storetest.Start(t, 3), run: r}
-	c.info.Run = api.Run{Number: Number, Start: time.Now(), Block: r.Scenario.Block, Menu: r.Menus[0].Version, Ended: true}
+	c.info.Run = api.Run{Number: Number, Period: api.Period{Start: time.Now(), Block: r.Scenario.Block, Menu: r.Menus[0].Version, Ended: true}}
 	local := sitefile.Local(r.Scenario, t.TempDir())
 	c.info.Detector = api.DetectorOf(local.Site)
 	var err error

@@ -92,7 +92,7 @@ type taker struct {
 
 func (t *taker) block(cut api.BlockCut, m *menu.Menu) Block {
 	b := Block{Cut: cut}
-	b.Sheet = parcel.Sheet{Run: Number, Block: cut.Block, Setting: parcel.Setting{Menu: cut.Menu, Level: cut.Level}}
+	b.Sheet = parcel.Sheet{Fill: Number, Block: cut.Block, Setting: parcel.Setting{Menu: cut.Menu, Level: cut.Level}}
 	evaluator := menu.NewEvaluator(m, t.boards)
 	var data []byte
 	for id := cut.First; id < cut.End; id++ {

@@ -54,9 +54,9 @@ type Header struct {
 
 // InRun is a block as users know it.
 type InRun struct {
-	Run      uint32 `json:"run"`
-	Block    uint64 `json:"block"`
-	OffsetNs int64  `json:"offset_ns"` // the fill's beam time at the run's start
+	Run      ids.Run `json:"run"`
+	Block    uint64  `json:"block"`
+	OffsetNs int64   `json:"offset_ns"` // the fill's beam time at the run's start
 }
 
 // Front is all of a file that comes before its events.
@@ -172,7 +172,7 @@ func (r *Reader) readFront() error {
 	if r.Sheet, err = parcel.DecodeSheet(records[2]); err != nil {
 		return err
 	}
-	if h, s := &r.Header, &r.Sheet; h.Run != s.Run || h.Block != s.Block || s.Setting != (parcel.Setting{Menu: h.Menu, Level: h.Level, Early: h.Early, Masked: h.Masked}) {
+	if h, s := &r.Header, &r.Sheet; h.Run != s.Fill.FirstRun() || h.Block != s.Block || s.Setting != (parcel.Setting{Menu: h.Menu, Level: h.Level, Early: h.Early, Masked: h.Masked}) {
 		return errors.New("the header and the sheet disagree on run, block or setting")
 	}
 	return nil

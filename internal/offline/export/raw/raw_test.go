@@ -17,7 +17,7 @@ func example() (Front, []parcel.Stored) {
 	f := Front{
 		Header: Header{Summary: archive.Summary{Run: 7, Block: 3, First: 90, Last: "119", Menu: "0123abcd", Level: 1}, Stream: "muons", Boards: 2},
 		Menu:   []byte("name: example\n"),
-		Sheet:  parcel.Sheet{Run: 7, Block: 3, Setting: parcel.Setting{Menu: "0123abcd", Level: 1}},
+		Sheet:  parcel.Sheet{Fill: 7, Block: 3, Setting: parcel.Setting{Menu: "0123abcd", Level: 1}},
 	}
 	var events []parcel.Stored
 	for _, id := range []uint64{100, 101, 110} {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
@@ -45,7 +46,7 @@ type Event struct {
 }
 
 // Bytes is the event's fragments.
-func (e Event) Bytes(run uint32, id uint64) []byte {
+func (e Event) Bytes(fill ids.Fill, id uint64) []byte {
 	var particles []byte
 	for _, pt := range e.Pt {
 		particles = binary.LittleEndian.AppendUint64(particles, math.Float64bits(pt))
@@ -58,12 +59,12 @@ func (e Event) Bytes(run uint32, id uint64) []byte {
 		orders[0], orders[1], orders[2] = 0, 0, byte(e.Fault)
 	}
 	binary.LittleEndian.PutUint32(orders[4:], e.Work)
-	return event.AppendFragment(event.AppendFragment(nil, 0, run, id, 0, particles), 1, run, id, 0, orders)
+	return event.AppendFragment(event.AppendFragment(nil, 0, uint32(fill), id, 0, particles), 1, uint32(fill), id, 0, orders)
 }
 
 // View is the event as an algorithm sees it.
-func (e Event) View(run uint32, id uint64) *event.Event {
-	view, _ := event.Parse(e.Bytes(run, id), run, id, Boards)
+func (e Event) View(fill ids.Fill, id uint64) *event.Event {
+	view, _ := event.Parse(e.Bytes(fill, id), uint32(fill), id, Boards)
 	return &view
 }
 
