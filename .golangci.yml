@@ -102,6 +102,26 @@ linters:
             - {pkg: valmont.example/kestrel/internal/storeclient}
             - {pkg: valmont.example/kestrel/internal/mirror}
             - {pkg: valmont.example/kestrel/internal/selection}
+        # The model, and the packages that need only its types, know nothing of the calls to control.
+        model:
+          files:
+            - "**/internal/proto/{model,wire,storewire,mirrorwire}/**"
+            - "**/internal/{selection,store/segfiles}/**"
+            - "!$test"
+          deny:
+            - {pkg: valmont.example/kestrel/internal/proto/nodeapi}
+            - {pkg: valmont.example/kestrel/internal/proto/userapi}
+            - {pkg: valmont.example/kestrel/internal/proto/rpc}
+        rpc:
+          files: ["**/internal/proto/rpc/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/proto/nodeapi}
+            - {pkg: valmont.example/kestrel/internal/proto/userapi}
+        # Users' tools make none of the nodes' calls.
+        users:
+          files: ["**/internal/{proto/userapi,offline}/**", "!$test"]
+          deny:
+            - {pkg: valmont.example/kestrel/internal/proto/nodeapi}
         # Nodes, and every package that they may import, know nothing of the synthetic detector or of the users' tools.
         nodes:
           files:

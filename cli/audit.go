@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/harness/fill"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -40,7 +40,7 @@ checksums and their other copy, and the saved ones are judged again.`,
 			if c.Workers < 0 || c.Workers > maxWorkers || c.Shards < 1 || c.Sample < 1 || c.Sample > 1e9 {
 				return fmt.Errorf("--workers must be at most %d, --shards at least 1, and --sample from 1 to a billion", maxWorkers)
 			}
-			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run api.RunInfo, _ archive.Query) error {
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, _ archive.Query) error {
 				c.Reader, c.Run = r, run.Number
 				for _, flag := range []string{"scenario", "sample"} {
 					if run.External && cmd.Flags().Changed(flag) {
@@ -81,7 +81,7 @@ checksums and their other copy, and the saved ones are judged again.`,
 // scenarioOf returns the scenario that generated a run: the file at path, or else the run's own record, or else the
 // copy that its fill left beside the nodes. It returns nil if there is none. It never uses the site file's scenario,
 // which may have changed since.
-func scenarioOf(s *site.Site, run api.RunInfo, path string) (_ *scenario.Scenario, err error) {
+func scenarioOf(s *site.Site, run model.RunInfo, path string) (_ *scenario.Scenario, err error) {
 	var sc scenario.Scenario
 	switch kept := fill.KeptScenario(s, run.Fill); {
 	case path != "":

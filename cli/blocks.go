@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newBlocksCommand) }
@@ -29,7 +29,7 @@ A block whose events were judged under several settings (menu, prescale level an
 masked boards) is followed by a row for each, with its IDs.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
 				q.Sources = countOpen || programs
 				return listBlocks(cmd, o, r, q, programs)
 			})
@@ -46,7 +46,7 @@ masked boards) is followed by a row for each, with its IDs.`,
 func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(),
-		func(ctx context.Context, b api.Block) (archive.Summary, error) {
+		func(ctx context.Context, b model.Block) (archive.Summary, error) {
 			s, err := r.Summary(ctx, b, q.Sources)
 			if err == nil && programs {
 				s.Programs, err = r.Programs(ctx, b)

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newBoardCommand) }
@@ -20,11 +20,11 @@ func newBoardCommand(o *options) *cobra.Command {
 			Example: fmt.Sprintf("  kestrel board %[1]s 200\n  kestrel board %[1]s 120-179\n  kestrel board %[1]s readout-2", verb),
 			Args:    cobra.MinimumNArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-				boards, err := api.BoardsNamed(c.Site.Site, args...)
+				boards, err := userapi.BoardsNamed(c.Site.Site, args...)
 				if err != nil {
 					return err
 				}
-				mask, err := c.Control.MaskBoards(cmd.Context(), api.MaskBoards{Boards: boards, Masked: verb == "mask"})
+				mask, err := c.Control.MaskBoards(cmd.Context(), userapi.MaskBoards{Boards: boards, Masked: verb == "mask"})
 				if err != nil {
 					return err
 				}

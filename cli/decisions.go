@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newDecisionsCommand) }
@@ -33,7 +33,7 @@ lists them too.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+				return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
 					return listDecisions(cmd, o, r, q, all)
 				})
 			}
@@ -57,7 +57,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 	list := &spanListing{out: cmd.OutOrStdout(), json: o.json}
 	var undecided uint64
 	var dead ids.Set
-	fetch := func(ctx context.Context, b api.Block) (*archive.Encoded, error) { return r.Fetch(ctx, b, b.Range()) }
+	fetch := func(ctx context.Context, b model.Block) (*archive.Encoded, error) { return r.Fetch(ctx, b, b.Range()) }
 	err := archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), fetch, func(block *archive.Encoded) error {
 		err := block.Decisions(cmd.Context(), func(s archive.Span) error {
 			switch {

@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newEventsCommand) }
@@ -28,7 +28,7 @@ event has no copy.`,
 			if quarantine {
 				chosen.stream = archive.QuarantineStream
 			}
-			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
 				return listEvents(cmd, o, r, q, chosen.stream)
 			})
 		},
@@ -43,7 +43,7 @@ event has no copy.`,
 
 func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, stream string) error {
 	list := o.newListing(cmd, "ID\tBLOCK\tSTREAMS\tMENU\tFRAGMENTS\tBYTES\tSHA256\tSTORES")
-	read := func(ctx context.Context, b api.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
+	read := func(ctx context.Context, b model.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
 	var destroyed ids.Set
 	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(block archive.Listing) error {
 		destroyed.AddSet(block.Destroyed)

@@ -12,7 +12,8 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -79,13 +80,13 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	var done uint64
 	var printed error
 	c.Progress = func(f export.File) {
-		if f.State != api.Open {
+		if f.State != model.Open {
 			done = min(done+f.Blocks, f.Of) // a block that changes is exported twice
 		}
 		switch {
 		case o.json:
 			printed = errors.Join(printed, printJSON(cmd, f))
-		case f.State == api.Open && c.Follow:
+		case f.State == model.Open && c.Follow:
 			notice(cmd, "block %d is still open; waiting for it", f.Block)
 		case f.Resumed:
 			notice(cmd, "[%d/%d] %s is there already", done, f.Of, f.Path)
@@ -137,7 +138,7 @@ func reportFailures(cmd *cobra.Command, failures export.Failures) {
 // boardList reads boards and ranges of them, and returns each board once, in order.
 func boardList(texts []string) (boards []int, _ error) {
 	for _, text := range texts {
-		first, last, ok := api.BoardRange(strings.TrimSpace(text))
+		first, last, ok := userapi.BoardRange(strings.TrimSpace(text))
 		if !ok {
 			return nil, fmt.Errorf("%q is not a board, such as 7, or a range, such as 0-11", text)
 		}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // execute runs a command line, and returns all that it printed, with its error.
@@ -82,7 +82,7 @@ func TestACommandWhoseEffectHoldsSaysSo(t *testing.T) {
 	if out, err := execute(t.Context(), "board unmask 7 --json --dir "+dir); err != nil || !strings.Contains(out, "Nothing to do") || !strings.Contains(out, `"masked":[]`) {
 		t.Errorf("with --json: %q, %v", out, err)
 	}
-	if _, err := execute(t.Context(), "board mask 9999 --dir "+dir); err == nil || errors.Is(err, api.ErrOutcomeUnknown) {
+	if _, err := execute(t.Context(), "board mask 9999 --dir "+dir); err == nil || errors.Is(err, rpc.ErrOutcomeUnknown) {
 		t.Errorf("a plain refusal is %v", err)
 	}
 }

@@ -7,15 +7,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newHistoryCommand, newAcknowledgeCommand) }
 
 // historyRow is a change, or the start, an acknowledgement or the end of an alarm.
 type historyRow struct {
-	api.Change
-	Alarm *api.AlarmRecord `json:"alarm,omitempty"`
+	model.Change
+	Alarm *model.AlarmRecord `json:"alarm,omitempty"`
 }
 
 func newHistoryCommand(o *options) *cobra.Command {
@@ -39,17 +40,17 @@ func newHistoryCommand(o *options) *cobra.Command {
 	}
 }
 
-func historyRows(changes []api.Change, alarms []api.AlarmRecord) (rows []historyRow) {
+func historyRows(changes []model.Change, alarms []model.AlarmRecord) (rows []historyRow) {
 	for _, change := range changes {
 		rows = append(rows, historyRow{Change: change})
 	}
 	for _, a := range alarms {
-		rows = append(rows, historyRow{api.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.AtItsWorst(a)}, &a})
+		rows = append(rows, historyRow{model.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.AtItsWorst(a)}, &a})
 		for _, seen := range a.Acknowledgements {
-			rows = append(rows, historyRow{api.Change{Time: seen.Time, Who: seen.Who, Action: "acknowledge", Detail: a.Name}, &a})
+			rows = append(rows, historyRow{model.Change{Time: seen.Time, Who: seen.Who, Action: "acknowledge", Detail: a.Name}, &a})
 		}
 		if !a.Ended.IsZero() {
-			rows = append(rows, historyRow{api.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a})
+			rows = append(rows, historyRow{model.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a})
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b historyRow) int { return a.Time.Compare(b.Time) })
@@ -65,7 +66,7 @@ func newAcknowledgeCommand(o *options) *cobra.Command {
 			if err := c.Control.Acknowledge(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			return o.sayDone(cmd, api.AlarmRef{Name: args[0]}, "you have acknowledged it", "%s is acknowledged", args[0])
+			return o.sayDone(cmd, userapi.AlarmRef{Name: args[0]}, "you have acknowledged it", "%s is acknowledged", args[0])
 		}),
 	}
 }

@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -19,7 +21,7 @@ import (
 )
 
 // stopBefore gives `run stop` to a control that loses its first answer, and lists these runs.
-func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
+func stopBefore(t *testing.T, runs ...model.RunInfo) (said string, err error) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -36,14 +38,14 @@ func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
 	listener, err := link.ListenTLS(s.Of(site.Control)[0].TLSAddr(), creds.ServerTLS())
 	must(err)
 	var tried atomic.Bool
-	ended := api.Run{Number: 1, Period: api.Period{Ended: true}}
+	ended := model.Run{Number: 1, Period: model.Period{Ended: true}}
 	control := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = runs
-		if r.URL.Path == api.CallStopRun.Path {
+		if r.URL.Path == userapi.CallStopRun.Path {
 			if !tried.Swap(true) {
 				panic(http.ErrAbortHandler)
 			}
-			w.Header().Set(api.UnchangedHeader, "1")
+			w.Header().Set(rpc.UnchangedHeader, "1")
 			reply = ended
 		}
 		_ = json.NewEncoder(w).Encode(reply)
@@ -60,7 +62,7 @@ func stopBefore(t *testing.T, runs ...api.RunInfo) (said string, err error) {
 }
 
 func TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect(t *testing.T) {
-	if said, err := stopBefore(t, api.RunInfo{Run: api.Run{Number: 1, Period: api.Period{Ended: true}}}); err != nil || !strings.HasPrefix(said, "run 1 has ended") {
+	if said, err := stopBefore(t, model.RunInfo{Run: model.Run{Number: 1, Period: model.Period{Ended: true}}}); err != nil || !strings.HasPrefix(said, "run 1 has ended") {
 		t.Errorf("it says %q, %v", said, err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newLumiCommand) }
@@ -35,8 +35,8 @@ For CMS's tools add --cms.`,
 			if err != nil {
 				return fmt.Errorf("--allow: %w", err)
 			}
-			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run api.RunInfo, q archive.Query) (err error) {
-				runs := []api.RunInfo{run}
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) (err error) {
+				runs := []model.RunInfo{run}
 				if allRuns {
 					if runs, err = r.Ledger.Runs(cmd.Context()); err != nil {
 						return err
@@ -67,11 +67,11 @@ For CMS's tools add --cms.`,
 type exposures func(emit func(lumi.Block) error) error
 
 // eachExposure fails at the end if one of the lines is in no menu of those blocks.
-func eachExposure(ctx context.Context, r *archive.Reader, runs []api.RunInfo, q archive.Query, lines []string, emit func(lumi.Block) error) error {
+func eachExposure(ctx context.Context, r *archive.Reader, runs []model.RunInfo, q archive.Query, lines []string, emit func(lumi.Block) error) error {
 	unknown := slices.Clone(lines)
 	for _, run := range runs {
 		q.Run, q.Sources = run.Number, false
-		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b api.Block) (lumi.Block, error) {
+		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b model.Block) (lumi.Block, error) {
 			return lumi.Read(ctx, r, b, lines)
 		}, func(b lumi.Block) error {
 			if run.Late {

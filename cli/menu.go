@@ -17,7 +17,8 @@ import (
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
@@ -38,23 +39,23 @@ func newMenuCommand(o *options) *cobra.Command {
 var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
 
 // menuText finds the menu that an argument stands for. The result's Version is set only for a stored menu.
-func (o *options) menuText(ctx context.Context, argument string) (api.Menu, error) {
+func (o *options) menuText(ctx context.Context, argument string) (model.Menu, error) {
 	_, fileErr := os.Stat(argument)
 	version := argument
 	switch {
 	case fileErr == nil:
 		text, err := menu.ReadFile(argument)
-		return api.Menu{Text: text}, err
+		return model.Menu{Text: text}, err
 	case argument == "reference":
-		return api.Menu{Text: reco.ReferenceMenu(0, false)}, nil
+		return model.Menu{Text: reco.ReferenceMenu(0, false)}, nil
 	case argument == "current":
 		version = ""
 	case !errors.Is(fileErr, fs.ErrNotExist) || !versionPrefix.MatchString(argument):
-		return api.Menu{}, fmt.Errorf("%q is not a menu's version, and no file either: %w", argument, fileErr)
+		return model.Menu{}, fmt.Errorf("%q is not a menu's version, and no file either: %w", argument, fileErr)
 	}
 	c, err := o.connect()
 	if err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
 	defer c.Control.Close()
 	stored, err := c.Control.Menu(ctx, version)
@@ -65,7 +66,7 @@ func (o *options) menuText(ctx context.Context, argument string) (api.Menu, erro
 }
 
 // storeMenu stores the menu that an argument stands for, unless it is stored already.
-func (o *options) storeMenu(ctx context.Context, c *connection, argument string) (api.Menu, error) {
+func (o *options) storeMenu(ctx context.Context, c *connection, argument string) (model.Menu, error) {
 	found, err := o.menuText(ctx, argument)
 	if err != nil || found.Version != "" {
 		return found, err
@@ -75,7 +76,7 @@ func (o *options) storeMenu(ctx context.Context, c *connection, argument string)
 
 // chooseMenu fills in the menu of a request to start a run, storing the menu first if need be.
 // No name means the menu in force, or else the one of the site's scenario.
-func (o *options) chooseMenu(ctx context.Context, c *connection, name string, request *api.StartRun) error {
+func (o *options) chooseMenu(ctx context.Context, c *connection, name string, request *userapi.StartRun) error {
 	if request.DefaultMenu = c.Site.GivesScenario; name == "" {
 		return launch.OfferMenu(ctx, c.Control, c.Site)
 	}
@@ -150,7 +151,7 @@ func newMenuListCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, menus, "VERSION\tNAME\tSTATE\tADDED\tBY\tSTREAMS", func(m api.Menu) []any {
+			return printRows(o, cmd, menus, "VERSION\tNAME\tSTATE\tADDED\tBY\tSTREAMS", func(m model.Menu) []any {
 				state := "stored"
 				if m.InForce {
 					state = "in force"
@@ -179,7 +180,7 @@ func newMenuShowCommand(o *options) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				found = api.Menu{Version: m.Version, Name: m.Name, Text: m.Text}
+				found = model.Menu{Version: m.Version, Name: m.Name, Text: m.Text}
 			}
 			return o.say(cmd, map[string]string{"version": found.Version, "name": found.Name, "text": string(found.Text)},
 				"%s", strings.TrimSuffix(string(found.Text), "\n"))

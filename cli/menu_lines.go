@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // newMenuLinesCommand is `menu on` or `menu off`.
@@ -18,7 +18,7 @@ func newMenuLinesCommand(o *options, state string) *cobra.Command {
 			"with a version of its own. The events that a line misses while it is off count as unexamined.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, lines []string) error {
-			m, err := c.Control.SwitchLines(cmd.Context(), api.SwitchLines{Lines: lines, On: state == "on"})
+			m, err := c.Control.SwitchLines(cmd.Context(), userapi.SwitchLines{Lines: lines, On: state == "on"})
 			if err != nil {
 				return err
 			}

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestAMoveWithNoSampleIsRefused(t *testing.T) {
 	run := archivetest.Example(t)
 	c := run.Serve(t)
-	c.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:1] })
+	c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return blocks[:1] })
 	c.Reopen(0)
 	if err := tryMove(t.Context(), c.Reader, archivetest.Number, run.Menus[0].Version, func(string) {}); !errors.Is(err, errNoSample) {
 		t.Errorf("the trial gave %v", err)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -36,7 +36,7 @@ func (o *options) connected(action func(*cobra.Command, *connection, []string) e
 			return err
 		}
 		defer c.Control.Close()
-		ctx, effect := api.WatchEffect(cmd.Context())
+		ctx, effect := rpc.WatchEffect(cmd.Context())
 		cmd.SetContext(ctx)
 		return effect.Explain(action(cmd, c, args))
 	}
@@ -53,7 +53,7 @@ func (o *options) say(cmd *cobra.Command, value any, format string, args ...any)
 
 // sayDone is say for a command that changes the site. If the effect already held, it says so with the given state in place of format.
 func (o *options) sayDone(cmd *cobra.Command, value any, state, format string, args ...any) error {
-	if !api.EffectOf(cmd.Context()).NothingToDo() {
+	if !rpc.EffectOf(cmd.Context()).NothingToDo() {
 		return o.say(cmd, value, format, args...)
 	}
 	return o.sayNothingToDo(cmd, value, state)

@@ -16,7 +16,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -74,7 +74,7 @@ func (o *options) withSource(cmd *cobra.Command, chosen *selection, fn func(*arc
 }
 
 // withSelection is withReader once the run, blocks and stream are known to exist.
-func (o *options) withSelection(cmd *cobra.Command, s *selection, fn func(*archive.Reader, api.RunInfo, archive.Query) error) error {
+func (o *options) withSelection(cmd *cobra.Command, s *selection, fn func(*archive.Reader, model.RunInfo, archive.Query) error) error {
 	blocks, err := archive.ParseBlocks(s.blocks)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/replay"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func capturedCommand(t *testing.T) (cmd *cobra.Command, out, notices *bytes.Buffer) {
@@ -116,7 +116,7 @@ func TestEventsAndBlocksHaveTheDocumentedKeys(t *testing.T) {
 func TestEventsAndReplayFailAfterABlockThatWasDestroyed(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	gone := c.Block(1)
-	gone.State, gone.Gone, gone.Archive = api.Damaged, ids.Of(gone.Range()), &api.Source{Segment: gone.Archive.Segment}
+	gone.State, gone.Gone, gone.Archive = model.Damaged, ids.Of(gone.Range()), &model.Source{Segment: gone.Archive.Segment}
 	c.Set(gone)
 	cmd, out, _ := capturedCommand(t)
 	err := listEvents(cmd, &options{json: true}, c.Reader, wholeRun, "")

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newRecoverCommand, newBlockCommand) }
 
 func newRecoverCommand(o *options) *cobra.Command {
-	var request api.Recover
+	var request userapi.Recover
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild control's ledger from the stores",
@@ -23,7 +23,7 @@ restored from a backup. Start every node first; the stores of one rack may be mi
 It returns when runs can be read and started again, and does nothing on a healthy site.`,
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			var state api.Recovery
+			var state userapi.Recovery
 			var awaited []string
 			wasStale := false
 			err := pollUntil(cmd.Context(), func() (_ bool, err error) {
@@ -48,7 +48,7 @@ It returns when runs can be read and started again, and does nothing on a health
 }
 
 func newBlockCommand(o *options) *cobra.Command {
-	var request api.CloseBlock
+	var request userapi.CloseBlock
 	closing := &cobra.Command{
 		Use:   "close BLOCK",
 		Short: "End an open block as damaged, without the results that no store has",

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -33,10 +33,10 @@ func (w *repairWait) stuck(left int, now time.Time) bool {
 }
 
 // repairObstacle says what keeps repair from going on.
-func repairObstacle(status api.Status) string {
+func repairObstacle(status model.Status) string {
 	var unfit []string
 	for _, n := range status.Nodes {
-		if n.Role == site.Store && n.Standing == api.Present && (!n.Alive || !n.Ready) {
+		if n.Role == site.Store && n.Standing == model.Present && (!n.Alive || !n.Ready) {
 			unfit = append(unfit, n.Name)
 		}
 	}

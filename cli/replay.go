@@ -11,7 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/replay"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newReplayCommand) }
@@ -51,7 +51,7 @@ their menus, and need no cluster.`,
 
 func replayChosen(cmd *cobra.Command, o *options, chosen *selection, args []string, spread replay.Options) (tally replay.Tally, err error) {
 	if len(args) == 0 {
-		err = o.withSelection(cmd, chosen, func(r *archive.Reader, _ api.RunInfo, q archive.Query) error {
+		err = o.withSelection(cmd, chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
 			tally, err = replay.Cluster(cmd.Context(), r, q.Run, q.Blocks, chosen.stream, spread)
 			return err
 		})

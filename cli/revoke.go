@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func newSiteRevokeCommand(o *options) *cobra.Command {
@@ -16,7 +16,7 @@ func newSiteRevokeCommand(o *options) *cobra.Command {
 		Short: "Shut out every certificate in a user's name, while the site runs",
 		Args:  cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-			all, err := c.Control.Revoke(cmd.Context(), api.Revocation{User: args[0], Revoked: !undo})
+			all, err := c.Control.Revoke(cmd.Context(), userapi.Revocation{User: args[0], Revoked: !undo})
 			if err != nil {
 				return err
 			}

@@ -16,7 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -39,8 +40,8 @@ func Main() {
 		os.Exit(0)
 	}
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		if fmt.Fprintln(os.Stderr, "kestrel: interrupted"); errors.Is(err, api.ErrOutcomeUnknown) {
-			fmt.Fprintln(os.Stderr, "kestrel:", api.ErrOutcomeUnknown)
+		if fmt.Fprintln(os.Stderr, "kestrel: interrupted"); errors.Is(err, rpc.ErrOutcomeUnknown) {
+			fmt.Fprintln(os.Stderr, "kestrel:", rpc.ErrOutcomeUnknown)
 		}
 		os.Exit(130)
 	}
@@ -133,7 +134,7 @@ func (o *options) loadSite() (*sitefile.File, error) {
 type connection struct {
 	Site        *sitefile.File
 	Credentials *credentials.Set
-	Control     *api.Client
+	Control     *userapi.Client
 }
 
 // connect finds the cluster, and acts as an operator if this user holds an
@@ -147,7 +148,7 @@ func (o *options) connect() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Site: s, Credentials: creds, Control: api.NewClient(s.Site, creds, site.Node{})}, nil
+	return &connection{Site: s, Credentials: creds, Control: userapi.NewClient(s.Site, creds)}, nil
 }
 
 // printJSON writes value as one line of the command's output.

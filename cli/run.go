@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
@@ -20,7 +22,7 @@ func newRunCommand(o *options) *cobra.Command {
 }
 
 func newRunStartCommand(o *options) *cobra.Command {
-	request := api.StartRun{Token: rand.Text()}
+	request := userapi.StartRun{Token: rand.Text()}
 	var menuName string
 	var length, wait time.Duration
 	var newSite bool
@@ -33,7 +35,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 				request.Beam = []profile.Phase{{For: length, Rate: 1}}
 			}
 			request.Partial = request.Partial || newSite
-			var run api.Run
+			var run model.Run
 			giveUp := time.Now().Add(wait)
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				if err = o.chooseMenu(cmd.Context(), c, menuName, &request); err == nil { // storing it needs the stores too
@@ -42,12 +44,12 @@ func newRunStartCommand(o *options) *cobra.Command {
 				if !time.Now().Before(giveUp) {
 					return true, err
 				}
-				if newSite && errors.Is(err, api.ErrNotReady) {
-					if _, err = c.Control.Recover(cmd.Context(), api.Recover{NewSite: true}); err == nil {
+				if newSite && errors.Is(err, rpc.ErrNotReady) {
+					if _, err = c.Control.Recover(cmd.Context(), userapi.Recover{NewSite: true}); err == nil {
 						return false, nil
 					}
 				}
-				if errors.Is(err, api.ErrNotReady) || errors.Is(err, api.ErrUnavailable) { // the token makes a repeat harmless
+				if errors.Is(err, rpc.ErrNotReady) || errors.Is(err, rpc.ErrUnavailable) { // the token makes a repeat harmless
 					return false, nil
 				}
 				return true, err
@@ -97,35 +99,35 @@ func newRunStopCommand(o *options) *cobra.Command {
 		Long:  "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			stop := api.AsOneCommand(cmd.Context())
+			stop := rpc.AsOneCommand(cmd.Context())
 			run, err := c.Control.StopRun(stop, 0)
-			for errors.Is(err, api.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
+			for errors.Is(err, rpc.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
 				notice(cmd, "%v", err)
 				run, err = c.Control.StopRun(stop, 0)
 			}
-			if errors.Is(err, api.ErrNotFound) {
-				return o.sayNothingToDo(cmd, api.None{}, err.Error())
+			if errors.Is(err, rpc.ErrNotFound) {
+				return o.sayNothingToDo(cmd, rpc.None{}, err.Error())
 			} else if err != nil {
 				return err
 			}
 			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left", run.Number)()
-			var info api.RunInfo
+			var info model.RunInfo
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				runs, err := c.Control.Runs(cmd.Context())
-				if errors.Is(err, api.ErrNotReady) {
+				if errors.Is(err, rpc.ErrNotReady) {
 					return false, nil // a new leader waits for the stores
 				} else if err != nil {
 					return true, err
 				} else if int(run.Number) > len(runs) {
-					return true, api.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
+					return true, rpc.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
 				}
 				info = runs[run.Number-1]
-				undrained := func(r api.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
+				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
 				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
 			})
 			if err != nil {
 				return err
-			} else if run.Ended && !drain && api.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
+			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",
@@ -146,7 +148,7 @@ func newRunListCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tSTARTED BY", func(r api.RunInfo) []any {
+			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tSTARTED BY", func(r model.RunInfo) []any {
 				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
 					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.Fill, r.StartedBy}
 			})
@@ -154,7 +156,7 @@ func newRunListCommand(o *options) *cobra.Command {
 	}
 }
 
-func runState(r api.RunInfo) string {
+func runState(r model.RunInfo) string {
 	switch {
 	case r.Drained:
 		return "done"

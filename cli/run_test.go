@@ -11,7 +11,8 @@ import (
 
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -69,9 +70,9 @@ func actAs(ctx context.Context, env node.Env) (err error) {
 		defer accepting.Wait()
 		accepting.Go(func() { acceptMenus(ctx, env) })
 	}
-	env.Heartbeats(ctx, nil, func(orders api.Orders) {
+	env.Heartbeats(ctx, nil, func(orders model.Orders) {
 		if fill := orders.Fill; env.Node.Role == site.Readout && fill != nil && fill.Stop {
-			_, err = env.Control.ReportBlocks(ctx, api.BlockReport{Fill: fill.Number, Blocks: []api.BlockCut{{}}, Ended: true, Total: 1})
+			_, err = env.Control.ReportBlocks(ctx, nodeapi.BlockReport{Fill: fill.Number, Blocks: []model.BlockCut{{}}, Ended: true, Total: 1})
 		}
 	})
 	return err
@@ -79,7 +80,7 @@ func actAs(ctx context.Context, env node.Env) (err error) {
 
 // acceptMenus answers as a farm node that can run every menu.
 func acceptMenus(ctx context.Context, env node.Env) {
-	answers := api.MenuAnswers{Node: env.Node.Name(), Program: program.ID(), Refusals: map[string]string{}}
+	answers := nodeapi.MenuAnswers{Node: env.Node.Name(), Program: program.ID(), Refusals: map[string]string{}}
 	for pace.Sleep(ctx, 10*time.Millisecond) {
 		asked, _ := env.Control.TryMenus(ctx, answers) // it asks again
 		for _, version := range asked {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func init() { commands = append(commands, newScrubCommand) }
@@ -40,7 +40,7 @@ func newScrubCommand(o *options) *cobra.Command {
 }
 
 // awaitScrub waits until a scrub and its repairs have ended, or cannot go on.
-func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage api.Storage, _ error) {
+func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage model.Storage, _ error) {
 	shown, wait := 0, newRepairWait()
 	err := pollUntil(cmd.Context(), func() (bool, error) {
 		status, err := c.Control.Status(cmd.Context())
@@ -51,7 +51,7 @@ func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage api.St
 			shown = left
 			cmd.PrintErrf("waiting for the repair of %d segments\n", left)
 		}
-		denied := slices.IndexFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "store_permissions" })
+		denied := slices.IndexFunc(status.Alarms, func(a model.Alarm) bool { return a.Name == "store_permissions" })
 		switch {
 		case storage.Scrubbed < scrub && denied < 0: // reading a large disk may take hours
 			wait = newRepairWait()

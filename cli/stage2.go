@@ -12,7 +12,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -31,7 +32,7 @@ func newStageTwoCommand(o *options) *cobra.Command {
 				if err := c.Control.HoldStageTwo(cmd.Context(), held); err != nil {
 					return err
 				}
-				return o.sayDone(cmd, api.Hold{Held: held}, done, "%s", done)
+				return o.sayDone(cmd, userapi.Hold{Held: held}, done, "%s", done)
 			}),
 		}
 	}
@@ -63,7 +64,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			if err != nil && !errors.Is(err, errNoSample) { // control may know why there is none, and refuses too
 				return err
 			}
-			moved, err := c.Control.MoveBacklog(cmd.Context(), api.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil}) // control need not try it again
+			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil}) // control need not try it again
 			if err != nil {
 				return err
 			}
@@ -90,7 +91,7 @@ func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version strin
 	if err != nil {
 		return notTried(err)
 	}
-	reader, err := archive.NewReader(ctx, s, api.NewClient(s, creds, site.Node{}), storeclient.ForReader(s, creds))
+	reader, err := archive.NewReader(ctx, s, userapi.NewClient(s, creds), storeclient.ForReader(s, creds))
 	if err != nil {
 		return notTried(err)
 	}
@@ -107,7 +108,7 @@ func notTried(err error) error {
 // tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
 func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, warn func(string)) error {
 	run, err := reader.Run(ctx, number)
-	if errors.Is(err, api.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
+	if errors.Is(err, rpc.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
 		return err
 	}
 	var to *menu.Menu

@@ -7,14 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newStandingCommand) }
 
 func newStandingCommand(o *options) *cobra.Command {
 	var loseData bool
-	set := func(verb string, standing api.Standing, short, long string) *cobra.Command {
+	set := func(verb string, standing model.Standing, short, long string) *cobra.Command {
 		return &cobra.Command{
 			Use:     verb + " NODE",
 			Short:   short,
@@ -22,11 +23,11 @@ func newStandingCommand(o *options) *cobra.Command {
 			Example: "  kestrel node " + verb + " store-2",
 			Args:    cobra.ExactArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-				request := api.SetStanding{Node: args[0], Standing: standing, LoseData: loseData}
+				request := userapi.SetStanding{Node: args[0], Standing: standing, LoseData: loseData}
 				if err := c.Control.ChangeStanding(cmd.Context(), request); err != nil {
 					return err
 				}
-				if standing == api.Retired {
+				if standing == model.Retired {
 					if err := awaitEmpty(cmd, c, args[0]); err != nil {
 						return err
 					}
@@ -36,14 +37,14 @@ func newStandingCommand(o *options) *cobra.Command {
 			}),
 		}
 	}
-	absent := set("absent", api.Absent, "Stop waiting for a readout or store that will not come back soon",
+	absent := set("absent", model.Absent, "Stop waiting for a readout or store that will not come back soon",
 		"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged.")
 	absent.Flags().BoolVar(&loseData, "lose-data", false, "write off a store even if it may hold a last copy")
 	return commandGroup("node", "Retire a node, or record it as absent or present",
-		set("retire", api.Retired, "Take a farm node or store out of use, without loss",
+		set("retire", model.Retired, "Take a farm node or store out of use, without loss",
 			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),
 		absent,
-		set("present", api.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
+		set("present", model.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
 }
 
 // awaitEmpty waits until a node holds nothing, and can be sent no more.
@@ -51,10 +52,10 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 	shown, wait := 0, newRepairWait()
 	return pollUntil(cmd.Context(), func() (bool, error) {
 		status, err := c.Control.Status(cmd.Context())
-		at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
+		at := slices.IndexFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == name })
 		if err != nil {
 			return true, err
-		} else if at < 0 || status.Nodes[at].Standing != api.Retired {
+		} else if at < 0 || status.Nodes[at].Standing != model.Retired {
 			return true, fmt.Errorf("%s is no longer recorded as retired, and must stay on; it was taken back, or control's ledger was replaced", name)
 		}
 		left := status.Nodes[at].Segments

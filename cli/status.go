@@ -11,7 +11,8 @@ import (
 
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/monitor/web"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -27,9 +28,9 @@ func newStatusCommand(o *options) *cobra.Command {
 		Short: "Show rates, margins, alarms and nodes, as the control room does",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			show := func(s api.Status) error { return printStatus(o, cmd, c, s) }
+			show := func(s model.Status) error { return printStatus(o, cmd, c, s) }
 			if nodes {
-				show = func(s api.Status) error { return printNodes(o, cmd, s.Nodes) }
+				show = func(s model.Status) error { return printNodes(o, cmd, s.Nodes) }
 			}
 			if watch {
 				return watchStatus(o, cmd, c.Control, show)
@@ -46,7 +47,7 @@ func newStatusCommand(o *options) *cobra.Command {
 	return cmd
 }
 
-func printStatus(o *options, cmd *cobra.Command, c *connection, s api.Status) error {
+func printStatus(o *options, cmd *cobra.Command, c *connection, s model.Status) error {
 	text := view.Of(s).Text()
 	if leader, ok := c.Site.Find(s.Leader); ok {
 		text += "\nControl room: " + web.URL(leader)
@@ -54,8 +55,8 @@ func printStatus(o *options, cmd *cobra.Command, c *connection, s api.Status) er
 	return o.say(cmd, s, "%s", text)
 }
 
-func printNodes(o *options, cmd *cobra.Command, nodes []api.NodeStatus) error {
-	return printRows(o, cmd, nodes, "NODE\tSTATE\tDETAIL", func(n api.NodeStatus) []any {
+func printNodes(o *options, cmd *cobra.Command, nodes []model.NodeStatus) error {
+	return printRows(o, cmd, nodes, "NODE\tSTATE\tDETAIL", func(n model.NodeStatus) []any {
 		cell := view.NodeOf(n)
 		return []any{view.Printable(cell.Name), cell.State, view.Printable(cell.Detail)}
 	})
@@ -63,7 +64,7 @@ func printNodes(o *options, cmd *cobra.Command, nodes []api.NodeStatus) error {
 
 // watchStatus outlives control's outages. It never leaves old figures standing as
 // if they were current.
-func watchStatus(o *options, cmd *cobra.Command, control *api.Client, show func(api.Status) error) error {
+func watchStatus(o *options, cmd *cobra.Command, control *userapi.Client, show func(model.Status) error) error {
 	screen, _ := cmd.OutOrStdout().(*os.File)
 	redraw := screen != nil && !o.json && term.IsTerminal(int(screen.Fd()))
 	heard := time.Now()

@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newTransferCommand) }
@@ -55,7 +55,7 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 }
 
 // nodeDirs asks where the nodes keep their folders. It waits for a new leader to have heard from one.
-func nodeDirs(ctx context.Context, control *api.Client) (dirs []string, err error) {
+func nodeDirs(ctx context.Context, control *userapi.Client) (dirs []string, err error) {
 	err = pollUntil(ctx, func() (heard bool, _ error) {
 		status, err := control.Status(ctx)
 		for _, n := range status.Nodes {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack(t *testing.T) {
@@ -14,7 +14,7 @@ func TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack(t *test
 		r.write(100, 104)
 		r.HangUp()
 		time.Sleep(time.Second)
-		r.Welcome(api.Fill{Number: 4, Period: api.Period{Start: r.settings.Start.Add(-10 * time.Minute), Block: r.Block}}, board.Status{})
+		r.Welcome(model.Fill{Number: 4, Period: model.Period{Start: r.settings.Start.Add(-10 * time.Minute), Block: r.Block}}, board.Status{})
 		synctest.Wait()
 		if r.live.Err() == nil {
 			t.Error("the feeder takes the new fill for an old one, and stays in the last")

@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/boardtest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const ms = int64(time.Millisecond)
@@ -23,7 +23,7 @@ const ms = int64(time.Millisecond)
 type rig struct {
 	*boardtest.Readout
 	*Run
-	settings api.Fill
+	settings model.Fill
 	live     context.Context
 	finish   chan error // what take is to return
 	served   chan error
@@ -47,7 +47,7 @@ func withRingOf(t *testing.T, ringBytes int64, test func(r *rig)) {
 				}
 			})
 		}()
-		r.settings = api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(time.Second), Block: 10 * time.Millisecond}}
+		r.settings = model.Fill{Number: 3, Period: model.Period{Start: time.Now().Add(time.Second), Block: 10 * time.Millisecond}}
 		r.Welcome(r.settings, board.Status{})
 		if <-taken; r.Now() != 0 {
 			t.Errorf("the run was handed over at %d ns", r.Now())
@@ -121,7 +121,7 @@ func TestAWelcomeToAnOlderRunDoesNotEndThePresentOne(t *testing.T) {
 		r.write(100, 104)
 		r.HangUp()
 		time.Sleep(time.Second)
-		r.Welcome(api.Fill{Number: 2, Period: api.Period{Start: r.settings.Start.Add(-time.Hour), Block: r.Block}}, board.Status{})
+		r.Welcome(model.Fill{Number: 2, Period: model.Period{Start: r.settings.Start.Add(-time.Hour), Block: r.Block}}, board.Status{})
 		r.Welcome(r.settings, board.Status{})
 		r.write(104, 108)
 		if r.must(r.Mark(25*ms, 108)); r.live.Err() != nil {

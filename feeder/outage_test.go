@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/harness/boardtest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // An earlier process had reached ID 104 at 12 ms, and this one joins at 45 ms.
@@ -31,7 +31,7 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 					return nil
 				})
 			}()
-			fill := api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond, Detector: api.Detector{Boards: c.siteBoards}}}
+			fill := model.Fill{Number: 3, Period: model.Period{Start: time.Now().Add(-time.Second), Block: 10 * time.Millisecond, Detector: model.Detector{Boards: c.siteBoards}}}
 			readout.Welcome(fill, board.Status{NextBlock: 2, TakenNs: 12 * ms, TakenID: 104})
 			var got []uint64
 			for _, m := range readout.Got().Marks {

@@ -20,7 +20,7 @@ import (
 	"valmont.example/kestrel/internal/harness/browser"
 	"valmont.example/kestrel/internal/launch/firewall"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -234,7 +234,7 @@ func unless(holds bool, format string, args ...any) string {
 func (s *shifter) blamesOnly(guilty, standing string) {
 	s.Helper()
 	for _, a := range s.status.Alarms {
-		innocent := slices.ContainsFunc(a.Parties, func(p api.Party) bool { return !slices.Contains(strings.Split(guilty, ", "), p.String()) })
+		innocent := slices.ContainsFunc(a.Parties, func(p model.Party) bool { return !slices.Contains(strings.Split(guilty, ", "), p.String()) })
 		if innocent && a.Name != standing && a.Name != "farm_slow" || a.Name == "no_collisions" { // a busy machine makes nodes slow in earnest
 			s.Fatalf("%s names %v: %s", a.Name, a.Parties, a.Message)
 		}

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -44,17 +44,17 @@ lines:
 `
 }
 
-func (s scratch) statusNow() (status api.Status) {
+func (s scratch) statusNow() (status model.Status) {
 	if err := json.Unmarshal([]byte(s.run("status --json --dir data", 0)), &status); err != nil {
 		s.Fatal(err)
 	}
 	return status
 }
 
-func (s scratch) awaitAlarmOn(name string, party api.Party) {
+func (s scratch) awaitAlarmOn(name string, party model.Party) {
 	s.Helper()
 	s.eventually(fmt.Sprint("the alarm ", name, " on ", party), func() bool {
-		return slices.ContainsFunc(s.statusNow().Alarms, func(a api.Alarm) bool { return a.Name == name && slices.Contains(a.Parties, party) })
+		return slices.ContainsFunc(s.statusNow().Alarms, func(a model.Alarm) bool { return a.Name == name && slices.Contains(a.Parties, party) })
 	})
 }
 
@@ -68,7 +68,7 @@ func (s scratch) upWith(scenario string) (stop func()) {
 	}
 }
 
-func (s scratch) stopAndAudit() api.RunInfo {
+func (s scratch) stopAndAudit() model.RunInfo {
 	s.run("run stop --dir data", 0)
 	s.eventually("the run drained", func() bool { return s.newestRun().Drained })
 	s.run("replay --dir data", 0)
@@ -81,7 +81,7 @@ func TestBrokenLineCostsOnlyItself(t *testing.T) {
 	defer s.upWith(small)()
 	s.write("protected.yaml", firstMuonMenu("protected"))
 	s.write("low.yaml", firstMuonMenu("low"))
-	algorithm := api.Party{Kind: api.PartyAlgorithm, Name: "first_muon"}
+	algorithm := model.Party{Kind: model.PartyAlgorithm, Name: "first_muon"}
 
 	s.run("run start --dir data --menu protected.yaml", 0)
 	before := s.statusNow().Menu
@@ -96,7 +96,7 @@ func TestBrokenLineCostsOnlyItself(t *testing.T) {
 		t.Errorf("a wrong name gave %s", out)
 	}
 	s.run("menu off broken --dir data", 0)
-	s.awaitAlarmOn("lines_off", api.Party{Kind: api.PartyLine, Name: "broken"})
+	s.awaitAlarmOn("lines_off", model.Party{Kind: model.PartyLine, Name: "broken"})
 
 	s.run("menu switch low.yaml --dir data", 0)
 	s.awaitAlarmOn("lines_off", algorithm)
@@ -140,7 +140,7 @@ func (s scratch) joinAs(name string, index int) *program {
 	}
 	node := s.startAs(s.path(name), fmt.Sprintf("farm --dir data --index %d --port %d", index, free.Addr().(*net.TCPAddr).Port))
 	s.eventually(name+" in the status", func() bool {
-		return slices.ContainsFunc(s.statusNow().Nodes, func(n api.NodeStatus) bool { return n.Name == fmt.Sprint("farm-", index) && n.Alive })
+		return slices.ContainsFunc(s.statusNow().Nodes, func(n model.NodeStatus) bool { return n.Name == fmt.Sprint("farm-", index) && n.Alive })
 	})
 	return node
 }
@@ -170,7 +170,7 @@ func TestFarmNodesThatCannotRunAMenuAreNamedAndGetNoneOfItsWork(t *testing.T) {
 	s.run("menu switch menu.yaml --dir data", 0)
 	s.run("node present farm-7 --dir data", 0)
 	s.run("node present farm-8 --dir data", 0)
-	s.awaitAlarmOn("menu_unrunnable", api.Party{Kind: api.PartyNode, Name: "farm-8"})
+	s.awaitAlarmOn("menu_unrunnable", model.Party{Kind: model.PartyNode, Name: "farm-8"})
 	switched := s.statusNow()
 	s.eventually("decisions under the new menu", func() bool { return len(s.rejectedUnder(switched.Menu)) > 20 })
 	s.stopAndAudit()

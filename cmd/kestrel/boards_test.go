@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -73,7 +73,7 @@ func TestAFedRunEndsWhereItsFurthestReadoutDoes(t *testing.T) {
 	}
 	s.feed(cluster.Site, 0, 7)
 	s.feed(cluster.Site, 1, 12)
-	var run api.RunInfo
+	var run model.RunInfo
 	s.eventually("the run drained", func() bool {
 		return json.Unmarshal([]byte(s.run("run list --json --dir data", 0)), &run) == nil && run.Drained
 	})

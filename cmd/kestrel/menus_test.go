@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // rejectedUnder lists the newest run's stage-one rejections under a menu.
@@ -23,9 +23,9 @@ func (s scratch) rejectedUnder(menu string) (found []archive.Decision) {
 	return found
 }
 
-func (s scratch) newestRun() (run api.RunInfo) {
+func (s scratch) newestRun() (run model.RunInfo) {
 	for line := range strings.Lines(s.run("run list --json --dir data", 0)) {
-		if listed := (api.RunInfo{}); json.Unmarshal([]byte(line), &listed) == nil && listed.Number > run.Number {
+		if listed := (model.RunInfo{}); json.Unmarshal([]byte(line), &listed) == nil && listed.Number > run.Number {
 			run = listed
 		}
 	}

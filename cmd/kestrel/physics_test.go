@@ -20,7 +20,8 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/offline/trial"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -89,7 +90,7 @@ func TestTheCalibrationExampleMovesThePeak(t *testing.T) {
 	if refusal := s.run("stage2 move faulty.yaml --dir data", 1); !strings.Contains(refusal, "nothing was moved") || !strings.Contains(refusal, " to 0") {
 		t.Error(refusal)
 	}
-	stored := jsonRows[api.Menu](s, "menu list")
+	stored := jsonRows[model.Menu](s, "menu list")
 	if status, reply := s.moveByTheAPI(stored[len(stored)-1].Version); status != http.StatusConflict || !strings.Contains(reply, "nothing was moved") {
 		t.Errorf("the API answers a ruinous move with %d: %s", status, reply)
 	} else {
@@ -112,7 +113,7 @@ func (s scratch) moveByTheAPI(version string) (status int, reply string) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: creds.ClientTLS(), DisableKeepAlives: true}}
 	s.eventually("a leader's reply", func() bool {
 		return slices.ContainsFunc(layout.Of(site.Control), func(n site.Node) bool {
-			response, err := client.Post("https://"+n.TLSAddr()+api.CallMoveBacklog.Path, "application/json", strings.NewReader(`{"menu": "`+version+`"}`))
+			response, err := client.Post("https://"+n.TLSAddr()+userapi.CallMoveBacklog.Path, "application/json", strings.NewReader(`{"menu": "`+version+`"}`))
 			if err != nil {
 				return false
 			}
@@ -245,7 +246,7 @@ func TestTheWidestMenuWorksFromFilesToExport(t *testing.T) {
 	for _, b := range jsonRows[archive.Summary](s, "blocks") {
 		counted += b.Lines["l255_15"]
 	}
-	if stored := jsonRows[api.Menu](s, "menu list"); fired == 0 || fired != counted || len(stored[len(stored)-1].Streams) != menu.MaxStreams {
+	if stored := jsonRows[model.Menu](s, "menu list"); fired == 0 || fired != counted || len(stored[len(stored)-1].Streams) != menu.MaxStreams {
 		t.Errorf("the last line fired %d times in the files, and %d in the ledger", fired, counted)
 	}
 }

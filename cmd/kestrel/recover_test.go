@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // segments lists the results and archives on all the stores.
@@ -74,7 +74,7 @@ func TestAFedRunOutlivesControlsDisksAndARack(t *testing.T) {
 		m.replaceDisk("control-0", backup)
 		m.replaceDisk("store-0", "")
 		m.eventually("the alarm", func() bool {
-			return slices.ContainsFunc(rowsOf[api.Status](m, "status")[0].Alarms, func(a api.Alarm) bool { return a.Name == "ledger_stale" })
+			return slices.ContainsFunc(rowsOf[model.Status](m, "status")[0].Alarms, func(a model.Alarm) bool { return a.Name == "ledger_stale" })
 		})
 		if refusal := m.run("run start --boards --site site.yaml", 1); !strings.Contains(refusal, "kestrel recover") {
 			t.Errorf("a start is refused with %q", refusal)

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/launch/supervise"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Each machine has a folder of its own, and runs `kestrel up`.
@@ -48,7 +48,7 @@ func TestStoresKeepTheirNumbersWhenTheSiteFileChanges(t *testing.T) {
 		}
 		m.eventually(fmt.Sprint("the stores on machines ", want), func() bool {
 			got := map[string]int{}
-			for _, n := range rowsOf[api.Status](m, "status")[0].Nodes {
+			for _, n := range rowsOf[model.Status](m, "status")[0].Nodes {
 				if host := 0; n.Alive && strings.HasPrefix(n.Name, "store") {
 					_, _ = fmt.Sscanf(n.Host, m.net+"%d", &host)
 					got[n.Name] = host

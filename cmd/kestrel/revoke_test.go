@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -77,7 +77,7 @@ func TestOneUserIsRevokedWhileTheSiteRuns(t *testing.T) {
 	}
 	up = s.start("up --dir data")
 	s.await(up, "ready")
-	s.awaitAlarmOn("ledger_stale", api.Party{Kind: api.PartyRole, Name: "control"})
+	s.awaitAlarmOn("ledger_stale", model.Party{Kind: model.PartyRole, Name: "control"})
 	if refusal := s.run("recover --lose-data --dir kestrel-ada", 1); !strings.Contains(refusal, "revoked") {
 		t.Error(refusal)
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -64,9 +64,9 @@ func (h handSite) startNode(n site.Node) {
 	h.nodes[n.Name()] = h.start(fmt.Sprintf("%s --index %d --site site.yaml", n.Role, n.Index))
 }
 
-func (h handSite) runs() (runs []api.RunInfo) {
+func (h handSite) runs() (runs []model.RunInfo) {
 	for line := range strings.Lines(h.run("run list --json --site site.yaml", 0)) {
-		var run api.RunInfo
+		var run model.RunInfo
 		if err := json.Unmarshal([]byte(line), &run); err != nil {
 			h.Fatal(err)
 		}

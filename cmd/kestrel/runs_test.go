@@ -14,12 +14,12 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
 // wantWholeFill demands that the runs share out one fill of `small` from its first ID, with nothing lost.
-func (m *machines) wantWholeFill(runs []api.RunInfo) {
+func (m *machines) wantWholeFill(runs []model.RunInfo) {
 	m.Helper()
 	var end uint64
 	for _, run := range runs {
@@ -33,7 +33,7 @@ func (m *machines) wantWholeFill(runs []api.RunInfo) {
 }
 
 // everyReaderTakes has each reader read one run, and checks that they agree on its blocks and events.
-func (m *machines) everyReaderTakes(run api.RunInfo) {
+func (m *machines) everyReaderTakes(run model.RunInfo) {
 	m.Helper()
 	chosen := fmt.Sprint(" --run ", run.Number)
 	blockOf := func(id uint64) uint64 { return (id - run.IDs.First) / 100 }
@@ -148,7 +148,7 @@ func TestReadoutsWithOldDisksGiveALateRunAndChangeNoFinishedOne(t *testing.T) {
 	m.startNode("control-0", "")
 	m.eventually("a late run", func() bool { runs := m.runs(); return len(runs) > 1 && runs[1].Drained })
 
-	runs, status := m.runs(), rowsOf[api.Status](m, "status")[0]
+	runs, status := m.runs(), rowsOf[model.Status](m, "status")[0]
 	if !reflect.DeepEqual(runs[0], finished) || !reflect.DeepEqual(m.readBack(1, "after"), read) {
 		t.Errorf("run 1 was %+v, and is %+v", finished, runs[0])
 	}
@@ -156,7 +156,7 @@ func TestReadoutsWithOldDisksGiveALateRunAndChangeNoFinishedOne(t *testing.T) {
 		t.Errorf("the late run is %+v", late)
 	}
 	if status.Run.Number != 1 || rowsOf[archive.Summary](m, "blocks")[0].Run != 1 ||
-		!slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "late_run" }) {
+		!slices.ContainsFunc(status.Alarms, func(a model.Alarm) bool { return a.Name == "late_run" }) {
 		t.Errorf("the late run is a default, or is not announced: %+v", status)
 	}
 	m.everyReaderTakes(runs[1])

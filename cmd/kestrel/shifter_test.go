@@ -16,7 +16,8 @@ import (
 	"valmont.example/kestrel/internal/harness/browser"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/monitor/web"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -26,13 +27,13 @@ import (
 type shifter struct {
 	scratch
 	fill    *program
-	control *api.Client
+	control *userapi.Client
 	beam    time.Time // of the beam
 	leader  string    // then
 	url     string    // of a control node that did not lead, if there is one
 	page    *browser.Tab
 
-	status api.Status // zero if no leader answers
+	status model.Status // zero if no leader answers
 	banner view.Banner
 	story  []string // each change in what the status said
 	last   string
@@ -59,7 +60,7 @@ func takeShift(t *testing.T, scenario string, spoil func(*fedEvent), chromium *b
 	}
 	creds, err := credentials.Load(layout.Credentials, credentials.Reader)
 	s.must(err)
-	s.control = api.NewClient(layout.Site, creds, site.Node{})
+	s.control = userapi.NewClient(layout.Site, creds)
 	t.Cleanup(s.control.Close)
 	status, err := s.control.Status(t.Context())
 	s.must(err)
@@ -125,11 +126,11 @@ func (s *shifter) until(deadline time.Time, what string, amiss func() string) {
 	}
 }
 
-func (s *shifter) alarm(name string) api.Alarm {
-	if at := slices.IndexFunc(s.status.Alarms, func(a api.Alarm) bool { return a.Name == name }); at >= 0 {
+func (s *shifter) alarm(name string) model.Alarm {
+	if at := slices.IndexFunc(s.status.Alarms, func(a model.Alarm) bool { return a.Name == name }); at >= 0 {
 		return s.status.Alarms[at]
 	}
-	return api.Alarm{}
+	return model.Alarm{}
 }
 
 // metrics is empty if the node does not answer.

@@ -12,7 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // wide has boards enough that one of the tracker's is a small part of its layer.
@@ -34,10 +34,10 @@ func jsonRows[T any](s scratch, line string) (rows []T) {
 	return rows
 }
 
-func (s scratch) awaitRuns(what string, holds func(newest api.RunInfo) bool) {
+func (s scratch) awaitRuns(what string, holds func(newest model.RunInfo) bool) {
 	s.Helper()
 	s.eventually(what, func() bool {
-		runs := jsonRows[api.RunInfo](s, "run list")
+		runs := jsonRows[model.RunInfo](s, "run list")
 		return holds(runs[len(runs)-1])
 	})
 }
@@ -127,11 +127,11 @@ func TestARunKeepsItsDetectorWhenTheSiteChanges(t *testing.T) {
 	s.write("small.yaml", small)
 	stop := s.up("up small.yaml --dir data")
 	s.run("run start --for 2s --dir data", 0)
-	s.awaitRuns("run 1 drained", func(r api.RunInfo) bool { return r.Drained })
+	s.awaitRuns("run 1 drained", func(r model.RunInfo) bool { return r.Drained })
 	before := jsonRows[archive.Event](s, "events --run 1")
 	s.run("stage2 hold --dir data", 0)
 	s.run("run start --for 2s --dir data", 0)
-	s.awaitRuns("run 2 ended", func(r api.RunInfo) bool { return r.Ended })
+	s.awaitRuns("run 2 ended", func(r model.RunInfo) bool { return r.Ended })
 	stop()
 
 	text, err := os.ReadFile(s.path("data/site.yaml"))
@@ -142,7 +142,7 @@ func TestARunKeepsItsDetectorWhenTheSiteChanges(t *testing.T) {
 	s.write("data/site.yaml", changed)
 	defer s.up("up --dir data")()
 	s.run("stage2 resume --dir data", 0)
-	s.awaitRuns("run 2 drained", func(r api.RunInfo) bool { return r.Drained })
+	s.awaitRuns("run 2 drained", func(r model.RunInfo) bool { return r.Drained })
 	for _, run := range []string{"1", "2"} {
 		same := func(a, b archive.Event) bool { return a.ID == b.ID && a.Fragments == 24 }
 		if now := jsonRows[archive.Event](s, "events --run "+run); len(before) == 0 || !slices.EqualFunc(now, before, same) {

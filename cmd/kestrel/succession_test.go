@@ -13,7 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // machines is a site whose nodes are started, and killed, one by one.
@@ -83,13 +83,13 @@ func rowsOf[Row any](m *machines, command string) (rows []Row) {
 	return rows
 }
 
-func (m *machines) runs() []api.RunInfo { return rowsOf[api.RunInfo](m, "run list") }
+func (m *machines) runs() []model.RunInfo { return rowsOf[model.RunInfo](m, "run list") }
 
 func (m *machines) awaitAlarm(name, party string) {
 	m.Helper()
 	m.eventually(name+" for "+party, func() bool {
-		return slices.ContainsFunc(rowsOf[api.Status](m, "status")[0].Alarms, func(a api.Alarm) bool {
-			return a.Name == name && slices.Equal(a.Parties, api.Parties(api.PartyNode, party))
+		return slices.ContainsFunc(rowsOf[model.Status](m, "status")[0].Alarms, func(a model.Alarm) bool {
+			return a.Name == name && slices.Equal(a.Parties, model.Parties(model.PartyNode, party))
 		})
 	})
 }
@@ -106,11 +106,11 @@ func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
 	m := startMachines(t, small, false)
 	m.run("board mask 24 --site site.yaml", 1)
 	m.run("board mask 0-23 --site site.yaml", 1)
-	from := rowsOf[api.Mask](m, "board mask 3 7-8")[0]
+	from := rowsOf[model.Mask](m, "board mask 3 7-8")[0]
 	m.awaitBlocks(1, 3)
 	m.do("run next")
 	m.awaitBlocks(2, 1)
-	until := rowsOf[api.Mask](m, "board unmask 3 7 8")[0]
+	until := rowsOf[model.Mask](m, "board unmask 3 7 8")[0]
 	m.awaitBlocks(2, 4)
 	m.do("run stop --drain")
 
@@ -175,7 +175,7 @@ func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
 	m := startMachines(t, strings.Replace(small, "readout_buffer: 2m", "readout_buffer: 4s\nspill_bytes: 1MiB", 1), false)
 	m.kill("readout-1")
 	m.awaitAlarm("readout_absent", "readout-1")
-	from := rowsOf[api.Mask](m, "board mask readout-1")[0]
+	from := rowsOf[model.Mask](m, "board mask readout-1")[0]
 	m.awaitBlocks(1, 6)
 	m.startNode("readout-1", "")
 	m.eventually("readout-1 taking the fill again", func() bool { return strings.Contains(m.nodes["readout-1"].String(), "taking a") })

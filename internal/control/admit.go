@@ -9,7 +9,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,14 +24,14 @@ type verdict struct {
 }
 
 // admit checks who has sent a heartbeat, and lets it join or move.
-func (l *leader) admit(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) verdict {
+func (l *leader) admit(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) verdict {
 	node := beat.Node
 	if node.Role == site.Store {
 		l.lists.hear(beat, now)
 	}
-	if beat.Protocol != api.Protocol {
+	if beat.Protocol != nodeapi.Protocol {
 		at, isReadout := lg.ReadoutAt(node.Name())
-		return verdict{refused: true, stranger: isReadout && !at.SameAddress(node), misfit: api.ErrInvalid.With(
+		return verdict{refused: true, stranger: isReadout && !at.SameAddress(node), misfit: rpc.ErrInvalid.With(
 			"%s runs %s, a release that cannot work with control's; run one release on every node", node.Name(), beat.Program)}
 	}
 	if node.Role == site.Store { // which joins and moves by its StoreSync
@@ -58,13 +60,13 @@ func (l *leader) placeFarmNode(lg *ledger.Ledger, node site.Node, now time.Time)
 	if known && named.Node.SameAddress(node) {
 		return verdict{}
 	}
-	if known && named.Standing == api.Present && !lg.Occupied(node) { // it may be that member, on another machine
+	if known && named.Standing == model.Present && !lg.Occupied(node) { // it may be that member, on another machine
 		last := l.roster.pulses([]ledger.Member{named})[0]
 		switch heard := cmp.Or(last.at, l.roster.began); {
 		case now.Sub(heard) >= l.roster.lateAfter, last.Heartbeat != nil && last.Node.SameAddress(node):
 			return verdict{}
 		case last.Heartbeat == nil:
-			return verdict{refused: true, stranger: true, misfit: api.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), named.Node.DataAddr())}
+			return verdict{refused: true, stranger: true, misfit: rpc.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), named.Node.DataAddr())}
 		}
 	}
 	if number := lg.FarmNumber(node); number != node.Index {
@@ -74,12 +76,12 @@ func (l *leader) placeFarmNode(lg *ledger.Ledger, node site.Node, now time.Time)
 }
 
 // checkLayout compares a node's site file with the leader's. A farm node takes each run's cabling from the run.
-func (l *leader) checkLayout(beat *api.Heartbeat) error {
+func (l *leader) checkLayout(beat *nodeapi.Heartbeat) error {
 	own, its := l.layout, beat.Layout
-	if its == own || its == (api.Layout{}) || beat.Node.Role == site.Farm && its.Readouts == own.Readouts {
+	if its == own || its == (nodeapi.Layout{}) || beat.Node.Role == site.Farm && its.Readouts == own.Readouts {
 		return nil
 	}
-	return api.ErrConflict.With("the site file of %s cables its %d boards to %d readouts otherwise than that of %s, with %d and %d; "+
+	return rpc.ErrConflict.With("the site file of %s cables its %d boards to %d readouts otherwise than that of %s, with %d and %d; "+
 		"give both the right file, and restart whichever had the wrong one", beat.Node.Name(), its.Boards, its.Readouts, l.name, own.Boards, own.Readouts)
 }
 
@@ -88,7 +90,7 @@ func (l *leader) checkLayout(beat *api.Heartbeat) error {
 // A new spare may, once that one is silent. But a machine that was replaced can boot again at any time, and must not win
 // its place back at a missed heartbeat. So a process that has run beside the readout takes over only when the feeder
 // comes to it, which is an operator's doing, or when the beam shows that it has the cables.
-func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time) error {
+func (l *leader) checkMove(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) error {
 	at, isReadout := lg.ReadoutAt(beat.Node.Name())
 	if !isReadout || at.SameAddress(beat.Node) {
 		return nil
@@ -101,12 +103,12 @@ func (l *leader) checkMove(lg *ledger.Ledger, beat *api.Heartbeat, now time.Time
 		l.roster.mayHaveCables(lg, holder, beat, now):
 		return nil
 	case newSpare:
-		return api.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", at.Name(), at.DataAddr(), beat.Node.DataAddr())
+		return rpc.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", at.Name(), at.DataAddr(), beat.Node.DataAddr())
 	case beat.Refused || waiting && holder.at.After(since):
-		return api.ErrConflict.With("%s has its place at %s, and also runs at %s; stop the second. To move it, stop both, and then start the second",
+		return rpc.ErrConflict.With("%s has its place at %s, and also runs at %s; stop the second. To move it, stop both, and then start the second",
 			at.Name(), at.DataAddr(), beat.Node.DataAddr())
 	}
-	return api.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", at.Name(), beat.Node.DataAddr(), at.DataAddr())
+	return rpc.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", at.Name(), beat.Node.DataAddr(), at.DataAddr())
 }
 
 // misfit is a node that has lately been found not to be what control believes.
@@ -118,7 +120,7 @@ type misfit struct {
 }
 
 // noteFit records how a node differs from what control believes. cause is nil if it does not.
-func (r *roster) noteFit(beat *api.Heartbeat, cause error, now time.Time) {
+func (r *roster) noteFit(beat *nodeapi.Heartbeat, cause error, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	address := beat.Node.DataAddr()
@@ -130,12 +132,12 @@ func (r *roster) noteFit(beat *api.Heartbeat, cause error, now time.Time) {
 		m.boot, m.since = beat.Boot, now
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
-	m.passing = errors.Is(cause, api.ErrNotReady)
+	m.passing = errors.Is(cause, rpc.ErrNotReady)
 	r.misfits[address] = m
 }
 
 // misfitSince says when the process that sent a heartbeat was first found not to fit, if it has been.
-func (r *roster) misfitSince(beat *api.Heartbeat) (_ time.Time, found bool) {
+func (r *roster) misfitSince(beat *nodeapi.Heartbeat) (_ time.Time, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m, found := r.misfits[beat.Node.DataAddr()]
@@ -146,7 +148,7 @@ func (r *roster) misfitSince(beat *api.Heartbeat) (_ time.Time, found bool) {
 func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > api.SilentAfter })
+	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > model.SilentAfter })
 	for _, address := range slices.Sorted(maps.Keys(r.misfits)) {
 		if m := r.misfits[address]; !m.passing {
 			list = append(list, m.Misfit)
@@ -157,19 +159,19 @@ func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit) {
 
 // checkCabling refuses a run of real boards if the site file states no cabling, and its default differs from what the
 // last such run had. The default follows other settings, and no cable moves when those change.
-func (l *leader) checkCabling(runs []api.RunInfo, now api.Detector) error {
+func (l *leader) checkCabling(runs []model.RunInfo, now model.Detector) error {
 	for _, r := range slices.Backward(runs) {
 		if !r.External || r.Late {
 			continue
 		}
 		was := r.Detector
 		if was.Boards == 0 { // the first two releases recorded none, and had only this one
-			was = api.Detector{Boards: now.Boards, Cabling: l.site.ScenarioCabling}
+			was = model.Detector{Boards: now.Boards, Cabling: l.site.ScenarioCabling}
 		}
 		if was.Boards != now.Boards || len(was.Cabling) != len(now.Cabling) || slices.Equal(was.Cabling, now.Cabling) {
 			break
 		}
-		return api.ErrInvalid.With("the readouts had %v boards in run %d, and the site file's default now gives them %v. "+
+		return rpc.ErrInvalid.With("the readouts had %v boards in run %d, and the site file's default now gives them %v. "+
 			"State the true cabling with `boards` on each readout, and restart the nodes", was.Cabling, r.Number, now.Cabling)
 	}
 	return nil

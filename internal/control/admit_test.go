@@ -9,7 +9,10 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -19,20 +22,20 @@ import (
 
 func TestNoRunStartsOnAReadoutWithOtherCabling(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
-	request := api.StartRun{Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
+	request := userapi.StartRun{Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
 	for _, role := range site.Roles {
 		c.beat(role, telemetry.Snapshot{})
 	}
-	recabled := api.LayoutOf(c.site)
+	recabled := nodeapi.LayoutOf(c.site)
 	recabled.Cabling++
-	must(c.node.Heartbeat(ctx, api.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: recabled}))
-	if _, err := c.operator.StartRun(ctx, request); !errors.Is(err, api.ErrInvalid) || !strings.Contains(err.Error(), "site file of readout-1") {
+	must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: recabled}))
+	if _, err := c.operator.StartRun(ctx, request); !errors.Is(err, rpc.ErrInvalid) || !strings.Contains(err.Error(), "site file of readout-1") {
 		t.Errorf("the start gives %v", err)
 	}
-	if alarms := must(c.reader.Status(ctx)).Alarms; !slices.ContainsFunc(alarms, func(a api.Alarm) bool { return a.Name == "node_mismatch" }) {
+	if alarms := must(c.reader.Status(ctx)).Alarms; !slices.ContainsFunc(alarms, func(a model.Alarm) bool { return a.Name == "node_mismatch" }) {
 		t.Errorf("the alarms are %+v", alarms)
 	}
-	must(c.node.Heartbeat(ctx, api.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: api.LayoutOf(c.site)}))
+	must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: nodeapi.LayoutOf(c.site)}))
 	must(c.operator.StartRun(ctx, request))
 }
 
@@ -46,21 +49,21 @@ type door struct {
 func newDoor(t *testing.T) *door {
 	s, now := sitefile.Local(scenario.Default(), t.TempDir()).Site, time.Now()
 	return &door{
-		&leader{site: s, layout: api.LayoutOf(s), roster: newRoster(len(s.Nodes), now)},
+		&leader{site: s, layout: nodeapi.LayoutOf(s), roster: newRoster(len(s.Nodes), now)},
 		must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "test"}, map[string][]byte{}, now)), now,
 	}
 }
 
 // knock has the processes send heartbeats for a while, and returns the host that then has readout 0's place.
-func (d *door) knock(duration time.Duration, beats ...*api.Heartbeat) string {
+func (d *door) knock(duration time.Duration, beats ...*nodeapi.Heartbeat) string {
 	for end := d.now.Add(duration); d.now.Before(end); {
 		for _, beat := range beats {
-			d.now, beat.Protocol = d.now.Add(100*time.Millisecond), api.Protocol
+			d.now, beat.Protocol = d.now.Add(100*time.Millisecond), nodeapi.Protocol
 			v := d.admit(d.lg, beat, d.now)
 			if d.roster.noteFit(beat, v.misfit, d.now); !v.stranger {
 				d.roster.hear(*beat, d.now)
 			}
-			beat.Refused = errors.Is(v.misfit, api.ErrConflict) || beat.Refused && v.refused
+			beat.Refused = errors.Is(v.misfit, rpc.ErrConflict) || beat.Refused && v.refused
 		}
 	}
 	at, _ := d.lg.ReadoutAt("readout-0")
@@ -69,9 +72,9 @@ func (d *door) knock(duration time.Duration, beats ...*api.Heartbeat) string {
 
 func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 	d := newDoor(t)
-	old, spare := &api.Heartbeat{Node: d.site.Nodes[0]}, &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
 	spare.Node.Host = "spare"
-	want := func(when string, holder *api.Heartbeat, beats ...*api.Heartbeat) {
+	want := func(when string, holder *nodeapi.Heartbeat, beats ...*nodeapi.Heartbeat) {
 		t.Helper()
 		if got := d.knock(10*time.Second, beats...); got != holder.Node.Host {
 			t.Fatalf("%s, the readout is at %s", when, got)
@@ -95,7 +98,7 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 
 func TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace(t *testing.T) {
 	d := newDoor(t)
-	old, spare := &api.Heartbeat{Node: d.site.Nodes[0]}, &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
 	spare.Node.Host = "spare"
 	d.knock(10*time.Second, old)
 	if got := d.knock(10*time.Second, spare); got != "spare" {
@@ -110,7 +113,7 @@ func TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace(t *testing
 func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
 	d := newDoor(t)
 	for _, n := range d.site.Nodes {
-		if v := d.admit(d.lg, &api.Heartbeat{Node: n, Ready: true}, d.now); !v.refused || v.misfit == nil {
+		if v := d.admit(d.lg, &nodeapi.Heartbeat{Node: n, Ready: true}, d.now); !v.refused || v.misfit == nil {
 			t.Errorf("%s: %+v", n.Name(), v)
 		}
 	}
@@ -123,15 +126,15 @@ func TestADefaultNeverRecablesRealBoards(t *testing.T) {
 	}
 	before, after := load(""), load("board_program: none")
 	for name, c := range map[string]struct {
-		last    api.Run
+		last    model.Run
 		refused bool
 	}{
-		"of an early release": {api.Run{Period: api.Period{External: true}}, true},
-		"cabled as before":    {api.Run{Period: api.Period{External: true, Detector: api.DetectorOf(before)}}, true},
-		"cabled as now":       {api.Run{Period: api.Period{External: true, Detector: api.DetectorOf(after)}}, false},
-		"generated":           {api.Run{Period: api.Period{Detector: api.DetectorOf(before)}}, false},
+		"of an early release": {model.Run{Period: model.Period{External: true}}, true},
+		"cabled as before":    {model.Run{Period: model.Period{External: true, Detector: model.DetectorOf(before)}}, true},
+		"cabled as now":       {model.Run{Period: model.Period{External: true, Detector: model.DetectorOf(after)}}, false},
+		"generated":           {model.Run{Period: model.Period{Detector: model.DetectorOf(before)}}, false},
 	} {
-		if err := (&leader{site: after}).checkCabling([]api.RunInfo{{Run: c.last}}, api.DetectorOf(after)); (err != nil) != c.refused {
+		if err := (&leader{site: after}).checkCabling([]model.RunInfo{{Run: c.last}}, model.DetectorOf(after)); (err != nil) != c.refused {
 			t.Errorf("after a run %s: %v", name, err)
 		}
 	}
@@ -139,13 +142,13 @@ func TestADefaultNeverRecablesRealBoards(t *testing.T) {
 
 func TestALedgerThatGivesNoOrdersStillPassesOnWhoIsRevoked(t *testing.T) {
 	d := newDoor(t)
-	store := &api.Heartbeat{Node: d.site.Of(site.Store)[0], Revocations: &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 5}}
-	wiped := &api.Heartbeat{Node: d.site.Of(site.Control)[1]}
+	store := &nodeapi.Heartbeat{Node: d.site.Of(site.Store)[0], Revocations: &model.Revocations{Revoked: []string{"ada"}, RevokedAt: 5}}
+	wiped := &nodeapi.Heartbeat{Node: d.site.Of(site.Control)[1]}
 	if reply := d.withRevocations(d.lg, wiped, nil, d.now); reply != nil {
 		t.Errorf("before it has heard any node, an empty ledger vouches for %+v", reply.Revocations)
 	}
 	d.withRevocations(d.lg, store, nil, d.now)
-	if reply := d.withRevocations(d.lg, wiped, nil, d.now.Add(api.SilentAfter)); reply == nil || !slices.Contains(reply.Revoked, "ada") {
+	if reply := d.withRevocations(d.lg, wiped, nil, d.now.Add(model.SilentAfter)); reply == nil || !slices.Contains(reply.Revoked, "ada") {
 		t.Errorf("a control node with an empty disk is told %+v", reply)
 	}
 }
@@ -153,10 +156,10 @@ func TestALedgerThatGivesNoOrdersStillPassesOnWhoIsRevoked(t *testing.T) {
 func TestAFarmNodeIsKnownByItsAddress(t *testing.T) {
 	d := newDoor(t)
 	farm := d.site.Of(site.Farm)
-	shifted, added := &api.Heartbeat{Node: farm[1], Protocol: api.Protocol}, &api.Heartbeat{Node: farm[0], Protocol: api.Protocol}
+	shifted, added := &nodeapi.Heartbeat{Node: farm[1], Protocol: nodeapi.Protocol}, &nodeapi.Heartbeat{Node: farm[0], Protocol: nodeapi.Protocol}
 	shifted.Node.Index, added.Node.Host = 0, "added"
-	d.knock(time.Second, &api.Heartbeat{Node: farm[0]})
-	for beat, want := range map[*api.Heartbeat]int{shifted: 1, added: len(farm)} {
+	d.knock(time.Second, &nodeapi.Heartbeat{Node: farm[0]})
+	for beat, want := range map[*nodeapi.Heartbeat]int{shifted: 1, added: len(farm)} {
 		if v := d.admit(d.lg, beat, d.now); v.renumber == nil || *v.renumber != want {
 			t.Errorf("farm-0 at %s: %+v", beat.Node.Host, v)
 		}

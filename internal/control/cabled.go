@@ -6,7 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,10 +34,10 @@ type vigil struct {
 	onTrial pulse
 }
 
-func bytesIn(beat *api.Heartbeat) int64 { return beat.Metrics.Counters["bytes_in"] }
+func bytesIn(beat *nodeapi.Heartbeat) int64 { return beat.Metrics.Counters["bytes_in"] }
 
 // noteFragments takes the heartbeat of a node that has its place.
-func (r *roster) noteFragments(beat *api.Heartbeat) {
+func (r *roster) noteFragments(beat *nodeapi.Heartbeat) {
 	switch name := beat.Node.Name(); {
 	case beat.Node.Role != site.Readout:
 	case bytesIn(beat) > 0:
@@ -58,7 +59,7 @@ func (r *roster) siteBytes() (bytes int64) {
 
 // mayHaveCables reports whether a machine that has had a readout's place is to get it back from one that gets no
 // fragments. It has one trial in a fill, and otherwise must be getting fragments itself.
-func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heartbeat, now time.Time) bool {
+func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *nodeapi.Heartbeat, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !lg.Replaced(rival.Node) || holder.Heartbeat == nil || holder.Node.SameAddress(rival.Node) {
@@ -90,14 +91,14 @@ func (r *roster) mayHaveCables(lg *ledger.Ledger, holder pulse, rival *api.Heart
 
 // barren reports whether a readout has never had an event, though a fill needs its boards and no feeder is pointed at it.
 // One that has resumed a fill from its disk may have had some in an earlier process, which this leader need not have heard.
-func barren(beat *api.Heartbeat, orders *api.Orders) bool {
+func barren(beat *nodeapi.Heartbeat, orders *model.Orders) bool {
 	return orders != nil && orders.Fill != nil && orders.Fill.External && len(orders.Open) > 0 &&
-		!api.AllMasked(beat.Node, orders.Masked) && !slices.Contains(orders.Absent, beat.Node.Index) &&
+		!model.AllMasked(beat.Node, orders.Masked) && !slices.Contains(orders.Absent, beat.Node.Index) &&
 		!beat.Fed && bytesIn(beat) == 0 && beat.Metrics.Gauges["spill_fill"] == 0 && beat.Metrics.Gauges["resumed_a_run"] == 0
 }
 
 // trialFails reports whether the machine that was displaced is to have its place again. That needs no beam, and no fill.
-func (v *vigil) trialFails(holder pulse, displaced *api.Heartbeat, now time.Time) bool {
+func (v *vigil) trialFails(holder pulse, displaced *nodeapi.Heartbeat, now time.Time) bool {
 	before := v.onTrial
 	passed := !holder.Node.SameAddress(before.Node) || holder.Fed || bytesIn(holder.Heartbeat) > 0 && bytesIn(holder.Heartbeat) != bytesIn(before.Heartbeat)
 	fails := !passed && (now.Sub(before.at) >= trialPatience || bytesIn(displaced) > 0)

@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // contest is a fill in which the old machine has readout 0's place, which it took while the spare was down.
 type contest struct {
 	*door
-	old, spare, other *api.Heartbeat
-	cabled            *api.Heartbeat // gets fragments while it has the place
+	old, spare, other *nodeapi.Heartbeat
+	cabled            *nodeapi.Heartbeat // gets fragments while it has the place
 	masked            parcel.Set
 }
 
 func newContest(t *testing.T) contest {
 	d := newDoor(t)
-	c := contest{door: d, old: &api.Heartbeat{Node: d.site.Nodes[0]}, spare: &api.Heartbeat{Node: d.site.Nodes[0], Spare: true}, other: &api.Heartbeat{Node: d.site.Nodes[1]}}
+	c := contest{door: d, old: &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, spare: &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}, other: &nodeapi.Heartbeat{Node: d.site.Nodes[1]}}
 	c.spare.Node.Host = "spare"
 	d.knock(10*time.Second, c.old)
 	if got := d.knock(10*time.Second, c.spare); got != "spare" {
@@ -33,14 +34,14 @@ func newContest(t *testing.T) contest {
 }
 
 // beam gives some processes fragments for 20 s. It returns who then has the place, and how often it moved.
-func (c contest) beam(fed ...*api.Heartbeat) (host string, moves int) {
+func (c contest) beam(fed ...*nodeapi.Heartbeat) (host string, moves int) {
 	at, _ := c.lg.ReadoutAt("readout-0")
 	host = at.Host
 	for range 40 {
-		fill := api.Fill{Number: 1, Period: api.Period{External: true}}
-		c.lg.Orders().Fill, c.lg.Orders().Open = &fill, []api.OpenFill{{Fill: fill}} // a door's ledger has no stores, and can start none
+		fill := model.Fill{Number: 1, Period: model.Period{External: true}}
+		c.lg.Orders().Fill, c.lg.Orders().Open = &fill, []model.OpenFill{{Fill: fill}} // a door's ledger has no stores, and can start none
 		c.lg.Orders().Masked = c.masked
-		for _, beat := range []*api.Heartbeat{c.old, c.spare, c.other} {
+		for _, beat := range []*nodeapi.Heartbeat{c.old, c.spare, c.other} {
 			if slices.Contains(fed, beat) || beat == c.cabled && beat.Node.Host == host {
 				beat.Metrics.Counters = map[string]int64{"bytes_in": bytesIn(beat) + 1}
 			}

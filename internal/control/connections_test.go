@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -22,7 +23,7 @@ type countingListener struct {
 
 func (l countingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol == api.NodeProtocol {
+	if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol == rpc.NodeProtocol {
 		l.accepted.Add(1)
 	}
 	return conn, err
@@ -31,20 +32,20 @@ func (l countingListener) Accept() (net.Conn, error) {
 func TestANodeKeepsOneConnectionToAMemberThoughItsCallsOverlapAndTimeOut(t *testing.T) {
 	c := newCluster(t)
 	farmNode := c.site.Of(site.Farm)[0]
-	client := api.NewClient(c.site, must(credentials.Load(c.site.Credentials, credentials.Node)), farmNode)
+	client := nodeapi.NewClient(c.site, must(credentials.Load(c.site.Credentials, credentials.Node)), farmNode)
 	defer client.Close()
 	var calls sync.WaitGroup
 	for range 8 {
 		calls.Go(func() {
 			for range 5 { // there is no work, so the leader holds each call
 				ctx, cancel := context.WithTimeout(t.Context(), 40*time.Millisecond)
-				_, _ = client.Lease(ctx, api.LeaseRequest{Node: farmNode.Name()})
+				_, _ = client.Lease(ctx, nodeapi.LeaseRequest{Node: farmNode.Name()})
 				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	must(client.Heartbeat(t.Context(), api.Heartbeat{Node: farmNode}))
+	must(client.Heartbeat(t.Context(), nodeapi.Heartbeat{Node: farmNode}))
 	if n := c.connections.Load(); n < 1 || n > 3 {
 		t.Errorf("the node made %d connections to three members", n)
 	}

@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
@@ -68,13 +68,13 @@ func (s *server) confirmed() (confirmed bool) {
 
 func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
 	config := creds.ServerTLS()
-	config.NextProtos = []string{api.NodeProtocol, "http/1.1"}
+	config.NextProtos = []string{rpc.NodeProtocol, "http/1.1"}
 	return link.ListenTLS(n.TLSAddr(), config)
 }
 
 // serve answers calls on a TLS listener until ctx ends.
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s.pointingToLeader(api.RefusingLateTries(s.routes())), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+	server := &http.Server{Handler: s.pointingToLeader(rpc.RefusingLateTries(s.routes())), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 	return link.ServeHTTP(ctx, server, listener, s.log)
 }
 
@@ -87,7 +87,7 @@ func (s *server) pointingToLeader(next http.Handler) http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.leader.Load() == nil {
-			w.Header().Set(api.LeaderAddressHeader, addrs[s.hint()])
+			w.Header().Set(rpc.LeaderAddressHeader, addrs[s.hint()])
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -15,7 +15,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
@@ -69,7 +72,7 @@ type cluster struct {
 	*testing.T
 	site                   *site.Site
 	store                  *memory
-	node, operator, reader *api.Client
+	node, operator, reader *nodeapi.Client
 	syncStates             []*syncstate.State // of the stores, which report by themselves
 	connections            atomic.Int64       // that the members have accepted
 	storesHeld             sync.RWMutex       // the stores do not call while it is locked
@@ -87,8 +90,8 @@ func newCluster(t *testing.T) *cluster {
 	sc.Cluster = scenario.Cluster{Readout: 2, Farm: 2, Store: 2, Control: 3, Racks: 2}
 	c := &cluster{T: t, site: sitefile.Local(sc, t.TempDir()).Site, store: &memory{records: map[string][]byte{}}}
 	c.want(credentials.Create(c.site.Credentials), nil)
-	client := func(role credentials.Role) *api.Client {
-		client := api.NewClient(c.site, must(credentials.Load(c.site.Credentials, role)), site.Node{})
+	client := func(role credentials.Role) *nodeapi.Client {
+		client := nodeapi.NewClient(c.site, must(credentials.Load(c.site.Credentials, role)), site.Node{})
 		t.Cleanup(client.Close)
 		return client
 	}
@@ -125,45 +128,48 @@ func (c *cluster) want(err, want error) {
 
 func (c *cluster) beat(role site.Role, metrics telemetry.Snapshot) {
 	for _, n := range c.site.Of(role) {
-		must(c.node.Heartbeat(c.Context(), api.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}))
+		must(c.node.Heartbeat(c.Context(), nodeapi.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}))
 	}
 }
 
-func (c *cluster) startRun() api.Run {
+func (c *cluster) startRun() model.Run {
 	for _, role := range site.Roles {
 		c.beat(role, telemetry.Snapshot{})
 	}
 	none := must(c.operator.PutMenu(c.Context(), "none", menu.None))
-	return must(c.operator.StartRun(c.Context(), api.StartRun{Menu: none.Version}))
+	return must(c.operator.StartRun(c.Context(), userapi.StartRun{Menu: none.Version}))
 }
 
 func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
-	for _, change := range []func(*api.Client) error{
-		func(c *api.Client) error { _, err := c.StartRun(ctx, api.StartRun{}); return err },
-		func(c *api.Client) error { _, err := c.StopRun(ctx, 0); return err },
-		func(c *api.Client) error { _, err := c.PutMenu(ctx, "none", menu.None); return err },
-		func(c *api.Client) error { _, err := c.SwitchMenu(ctx, "a"); return err },
-		func(c *api.Client) error { _, err := c.Scrub(ctx); return err },
-		func(c *api.Client) error { _, err := c.Recover(ctx, api.Recover{}); return err },
-		func(c *api.Client) error { return c.CloseBlock(ctx, api.CloseBlock{}) },
-		func(c *api.Client) error { return c.HoldStageTwo(ctx, true) },
-		func(c *api.Client) error { return c.SetStanding(ctx, "farm-0", api.Retired) },
-		func(c *api.Client) error { return c.PutNote(ctx, api.Note{}) },
+	for _, change := range []func(*nodeapi.Client) error{
+		func(c *nodeapi.Client) error { _, err := c.StartRun(ctx, userapi.StartRun{}); return err },
+		func(c *nodeapi.Client) error { _, err := c.StopRun(ctx, 0); return err },
+		func(c *nodeapi.Client) error { _, err := c.PutMenu(ctx, "none", menu.None); return err },
+		func(c *nodeapi.Client) error { _, err := c.SwitchMenu(ctx, "a"); return err },
+		func(c *nodeapi.Client) error { _, err := c.Scrub(ctx); return err },
+		func(c *nodeapi.Client) error { _, err := c.Recover(ctx, userapi.Recover{}); return err },
+		func(c *nodeapi.Client) error { return c.CloseBlock(ctx, userapi.CloseBlock{}) },
+		func(c *nodeapi.Client) error { return c.HoldStageTwo(ctx, true) },
+		func(c *nodeapi.Client) error { return c.SetStanding(ctx, "farm-0", model.Retired) },
+		func(c *nodeapi.Client) error { return c.PutNote(ctx, userapi.Note{}) },
 	} {
-		c.want(change(c.reader), api.ErrForbidden)
+		c.want(change(c.reader), rpc.ErrForbidden)
 	}
-	for _, nodeCall := range []func(*api.Client) error{
-		func(c *api.Client) error { _, err := c.Heartbeat(ctx, api.Heartbeat{}); return err },
-		func(c *api.Client) error { _, err := c.ReportBlocks(ctx, api.BlockReport{}); return err },
-		func(c *api.Client) error { _, err := c.StoreSync(ctx, api.StoreSync{}); return err },
-		func(c *api.Client) error { _, err := c.Lease(ctx, api.LeaseRequest{Node: "farm-0"}); return err },
-		func(c *api.Client) error { return c.Renew(ctx, api.Renewal{Lease: 1}) },
-		func(c *api.Client) error { return c.Commit(ctx, api.Commit{}) },
-		func(c *api.Client) error { return c.Fail(ctx, api.Failure{}) },
+	for _, nodeCall := range []func(*nodeapi.Client) error{
+		func(c *nodeapi.Client) error { _, err := c.Heartbeat(ctx, nodeapi.Heartbeat{}); return err },
+		func(c *nodeapi.Client) error { _, err := c.ReportBlocks(ctx, nodeapi.BlockReport{}); return err },
+		func(c *nodeapi.Client) error { _, err := c.StoreSync(ctx, nodeapi.StoreSync{}); return err },
+		func(c *nodeapi.Client) error {
+			_, err := c.Lease(ctx, nodeapi.LeaseRequest{Node: "farm-0"})
+			return err
+		},
+		func(c *nodeapi.Client) error { return c.Renew(ctx, nodeapi.Renewal{Lease: 1}) },
+		func(c *nodeapi.Client) error { return c.Commit(ctx, nodeapi.Commit{}) },
+		func(c *nodeapi.Client) error { return c.Fail(ctx, nodeapi.Failure{}) },
 	} {
-		c.want(nodeCall(c.reader), api.ErrForbidden)
-		c.want(nodeCall(c.operator), api.ErrForbidden)
+		c.want(nodeCall(c.reader), rpc.ErrForbidden)
+		c.want(nodeCall(c.operator), rpc.ErrForbidden)
 	}
 	if history := must(c.reader.History(ctx)); len(history) != 0 {
 		t.Fatalf("something changed: %+v", history)
@@ -175,14 +181,14 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 	for cause, err := range map[string]error{
 		"at most 4096 bytes":         errOf(c.reader.Menu(ctx, strings.Repeat("a", 5000))),
 		"bad.yaml":                   errOf(c.operator.PutMenu(ctx, "bad.yaml", []byte("nonsense: 1"))),
-		"rate":                       errOf(c.operator.StartRun(ctx, api.StartRun{Rate: -1})),
-		"rate of 1000000000 is over": errOf(c.operator.StartRun(ctx, api.StartRun{Rate: 1e9})),
-		"have memory for":            errOf(c.operator.StartRun(ctx, api.StartRun{Beam: []profile.Phase{{For: time.Second, Rate: 50}}})),
-		"no menu":                    errOf(c.operator.StartRun(ctx, api.StartRun{})),
+		"rate":                       errOf(c.operator.StartRun(ctx, userapi.StartRun{Rate: -1})),
+		"rate of 1000000000 is over": errOf(c.operator.StartRun(ctx, userapi.StartRun{Rate: 1e9})),
+		"have memory for":            errOf(c.operator.StartRun(ctx, userapi.StartRun{Beam: []profile.Phase{{For: time.Second, Rate: 50}}})),
+		"no menu":                    errOf(c.operator.StartRun(ctx, userapi.StartRun{})),
 		`needs a "version"`:          errOf(c.operator.SwitchMenu(ctx, "")),
-		"no run":                     errOf(c.reader.Blocks(ctx, api.BlockQuery{Run: 1})),
-		"farm-9":                     c.operator.SetStanding(ctx, "farm-9", api.Retired),
-		"site file":                  errOf(c.node.Heartbeat(ctx, api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),
+		"no run":                     errOf(c.reader.Blocks(ctx, userapi.BlockQuery{Run: 1})),
+		"farm-9":                     c.operator.SetStanding(ctx, "farm-9", model.Retired),
+		"site file":                  errOf(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 5, Host: "h"}})),
 	} {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want an error that says %q", err, cause)
@@ -194,11 +200,11 @@ func errOf[T any](_ T, err error) error { return err }
 
 func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
-	request := api.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
+	request := userapi.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
 	c.beat(site.Readout, telemetry.Snapshot{})
 	c.beat(site.Store, telemetry.Snapshot{})
 	_, err := c.operator.StartRun(ctx, request)
-	if c.want(err, api.ErrNotReady); err.Error() != "not ready: farm-0, farm-1" {
+	if c.want(err, rpc.ErrNotReady); err.Error() != "not ready: farm-0, farm-1" {
 		t.Fatalf("got %q", err)
 	}
 	c.beat(site.Farm, telemetry.Snapshot{})
@@ -207,7 +213,7 @@ func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 		t.Fatalf("the repeat gave %+v, after %+v", again, run)
 	}
 
-	beat := api.Heartbeat{Node: c.site.Of(site.Readout)[0]}
+	beat := nodeapi.Heartbeat{Node: c.site.Of(site.Readout)[0]}
 	orders := must(c.node.Heartbeat(ctx, beat))
 	if orders.Fill.Number != 1 || string(orders.Menus[orders.Menu].Text) != string(menu.None) {
 		t.Fatalf("the orders are %+v", orders)
@@ -236,17 +242,17 @@ func TestNothingIsSaidToBeDoneUntilItIsCommitted(t *testing.T) {
 func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	c.startRun()
-	tasks := make(chan *api.Task, 1)
+	tasks := make(chan *nodeapi.Task, 1)
 	go func() {
 		defer close(tasks)
 		for {
-			if task, err := c.node.Lease(ctx, api.LeaseRequest{Node: "farm-1"}); task != nil || err != nil {
+			if task, err := c.node.Lease(ctx, nodeapi.LeaseRequest{Node: "farm-1"}); task != nil || err != nil {
 				tasks <- task
 				return
 			}
 		}
 	}()
-	offer := api.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []api.Part{{Fill: 1, IDs: ids.Of(ids.One(3))}}}
+	offer := nodeapi.Offer{Segment: segment.ID{Name: 1, Bytes: 1}, Parts: []model.Part{{Fill: 1, IDs: ids.Of(ids.One(3))}}}
 	c.syncStates[0].Sealed(offer.Segment, offer.Parts)
 	for must(c.reader.Status(ctx)).Backlog.Offers == 0 {
 		if len(tasks) > 0 {
@@ -257,7 +263,7 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
 		t.Fatalf("the task is %+v", task)
 	}
-	c.want(c.node.Renew(ctx, api.Renewal{Lease: 1}), api.ErrLeaseLost)
+	c.want(c.node.Renew(ctx, nodeapi.Renewal{Lease: 1}), rpc.ErrLeaseLost)
 }
 
 func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
@@ -269,7 +275,7 @@ func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {
 	c.beat(site.Readout, telemetry.Snapshot{})
 	metrics = telemetry.NewSet()
 	metrics.Counter("events_in").Add(500)
-	api.BlockLoss{Dead: ids.Set{{First: 10, End: 14}}}.Report(metrics, 1)
+	nodeapi.BlockLoss{Dead: ids.Set{{First: 10, End: 14}}}.Report(metrics, 1)
 	c.beat(site.Readout, metrics.Report())
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 
@@ -288,7 +294,7 @@ func TestAReadoutThatNoDispatcherReachesRaisesAnAlarm(t *testing.T) {
 	for uncalledS, want := range map[float64]bool{1: false, 6: true} {
 		c.beat(site.Readout, telemetry.Snapshot{Gauges: map[string]float64{"uncalled_s": uncalledS}})
 		alarms := must(c.reader.Status(t.Context())).Alarms
-		if slices.ContainsFunc(alarms, func(a api.Alarm) bool {
+		if slices.ContainsFunc(alarms, func(a model.Alarm) bool {
 			return a.Name == "readout_unreached" && strings.Contains(a.Message, "readout-0")
 		}) != want {
 			t.Errorf("after %v s without a call the alarms are %+v", uncalledS, alarms)
@@ -298,20 +304,20 @@ func TestAReadoutThatNoDispatcherReachesRaisesAnAlarm(t *testing.T) {
 
 func TestNotesAreReplacedAndBounded(t *testing.T) {
 	var n notes
-	now, big := time.Unix(0, 0), make([]byte, api.MaxNoteBytes)
+	now, big := time.Unix(0, 0), make([]byte, userapi.MaxNoteBytes)
 	for range 1000 {
-		if err := n.put(api.Note{Topic: "a", Host: "h", Data: big}, now); err != nil {
+		if err := n.put(userapi.Note{Topic: "a", Host: "h", Data: big}, now); err != nil {
 			t.Fatal(err)
 		}
 	}
 	var err error
 	for host := 0; err == nil && host < 1000; host++ {
-		err = n.put(api.Note{Topic: "b", Host: string(rune(host)), Data: big}, now)
+		err = n.put(userapi.Note{Topic: "b", Host: string(rune(host)), Data: big}, now)
 	}
-	if !errors.Is(err, api.ErrConflict) || len(n.get("a")) != 1 {
+	if !errors.Is(err, rpc.ErrConflict) || len(n.get("a")) != 1 {
 		t.Fatalf("got %v, with %d notes on the first topic", err, len(n.get("a")))
 	}
-	if err := n.put(api.Note{Topic: "c", Data: big}, now.Add(2*noteLife)); err != nil {
+	if err := n.put(userapi.Note{Topic: "c", Data: big}, now.Add(2*noteLife)); err != nil {
 		t.Fatalf("old notes did not make room: %v", err)
 	}
 }

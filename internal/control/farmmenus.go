@@ -11,7 +11,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -22,7 +24,7 @@ const maxAsked = 16
 // A node with control's own program can differ only in the files that its algorithms load. Those can take minutes to
 // load, so while no node has answered, a call is held for firstAnswerWait and then told to come again. After the first
 // answer the others get lastAnswerWait, so that a hung node holds up no command for long.
-const firstAnswerWait, lastAnswerWait = api.MenuWait / 2, time.Second
+const firstAnswerWait, lastAnswerWait = userapi.MenuWait / 2, time.Second
 
 // farmMenus records which menus the leader has asked the farm to try, and the answers. Until a node has given its own,
 // that of another with the same program holds for it.
@@ -49,7 +51,7 @@ func (f *farmMenus) ask(version string) {
 }
 
 // hear records a node's answers, and returns the versions that it has yet to answer for.
-func (f *farmMenus) hear(answers api.MenuAnswers) (unanswered []string, news <-chan struct{}) {
+func (f *farmMenus) hear(answers nodeapi.MenuAnswers) (unanswered []string, news <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.answers == nil {
@@ -105,8 +107,8 @@ func (f *farmMenus) objections(version string, programs map[string]string) (byRe
 	return byReason, unanswered, patience
 }
 
-func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
-	for timeout := time.After(api.MenuWait); ; {
+func (l *leader) tryMenus(c caller, answers nodeapi.MenuAnswers) ([]string, error) {
+	for timeout := time.After(userapi.MenuWait); ; {
 		unanswered, news := l.algorithms.farm.hear(answers)
 		if len(unanswered) > 0 {
 			return unanswered, nil
@@ -116,7 +118,7 @@ func (l *leader) tryMenus(c caller, answers api.MenuAnswers) ([]string, error) {
 		case <-timeout:
 			return nil, nil
 		case <-l.ended:
-			return nil, api.ErrNotLeader
+			return nil, rpc.ErrNotLeader
 		case <-c.ctx.Done():
 			return nil, c.ctx.Err()
 		}
@@ -137,11 +139,11 @@ func (l *leader) askFarm(ctx context.Context, version string, hasAlgorithms bool
 		byReason, unanswered, patience := l.algorithms.farm.objections(version, programs)
 		if patience == firstAnswerWait && len(byReason) == 0 {
 			if silentAt = time.Now(); time.Since(asked) >= patience {
-				return api.ErrNotReady.With("no farm node has finished trying menu %s, as happens if its algorithms are slow to load; try again", version)
+				return rpc.ErrNotReady.With("no farm node has finished trying menu %s, as happens if its algorithms are slow to load; try again", version)
 			}
 		}
 		heard := len(unanswered) == 0 && time.Since(silentAt) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
-		if !heard && time.Since(asked) < api.MenuWait {
+		if !heard && time.Since(asked) < userapi.MenuWait {
 			if !pace.Sleep(ctx, ledger.TickPeriod) {
 				return ctx.Err()
 			}
@@ -157,7 +159,7 @@ func (l *leader) askFarm(ctx context.Context, version string, hasAlgorithms bool
 		if len(objections) == 0 {
 			return nil
 		}
-		return api.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program and models, or retire them",
+		return rpc.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program and models, or retire them",
 			version, strings.Join(objections, ", nor on "))
 	}
 }

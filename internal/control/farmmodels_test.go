@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/program"
 )
 
@@ -12,7 +12,7 @@ func TestAMenuIsRefusedIfANodeOfTheSameProgramCannotRunIt(t *testing.T) {
 	var f farmMenus
 	programs := map[string]string{"farm-0": program.ID(), "farm-1": program.ID(), "farm-2": program.ID()} // the last never calls
 	answer := func(node string, refusals map[string]string) []string {
-		asked, _ := f.hear(api.MenuAnswers{Node: node, Program: program.ID(), Refusals: refusals})
+		asked, _ := f.hear(nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: refusals})
 		return asked
 	}
 	f.ask("v")

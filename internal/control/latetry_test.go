@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -22,11 +22,11 @@ func TestATryOfACommandThatALaterOneHasOvertakenIsNotObeyed(t *testing.T) {
 		request.Header.Set("Kestrel-Try", "crew "+number)
 		c.want(must(client.Do(request)).Body.Close(), nil)
 	}
-	try("2", api.CallHoldStageTwo.Path)
-	if try("1", api.CallStopRun.Path); must(c.reader.Runs(t.Context()))[0].Stop {
+	try("2", userapi.CallHoldStageTwo.Path)
+	if try("1", userapi.CallStopRun.Path); must(c.reader.Runs(t.Context()))[0].Stop {
 		t.Fatal("a try that came after a later one has stopped the run")
 	}
-	if try("3", api.CallStopRun.Path); !must(c.reader.Runs(t.Context()))[0].Stop {
+	if try("3", userapi.CallStopRun.Path); !must(c.reader.Runs(t.Context()))[0].Stop {
 		t.Fatal("the newest try was not obeyed")
 	}
 }

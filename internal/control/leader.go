@@ -13,7 +13,9 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/monitor"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -25,7 +27,7 @@ const commitSpacing = 5 * time.Millisecond
 // leader is one term of leadership: the ledger, and the goroutines around it.
 type leader struct {
 	site       *site.Site
-	layout     api.Layout
+	layout     nodeapi.Layout
 	name       string
 	log        *slog.Logger
 	ended      <-chan struct{}
@@ -65,7 +67,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leader{
-		site: s.site, layout: api.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(), handovers: &s.handovers,
+		site: s.site, layout: nodeapi.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(), handovers: &s.handovers,
 		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
 	}
@@ -139,7 +141,7 @@ func (l *leader) commitAll(ctx context.Context, store quorum.Store) (recovered m
 
 func (l *leader) commitOnce(ctx context.Context, store quorum.Store) (recovered map[string][]byte, err error) {
 	var batch ledger.Batch
-	var news []api.Change
+	var news []model.Change
 	l.act(func(time.Time) {
 		batch, news = l.term.BeginCommit(), l.term.Ledger.History(l.logged)
 		l.logged += uint64(len(news))
@@ -190,7 +192,7 @@ func ask[Reply any](l *leader, c caller, wait term.Wait, fn func(*ledger.Ledger,
 	case <-c.ctx.Done():
 	}
 	l.act(func(time.Time) { withdraw() })
-	return none, cmp.Or[error](c.ctx.Err(), api.ErrNotLeader)
+	return none, cmp.Or[error](c.ctx.Err(), rpc.ErrNotLeader)
 }
 
 // noteChanges wraps fn so that c.changed is set if fn adds to the history.

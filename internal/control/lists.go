@@ -11,7 +11,10 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -31,7 +34,7 @@ type heeded struct {
 	at   time.Time
 }
 
-func (ls *lists) hear(beat *api.Heartbeat, now time.Time) {
+func (ls *lists) hear(beat *nodeapi.Heartbeat, now time.Time) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.stores == nil {
@@ -56,7 +59,7 @@ func (ls *lists) behind(list int64, members []ledger.Member, began, now time.Tim
 	}
 	maps.Copy(stores, ls.stores)
 	for _, st := range stores {
-		if st.list != list && max(now.Sub(st.at), now.Sub(ls.since)) <= api.TrustListFor {
+		if st.list != list && max(now.Sub(st.at), now.Sub(ls.since)) <= model.TrustListFor {
 			names = append(names, st.name)
 		}
 	}
@@ -65,10 +68,10 @@ func (ls *lists) behind(list int64, members []ledger.Member, began, now time.Tim
 }
 
 // shutOut is revoke, and then waits for the stores.
-func (l *leader) shutOut(c caller, request api.Revocation) ([]string, error) {
+func (l *leader) shutOut(c caller, request userapi.Revocation) ([]string, error) {
 	const poll = 20 * time.Millisecond
 	all, err := l.revoke(c, request)
-	for giveUp := time.Now().Add(api.RevokeWait); err == nil && request.Revoked; {
+	for giveUp := time.Now().Add(userapi.RevokeWait); err == nil && request.Revoked; {
 		var names []string
 		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			list, _ := lg.Revocations()
@@ -77,7 +80,7 @@ func (l *leader) shutOut(c caller, request api.Revocation) ([]string, error) {
 		if len(names) == 0 {
 			break
 		} else if time.Now().After(giveUp) || !pace.Sleep(c.ctx, poll) {
-			err = api.ErrNotReady.With("%s is revoked, but %s may serve that user for up to %v more; repeat this to wait", request.User, view.SomeOf(names), api.TrustListFor)
+			err = rpc.ErrNotReady.With("%s is revoked, but %s may serve that user for up to %v more; repeat this to wait", request.User, view.SomeOf(names), model.TrustListFor)
 		}
 	}
 	return all, err

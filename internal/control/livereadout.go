@@ -6,28 +6,29 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 // refuseLiveReadout refuses to record a readout as absent while the beam is being built with it, since every event would
 // be incomplete from then on.
-func (l *leader) refuseLiveReadout(ctx context.Context, status api.Status, name string) error {
+func (l *leader) refuseLiveReadout(ctx context.Context, status model.Status, name string) error {
 	if !inUse(status, name) || !l.roster.takesEvents(ctx, name) {
 		return ctx.Err()
 	}
-	return api.ErrConflict.With("%s is up and taking events, and every event would be incomplete without it; "+
+	return rpc.ErrConflict.With("%s is up and taking events, and every event would be incomplete without it; "+
 		"to go on without its boards use `kestrel board mask %s`, or else stop it first", name, name)
 }
 
 // inUse reports whether a node is a readout that the run needs, and that no alarm blames.
-func inUse(status api.Status, name string) bool {
-	needed := func(n api.NodeStatus) bool {
-		return n.Name == name && n.Role == site.Readout && n.Standing == api.Present && !api.AllMasked(site.Node{FirstBoard: n.FirstBoard, Boards: n.Boards}, status.Masked)
+func inUse(status model.Status, name string) bool {
+	needed := func(n model.NodeStatus) bool {
+		return n.Name == name && n.Role == site.Readout && n.Standing == model.Present && !model.AllMasked(site.Node{FirstBoard: n.FirstBoard, Boards: n.Boards}, status.Masked)
 	}
-	blames := func(a api.Alarm) bool {
-		return slices.ContainsFunc(a.Parties, func(p api.Party) bool { return p.Name == name })
+	blames := func(a model.Alarm) bool {
+		return slices.ContainsFunc(a.Parties, func(p model.Party) bool { return p.Name == name })
 	}
 	return status.Run != nil && !status.Run.Stop && !status.Run.Ended && slices.ContainsFunc(status.Nodes, needed) && !slices.ContainsFunc(status.Alarms, blames)
 }

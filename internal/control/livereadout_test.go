@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -14,22 +15,24 @@ import (
 func TestAReadoutThatIsTakingEventsCannotBeRecordedAbsent(t *testing.T) {
 	for name, test := range map[string]struct {
 		beats, events int64 // after the command, and in each
-		change        func(*api.Status)
+		change        func(*model.Status)
 		refused       bool
 	}{
-		"at work":        {8, 100, func(*api.Status) {}, true},
-		"just killed":    {1, 100, func(*api.Status) {}, false},
-		"with no feeder": {8, 0, func(*api.Status) {}, false},
-		"after a stop":   {8, 100, func(s *api.Status) { s.Run.Stop = true }, false},
-		"wholly masked":  {8, 100, func(s *api.Status) { s.Masked = parcel.SetOf(2, 3) }, false},
-		"absent already": {8, 100, func(s *api.Status) { s.Nodes[0].Standing = api.Absent }, false},
-		"under an alarm": {8, 100, func(s *api.Status) { s.Alarms = []api.Alarm{{Parties: api.Parties(api.PartyNode, "readout-1")}} }, false},
+		"at work":        {8, 100, func(*model.Status) {}, true},
+		"just killed":    {1, 100, func(*model.Status) {}, false},
+		"with no feeder": {8, 0, func(*model.Status) {}, false},
+		"after a stop":   {8, 100, func(s *model.Status) { s.Run.Stop = true }, false},
+		"wholly masked":  {8, 100, func(s *model.Status) { s.Masked = parcel.SetOf(2, 3) }, false},
+		"absent already": {8, 100, func(s *model.Status) { s.Nodes[0].Standing = model.Absent }, false},
+		"under an alarm": {8, 100, func(s *model.Status) {
+			s.Alarms = []model.Alarm{{Parties: model.Parties(model.PartyNode, "readout-1")}}
+		}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l := &leader{roster: newRoster(10, time.Now())}
 			beat := func(events int64) {
 				metrics := telemetry.Snapshot{Counters: map[string]int64{"events_in": events}}
-				l.roster.hear(api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, Metrics: metrics}, time.Now())
+				l.roster.hear(nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, Metrics: metrics}, time.Now())
 			}
 			beat(0)
 			go func() {
@@ -38,7 +41,7 @@ func TestAReadoutThatIsTakingEventsCannotBeRecordedAbsent(t *testing.T) {
 					beat((i + 1) * test.events)
 				}
 			}()
-			status := api.Status{Run: &api.RunInfo{}, Nodes: []api.NodeStatus{{Name: "readout-1", Role: site.Readout, Standing: api.Present, FirstBoard: 2, Boards: 2}}}
+			status := model.Status{Run: &model.RunInfo{}, Nodes: []model.NodeStatus{{Name: "readout-1", Role: site.Readout, Standing: model.Present, FirstBoard: 2, Boards: 2}}}
 			test.change(&status)
 			if err := l.refuseLiveReadout(t.Context(), status, "readout-1"); (err != nil) != test.refused {
 				t.Errorf("%s: %v", name, err)

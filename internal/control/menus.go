@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/program"
@@ -20,34 +22,34 @@ import (
 // the program sets it before it runs a node.
 var CheckForReaders = func(*menu.Menu) error { return nil }
 
-func (l *leader) putMenu(c caller, file api.MenuFile) (api.Menu, error) {
+func (l *leader) putMenu(c caller, file userapi.MenuFile) (model.Menu, error) {
 	return l.storeMenu(c, file, CheckForReaders)
 }
 
 // storeMenu stores a text under the present rules, if check allows it.
-func (l *leader) storeMenu(c caller, file api.MenuFile, check func(*menu.Menu) error) (api.Menu, error) {
+func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Menu) error) (model.Menu, error) {
 	if len(file.Text) > menu.MaxTextBytes {
-		return api.Menu{}, api.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
+		return model.Menu{}, rpc.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
 	}
 	parsed, err := l.algorithms.uploaded.of(file.Name, file.Text, func() (*menu.Menu, error) { return menu.Parse(cmp.Or(file.Name, "menu"), file.Text) })
 	if err != nil {
-		return api.Menu{}, api.ErrInvalid.With("%v", err)
+		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}
 	for _, spec := range parsed.Algorithms {
 		if spec.Drill && !l.site.Synthetic() {
-			return api.Menu{}, api.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
+			return model.Menu{}, rpc.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
-		return api.Menu{}, api.ErrInvalid.With("%v", err)
+		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}
 	if parsed, err = l.withFingerprints(c.ctx, parsed); err != nil { // first, since that notices a model file that has changed
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
 	if err := l.checkUnchanged(c, parsed); err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
 		return lg.PutMenu(c.who, toStore(parsed), now), nil
 	})
 }
@@ -69,11 +71,11 @@ func refusal(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	return api.ErrConflict.With("%v", err)
+	return rpc.ErrConflict.With("%v", err)
 }
 
-func toStore(m *menu.Menu) api.Menu {
-	stored := api.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m)}
+func toStore(m *menu.Menu) model.Menu {
+	stored := model.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m)}
 	if len(m.Streams) > 0 {
 		stored.Streams = m.StreamNames(m.AllStreams())
 	}
@@ -94,7 +96,7 @@ func versionsOf(m *menu.Menu) map[string]int {
 
 // usesAny reports whether a stored menu has one of these versions of algorithms. A site may have hundreds of
 // large menus, so it parses only one whose record does not say, and that only once.
-func (l *leader) usesAny(stored api.Menu, versions map[string]int) bool {
+func (l *leader) usesAny(stored model.Menu, versions map[string]int) bool {
 	if stored.Algorithms == nil {
 		if _, known := l.algorithms.unrecorded.Load(stored.Version); !known {
 			m, err := l.parseStored(stored.Version)
@@ -117,7 +119,7 @@ func (l *leader) usesAny(stored api.Menu, versions map[string]int) bool {
 // checkUnchanged refuses a new menu if one of its algorithms behaves differently from the same version of that
 // algorithm in the newest stored menu that uses it.
 func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
-	stored, err := l.menus(c, api.None{})
+	stored, err := l.menus(c, rpc.None{})
 	if err != nil {
 		return err
 	}
@@ -153,16 +155,16 @@ func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
 	return nil
 }
 
-// parseStored finds a menu as api.MenuRef says, and parses it.
+// parseStored finds a menu as userapi.MenuRef says, and parses it.
 func (l *leader) parseStored(version string) (*menu.Menu, error) {
-	var stored api.Menu
+	var stored model.Menu
 	var err error
 	if l.apply(func(lg *ledger.Ledger, _ time.Time) { stored, err = lg.Menu(version) }); err != nil {
 		return nil, err
 	}
 	m, err := l.algorithms.parsed.ParseStored(stored.Version, stored.Text)
 	if err != nil {
-		return nil, api.ErrConflict.With("%s cannot run %v", l.name, err)
+		return nil, rpc.ErrConflict.With("%s cannot run %v", l.name, err)
 	}
 	return m, nil
 }
@@ -176,34 +178,34 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", err
 	}
 	if m.Rules == 1 {
-		renewed, err := l.storeMenu(c, api.MenuFile{Name: m.Name, Text: m.Text}, func(*menu.Menu) error { return nil })
+		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text}, func(*menu.Menu) error { return nil })
 		if err != nil {
 			return "", err
 		}
 		return l.runnable(c, renewed.Version)
 	}
 	if err := judge.Check(c.ctx, m); errors.As(err, new(menu.ChangedError)) {
-		return "", api.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
+		return "", rpc.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
 	} else if err != nil {
 		return "", refusal(c.ctx, err)
 	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
 }
 
-func (l *leader) switchMenu(c caller, ref api.MenuRef) (api.Menu, error) {
+func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 	if ref.Version == "" { // that would mean the menu in force, and end a move
-		return api.Menu{}, api.ErrInvalid.With(`a switch needs a "version"`)
+		return model.Menu{}, rpc.ErrInvalid.With(`a switch needs a "version"`)
 	}
 	version, err := l.runnable(c, ref.Version)
 	if err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
-	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
 		if ref.Default {
 			return lg.OfferMenu(c.who, version, now)
 		}
 		if err := lg.AwaitClock(now); err != nil {
-			return api.Menu{}, err
+			return model.Menu{}, err
 		}
 		return lg.SwitchMenu(c.who, version, now)
 	})

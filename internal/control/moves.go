@@ -11,7 +11,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 )
@@ -24,7 +26,7 @@ var TryMove = func(_ context.Context, _ *site.Site, _ ids.Run, _ string) error {
 const trialTime = 40 * time.Second
 
 // tryMove returns the refusal of a move that is not forced, if its trial fails or takes too long.
-func (l *leader) tryMove(c caller, request api.MoveBacklog, version string) error {
+func (l *leader) tryMove(c caller, request userapi.MoveBacklog, version string) error {
 	if request.Force {
 		return nil
 	}
@@ -33,32 +35,32 @@ func (l *leader) tryMove(c caller, request api.MoveBacklog, version string) erro
 	l.algorithms.trying.Lock()
 	defer l.algorithms.trying.Unlock()
 	if err := TryMove(ctx, l.site, request.Run, version); err != nil {
-		return api.ErrConflict.With("%v", err)
+		return rpc.ErrConflict.With("%v", err)
 	}
 	return nil
 }
 
-func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, error) {
+func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Moved, error) {
 	version, err := l.runnable(c, request.Menu)
 	if err != nil {
-		return api.Moved{}, err
+		return userapi.Moved{}, err
 	}
 	to, err := l.parseStored(version)
 	if err != nil {
-		return api.Moved{}, err
+		return userapi.Moved{}, err
 	}
 	untried := l.tryMove(c, request, to.Version)
 	l.algorithms.moving.Lock()
 	defer l.algorithms.moving.Unlock()
-	moved := api.Moved{To: to.Version, Left: map[string]string{}}
+	moved := userapi.Moved{To: to.Version, Left: map[string]string{}}
 	versions, err := durably(l, c, func(lg *ledger.Ledger, _ time.Time) (versions []string, err error) {
 		moved.Run, versions, err = lg.BacklogMenus(request.Run)
 		return versions, err
 	})
 	if err != nil {
-		return api.Moved{}, err
+		return userapi.Moved{}, err
 	}
-	var deciding []api.Menu // for each of moved.From
+	var deciding []model.Menu // for each of moved.From
 	neverOff := to.OffLines()
 	for _, version := range versions {
 		if m, err := l.deciding(version, to); err != nil {
@@ -67,21 +69,21 @@ func (l *leader) moveBacklog(c caller, request api.MoveBacklog) (api.Moved, erro
 			moved.From, deciding, neverOff = append(moved.From, version), append(deciding, toStore(m)), neverOff.Minus(m.OffLines())
 		}
 	}
-	refused := api.ErrConflict.With("the backlog of run %d cannot move to menu %s", moved.Run, to.Version)
+	refused := rpc.ErrConflict.With("the backlog of run %d cannot move to menu %s", moved.Run, to.Version)
 	if len(moved.From) == 0 {
-		return api.Moved{}, refused.With("%v: %s", refused, strings.Join(slices.Sorted(maps.Values(moved.Left)), "; "))
+		return userapi.Moved{}, refused.With("%v: %s", refused, strings.Join(slices.Sorted(maps.Values(moved.Left)), "; "))
 	} else if !neverOff.Empty() {
-		return api.Moved{}, refused.With("%v: its stage one has `enabled: false` for %s, and a move switches no line off; use `kestrel menu off`",
+		return userapi.Moved{}, refused.With("%v: its stage one has `enabled: false` for %s, and a move switches no line off; use `kestrel menu off`",
 			refused, view.SomeOf(to.LineNames(neverOff)))
 	}
 	for i, m := range deciding {
 		if m.Version != to.Version {
-			moved.Variants = append(moved.Variants, api.Variant{From: moved.From[i], To: m.Version})
+			moved.Variants = append(moved.Variants, userapi.Variant{From: moved.From[i], To: m.Version})
 		}
 	}
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Moved, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.Moved, error) {
 		if untried != nil { // only here, since a repeat gets its first reply whatever the sample now shows
-			return api.Moved{}, untried
+			return userapi.Moved{}, untried
 		}
 		from := map[string][]string{}
 		for i, m := range deciding {
@@ -105,10 +107,10 @@ func (l *leader) deciding(parked string, to *menu.Menu) (*menu.Menu, error) {
 }
 
 // successors gives, for each menu to which the one in force is moved, its version with just these lines off.
-func (l *leader) successors(off parcel.Set) (map[string]api.Menu, error) {
+func (l *leader) successors(off parcel.Set) (map[string]model.Menu, error) {
 	var versions []string
 	l.apply(func(lg *ledger.Ledger, now time.Time) { versions = lg.MovedTo(now) })
-	successors := map[string]api.Menu{}
+	successors := map[string]model.Menu{}
 	for _, version := range versions {
 		m, err := l.parseStored(version)
 		if err == nil {

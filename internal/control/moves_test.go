@@ -4,7 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestAMoveReachesEveryVersionOfAMenuWhoseLinesGoOffAndOn(t *testing.T) {
@@ -17,15 +18,15 @@ func TestAMoveReachesEveryVersionOfAMenuWhoseLinesGoOffAndOn(t *testing.T) {
 	const other, off = ", switchable: true", ", enabled: false"
 	c.startRun()
 	must(c.operator.SwitchMenu(ctx, put("", "")))
-	_, err := c.operator.MoveBacklog(ctx, api.MoveBacklog{Menu: put(other, off)})
-	c.want(err, api.ErrConflict)
+	_, err := c.operator.MoveBacklog(ctx, userapi.MoveBacklog{Menu: put(other, off)})
+	c.want(err, rpc.ErrConflict)
 
-	must(c.operator.SwitchLines(ctx, api.SwitchLines{Lines: []string{"b"}}))
-	moved := must(c.operator.MoveBacklog(ctx, api.MoveBacklog{Menu: put(other, "")}))
-	if want := (api.Variant{From: put("", off), To: put(other, off)}); len(moved.Variants) != 1 || moved.Variants[0] != want {
+	must(c.operator.SwitchLines(ctx, userapi.SwitchLines{Lines: []string{"b"}}))
+	moved := must(c.operator.MoveBacklog(ctx, userapi.MoveBacklog{Menu: put(other, "")}))
+	if want := (userapi.Variant{From: put("", off), To: put(other, off)}); len(moved.Variants) != 1 || moved.Variants[0] != want {
 		t.Errorf("with a line off, the move gave %+v; want the variant %+v", moved, want)
 	}
-	must(c.operator.SwitchLines(ctx, api.SwitchLines{Lines: []string{"a"}}))
+	must(c.operator.SwitchLines(ctx, userapi.SwitchLines{Lines: []string{"a"}}))
 	want := "from " + put(off, off) + " to " + put(other+off, off)
 	for _, change := range must(c.reader.History(ctx)) {
 		if strings.HasSuffix(change.Detail, want) {

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
-func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, err error) {
+func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orders, err error) {
 	l.heedStrays(&beat, time.Now())
 	var v verdict
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
@@ -19,7 +21,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
 	if l.roster.noteFit(&beat, v.misfit, time.Now()); v.misfit != nil {
-		beat.Ready, beat.Obstacle = false, &api.Obstacle{Cause: v.misfit.Error(), Lasting: true}
+		beat.Ready, beat.Obstacle = false, &model.Obstacle{Cause: v.misfit.Error(), Lasting: true}
 	}
 	if !v.stranger {
 		l.roster.hear(beat, time.Now())
@@ -27,7 +29,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 	}
 	switch {
 	case v.renumber != nil:
-		return tell(l, c, &api.Orders{Protocol: api.Protocol, Renumber: v.renumber})
+		return tell(l, c, &model.Orders{Protocol: nodeapi.Protocol, Renumber: v.renumber})
 	case v.refused:
 		return nil, v.misfit
 	case orders == nil:
@@ -36,7 +38,7 @@ func (l *leader) heartbeat(c caller, beat api.Heartbeat) (orders *api.Orders, er
 	return tell(l, c, orders)
 }
 
-func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) {
+func (l *leader) reportBlocks(c caller, report nodeapi.BlockReport) (uint64, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.ReportBlocks(report, now) })
 }
 
@@ -44,10 +46,10 @@ func (l *leader) reportBlocks(c caller, report api.BlockReport) (uint64, error) 
 // returns with its inventories.
 const maxPending = 50_000
 
-func (l *leader) storeSync(c caller, sync api.StoreSync) (api.StoreOrders, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.StoreOrders, error) {
+func (l *leader) storeSync(c caller, sync nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (nodeapi.StoreOrders, error) {
 		if lg.Pending() >= maxPending {
-			return api.StoreOrders{}, ledger.ErrAgain
+			return nodeapi.StoreOrders{}, ledger.ErrAgain
 		}
 		return lg.StoreSync(sync, now)
 	})
@@ -59,11 +61,11 @@ const suspectsPoll = time.Second
 
 // lease waits for a task. Callers queue on tasksWaiting, so a new task wakes one
 // or two of them, and not the whole farm.
-func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
-	timeout := time.NewTimer(api.LeaseWaitFor(len(l.site.Nodes)))
+func (l *leader) lease(c caller, request nodeapi.LeaseRequest) (*nodeapi.Task, error) {
+	timeout := time.NewTimer(nodeapi.LeaseWaitFor(len(l.site.Nodes)))
 	defer timeout.Stop()
 	for {
-		var task *api.Task
+		var task *nodeapi.Task
 		var passedOver bool
 		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			task = lg.Lease(request, now)
@@ -84,7 +86,7 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 		case <-timeout.C:
 			return nil, nil
 		case <-l.ended:
-			return nil, api.ErrNotLeader
+			return nil, rpc.ErrNotLeader
 		case <-c.ctx.Done():
 			return nil, c.ctx.Err()
 		}
@@ -92,21 +94,21 @@ func (l *leader) lease(c caller, request api.LeaseRequest) (*api.Task, error) {
 }
 
 // renew does not wait for a commit. A renewal promises nothing, because it is the task's final commit that is fenced.
-func (l *leader) renew(_ caller, renewal api.Renewal) (_ api.None, err error) {
+func (l *leader) renew(_ caller, renewal nodeapi.Renewal) (_ rpc.None, err error) {
 	l.apply(func(lg *ledger.Ledger, now time.Time) { err = lg.Renew(renewal, now) })
-	return api.None{}, err
+	return rpc.None{}, err
 }
 
-func (l *leader) commit(c caller, commit api.Commit) (api.None, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, lg.Commit(commit, now)
+func (l *leader) commit(c caller, commit nodeapi.Commit) (rpc.None, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		return rpc.None{}, lg.Commit(commit, now)
 	})
 }
 
-func (l *leader) fail(c caller, failure api.Failure) (api.None, error) {
+func (l *leader) fail(c caller, failure nodeapi.Failure) (rpc.None, error) {
 	l.log.Info("task failed", "lease", failure.Lease, "reason", failure.Reason, "crashes", len(failure.Crashes))
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
 		lg.Fail(failure, now)
-		return api.None{}, nil
+		return rpc.None{}, nil
 	})
 }

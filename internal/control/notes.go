@@ -7,7 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 const (
@@ -24,35 +25,35 @@ type notes struct {
 }
 
 type topic struct {
-	byHost  map[string]api.Note
+	byHost  map[string]userapi.Note
 	bytes   int
 	written time.Time
 }
 
-func (l *leader) putNote(c caller, note api.Note) (api.None, error) {
+func (l *leader) putNote(c caller, note userapi.Note) (rpc.None, error) {
 	err := l.notes.put(note, time.Now())
 	c.changed.Store(err == nil)
-	return api.None{}, err
+	return rpc.None{}, err
 }
 
-func (l *leader) getNotes(_ caller, query api.NoteQuery) ([]api.Note, error) {
+func (l *leader) getNotes(_ caller, query userapi.NoteQuery) ([]userapi.Note, error) {
 	return l.notes.get(query.Topic), nil
 }
 
-func (n *notes) put(note api.Note, now time.Time) error {
-	if len(note.Data) > api.MaxNoteBytes || len(note.Topic)+len(note.Host) > noteOverhead {
-		return api.ErrInvalid.With("a note may have %d bytes, and %d more for its topic and host", api.MaxNoteBytes, noteOverhead)
+func (n *notes) put(note userapi.Note, now time.Time) error {
+	if len(note.Data) > userapi.MaxNoteBytes || len(note.Topic)+len(note.Host) > noteOverhead {
+		return rpc.ErrInvalid.With("a note may have %d bytes, and %d more for its topic and host", userapi.MaxNoteBytes, noteOverhead)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.expire(now)
-	t := cmp.Or(n.topics[note.Topic], &topic{byHost: map[string]api.Note{}})
+	t := cmp.Or(n.topics[note.Topic], &topic{byHost: map[string]userapi.Note{}})
 	growth := len(note.Data) + noteOverhead
 	if old, ok := t.byHost[note.Host]; ok {
 		growth = len(note.Data) - len(old.Data)
 	}
 	if n.bytes+growth > maxNotesBytes {
-		return api.ErrConflict.With("the leader already holds %d bytes of notes", n.bytes)
+		return rpc.ErrConflict.With("the leader already holds %d bytes of notes", n.bytes)
 	}
 	if n.topics == nil {
 		n.topics = map[string]*topic{}
@@ -73,12 +74,12 @@ func (n *notes) expire(now time.Time) {
 	}
 }
 
-func (n *notes) get(name string) []api.Note {
+func (n *notes) get(name string) []userapi.Note {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	t := n.topics[name]
 	if t == nil {
 		return nil
 	}
-	return slices.SortedFunc(maps.Values(t.byHost), func(a, b api.Note) int { return cmp.Compare(a.Host, b.Host) })
+	return slices.SortedFunc(maps.Values(t.byHost), func(a, b userapi.Note) int { return cmp.Compare(a.Host, b.Host) })
 }

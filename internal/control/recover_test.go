@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -20,7 +20,7 @@ func TestASiteLooksNewOnlyIfEveryReadoutKnowsOfNoRun(t *testing.T) {
 		want       bool
 	}{{0, 1, false}, {1, 0, false}, {1, 1, true}} {
 		now = now.Add(time.Millisecond)
-		r.hear(api.Heartbeat{Node: members[step.readout].Node, Metrics: telemetry.Snapshot{Gauges: map[string]float64{"knows_no_run": step.knowsNoRun}}}, now)
+		r.hear(nodeapi.Heartbeat{Node: members[step.readout].Node, Metrics: telemetry.Snapshot{Gauges: map[string]float64{"knows_no_run": step.knowsNoRun}}}, now)
 		if got := r.looksNew(members, now); got != step.want {
 			t.Errorf("after heartbeat %d the site looks new: %v", i, got)
 		}

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -24,10 +26,10 @@ func TestARepeatedStartWithNoTokenIsKnownByItsHeader(t *testing.T) {
 		for _, role := range site.Roles {
 			c.beat(role, telemetry.Snapshot{})
 		}
-		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.site.Of(site.Control)[2].TLSAddr()+api.CallStartRun.Path, strings.NewReader(body)))
-		request.Header.Set(api.CommandHeader, "one command")
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+c.site.Of(site.Control)[2].TLSAddr()+userapi.CallStartRun.Path, strings.NewReader(body)))
+		request.Header.Set(rpc.CommandHeader, "one command")
 		reply := must(client.Do(request))
-		var run api.Run
+		var run model.Run
 		if err := json.NewDecoder(reply.Body).Decode(&run); err != nil || run.Number != 1 {
 			t.Errorf("try %d gives %s with run %d: %v", try, reply.Status, run.Number, err)
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // obey is like durably, for the step at which a command takes effect. A repeat of that command only gets its reply.
@@ -15,8 +15,8 @@ func obey[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Re
 }
 
 // obeyMenu is obey for a command that returns a stored menu, of which only the version is remembered.
-func obeyMenu(l *leader, c caller, fn func(*ledger.Ledger, time.Time) (api.Menu, error)) (api.Menu, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (m api.Menu, err error) {
+func obeyMenu(l *leader, c caller, fn func(*ledger.Ledger, time.Time) (model.Menu, error)) (model.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (m model.Menu, err error) {
 		version, err := ledger.Once(lg, c.command, func() (_ string, err error) {
 			m, err = fn(lg, now)
 			return m.Version, err

@@ -3,12 +3,12 @@ package control
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 func TestARepeatedCommandDoesNotUndoAColleagues(t *testing.T) {
 	c := newCluster(t)
-	hold := api.AsOneCommand(t.Context())
+	hold := rpc.AsOneCommand(t.Context())
 	c.want(c.operator.HoldStageTwo(hold, true), nil)
 	c.want(c.operator.HoldStageTwo(t.Context(), false), nil)
 	c.want(c.operator.HoldStageTwo(hold, true), nil)
@@ -19,10 +19,10 @@ func TestARepeatedCommandDoesNotUndoAColleagues(t *testing.T) {
 
 func TestARepeatedAcknowledgementDoesNotActAgain(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
-	seen := api.AsOneCommand(ctx)
+	seen := rpc.AsOneCommand(ctx)
 	c.want(c.operator.HoldStageTwo(ctx, true), nil)
 	c.want(c.operator.Acknowledge(seen, "stage2_held"), nil)
-	c.want(c.node.Acknowledge(api.OnBehalfOf(ctx, "ada"), "stage2_held"), nil) // which, like a worsening, ends the first
+	c.want(c.node.Acknowledge(rpc.OnBehalfOf(ctx, "ada"), "stage2_held"), nil) // which, like a worsening, ends the first
 	c.store.mu.Lock()
 	c.store.refuse = func(map[string][]byte) bool { return true } // so another leader gets the repeat
 	c.store.mu.Unlock()
@@ -36,7 +36,7 @@ func TestARepeatedAcknowledgementDoesNotActAgain(t *testing.T) {
 }
 
 func TestARepeatedScrubBeginsNoOther(t *testing.T) {
-	c, once := newCluster(t), api.AsOneCommand(t.Context())
+	c, once := newCluster(t), rpc.AsOneCommand(t.Context())
 	if first, again := must(c.operator.Scrub(once)), must(c.operator.Scrub(once)); first != again {
 		t.Errorf("the scrubs are %d and %d", first, again)
 	}

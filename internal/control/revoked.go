@@ -6,20 +6,22 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 // revocations is the list of revoked users. Control's disks may be old or empty, so the leader is sure of it only once
 // the ledger is known to be current, or the nodes have had time to report their copies.
-func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ api.Revocations, sure bool) {
+func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ model.Revocations, sure bool) {
 	list, checked := lg.Revocations()
 	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter
 }
 
-func (l *leader) revoked(c caller, _ api.None) (*api.Revocations, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*api.Revocations, error) {
+func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*model.Revocations, error) {
 		if list, sure := l.revocations(lg, now); sure {
 			return &list, nil
 		}
@@ -36,7 +38,7 @@ func (l *leader) checkUser(ctx context.Context, peer credentials.Identity) error
 		l.mu.Unlock()
 		switch {
 		case slices.Contains(list.Revoked, peer.Name):
-			return api.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
+			return rpc.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
 		case sure:
 			return nil
 		case !pace.Sleep(ctx, poll):
@@ -48,16 +50,16 @@ func (l *leader) checkUser(ctx context.Context, peer credentials.Identity) error
 
 // withRevocations takes a node's copy of the list, and gives the leader's to its orders, which may be nil. A node whose
 // copy is behind gets the list even from a ledger that gives no orders.
-func (l *leader) withRevocations(lg *ledger.Ledger, beat *api.Heartbeat, orders *api.Orders, now time.Time) *api.Orders {
+func (l *leader) withRevocations(lg *ledger.Ledger, beat *nodeapi.Heartbeat, orders *model.Orders, now time.Time) *model.Orders {
 	if beat.Revocations != nil {
 		lg.HearRevocations(*beat.Revocations, now)
 	}
 	list, sure := l.revocations(lg, now)
-	behind := sure && beat.Seen == 0 && api.KeepsRevocations(beat.Node) // it has had no list at all
+	behind := sure && beat.Seen == 0 && model.KeepsRevocations(beat.Node) // it has had no list at all
 	if beat.Revocations != nil {
 		behind = beat.Revocations.Behind(list)
 	}
-	reply := api.Orders{Protocol: api.Protocol}
+	reply := model.Orders{Protocol: nodeapi.Protocol}
 	if orders != nil {
 		reply = *orders
 	} else if !behind {

@@ -6,22 +6,24 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
-func (l *leader) status(c caller, _ api.None) (api.Status, error) {
+func (l *leader) status(c caller, _ rpc.None) (model.Status, error) {
 	return tell(l, c, l.look())
 }
 
-func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
-	span := cmp.Or(query.Span, api.MaxPast)
-	if span < 0 || span > api.MaxPast {
-		return api.Past{}, api.ErrInvalid.With("trends go back %v, and %v was asked for", api.MaxPast, span)
+func (l *leader) past(c caller, query userapi.PastQuery) (model.Past, error) {
+	span := cmp.Or(query.Span, model.MaxPast)
+	if span < 0 || span > model.MaxPast {
+		return model.Past{}, rpc.ErrInvalid.With("trends go back %v, and %v was asked for", model.MaxPast, span)
 	}
 	past := l.monitor.Past(span, time.Now())
-	return onceCommitted(l, c, func(lg *ledger.Ledger, _ time.Time) (api.Past, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, _ time.Time) (model.Past, error) {
 		from := past.Time.Add(-span)
-		past.Runs = slices.DeleteFunc(lg.Runs(), func(r api.RunInfo) bool {
+		past.Runs = slices.DeleteFunc(lg.Runs(), func(r model.RunInfo) bool {
 			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
 		})
 		past.Changes = changesSince(lg, from)
@@ -30,7 +32,7 @@ func (l *leader) past(c caller, query api.PastQuery) (api.Past, error) {
 }
 
 // changesSince returns the newest history entries from a time on, without the ledger's routine deletions.
-func changesSince(lg *ledger.Ledger, from time.Time) (changes []api.Change) {
+func changesSince(lg *ledger.Ledger, from time.Time) (changes []model.Change) {
 	const most = 1000
 	for left := lg.HistoryLen(); left > 0 && len(changes) < most; left-- {
 		change := lg.History(left - 1)[0]
@@ -45,20 +47,20 @@ func changesSince(lg *ledger.Ledger, from time.Time) (changes []api.Change) {
 	return changes
 }
 
-func (l *leader) pastAlarms(c caller, _ api.None) ([]api.AlarmRecord, error) {
+func (l *leader) pastAlarms(c caller, _ rpc.None) ([]model.AlarmRecord, error) {
 	return tell(l, c, l.monitor.Alarms())
 }
 
-func (l *leader) lineRates(c caller, _ api.None) ([]api.LineRate, error) {
+func (l *leader) lineRates(c caller, _ rpc.None) ([]model.LineRate, error) {
 	return tell(l, c, l.monitor.Lines())
 }
 
-func (l *leader) acknowledge(c caller, alarm api.AlarmRef) (api.None, error) {
-	repeated := func(a api.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
+func (l *leader) acknowledge(c caller, alarm userapi.AlarmRef) (rpc.None, error) {
+	repeated := func(a model.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
 	held := slices.ContainsFunc(l.look().Alarms, repeated)
 	done, repeat := l.monitor.Acknowledge(c.command, alarm.Name, c.who, time.Now())
 	if c.changed.Store(done && !held && !repeat); !done {
-		return api.None{}, api.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
+		return rpc.None{}, rpc.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
 	}
-	return tell(l, c, api.None{})
+	return tell(l, c, rpc.None{})
 }

@@ -7,7 +7,10 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -28,7 +31,7 @@ type roster struct {
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
 type pulse struct {
-	*api.Heartbeat
+	*nodeapi.Heartbeat
 	at time.Time
 }
 
@@ -36,7 +39,7 @@ func newRoster(nodes int, now time.Time) *roster {
 	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, vigils: map[string]*vigil{}, fedAt: map[string]string{}}
 }
 
-func (r *roster) hear(beat api.Heartbeat, now time.Time) {
+func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes[beat.Node.Name()] = pulse{&beat, now}
@@ -44,7 +47,7 @@ func (r *roster) hear(beat api.Heartbeat, now time.Time) {
 }
 
 func (p pulse) alive(now time.Time) bool {
-	return p.Heartbeat != nil && now.Sub(p.at) < api.SilentAfter
+	return p.Heartbeat != nil && now.Sub(p.at) < model.SilentAfter
 }
 
 // pulses returns the members' pulses, which are zero for those never heard.
@@ -67,7 +70,7 @@ func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time
 	for i, p := range r.pulses(members) {
 		m := members[i]
 		switch ready := p.alive(now) && p.Ready; {
-		case m.Standing != api.Present || m.Node.Role == site.Control:
+		case m.Standing != model.Present || m.Node.Role == site.Control:
 		case ready && m.Node.Role == site.Farm:
 			farms++
 		case ready && m.Node.Role == site.Store:
@@ -75,7 +78,7 @@ func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time
 		case !ready && m.Listed && (!partial || m.Node.Role == site.Readout):
 			missing = append(missing, m.Node.Name())
 			if p.alive(now) && p.Obstacle != nil && (explained == nil || p.Obstacle.Lasting) {
-				explained = p.Obstacle.Refusal(m.Node.Name())
+				explained = userapi.RefuseStart(m.Node.Name(), p.Obstacle)
 			}
 		}
 	}
@@ -83,11 +86,11 @@ func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time
 	case explained != nil:
 		return explained
 	case len(missing) > 0:
-		return api.ErrNotReady.With("not ready: %s", view.SomeOf(missing))
+		return rpc.ErrNotReady.With("not ready: %s", view.SomeOf(missing))
 	case farms == 0:
-		return api.ErrNotReady.With("no farm node is ready")
+		return rpc.ErrNotReady.With("no farm node is ready")
 	case len(racks) < 2:
-		return api.ErrNotReady.With("the stores that are ready do not span two racks")
+		return rpc.ErrNotReady.With("the stores that are ready do not span two racks")
 	}
 	return nil
 }
@@ -104,12 +107,12 @@ func (r *roster) looksNew(members []ledger.Member, now time.Time) bool {
 
 // farmAtWork returns the last heartbeat of each farm node that is present and alive. unheard means that this leader has
 // never heard from some present farm node.
-func (l *leader) farmAtWork() (beats []*api.Heartbeat, unheard bool) {
+func (l *leader) farmAtWork() (beats []*nodeapi.Heartbeat, unheard bool) {
 	var members []ledger.Member
 	l.apply(func(lg *ledger.Ledger, _ time.Time) { members = lg.Members() })
 	now := time.Now()
 	for i, p := range l.roster.pulses(members) {
-		if members[i].Node.Role != site.Farm || members[i].Standing != api.Present {
+		if members[i].Node.Role != site.Farm || members[i].Standing != model.Present {
 			continue
 		}
 		if unheard = unheard || p.Heartbeat == nil; p.alive(now) {

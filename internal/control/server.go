@@ -15,7 +15,10 @@ import (
 	"sync/atomic"
 	"unicode"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -31,7 +34,7 @@ type server struct {
 	hint   func() string          // the member that seems to lead
 	leader atomic.Pointer[leader] // nil unless this member leads
 	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
-	revoked api.Revocations
+	revoked model.Revocations
 
 	callers   callers
 	handovers handovers
@@ -48,99 +51,99 @@ type caller struct {
 
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
-	route(mux, s, api.CallHeartbeat, (*leader).heartbeat)
-	route(mux, s, api.CallReportBlocks, (*leader).reportBlocks)
-	route(mux, s, api.CallStoreSync, (*leader).storeSync)
-	route(mux, s, api.CallLease, (*leader).lease)
-	route(mux, s, api.CallRenew, (*leader).renew)
-	route(mux, s, api.CallCommit, (*leader).commit)
-	route(mux, s, api.CallFail, (*leader).fail)
-	route(mux, s, api.CallTryMenus, (*leader).tryMenus)
-	route(mux, s, api.CallRevoked, (*leader).revoked)
+	route(mux, s, nodeapi.CallHeartbeat, (*leader).heartbeat)
+	route(mux, s, nodeapi.CallReportBlocks, (*leader).reportBlocks)
+	route(mux, s, nodeapi.CallStoreSync, (*leader).storeSync)
+	route(mux, s, nodeapi.CallLease, (*leader).lease)
+	route(mux, s, nodeapi.CallRenew, (*leader).renew)
+	route(mux, s, nodeapi.CallCommit, (*leader).commit)
+	route(mux, s, nodeapi.CallFail, (*leader).fail)
+	route(mux, s, nodeapi.CallTryMenus, (*leader).tryMenus)
+	route(mux, s, nodeapi.CallRevoked, (*leader).revoked)
 
-	route(mux, s, api.CallStatus, (*leader).status)
-	route(mux, s, api.CallPast, (*leader).past)
-	route(mux, s, api.CallAlarms, (*leader).pastAlarms)
-	route(mux, s, api.CallLines, (*leader).lineRates)
-	route(mux, s, api.CallAcknowledge, (*leader).acknowledge)
-	route(mux, s, api.CallRuns, (*leader).runs)
-	route(mux, s, api.CallBlocks, (*leader).blocks)
-	route(mux, s, api.CallStores, (*leader).stores)
-	route(mux, s, api.CallMenu, (*leader).menu)
-	route(mux, s, api.CallMenus, (*leader).menus)
-	route(mux, s, api.CallHistory, (*leader).history)
-	route(mux, s, api.CallNotes, (*leader).getNotes)
+	route(mux, s, userapi.CallStatus, (*leader).status)
+	route(mux, s, userapi.CallPast, (*leader).past)
+	route(mux, s, userapi.CallAlarms, (*leader).pastAlarms)
+	route(mux, s, userapi.CallLines, (*leader).lineRates)
+	route(mux, s, userapi.CallAcknowledge, (*leader).acknowledge)
+	route(mux, s, userapi.CallRuns, (*leader).runs)
+	route(mux, s, userapi.CallBlocks, (*leader).blocks)
+	route(mux, s, userapi.CallStores, (*leader).stores)
+	route(mux, s, userapi.CallMenu, (*leader).menu)
+	route(mux, s, userapi.CallMenus, (*leader).menus)
+	route(mux, s, userapi.CallHistory, (*leader).history)
+	route(mux, s, userapi.CallNotes, (*leader).getNotes)
 
-	route(mux, s, api.CallStartRun, (*leader).startRun)
-	route(mux, s, api.CallStopRun, (*leader).stopRun)
-	route(mux, s, api.CallPutMenu, (*leader).putMenu)
-	route(mux, s, api.CallSwitchMenu, (*leader).switchMenu)
-	route(mux, s, api.CallSwitchLines, (*leader).switchLines)
-	route(mux, s, api.CallMoveBacklog, (*leader).moveBacklog)
-	route(mux, s, api.CallHoldStageTwo, (*leader).holdStageTwo)
-	route(mux, s, api.CallSetStanding, (*leader).setStanding)
-	route(mux, s, api.CallMaskBoards, (*leader).maskBoards)
-	route(mux, s, api.CallRevoke, (*leader).shutOut)
-	route(mux, s, api.CallScrub, (*leader).scrub)
-	route(mux, s, api.CallRecover, (*leader).recover)
-	route(mux, s, api.CallCloseBlock, (*leader).closeBlock)
-	route(mux, s, api.CallFree, (*leader).free)
-	route(mux, s, api.CallPutNote, (*leader).putNote)
+	route(mux, s, userapi.CallStartRun, (*leader).startRun)
+	route(mux, s, userapi.CallStopRun, (*leader).stopRun)
+	route(mux, s, userapi.CallPutMenu, (*leader).putMenu)
+	route(mux, s, userapi.CallSwitchMenu, (*leader).switchMenu)
+	route(mux, s, userapi.CallSwitchLines, (*leader).switchLines)
+	route(mux, s, userapi.CallMoveBacklog, (*leader).moveBacklog)
+	route(mux, s, userapi.CallHoldStageTwo, (*leader).holdStageTwo)
+	route(mux, s, userapi.CallSetStanding, (*leader).setStanding)
+	route(mux, s, userapi.CallMaskBoards, (*leader).maskBoards)
+	route(mux, s, userapi.CallRevoke, (*leader).shutOut)
+	route(mux, s, userapi.CallScrub, (*leader).scrub)
+	route(mux, s, userapi.CallRecover, (*leader).recover)
+	route(mux, s, userapi.CallCloseBlock, (*leader).closeBlock)
+	route(mux, s, userapi.CallFree, (*leader).free)
+	route(mux, s, userapi.CallPutNote, (*leader).putNote)
 	return mux
 }
 
 // route serves one call: it checks the caller, bounds and decodes the request,
 // and hands it to the leader.
-func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Request, Reply], handle func(*leader, caller, Request) (Reply, error)) {
-	limit := int64(api.MaxRequestBytes)
-	if call.Access == api.ForReaders {
+func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Request, Reply], handle func(*leader, caller, Request) (Reply, error)) {
+	limit := int64(rpc.MaxRequestBytes)
+	if call.Access == rpc.ForReaders {
 		limit = maxReaderBytes
-	} else if call.Path == api.CallCommit.Path { // it is as large as its block's counts, and only nodes may send it
+	} else if call.Path == nodeapi.CallCommit.Path { // it is as large as its block's counts, and only nodes may send it
 		limit = math.MaxInt64
 	}
-	decode := api.DecodeRequest
-	if call.Access == api.ForNodes { // one of another release must be understood well enough to be refused by name
+	decode := userapi.DecodeRequest
+	if call.Access == rpc.ForNodes { // one of another release must be understood well enough to be refused by name
 		decode = json.Unmarshal
 	}
 	answer := func(w http.ResponseWriter, r *http.Request) (any, error) {
 		peer := credentials.Peer(r.TLS)
 		if peer.Role == "" {
-			return nil, api.ErrForbidden.With("these credentials have ended, or name no role; get new ones with `kestrel site user`")
+			return nil, rpc.ErrForbidden.With("these credentials have ended, or name no role; get new ones with `kestrel site user`")
 		} else if !allowed(call.Access, peer) {
-			return nil, api.ErrForbidden.With("%s credentials may not call %s", peer.Role, call.Path)
+			return nil, rpc.ErrForbidden.With("%s credentials may not call %s", peer.Role, call.Path)
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 		if errors.As(err, new(*http.MaxBytesError)) {
-			return nil, api.ErrInvalid.With("a request to %s may have at most %d bytes", call.Path, limit)
+			return nil, rpc.ErrInvalid.With("a request to %s may have at most %d bytes", call.Path, limit)
 		} else if err != nil {
 			return nil, err
 		}
 		l := s.leader.Load()
 		if l == nil {
-			if call.Path == api.CallHeartbeat.Path {
+			if call.Path == nodeapi.CallHeartbeat.Path {
 				s.callers.note(body)
 			}
-			return nil, api.ErrNotLeader
+			return nil, rpc.ErrNotLeader
 		}
 		if err := l.checkUser(r.Context(), peer); err != nil {
 			return nil, err
 		}
 		var request Request
 		if err := decode(body, &request); err != nil {
-			return nil, api.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
+			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
 		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool)}
-		if token := r.Header.Get(api.CommandHeader); len(token) > maxTokenBytes {
-			return nil, api.ErrInvalid.With("%s may have at most %d bytes", api.CommandHeader, maxTokenBytes)
+		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
+			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {
 			c.command = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(body))))[:32]
 		}
 		reply, err := handle(l, c, request)
-		if refusal := api.ErrNotLeader; err != nil && c.changed.Load() {
+		if refusal := rpc.ErrNotLeader; err != nil && c.changed.Load() {
 			errors.As(err, &refusal)
 			err = refusal.InDoubt()
-		} else if err == nil && call.Access == api.ForOperators && !c.changed.Load() {
-			w.Header().Set(api.UnchangedHeader, "1")
+		} else if err == nil && call.Access == rpc.ForOperators && !c.changed.Load() {
+			w.Header().Set(rpc.UnchangedHeader, "1")
 		}
 		return reply, err
 	}
@@ -150,11 +153,11 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call api.Call[Requ
 	})
 }
 
-func allowed(access api.Access, peer credentials.Identity) bool {
+func allowed(access rpc.Access, peer credentials.Identity) bool {
 	switch access {
-	case api.ForNodes:
+	case rpc.ForNodes:
 		return peer.Role == credentials.Node
-	case api.ForOperators:
+	case rpc.ForOperators:
 		return peer.CanOperate()
 	}
 	return peer.Role != ""
@@ -162,7 +165,7 @@ func allowed(access api.Access, peer credentials.Identity) bool {
 
 // describe names a caller by its certificate, followed by the user name that the request states, if that differs.
 func describe(peer credentials.Identity, r *http.Request) string {
-	user, err := url.PathUnescape(r.Header.Get(api.UserHeader))
+	user, err := url.PathUnescape(r.Header.Get(rpc.UserHeader))
 	if err != nil || user == "" || user == peer.Name || len(user) > 64 || strings.ContainsFunc(user, unicode.IsControl) {
 		return peer.Name
 	}
@@ -173,10 +176,10 @@ func (s *server) respond(w http.ResponseWriter, reply any, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	if err != nil {
 		// Anything but a refusal leaves the outcome unknown, so the caller must ask again.
-		refusal := api.ErrNotLeader
+		refusal := rpc.ErrNotLeader
 		errors.As(err, &refusal)
-		if errors.Is(refusal, api.ErrNotLeader) {
-			w.Header().Set(api.LeaderHeader, s.hint())
+		if errors.Is(refusal, rpc.ErrNotLeader) {
+			w.Header().Set(rpc.LeaderHeader, s.hint())
 		}
 		w.WriteHeader(refusal.HTTPStatus())
 		reply = refusal

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -15,11 +18,11 @@ import (
 
 // heldLedger is control as a store calls it. A call waits while held is locked.
 type heldLedger struct {
-	*api.Client
+	*nodeapi.Client
 	held *sync.RWMutex
 }
 
-func (h heldLedger) StoreSync(ctx context.Context, request api.StoreSync) (api.StoreOrders, error) {
+func (h heldLedger) StoreSync(ctx context.Context, request nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	h.held.RLock()
 	defer h.held.RUnlock()
 	return h.Client.StoreSync(ctx, request)
@@ -27,7 +30,7 @@ func (h heldLedger) StoreSync(ctx context.Context, request api.StoreSync) (api.S
 
 func TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
-	request := api.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
+	request := userapi.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
 	must(c.operator.SwitchMenu(ctx, request.Menu))
 	var beating sync.WaitGroup
 	defer beating.Wait()
@@ -51,11 +54,11 @@ func TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt(t *testing.T) {
 	})
 
 	c.storesHeld.Lock()
-	const pause = api.StartLead + 500*time.Millisecond // the mirrors do not yet count as stalled
+	const pause = model.StartLead + 500*time.Millisecond // the mirrors do not yet count as stalled
 	resumed := time.Now().Add(pause)
 	time.AfterFunc(pause, c.storesHeld.Unlock)
 	run, err := c.operator.StartRun(ctx, request)
-	for giveUp := time.Now().Add(time.Minute); errors.Is(err, api.ErrNotReady) && time.Now().Before(giveUp); {
+	for giveUp := time.Now().Add(time.Minute); errors.Is(err, rpc.ErrNotReady) && time.Now().Before(giveUp); {
 		run, err = c.operator.StartRun(ctx, request)
 	}
 	if c.want(err, nil); run.Start.Before(resumed) {

@@ -10,7 +10,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -55,7 +56,7 @@ func (c *callers) note(heartbeat []byte) {
 }
 
 // tell moves the callers to a heartbeat of this member's.
-func (c *callers) tell(beat *api.Heartbeat) {
+func (c *callers) tell(beat *nodeapi.Heartbeat) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	beat.TurnedAway, c.names = slices.Collect(maps.Keys(c.names)), nil
@@ -70,7 +71,7 @@ type strays struct {
 type span struct{ first, last time.Time }
 
 // hear takes in any node's heartbeat. If that is a follower's and has news, it returns the follower's strays.
-func (s *strays) hear(beat *api.Heartbeat, now time.Time) (names []string) {
+func (s *strays) hear(beat *nodeapi.Heartbeat, now time.Time) (names []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from := beat.Node.Name()
@@ -109,7 +110,7 @@ func (s *strays) hear(beat *api.Heartbeat, now time.Time) (names []string) {
 func needed(names []string, members []ledger.Member, pulses []pulse, now time.Time) bool {
 	alive, named := map[site.Role]int{}, map[site.Role]int{}
 	for i, m := range members {
-		if m.Standing != api.Present {
+		if m.Standing != model.Present {
 			continue
 		}
 		_, found := slices.BinarySearch(names, m.Node.Name())
@@ -147,7 +148,7 @@ func (h *handovers) due(now time.Time) bool {
 }
 
 // heedStrays hands over to the follower whose heartbeat this is, if it reaches nodes that the site needs and this leader does not.
-func (l *leader) heedStrays(beat *api.Heartbeat, now time.Time) {
+func (l *leader) heedStrays(beat *nodeapi.Heartbeat, now time.Time) {
 	names, follower := l.strays.hear(beat, now), beat.Node.Name()
 	if len(names) == 0 || follower == l.name {
 		return
@@ -155,7 +156,7 @@ func (l *leader) heedStrays(beat *api.Heartbeat, now time.Time) {
 	var members []ledger.Member
 	l.apply(func(lg *ledger.Ledger, _ time.Time) {
 		masked := lg.Masked()
-		members = slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, masked) })
+		members = slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return model.AllMasked(m.Node, masked) })
 	})
 	if !needed(names, members, l.roster.pulses(members), now) || !l.handovers.due(now) {
 		return

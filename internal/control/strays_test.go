@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -48,7 +49,7 @@ func TestALeaderHandsOverOnlyToAFollowerThatNeededNodesReachInsteadOfIt(t *testi
 			l.term.Ledger = must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "id"}, nil, time.Now()))
 			l.roster = newRoster(len(s.Nodes), time.Now())
 			if last := s.Of(site.Readout)[2]; c.masked {
-				mask := api.MaskBoards{Masked: true}
+				mask := userapi.MaskBoards{Masked: true}
 				for board := range last.Boards {
 					mask.Boards = append(mask.Boards, last.FirstBoard+board)
 				}
@@ -58,15 +59,15 @@ func TestALeaderHandsOverOnlyToAFollowerThatNeededNodesReachInsteadOfIt(t *testi
 			for range c.seconds {
 				for _, node := range s.Of(site.Farm) {
 					if !c.farmDead && !slices.Contains(c.callers, node) {
-						l.roster.hear(api.Heartbeat{Node: node}, time.Now())
+						l.roster.hear(nodeapi.Heartbeat{Node: node}, time.Now())
 					}
 				}
 				for _, node := range c.callers {
-					if turnedAway.note(must(json.Marshal(api.Heartbeat{Node: node}))); c.heard {
-						l.heedStrays(&api.Heartbeat{Node: node}, time.Now())
+					if turnedAway.note(must(json.Marshal(nodeapi.Heartbeat{Node: node}))); c.heard {
+						l.heedStrays(&nodeapi.Heartbeat{Node: node}, time.Now())
 					}
 				}
-				beat := api.Heartbeat{Node: s.Of(site.Control)[1], Ready: true}
+				beat := nodeapi.Heartbeat{Node: s.Of(site.Control)[1], Ready: true}
 				turnedAway.tell(&beat)
 				l.heedStrays(&beat, time.Now())
 				time.Sleep(time.Second)

@@ -13,7 +13,9 @@ import (
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/monitor/failures"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -61,7 +63,7 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		for _, beat := range farm {
 			meter.Hear(beat.Node.Name(), beat.Boot, beat.Metrics.Counters)
 		}
-		var inForce api.Menu
+		var inForce model.Menu
 		var movedTo []string
 		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			inForce, _ = lg.Menu("")
@@ -106,7 +108,7 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, current stri
 	}
 	lines := m.LinesNeeding(f.Algorithm)
 	if off := lines.Intersect(m.SwitchableLines()); inForce && !f.Unconfirmed && !off.Empty() {
-		ctx, cancel := context.WithTimeout(ctx, api.MenuWait) // the next tick tries again
+		ctx, cancel := context.WithTimeout(ctx, userapi.MenuWait) // the next tick tries again
 		defer cancel()
 		from, err := l.parseStored(current)
 		if err == nil {
@@ -119,16 +121,16 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, current stri
 	return monitor.Failing{Failing: f, Lines: m.LineNames(lines), InForce: inForce}
 }
 
-func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error) {
+func (l *leader) switchLines(c caller, request userapi.SwitchLines) (model.Menu, error) {
 	m, err := l.parseStored("")
 	if err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
 	var lines parcel.Set
 	names := m.LineNames(m.AllLines())
 	for _, name := range request.Lines {
 		if !slices.Contains(names, name) {
-			return api.Menu{}, api.ErrNotFound.With("menu %s has no line %q; it has %s", m.Version, name, view.SomeOf(names))
+			return model.Menu{}, rpc.ErrNotFound.With("menu %s has no line %q; it has %s", m.Version, name, view.SomeOf(names))
 		}
 		lines = lines.Union(parcel.SetOf(slices.Index(names, name)))
 	}
@@ -140,19 +142,19 @@ func (l *leader) switchLines(c caller, request api.SwitchLines) (api.Menu, error
 
 // switchOff replaces the menu in force with a version that has exactly the given lines off, and does the same for any
 // menu to which it is moved. The new versions need no further algorithms, so the farm is not asked to try them.
-func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (api.Menu, error) {
+func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (model.Menu, error) {
 	to, err := from.WithOff(off)
 	if err == nil && len(to.Fingerprints) == 0 {
 		to, err = l.withFingerprints(c.ctx, to)
 	}
 	if err != nil {
-		return api.Menu{}, refusal(c.ctx, err)
+		return model.Menu{}, refusal(c.ctx, err)
 	}
 	l.algorithms.moving.Lock()
 	defer l.algorithms.moving.Unlock()
 	successors, err := l.successors(off)
 	if err != nil {
-		return api.Menu{}, refusal(c.ctx, err)
+		return model.Menu{}, refusal(c.ctx, err)
 	}
 	var changes []string
 	if lines := off.Minus(from.OffLines()); !lines.Empty() {
@@ -164,9 +166,9 @@ func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing st
 	if failing != "" {
 		changes = append(changes, "algorithm "+failing+" keeps failing")
 	}
-	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (api.Menu, error) {
+	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
 		if err := lg.AwaitClock(now); err != nil {
-			return api.Menu{}, err
+			return model.Menu{}, err
 		}
 		return lg.SwitchLines(c.who, from.Version, toStore(to), successors, failing, strings.Join(changes, "; "), now)
 	})

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -20,38 +22,38 @@ const (
 	mostOverload = 10
 )
 
-var errNoMenuChosen = api.ErrConflict.With("nobody has chosen a menu for these boards, and the reference menu is the toy detector's. " +
+var errNoMenuChosen = rpc.ErrConflict.With("nobody has chosen a menu for these boards, and the reference menu is the toy detector's. " +
 	"Name one with `kestrel run start --menu FILE`, or with `--menu reference` if the boards send the toy's payloads")
 
-func (l *leader) runs(c caller, _ api.None) ([]api.RunInfo, error) {
+func (l *leader) runs(c caller, _ rpc.None) ([]model.RunInfo, error) {
 	return read(l, c, (*ledger.Ledger).Runs)
 }
 
-func (l *leader) menus(c caller, _ api.None) ([]api.Menu, error) {
+func (l *leader) menus(c caller, _ rpc.None) ([]model.Menu, error) {
 	return read(l, c, (*ledger.Ledger).Menus)
 }
 
-func (l *leader) stores(c caller, _ api.None) (api.StoreList, error) {
-	return read(l, c, func(lg *ledger.Ledger) api.StoreList { return lg.Orders().AllStores })
+func (l *leader) stores(c caller, _ rpc.None) (userapi.StoreList, error) {
+	return read(l, c, func(lg *ledger.Ledger) userapi.StoreList { return lg.Orders().AllStores })
 }
 
-func (l *leader) history(c caller, query api.HistoryQuery) ([]api.Change, error) {
-	return read(l, c, func(lg *ledger.Ledger) []api.Change { return lg.SafeHistory(query.After) })
+func (l *leader) history(c caller, query userapi.HistoryQuery) ([]model.Change, error) {
+	return read(l, c, func(lg *ledger.Ledger) []model.Change { return lg.SafeHistory(query.After) })
 }
 
-func (l *leader) blocks(c caller, query api.BlockQuery) (api.BlockPage, error) {
-	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (api.BlockPage, error) { return lg.Blocks(query) })
+func (l *leader) blocks(c caller, query userapi.BlockQuery) (userapi.BlockPage, error) {
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (userapi.BlockPage, error) { return lg.Blocks(query) })
 }
 
-func (l *leader) menu(c caller, ref api.MenuRef) (api.Menu, error) {
-	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (api.Menu, error) { return lg.Menu(ref.Version) })
+func (l *leader) menu(c caller, ref userapi.MenuRef) (model.Menu, error) {
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (model.Menu, error) { return lg.Menu(ref.Version) })
 }
 
-func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
-	request.Detector, request.Token = api.DetectorOf(l.site), cmp.Or(request.Token, c.command)
+func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error) {
+	request.Detector, request.Token = model.DetectorOf(l.site), cmp.Or(request.Token, c.command)
 	request.Rate, request.Block = cmp.Or(request.Rate, l.site.Rate), cmp.Or(request.Block, l.site.Block)
 	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
-		return api.Run{}, api.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)
+		return model.Run{}, rpc.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)
 	}
 	request.External = request.External || !l.site.Synthetic() // a site with its own boards has no other beam
 	if !request.External {
@@ -59,33 +61,33 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	}
 	var limits yamlfile.Checker
 	if profile.Check(&limits, request.Rate, request.Block, request.Beam); limits.Err != nil {
-		return api.Run{}, api.ErrInvalid.With("%v", limits.Err)
+		return model.Run{}, rpc.ErrInvalid.With("%v", limits.Err)
 	}
 	if peak, sized := request.Rate*max(1, profile.Peak(request.Beam)), l.site.PeakRate; peak > mostOverload*max(sized, l.site.Rate) {
-		return api.Run{}, api.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
+		return model.Run{}, rpc.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
 	named := request.Menu != ""
-	checked, _ := l.menu(c, api.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
+	checked, _ := l.menu(c, userapi.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	version, unrunnable := l.runnable(c, request.Menu)
 	if !request.Next { // A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
-		_, _ = read(l, c, func(lg *ledger.Ledger) api.None { lg.ProbeMirrors(); return api.None{} })
+		_, _ = read(l, c, func(lg *ledger.Ledger) rpc.None { lg.ProbeMirrors(); return rpc.None{} })
 	}
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {
 		request, notReady := request, unrunnable
 		inForce, _ := lg.Menu("") // StartRun reports that there is none
 		switch {
 		case request.Next:
 			if err := lg.AwaitClock(now); err != nil {
-				return api.Run{}, err
+				return model.Run{}, err
 			}
 		case !named && request.External && !request.DefaultMenu && !lg.MenuChosen():
-			return api.Run{}, errNoMenuChosen
+			return model.Run{}, errNoMenuChosen
 		case named || inForce.Version == checked.Version && version != checked.Version: // in the second case runnable has stored the menu again, under a new version
 			request.Menu = cmp.Or(version, request.Menu)
 		}
 		if !request.Next { // `run next` needs no more nodes than the run before it
-			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return api.AllMasked(m.Node, lg.Orders().Masked) })
+			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return model.AllMasked(m.Node, lg.Orders().Masked) })
 			if request.External && l.site.ScenarioCabling != nil {
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}
@@ -95,90 +97,90 @@ func (l *leader) startRun(c caller, request api.StartRun) (api.Run, error) {
 	})
 }
 
-func (l *leader) stopRun(c caller, request api.StopRun) (api.Run, error) {
-	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (api.Run, error) {
+func (l *leader) stopRun(c caller, request userapi.StopRun) (model.Run, error) {
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {
 		return lg.StopOnce(c.command, c.who, request.Run, now)
 	})
 }
 
-func (l *leader) holdStageTwo(c caller, hold api.Hold) (api.None, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+func (l *leader) holdStageTwo(c caller, hold userapi.Hold) (rpc.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
 		lg.HoldStageTwo(c.who, hold.Held, now)
-		return api.None{}, nil
+		return rpc.None{}, nil
 	})
 }
 
-func (l *leader) setStanding(c caller, request api.SetStanding) (api.None, error) {
-	if request.Standing == api.Absent && !request.LoseData {
+func (l *leader) setStanding(c caller, request userapi.SetStanding) (rpc.None, error) {
+	if request.Standing == model.Absent && !request.LoseData {
 		status := l.look()
 		if err := cmp.Or(checkWriteOff(status, request.Node), l.refuseLiveReadout(c.ctx, status, request.Node)); err != nil {
-			return api.None{}, err
+			return rpc.None{}, err
 		}
 	}
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, lg.SetStanding(c.who, request, now)
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		return rpc.None{}, lg.SetStanding(c.who, request, now)
 	})
 }
 
 // checkWriteOff refuses to record a store as absent while that could destroy data
 // which bringing it back would save.
-func checkWriteOff(status api.Status, name string) error {
-	if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Standing == api.Absent }) {
+func checkWriteOff(status model.Status, name string) error {
+	if slices.ContainsFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == name && n.Standing == model.Absent }) {
 		return nil // a repeat
 	}
 	if slices.Contains(status.Backlog.Awaited, name) {
-		return api.ErrConflict.With("%s is awaited, since it may hold the only copy of some results or of the ledger; "+
+		return rpc.ErrConflict.With("%s is awaited, since it may hold the only copy of some results or of the ledger; "+
 			"bring it back, or add --lose-data (`lose_data` in the API) if its disk is really gone", name)
 	}
-	holdsData := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
+	holdsData := slices.ContainsFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == name && n.Segments > 0 })
 	switch {
 	case holdsData && status.Storage.Unreachable > 0:
-		return api.ErrConflict.With("%d segments are only on silent stores, so %s may hold a last copy; "+
+		return rpc.ErrConflict.With("%d segments are only on silent stores, so %s may hold a last copy; "+
 			"bring a store back, or add --lose-data (`lose_data` in the API) if its disk is really gone", status.Storage.Unreachable, name)
 	case holdsData && status.Storage.Unchecked > 0:
-		return api.ErrConflict.With("control has yet to check %d older segments, so %s may hold a last copy; "+
+		return rpc.ErrConflict.With("control has yet to check %d older segments, so %s may hold a last copy; "+
 			"wait for the repair, or add --lose-data (`lose_data` in the API) if its disk is really gone", status.Storage.Unchecked, name)
 	}
 	return nil
 }
 
-func (l *leader) maskBoards(c caller, request api.MaskBoards) (api.Mask, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.Mask, error) {
+func (l *leader) maskBoards(c caller, request userapi.MaskBoards) (model.Mask, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (model.Mask, error) {
 		if err := lg.AwaitFront(now); err != nil {
-			return api.Mask{}, err
+			return model.Mask{}, err
 		}
 		return lg.MaskBoards(c.who, request, l.site.Boards(), now)
 	})
 }
 
-func (l *leader) scrub(c caller, _ api.None) (uint64, error) {
+func (l *leader) scrub(c caller, _ rpc.None) (uint64, error) {
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) { return lg.Scrub(c.who, now), nil })
 }
 
-func (l *leader) recover(c caller, request api.Recover) (api.Recovery, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (api.Recovery, error) {
+func (l *leader) recover(c caller, request userapi.Recover) (userapi.Recovery, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.Recovery, error) {
 		if request.NewSite && !l.roster.looksNew(lg.Members(), now) {
-			return api.Recovery{}, nil
+			return userapi.Recovery{}, nil
 		}
 		return lg.Recover(c.who, request, now)
 	})
 }
 
-func (l *leader) closeBlock(c caller, request api.CloseBlock) (api.None, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
-		return api.None{}, lg.CloseBlock(c.who, request, now)
+func (l *leader) closeBlock(c caller, request userapi.CloseBlock) (rpc.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		return rpc.None{}, lg.CloseBlock(c.who, request, now)
 	})
 }
 
-func (l *leader) free(c caller, request api.Free) (int, error) {
+func (l *leader) free(c caller, request userapi.Free) (int, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) {
 		return lg.FreeOnce(c.command, c.who, request, now)
 	})
 }
 
-func (l *leader) revoke(c caller, request api.Revocation) ([]string, error) {
+func (l *leader) revoke(c caller, request userapi.Revocation) ([]string, error) {
 	if err := credentials.CheckUserName(request.User); err != nil {
-		return nil, api.ErrInvalid.With("%v", err)
+		return nil, rpc.ErrInvalid.With("%v", err)
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.Revoke(c.who, request, now) })
 }

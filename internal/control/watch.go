@@ -6,14 +6,14 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // watchPeriod is how often the leader updates the status and the alarms when no user asks for them.
 const watchPeriod = time.Second
 
 // look has the monitor make a status, and asks for a commit if the monitor has records to store.
-func (l *leader) look() api.Status {
+func (l *leader) look() model.Status {
 	status := l.monitor.Look(l.snapshot)
 	if l.monitor.Changed() {
 		l.commitWanted.Ask()

@@ -3,11 +3,11 @@ package control
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
-	status := api.Status{Nodes: []api.NodeStatus{{Name: "store-0", Segments: 3}, {Name: "readout-1"}}}
+	status := model.Status{Nodes: []model.NodeStatus{{Name: "store-0", Segments: 3}, {Name: "readout-1"}}}
 	if err := checkWriteOff(status, "store-0"); err != nil {
 		t.Errorf("with every segment on a live store: %v", err)
 	}
@@ -15,7 +15,7 @@ func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
 	if checkWriteOff(status, "store-0") == nil {
 		t.Error("a store was written off before its older segments were checked")
 	}
-	status.Storage = api.Storage{Unreachable: 1}
+	status.Storage = model.Storage{Unreachable: 1}
 	if checkWriteOff(status, "store-0") == nil {
 		t.Error("a store that may hold a last copy was written off")
 	}
@@ -25,7 +25,7 @@ func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
 }
 
 func TestAnAwaitedStoreIsNotWrittenOffUnasked(t *testing.T) {
-	status := api.Status{Backlog: api.Backlog{Awaited: []string{"store-2"}}}
+	status := model.Status{Backlog: model.Backlog{Awaited: []string{"store-2"}}}
 	if checkWriteOff(status, "store-2") == nil {
 		t.Error("the awaited store may be written off")
 	}

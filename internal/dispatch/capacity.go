@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -21,13 +21,13 @@ const (
 
 // resource is one thing that can be short. machine matters only for a readout.
 type resource struct {
-	kind    api.Resource
+	kind    model.Resource
 	machine int
 }
 
 var (
-	theFarm   = resource{kind: api.FarmResource}
-	theStores = resource{kind: api.StoresResource}
+	theFarm   = resource{kind: model.FarmResource}
+	theStores = resource{kind: model.StoresResource}
 )
 
 // limit is what a resource delivered each second while it was the bottleneck and work was waiting.
@@ -214,9 +214,9 @@ func (c *capacity) limitOf(r resource) *limit {
 // cost is what some work costs a resource.
 func (c *capacity) cost(r resource, w work) float64 {
 	switch r.kind {
-	case api.FarmResource:
+	case model.FarmResource:
 		return c.prices.farm(w)
-	case api.StoresResource:
+	case model.StoresResource:
 		return c.prices.stores(w)
 	}
 	return w.fetching(c.machines.all[r.machine].firstStep)
@@ -260,7 +260,7 @@ func (c *capacity) readoutBusy() float64 {
 }
 
 func (c *capacity) slowestReadout() resource {
-	return resource{api.ReadoutResource, c.machines.slowest}
+	return resource{model.ReadoutResource, c.machines.slowest}
 }
 
 // bottleneck is the resource that holds the attempts up. It is meaningful while work is waiting. Builders see only a part of the

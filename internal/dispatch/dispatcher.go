@@ -26,7 +26,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch/losses"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
@@ -131,7 +131,7 @@ type Counts struct {
 	// Retried were given out again.
 	Retried uint64
 	// Losses are those that have become certain.
-	Losses []api.BlockLoss
+	Losses []nodeapi.BlockLoss
 }
 
 // New makes a dispatcher.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -164,7 +164,7 @@ func TestALossCountsOnceHoweverManyAttemptsRecordIt(t *testing.T) {
 		}}})
 	}
 	d.Tick(s, nil)
-	want := Counts{Retried: 100, Losses: []api.BlockLoss{{Incomplete: 20}, {Dead: ids.Set{{First: 50, End: 55}}}}}
+	want := Counts{Retried: 100, Losses: []nodeapi.BlockLoss{{Incomplete: 20}, {Dead: ids.Set{{First: 50, End: 55}}}}}
 	if len(orders) != 2 || !reflect.DeepEqual(d.Counts, want) {
 		t.Errorf("%d attempts counted %+v, want %+v", len(orders), d.Counts, want)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // shrunk takes 3 s of beam with ample farm, and then 40 s with the given one.
@@ -84,9 +84,9 @@ func TestARunThatHasNotBegunHasNoOverload(t *testing.T) {
 }
 
 func TestStoresAreBlamedOnlyForTheWaitsOfBuildersThatSpeak(t *testing.T) {
-	for want, trouble := range map[api.Resource]func(*rig){
-		api.StoresResource: func(m *rig) { m.stores = 0.5 },
-		api.FarmResource: func(m *rig) {
+	for want, trouble := range map[model.Resource]func(*rig){
+		model.StoresResource: func(m *rig) { m.stores = 0.5 },
+		model.FarmResource: func(m *rig) {
 			for _, n := range m.nodes {
 				n.limps = 5
 			}
@@ -253,7 +253,7 @@ func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
 func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
 	m := newRig(small(2, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	for m.now < 60*s {
-		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= ShedAbove || m.Loads()[0].Resource != api.BufferResource) {
+		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= ShedAbove || m.Loads()[0].Resource != model.BufferResource) {
 			t.Fatalf("the level rose without cause: %v", m)
 		}
 	}

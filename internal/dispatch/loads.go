@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
-func (d *Dispatcher) Loads() []api.Load {
+func (d *Dispatcher) Loads() []model.Load {
 	c, beam := &d.capacity, wholeEvent.times(d.rate)
 	readout := c.slowestReadout()
 	readoutLoad := c.load(readout, c.readoutBusy(), beam)
 	for _, l := range c.limits { // a machine that the prescales have relieved is still the cause of them
-		if load := c.seconds(l, beam); l.kind == api.ReadoutResource && load > readoutLoad {
+		if load := c.seconds(l, beam); l.kind == model.ReadoutResource && load > readoutLoad {
 			readout, readoutLoad = l.resource, load
 		}
 	}
@@ -25,21 +25,21 @@ func (d *Dispatcher) Loads() []api.Load {
 	if d.storesBlock() {
 		storesLoad = max(storesLoad, 1)
 	}
-	loads := []api.Load{
-		{Resource: api.BufferResource, Load: d.buffer.load()},
-		{Resource: api.FarmResource, Load: c.load(theFarm, c.farmBusy(), beam)},
-		{Resource: api.ReadoutResource, Nodes: c.machines.all[readout.machine].names, Load: readoutLoad},
-		{Resource: api.StoresResource, Load: storesLoad},
-		{Resource: api.SpillResource, Nodes: c.machines.namesOf(d.spills.fullest), Load: d.spillLoad()},
+	loads := []model.Load{
+		{Resource: model.BufferResource, Load: d.buffer.load()},
+		{Resource: model.FarmResource, Load: c.load(theFarm, c.farmBusy(), beam)},
+		{Resource: model.ReadoutResource, Nodes: c.machines.all[readout.machine].names, Load: readoutLoad},
+		{Resource: model.StoresResource, Load: storesLoad},
+		{Resource: model.SpillResource, Nodes: c.machines.namesOf(d.spills.fullest), Load: d.spillLoad()},
 	}
 	// Under prescales the other loads are projections, which must not outrank the resource that is seen to hold the beam up.
 	proven := c.pressed() && c.limitOf(c.bottleneck()) != nil && c.seconds(*c.limitOf(c.bottleneck()), beam) >= 1
 	for i, l := range loads {
-		if proven && l.Resource != c.bottleneck().kind && l.Resource != api.BufferResource && l.Resource != api.SpillResource {
+		if proven && l.Resource != c.bottleneck().kind && l.Resource != model.BufferResource && l.Resource != model.SpillResource {
 			loads[i].Load = min(l.Load, 0.99)
 		}
 	}
-	slices.SortStableFunc(loads, func(a, b api.Load) int { return cmp.Compare(b.Load, a.Load) })
+	slices.SortStableFunc(loads, func(a, b model.Load) int { return cmp.Compare(b.Load, a.Load) })
 	for i := range loads {
 		loads[i].Load = min(loads[i].Load, 1)
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestIDsOfAnySizeAreDispatchedAlike(t *testing.T) {
@@ -78,7 +78,7 @@ func TestAFarmThatOnlyTwitchesIsBlamedAndClimbsTheLadder(t *testing.T) {
 				before = r.deadBelowTop
 			}
 		}
-		if got := r.Loads()[0]; r.lost() == 0 || r.deadBelowTop > before || got.Resource != api.FarmResource || got.Load < 1 {
+		if got := r.Loads()[0]; r.lost() == 0 || r.deadBelowTop > before || got.Resource != model.FarmResource || got.Load < 1 {
 			t.Errorf("%.1f s of dead time below the top level; %v; %+v", r.deadBelowTop, r, r.Loads())
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // These tests hold the dispatcher to the seven rules of docs/overload.md, on a site of 480 readouts.
@@ -43,9 +43,9 @@ func noLevels(sh *shape) {
 	sh.levels = 0
 }
 
-func (r *rig) loadOf(resource api.Resource) api.Load {
+func (r *rig) loadOf(resource model.Resource) model.Load {
 	loads := r.Loads()
-	return loads[slices.IndexFunc(loads, func(l api.Load) bool { return l.Resource == resource })]
+	return loads[slices.IndexFunc(loads, func(l model.Load) bool { return l.Resource == resource })]
 }
 
 // steadiness is the share of the events that were built at the two commonest adjacent levels, and the lower of those.
@@ -62,14 +62,14 @@ func TestRule1CapacityIsMeasured(t *testing.T) {
 	forSeeds(t, "the farm's load is right to a tenth before it is short", asItIs, func(t *testing.T, r *rig) {
 		r.setPorts(100)
 		for _, r.farm = range []float64{4, 2, 1.1} {
-			if r.run(2 * s); math.Abs(r.loadOf(api.FarmResource).Load-1/r.farm) > 0.1 || r.early > 0 {
+			if r.run(2 * s); math.Abs(r.loadOf(model.FarmResource).Load-1/r.farm) > 0.1 || r.early > 0 {
 				t.Errorf("with a farm of %v times the beam: %+v", r.farm, r.Loads())
 			}
 		}
 	})
 	forSeeds(t, "builders that vanish count within a tick", asItIs, func(t *testing.T, r *rig) {
 		r.kill(100)
-		if r.run(2 * TickEvery); r.Loads()[0].Resource != api.FarmResource || r.Loads()[0].Load < 1 {
+		if r.run(2 * TickEvery); r.Loads()[0].Resource != model.FarmResource || r.Loads()[0].Load < 1 {
 			t.Errorf("%+v", r.Loads())
 		}
 	})

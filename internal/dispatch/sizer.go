@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -94,7 +94,7 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
 	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
 	for _, l := range d.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
-		if l.kind == api.ReadoutResource && d.capacity.machines.all[l.machine].queues() {
+		if l.kind == model.ReadoutResource && d.capacity.machines.all[l.machine].queues() {
 			fitting := (d.timing.Buffer / 2 / leastInFlight).Seconds() / d.capacity.seconds(l, each)
 			events = min(events, max(fitting, d.rate*d.timing.Gather.Seconds(), 1))
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -55,7 +55,7 @@ func (d *Dispatcher) weighSpill(now time.Duration, b backlog, whole float64) {
 	// A spill that shares a processor or a disk with the bottleneck shows in what the site carries. The farm's machines are taken to be apart from it.
 	due := ids.Range{First: d.beam.all().First, End: d.beam.idAt(now - t.Live)}
 	r := d.capacity.bottleneck()
-	passing := r.kind == api.ReadoutResource && d.capacity.machines.all[r.machine].catchingUp
+	passing := r.kind == model.ReadoutResource && d.capacity.machines.all[r.machine].catchingUp
 	if !s.keepsUp() || due.Empty() || d.released.Covers(due) || r == theFarm || passing {
 		s.before = whole
 	} else if whole < min(s.before, d.rate)*(1-2*tolerance) {
@@ -72,7 +72,7 @@ func (d *Dispatcher) weighSpill(now time.Duration, b backlog, whole float64) {
 func (d *Dispatcher) spillCompetes(excess float64) bool {
 	r, machines := d.capacity.bottleneck(), d.capacity.machines.all
 	eventBytes := d.sizer.eventBytes / float64(len(machines))
-	if m := &machines[r.machine]; r.kind == api.ReadoutResource && (m.heldUp || m.dedicated && m.saturated()) {
+	if m := &machines[r.machine]; r.kind == model.ReadoutResource && (m.heldUp || m.dedicated && m.saturated()) {
 		return d.rate*eventBytes > lightSpill
 	}
 	busiest := machines[d.capacity.machines.of[d.memory.busiest]]

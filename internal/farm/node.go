@@ -15,7 +15,8 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/stagetwo"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
@@ -60,7 +61,7 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, func(orders api.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
+		env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
 		return nil
 	})
 	return group.Wait()
@@ -68,11 +69,11 @@ func Run(ctx context.Context, env node.Env) error {
 
 // afterOrders takes no lease until the node has had orders, since only they say which stores may be written to.
 type afterOrders struct {
-	*api.Client
+	*nodeapi.Client
 	ordered <-chan struct{} // also closed when the node stops
 }
 
-func (a afterOrders) Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error) {
+func (a afterOrders) Lease(ctx context.Context, request nodeapi.LeaseRequest) (*nodeapi.Task, error) {
 	<-a.ordered
 	return a.Client.Lease(ctx, request)
 }

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -14,11 +15,11 @@ import (
 
 // OfferMenu puts the scenario's menu in force on a site that has none. Control does so only if that is still true when
 // the request arrives. A site with its own boards gets no such menu, unless its file asks for the toy by giving a scenario.
-func OfferMenu(ctx context.Context, control *api.Client, s *sitefile.File) error {
+func OfferMenu(ctx context.Context, control *userapi.Client, s *sitefile.File) error {
 	if !s.Synthetic() && !s.GivesScenario {
 		return nil
 	}
-	if _, err := control.Menu(ctx, ""); !errors.Is(err, api.ErrNotFound) {
+	if _, err := control.Menu(ctx, ""); !errors.Is(err, rpc.ErrNotFound) {
 		return err
 	}
 	stored, err := control.PutMenu(ctx, "the scenario's menu", MenuText(s.Scenario, 0))

@@ -15,7 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/launch/janitor"
 	"valmont.example/kestrel/internal/launch/supervise"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -32,7 +32,7 @@ type Machine struct {
 	Place
 	Layout      *sitefile.File // the whole site, as the nodes read it
 	Credentials *credentials.Set
-	Control     *api.Client
+	Control     *userapi.Client
 	Own         []site.Node
 	Processes   map[site.Node]*supervise.Process
 	// Boards is the readouts' board programs. They end with a local cluster. On a site the
@@ -68,7 +68,7 @@ func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine,
 	if err != nil {
 		return nil, err
 	}
-	m.Control = api.NewClient(s.Site, m.Credentials, site.Node{})
+	m.Control = userapi.NewClient(s.Site, m.Credentials)
 	if err := s.Save(place.File(s, site.FileName)); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -24,7 +24,7 @@ func (m *Machine) RetryStart(ctx context.Context, screen *Screen, wait time.Dura
 	}()
 	for deadline := time.Now().Add(wait); ; {
 		err := try(trying)
-		if !errors.Is(err, api.ErrUnavailable) && !errors.Is(err, api.ErrNotReady) && !errors.Is(err, api.ErrConflict) {
+		if !errors.Is(err, rpc.ErrUnavailable) && !errors.Is(err, rpc.ErrNotReady) && !errors.Is(err, rpc.ErrConflict) {
 			return err
 		}
 		if time.Now().After(deadline) {

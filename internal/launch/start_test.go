@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/pace"
@@ -17,7 +17,7 @@ func TestASlowStartIsNotCutShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		err := m.RetryStart(t.Context(), NewScreen(nil), time.Second, func(ctx context.Context) error {
 			if !pace.Sleep(ctx, 30*time.Second) {
-				return api.ErrUnavailable
+				return rpc.ErrUnavailable
 			}
 			return nil
 		})

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/web"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -60,7 +62,7 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	m.Control = api.NewClient(s.Site, own, site.Node{})
+	m.Control = userapi.NewClient(s.Site, own)
 	wait, screen := time.Minute, NewScreen(config.Progress)
 	if config.Site != nil {
 		wait = 365 * 24 * time.Hour // the other machines start when they start
@@ -82,7 +84,7 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 	if status, err := m.Control.Status(ctx); err == nil && isStale(status) {
 		line += "; control's ledger is older than the stores, so run `kestrel recover` first"
 	} else if at := slices.IndexFunc(status.Nodes, refuses); at >= 0 {
-		refusal := status.Nodes[at].Obstacle.Refusal(status.Nodes[at].Name)
+		refusal := userapi.RefuseStart(status.Nodes[at].Name, status.Nodes[at].Obstacle)
 		if config.Site == nil && status.Run == nil { // a new cluster, which could never take a run
 			return refusal
 		}
@@ -132,16 +134,16 @@ func (m *Machine) anyRuns() bool {
 	return slices.ContainsFunc(m.Own, func(n site.Node) bool { return len(m.Processes[n].Deaths()) == 0 })
 }
 
-func isStale(status api.Status) bool {
-	return slices.ContainsFunc(status.Alarms, func(a api.Alarm) bool { return a.Name == "ledger_stale" })
+func isStale(status model.Status) bool {
+	return slices.ContainsFunc(status.Alarms, func(a model.Alarm) bool { return a.Name == "ledger_stale" })
 }
 
 // refuses reports whether a node has started fully, but cannot take a run.
-func refuses(n api.NodeStatus) bool { return n.Obstacle != nil && n.Obstacle.Lasting }
+func refuses(n model.NodeStatus) bool { return n.Obstacle != nil && n.Obstacle.Lasting }
 
 // checkNodesUp returns an error that names the first node that is not up. No run waits for an absent or retired node,
 // so such a node only has to be alive. So has a store, which is unready only because of its disk, and has an alarm for that.
-func checkNodesUp(nodes []site.Node, status api.Status) error {
+func checkNodesUp(nodes []site.Node, status model.Status) error {
 	type place struct {
 		role site.Role
 		host string
@@ -149,7 +151,7 @@ func checkNodesUp(nodes []site.Node, status api.Status) error {
 	up := map[string]bool{}
 	upAt := map[place]int{} // since control may know a store or a farm node by another number
 	for _, n := range status.Nodes {
-		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Role == site.Store || n.Standing == api.Absent || n.Standing == api.Retired)
+		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Role == site.Store || n.Standing == model.Absent || n.Standing == model.Retired)
 		if up[n.Name] {
 			upAt[place{n.Role, n.Host}]++
 		}
@@ -160,7 +162,7 @@ func checkNodesUp(nodes []site.Node, status api.Status) error {
 			up[n.Name()] = up[n.Name()] || upAt[at] >= 0
 		}
 		if !up[n.Name()] {
-			return api.ErrNotReady.With("%s is not ready", n.Name())
+			return rpc.ErrNotReady.With("%s is not ready", n.Name())
 		}
 	}
 	return nil

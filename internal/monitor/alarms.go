@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -13,37 +13,37 @@ const troubleShown = 15 * time.Second
 
 var someOf = view.SomeOf
 
-func criticalIf(critical bool) api.Severity {
+func criticalIf(critical bool) model.Severity {
 	if critical {
-		return api.Critical
+		return model.Critical
 	}
-	return api.Warning
+	return model.Warning
 }
 
 func silenceAlarms(o *observation) {
-	answers := func(n api.NodeStatus) bool { return !silent(n) }
+	answers := func(n model.NodeStatus) bool { return !silent(n) }
 	ofRole := func(role site.Role, critical bool, action string) {
 		names := o.nodes(role, silent)
-		o.raiseIf(len(names) > 0, criticalIf(critical), string(role)+"_silent", "No word from "+someOf(names), action, api.Parties(api.PartyNode, names...)...)
+		o.raiseIf(len(names) > 0, criticalIf(critical), string(role)+"_silent", "No word from "+someOf(names), action, model.Parties(model.PartyNode, names...)...)
 	}
-	if len(o.nodes(site.Readout, func(n api.NodeStatus) bool { return silent(n) && !o.allMasked(n) })) > 0 {
+	if len(o.nodes(site.Readout, func(n model.NodeStatus) bool { return silent(n) && !o.allMasked(n) })) > 0 {
 		ofRole(site.Readout, o.running(), "No event is whole without it. Restart it, or go on without its boards with `kestrel board mask`.")
 	} else {
 		ofRole(site.Readout, false, "Its boards are masked, so events are saved without them. Restart it before you unmask them.")
 	}
 	ofRole(site.Farm, o.running() && len(o.nodes(site.Farm, answers)) == 0, "Other farm nodes take over its work. Restart it, or take it off the list with `kestrel node retire`.")
-	o.raiseIf(o.running() && len(o.nodes(site.Farm, anyNode)) == 0, api.Critical, "farm_empty", "Every farm node is retired or absent, so no event is built",
-		"Take some back with `kestrel node present`.", api.Parties(api.PartyRole, site.Farm)...)
+	o.raiseIf(o.running() && len(o.nodes(site.Farm, anyNode)) == 0, model.Critical, "farm_empty", "Every farm node is retired or absent, so no event is built",
+		"Take some back with `kestrel node present`.", model.Parties(model.PartyRole, site.Farm)...)
 	ofRole(site.Store, o.racks(answers) < 2, "Writes need stores in two racks, and its copies are made again elsewhere. Restart it, or replace its disk.")
 	ofRole(site.Control, false, "Restart it; an empty disk will do. Without a majority of control nodes the beam goes on, but stage two stops.")
 }
 
 func storageAlarms(o *observation) {
-	silentStores := api.Parties(api.PartyNode, o.nodes(site.Store, o.late)...)
-	o.raiseIf(o.Storage.Gone > 0, api.Critical, "data_destroyed",
+	silentStores := model.Parties(model.PartyNode, o.nodes(site.Store, o.late)...)
+	o.raiseIf(o.Storage.Gone > 0, model.Critical, "data_destroyed",
 		o.Storage.Loss(),
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
-	o.raiseIf(o.Storage.GoneFreed > 0, api.Warning, "decisions_off_site",
+	o.raiseIf(o.Storage.GoneFreed > 0, model.Warning, "decisions_off_site",
 		o.Storage.FreedLoss(),
 		"Keep that destination, from which readers now get them. `kestrel history` names the blocks.")
 	// The ledger takes control's own absence for the stores' silence, until they call again, so no alarm begins
@@ -55,7 +55,7 @@ func storageAlarms(o *observation) {
 		raised, _ := o.logbook.Raised(name)
 		return raised
 	}
-	o.raiseIf(o.Storage.Unreachable > 0 && credible("data_unreachable"), api.Critical, "data_unreachable",
+	o.raiseIf(o.Storage.Unreachable > 0 && credible("data_unreachable"), model.Critical, "data_unreachable",
 		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.", silentStores...)
 	message := "The only result on some events may be on a store that is silent or full, and their blocks wait for it: " + someOf(o.Backlog.Awaited)
@@ -63,15 +63,15 @@ func storageAlarms(o *observation) {
 	if o.ledger.Unchecked != "" {
 		message, action = "Nothing can be read or started: "+o.ledger.Unchecked, o.ledger.UncheckedAction
 	}
-	o.raiseIf(len(o.Backlog.Awaited) > 0 && credible("store_awaited"), api.Critical, "store_awaited", message, action, api.Parties(api.PartyNode, o.Backlog.Awaited...)...)
-	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), api.Warning, "under_replicated",
+	o.raiseIf(len(o.Backlog.Awaited) > 0 && credible("store_awaited"), model.Critical, "store_awaited", message, action, model.Parties(model.PartyNode, o.Backlog.Awaited...)...)
+	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), model.Warning, "under_replicated",
 		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated),
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
 }
 
 func taskAlarms(o *observation) {
 	trouble := o.ledger.Trouble
-	o.raiseIf(o.Time.Sub(trouble.Time) < troubleShown, api.Warning, "task_failing",
+	o.raiseIf(o.Time.Sub(trouble.Time) < troubleShown, model.Warning, "task_failing",
 		fmt.Sprintf("A stage-two task keeps failing, last on %s: %s", trouble.Node, trouble.Reason),
-		"It is tried again by itself. Check that node's log, and that all farm nodes run the same program.", first(o.faultyStores(), api.Parties(api.PartyNode, trouble.Node))...)
+		"It is tried again by itself. Check that node's log, and that all farm nodes run the same program.", first(o.faultyStores(), model.Parties(model.PartyNode, trouble.Node))...)
 }

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"strings"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func failingAlarm(o *observation) {
-	alarm := api.Alarm{
-		Name: "algorithm_failing", Severity: api.Warning,
+	alarm := model.Alarm{
+		Name: "algorithm_failing", Severity: model.Warning,
 		Action: "Its events go to debug, and other lines judge them as usual. Low-priority and switchable lines go off by themselves; " +
 			"switch off a protected one with `kestrel menu off LINE`, or switch to a menu with a mended version.",
 	}
@@ -32,12 +32,12 @@ func failingAlarm(o *observation) {
 			how = "panicking"
 		}
 		if alarm.Size += float64(f.Events); f.InForce {
-			alarm.Severity, alarm.Losing = api.Critical, true
+			alarm.Severity, alarm.Losing = model.Critical, true
 		} else {
 			when = ", under the earlier menu " + f.Menu
 		}
 		messages = append(messages, fmt.Sprintf("Algorithm %s keeps %s: lines %s could not judge some %d recent events%s", f.Algorithm, how, someOf(f.Lines), f.Events, when))
-		for _, party := range append(api.Parties(api.PartyAlgorithm, f.Algorithm), api.Parties(api.PartyLine, f.Lines...)...) {
+		for _, party := range append(model.Parties(model.PartyAlgorithm, f.Algorithm), model.Parties(model.PartyLine, f.Lines...)...) {
 			if !slices.Contains(alarm.Parties, party) {
 				alarm.Parties = append(alarm.Parties, party)
 			}
@@ -47,10 +47,10 @@ func failingAlarm(o *observation) {
 		o.raise(alarm)
 	}
 	slow, sick = slices.Compact(slow), slices.Compact(slices.Sorted(slices.Values(sick)))
-	o.raiseIf(len(sick) > 0, api.Warning, "node_fails_alone", fmt.Sprintf("Algorithm %s keeps failing on %s, and on no other node", someOf(slices.Compact(sickIn)), someOf(sick)),
-		"No line is switched off for that. Stop the node, and look in its log for what its machine lacks.", api.Parties(api.PartyNode, sick...)...)
-	o.raiseIf(len(slow) > 0, api.Warning, "algorithm_slow", "Events take too long for stage one, and wait to be judged alone, in "+someOf(slow),
-		"They get the same decision later, but cost the farm far more. Measure the menu with `kestrel menu try`.", api.Parties(api.PartyAlgorithm, slow...)...)
+	o.raiseIf(len(sick) > 0, model.Warning, "node_fails_alone", fmt.Sprintf("Algorithm %s keeps failing on %s, and on no other node", someOf(slices.Compact(sickIn)), someOf(sick)),
+		"No line is switched off for that. Stop the node, and look in its log for what its machine lacks.", model.Parties(model.PartyNode, sick...)...)
+	o.raiseIf(len(slow) > 0, model.Warning, "algorithm_slow", "Events take too long for stage one, and wait to be judged alone, in "+someOf(slow),
+		"They get the same decision later, but cost the farm far more. Measure the menu with `kestrel menu try`.", model.Parties(model.PartyAlgorithm, slow...)...)
 }
 
 // leastExhausted is the rate of events that run out of steps, per second, from which an alarm is raised.
@@ -58,8 +58,8 @@ const leastExhausted = 1
 
 func exhaustedAlarm(o *observation) {
 	rates, total := map[string]float64{}, 0.0
-	for label, perS := range o.rates(site.Farm, api.AlgorithmExhausted) {
-		_, algorithm := api.SplitAlgorithmLabel(label)
+	for label, perS := range o.rates(site.Farm, model.AlgorithmExhausted) {
+		_, algorithm := model.SplitAlgorithmLabel(label)
 		rates[algorithm], total = rates[algorithm]+perS, total+perS
 	}
 	// Such events are slow, so they are often set aside and counted late and in bursts. Any rate will therefore do
@@ -67,8 +67,8 @@ func exhaustedAlarm(o *observation) {
 	raised, _ := o.logbook.Raised("algorithm_exhausted")
 	setAside := slices.ContainsFunc(o.ledger.Failing, func(f Failing) bool { return f.Unconfirmed && rates[f.Algorithm] > 0 })
 	if names := slices.Sorted(maps.Keys(rates)); total >= leastExhausted || total > 0 && (raised || setAside) {
-		o.raise(api.Alarm{
-			Name: "algorithm_exhausted", Severity: api.Warning, EventsPerS: total, Parties: api.Parties(api.PartyAlgorithm, names...),
+		o.raise(model.Alarm{
+			Name: "algorithm_exhausted", Severity: model.Warning, EventsPerS: total, Parties: model.Parties(model.PartyAlgorithm, names...),
 			Message: fmt.Sprintf("Out of steps or candidates on %.0f events a second: %s", math.Ceil(total), someOf(names)),
 			Action:  "Those events go to debug, and no line is switched off. Look in them for a noisy board, and mask it.",
 		})
@@ -80,9 +80,9 @@ func linesOffAlarm(o *observation) {
 	if len(m.Off) == 0 || !o.running() {
 		return
 	}
-	alarm := api.Alarm{
-		Name: "lines_off", Severity: api.Warning, Losing: len(m.Failing) > 0,
-		Parties: append(api.Parties(api.PartyAlgorithm, m.Failing...), api.Parties(api.PartyLine, m.Off...)...),
+	alarm := model.Alarm{
+		Name: "lines_off", Severity: model.Warning, Losing: len(m.Failing) > 0,
+		Parties: append(model.Parties(model.PartyAlgorithm, m.Failing...), model.Parties(model.PartyLine, m.Off...)...),
 		Message: "Switched off, and missing every event: " + someOf(m.Off),
 		Action:  "Their misses count as unexamined. Switch to a mended menu, or try them again with `kestrel menu on LINE`.",
 	}
@@ -96,16 +96,16 @@ func unrunnableAlarm(o *observation) {
 	var nodes []string
 	needed, refused, able := append(o.Backlog.RefusedMenus, o.ledger.InForce.Version), map[string]bool{}, 0
 	for n, p := range o.live(site.Farm) {
-		if n.Standing != api.Present {
+		if n.Standing != model.Present {
 			continue
 		}
 		var lacking []string
-		for version, flag := range telemetry.Family(p.last.Metrics.Gauges, api.MenuUnbuildable) {
+		for version, flag := range telemetry.Family(p.last.Metrics.Gauges, model.MenuUnbuildable) {
 			if flag > 0 {
 				lacking = append(lacking, version)
 			}
 		}
-		cannot := func(version string) bool { return p.gauge(telemetry.Labelled(api.MenuRefused, version)) > 0 }
+		cannot := func(version string) bool { return p.gauge(telemetry.Labelled(model.MenuRefused, version)) > 0 }
 		if at := slices.IndexFunc(needed, cannot); at >= 0 {
 			lacking = append(lacking, needed[at])
 		}
@@ -121,13 +121,13 @@ func unrunnableAlarm(o *observation) {
 	if len(nodes) == 0 {
 		return
 	}
-	alarm := api.Alarm{
-		Name: "menu_unrunnable", Severity: api.Warning, Parties: api.Parties(api.PartyNode, nodes...),
+	alarm := model.Alarm{
+		Name: "menu_unrunnable", Severity: model.Warning, Parties: model.Parties(model.PartyNode, nodes...),
 		Message: fmt.Sprintf("The program of %s cannot run menu %s, which events are waiting for", someOf(nodes), someOf(slices.Sorted(maps.Keys(refused)))),
 		Action:  "They get no such work. Their logs name the algorithm that they lack, or that has changed without a new version. Restart them with the right program and model files.",
 	}
 	if able == 0 { // the events only wait, and dead_time tells if the spill runs out
-		alarm.Severity = api.Critical
+		alarm.Severity = model.Critical
 	}
 	o.raise(alarm)
 }
@@ -136,22 +136,22 @@ func stalledLeaseAlarm(o *observation) {
 	var frozen, starved []string
 	for n, p := range o.live(site.Farm) {
 		switch step, stalled := o.Backlog.Stalled[n.Name]; {
-		case step == api.Judging || p.rate(api.FrozenChildren) > 0:
+		case step == model.Judging || p.rate(model.FrozenChildren) > 0:
 			frozen = append(frozen, n.Name)
-		case stalled && step != api.Committing && !o.waking:
+		case stalled && step != model.Committing && !o.waking:
 			starved = append(starved, n.Name)
 		}
 	}
 	if len(frozen) > 0 {
-		o.raise(api.Alarm{
-			Name: "judging_frozen", Severity: api.Warning, Parties: api.Parties(api.PartyNode, frozen...),
+		o.raise(model.Alarm{
+			Name: "judging_frozen", Severity: model.Warning, Parties: model.Parties(model.PartyNode, frozen...),
 			Message: "Judging stood still, and its work was taken over, on " + someOf(frozen),
 			Action:  "Nothing is lost. If it goes on, look there for stopped or starved processes, or restart the node.",
 		})
 	}
 	if len(starved) > 0 {
-		o.raise(api.Alarm{
-			Name: "lease_stalled", Severity: api.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), api.Parties(api.PartyRole, site.Store)),
+		o.raise(model.Alarm{
+			Name: "lease_stalled", Severity: model.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), model.Parties(model.PartyRole, site.Store)),
 			Message: "Stage two's tasks waited too long for the stores, and were taken back from " + someOf(starved),
 			Action:  "They are given out again. Look for full, slow or silent stores, and at the network between them and those nodes.",
 		})

@@ -8,46 +8,47 @@ import (
 	"valmont.example/kestrel/internal/monitor/failures"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func TestAlarmsOfJudgingNameThePartyAtFault(t *testing.T) {
-	node := api.Party{Kind: api.PartyNode, Name: "farm-0"}
-	exhausted := telemetry.Labelled(api.AlgorithmExhausted, api.AlgorithmLabel("v", "muons"))
+	node := model.Party{Kind: model.PartyNode, Name: "farm-0"}
+	exhausted := telemetry.Labelled(model.AlgorithmExhausted, model.AlgorithmLabel("v", "muons"))
 	for _, c := range []struct {
 		rule    func(*observation)
-		backlog api.Backlog
+		backlog model.Backlog
 		metrics telemetry.Snapshot // a second after there were none
 		name    string
-		party   api.Party
+		party   model.Party
 	}{
-		{stalledLeaseAlarm, api.Backlog{Stalled: map[string]api.Step{"farm-0": api.Judging}}, telemetry.Snapshot{}, "judging_frozen", node},
-		{stalledLeaseAlarm, api.Backlog{}, telemetry.Snapshot{Counters: map[string]int64{api.FrozenChildren: 3}}, "judging_frozen", node},
-		{stalledLeaseAlarm, api.Backlog{Stalled: map[string]api.Step{"farm-0": api.Writing}}, telemetry.Snapshot{}, "lease_stalled", api.Party{Kind: api.PartyRole, Name: "store"}},
-		{exhaustedAlarm, api.Backlog{}, telemetry.Snapshot{Counters: map[string]int64{exhausted: 5}}, "algorithm_exhausted", api.Party{Kind: api.PartyAlgorithm, Name: "muons"}},
+		{stalledLeaseAlarm, model.Backlog{Stalled: map[string]model.Step{"farm-0": model.Judging}}, telemetry.Snapshot{}, "judging_frozen", node},
+		{stalledLeaseAlarm, model.Backlog{}, telemetry.Snapshot{Counters: map[string]int64{model.FrozenChildren: 3}}, "judging_frozen", node},
+		{stalledLeaseAlarm, model.Backlog{Stalled: map[string]model.Step{"farm-0": model.Writing}}, telemetry.Snapshot{}, "lease_stalled", model.Party{Kind: model.PartyRole, Name: "store"}},
+		{exhaustedAlarm, model.Backlog{}, telemetry.Snapshot{Counters: map[string]int64{exhausted: 5}}, "algorithm_exhausted", model.Party{Kind: model.PartyAlgorithm, Name: "muons"}},
 		{
-			unrunnableAlarm, api.Backlog{RefusedMenus: []string{"old"}},
-			telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(api.MenuRefused, "old"): 1}}, "menu_unrunnable", node,
+			unrunnableAlarm, model.Backlog{RefusedMenus: []string{"old"}},
+			telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(model.MenuRefused, "old"): 1}}, "menu_unrunnable", node,
 		},
-		{unrunnableAlarm, api.Backlog{}, telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(api.MenuUnbuildable, "old"): 1}}, "menu_unrunnable", node},
+		{unrunnableAlarm, model.Backlog{}, telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(model.MenuUnbuildable, "old"): 1}}, "menu_unrunnable", node},
 	} {
-		observe := func(backlog api.Backlog, metrics telemetry.Snapshot) []api.Alarm {
-			p := pulse{base: heard{Heartbeat: &api.Heartbeat{}}, last: heard{Heartbeat: &api.Heartbeat{Metrics: metrics}}, measured: true}
+		observe := func(backlog model.Backlog, metrics telemetry.Snapshot) []model.Alarm {
+			p := pulse{base: heard{Heartbeat: &nodeapi.Heartbeat{}}, last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: metrics}}, measured: true}
 			p.last.at = p.base.at.Add(1e9)
-			o := &observation{pulses: []pulse{p}, logbook: new(logbook.Logbook), Status: &api.Status{
-				Backlog: backlog, Nodes: []api.NodeStatus{{Name: "farm-0", Role: site.Farm, Standing: api.Present, Alive: true}},
+			o := &observation{pulses: []pulse{p}, logbook: new(logbook.Logbook), Status: &model.Status{
+				Backlog: backlog, Nodes: []model.NodeStatus{{Name: "farm-0", Role: site.Farm, Standing: model.Present, Alive: true}},
 			}}
 			c.rule(o)
 			return o.raised
 		}
-		if got := observe(c.backlog, c.metrics); len(got) != 1 || got[0].Name != c.name || !slices.Equal(got[0].Parties, []api.Party{c.party}) {
+		if got := observe(c.backlog, c.metrics); len(got) != 1 || got[0].Name != c.name || !slices.Equal(got[0].Parties, []model.Party{c.party}) {
 			t.Errorf("got %+v, want %s on %v", got, c.name, c.party)
-		} else if c.name == "menu_unrunnable" && (got[0].Losing || got[0].Severity != api.Critical) {
+		} else if c.name == "menu_unrunnable" && (got[0].Losing || got[0].Severity != model.Critical) {
 			t.Errorf("events that only wait give %+v", got)
 		}
-		if got := observe(api.Backlog{}, telemetry.Snapshot{}); len(got) > 0 {
+		if got := observe(model.Backlog{}, telemetry.Snapshot{}); len(got) > 0 {
 			t.Errorf("a healthy farm has %+v", got)
 		}
 	}
@@ -61,9 +62,9 @@ func TestAFarmThatIsShortIsBlamedOnAnAlgorithmThatKillsItsProcesses(t *testing.T
 	} {
 		r := newRig(t)
 		r.ledger.Failing = []Failing{{Failing: failing}}
-		r.dispatcher().loads = []api.Load{{Resource: api.FarmResource, Load: 1}}
+		r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 1}}
 		r.pass(10, nil)
-		at := slices.IndexFunc(r.last.Alarms, func(a api.Alarm) bool { return a.Name == "headroom_low" })
+		at := slices.IndexFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "headroom_low" })
 		if at < 0 || fmt.Sprint(r.last.Alarms[at].Parties) != "["+culprit+"]" {
 			t.Errorf("with %+v, headroom_low should name %s, among %+v", failing, culprit, r.last.Alarms)
 		}
@@ -72,7 +73,7 @@ func TestAFarmThatIsShortIsBlamedOnAnAlgorithmThatKillsItsProcesses(t *testing.T
 
 func TestEventsThatRunOutOfStepsInBurstsGiveOneAlarm(t *testing.T) {
 	r := newRig(t)
-	exhausted := r.nodes["farm-1"].Counter(telemetry.Labelled(api.AlgorithmExhausted, api.AlgorithmLabel("v", "muons")))
+	exhausted := r.nodes["farm-1"].Counter(telemetry.Labelled(model.AlgorithmExhausted, model.AlgorithmLabel("v", "muons")))
 	trickle := func(alarms ...string) {
 		for range 5 {
 			exhausted.Add(1)
@@ -92,7 +93,7 @@ func TestANodeOnWhichAloneAnAlgorithmFailsIsNamed(t *testing.T) {
 	r := newRig(t)
 	r.ledger.Failing = []Failing{{Failing: failures.Failing{Algorithm: "muons", Unconfirmed: true, Node: "farm-1"}}}
 	r.pass(4, nil)
-	if r.shows(takingData, view.Warning, "node_fails_alone"); fmt.Sprint(r.last.Alarms[0].Parties) != fmt.Sprint(api.Parties(api.PartyNode, "farm-1")) {
+	if r.shows(takingData, view.Warning, "node_fails_alone"); fmt.Sprint(r.last.Alarms[0].Parties) != fmt.Sprint(model.Parties(model.PartyNode, "farm-1")) {
 		t.Errorf("the alarm is %+v", r.last.Alarms[0])
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -16,9 +16,9 @@ const sickShare = 0.01
 
 func boardAlarms(o *observation) {
 	for _, fault := range []struct{ name, symptom, repair string }{
-		{api.BoardSilent, "No fragments", "Check its power and its link."},
-		{api.BoardGarbled, "Damaged fragments", "Reset it, and check its link."},
-		{api.BoardOutOfStep, "Fragments of other collisions", "Its event counter or clock is out of step: resynchronise it."},
+		{model.BoardSilent, "No fragments", "Check its power and its link."},
+		{model.BoardGarbled, "Damaged fragments", "Reset it, and check its link."},
+		{model.BoardOutOfStep, "Fragments of other collisions", "Its event counter or clock is out of step: resynchronise it."},
 	} {
 		var boards []int
 		var worst float64
@@ -31,8 +31,8 @@ func boardAlarms(o *observation) {
 			continue
 		}
 		slices.Sort(boards)
-		o.raise(api.Alarm{
-			Name: fault.name, Severity: api.Critical, Losing: true, EventsPerS: worst, Parties: api.Parties(api.PartyBoard, boards...),
+		o.raise(model.Alarm{
+			Name: fault.name, Severity: model.Critical, Losing: true, EventsPerS: worst, Parties: model.Parties(model.PartyBoard, boards...),
 			Message: fmt.Sprintf("%s from %s: %.0f events a second are incomplete", fault.symptom, view.Boards(boards), worst),
 			Action: fault.repair + " It is taken back when it recovers, and quarantine keeps what the menu selects meanwhile. " +
 				"To save events without it, use `kestrel board mask`.",

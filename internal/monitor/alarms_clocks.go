@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -23,7 +24,7 @@ type skew struct {
 	beats int
 }
 
-func (s *skew) hear(beat api.Heartbeat, now time.Time) {
+func (s *skew) hear(beat nodeapi.Heartbeat, now time.Time) {
 	if beat.ClockNs == 0 { // an earlier release
 		return
 	}
@@ -44,8 +45,8 @@ func clockAlarm(o *observation) {
 			names, worst = append(names, n.Name), max(worst, off)
 		}
 	}
-	o.raiseIf(len(names) > 0, api.Warning, "clocks_differ",
+	o.raiseIf(len(names) > 0, model.Warning, "clocks_differ",
 		fmt.Sprintf("Clocks differ from control's by up to %.1f s: %s", worst.Seconds(), someOf(names)),
 		"Events are delayed or spilled, and can be lost. Set the clocks. A fill keeps the clocks of its start, so then use `kestrel run stop` and `run start`.",
-		api.Parties(api.PartyNode, names...)...)
+		model.Parties(model.PartyNode, names...)...)
 }

@@ -6,7 +6,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor/gaps"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -23,7 +23,7 @@ type boardContents struct {
 }
 
 func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
-	for _, samples := range tallies[api.TallySamples].All {
+	for _, samples := range tallies[model.TallySamples].All {
 		if len(*c) != boards {
 			*c = make(contents, boards)
 		}
@@ -36,7 +36,7 @@ func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
 			}
 			return counts
 		}
-		unseen, unchanged := byBoard(api.TallyUnseen), byBoard(api.TallyUnchanged)
+		unseen, unchanged := byBoard(model.TallyUnseen), byBoard(model.TallyUnchanged)
 		for board := range *c {
 			b, seen := &(*c)[board], max(samples-unseen[board], 0)
 			changes := max(seen-unchanged[board], 0)
@@ -69,8 +69,8 @@ func (c contents) stuck(masked parcel.Set) (boards []int) {
 
 func stuckBoardAlarm(o *observation) {
 	if len(o.stuckBoards) > 0 && o.running() && o.Rates.Built > 0 {
-		o.raise(api.Alarm{
-			Name: "board_stuck", Severity: api.Warning, Losing: true, Size: float64(len(o.stuckBoards)), EventsPerS: o.Rates.Built, Parties: boardParties(o.stuckBoards),
+		o.raise(model.Alarm{
+			Name: "board_stuck", Severity: model.Warning, Losing: true, Size: float64(len(o.stuckBoards)), EventsPerS: o.Rates.Built, Parties: boardParties(o.stuckBoards),
 			Message: "The fragments of " + view.Boards(o.stuckBoards) + " are well formed, but their data no longer changes, in " + view.Rate(o.Rates.Built) + " of events",
 			Action:  "Those events count as whole. Check the detector's high voltage and front end there, or record the gap with `kestrel board mask`.",
 		})

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -18,7 +18,7 @@ func feederAlarms(o *observation) {
 	var boards, rate float64
 	for n, p := range o.live(site.Readout) {
 		rate = max(rate, p.gauge("beam_rate"))
-		if unfed := p.gauge("unfed_boards"); n.Standing == api.Present && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
+		if unfed := p.gauge("unfed_boards"); n.Standing == model.Present && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
 			names, boards = append(names, n.Name), boards+unfed
 		}
 	}
@@ -29,8 +29,8 @@ func feederAlarms(o *observation) {
 	if boards > 0 {
 		message = fmt.Sprintf("%.0f boards are not fed to %s", boards, someOf(names))
 	}
-	o.raise(api.Alarm{
-		Name: "feeder_stalled", Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyFeeder, names...),
+	o.raise(model.Alarm{
+		Name: "feeder_stalled", Severity: model.Critical, Losing: true, Parties: model.Parties(model.PartyFeeder, names...),
 		Message: fmt.Sprintf("%s, which holds up or spoils %.0f events a second", message, max(rate, o.Rates.Built)),
 		Action: "Restart the feeder or driver; it is taken back by itself. The readout's log, and boards.log in its folder, say why it was refused or ended. " +
 			"To save events without its boards, use `kestrel board mask`.",
@@ -42,7 +42,7 @@ func feedingAlarms(o *observation) {
 	var refusing, oversize, mistaken []string
 	var cause string
 	for n, p := range o.live(site.Readout) {
-		if n.Obstacle != nil && n.Obstacle.Lasting && n.Standing == api.Present &&
+		if n.Obstacle != nil && n.Obstacle.Lasting && n.Standing == model.Present &&
 			!slices.Contains(o.ledger.Misfits, Misfit{n.Name, n.Obstacle.Cause}) {
 			refusing, cause = append(refusing, n.Name), n.Obstacle.Cause
 		}
@@ -54,8 +54,8 @@ func feedingAlarms(o *observation) {
 		}
 	}
 	if len(oversize) > 0 || o.sum(site.Farm, "oversize_events") > 0 {
-		o.raise(api.Alarm{
-			Name: "event_too_large", Severity: api.Warning, Losing: true, Parties: api.Parties(api.PartyFeeder, oversize...),
+		o.raise(model.Alarm{
+			Name: "event_too_large", Severity: model.Warning, Losing: true, Parties: model.Parties(model.PartyFeeder, oversize...),
 			Message: fmt.Sprintf("Events are dead time for their size: the limit is %d MiB, or half of buffer_bytes if that is less", event.MaxEventBytes>>20),
 			Action:  "Look for a noisy board. The logs of the readouts and the farm name the events.",
 		})
@@ -63,7 +63,7 @@ func feedingAlarms(o *observation) {
 	raise := func(name string, readouts []string, format, action string, more ...any) {
 		if len(readouts) > 0 {
 			message := fmt.Sprintf(format, append([]any{someOf(readouts)}, more...)...)
-			o.raise(api.Alarm{Name: name, Severity: api.Warning, Parties: api.Parties(api.PartyFeeder, readouts...), Message: message, Action: action})
+			o.raise(model.Alarm{Name: name, Severity: model.Warning, Parties: model.Parties(model.PartyFeeder, readouts...), Message: message, Action: action})
 		}
 	}
 	raise("board_program", refusing, "%s cannot take a run: %s", "Correct the board program or the site file. The program's output is in boards.log, in the readout's folder.", cause)

@@ -6,19 +6,20 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func TestAStalledFeederIsNamedByItsReadout(t *testing.T) {
-	o := &observation{Status: &api.Status{Run: &api.RunInfo{}}}
+	o := &observation{Status: &model.Status{Run: &model.RunInfo{}}}
 	for i, gauges := range []map[string]float64{{"unmarked_s": 0.4, "beam_rate": 700}, {"unmarked_s": 2.5}, {"unfed_boards": 12}} {
-		o.Nodes = append(o.Nodes, api.NodeStatus{Name: site.Node{Role: site.Readout, Index: i}.Name(), Role: site.Readout, Alive: true, Standing: api.Present})
-		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+		o.Nodes = append(o.Nodes, model.NodeStatus{Name: site.Node{Role: site.Readout, Index: i}.Name(), Role: site.Readout, Alive: true, Standing: model.Present})
+		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
 	}
 	feederAlarms(o)
-	if len(o.raised) != 1 || !reflect.DeepEqual(o.raised[0].Parties, api.Parties(api.PartyFeeder, "readout-1", "readout-2")) ||
+	if len(o.raised) != 1 || !reflect.DeepEqual(o.raised[0].Parties, model.Parties(model.PartyFeeder, "readout-1", "readout-2")) ||
 		!strings.Contains(o.raised[0].Message, "700 events a second") {
 		t.Errorf("%+v", o.raised)
 	}
@@ -27,9 +28,9 @@ func TestAStalledFeederIsNamedByItsReadout(t *testing.T) {
 func TestWhatIsWrongWithAFeederIsNamed(t *testing.T) {
 	now := time.Now()
 	counted := telemetry.Snapshot{Counters: map[string]int64{"oversize_events": 1, "feeder_mistakes": 1}}
-	o := &observation{Status: &api.Status{}}
-	o.Nodes = []api.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: api.Present, Obstacle: &api.Obstacle{Cause: "no card", Lasting: true}}}
-	o.pulses = []pulse{{measured: true, base: heard{Heartbeat: &api.Heartbeat{}, at: now}, last: heard{Heartbeat: &api.Heartbeat{Metrics: counted}, at: now.Add(time.Second)}}}
+	o := &observation{Status: &model.Status{}}
+	o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present, Obstacle: &model.Obstacle{Cause: "no card", Lasting: true}}}
+	o.pulses = []pulse{{measured: true, base: heard{Heartbeat: &nodeapi.Heartbeat{}, at: now}, last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: counted}, at: now.Add(time.Second)}}}
 	feedingAlarms(o)
 	for i, want := range []string{"8 MiB", "readout-0 cannot take a run: no card", "come to readout-0"} {
 		if len(o.raised) != 3 || !strings.Contains(o.raised[i].Message, want) {

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func staleLedger(o *observation) {
 	if o.ledger.Stale == "" {
 		return
 	}
-	o.raise(api.Alarm{
-		Name: "ledger_stale", Severity: api.Critical, Parties: api.Parties(api.PartyRole, "control"),
+	o.raise(model.Alarm{
+		Name: "ledger_stale", Severity: model.Critical, Parties: model.Parties(model.PartyRole, "control"),
 		Message: "Control's ledger is older than the stores: " + o.ledger.Stale + ". Nothing is deleted, stage two waits, and no run starts",
 		Action:  "Start every store, and run `kestrel recover`.",
 	})
@@ -21,10 +21,10 @@ func staleLedger(o *observation) {
 
 func foreignStores(o *observation) {
 	names := o.ledger.Foreign
-	o.raiseIf(len(names) > 0, api.Critical, "store_foreign",
+	o.raiseIf(len(names) > 0, model.Critical, "store_foreign",
 		"These stores hold the data of another ledger, which is neither read nor checked: "+someOf(names),
 		"Keep their disks. If they are this site's, stop it, move the folders of control and of the other stores aside, start it, and run `kestrel recover`.",
-		api.Parties(api.PartyNode, names...)...)
+		model.Parties(model.PartyNode, names...)...)
 }
 
 // mismatchAlarm names the nodes whose release, cabling, rack or address is not what control believes.
@@ -36,9 +36,9 @@ func mismatchAlarm(o *observation) {
 			names, cause = append(names, m.Name), cmp.Or(cause, m.Cause)
 		}
 	}
-	o.raiseIf(len(names) > 0, api.Critical, "node_mismatch", "Control and "+someOf(names)+" disagree: "+cause,
+	o.raiseIf(len(names) > 0, model.Critical, "node_mismatch", "Control and "+someOf(names)+" disagree: "+cause,
 		"Give every node the same program and site file, restart those that had others, and run each node only once.",
-		api.Parties(api.PartyNode, names...)...)
+		model.Parties(model.PartyNode, names...)...)
 }
 
 // misreadMenuAlarm is raised while the menu in force is one that an earlier release accepted, and that this one would
@@ -47,8 +47,8 @@ func misreadMenuAlarm(o *observation) {
 	if o.ledger.MenuWarning == "" {
 		return
 	}
-	o.raise(api.Alarm{
-		Name: "menu_misread", Severity: api.Warning, Parties: api.Parties(api.PartyMenu, o.Menu),
+	o.raise(model.Alarm{
+		Name: "menu_misread", Severity: model.Warning, Parties: model.Parties(model.PartyMenu, o.Menu),
 		Message: "The " + o.ledger.MenuWarning,
 		Action:  "Have its author mend a copy from `kestrel menu show`, and switch to that.",
 	})
@@ -64,8 +64,8 @@ func lateRunAlarm(o *observation) {
 	if run.Totals.DeadTime+run.Totals.Incomplete > 0 {
 		message += fmt.Sprintf(": %d are incomplete, and %d dead time", run.Totals.Incomplete, run.Totals.DeadTime)
 	}
-	o.raise(api.Alarm{
-		Name: "late_run", Severity: api.Warning, Parties: api.Parties(api.PartyRole, "readout"),
+	o.raise(model.Alarm{
+		Name: "late_run", Severity: model.Warning, Parties: model.Parties(model.PartyRole, "readout"),
 		Message: message,
 		Action:  fmt.Sprintf("A readout missed the stop, or returned with an old disk. Read and transfer them with `--run %d`.", run.Number),
 	})

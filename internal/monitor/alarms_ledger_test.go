@@ -4,12 +4,12 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestAShortFarmNamesItsDearestAlgorithm(t *testing.T) {
 	r := newRig(t)
-	r.dispatcher().loads = []api.Load{{Resource: api.FarmResource, Load: 1.3}}
+	r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 1.3}}
 	r.pass(7, func() {
 		for name, ns := range map[string]int64{
 			"judging_ns": 4e9, "algorithm_ns/muons": 1e9, "algorithm_ns/model": 3e9, "line_ns/exotic": 2e9, "line_ns/z": 1e9, "owner_ns/Bo": 2e9,

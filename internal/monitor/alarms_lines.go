@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const lineHot = "line_hot"
@@ -15,19 +15,19 @@ func lineAlarms(o *observation) {
 	if !o.running() {
 		return
 	}
-	var hot, dead api.Alarm
+	var hot, dead model.Alarm
 	var hotRates, deadNames []string
 	for _, l := range o.lines {
-		party := api.Party{Kind: api.PartyLine, Name: l.Name}
+		party := model.Party{Kind: model.PartyLine, Name: l.Name}
 		switch l.State {
-		case api.LineHot:
+		case model.LineHot:
 			hot.Parties, hot.Size = append(hot.Parties, party), hot.Size+l.Passed
 			why := "usually " + view.Rate(l.Usual)
 			if l.Usual == 0 || l.Passed < 2*l.Usual {
 				why = view.Percent(share(l.Passed, o.Rates.Built)) + " of all events"
 			}
 			hotRates = append(hotRates, fmt.Sprintf("%s at %s (%s)", l.Name, view.Rate(l.Passed), why))
-		case api.LineDead:
+		case model.LineDead:
 			text := fmt.Sprintf("%s (usually %s)", l.Name, view.Rate(l.Usual*share(o.Rates.Input, o.Rates.Built))) // scaled to the input, so it is not inflated while the farm catches up
 			if l.DeadAt == 2 {
 				text = l.Name + " (at stage two)"
@@ -42,27 +42,27 @@ func lineAlarms(o *observation) {
 	if !o.Masked.Empty() {
 		o.maskAlarm(deadNames, dead.Losing, barren)
 	} else if barren != "" {
-		o.raise(api.Alarm{
-			Name: "menu_saves_nothing", Severity: api.Warning, Losing: true, Parties: first(boardParties(o.stuckBoards), api.Parties(api.PartyMenu, o.Menu)),
+		o.raise(model.Alarm{
+			Name: "menu_saves_nothing", Severity: model.Warning, Losing: true, Parties: first(boardParties(o.stuckBoards), model.Parties(model.PartyMenu, o.Menu)),
 			Message: "Under menu " + o.MenuName + ", " + barren,
 			Action:  "Check it with `kestrel menu try`, or go back to an earlier one with `kestrel menu switch`.",
 		})
 	}
 	if len(deadNames) > 0 {
-		dead.Name, dead.Severity, dead.Size = "line_dead", api.Warning, float64(len(deadNames))
+		dead.Name, dead.Severity, dead.Size = "line_dead", model.Warning, float64(len(deadNames))
 		dead.Message = "Dead lines select nothing: " + someOf(deadNames)
 		dead.Action = "Look at the boards that they read, and at the last change of menu with `kestrel menu diff`. If it is meant, use `kestrel menu off LINE`."
 		dead.Parties = first(boardParties(o.stuckBoards), dead.Parties)
 		o.raise(dead)
 	}
 	if len(hotRates) > 0 {
-		hot.Name, hot.Severity, hot.Message = lineHot, api.Warning, "Hot lines pass too many events: "+someOf(hotRates)
+		hot.Name, hot.Severity, hot.Message = lineHot, model.Warning, "Hot lines pass too many events: "+someOf(hotRates)
 		hot.Action = "They fill the buffer. Look for a noisy board, and at the last change of menu. If it is meant, acknowledge this, and the next run takes it as usual."
 		o.raise(hot)
 	}
 }
 
-func boardParties(boards []int) []api.Party { return api.Parties(api.PartyBoard, boards...) }
+func boardParties(boards []int) []model.Party { return model.Parties(model.PartyBoard, boards...) }
 
 // barren says which stage keeps nothing at all, if one does.
 func (o *observation) barren() string {
@@ -79,8 +79,8 @@ func (o *observation) barren() string {
 // maskAlarm is raised for as long as boards are masked, and names the lines that are dead meanwhile.
 func (o *observation) maskAlarm(dead []string, losing bool, barren string) {
 	boards := slices.Collect(o.Masked.All())
-	alarm := api.Alarm{
-		Name: "boards_masked", Severity: api.Warning, Size: float64(len(dead)), Parties: boardParties(boards), Losing: losing || barren != "",
+	alarm := model.Alarm{
+		Name: "boards_masked", Severity: model.Warning, Size: float64(len(dead)), Parties: boardParties(boards), Losing: losing || barren != "",
 		Message: "Events are saved without the masked " + view.Boards(boards),
 		Action:  "Lines that need those boards select less, or nothing. Once they are repaired, use `kestrel board unmask`.",
 	}

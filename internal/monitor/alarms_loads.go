@@ -5,47 +5,47 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
 // shortAbove is the load at which under a tenth of a resource is left.
 const shortAbove = 0.9
 
-var roleOf = map[api.Resource]site.Role{api.FarmResource: site.Farm, api.ReadoutResource: site.Readout, api.StoresResource: site.Store}
+var roleOf = map[model.Resource]site.Role{model.FarmResource: site.Farm, model.ReadoutResource: site.Readout, model.StoresResource: site.Store}
 
 // shortOf names the machines of the scarcest resource, if the dispatcher finds that resource short. A spill or a buffer
 // fills only because something else is short, so those two are skipped.
-func (o *observation) shortOf() []api.Party {
-	at := slices.IndexFunc(o.Loads, func(l api.Load) bool { return l.Load > shortAbove && roleOf[l.Resource] != "" })
+func (o *observation) shortOf() []model.Party {
+	at := slices.IndexFunc(o.Loads, func(l model.Load) bool { return l.Load > shortAbove && roleOf[l.Resource] != "" })
 	if at < 0 {
 		return nil
 	}
-	var algorithms []api.Party
-	if o.Loads[at].Resource == api.FarmResource {
+	var algorithms []model.Party
+	if o.Loads[at].Resource == model.FarmResource {
 		algorithms = o.crashingAlgorithms()
 	}
-	return first(algorithms, nodeParties(o.Loads[at].Nodes), api.Parties(api.PartyRole, roleOf[o.Loads[at].Resource]))
+	return first(algorithms, nodeParties(o.Loads[at].Nodes), model.Parties(model.PartyRole, roleOf[o.Loads[at].Resource]))
 }
 
 // crashingAlgorithms names the algorithms that keep killing or hanging their processes. The farm then spends its time
 // on waiting for processes and starting new ones, so a shortage of that time is their fault.
-func (o *observation) crashingAlgorithms() []api.Party {
+func (o *observation) crashingAlgorithms() []model.Party {
 	var names []string
 	for _, f := range o.ledger.Failing {
 		if !f.Panics && !f.Unconfirmed && !slices.Contains(names, f.Algorithm) {
 			names = append(names, f.Algorithm)
 		}
 	}
-	return api.Parties(api.PartyAlgorithm, names...)
+	return model.Parties(model.PartyAlgorithm, names...)
 }
 
 // headroomAlarms warns before anything is lost.
 func headroomAlarms(o *observation) {
 	headroomAlarm(o)
 	if perS := o.Rates.Unjudged; perS > 0 {
-		o.raise(api.Alarm{
-			Name: "parking_unjudged", Severity: api.Warning, Size: perS, Parties: o.holdingUpBuilding,
+		o.raise(model.Alarm{
+			Name: "parking_unjudged", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding,
 			Message: fmt.Sprintf("Stage one does not keep up, and %s of events are parked unjudged, at %s", view.Percent(share(perS, o.Rates.Built)), view.Rate(perS)) + view.Dearest(o.Costs),
 			Action:  "Nothing is lost yet, but they fill the buffer far sooner than judged events. Add farm nodes, switch to a cheaper menu, or lower the rate.",
 		})
@@ -63,15 +63,15 @@ func headroomAlarm(o *observation) {
 		return
 	}
 	parties := o.holdingUpBuilding
-	if b.Resource == api.BufferResource {
+	if b.Resource == model.BufferResource {
 		parties = o.holdingUpStageTwo
 	}
 	message := fmt.Sprintf("The beam needs %s of %s", view.Percent(b.Load), view.Resource(*b))
-	if b.Resource == api.FarmResource {
+	if b.Resource == model.FarmResource {
 		message += view.Dearest(o.Costs)
 	}
-	o.raise(api.Alarm{
-		Name: "headroom_low", Severity: api.Warning, Size: b.Load, Parties: parties,
+	o.raise(model.Alarm{
+		Name: "headroom_low", Severity: model.Warning, Size: b.Load, Parties: parties,
 		Message: message,
 		Action:  "Beyond that, events are parked or spilled, and then shed. " + relieveBuilding,
 	})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -26,18 +26,18 @@ func diskAlarms(o *observation) {
 	failing, _ := o.flagged("disk_refusing", site.Store)
 	hung, _ := o.flagged("disk_hung", site.Store)
 	unwritable := slices.Concat(full, failing, hung)
-	racks := o.racks(func(n api.NodeStatus) bool { return n.Alive && !slices.Contains(unwritable, n.Name) })
-	severity, effect := api.Warning, ""
+	racks := o.racks(func(n model.NodeStatus) bool { return n.Alive && !slices.Contains(unwritable, n.Name) })
+	severity, effect := model.Warning, ""
 	if racks < 2 {
-		severity, effect = api.Critical, ", so events cannot be stored on two racks"
+		severity, effect = model.Critical, ", so events cannot be stored on two racks"
 	}
 	losing := racks < 2 && o.Rates.DeadTime > 0
-	o.blame(full, api.Alarm{Name: "store_full", Severity: severity, Losing: losing, Message: "Disk full" + effect, Action: makeRoom})
-	o.blame(failing, api.Alarm{
+	o.blame(full, model.Alarm{Name: "store_full", Severity: severity, Losing: losing, Message: "Disk full" + effect, Action: makeRoom})
+	o.blame(failing, model.Alarm{
 		Name: "store_failing", Severity: severity, Losing: losing, Message: "Disk refusing writes" + effect,
 		Action: "The store's log has the error, and it tries again by itself. If that lasts, `kestrel node retire` it and replace the disk.",
 	})
-	o.blame(hung, api.Alarm{
+	o.blame(hung, model.Alarm{
 		Name: "store_hung", Severity: severity, Losing: losing, Message: "Disk not answering" + effect,
 		Action: "Its data is not written off, and it is used again once it answers. If that lasts, reboot its machine, or `kestrel node retire` it.",
 	})
@@ -55,18 +55,18 @@ func diskAlarms(o *observation) {
 		if soonest < 1e6 {
 			message += fmt.Sprintf(", or %v at this pace", time.Duration(math.Ceil(soonest))*time.Second)
 		}
-		o.blame(filling, api.Alarm{Name: "store_filling", Severity: api.Warning, Message: message, Action: makeRoom})
+		o.blame(filling, model.Alarm{Name: "store_filling", Severity: model.Warning, Message: message, Action: makeRoom})
 	}
 
 	denied, _ := o.flagged("disk_denied", site.Store)
-	o.blame(denied, api.Alarm{
-		Name: "store_permissions", Severity: api.Warning, Message: "Not permitted to read its own files",
+	o.blame(denied, model.Alarm{
+		Name: "store_permissions", Severity: model.Warning, Message: "Not permitted to read its own files",
 		Action: "The disk is sound. Give the store's folder, and all that is in it, to the user that the store runs as.",
 	})
 
 	damaged, _ := o.flagged("disk_damage", site.Store)
-	o.blame(damaged, api.Alarm{
-		Name: "store_damage", Severity: api.Warning, Message: "Damaged or unreadable files found",
+	o.blame(damaged, model.Alarm{
+		Name: "store_damage", Severity: model.Warning, Message: "Damaged or unreadable files found",
 		Action: "They are repaired from the other copy, and the store's log names them. If this recurs, `kestrel node retire` the store and replace its disk.",
 	})
 }
@@ -80,18 +80,18 @@ func quorumAlarms(o *observation) {
 		}
 		size = max(size, p.gauge("ledger_bytes"))
 	}
-	o.blame(outside, api.Alarm{
-		Name: "control_outside_quorum", Severity: api.Warning, Message: "Running, but no part of control's quorum",
+	o.blame(outside, model.Alarm{
+		Name: "control_outside_quorum", Severity: model.Warning, Message: "Running, but no part of control's quorum",
 		Action: "Stop no other control node. Its log says what it waits for; check its disk, and its peer port from the other control nodes.",
 	})
 	short, _ := o.flagged("ledger_disk_short", site.Control)
-	o.blame(short, api.Alarm{
-		Name: "control_disk", Severity: api.Warning, Message: "Control's disk is full, or nearly",
+	o.blame(short, model.Alarm{
+		Name: "control_disk", Severity: model.Warning, Message: "Control's disk is full, or nearly",
 		Action: "Make room on it: 256 MiB and twice the database. A member with a full disk leaves the quorum, and returns by itself.",
 	})
 	if size > advisedLedgerBytes/2 {
-		o.raise(api.Alarm{
-			Name: "ledger_large", Severity: api.Warning, Parties: api.Parties(api.PartyRole, site.Control),
+		o.raise(model.Alarm{
+			Name: "ledger_large", Severity: model.Warning, Parties: model.Parties(model.PartyRole, site.Control),
 			Message: fmt.Sprintf("Control's database has %s, and etcd is made for %s", humanize.IBytes(uint64(size)), humanize.IBytes(advisedLedgerBytes)),
 			Action:  "Elections and restarts grow slow. Let stage two finish its backlog, use longer blocks, and keep twice that size free on control's disks.",
 		})
@@ -100,8 +100,8 @@ func quorumAlarms(o *observation) {
 
 func nameAlarms(o *observation) {
 	names, _ := o.flagged("names_unresolved", site.Roles...)
-	o.blame(names, api.Alarm{
-		Name: "names_unresolved", Severity: api.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
+	o.blame(names, model.Alarm{
+		Name: "names_unresolved", Severity: model.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
 		Action: "Running nodes keep the addresses that they have, but a restarted one needs DNS. Their logs name the hosts.",
 	})
 }
@@ -118,8 +118,8 @@ func certificateAlarms(o *observation) {
 		}
 	}
 	slices.Sort(due)
-	o.blame(slices.Compact(nodes), api.Alarm{
-		Name: "credentials_expiring", Severity: api.Warning, Message: "Certificates end (" + someOf(slices.Compact(due)) + "), as seen from",
+	o.blame(slices.Compact(nodes), model.Alarm{
+		Name: "credentials_expiring", Severity: model.Warning, Message: "Certificates end (" + someOf(slices.Compact(due)) + "), as seen from",
 		Action: "Renew a user's with `kestrel site user`, and web.pem with `kestrel site init`. For node.pem, make new credentials between runs.",
 	})
 }

@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -13,10 +14,10 @@ type levels = map[string]float64
 
 // observeMachines has one node of the role for each set of gauges, each in a rack of its own.
 func observeMachines(role site.Role, nodes ...levels) *observation {
-	o := &observation{Status: &api.Status{}}
+	o := &observation{Status: &model.Status{}}
 	for i, gauges := range nodes {
-		o.Nodes = append(o.Nodes, api.NodeStatus{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Rack: i, Standing: api.Present, Alive: true})
-		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+		o.Nodes = append(o.Nodes, model.NodeStatus{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Rack: i, Standing: model.Present, Alive: true})
+		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
 	}
 	return o
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -25,8 +25,8 @@ func heldUpAlarms(o *observation) {
 		if rate < 1 { // the beam has ended
 			waiting = "Events"
 		}
-		o.raise(api.Alarm{
-			Name: "readout_awaited", Severity: api.Critical, Size: rate, Parties: api.Parties(api.PartyNode, names...),
+		o.raise(model.Alarm{
+			Name: "readout_awaited", Severity: model.Critical, Size: rate, Parties: model.Parties(model.PartyNode, names...),
 			Message: fmt.Sprintf("%s are waiting for %s, whose marks do not come", waiting, someOf(names)),
 			Action: "Restart it or its feeder, or start a spare. Events are lost once its ring or the other readouts' spills are full. " +
 				"To go on without its boards, use `kestrel board mask`.",
@@ -37,43 +37,43 @@ func heldUpAlarms(o *observation) {
 	message := fmt.Sprintf("%.0f events a second are incomplete, since they are built without %s", rate, someOf(names))
 	if !losing && !o.running() {
 		for _, n := range o.Nodes {
-			if n.Role == site.Readout && n.Standing != api.Present {
+			if n.Role == site.Readout && n.Standing != model.Present {
 				names = append(names, n.Name)
 			}
 		}
 		message = "Recorded as absent, so events will be built without it: " + someOf(names)
 	}
-	if slices.ContainsFunc(o.Nodes, func(n api.NodeStatus) bool { return n.Standing != api.Present && slices.Contains(names, n.Name) }) {
+	if slices.ContainsFunc(o.Nodes, func(n model.NodeStatus) bool { return n.Standing != model.Present && slices.Contains(names, n.Name) }) {
 		action = "Once it is repaired, take it back with `kestrel node present`."
 	}
 	if len(names) > 0 {
-		o.raise(api.Alarm{
-			Name: "readout_absent", Severity: api.Critical, Losing: losing, EventsPerS: rate, Parties: api.Parties(api.PartyNode, names...),
+		o.raise(model.Alarm{
+			Name: "readout_absent", Severity: model.Critical, Losing: losing, EventsPerS: rate, Parties: model.Parties(model.PartyNode, names...),
 			Message: message, Action: action + " To save events without its boards, use `kestrel board mask`.",
 		})
 	}
 	names, _ = o.dispatcherSays("readout_out_of_step")
-	o.raiseIf(len(names) > 0, api.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
-		"Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.", api.Parties(api.PartyFeeder, names...)...)
+	o.raiseIf(len(names) > 0, model.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
+		"Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.", model.Parties(model.PartyFeeder, names...)...)
 }
 
 func successionAlarms(o *observation) {
-	raise := func(gauge string, least float64, severity api.Severity, name, message, action string) {
+	raise := func(gauge string, least float64, severity model.Severity, name, message, action string) {
 		var names []string
 		for n, p := range o.live(site.Readout) {
-			if n.Standing == api.Present && p.gauge(gauge) >= least {
+			if n.Standing == model.Present && p.gauge(gauge) >= least {
 				names = append(names, n.Name)
 			}
 		}
-		o.raiseIf(len(names) > 0, severity, name, message+someOf(names), action, api.Parties(api.PartyNode, names...)...)
+		o.raiseIf(len(names) > 0, severity, name, message+someOf(names), action, model.Parties(model.PartyNode, names...)...)
 	}
 	if o.running() {
-		raise("uncalled_s", uncalledAfterS, api.Critical, "readout_unreached", "Running, but not reached by a dispatcher: ",
+		raise("uncalled_s", uncalledAfterS, model.Critical, "readout_unreached", "Running, but not reached by a dispatcher: ",
 			"Events may wait for it, or be built without it. Check the network between the readouts.")
 	}
-	raise("state_unsaved", 1, api.Warning, "readout_disk", "Cannot write its state file: ",
+	raise("state_unsaved", 1, model.Warning, "readout_disk", "Cannot write its state file: ",
 		"Make room on its disk, or replace it. The beam goes on, but a run ends only once some readout can write.")
-	raise("orders_refused", 1, api.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
+	raise("orders_refused", 1, model.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
 		"The ledger is older than the site: run `kestrel recover`. Only if control and the stores were emptied on purpose, empty the readouts' folders too.")
 }
 
@@ -90,8 +90,8 @@ func cablingAlarm(o *observation) {
 		}
 	}
 	if had != has {
-		o.raise(api.Alarm{
-			Name: "readouts_changed", Severity: api.Critical, Losing: true, Parties: api.Parties(api.PartyOperator, "the site file"),
+		o.raise(model.Alarm{
+			Name: "readouts_changed", Severity: model.Critical, Losing: true, Parties: model.Parties(model.PartyOperator, "the site file"),
 			Message: fmt.Sprintf("Nothing is built: run %d has %d readouts, and the site file %d", o.Run.Number, had, has),
 			Action:  "Restart all nodes with the old site file, and change it once the run has ended. Record a readout that is gone with `kestrel node absent`.",
 		})

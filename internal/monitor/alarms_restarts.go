@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -25,12 +25,12 @@ func restartAlarm(o *observation) {
 				recent++
 			}
 		}
-		if recent >= leastRestarts && n.Standing == api.Present {
+		if recent >= leastRestarts && n.Standing == model.Present {
 			names, most = append(names, n.Name), max(most, recent)
 		}
 	}
-	o.blame(names, api.Alarm{
-		Name: "node_restarting", Severity: api.Warning, Size: float64(most), Message: fmt.Sprintf("Restarted %d times in the last two minutes", most),
+	o.blame(names, model.Alarm{
+		Name: "node_restarting", Severity: model.Warning, Size: float64(most), Message: fmt.Sprintf("Restarted %d times in the last two minutes", most),
 		Action: "Its log says why it ends; if it says nothing, look for the kernel's out-of-memory killer. `kestrel node retire` takes a farm node or a store off the list.",
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -26,13 +26,13 @@ const (
 
 // late reports whether a node has missed heartbeats. This is sooner than silent, because symptoms appear before the
 // alarm for a silent node does, and must not be blamed on another party meanwhile.
-func (o *observation) late(n api.NodeStatus) bool { return n.SilentS > o.lateAfter.Seconds() }
+func (o *observation) late(n model.NodeStatus) bool { return n.SilentS > o.lateAfter.Seconds() }
 
-func nodeParties(names []string) []api.Party { return api.Parties(api.PartyNode, names...) }
+func nodeParties(names []string) []model.Party { return model.Parties(model.PartyNode, names...) }
 
 // named returns the parties of a kind in the alarms raised so far.
-func (o *observation) named(kind api.PartyKind) (parties []api.Party) {
-	seen := map[api.Party]bool{}
+func (o *observation) named(kind model.PartyKind) (parties []model.Party) {
+	seen := map[model.Party]bool{}
 	for _, alarm := range o.raised {
 		for _, party := range alarm.Parties {
 			if party.Kind == kind && !seen[party] {
@@ -45,32 +45,32 @@ func (o *observation) named(kind api.PartyKind) (parties []api.Party) {
 
 // lateReadouts names the readouts that have missed heartbeats and have a board that is not masked.
 func (o *observation) lateReadouts() []string {
-	return o.nodes(site.Readout, func(n api.NodeStatus) bool { return o.late(n) && !o.allMasked(n) })
+	return o.nodes(site.Readout, func(n model.NodeStatus) bool { return o.late(n) && !o.allMasked(n) })
 }
 
 // faultySources is the readouts and feeders that deliver no data.
-func (o *observation) faultySources() []api.Party {
-	var awaited []api.Party
-	if at := slices.IndexFunc(o.raised, func(a api.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
+func (o *observation) faultySources() []model.Party {
+	var awaited []model.Party
+	if at := slices.IndexFunc(o.raised, func(a model.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
 		awaited = o.raised[at].Parties
 	}
-	return first(nodeParties(o.lateReadouts()), awaited, o.named(api.PartyFeeder))
+	return first(nodeParties(o.lateReadouts()), awaited, o.named(model.PartyFeeder))
 }
 
 // faultyStores names the stores that take no writes, but only if the working stores do not span two racks.
-func (o *observation) faultyStores() []api.Party {
-	works := func(n api.NodeStatus) bool { return !o.late(n) && (n.Ready || !n.Alive) } // a store that a new leader has yet to hear counts as working
+func (o *observation) faultyStores() []model.Party {
+	works := func(n model.NodeStatus) bool { return !o.late(n) && (n.Ready || !n.Alive) } // a store that a new leader has yet to hear counts as working
 	if o.racks(works) >= 2 {
 		return nil
 	}
-	return nodeParties(o.nodes(site.Store, func(n api.NodeStatus) bool { return !works(n) }))
+	return nodeParties(o.nodes(site.Store, func(n model.NodeStatus) bool { return !works(n) }))
 }
 
 // faultyFarm is the farm nodes that are down, if they are enough to matter.
-func (o *observation) faultyFarm() []api.Party {
+func (o *observation) faultyFarm() []model.Party {
 	late, all := o.nodes(site.Farm, o.late), o.nodes(site.Farm, anyNode)
 	if len(all) == 0 {
-		return api.Parties(api.PartyRole, site.Farm)
+		return model.Parties(model.PartyRole, site.Farm)
 	}
 	if 10*len(late) < len(all) {
 		return nil
@@ -86,35 +86,35 @@ type causes struct {
 }
 
 // suspects is when each party was last found at fault.
-type suspects map[api.Party]time.Time
+type suspects map[model.Party]time.Time
 
 // blame records the parties that are at fault now, and returns all that were within the remembered time. A node that
 // limps is found only now and then, so parties of the same kind that were found just before stay on the list.
-func (s *suspects) blame(found []api.Party, now time.Time, remembered time.Duration) []api.Party {
+func (s *suspects) blame(found []model.Party, now time.Time, remembered time.Duration) []model.Party {
 	if len(found) > 0 {
-		maps.DeleteFunc(*s, func(p api.Party, seen time.Time) bool { return now.Sub(seen) > justBefore || p.Kind != found[0].Kind })
+		maps.DeleteFunc(*s, func(p model.Party, seen time.Time) bool { return now.Sub(seen) > justBefore || p.Kind != found[0].Kind })
 	}
-	maps.DeleteFunc(*s, func(_ api.Party, seen time.Time) bool { return now.Sub(seen) > remembered })
+	maps.DeleteFunc(*s, func(_ model.Party, seen time.Time) bool { return now.Sub(seen) > remembered })
 	if *s == nil {
 		*s = suspects{}
 	}
 	for _, party := range found {
 		(*s)[party] = now
 	}
-	return slices.SortedFunc(maps.Keys(*s), func(a, b api.Party) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
+	return slices.SortedFunc(maps.Keys(*s), func(a, b model.Party) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
 }
 
 // find returns the parties that keep events waiting in the readouts, and those that keep them waiting in the buffer.
-func (c *causes) find(o *observation) (building, stageTwo []api.Party) {
+func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 	if o.Run == nil || o.Run.Drained {
 		*c = causes{} // with no events there is no aftermath
 	}
-	var hold, buffer []api.Party
+	var hold, buffer []model.Party
 	if o.Backlog.Held {
-		hold = api.Parties(api.PartyOperator, "the hold on stage two")
+		hold = model.Parties(model.PartyOperator, "the hold on stage two")
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
-	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), api.Parties(api.PartyRole, site.Farm))
+	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), model.Parties(model.PartyRole, site.Farm))
 	if o.Buffer.Fill > bufferCritical {
 		buffer = stageTwo
 	}
@@ -159,7 +159,7 @@ func (c *causes) slowFarm(o *observation) (names []string) {
 	return names
 }
 
-func first(lists ...[]api.Party) []api.Party {
+func first(lists ...[]model.Party) []model.Party {
 	for _, parties := range lists {
 		if len(parties) > 0 {
 			return parties
@@ -170,15 +170,15 @@ func first(lists ...[]api.Party) []api.Party {
 
 // blameFeeders blames the feeder in place of a readout that is up but gets no input.
 func (o *observation) blameFeeders() {
-	feeders := o.named(api.PartyFeeder)
+	feeders := o.named(model.PartyFeeder)
 	for n, p := range o.live(site.Readout) {
 		if !o.late(n) && p.gauge("unmarked_s") >= unmarkedAfterS/2 { // the dispatcher may notice before the feeder's own alarm
-			feeders = append(feeders, api.Party{Kind: api.PartyFeeder, Name: n.Name})
+			feeders = append(feeders, model.Party{Kind: model.PartyFeeder, Name: n.Name})
 		}
 	}
 	for _, alarm := range o.raised {
 		for i, party := range alarm.Parties {
-			feeder := api.Party{Kind: api.PartyFeeder, Name: party.Name}
+			feeder := model.Party{Kind: model.PartyFeeder, Name: party.Name}
 			if (alarm.Name == "readout_awaited" || alarm.Name == "readout_absent") && slices.Contains(feeders, feeder) {
 				alarm.Parties[i] = feeder
 			}
@@ -188,8 +188,8 @@ func (o *observation) blameFeeders() {
 
 // lackingFragments names the boards that incomplete events lack. If those are all the boards of a readout, it names the
 // readout or its feeder instead.
-func (o *observation) lackingFragments() (parties []api.Party) {
-	feeders := o.named(api.PartyFeeder)
+func (o *observation) lackingFragments() (parties []model.Party) {
+	feeders := o.named(model.PartyFeeder)
 	for _, n := range o.Nodes {
 		var boards []int
 		for board := n.FirstBoard; board < n.FirstBoard+n.Boards; board++ {
@@ -197,14 +197,14 @@ func (o *observation) lackingFragments() (parties []api.Party) {
 				boards = append(boards, board)
 			}
 		}
-		switch feeder := (api.Party{Kind: api.PartyFeeder, Name: n.Name}); {
+		switch feeder := (model.Party{Kind: model.PartyFeeder, Name: n.Name}); {
 		case len(boards) == 0:
 		case slices.Contains(feeders, feeder):
 			parties = append(parties, feeder)
-		case o.late(n) || n.Standing != api.Present || len(boards) == n.Boards && n.Boards > 1:
-			parties = append(parties, api.Party{Kind: api.PartyNode, Name: n.Name})
+		case o.late(n) || n.Standing != model.Present || len(boards) == n.Boards && n.Boards > 1:
+			parties = append(parties, model.Party{Kind: model.PartyNode, Name: n.Name})
 		default:
-			parties = append(parties, api.Parties(api.PartyBoard, boards...)...)
+			parties = append(parties, model.Parties(model.PartyBoard, boards...)...)
 		}
 	}
 	return parties

@@ -7,21 +7,22 @@ import (
 
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/logbook"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // spillingSite has two healthy nodes of each role, in two racks, whose readouts spill.
 func spillingSite(c *causes, second int) *observation {
-	o := &observation{causes: c, logbook: logbook.New(time.Time{}), account: &account.Account{}, lateAfter: time.Second, Status: &api.Status{
-		Time: time.Unix(int64(1000+second), 0), Run: &api.RunInfo{}, Rates: api.Rates{Spilled: 10},
+	o := &observation{causes: c, logbook: logbook.New(time.Time{}), account: &account.Account{}, lateAfter: time.Second, Status: &model.Status{
+		Time: time.Unix(int64(1000+second), 0), Run: &model.RunInfo{}, Rates: model.Rates{Spilled: 10},
 		Metrics: telemetry.Snapshot{Gauges: map[string]float64{}},
 	}}
 	for _, role := range []site.Role{site.Readout, site.Farm, site.Store} {
 		for i := range 2 {
-			o.Nodes = append(o.Nodes, api.NodeStatus{Name: fmt.Sprint(role, "-", i), Role: role, Rack: i, Standing: api.Present, Alive: true, Ready: true})
-			beat := &api.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{}}}
+			o.Nodes = append(o.Nodes, model.NodeStatus{Name: fmt.Sprint(role, "-", i), Role: role, Rack: i, Standing: model.Present, Alive: true, Ready: true})
+			beat := &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{}}}
 			o.pulses = append(o.pulses, pulse{last: heard{beat, o.Time}})
 		}
 	}
@@ -40,8 +41,8 @@ func partiesOf(o *observation, name string) string {
 
 func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 	const readout1, farm0, store1 = 1, 2, 5
-	load := func(resource api.Resource, load float64) func(*observation) {
-		return func(o *observation) { o.Loads = []api.Load{{Resource: resource, Load: load}} }
+	load := func(resource model.Resource, load float64) func(*observation) {
+		return func(o *observation) { o.Loads = []model.Load{{Resource: resource, Load: load}} }
 	}
 	var c causes
 	for _, step := range []struct {
@@ -50,18 +51,18 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 		want   string
 	}{
 		{0, func(*observation) {}, "[]"},
-		{1, load(api.FarmResource, 0.5), "[]"},
-		{3, load(api.FarmResource, 1), "[the farm nodes]"},
-		{10, load(api.StoresResource, 1), "[the store nodes]"},
+		{1, load(model.FarmResource, 0.5), "[]"},
+		{3, load(model.FarmResource, 1), "[the farm nodes]"},
+		{10, load(model.StoresResource, 1), "[the store nodes]"},
 		{20, func(o *observation) { o.Nodes[farm0].SilentS = 2 }, "[farm-0]"},
 		{30, func(o *observation) { o.Nodes[farm0].SilentS, o.Nodes[store1].Ready = 2, false }, "[store-1]"},
 		{40, func(o *observation) { o.Nodes[readout1].SilentS, o.Nodes[store1].Ready = 2, false }, "[readout-1]"},
-		{50, load(api.FarmResource, 0.5), "[readout-1]"}, // catching up
-		{75, load(api.FarmResource, 1), "[the farm nodes]"},
+		{50, load(model.FarmResource, 0.5), "[readout-1]"}, // catching up
+		{75, load(model.FarmResource, 1), "[the farm nodes]"},
 		{90, func(o *observation) { o.Backlog.Held, o.Buffer.Fill = true, 0.9 }, "[the hold on stage two]"},
 		{100, func(o *observation) {
 			o.pulses[readout1].last.Metrics.Gauges["unmarked_s"] = 1.5
-			o.raise(api.Alarm{Name: "readout_awaited", Parties: api.Parties(api.PartyNode, "readout-1")})
+			o.raise(model.Alarm{Name: "readout_awaited", Parties: model.Parties(model.PartyNode, "readout-1")})
 		}, "[the feeder of readout-1]"},
 	} {
 		o := spillingSite(&c, step.second)
@@ -88,7 +89,7 @@ func TestAFaultThatLeftNoBacklogIsNotBlamedForTheNext(t *testing.T) {
 
 func TestAShortResourceIsLaidOnItsMachineAndAFullSpillIsNoCause(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
-	o.Loads = []api.Load{{Resource: api.SpillResource, Nodes: []string{"readout-0"}, Load: 1}, {Resource: api.ReadoutResource, Nodes: []string{"readout-1"}, Load: 0.97}}
+	o.Loads = []model.Load{{Resource: model.SpillResource, Nodes: []string{"readout-0"}, Load: 1}, {Resource: model.ReadoutResource, Nodes: []string{"readout-1"}, Load: 0.97}}
 	if got := partiesOf(o, "spilling"); got != "[readout-1]" {
 		t.Errorf("the spill is laid on %s", got)
 	}
@@ -112,7 +113,7 @@ func TestAShortFarmIsNotLaidOnANodeThatWasLateOnce(t *testing.T) {
 	var c causes
 	for second, want := range []string{"[farm-0]", "[the farm nodes]", "[the farm nodes]"} {
 		o := spillingSite(&c, second)
-		if o.Loads = []api.Load{{Resource: api.FarmResource, Load: 1}}; second == 0 {
+		if o.Loads = []model.Load{{Resource: model.FarmResource, Load: 1}}; second == 0 {
 			o.Nodes[farm0].SilentS = 2
 		}
 		if got := partiesOf(o, "spilling"); got != want {
@@ -136,7 +137,7 @@ func TestASlowFarmNodeStaysNamedThroughAQuickMoment(t *testing.T) {
 
 func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 	o := spillingSite(&causes{}, 0)
-	o.Nodes[2].Standing, o.Nodes[3].Standing = api.Retired, api.Retired
+	o.Nodes[2].Standing, o.Nodes[3].Standing = model.Retired, model.Retired
 	silenceAlarms(o)
 	for _, alarm := range []string{"farm_empty", "spilling"} {
 		if got := partiesOf(o, alarm); got != "[the farm nodes]" {
@@ -151,7 +152,7 @@ func TestAFarmNodeIsNamedOnceItHasBeenSlowForAWhile(t *testing.T) {
 		o := spillingSite(&c, second)
 		o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, "builder_slow/farm-1": 1, "builder_slow/farm-0": float64(second % 2)}
 		for i := 2; i < 4; i++ {
-			o.Nodes, o.pulses = append(o.Nodes, api.NodeStatus{Name: fmt.Sprint("farm-", i), Role: site.Farm, Standing: api.Present}), append(o.pulses, pulse{})
+			o.Nodes, o.pulses = append(o.Nodes, model.NodeStatus{Name: fmt.Sprint("farm-", i), Role: site.Farm, Standing: model.Present}), append(o.pulses, pulse{})
 		}
 		if got := partiesOf(o, "farm_slow"); got != want {
 			t.Errorf("after %d s: %s", second, got)

@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -17,9 +17,9 @@ import (
 func TestHeadroomIsShownAndItsAlarmNamesTheMachine(t *testing.T) {
 	r := newRig(t)
 	load := func(share float64) {
-		r.dispatcher().loads = []api.Load{{Resource: api.ReadoutResource, Nodes: []string{"readout-1"}, Load: share}, {Resource: api.FarmResource, Load: 0.05}}
+		r.dispatcher().loads = []model.Load{{Resource: model.ReadoutResource, Nodes: []string{"readout-1"}, Load: share}, {Resource: model.FarmResource, Load: 0.05}}
 	}
-	r.dispatcher().loads = []api.Load{{Resource: api.BufferResource}, {Resource: api.FarmResource}}
+	r.dispatcher().loads = []model.Load{{Resource: model.BufferResource}, {Resource: model.FarmResource}}
 	if r.pass(5, nil); r.last.Bottleneck != nil {
 		t.Errorf("before the dispatcher has measured anything, the bottleneck is %+v", r.last.Bottleneck)
 	}
@@ -86,8 +86,8 @@ func TestAnOldLossDoesNotHideANewDanger(t *testing.T) {
 func (r *rig) selecting(z, d0 int64) func() {
 	return func() {
 		for name, counts := range map[string]map[int]int64{
-			api.TallyEvents: {api.StageOneJudged: beamRate, api.StageOnePassed: z + d0, api.StageTwoJudged: z + d0, api.StageTwoSaved: (z + d0) / 2},
-			api.TallyPassed: {0: z, 1: d0}, api.TallyReached: {0: z, 1: d0}, api.TallyFired: {0: z / 2, 1: d0 / 2},
+			model.TallyEvents: {model.StageOneJudged: beamRate, model.StageOnePassed: z + d0, model.StageTwoJudged: z + d0, model.StageTwoSaved: (z + d0) / 2},
+			model.TallyPassed: {0: z, 1: d0}, model.TallyReached: {0: z, 1: d0}, model.TallyFired: {0: z / 2, 1: d0 / 2},
 		} {
 			r.dispatcher().AddTally(telemetry.Labelled(name, "v"), counts)
 		}
@@ -136,8 +136,8 @@ func TestAMaskStaysInTheBannerWithTheLinesThatItKills(t *testing.T) {
 func TestABoardWhoseDataHasDiedIsNamedAndAQuietOneIsNot(t *testing.T) {
 	sampling := func(r *rig, unchanged map[int]int64) func() {
 		return func() {
-			r.dispatcher().AddTally(api.TallySamples, map[int]int64{0: 40})
-			r.dispatcher().AddTally(api.TallyUnchanged, unchanged)
+			r.dispatcher().AddTally(model.TallySamples, map[int]int64{0: 40})
+			r.dispatcher().AddTally(model.TallyUnchanged, unchanged)
 		}
 	}
 	r := newRig(t)
@@ -179,7 +179,7 @@ func TestChanceMakesNoQuietBoardStuck(t *testing.T) {
 			}
 			unchanged = append(unchanged, int64(board), same)
 		}
-		c.hear(map[string]telemetry.Tally{api.TallySamples: {0, samples}, api.TallyUnchanged: unchanged}, boards)
+		c.hear(map[string]telemetry.Tally{model.TallySamples: {0, samples}, model.TallyUnchanged: unchanged}, boards)
 		if stuck := c.stuck(""); len(stuck) > 0 {
 			t.Fatalf("after %d reports, boards %v are stuck", report, stuck)
 		}
@@ -200,9 +200,9 @@ func TestControlsOwnAbsenceIsOneEntryAndBlamesNoNode(t *testing.T) {
 		r := newRig(t)
 		r.now = r.now.Add(16 * time.Second)
 		returns(r)
-		r.ledger.Status.Storage = api.Storage{Unreachable: 5, UnderReplicated: 5}
+		r.ledger.Status.Storage = model.Storage{Unreachable: 5, UnderReplicated: 5}
 		r.lookNow()
-		r.ledger.Status.Storage = api.Storage{}
+		r.ledger.Status.Storage = model.Storage{}
 		r.pass(20, nil)
 		if r.recorded("control_away", "away for 16 s"); len(r.Alarms()) != 1 {
 			t.Errorf("%s: the history has %+v", name, r.Alarms())
@@ -298,7 +298,7 @@ func TestControlsAbsenceIsNoAllClear(t *testing.T) {
 		r.now = r.now.Add(16 * time.Second)
 		returns(r)
 		r.lookNow()
-		if !slices.ContainsFunc(r.last.Alarms, func(a api.Alarm) bool { return a.Name == "under_replicated" }) {
+		if !slices.ContainsFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "under_replicated" }) {
 			t.Errorf("%s: copies are still missing, and the alarms are %+v", name, r.last.Alarms)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // loadWindow is the time over which loads are smoothed. The scheduler must react within a fraction of a second, so its
@@ -18,7 +18,7 @@ type recentLoads []heard
 // because nothing then gets through, and the estimate says nothing about the site's capacity.
 func (r *recentLoads) describe(o *observation) {
 	// Under beam the farm's load is exactly 0 only until the dispatcher has first measured it.
-	unmeasured := func(l api.Load) bool { return l.Resource == api.FarmResource && l.Load == 0 && o.Rates.Input > 0 }
+	unmeasured := func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load == 0 && o.Rates.Input > 0 }
 	*r = slices.DeleteFunc(*r, func(h heard) bool { return o.Time.Sub(h.at) > loadWindow || slices.ContainsFunc(h.Loads, unmeasured) })
 	if awaited, _ := o.dispatcherSays("readout_awaited"); len(awaited)+len(o.lateReadouts()) > 0 || !o.running() {
 		*r = nil
@@ -26,10 +26,10 @@ func (r *recentLoads) describe(o *observation) {
 	if len(*r) == 0 || o.Time.Sub((*r)[0].at) < loadWindow/2 {
 		return
 	}
-	var samples []api.Load
+	var samples []model.Load
 	for _, h := range *r {
 		samples = append(samples, h.Loads...)
 	}
-	o.Loads = api.LoadsExceededBy(0.5, samples)
+	o.Loads = model.LoadsExceededBy(0.5, samples)
 	o.Bottleneck = &o.Loads[0]
 }

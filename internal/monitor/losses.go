@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -29,7 +29,7 @@ const (
 // countLosses updates the account, and puts the newest run's losses and live time in the status. It returns the new
 // losses, by the alarm that they belong to.
 func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs []logbook.Cost) {
-	o.LiveTime = api.LiveTime{Now: 1, Run: 1}
+	o.LiveTime = model.LiveTime{Now: 1, Run: 1}
 	if o.Run == nil {
 		return nil
 	}
@@ -88,7 +88,7 @@ func lossAlarms(o *observation) {
 	deadTimeAlarm(o)
 	incompleteAlarm(o)
 	prescaledAlarm(o)
-	if !slices.ContainsFunc(o.raised[before:], func(a api.Alarm) bool { return a.Losing }) {
+	if !slices.ContainsFunc(o.raised[before:], func(a model.Alarm) bool { return a.Losing }) {
 		lostNotice(o)
 	} else if runs := o.account.Runs; len(runs) > 0 && runs[len(runs)-1].Noted {
 		runs[len(runs)-1].Noted = false
@@ -98,8 +98,8 @@ func lossAlarms(o *observation) {
 
 func deadTimeAlarm(o *observation) {
 	if perS := o.Rates.DeadTime; perS > 0 {
-		o.raise(api.Alarm{
-			Name: string(account.DeadTime), Severity: api.Critical, Losing: true, EventsPerS: perS, Parties: o.holdingUpBuilding,
+		o.raise(model.Alarm{
+			Name: string(account.DeadTime), Severity: model.Critical, Losing: true, EventsPerS: perS, Parties: o.holdingUpBuilding,
 			Message: fmt.Sprintf("Dead time takes %s of events, at %s", view.Percent(share(perS, o.Rates.Input)), view.Rate(perS)),
 			Action:  relieveBuilding + " `kestrel blocks` shows the damaged blocks.",
 		})
@@ -112,7 +112,7 @@ func incompleteAlarm(o *observation) {
 		margin = 4 // so that a share near the limit gives one alarm and not many
 	}
 	if part > 0.5 || part*margin >= incompleteWarning && perS*margin >= leastIncompletePerS {
-		o.raise(api.Alarm{
+		o.raise(model.Alarm{
 			Name: string(account.Incomplete), Severity: criticalIf(part >= incompleteCritical), Losing: true, Size: part, EventsPerS: perS,
 			Parties: o.lackingFragments(),
 			Message: view.Percent(part) + " of events are incomplete",
@@ -130,8 +130,8 @@ func prescaledAlarm(o *observation) {
 	}
 	// Once a raised level has dropped events it counts as losing them, even through a second in which it drops none.
 	dropping := o.running() && len(o.PrescaledEvents)+len(o.UnexaminedEvents) > 0
-	alarm := api.Alarm{
-		Name: string(account.Prescaled), Severity: api.Warning, Losing: perS > 0 || o.justDropped || dropping, Parties: o.holdingUpStageTwo,
+	alarm := model.Alarm{
+		Name: string(account.Prescaled), Severity: model.Warning, Losing: perS > 0 || o.justDropped || dropping, Parties: o.holdingUpStageTwo,
 		Size: float64(o.Level), EventsPerS: perS,
 		Message: fmt.Sprintf("Prescales are at level %d of %d", o.Level, o.MaxLevel),
 		Action:  "They fall by themselves once the farm and stage two keep up. Every drop is counted in `kestrel blocks`.",
@@ -165,7 +165,7 @@ func lostNotice(o *observation) {
 		}
 		runs = append(runs, text)
 	}
-	o.raiseIf(len(runs) > 0, api.Warning, eventsLost, strings.Join(runs[:min(len(runs), 4)], ". "),
+	o.raiseIf(len(runs) > 0, model.Warning, eventsLost, strings.Join(runs[:min(len(runs), 4)], ". "),
 		"`kestrel history` has the alarms of the time, and `kestrel blocks` the blocks. Acknowledge this once it is noted.")
 }
 

@@ -8,7 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -22,7 +23,7 @@ func TestARunsLossesHoldThroughElectionsAndRestartsUntilTheLedgerKnowsBetter(t *
 		}
 	}
 	r.closes = false
-	first := api.BlockLoss{Block: r.block(), Dead: ids.Set{{First: 12_000, End: 12_300}}}
+	first := nodeapi.BlockLoss{Block: r.block(), Dead: ids.Set{{First: 12_000, End: 12_300}}}
 	first.Report(r.dispatcher().Set, 1)
 	first.Report(r.dispatcher().Set, 7)
 	r.pass(1, func() { r.spoil(40, "3") })
@@ -38,10 +39,10 @@ func TestARunsLossesHoldThroughElectionsAndRestartsUntilTheLedgerKnowsBetter(t *
 	r.pass(1, func() { r.lose(20); r.spoil(5, "3") })
 	want("after a restart", 320, 55)
 
-	r.run().Complete, r.run().Totals = 13, api.Totals{DeadTime: 100, Incomplete: 10}
+	r.run().Complete, r.run().Totals = 13, model.Totals{DeadTime: 100, Incomplete: 10}
 	r.pass(5, nil)
 	want("with some blocks closed", 320, 55)
-	r.closes, r.run().Totals = true, api.Totals{DeadTime: 310, Incomplete: 52}
+	r.closes, r.run().Totals = true, model.Totals{DeadTime: 310, Incomplete: 52}
 	r.pass(1, nil)
 	want("with all of them closed", 310, 52)
 }
@@ -49,7 +50,7 @@ func TestARunsLossesHoldThroughElectionsAndRestartsUntilTheLedgerKnowsBetter(t *
 func TestAHeartbeatThatIsSentAgainCountsOnce(t *testing.T) {
 	r := newRig(t)
 	r.spoil(40, "3")
-	beat := api.Heartbeat{Node: r.site.Nodes[2], Metrics: r.dispatcher().Report(), ClockNs: r.now.UnixNano() + 1}
+	beat := nodeapi.Heartbeat{Node: r.site.Nodes[2], Metrics: r.dispatcher().Report(), ClockNs: r.now.UnixNano() + 1}
 	for _, again := range []func(){func() {}, func() {}, func() { r.now = r.now.Add(time.Second); r.elect() }} {
 		again()
 		r.Hear(beat, r.now)
@@ -100,12 +101,12 @@ func TestTheHistoryKeepsALossesWorstMomentAndTheLedgersTotal(t *testing.T) {
 
 func TestPrescalesDropsGrowWhileStageTwoIsHeldAndStayOnRecord(t *testing.T) {
 	r := newRig(t)
-	r.closes, r.ledger.Status.Backlog = false, api.Backlog{Held: true, Segments: 1}
+	r.closes, r.ledger.Status.Backlog = false, model.Backlog{Held: true, Segments: 1}
 	drop := func(level float64, events uint64) func() {
 		return func() {
 			r.dispatcher().Gauge("prescale_level").Set(level)
 			r.dispatcher().Counter("stream_prescaled/charm").Add(int64(events))
-			api.BlockLoss{Block: r.block(), Prescaled: map[string]uint64{"charm": events}}.Report(r.dispatcher().Set, 1)
+			nodeapi.BlockLoss{Block: r.block(), Prescaled: map[string]uint64{"charm": events}}.Report(r.dispatcher().Set, 1)
 		}
 	}
 	r.pass(10, drop(11, 800))
@@ -115,7 +116,7 @@ func TestPrescalesDropsGrowWhileStageTwoIsHeldAndStayOnRecord(t *testing.T) {
 		t.Errorf("the streams are %+v", streams)
 	}
 	r.pass(1, drop(0, 7))
-	r.closes, r.ledger.Status.Backlog, r.run().Totals.Prescaled = true, api.Backlog{}, map[string]uint64{"charm": 8007}
+	r.closes, r.ledger.Status.Backlog, r.run().Totals.Prescaled = true, model.Backlog{}, map[string]uint64{"charm": 8007}
 	r.pass(20, nil)
 	r.recorded("prescaled", "level 11 of 11; they drop 800 Hz of charm", "8,007 events are lost")
 	r.shows(takingData+"; prescales have dropped 8,007 events", view.Warning, eventsLost)
@@ -138,10 +139,10 @@ func TestALossBelongsToTheRunOfItsBlock(t *testing.T) {
 	r.nextRun()
 	r.runs[0].Ended, r.runs[0].Blocks = false, 11 // the ledger has yet to hear of its last block
 	r.pass(1, func() {
-		api.BlockLoss{Block: r.block() - 1, Incomplete: 30}.Report(r.dispatcher().Set, 1)
+		nodeapi.BlockLoss{Block: r.block() - 1, Incomplete: 30}.Report(r.dispatcher().Set, 1)
 		r.lose(5)
 	})
-	if got := r.Past(time.Hour, r.now).Losses; fmt.Sprint(got[1], got[2]) != fmt.Sprint(api.Losses{Incomplete: 30}, api.Losses{DeadTime: 5}) {
+	if got := r.Past(time.Hour, r.now).Losses; fmt.Sprint(got[1], got[2]) != fmt.Sprint(model.Losses{Incomplete: 30}, model.Losses{DeadTime: 5}) {
 		t.Errorf("the runs have lost %+v", got)
 	}
 }
@@ -149,7 +150,7 @@ func TestALossBelongsToTheRunOfItsBlock(t *testing.T) {
 func TestALossThatIsCountedBeforeItsRateShowsIsInItsAlarmsTotal(t *testing.T) {
 	r := newRig(t)
 	r.closes = false
-	r.pass(1, func() { api.BlockLoss{Block: r.block(), Incomplete: 200}.Report(r.dispatcher().Set, 1) })
+	r.pass(1, func() { nodeapi.BlockLoss{Block: r.block(), Incomplete: 200}.Report(r.dispatcher().Set, 1) })
 	r.pass(1, func() { r.spoil(beamRate, "7") })
 	r.recorded("incomplete", "1,200 events are lost")
 }
@@ -194,7 +195,7 @@ func TestADeadReadoutLosesDataOnceItsRingIsFull(t *testing.T) {
 	r.dispatcher().Gauge("readout_awaited/readout-1").Set(0)
 	r.pass(1, func() {
 		r.dispatcher().Counter("events_incomplete").Add(19_000)
-		api.BlockLoss{Block: filled, Incomplete: 19_000}.Report(r.dispatcher().Set, 1)
+		nodeapi.BlockLoss{Block: filled, Incomplete: 19_000}.Report(r.dispatcher().Set, 1)
 	})
 	if got := r.recorded("incomplete", "19,000 events are lost").Since; !got.Equal(r.run().Start.Add(time.Duration(filled) * time.Second)) {
 		t.Errorf("the loss is dated %v before the readout's return", r.now.Sub(got))

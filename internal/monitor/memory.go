@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/linerates"
 	"valmont.example/kestrel/internal/monitor/logbook"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -80,7 +80,7 @@ func (m *Monitor) keep(o *observation) {
 		if l.State != "" {
 			flagged = append(flagged, l.Name, string(l.State))
 		}
-		if l.State == api.LineHot && o.running() {
+		if l.State == model.LineHot && o.running() {
 			_, m.run.HotAcknowledged = m.logbook.Raised(lineHot)
 		}
 	}

@@ -21,7 +21,8 @@ import (
 	"valmont.example/kestrel/internal/monitor/linerates"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 )
@@ -42,8 +43,8 @@ type Monitor struct {
 
 	// looking is held for a whole look, so that looks are in order of time. It is taken before mu.
 	looking sync.Mutex
-	last    api.Status
-	rates   []api.LineRate
+	last    model.Status
+	rates   []model.LineRate
 	roster  *roster
 	logbook *logbook.Logbook
 	memory
@@ -76,7 +77,7 @@ func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Mon
 }
 
 // Hear takes a node's heartbeat, which the caller must not change afterwards.
-func (m *Monitor) Hear(beat api.Heartbeat, now time.Time) {
+func (m *Monitor) Hear(beat nodeapi.Heartbeat, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inbox = append(m.inbox, heard{&beat, now})
@@ -84,7 +85,7 @@ func (m *Monitor) Hear(beat api.Heartbeat, now time.Time) {
 
 // Look makes a status from a new snapshot, and records it in the logbook. The snapshot must include the runs that it is
 // asked for. Look must be called at least once a second. All callers that arrive during one look share the next.
-func (m *Monitor) Look(snapshot func(runs []ids.Run) Snapshot) api.Status {
+func (m *Monitor) Look(snapshot func(runs []ids.Run) Snapshot) model.Status {
 	asked := time.Now()
 	m.looking.Lock()
 	defer m.looking.Unlock()
@@ -155,15 +156,15 @@ func (m *Monitor) readInbox() (reports []account.Report) {
 // quorum. Nodes are not blamed for their silence in that period.
 func (m *Monitor) noticeAbsence(now time.Time) {
 	if away := now.Sub(m.looked); !m.looked.IsZero() && away >= aliveFor {
-		m.logbook.Resume(api.AlarmRecord{Ended: now.UTC(), Alarm: api.Alarm{
-			Name: "control_away", Severity: api.Warning, Since: m.looked, Parties: api.Parties(api.PartyRole, site.Control),
+		m.logbook.Resume(model.AlarmRecord{Ended: now.UTC(), Alarm: model.Alarm{
+			Name: "control_away", Severity: model.Warning, Since: m.looked, Parties: model.Parties(model.PartyRole, site.Control),
 			Message: "The control nodes were away for " + view.Span(away.Round(time.Second).Seconds()) + ", so stage two waited and no alarm was raised",
 		}})
 		m.roster.began, m.waking, m.stageTwo = now, now.Add(2*m.roster.lateAfter), progress{}
 	}
 }
 
-func (m *Monitor) followMenu(inForce api.Menu) {
+func (m *Monitor) followMenu(inForce model.Menu) {
 	if inForce.Version == "" || m.lines.Version() == inForce.Version {
 		return
 	}
@@ -176,7 +177,7 @@ func (m *Monitor) followMenu(inForce api.Menu) {
 
 // followRun resets the figures when a new run begins. If the crew acknowledged hot lines in the last run, their rates
 // become the usual ones. If the beam's source has changed, all usual rates are forgotten.
-func (m *Monitor) followRun(run *api.RunInfo) {
+func (m *Monitor) followRun(run *model.RunInfo) {
 	if run == nil || run.Number == m.run.Number {
 		return
 	}
@@ -215,12 +216,12 @@ func (m *Monitor) Changes() (puts map[string][]byte) {
 }
 
 // Past returns the trends and alarms of the last span.
-func (m *Monitor) Past(span time.Duration, now time.Time) api.Past {
+func (m *Monitor) Past(span time.Duration, now time.Time) model.Past {
 	m.looking.Lock()
 	defer m.looking.Unlock()
-	past := api.Past{Time: now, Span: span, Alarms: m.logbook.AlarmsSince(now.Add(-span))}
+	past := model.Past{Time: now, Span: span, Alarms: m.logbook.AlarmsSince(now.Add(-span))}
 	past.Points, past.Step = m.logbook.Trends(span, now)
-	past.Losses = map[ids.Run]api.Losses{}
+	past.Losses = map[ids.Run]model.Losses{}
 	for _, r := range m.account.Runs {
 		past.Losses[r.Number] = r.Losses()
 	}
@@ -228,14 +229,14 @@ func (m *Monitor) Past(span time.Duration, now time.Time) api.Past {
 }
 
 // Alarms returns all the alarms that the logbook has kept.
-func (m *Monitor) Alarms() []api.AlarmRecord {
+func (m *Monitor) Alarms() []model.AlarmRecord {
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	return m.logbook.AlarmsSince(time.Time{})
 }
 
 // Lines returns the rate of each line of the menu in force, as of the last look.
-func (m *Monitor) Lines() []api.LineRate {
+func (m *Monitor) Lines() []model.LineRate {
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	return m.rates

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -28,15 +29,15 @@ func BenchmarkLook(b *testing.B) {
 	m := must(Open(Config{Site: s}, func(string) ([]byte, error) { return nil, nil }, time.Now()))
 	var members []Member
 	for _, n := range s.Nodes {
-		members = append(members, Member{Node: n, Standing: api.Present})
+		members = append(members, Member{Node: n, Standing: model.Present})
 	}
 	report := metrics.Report()
 	for b.Loop() {
 		b.StopTimer()
 		for _, n := range s.Nodes {
-			m.Hear(api.Heartbeat{Node: n, Ready: true, Metrics: report}, time.Now())
+			m.Hear(nodeapi.Heartbeat{Node: n, Ready: true, Metrics: report}, time.Now())
 		}
 		b.StartTimer()
-		m.look(Snapshot{Status: api.Status{Time: time.Now()}, Members: members})
+		m.look(Snapshot{Status: model.Status{Time: time.Now()}, Members: members})
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/logbook"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -34,19 +34,19 @@ var rules = []func(*observation){
 
 // observation is everything that the monitor knows at one moment. Each alarm rule reads it, and adds its alarms to it.
 type observation struct {
-	*api.Status // complete but for its alarms
-	ledger      Snapshot
-	pulses      []pulse // of Status.Nodes, by index
-	raised      []api.Alarm
+	*model.Status // complete but for its alarms
+	ledger        Snapshot
+	pulses        []pulse // of Status.Nodes, by index
+	raised        []model.Alarm
 
 	logbook *logbook.Logbook // as of the last look
 	account *account.Account
 	causes  *causes
 	// These name the parties that make events wait in the readouts, and in the buffer. They are set only for the alarms
 	// in symptoms.go.
-	holdingUpBuilding, holdingUpStageTwo []api.Party
+	holdingUpBuilding, holdingUpStageTwo []model.Party
 
-	lines                []api.LineRate
+	lines                []model.LineRate
 	barrenOne, barrenTwo int64 // as linerates.Meter.Barren gives them
 	stuckBoards          []int
 	lacked               map[string]int64 // by board: the events of this run that have lacked it
@@ -59,14 +59,14 @@ type observation struct {
 }
 
 // raise adds an alarm. Raise each name once, with all of its parties.
-func (o *observation) raise(alarm api.Alarm) { o.raised = append(o.raised, alarm) }
+func (o *observation) raise(alarm model.Alarm) { o.raised = append(o.raised, alarm) }
 
 // running reports whether a run is taking beam.
 func (o *observation) running() bool { return o.Run != nil && !o.Run.Ended }
 
 // live yields the nodes of a role that control hears, with their heartbeats.
-func (o *observation) live(role site.Role) iter.Seq2[api.NodeStatus, pulse] {
-	return func(yield func(api.NodeStatus, pulse) bool) {
+func (o *observation) live(role site.Role) iter.Seq2[model.NodeStatus, pulse] {
+	return func(yield func(model.NodeStatus, pulse) bool) {
 		for i, n := range o.Nodes {
 			if n.Role == role && n.Alive && !yield(n, o.pulses[i]) {
 				return
@@ -101,59 +101,59 @@ func (o *observation) rates(role site.Role, family string) map[string]float64 {
 func (p pulse) gauge(name string) float64 { return p.last.Metrics.Gauges[name] }
 
 // alarms runs every rule, and returns the alarms with the most severe first.
-func alarms(o *observation) []api.Alarm {
-	o.raised = []api.Alarm{}
+func alarms(o *observation) []model.Alarm {
+	o.raised = []model.Alarm{}
 	for _, rule := range rules {
 		rule(o)
 	}
 	symptoms(o)
-	rank := map[api.Severity]int{api.Critical: 0, api.Warning: 1}
-	slices.SortStableFunc(o.raised, func(a, b api.Alarm) int { return rank[a.Severity] - rank[b.Severity] })
+	rank := map[model.Severity]int{model.Critical: 0, model.Warning: 1}
+	slices.SortStableFunc(o.raised, func(a, b model.Alarm) int { return rank[a.Severity] - rank[b.Severity] })
 	return o.raised
 }
 
-func (o *observation) raiseIf(applies bool, severity api.Severity, name, message, action string, parties ...api.Party) {
+func (o *observation) raiseIf(applies bool, severity model.Severity, name, message, action string, parties ...model.Party) {
 	if applies {
-		o.raise(api.Alarm{Name: name, Severity: severity, Message: message, Action: action, Parties: parties})
+		o.raise(model.Alarm{Name: name, Severity: severity, Message: message, Action: action, Parties: parties})
 	}
 }
 
 // nodes names the present nodes of a role that want accepts.
-func (o *observation) nodes(role site.Role, want func(api.NodeStatus) bool) (names []string) {
+func (o *observation) nodes(role site.Role, want func(model.NodeStatus) bool) (names []string) {
 	for _, n := range o.Nodes {
-		if n.Role == role && n.Standing == api.Present && want(n) {
+		if n.Role == role && n.Standing == model.Present && want(n) {
 			names = append(names, n.Name)
 		}
 	}
 	return names
 }
 
-func anyNode(api.NodeStatus) bool { return true }
+func anyNode(model.NodeStatus) bool { return true }
 
 // silent reports whether a node has gone unheard for too long. It is false for a node that a new leader has not had
 // time to hear.
-func silent(n api.NodeStatus) bool { return !n.Alive && n.SilentS >= aliveFor.Seconds() }
+func silent(n model.NodeStatus) bool { return !n.Alive && n.SilentS >= aliveFor.Seconds() }
 
 // racks counts the racks with a present store that want accepts.
-func (o *observation) racks(want func(api.NodeStatus) bool) int {
+func (o *observation) racks(want func(model.NodeStatus) bool) int {
 	racks := map[int]bool{}
 	for _, n := range o.Nodes {
-		if n.Role == site.Store && n.Standing == api.Present && want(n) {
+		if n.Role == site.Store && n.Standing == model.Present && want(n) {
 			racks[n.Rack] = true
 		}
 	}
 	return len(racks)
 }
 
-func (o *observation) allMasked(n api.NodeStatus) bool {
-	return api.AllMasked(site.Node{FirstBoard: n.FirstBoard, Boards: n.Boards}, o.Masked)
+func (o *observation) allMasked(n model.NodeStatus) bool {
+	return model.AllMasked(site.Node{FirstBoard: n.FirstBoard, Boards: n.Boards}, o.Masked)
 }
 
 // flagged returns the names and heartbeats of the present nodes of these roles whose gauge is above zero.
 func (o *observation) flagged(gauge string, roles ...site.Role) (names []string, pulses []pulse) {
 	for _, role := range roles {
 		for n, p := range o.live(role) {
-			if n.Standing == api.Present && p.gauge(gauge) > 0 {
+			if n.Standing == model.Present && p.gauge(gauge) > 0 {
 				names, pulses = append(names, n.Name), append(pulses, p)
 			}
 		}
@@ -162,9 +162,9 @@ func (o *observation) flagged(gauge string, roles ...site.Role) (names []string,
 }
 
 // blame raises an alarm against the named nodes, if there are any, and adds their names to its message.
-func (o *observation) blame(names []string, alarm api.Alarm) {
+func (o *observation) blame(names []string, alarm model.Alarm) {
 	if len(names) > 0 {
-		alarm.Parties, alarm.Message = api.Parties(api.PartyNode, names...), alarm.Message+": "+someOf(names)
+		alarm.Parties, alarm.Message = model.Parties(model.PartyNode, names...), alarm.Message+": "+someOf(names)
 		o.raise(alarm)
 	}
 }

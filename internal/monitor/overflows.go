@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,7 +22,7 @@ type overflows struct {
 
 // overflow is one readout whose ring must be full by now.
 type overflow struct {
-	api.NodeStatus
+	model.NodeStatus
 	lost, perS float64 // events
 }
 
@@ -37,7 +37,7 @@ func (v *overflows) follow(o *observation, s *site.Site) (full []overflow) {
 	_, dispatched := o.dispatcher()
 	for i, n := range o.Nodes {
 		node, p := o.ledger.Members[i].Node, o.pulses[i]
-		if n.Role != site.Readout || n.Standing != api.Present || !o.late(n) || o.allMasked(n) {
+		if n.Role != site.Readout || n.Standing != model.Present || !o.late(n) || o.allMasked(n) {
 			continue
 		}
 		if o.Run.Stop {
@@ -80,8 +80,8 @@ func overflowAlarm(o *observation) {
 		}
 	}
 	if len(names) > 0 {
-		o.raise(api.Alarm{
-			Name: "readout_overflowing", Severity: api.Critical, Losing: true, Size: worst.lost, EventsPerS: worst.perS, Parties: nodeParties(names),
+		o.raise(model.Alarm{
+			Name: "readout_overflowing", Severity: model.Critical, Losing: true, Size: worst.lost, EventsPerS: worst.perS, Parties: nodeParties(names),
 			Message: fmt.Sprintf("The ring of %s must be full after %s of silence, so about %s events lack %s, unless it is only cut off",
 				someOf(names), view.Span(worst.SilentS), view.Count(o.OverflowEvents), view.Boards(boards)),
 			Action: "Restart it, or start a spare; the true count follows when it returns, less what a feeder sends again. To save events without its boards, use `kestrel board mask`.",

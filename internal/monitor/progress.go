@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -39,7 +39,7 @@ func (s *slope) forecast(o *observation) {
 		b.FillPerS = (b.Fill - oldest.fill) / watched.Seconds()
 	}
 	if b.FillPerS > 0 {
-		b.FullInS = max(api.ParkingStopsAtPercent/100.0-b.Fill, 0) / b.FillPerS
+		b.FullInS = max(model.ParkingStopsAtPercent/100.0-b.Fill, 0) / b.FillPerS
 	} else if b.FillPerS < 0 {
 		b.EmptyInS = b.Fill / -b.FillPerS
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
 	// aliveFor is how long a node counts as alive after a heartbeat.
-	aliveFor = api.SilentAfter
+	aliveFor = model.SilentAfter
 	// rateWindow is roughly the time over which rates are taken.
 	rateWindow = 2 * time.Second
 )
@@ -39,7 +40,7 @@ type pulse struct {
 }
 
 type heard struct {
-	*api.Heartbeat
+	*nodeapi.Heartbeat
 	at time.Time
 }
 
@@ -53,7 +54,7 @@ func newRoster(nodes int, now time.Time) *roster {
 // hear records a heartbeat. It returns what the node's process had counted before, and whether the heartbeat is fresh.
 // A heartbeat that is repeated, or was made for an earlier leader, is not fresh, because it may have been counted
 // already.
-func (r *roster) hear(beat api.Heartbeat, now time.Time) (before telemetry.Snapshot, fresh bool) {
+func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.Snapshot, fresh bool) {
 	name, news := beat.Node.Name(), heard{&beat, now}
 	p, known := r.nodes[name]
 	restarted := known && p.last.Boot != beat.Boot

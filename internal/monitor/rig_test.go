@@ -10,7 +10,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -38,7 +39,7 @@ type rig struct {
 	now    time.Time
 	nodes  map[string]*rigNode
 	ledger Snapshot
-	runs   []api.RunInfo
+	runs   []model.RunInfo
 	closes bool // whether blocks close, two seconds after their start
 }
 
@@ -46,7 +47,7 @@ type rigNode struct {
 	*telemetry.Set
 	down  bool
 	boot  uint64
-	loads []api.Load
+	loads []model.Load
 }
 
 func newRig(t *testing.T) *rig {
@@ -59,11 +60,11 @@ func newRig(t *testing.T) *rig {
 				n.FirstBoard, n.Boards = 8*i, 8
 			}
 			r.site.Nodes, r.nodes[n.Name()] = append(r.site.Nodes, n), &rigNode{Set: telemetry.NewSet()}
-			r.ledger.Members = append(r.ledger.Members, Member{Node: n, Standing: api.Present})
+			r.ledger.Members = append(r.ledger.Members, Member{Node: n, Standing: model.Present})
 		}
 	}
-	r.ledger.InForce, r.ledger.Status.MaxLevel = api.Menu{Version: "v", Text: []byte(rigMenu)}, 11
-	r.runs = []api.RunInfo{{Run: api.Run{Number: 1, Period: api.Period{Start: r.now, Block: time.Second}}, Fill: 1}}
+	r.ledger.InForce, r.ledger.Status.MaxLevel = model.Menu{Version: "v", Text: []byte(rigMenu)}, 11
+	r.runs = []model.RunInfo{{Run: model.Run{Number: 1, Period: model.Period{Start: r.now, Block: time.Second}}, Fill: 1}}
 	r.dispatcher().Gauge("dispatching").Set(1)
 	r.elect()
 	r.pass(12, nil)
@@ -71,7 +72,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) dispatcher() *rigNode { return r.nodes["farm-0"] }
-func (r *rig) run() *api.RunInfo    { return &r.runs[len(r.runs)-1] }
+func (r *rig) run() *model.RunInfo  { return &r.runs[len(r.runs)-1] }
 
 // block is the fill's block that is being taken.
 func (r *rig) block() uint64 { return uint64(r.now.Sub(r.runs[0].Start) / time.Second) }
@@ -83,8 +84,8 @@ func (r *rig) elect() {
 // nextRun labels the fill's blocks from this one on as a new run.
 func (r *rig) nextRun() {
 	r.run().Ended = true
-	r.runs = append(r.runs, api.RunInfo{
-		Run: api.Run{Number: r.run().Number + 1, Period: api.Period{Start: r.now, Block: time.Second}}, Fill: 1, OffsetNs: int64(r.now.Sub(r.runs[0].Start)),
+	r.runs = append(r.runs, model.RunInfo{
+		Run: model.Run{Number: r.run().Number + 1, Period: model.Period{Start: r.now, Block: time.Second}}, Fill: 1, OffsetNs: int64(r.now.Sub(r.runs[0].Start)),
 	})
 }
 
@@ -105,7 +106,7 @@ func (r *rig) pass(seconds int, each func()) {
 				node.Counter("events_built").Add(beamRate)
 			}
 			if !node.down {
-				r.Hear(api.Heartbeat{Node: n, Boot: node.boot, Ready: true, Metrics: node.Report(), Loads: node.loads, ClockNs: r.now.UnixNano()}, r.now)
+				r.Hear(nodeapi.Heartbeat{Node: n, Boot: node.boot, Ready: true, Metrics: node.Report(), Loads: node.loads, ClockNs: r.now.UnixNano()}, r.now)
 			}
 		}
 		r.lookNow()
@@ -135,14 +136,14 @@ func (r *rig) lookNow() {
 
 // lose has the dispatcher name the first events of the present block as dead time.
 func (r *rig) lose(events uint64) {
-	api.BlockLoss{Block: r.block(), Dead: ids.Set{{First: r.block() * beamRate, End: r.block()*beamRate + events}}}.Report(r.dispatcher().Set, 1)
+	nodeapi.BlockLoss{Block: r.block(), Dead: ids.Set{{First: r.block() * beamRate, End: r.block()*beamRate + events}}}.Report(r.dispatcher().Set, 1)
 }
 
 // spoil has events of the present block lack a board.
 func (r *rig) spoil(events int64, board string) {
 	r.dispatcher().Counter("events_incomplete").Add(events)
 	r.dispatcher().Counter("board_incomplete/" + board).Add(events)
-	api.BlockLoss{Block: r.block(), Incomplete: uint64(events)}.Report(r.dispatcher().Set, 1)
+	nodeapi.BlockLoss{Block: r.block(), Incomplete: uint64(events)}.Report(r.dispatcher().Set, 1)
 }
 
 func (r *rig) acknowledge(alarm string) {
@@ -165,12 +166,12 @@ func (r *rig) shows(headline string, tone view.Tone, alarms ...string) {
 }
 
 // records is the history's entries of an alarm.
-func (r *rig) records(name string) []api.AlarmRecord {
-	return slices.DeleteFunc(r.Alarms(), func(a api.AlarmRecord) bool { return a.Name != name })
+func (r *rig) records(name string) []model.AlarmRecord {
+	return slices.DeleteFunc(r.Alarms(), func(a model.AlarmRecord) bool { return a.Name != name })
 }
 
 // recorded demands one entry of an alarm in the history, with these words.
-func (r *rig) recorded(name string, words ...string) api.AlarmRecord {
+func (r *rig) recorded(name string, words ...string) model.AlarmRecord {
 	r.Helper()
 	records := r.records(name)
 	if len(records) != 1 {

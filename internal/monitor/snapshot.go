@@ -4,23 +4,23 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/failures"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
 // Snapshot is a copy of what control knows at one moment. It shares nothing that control will change.
 type Snapshot struct {
-	Status  api.Status // only the parts that come from the ledger
+	Status  model.Status // only the parts that come from the ledger
 	Members []Member
 	// Runs has the runs that the monitor asked for, and the newest run, oldest first.
-	Runs    []api.RunInfo
-	InForce api.Menu // zero if no menu is in force
+	Runs    []model.RunInfo
+	InForce model.Menu // zero if no menu is in force
 	// MenuWarning says where the menu in force may not mean what its author wrote, if anywhere.
 	MenuWarning string
 	Failing     []Failing
 	Trouble     Trouble
 	// LateRun is a run that control has lately opened for IDs past the end of a fill, or nil.
-	LateRun *api.RunInfo
+	LateRun *model.RunInfo
 	// Stale says how the ledger is known to be older than the stores, if it is.
 	Stale string
 	// Foreign names the stores that hold another ledger's data.
@@ -33,7 +33,7 @@ type Snapshot struct {
 // Member is a node that the ledger knows.
 type Member struct {
 	Node     site.Node
-	Standing api.Standing
+	Standing model.Standing
 	Segments int // how many it holds, if it is a store
 }
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -42,8 +42,8 @@ func (m *Monitor) describe(o *observation) {
 	m.loads.describe(o)
 }
 
-func describeNode(m Member, p pulse, now, began time.Time) api.NodeStatus {
-	node := api.NodeStatus{
+func describeNode(m Member, p pulse, now, began time.Time) model.NodeStatus {
+	node := model.NodeStatus{
 		Name: m.Node.Name(), Role: m.Node.Role, Host: m.Node.Host, Rack: m.Node.Rack, Standing: m.Standing,
 		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
 	}
@@ -93,7 +93,7 @@ func (o *observation) mergeMetrics() {
 }
 
 func (o *observation) addRates(streams []string) {
-	r := api.Rates{
+	r := model.Rates{
 		InputBytes: o.sum(site.Readout, "bytes_in"), Built: o.sum(site.Farm, "events_built"), Parked: o.sum(site.Farm, "events_parked"),
 		StageTwo: o.sum(site.Farm, "stage2_events"), Saved: o.sum(site.Farm, "events_saved"),
 		Unjudged: o.sum(site.Farm, "events_unjudged"), Incomplete: o.sum(site.Farm, "events_incomplete"), Debug: max(o.sum(site.Farm, "events_failed"), o.sum(site.Farm, "events_debug")),
@@ -114,7 +114,7 @@ func (o *observation) addRates(streams []string) {
 
 func (o *observation) addSpace() {
 	for n, p := range o.live(site.Store) {
-		if n.Standing != api.Present {
+		if n.Standing != model.Present {
 			continue
 		}
 		o.Space.Bytes += int64(p.gauge("disk_bytes"))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
 )
@@ -37,8 +37,8 @@ func symptoms(o *observation) {
 	headroomAlarms(o)
 	debugAlarm(o)
 	lineAlarms(o)
-	o.blame(o.causes.slowFarm(o), api.Alarm{
-		Name: "farm_slow", Severity: api.Warning, Message: "Four times slower than the rest of the farm",
+	o.blame(o.causes.slowFarm(o), model.Alarm{
+		Name: "farm_slow", Severity: model.Warning, Message: "Four times slower than the rest of the farm",
 		Action: "It gets little work, and is tried again by itself. Look at that machine's load and its network.",
 	})
 }
@@ -61,19 +61,19 @@ func (p *peak) hold(value float64, now time.Time) float64 {
 
 func readoutBufferAlarms(o *observation) {
 	if spill := o.causes.spillFill.hold(o.Metrics.Gauges["spill_fill"], o.Time); spill > spillCritical {
-		o.raise(api.Alarm{
-			Name: "spill_full", Severity: api.Critical, Size: spill, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+		o.raise(model.Alarm{
+			Name: "spill_full", Severity: model.Critical, Size: spill, Parties: o.holdingUpBuilding, Action: relieveBuilding,
 			Message: fmt.Sprintf("A readout's spill has reached %s of its room; beyond it is dead time", view.Percent(spill)),
 		})
 	}
 	if perS := o.Rates.Spilled; perS > 0 {
-		o.raise(api.Alarm{
-			Name: "spilling", Severity: api.Warning, Size: perS, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+		o.raise(model.Alarm{
+			Name: "spilling", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding, Action: relieveBuilding,
 			Message: "Events wait too long, and the readouts spill them to disk at " + view.Rate(perS),
 		})
 	}
 	o.raiseIf(o.beamDue() && o.Rates.Known && o.Rates.Input+o.Rates.DeadTime == 0 && len(o.faultySources()) == 0,
-		api.Warning, "no_collisions", "The readouts answer, and see no collisions", "If there should be beam, look at the boards and their feeders.")
+		model.Warning, "no_collisions", "The readouts answer, and see no collisions", "If there should be beam, look at the boards and their feeders.")
 }
 
 // beamDue reports whether collisions should be arriving. A run of set length stays open after its beam, until its spills are built.
@@ -93,25 +93,25 @@ func backlogAlarms(o *observation) {
 		fill += ", and at this pace parking stops in " + view.Span(o.Buffer.FullInS)
 	}
 	if o.Buffer.Fill > bufferCritical {
-		o.raise(api.Alarm{Name: "buffer_full", Severity: api.Critical, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
+		o.raise(model.Alarm{Name: "buffer_full", Severity: model.Critical, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	} else if o.Buffer.Fill > bufferHigh {
-		o.raise(api.Alarm{Name: "buffer_high", Severity: api.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
+		o.raise(model.Alarm{Name: "buffer_high", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	}
-	o.raiseIf(o.Backlog.Held, api.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
-	o.raiseIf(o.stageTwoIdle > stageTwoPatience, api.Warning, "stage2_stalled",
+	o.raiseIf(o.Backlog.Held, model.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
+	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s segments waiting", view.Span(o.stageTwoIdle.Seconds()), view.Count(o.Backlog.Segments)),
 		"Bring back the nodes that are down. If none is, read a farm node's log.", cause...)
-	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, api.Warning, "block_stalled",
+	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, model.Warning, "block_stalled",
 		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
 		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)
 }
 
 func debugAlarm(o *observation) {
 	if part := share(o.Rates.Debug, o.Rates.Built); part > floodShare && o.Rates.Debug >= floodPerS {
-		lines := api.Parties(api.PartyLine, slices.Sorted(maps.Keys(o.rates(site.Farm, "line_failed")))...)
-		parties := first(lines, o.named(api.PartyAlgorithm), api.Parties(api.PartyMenu, o.Menu))
-		o.raise(api.Alarm{
-			Name: "debug_flood", Severity: api.Warning, Losing: true, EventsPerS: o.Rates.Debug, Parties: parties,
+		lines := model.Parties(model.PartyLine, slices.Sorted(maps.Keys(o.rates(site.Farm, "line_failed")))...)
+		parties := first(lines, o.named(model.PartyAlgorithm), model.Parties(model.PartyMenu, o.Menu))
+		o.raise(model.Alarm{
+			Name: "debug_flood", Severity: model.Warning, Losing: true, EventsPerS: o.Rates.Debug, Parties: parties,
 			Message: fmt.Sprintf("Algorithms fail on %s of events, which go to the debug stream at %s", view.Percent(part), view.Rate(o.Rates.Debug)),
 			Action:  "Switch to a menu without those lines, and give their authors `kestrel export --stream debug --format raw`.",
 		})

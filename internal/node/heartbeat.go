@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -23,16 +25,16 @@ func HeartbeatPeriod(nodes int) time.Duration {
 // Heartbeats reports to control until ctx ends, and calls onOrders, from this
 // goroutine, whenever the orders change. Either function may be nil. Control being
 // down is not an error: the node carries on under its last orders. Each amend adds a role's own news to a heartbeat.
-func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(api.Orders), amend ...func(*api.Heartbeat)) {
+func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(model.Orders), amend ...func(*nodeapi.Heartbeat)) {
 	period := HeartbeatPeriod(len(e.Site.Nodes))
-	layout, revoked := api.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
+	layout, revoked := nodeapi.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
 	_, listed := e.Site.At(e.Node)
 	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
 	var seen uint64
 	var failed error
 	var otherRelease, refused bool
 	for {
-		beat := api.Heartbeat{
+		beat := nodeapi.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
 			Layout: layout, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
 		}
@@ -47,12 +49,12 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 			return
 		}
 		if err == nil {
-			if otherRelease = orders != nil && orders.Protocol != api.Protocol; otherRelease {
+			if otherRelease = orders != nil && orders.Protocol != nodeapi.Protocol; otherRelease {
 				err, seen = errOtherRelease, 0
 			}
 		}
 		e.logReply(failed, err)
-		failed, refused = err, errors.Is(err, api.ErrConflict) || refused && err != nil
+		failed, refused = err, errors.Is(err, rpc.ErrConflict) || refused && err != nil
 		if err == nil && orders != nil && orders.Renumber != nil {
 			e.Renumber(*orders.Renumber)
 		} else if err == nil && orders != nil {
@@ -62,7 +64,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 				}
 			}
 		}
-		if !errors.Is(err, api.ErrUnavailable) {
+		if !errors.Is(err, rpc.ErrUnavailable) {
 			revoked.confirm(ctx, sent, err != nil)
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
@@ -74,7 +76,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(ap
 
 // logReply logs the outcome of a heartbeat, if it is of another kind than the last.
 func (e Env) logReply(last, err error) {
-	refusal := func(err error) bool { return err != nil && !errors.Is(err, api.ErrUnavailable) }
+	refusal := func(err error) bool { return err != nil && !errors.Is(err, rpc.ErrUnavailable) }
 	switch {
 	case refusal(err) && !refusal(last):
 		e.Log.Error("control and this node do not fit together", "err", err)

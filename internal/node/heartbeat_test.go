@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -37,7 +38,7 @@ func TestANodeIsNotReadyUnderControlOfAnotherRelease(t *testing.T) {
 	defer stop()
 	ready := make(chan bool, 100)
 	earlier := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var beat api.Heartbeat
+		var beat nodeapi.Heartbeat
 		if json.NewDecoder(r.Body).Decode(&beat) == nil {
 			ready <- beat.Ready
 		}
@@ -46,7 +47,7 @@ func TestANodeIsNotReadyUnderControlOfAnotherRelease(t *testing.T) {
 	running.Go(func() {
 		_ = link.ServeHTTP(ctx, &http.Server{Handler: earlier, ReadTimeout: time.Minute}, listener, e.Log)
 	})
-	running.Go(func() { e.Heartbeats(ctx, nil, func(api.Orders) { t.Error("it obeys") }) })
+	running.Go(func() { e.Heartbeats(ctx, nil, func(model.Orders) { t.Error("it obeys") }) })
 	for beats := 1; <-ready; beats++ {
 		if beats == 10 {
 			t.Fatal("it stays ready")

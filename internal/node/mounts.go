@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/durable"
 )
@@ -59,8 +59,8 @@ func (points mountPoints) under(path string) string {
 }
 
 // mountOf says where a folder is.
-func (points mountPoints) mountOf(folder string) api.Mount {
-	return api.Mount{Folder: resolve(folder), Point: points.under(folder)}
+func (points mountPoints) mountOf(folder string) nodeapi.Mount {
+	return nodeapi.Mount{Folder: resolve(folder), Point: points.under(folder)}
 }
 
 // resolve returns the absolute form, without links, of a path that need not exist.

@@ -12,7 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
@@ -28,18 +29,18 @@ type Env struct {
 	Dir  string // the node's own folder, which exists
 	// FormerDir is the folder that a readout at this address had under another number, if no other has taken it.
 	FormerDir   string
-	Mount       api.Mount // of a store's folder, at its start
+	Mount       nodeapi.Mount // of a store's folder, at its start
 	Credentials *credentials.Set
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
-	Control     *api.Client
+	Control     *nodeapi.Client
 	// Boot differs for each start of the process: it is the start's Unix time in
 	// microseconds, which JSON readers can hold exactly.
 	Boot uint64
 	// Renumber stops the node, so that it starts again under the number that control knows it by.
 	Renumber func(index int)
 
-	revoked *api.Revocations // as it was on the disk
+	revoked *model.Revocations // as it was on the disk
 	close   func() error
 }
 
@@ -70,7 +71,7 @@ func Start(s *site.Site, n site.Node) (_ Env, err error) {
 		Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds,
 		Metrics:  telemetry.NewSet(),
 		Log:      newLogger(os.Getenv("KESTREL_LOG")).With("node", n.Name()),
-		Control:  api.NewClient(s, creds, n),
+		Control:  nodeapi.NewClient(s, creds, n),
 		Renumber: func(int) {},
 		Boot:     uint64(time.Now().UnixMicro()),
 	}

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/durable"
 )
@@ -22,21 +22,21 @@ const revokedFile = "revoked"
 
 type revokedRecord struct {
 	Version int `json:"version"`
-	api.Revocations
+	model.Revocations
 }
 
 const (
 	// A store asks a leader for the list every confirmEvery, and serves users for trustFor after the heartbeat before
 	// the last answer. So a leader knows when one that is cut off has stopped.
-	confirmEvery, trustFor = 5 * time.Second, api.TrustListFor
+	confirmEvery, trustFor = 5 * time.Second, model.TrustListFor
 	// A control room has nothing new to show without a leader, and must still say that there is none.
 	trustForGood = 100 * 365 * 24 * time.Hour
 )
 
 // loadRevoked applies and returns the stored list. The disk may be old, so the node serves no user until a leader has
 // confirmed it.
-func (e Env) loadRevoked() (*api.Revocations, error) {
-	if !api.ServesUsers(e.Node) {
+func (e Env) loadRevoked() (*model.Revocations, error) {
+	if !model.ServesUsers(e.Node) {
 		return nil, nil
 	}
 	e.Credentials.AwaitRevoked()
@@ -59,14 +59,14 @@ func (e Env) loadRevoked() (*api.Revocations, error) {
 
 // followRevoked merges control's list into the node's, which may be nil, and returns the result. So a ledger that is
 // old or empty takes no name off it.
-func (e Env) followRevoked(own *api.Revocations, told api.Revocations) *api.Revocations {
-	if !api.KeepsRevocations(e.Node) || own != nil && !own.Behind(told) {
+func (e Env) followRevoked(own *model.Revocations, told model.Revocations) *model.Revocations {
+	if !model.KeepsRevocations(e.Node) || own != nil && !own.Behind(told) {
 		return own
 	}
 	if own != nil {
 		told = own.Merge(told)
 	}
-	if api.ServesUsers(e.Node) {
+	if model.ServesUsers(e.Node) {
 		e.Credentials.Revoke(told.Revoked)
 		text, err := json.Marshal(revokedRecord{2, told})
 		if err == nil {
@@ -82,9 +82,9 @@ func (e Env) followRevoked(own *api.Revocations, told api.Revocations) *api.Revo
 // revokedList is a running node's list of revoked users.
 type revokedList struct {
 	Env
-	ask func(context.Context) (*api.Revocations, error)
+	ask func(context.Context) (*model.Revocations, error)
 
-	own         *api.Revocations // as on the disk, or nil
+	own         *model.Revocations // as on the disk, or nil
 	confirmedAt time.Time
 	heeds       int64 // the RevokedAt of the list that was confirmed
 }
@@ -96,14 +96,14 @@ type revokedList struct {
 // refuses the users of both lists, and does not keep the leader's.
 func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown bool) {
 	changed := r.own != nil && r.own.RevokedAt != r.heeds
-	if !api.ServesUsers(r.Node) || !turnedDown && !changed && asked.Sub(r.confirmedAt) < confirmEvery {
+	if !model.ServesUsers(r.Node) || !turnedDown && !changed && asked.Sub(r.confirmedAt) < confirmEvery {
 		return
 	}
 	told, err := r.ask(ctx)
 	if err != nil || told == nil {
 		return
 	}
-	var both api.Revocations
+	var both model.Revocations
 	if !turnedDown {
 		r.own = r.followRevoked(r.own, *told)
 	}
@@ -111,7 +111,7 @@ func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown b
 		both.Revoked = r.own.Revoked
 	}
 	if turnedDown {
-		both = both.Merge(api.Revocations{Revoked: told.Revoked})
+		both = both.Merge(model.Revocations{Revoked: told.Revoked})
 	}
 	r.Credentials.Revoke(both.Revoked)
 	if r.confirmedAt, r.heeds = asked, told.RevokedAt; r.Node.Role == site.Store {

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -21,13 +21,13 @@ func TestOnlyALaterListLetsAUserBackIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {
-		told api.Revocations
+		told model.Revocations
 		want []string
 	}{
-		{api.Revocations{}, []string{"ada", "bob"}},
-		{api.Revocations{Revoked: []string{"ada"}, RevokedAt: 7}, []string{"ada"}},
-		{api.Revocations{RevokedAt: 6}, []string{"ada"}},
-		{api.Revocations{RevokedAt: 8}, nil},
+		{model.Revocations{}, []string{"ada", "bob"}},
+		{model.Revocations{Revoked: []string{"ada"}, RevokedAt: 7}, []string{"ada"}},
+		{model.Revocations{RevokedAt: 6}, []string{"ada"}},
+		{model.Revocations{RevokedAt: 8}, nil},
 	} {
 		e.Credentials = new(credentials.Set)
 		own, err := e.loadRevoked()
@@ -38,7 +38,7 @@ func TestOnlyALaterListLetsAUserBackIn(t *testing.T) {
 }
 
 // startStore starts a store whose disk has a list, beside a leader that has another.
-func startStore(t *testing.T, onDisk api.Revocations, leaders **api.Revocations) *revokedList {
+func startStore(t *testing.T, onDisk model.Revocations, leaders **model.Revocations) *revokedList {
 	t.Helper()
 	e := Env{Node: site.Node{Role: site.Store}, Dir: t.TempDir(), Log: slog.Default(), Credentials: new(credentials.Set)}
 	e.followRevoked(nil, onDisk)
@@ -47,17 +47,17 @@ func startStore(t *testing.T, onDisk api.Revocations, leaders **api.Revocations)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &revokedList{Env: e, own: own, ask: func(context.Context) (*api.Revocations, error) { return *leaders, nil }}
+	return &revokedList{Env: e, own: own, ask: func(context.Context) (*model.Revocations, error) { return *leaders, nil }}
 }
 
 func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var leaders *api.Revocations
-		r := startStore(t, api.Revocations{RevokedAt: 1}, &leaders)
+		var leaders *model.Revocations
+		r := startStore(t, model.Revocations{RevokedAt: 1}, &leaders)
 		if r.confirm(t.Context(), time.Now(), false); r.Credentials.KnowsRevoked() {
 			t.Error("it trusts its old disk")
 		}
-		leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 2}
+		leaders = &model.Revocations{Revoked: []string{"ada"}, RevokedAt: 2}
 		for range 100 {
 			r.confirm(t.Context(), time.Now(), false)
 			if time.Sleep(time.Second); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), leaders.Revoked) {
@@ -71,10 +71,10 @@ func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
 }
 
 func TestAStoreThatControlRefusesFollowsRevocationsAndKeepsItsOwn(t *testing.T) {
-	leaders := &api.Revocations{RevokedAt: 2}
-	r := startStore(t, api.Revocations{Revoked: []string{"bob"}, RevokedAt: 1}, &leaders)
+	leaders := &model.Revocations{RevokedAt: 2}
+	r := startStore(t, model.Revocations{Revoked: []string{"bob"}, RevokedAt: 1}, &leaders)
 	r.confirm(t.Context(), time.Now(), true)
-	leaders = &api.Revocations{Revoked: []string{"ada"}, RevokedAt: 3}
+	leaders = &model.Revocations{Revoked: []string{"ada"}, RevokedAt: 3}
 	if r.confirm(t.Context(), time.Now(), true); !r.Credentials.KnowsRevoked() || !slices.Equal(r.Credentials.Revoked(), []string{"bob", "ada"}) {
 		t.Errorf("it serves users: %v, and refuses %v", r.Credentials.KnowsRevoked(), r.Credentials.Revoked())
 	}
@@ -85,13 +85,13 @@ func TestAStoreThatControlRefusesFollowsRevocationsAndKeepsItsOwn(t *testing.T) 
 
 func TestAStoreTrustsItsListNoLongerThanItsLastHeartbeatTellsTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leaders := &api.Revocations{RevokedAt: 1}
+		leaders := &model.Revocations{RevokedAt: 1}
 		r, sent := startStore(t, *leaders, &leaders), time.Now()
 		time.Sleep(trustFor / 2)
 		if r.confirm(t.Context(), sent, false); !r.Credentials.KnowsRevoked() || r.heeds != 1 {
 			t.Fatalf("it heeds list %d, and serves users: %v", r.heeds, r.Credentials.KnowsRevoked())
 		}
-		if time.Sleep(api.TrustListFor - time.Since(sent)); r.Credentials.KnowsRevoked() {
+		if time.Sleep(model.TrustListFor - time.Since(sent)); r.Credentials.KnowsRevoked() {
 			t.Error("it serves users after a revocation would have been confirmed")
 		}
 	})

@@ -25,7 +25,7 @@ import (
 	"valmont.example/kestrel/internal/emulator/frontend"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
@@ -195,9 +195,9 @@ func serveOneBoard(b *testing.B, tenths, lanes int) {
 	}
 	boardCPU, readoutCPU := cpu(boards.Process.Pid), cpu(os.Getpid())
 	load.Start = time.Now().Add(2 * time.Second)
-	fill := api.Fill{Number: 1, Period: api.Period{Start: load.Start, Block: time.Second, Rate: load.Rate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}}
+	fill := model.Fill{Number: 1, Period: model.Period{Start: load.Start, Block: time.Second, Rate: load.Rate, Beam: []profile.Phase{{For: boardFor, Rate: 1}}}}
 	r.duty.state.Store(&follower.State{Fills: []follower.Fill{{Fill: fill}}})
-	must(r.intake.take([]api.Fill{fill}, nil))
+	must(r.intake.take([]model.Fill{fill}, nil))
 	builders := start("builders")
 	must(builders.Wait())
 

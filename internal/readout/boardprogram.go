@@ -18,7 +18,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -47,7 +47,7 @@ type boardProgram struct {
 
 	mu        sync.Mutex
 	started   time.Time // zero while no program is known to run with the site's settings
-	hindrance *api.Obstacle
+	hindrance *model.Obstacle
 	// failedAfter is how long the program ran before it last failed. The failure is reported until the restarted
 	// program has attached, or has run for longer than that.
 	failedAfter time.Duration
@@ -81,7 +81,7 @@ func (p *boardProgram) note(change func()) {
 }
 
 // obstacle says why the boards could not take a run, or returns nil if they could.
-func (p *boardProgram) obstacle(masked parcel.Set) *api.Obstacle {
+func (p *boardProgram) obstacle(masked parcel.Set) *model.Obstacle {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var age time.Duration
@@ -102,14 +102,14 @@ func (p *boardProgram) obstacle(masked parcel.Set) *api.Obstacle {
 	case p.hindrance != nil || unfed < 0:
 		return p.hindrance
 	case refusal != nil:
-		return &api.Obstacle{Cause: fmt.Sprintf("its feeder is refused: %v", refusal), Lasting: age > attachPatience}
+		return &model.Obstacle{Cause: fmt.Sprintf("its feeder is refused: %v", refusal), Lasting: age > attachPatience}
 	case !p.Site.Synthetic() && len(p.Site.BoardProgram) == 0:
 		return nil
 	case len(fed) > 0:
-		return &api.Obstacle{Lasting: age > attachPatience, Cause: fmt.Sprintf(
+		return &model.Obstacle{Lasting: age > attachPatience, Cause: fmt.Sprintf(
 			"its board program feeds %d of its %d boards, and not board %d: correct the program, or mask what it lacks", fed.Len(), p.Node.Boards, unfed)}
 	case p.Site.Synthetic() || age < programSettles:
-		return &api.Obstacle{Cause: "its board program is starting"}
+		return &model.Obstacle{Cause: "its board program is starting"}
 	}
 	return nil
 }
@@ -133,7 +133,7 @@ func (p *boardProgram) keep(ctx context.Context, command []string, inRun func() 
 		}
 		p.Log.Error("the board program has failed", "program", command[0], "error", err, "output", filepath.Join(p.Dir, boardLogName))
 		exit, ran := errors.AsType[*exec.ExitError](err)
-		failure := &api.Obstacle{Cause: fmt.Sprintf("its board program has failed: %v", err), Lasting: !ran || exit.Exited()} // a program that was killed by a signal has not refused its settings
+		failure := &model.Obstacle{Cause: fmt.Sprintf("its board program has failed: %v", err), Lasting: !ran || exit.Exited()} // a program that was killed by a signal has not refused its settings
 		p.note(func() { p.hindrance, p.failedAfter = failure, min(time.Since(began), programLastPause) })
 	}
 }

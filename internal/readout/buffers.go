@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 )
@@ -69,7 +69,7 @@ func (b Buffers) HoldSpill(fill ids.Fill) {
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state := r.duty.state.Load()
-		var fills []api.Fill
+		var fills []model.Fill
 		for _, open := range state.Fills {
 			fills = append(fills, open.Fill)
 		}

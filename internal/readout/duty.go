@@ -8,7 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/follower"
@@ -67,7 +68,7 @@ func (d *duty) act(change func(f *follower.Follower, now time.Time)) {
 	}
 }
 
-func (d *duty) obey(orders api.Orders) {
+func (d *duty) obey(orders model.Orders) {
 	d.act(func(f *follower.Follower, _ time.Time) { f.Obey(orders) })
 }
 
@@ -78,7 +79,7 @@ func (d *duty) ready() (ready bool) {
 
 // nameLeftovers lists, in a heartbeat, the fills that have ended and that this readout still holds. Control replies
 // with where each of them ended.
-func (d *duty) nameLeftovers(beat *api.Heartbeat) {
+func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	state := d.state.Load()
 	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
 }

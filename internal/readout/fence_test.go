@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/follower"
@@ -24,14 +24,14 @@ func granter(t *testing.T) func(wire.Grant) wire.Piece {
 	}
 	r := &readout{intake: &intake{}, duty: &duty{}}
 	state, open := &follower.State{}, []taking(nil)
-	for _, fill := range []api.Fill{{Number: 2}, {Number: 3}} {
+	for _, fill := range []model.Fill{{Number: 2}, {Number: 3}} {
 		h, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: fill.Number, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 		must(err)
 		t.Cleanup(func() { _ = h.Close() })
 		must(h.Mark(0, 0, nil, nil))
 		must(h.Mark(1, 100, nil, nil))
 		open, state.Fills = append(open, taking{fill, h}), append(state.Fills, follower.Fill{Fill: fill})
-		state.Orders.Open = append(state.Orders.Open, api.OpenFill{Fill: fill})
+		state.Orders.Open = append(state.Orders.Open, model.OpenFill{Fill: fill})
 	}
 	state.Fills[0].End = new(uint64(80))
 	r.intake.taking.Store(&open)

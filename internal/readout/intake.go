@@ -14,7 +14,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed"
@@ -48,7 +49,7 @@ const standbyPatience = time.Second
 
 // taking is a fill that is open.
 type taking struct {
-	api.Fill
+	model.Fill
 	buffer *buffer.Buffer
 }
 
@@ -56,7 +57,7 @@ func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, lacked: loadLacked(env.Dir), boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
 	})}
-	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &api.Obstacle{Cause: "its board program is being checked"}}
+	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &model.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
 	return in
 }
@@ -92,7 +93,7 @@ func (in *intake) heed(regard wire.Regard, recent bool) {
 
 // amend says in a heartbeat whether there is a feeder and which events were lacked, and marks it as not ready, with the reason, if the boards could
 // not take a run.
-func (in *intake) amend(beat *api.Heartbeat) {
+func (in *intake) amend(beat *nodeapi.Heartbeat) {
 	beat.Fed, beat.Lacked = in.boards.FedOverTCP(), in.lacked.all()
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
@@ -102,7 +103,7 @@ func (in *intake) amend(beat *api.Heartbeat) {
 
 // standBy sends feeders away from a readout that has no place. One that came while the readout with the place was
 // restarting would otherwise wait here for ever.
-func (in *intake) standBy(beat *api.Heartbeat, now time.Time) {
+func (in *intake) standBy(beat *nodeapi.Heartbeat, now time.Time) {
 	switch {
 	case !beat.Refused || !beat.Fed || len(*in.taking.Load()) > 0:
 		in.misfedSince = time.Time{}
@@ -116,8 +117,8 @@ func (in *intake) standBy(beat *api.Heartbeat, now time.Time) {
 
 // take makes exactly these runs open, oldest first. It deletes the files of any run that leaves the list, and begins a
 // run afresh if wrong names its head. Calls must not overlap.
-func (in *intake) take(orders []api.Fill, wrong *follower.WrongHead) error {
-	if wrong != nil && *wrong == in.discarded && slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == wrong.Fill && o.StopBlock != 0 }) {
+func (in *intake) take(orders []model.Fill, wrong *follower.WrongHead) error {
+	if wrong != nil && *wrong == in.discarded && slices.ContainsFunc(orders, func(o model.Fill) bool { return o.Number == wrong.Fill && o.StopBlock != 0 }) {
 		wrong = nil // the feeder only repeats its mistake, which must not keep the run from ending
 	}
 	was := slices.DeleteFunc(slices.Clone(*in.taking.Load()), func(t taking) bool { return in.discard(t, wrong) })
@@ -139,7 +140,7 @@ func (in *intake) take(orders []api.Fill, wrong *follower.WrongHead) error {
 	for _, t := range was {
 		if !slices.Contains(buffers, t.buffer) {
 			t.buffer.Abandon()
-			replaced := slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == t.Number })
+			replaced := slices.ContainsFunc(orders, func(o model.Fill) bool { return o.Number == t.Number })
 			in.cleaning.Go(func() {
 				if _ = t.buffer.Close(); !replaced { // a journal that could not be saved is about to be deleted
 					in.remove(t.Number)

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
 func TestWhatAReadoutLackedOutlivesItsProcessButNotItsLedger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, lost := t.TempDir(), ids.Range{First: 5, End: 9}
-		fill, namesake := wire.FillIDOf(&api.Fill{Number: 1, Period: api.Period{Start: time.Unix(1e9, 0)}}), wire.FillIDOf(&api.Fill{Number: 1, Period: api.Period{Start: time.Unix(2e9, 0)}})
+		fill, namesake := wire.FillIDOf(&model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0)}}), wire.FillIDOf(&model.Fill{Number: 1, Period: model.Period{Start: time.Unix(2e9, 0)}})
 		first := loadLacked(dir)
 		go first.keep(t.Context())
 		first.add(fill, lost)

@@ -11,7 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/durable"
@@ -27,7 +27,7 @@ func menuPath(dir, version string) string {
 }
 
 // shelveMenus writes the texts that some orders bring, and removes those of the menus that they no longer name.
-func shelveMenus(dir string, orders *api.Orders) error {
+func shelveMenus(dir string, orders *model.Orders) error {
 	files, err := os.ReadDir(filepath.Join(dir, menuFolder))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = durable.MakeDir(filepath.Join(dir, menuFolder), 0o755)

@@ -4,16 +4,16 @@ import (
 	"os"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
 func TestAReadoutKeepsEachMenuWhileItsOrdersNameIt(t *testing.T) {
 	dir := t.TempDir()
 	obey := func(carried string, named ...string) {
-		orders := api.Orders{Menu: carried, Menus: map[string]api.MenuText{carried: {Text: []byte("name: " + carried)}}, Open: make([]api.OpenFill, 1)}
+		orders := model.Orders{Menu: carried, Menus: map[string]model.MenuText{carried: {Text: []byte("name: " + carried)}}, Open: make([]model.OpenFill, 1)}
 		for _, version := range named {
-			orders.Open[0].Menus = append(orders.Open[0].Menus, api.MenuChange{Menu: version})
+			orders.Open[0].Menus = append(orders.Open[0].Menus, model.MenuChange{Menu: version})
 		}
 		if err := saveState(dir, follower.State{Orders: orders}); err != nil {
 			t.Fatal(err)

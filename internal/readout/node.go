@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch/host"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/transport/link"
 )
@@ -33,7 +33,7 @@ func Run(ctx context.Context, env node.Env) error {
 	defer r.intake.close()
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
-	r.intake.boards.MasksOf = func(fill ids.Fill) []api.MaskChange {
+	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		for _, open := range r.duty.state.Load().Orders.Open {
 			if open.Number == fill {
 				return open.Masks
@@ -49,7 +49,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group, ctx := errgroup.WithContext(ctx)
 	dispatcher := host.NewServer(env, r.duty.answer)
 	dispatcher.Adopt(r.duty.state.Load().Orders)
-	obey := func(orders api.Orders) {
+	obey := func(orders model.Orders) {
 		r.intake.masked = orders.Masked
 		r.duty.obey(orders)
 		dispatcher.Obey(orders)

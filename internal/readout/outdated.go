@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -29,7 +29,7 @@ func (p *boardProgram) replaceOutdated(ctx context.Context, inRun func() bool) {
 		}
 		p.Log.Warn("the board program is out of date, and is replaced once no run is open", "it_has", setting)
 		p.note(func() {
-			p.hindrance = &api.Obstacle{Cause: fmt.Sprintf("its board program was started with %s, and is replaced once the readout has no open run", setting)}
+			p.hindrance = &model.Obstacle{Cause: fmt.Sprintf("its board program was started with %s, and is replaced once the readout has no open run", setting)}
 		})
 		for inRun() && pace.Sleep(ctx, programCheck) {
 		}

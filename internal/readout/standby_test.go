@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -39,7 +39,7 @@ func TestAReadoutThatControlRefusesSendsItsFeedersAway(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		for range 2 {
 			now = now.Add(standbyPatience)
-			in.standBy(&api.Heartbeat{Fed: true, Refused: refused}, now)
+			in.standBy(&nodeapi.Heartbeat{Fed: true, Refused: refused}, now)
 		}
 		_ = conn.SetReadDeadline(time.Now().Add(map[bool]time.Duration{false: 50 * time.Millisecond, true: time.Minute}[refused]))
 		if _, err := conn.Read(make([]byte, 1)); (err == io.EOF) != refused {

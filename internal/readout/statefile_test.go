@@ -9,21 +9,21 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
 )
 
-var goldenFill = api.Fill{Number: 2, Period: api.Period{Start: time.Unix(1800000000, 0).UTC(), Block: time.Second, Rate: 1000, Menu: "a1", Stop: true, StopBlock: 9}}
+var goldenFill = model.Fill{Number: 2, Period: model.Period{Start: time.Unix(1800000000, 0).UTC(), Block: time.Second, Rate: 1000, Menu: "a1", Stop: true, StopBlock: 9}}
 
 // golden is what testdata/v1/state holds.
 var golden = follower.State{
-	Orders: api.Orders{
+	Orders: model.Orders{
 		Version: 7, Fill: &goldenFill, Menu: "a1", Succession: []int{1, 0}, Absent: []int{2},
-		Open: []api.OpenFill{{Fill: goldenFill, Schedule: api.Schedule{
-			Menus: []api.MenuChange{{Menu: "a1"}}, Masks: []api.MaskChange{{FromID: 6500, Boards: parcel.SetOf(3, 200)}},
+		Open: []model.OpenFill{{Fill: goldenFill, Schedule: model.Schedule{
+			Menus: []model.MenuChange{{Menu: "a1"}}, Masks: []model.MaskChange{{FromID: 6500, Boards: parcel.SetOf(3, 200)}},
 		}}},
-		Menus:  map[string]api.MenuText{"a1": {Text: []byte("name: none\n")}},
+		Menus:  map[string]model.MenuText{"a1": {Text: []byte("name: none\n")}},
 		Stores: []site.Node{{Role: site.Store, Index: 1, Host: "127.0.0.1", Port: 7200, Rack: 1}},
 	},
 	Fills: []follower.Fill{{Fill: goldenFill, End: new(uint64(9000))}},

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/storetest"
@@ -28,8 +28,8 @@ func TestCopiesWithBadSectorsMendEachOther(t *testing.T) {
 			id, _ := put(t, c, segment.Archive, 60)
 			for i := range 2 {
 				disks[i].Spoil(segfiles.Path(id), int64(100_000+200_000*i), cause)
-				ledger.order(i, api.StoreOrders{Scrub: 5})
-				if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) {
+				ledger.order(i, nodeapi.StoreOrders{Scrub: 5})
+				if r := ledger.await(t, i, "the scrub ends", func(r nodeapi.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) {
 					t.Fatalf("after the scrub: %+v", r)
 				}
 				eventually(t, "the damage shows", func() bool { return c.Metrics(i).Gauge("disk_damage").Value() == 1 })
@@ -67,7 +67,7 @@ func TestCopyThatCannotBeOpenedIsReplaced(t *testing.T) {
 	if os.Remove(path) != nil || os.Symlink(filepath.Base(path), path) != nil {
 		t.Fatal("cannot spoil the file")
 	}
-	ledger.order(0, api.StoreOrders{Scrub: 1})
+	ledger.order(0, nodeapi.StoreOrders{Scrub: 1})
 	ledger.await(t, 0, "the damage is reported", damage)
 	ledger.order(0, copyOrder(id, c.Nodes[1]))
 	holds(t, path, file)
@@ -92,10 +92,10 @@ func TestAFileThatMayNotBeReadIsReportedAsThatAndNotAsDamage(t *testing.T) {
 	c := storetest.Start(t, 2, ledger.join, func(c *store.Config) { c.FS = guarded{disktest.New(), denies} })
 	put(t, c, segment.Archive, 60)
 	denies.Store(true)
-	ledger.order(0, api.StoreOrders{Scrub: 5})
+	ledger.order(0, nodeapi.StoreOrders{Scrub: 5})
 	eventually(t, "the cause shows", func() bool { return c.Metrics(0).Gauge("disk_denied").Value() == 1 })
 	denies.Store(false)
-	ledger.await(t, 0, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 })
+	ledger.await(t, 0, "the scrub ends", func(r nodeapi.StoreSync) bool { return r.Scrubbed == 5 })
 	eventually(t, "the cause ends", func() bool { return c.Metrics(0).Gauge("disk_denied").Value() == 0 })
 	if damaged := c.Metrics(0).Counter("damaged_segments").Value(); damaged != 0 {
 		t.Errorf("%d segments count as damaged", damaged)
@@ -107,9 +107,9 @@ func TestAStoreWhoseDiskHangsSaysSoUntilItAnswers(t *testing.T) {
 	var disks []*disktest.Memory
 	ledger, thaw := new(fakeLedger), make(chan struct{})
 	c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
-	ledger.await(t, 0, "the store knows its ledger", func(r api.StoreSync) bool { return r.Ledger != "" })
+	ledger.await(t, 0, "the store knows its ledger", func(r nodeapi.StoreSync) bool { return r.Ledger != "" })
 	disks[0].SetHook(func(disktest.Op) error { <-thaw; return nil })
-	ledger.order(0, api.StoreOrders{WriteManifest: &api.Manifest{Name: 1, Text: []byte("text")}})
+	ledger.order(0, nodeapi.StoreOrders{WriteManifest: &nodeapi.Manifest{Name: 1, Text: []byte("text")}})
 	func() {
 		defer close(thaw)
 		eventually(t, "the hang shows", func() bool { return c.Metrics(0).Gauge("disk_hung").Value() == 1 })
@@ -143,8 +143,8 @@ func TestAnArchiveWithBytesAppendedIsMended(t *testing.T) {
 		t.Fatal(err)
 	}
 	for i := range 2 {
-		ledger.order(i, api.StoreOrders{Scrub: 5})
-		if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); damage(r) != (i == 0) {
+		ledger.order(i, nodeapi.StoreOrders{Scrub: 5})
+		if r := ledger.await(t, i, "the scrub ends", func(r nodeapi.StoreSync) bool { return r.Scrubbed == 5 }); damage(r) != (i == 0) {
 			t.Fatalf("after the scrub of store %d: %+v", i, r)
 		}
 	}

@@ -6,7 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/storetest"
 )
 
@@ -23,11 +24,11 @@ func TestASegmentKeepsTheEpochOfItsFirstByteThroughRestartsSalvageAndCopies(t *t
 	}
 	written(begin(t, c, 1))
 	idle := begin(t, c, 2)
-	ledger.order(0, api.StoreOrders{Epoch: 7, Round: 1})
-	ledger.await(t, 0, "the round is finished", func(r api.StoreSync) bool { return r.Offered == 1 })
+	ledger.order(0, nodeapi.StoreOrders{Epoch: 7, Round: 1})
+	ledger.await(t, 0, "the round is finished", func(r nodeapi.StoreSync) bool { return r.Offered == 1 })
 	written(idle)
 	c.Stop(0)
-	ledger.order(0, api.StoreOrders{Held: true}) // so only its disk can tell it the epoch
+	ledger.order(0, nodeapi.StoreOrders{Held: true}) // so only its disk can tell it the epoch
 	c.Restart(0)
 	written(begin(t, c, 3))
 	c.Stop(0)
@@ -36,12 +37,12 @@ func TestASegmentKeepsTheEpochOfItsFirstByteThroughRestartsSalvageAndCopies(t *t
 	if err := os.Rename(c.Path(0, sealed[2]), folder+"0000000000000003-00000000.open"); err != nil {
 		t.Fatal(err)
 	}
-	ledger.order(0, api.StoreOrders{Epoch: 8, Inventory: 1})
+	ledger.order(0, nodeapi.StoreOrders{Epoch: 8, Inventory: 1})
 	c.Restart(0)
 	wantEpochs := func(store int) {
 		t.Helper()
-		offers := slices.Clone(ledger.await(t, store, "all are offered", func(r api.StoreSync) bool { return len(r.Offers) == 3 }).Offers)
-		slices.SortFunc(offers, func(a, b api.Offer) int { return a.Segment.Compare(b.Segment) })
+		offers := slices.Clone(ledger.await(t, store, "all are offered", func(r nodeapi.StoreSync) bool { return len(r.Offers) == 3 }).Offers)
+		slices.SortFunc(offers, func(a, b nodeapi.Offer) int { return a.Segment.Compare(b.Segment) })
 		for i, want := range []uint32{0, 7, 7} {
 			if o := offers[i]; !o.Inherited || o.Epoch != want {
 				t.Errorf("store %d offers %+v, which is of epoch %d", store, o, want)
@@ -49,17 +50,17 @@ func TestASegmentKeepsTheEpochOfItsFirstByteThroughRestartsSalvageAndCopies(t *t
 		}
 	}
 	wantEpochs(0)
-	copies := api.StoreOrders{Epoch: 8}
+	copies := nodeapi.StoreOrders{Epoch: 8}
 	for _, id := range sealed {
-		copies.Copy = append(copies.Copy, api.CopyOrder{Segment: id, From: c.Nodes[:1], Inherited: true})
+		copies.Copy = append(copies.Copy, model.CopyOrder{Segment: id, From: c.Nodes[:1], Inherited: true})
 	}
 	ledger.order(1, copies)
 	wantEpochs(1)
 	c.Stop(1)
-	ledger.order(1, api.StoreOrders{Epoch: 8, Inventory: 1, Scrub: 1})
+	ledger.order(1, nodeapi.StoreOrders{Epoch: 8, Inventory: 1, Scrub: 1})
 	c.Restart(1)
 	wantEpochs(1)
-	if r := ledger.await(t, 1, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 1 }); damage(r) {
+	if r := ledger.await(t, 1, "the scrub ends", func(r nodeapi.StoreSync) bool { return r.Scrubbed == 1 }); damage(r) {
 		t.Errorf("it finds damage: %v", r.Damaged)
 	}
 }

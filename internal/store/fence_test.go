@@ -6,7 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/storetest"
 )
@@ -40,8 +41,8 @@ func TestAfterAFenceOnlyANewSegmentTakesAFirstParcel(t *testing.T) {
 		ledger := new(fakeLedger)
 		c := storetest.Start(t, 1, ledger.join)
 		paused := begin(t, c, 1)
-		ledger.order(0, api.StoreOrders{Round: 1, Fence: fence})
-		ledger.await(t, 0, "the round is finished", func(r api.StoreSync) bool { return r.Offered == 1 })
+		ledger.order(0, nodeapi.StoreOrders{Round: 1, Fence: fence})
+		ledger.await(t, 0, "the round is finished", func(r nodeapi.StoreSync) bool { return r.Offered == 1 })
 		if err := paused(); (err != nil) != fence {
 			t.Errorf("with a fence: %v, the answer to the paused writer is %v", fence, err)
 		}
@@ -53,7 +54,7 @@ func TestAfterAFenceOnlyANewSegmentTakesAFirstParcel(t *testing.T) {
 
 func TestACopyOfWhatMayHaveReturnedIsOfferedAsInherited(t *testing.T) {
 	c, ledger, id, _ := twoCopies(t, segment.Buffer)
-	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], Inherited: true}}})
+	ledger.order(2, nodeapi.StoreOrders{Copy: []model.CopyOrder{{Segment: id, From: c.Nodes[:2], Inherited: true}}})
 	if copied := ledger.await(t, 2, "the copy is offered", offers).Offers; !copied[0].Inherited {
 		t.Errorf("offered %+v", copied)
 	}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // damageShown is how long a store goes on reporting that it found damage. Repair is often over before a person could
@@ -15,7 +15,7 @@ const damageShown = 15 * time.Second
 
 // hungLooks is how many looks at the disk's health one write must outlast for the disk to count as hung. Looks are
 // counted and not time, so that a process that was paused does not blame its disk.
-const hungLooks = int(api.SilentAfter / chorePeriod)
+const hungLooks = int(model.SilentAfter / chorePeriod)
 
 // writes follows the disk writes that are under way.
 type writes struct {

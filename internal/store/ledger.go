@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 const (
 	// newsGap is the least time between two calls to the ledger.
-	newsGap = api.SyncPeriod / 4
+	newsGap = nodeapi.SyncPeriod / 4
 	// mirrorGap replaces newsGap while the ledger is waiting for the store's mirror.
 	mirrorGap = 20 * time.Millisecond
 )
@@ -26,7 +27,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case errors.Is(err, api.ErrConflict) && !failing:
+		case errors.Is(err, rpc.ErrConflict) && !failing:
 			s.Log.Error("the ledger refuses the store, which keeps its data and takes no orders", "error", err)
 		case err != nil && !failing:
 			s.Log.Warn("an exchange with the ledger failed; carrying on", "error", err)
@@ -35,7 +36,7 @@ func (s *Store) reportToLedger(ctx context.Context) {
 			s.Clock.Wait(ctx, mirrorGap, nil)
 			continue
 		}
-		for waited := time.Duration(0); waited == 0 || waited < api.SyncPeriod && (failing || !s.syncState.News()); waited += newsGap {
+		for waited := time.Duration(0); waited == 0 || waited < nodeapi.SyncPeriod && (failing || !s.syncState.News()); waited += newsGap {
 			if !s.Clock.Wait(ctx, newsGap, nil) {
 				return
 			}
@@ -86,7 +87,7 @@ func (s *Store) unvetted() bool { return s.ledger() == "" && s.Mount.MayBeBare()
 func (s *Store) belongTo(ledger string) error {
 	switch own := s.ledger(); {
 	case ledger == "" || own != "" && ledger != own:
-		return api.ErrConflict.With("ledger %q answered a store of ledger %q", ledger, own)
+		return rpc.ErrConflict.With("ledger %q answered a store of ledger %q", ledger, own)
 	case own == "":
 		if err := s.files.SetLedger(ledger); err != nil {
 			return fmt.Errorf("recording the ledger's ID: %w", err)

@@ -8,12 +8,12 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // serveManifests writes and reads the manifests that the ledger asks for. A manifest is kept as a segment with one
 // record, so that it is scrubbed, copied and mended like any other segment.
-func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
+func (s *Store) serveManifests(orders nodeapi.StoreOrders) (err error) {
 	if m := orders.WriteManifest; m != nil {
 		err = s.writeWhole(segment.Manifest, m.Name, segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}}))
 	}
@@ -22,8 +22,8 @@ func (s *Store) serveManifests(orders api.StoreOrders) (err error) {
 		err = errors.Join(err, s.inspect(context.Background(), id, urgent, func(r *segment.Reader) error {
 			return r.Scan(ids.Of(segment.Everything), func(_ ids.Fill, e parcel.Stored) error {
 				from := min(max(orders.ReadFrom[id.Name], 0), len(e.Data))
-				end := min(from+api.MaxManifestPiece, len(e.Data))
-				s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: slices.Clone(e.Data[from:end]), Offset: from, More: end < len(e.Data)})
+				end := min(from+nodeapi.MaxManifestPiece, len(e.Data))
+				s.manifests = append(s.manifests, nodeapi.Manifest{Name: id.Name, Text: slices.Clone(e.Data[from:end]), Offset: from, More: end < len(e.Data)})
 				return nil
 			})
 		}))

@@ -13,7 +13,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
@@ -23,13 +24,13 @@ import (
 // fakeLedger gives each store the orders that a test sets, and keeps its requests.
 type fakeLedger struct {
 	mu       sync.Mutex
-	orders   [3]api.StoreOrders
-	requests [3][]api.StoreSync
+	orders   [3]nodeapi.StoreOrders
+	requests [3][]nodeapi.StoreSync
 }
 
 func (l *fakeLedger) join(c *store.Config) { c.Ledger = l }
 
-func (l *fakeLedger) StoreSync(_ context.Context, r api.StoreSync) (api.StoreOrders, error) {
+func (l *fakeLedger) StoreSync(_ context.Context, r nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := r.Node.Index
@@ -42,19 +43,19 @@ func (l *fakeLedger) StoreSync(_ context.Context, r api.StoreSync) (api.StoreOrd
 	return orders, nil
 }
 
-func (l *fakeLedger) order(i int, orders api.StoreOrders) {
+func (l *fakeLedger) order(i int, orders nodeapi.StoreOrders) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.orders[i], l.requests[i] = orders, nil
 }
 
-func (l *fakeLedger) since(i int) []api.StoreSync {
+func (l *fakeLedger) since(i int) []nodeapi.StoreSync {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.requests[i])
 }
 
-func (l *fakeLedger) last(i int) (r api.StoreSync) {
+func (l *fakeLedger) last(i int) (r nodeapi.StoreSync) {
 	if all := l.since(i); len(all) > 0 {
 		r = all[len(all)-1]
 	}
@@ -62,20 +63,20 @@ func (l *fakeLedger) last(i int) (r api.StoreSync) {
 }
 
 // await returns the first request of store i, since its last orders, that is wanted.
-func (l *fakeLedger) await(t *testing.T, i int, what string, wanted func(api.StoreSync) bool) api.StoreSync {
+func (l *fakeLedger) await(t *testing.T, i int, what string, wanted func(nodeapi.StoreSync) bool) nodeapi.StoreSync {
 	t.Helper()
 	eventually(t, what, func() bool { return slices.ContainsFunc(l.since(i), wanted) })
 	all := l.since(i)
 	return all[slices.IndexFunc(all, wanted)]
 }
 
-func offers(r api.StoreSync) bool  { return len(r.Offers) > 0 }
-func damage(r api.StoreSync) bool  { return len(r.Damaged) > 0 }
-func failure(r api.StoreSync) bool { return len(r.Failed) > 0 }
-func listing(r api.StoreSync) bool { return r.Inventory != nil }
+func offers(r nodeapi.StoreSync) bool  { return len(r.Offers) > 0 }
+func damage(r nodeapi.StoreSync) bool  { return len(r.Damaged) > 0 }
+func failure(r nodeapi.StoreSync) bool { return len(r.Failed) > 0 }
+func listing(r nodeapi.StoreSync) bool { return r.Inventory != nil }
 
-func copyOrder(id segment.ID, from ...site.Node) api.StoreOrders {
-	return api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: from}}}
+func copyOrder(id segment.ID, from ...site.Node) nodeapi.StoreOrders {
+	return nodeapi.StoreOrders{Copy: []model.CopyOrder{{Segment: id, From: from}}}
 }
 
 // twoCopies starts three stores, with one segment on the first two.
@@ -106,17 +107,17 @@ func holds(t *testing.T, path string, want []byte) {
 func TestCopyIsOfferedAsTheOriginalIsAndAgainAfterARestart(t *testing.T) {
 	c, ledger, id, file := twoCopies(t, segment.Buffer)
 	original := ledger.await(t, 0, "the segment is offered", offers).Offers
-	if p := original[0].Parts; len(p) != 6 || !reflect.DeepEqual(p[5], api.Part{Fill: 7, Block: 5, IDs: ids.Set{{First: 5000, End: 6000}}}) {
+	if p := original[0].Parts; len(p) != 6 || !reflect.DeepEqual(p[5], model.Part{Fill: 7, Block: 5, IDs: ids.Set{{First: 5000, End: 6000}}}) {
 		t.Fatalf("offered %+v", original)
 	}
 	c.Stop(0)
 	ledger.order(2, copyOrder(id, c.Nodes[:2]...))
 	copied := ledger.await(t, 2, "the copy is offered", offers).Offers
 	holds(t, c.Path(2, id), file)
-	ledger.order(0, api.StoreOrders{Inventory: 1, Round: 1})
+	ledger.order(0, nodeapi.StoreOrders{Inventory: 1, Round: 1})
 	c.Restart(0)
-	again := ledger.await(t, 0, "the round is finished", func(r api.StoreSync) bool { return r.Offered == 1 })
-	inherited := []api.Offer{{Segment: id, Parts: original[0].Parts, Inherited: true}}
+	again := ledger.await(t, 0, "the round is finished", func(r nodeapi.StoreSync) bool { return r.Offered == 1 })
+	inherited := []nodeapi.Offer{{Segment: id, Parts: original[0].Parts, Inherited: true}}
 	if !reflect.DeepEqual(copied, original) || original[0].Inherited || !reflect.DeepEqual(again.Offers, inherited) || again.Room.UsedBytes != id.Bytes {
 		t.Errorf("offered %+v, then %+v", copied, again)
 	}
@@ -127,8 +128,8 @@ func TestScrubFindsDamageAndTwoBadCopiesMendEachOther(t *testing.T) {
 	flip(t, c.Path(0, id), 3, 500, 2_500_000, id.Bytes-1)
 	flip(t, c.Path(1, id), 900, 30_000, id.Bytes-1)
 	for i := range 2 {
-		ledger.order(i, api.StoreOrders{Scrub: 5})
-		if r := ledger.await(t, i, "the scrub ends", func(r api.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) || offers(r) {
+		ledger.order(i, nodeapi.StoreOrders{Scrub: 5})
+		if r := ledger.await(t, i, "the scrub ends", func(r nodeapi.StoreSync) bool { return r.Scrubbed == 5 }); !damage(r) || offers(r) {
 			t.Fatalf("after the scrub: %+v", r)
 		}
 	}
@@ -193,8 +194,8 @@ func TestAnUnmendableSegmentNamesItsSpoiledEvents(t *testing.T) {
 func TestIntactParcelsOfAnUnclaimedDamagedSegmentAreOffered(t *testing.T) {
 	c, ledger, id, _ := twoCopies(t, segment.Buffer)
 	flip(t, c.Path(0, id), 1000)
-	ledger.order(0, api.StoreOrders{Scrub: 1})
-	r := ledger.await(t, 0, "the rest is offered", func(r api.StoreSync) bool { return offers(r) && damage(r) })
+	ledger.order(0, nodeapi.StoreOrders{Scrub: 1})
+	r := ledger.await(t, 0, "the rest is offered", func(r nodeapi.StoreSync) bool { return offers(r) && damage(r) })
 	rest := r.Offers[0]
 	if got, err := scan(c.Client(), rest.Segment, []string{"store-0"}, nil); err != nil || len(got) != 177 ||
 		rest.Segment.Name == id.Name || rest.Parts[0].IDs.Span() != (ids.Range{First: 100, End: 1000}) || len(c.Sealed(0)) != 2 {
@@ -209,7 +210,7 @@ func TestInventorySaysOnlyWhatIsThere(t *testing.T) {
 		if err := lose(c.Path(i, id)); err != nil {
 			t.Fatal(err)
 		}
-		ledger.order(i, api.StoreOrders{Inventory: 1})
+		ledger.order(i, nodeapi.StoreOrders{Inventory: 1})
 		c.Restart(i)
 		if r := ledger.await(t, i, "the inventory comes", listing); len(r.Inventory.Segments) != i || len(r.Damaged) != i || offers(r) {
 			t.Fatalf("store %d says %+v", i, r)
@@ -222,15 +223,15 @@ func TestInventorySaysOnlyWhatIsThere(t *testing.T) {
 
 func TestStoreObeysOnlyItsFirstLedger(t *testing.T) {
 	c, ledger, id, _ := twoCopies(t, segment.Archive)
-	ledger.await(t, 0, "the ledger is recorded", func(r api.StoreSync) bool { return r.Ledger == "first" })
+	ledger.await(t, 0, "the ledger is recorded", func(r nodeapi.StoreSync) bool { return r.Ledger == "first" })
 	c.Stop(0)
-	ledger.order(0, api.StoreOrders{Ledger: "second", Delete: []segment.ID{id}})
+	ledger.order(0, nodeapi.StoreOrders{Ledger: "second", Delete: []segment.ID{id}})
 	c.Restart(0)
-	if r := ledger.await(t, 0, "it calls again", func(r api.StoreSync) bool { return r.Seq >= 3 }); r.Ledger != "first" || len(c.Sealed(0)) != 1 {
+	if r := ledger.await(t, 0, "it calls again", func(r nodeapi.StoreSync) bool { return r.Seq >= 3 }); r.Ledger != "first" || len(c.Sealed(0)) != 1 {
 		t.Fatalf("it now has ledger %q and segments %v", r.Ledger, c.Sealed(0))
 	}
-	ledger.order(0, api.StoreOrders{Delete: []segment.ID{id}})
-	if ledger.await(t, 0, "it deletes", func(r api.StoreSync) bool { return len(r.Deleted) == 1 }); len(c.Sealed(0)) != 0 {
+	ledger.order(0, nodeapi.StoreOrders{Delete: []segment.ID{id}})
+	if ledger.await(t, 0, "it deletes", func(r nodeapi.StoreSync) bool { return len(r.Deleted) == 1 }); len(c.Sealed(0)) != 0 {
 		t.Errorf("it still has %v", c.Sealed(0))
 	}
 }
@@ -241,11 +242,11 @@ func TestRoundWaitsForAnOpenSegment(t *testing.T) {
 	c := storetest.Start(t, 2, ledger.join)
 	w := c.Client().NewWriter(time.Hour)
 	write(t, w, 0, 3)
-	ledger.order(0, api.StoreOrders{Round: 1})
+	ledger.order(0, nodeapi.StoreOrders{Round: 1})
 	eventually(t, "the store has had the order for a while", func() bool { return len(ledger.since(0)) >= 3 })
 	early := ledger.last(0)
 	w.Close()
-	if r := ledger.await(t, 0, "the round ends", func(r api.StoreSync) bool { return r.Offered == 1 }); early.Offered != 0 || !offers(r) {
+	if r := ledger.await(t, 0, "the round ends", func(r nodeapi.StoreSync) bool { return r.Offered == 1 }); early.Offered != 0 || !offers(r) {
 		t.Errorf("said %+v, then %+v", early, r)
 	}
 }
@@ -267,7 +268,7 @@ func TestOnlyACopyThatUnblocksClaimsPassesTheBuffersLimit(t *testing.T) {
 	ledger.order(2, copyOrder(id, c.Nodes[:2]...))
 	ledger.await(t, 2, "the copy finds no room", failure)
 	eventually(t, "the failure is answered", func() bool { return !failure(ledger.last(2)) })
-	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], Unblocks: true}}})
+	ledger.order(2, nodeapi.StoreOrders{Copy: []model.CopyOrder{{Segment: id, From: c.Nodes[:2], Unblocks: true}}})
 	if room := ledger.await(t, 2, "the copy is offered", offers).Room; room.UsedBytes <= room.BufferBytes || !room.Full {
 		t.Errorf("the room is %+v", room)
 	}
@@ -295,8 +296,8 @@ func TestARetiredStoreBeginsNoSegment(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ledger.order(0, api.StoreOrders{Retired: true})
-	ledger.await(t, 0, "it refuses writes", func(r api.StoreSync) bool { return r.Refusing })
+	ledger.order(0, nodeapi.StoreOrders{Retired: true})
+	ledger.await(t, 0, "it refuses writes", func(r nodeapi.StoreSync) bool { return r.Refusing })
 	if _, err := early.Stream.Write(segment.AppendParcel(nil, segmenttest.Parcel(0, 0, 0))); err != nil {
 		t.Fatal(err)
 	}
@@ -337,7 +338,7 @@ func TestASegmentWhoseFilesHaveAllVanishedIsUnmendable(t *testing.T) {
 
 func TestAStoreStripsAnArchiveThatOnlyOthersHold(t *testing.T) {
 	c, ledger, id, _ := twoCopies(t, segment.Archive)
-	ledger.order(2, api.StoreOrders{Copy: []api.CopyOrder{{Segment: id, From: c.Nodes[:2], StripAs: 43}}})
+	ledger.order(2, nodeapi.StoreOrders{Copy: []model.CopyOrder{{Segment: id, From: c.Nodes[:2], StripAs: 43}}})
 	if made := ledger.await(t, 2, "an offer", offers).Offers[0].Segment; made.Name != 43 || made.Bytes >= id.Bytes {
 		t.Errorf("%v became %v", id, made)
 	}

@@ -10,7 +10,8 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/util/disk"
@@ -27,7 +28,7 @@ func (s *Store) copyOrdered(ctx context.Context) error {
 			break
 		}
 		if err := s.obtain(ctx, order); err != nil {
-			failure := &api.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)}
+			failure := &nodeapi.CopyFailure{Segment: order.Segment, Unmendable: errors.Is(err, errUnmendable)}
 			if found, ok := errors.AsType[salvageable](err); ok {
 				failure.Salvage = found.Salvage
 			}
@@ -42,15 +43,15 @@ func (s *Store) copyOrdered(ctx context.Context) error {
 var errUnmendable = errors.New("no intact copy can be put together")
 
 // salvageable is the error for an unmendable segment of which most can be read.
-type salvageable struct{ *api.Salvage }
+type salvageable struct{ *nodeapi.Salvage }
 
 func (salvageable) Error() string { return "its other events can be read" }
 
 // survey adds to the error for an unmendable segment what can be salvaged of it. If a copy does not answer, it returns
 // that error instead, so that the segment is not written off for it.
 func survey(r *segment.Reader, unmendable error) error {
-	spoiled, err := r.Spoiled(api.MaxSpoiled)
-	var parts []api.Part
+	spoiled, err := r.Spoiled(nodeapi.MaxSpoiled)
+	var parts []model.Part
 	if err == nil {
 		parts, err = segfiles.Parts(r)
 	}
@@ -61,10 +62,10 @@ func survey(r *segment.Reader, unmendable error) error {
 	}
 	if r.ID.Kind != segment.Buffer {
 		for _, fill := range slices.Sorted(maps.Keys(spoiled)) {
-			parts = append(parts, api.Part{Fill: fill, IDs: spoiled[fill]})
+			parts = append(parts, model.Part{Fill: fill, IDs: spoiled[fill]})
 		}
 	}
-	found := salvageable{&api.Salvage{}}
+	found := salvageable{&nodeapi.Salvage{}}
 	for _, p := range parts {
 		if p.IDs = p.IDs.Intersect(spoiled[p.Fill]); len(p.IDs) > 0 {
 			found.Spoiled = append(found.Spoiled, p)
@@ -74,7 +75,7 @@ func survey(r *segment.Reader, unmendable error) error {
 }
 
 // obtain makes sure that the store has an intact copy of a segment, which the sync state then offers.
-func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
+func (s *Store) obtain(ctx context.Context, order model.CopyOrder) error {
 	if order.StripAs != 0 {
 		return s.strip(ctx, order)
 	}
@@ -100,7 +101,7 @@ func (s *Store) obtain(ctx context.Context, order api.CopyOrder) error {
 }
 
 // readPeers calls use with a reader of the copies that an order names.
-func (s *Store) readPeers(ctx context.Context, order api.CopyOrder, use func(*segment.Reader) error) error {
+func (s *Store) readPeers(ctx context.Context, order model.CopyOrder, use func(*segment.Reader) error) error {
 	s.Peers.Know(order.From)
 	names := make([]string, len(order.From))
 	for i, n := range order.From {

@@ -17,7 +17,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/syncstate"
@@ -55,7 +55,7 @@ func Run(ctx context.Context, env node.Env) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	beating.Go(func() {
-		env.Heartbeats(ctx, s.Ready, nil, func(beat *api.Heartbeat) {
+		env.Heartbeats(ctx, s.Ready, nil, func(beat *nodeapi.Heartbeat) {
 			if beat.Ledger = s.ledger(); s.unvetted() && env.Remounted() {
 				stop(errRemounted)
 			}
@@ -72,7 +72,7 @@ var errRemounted = errors.New("a disk has been mounted over the store's empty fo
 
 // Ledger is the part of control that a store talks to.
 type Ledger interface {
-	StoreSync(context.Context, api.StoreSync) (api.StoreOrders, error)
+	StoreSync(context.Context, nodeapi.StoreSync) (nodeapi.StoreOrders, error)
 }
 
 // Config is what a Store needs.
@@ -80,7 +80,7 @@ type Config struct {
 	Node        site.Node
 	Boot        uint64
 	FS          disk.FS
-	Mount       api.Mount
+	Mount       nodeapi.Mount
 	BufferBytes int64
 	RepairShare float64 // of the buffer, which the disk must hold beside it
 	// StoresOnDisk, if set, counts the stores that share the disk's free room.
@@ -113,7 +113,7 @@ type Store struct {
 	// These are used only by the goroutine that calls the ledger.
 	mirror      *mirror.Replica
 	mirrorFiles *mirrorFiles
-	manifests   []api.Manifest // read for the next call
+	manifests   []nodeapi.Manifest // read for the next call
 }
 
 // Open takes stock of the store's disk.

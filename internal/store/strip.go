@@ -5,13 +5,13 @@ import (
 	"errors"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 // strip writes a new archive with the verdicts of another, and none of its events. It reads the old one from its own
 // disk if it can.
-func (s *Store) strip(ctx context.Context, order api.CopyOrder) error {
+func (s *Store) strip(ctx context.Context, order model.CopyOrder) error {
 	var stream []byte
 	read := func(r *segment.Reader) error {
 		whole, err := r.WithoutEvents()

@@ -9,7 +9,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/storetest"
@@ -19,17 +20,17 @@ import (
 // vettingLedger answers only while it is up, and only a store that says where its disk is.
 type vettingLedger struct{ up atomic.Bool }
 
-func (l *vettingLedger) StoreSync(_ context.Context, sync api.StoreSync) (api.StoreOrders, error) {
+func (l *vettingLedger) StoreSync(_ context.Context, sync nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	if !l.up.Load() || sync.Mount.Point == "" {
-		return api.StoreOrders{}, api.ErrUnavailable
+		return nodeapi.StoreOrders{}, rpc.ErrUnavailable
 	}
-	return api.StoreOrders{Ledger: "ours"}, nil
+	return nodeapi.StoreOrders{Ledger: "ours"}, nil
 }
 
 func TestAnEmptyFolderTakesNoWriteUntilTheLedgerHasAcceptedIt(t *testing.T) {
 	ledger := new(vettingLedger)
 	c := storetest.Start(t, 2, memoryDisks(new([]*disktest.Memory)), func(c *store.Config) {
-		if c.Ledger, c.Mount = ledger, (api.Mount{Folder: "/var/store", Point: "/var/store"}); c.Node.Index == 0 {
+		if c.Ledger, c.Mount = ledger, (nodeapi.Mount{Folder: "/var/store", Point: "/var/store"}); c.Node.Index == 0 {
 			c.Mount.Point = "/"
 		}
 	})

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient/placement"
 	"valmont.example/kestrel/internal/util/pace"
@@ -120,7 +120,7 @@ func (w *Writer) WroteTo() (stores []int) {
 	defer w.mu.Unlock()
 	now := w.client.config.Clock.Now().Sub(w.start)
 	for store, at := range w.wroteTo {
-		if now-at < api.SilentAfter/2 {
+		if now-at < model.SilentAfter/2 {
 			stores = append(stores, store)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
@@ -19,7 +19,7 @@ import (
 // hold, and then waits for those offers to get their second copies.
 type sweep struct {
 	// from is when the sweep begins, or zero if there is no sweep. The delay lets a parcel whose first copy was on the
-	// lost store reach its second store. One that comes later still is refused there (api.StoreOrders.Fence).
+	// lost store reach its second store. One that comes later still is refused there (nodeapi.StoreOrders.Fence).
 	from    time.Time
 	asked   uint64 // serial at which the stores were asked to offer all
 	offered uint64 // serial at which they had finished doing so
@@ -96,7 +96,7 @@ const unheardFor = 15 * time.Second
 
 // unheard reports whether a store is silent and yet takes parcels, of which the ledger learns only from their other copies.
 func (ac *allClear) unheard(st *store) bool {
-	return !st.live && st.Standing != api.Absent && st.writtenAt.After(st.silentAt) && ac.now.Sub(st.writtenAt) < unheardFor
+	return !st.live && st.Standing != model.Absent && st.writtenAt.After(st.silentAt) && ac.now.Sub(st.writtenAt) < unheardFor
 }
 
 // noteWrites takes a farm node's word on the stores that it writes to. No sweep settles one that is silent, since
@@ -120,7 +120,7 @@ func (ac *allClear) noteWrites(stores []int) {
 func (ac *allClear) presumeWrites() {
 	var silent []int
 	for _, st := range ac.members.stores {
-		if !st.live && st.Standing != api.Absent && !st.Emptied && !ac.members.unused(st) {
+		if !st.live && st.Standing != model.Absent && !st.Emptied && !ac.members.unused(st) {
 			silent = append(silent, st.Node.Index)
 		}
 	}
@@ -135,7 +135,7 @@ func (ac *allClear) sweepAwaits() (awaited []*store) {
 	unswept := slices.DeleteFunc(slices.Clone(ac.members.stores), func(st *store) bool { return !slices.Contains(ac.head.Unswept, st.Node.Index) })
 	for _, st := range unswept {
 		elsewhere := func(o *store) bool { return o.Node.Rack != st.Node.Rack }
-		if !st.offers() && st.Standing != api.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) {
+		if !st.offers() && st.Standing != model.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) {
 			awaited = append(awaited, st)
 		}
 	}
@@ -204,7 +204,7 @@ func (ac *allClear) noteEmptied() {
 		if ac.commits.established() {
 			ac.noteKeeper(st)
 		}
-		if st.Standing != api.Retired || st.Emptied || st.segments() > 0 {
+		if st.Standing != model.Retired || st.Emptied || st.segments() > 0 {
 			continue
 		}
 		needless := ac.fills.allClaimed() && !st.Keeps && (len(ac.segments.gone) == 0 || ac.members.unused(st))
@@ -218,8 +218,8 @@ func (ac *allClear) noteEmptied() {
 }
 
 // storage counts the segments by their health, for the status.
-func (ac *allClear) storage() api.Storage {
-	s := api.Storage{
+func (ac *allClear) storage() model.Storage {
+	s := model.Storage{
 		Segments: len(ac.segments.byID) - len(ac.segments.offers), Gone: len(ac.segments.gone), Chores: ac.repairQueue.count[surplus],
 		Unreachable: ac.repairQueue.count[unreachable], ScrubAsked: ac.head.Scrub, Scrubbed: ac.head.Scrub,
 	}

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 var (
-	errUnmirrored  = api.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
-	errUnconfirmed = api.ErrNotReady.With("the command cannot be confirmed while stores in two racks do not answer; " +
+	errUnmirrored  = rpc.ErrNotReady.With("the newest records are not on stores in two racks yet; `kestrel status` names the stores that do not answer")
+	errUnconfirmed = rpc.ErrNotReady.With("the command cannot be confirmed while stores in two racks do not answer; " +
 		"`kestrel status` names them").InDoubt()
 )
 
@@ -87,7 +87,7 @@ func (an *answers) staleError() error {
 	if an.commits.Stale == "" {
 		return nil
 	}
-	return api.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
+	return rpc.ErrConflict.With("control's ledger is older than the stores (%s); run `kestrel recover`", an.commits.Stale)
 }
 
 // Unchecked says why the ledger cannot tell whether it is current, and what the operator should do. Both are empty if
@@ -107,7 +107,7 @@ func (an *answers) Unchecked() (reason, action string) {
 
 func (an *answers) uncheckedError() error {
 	if reason, action := an.Unchecked(); reason != "" {
-		return api.ErrNotReady.With("%s. %s", reason, action)
+		return rpc.ErrNotReady.With("%s. %s", reason, action)
 	}
 	return nil
 }
@@ -186,9 +186,9 @@ func (an *answers) findRun(number ids.Run) (*run, error) {
 		return r, nil
 	}
 	if an.requireCurrent(); len(an.fills.runs) == 0 {
-		return nil, api.ErrNotFound.With("there has been no run yet")
+		return nil, rpc.ErrNotFound.With("there has been no run yet")
 	}
-	return nil, api.ErrNotFound.With("there is no run %d; the newest is %d", number, len(an.fills.runs))
+	return nil, rpc.ErrNotFound.With("there is no run %d; the newest is %d", number, len(an.fills.runs))
 }
 
 // findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of
@@ -200,5 +200,5 @@ func (an *answers) findFill(number ids.Fill) (*fill, error) {
 		return f, nil
 	}
 	an.requireCurrent()
-	return nil, api.ErrNotFound.With("no fill began with run %d", number)
+	return nil, rpc.ErrNotFound.With("no fill began with run %d", number)
 }

@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 
 // front is the dispatcher's last report of the beam's position in a fill. It is not stored.
 type front struct {
-	api.Front
+	model.Front
 	heard time.Time
 	// perBeamSecond is the highest rate of the last peakMemory, measured at beam time peakNs. The peak is used because
 	// the beam may recover from a dip at any moment. It is measured in beam time, between the report in since and a
@@ -37,11 +37,11 @@ type front struct {
 	peakNs        int64
 	measured      bool
 	leapt         bool // the last measurement was left out as a jump. A second one like it is believed.
-	since         api.Front
-	clock         api.HeardClock
+	since         model.Front
+	clock         model.HeardClock
 }
 
-func (f *front) advance(to api.Front, now time.Time) {
+func (f *front) advance(to model.Front, now time.Time) {
 	f.Front, f.heard = to, now
 	switch span := time.Duration(to.BeamNs - f.since.BeamNs); {
 	case f.since.BeamNs == 0 || to.NextID < f.since.NextID:

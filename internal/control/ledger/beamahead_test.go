@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func TestAMaskDoesNotWaitForTheBeamOfAFillThatIsStopping(t *testing.T) {
@@ -31,7 +32,7 @@ func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing
 		for range 5 {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
-			_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
+			_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
 			r.must(err)
 		}
 		if !f.start.Equal(start) {
@@ -63,13 +64,13 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 			}
 			start := r.fills.get(1).start
 			for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
-				_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
+				_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
 				r.must(err)
 			}
 			for range 6 { // two dispatchers take turns, and each report takes 4 s
 				r.pass(2 * time.Second)
 				clock := int64(r.clock.Sub(start) - 4*time.Second)
-				_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
+				_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
 				r.must(err)
 			}
 			if off := r.fills.get(1).start.Sub(start); off != 0 {
@@ -97,7 +98,7 @@ func TestAJumpOfTheCounterDoesNotPutOffAMask(t *testing.T) {
 	for _, events := range []uint64{1000, 1000, 1 << 24, 1000} {
 		r.pass(time.Second)
 		nextID += events
-		r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime()), NextID: nextID}})
+		r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime()), NextID: nextID}})
 	}
 	if ahead := r.mask(1, true).FromID - nextID; ahead > 1000 {
 		t.Errorf("the mask is %d events ahead of the beam", ahead)
@@ -117,7 +118,7 @@ func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
 		for ; r.AwaitClock(r.clock) != nil; reports++ {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
-			r.report(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
+			r.report(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
 		}
 		if !f.start.Equal(start) || reports > 5 || step == 0 && reports > 1 {
 			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.start))

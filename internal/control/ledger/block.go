@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // blockKey names a block by its fill's number and its own.
@@ -26,14 +26,14 @@ func (k blockKey) compare(o blockKey) int {
 
 // block is the stored record of a block whose range of IDs is known.
 type block struct {
-	api.BlockCut
+	model.BlockCut
 	Closed  time.Time     `json:"closed,omitzero"`
 	Counts  parcel.Counts `json:"counts,omitzero"`
-	Shares  []api.Share   `json:"shares,omitempty"`
+	Shares  []model.Share `json:"shares,omitempty"`
 	Archive *segment.ID   `json:"archive,omitempty"`
 	Gone    packedSet     `json:"gone,omitzero"`
 	Dead    packedSet     `json:"provisional_dead,omitzero"` // the IDs in Gone that are dead time; they survive a reopening
-	Freed   *api.Freed    `json:"freed,omitempty"`
+	Freed   *model.Freed  `json:"freed,omitempty"`
 }
 
 func (b *block) closed() bool { return !b.Closed.IsZero() }
@@ -46,8 +46,8 @@ func (b *block) decided() ids.Set { return b.Gone.Missing(b.Range()) }
 
 // closedSum adds up closed blocks.
 type closedSum struct {
-	Totals     api.Totals `json:"totals"`
-	LastClosed time.Time  `json:"last_closed"`
+	Totals     model.Totals `json:"totals"`
+	LastClosed time.Time    `json:"last_closed"`
 }
 
 func (sum *closedSum) noteClosed(at time.Time) {
@@ -66,7 +66,7 @@ type work struct {
 // sources lists the block's readable segments that wanted accepts. A reopened block's old archive may repeat verdicts
 // of results that were kept for other blocks. Such IDs are marked as lost in the later source, so that each counts
 // once.
-func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sources []api.Source) {
+func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sources []model.Source) {
 	reopened := slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind == segment.Archive })
 	var given ids.Set
 	for _, s := range w.segments {

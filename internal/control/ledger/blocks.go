@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // blocks opens, closes and reopens blocks, and keeps each run's totals.
@@ -24,7 +24,7 @@ type blocks struct {
 	deletions *deletions
 }
 
-func (bl *blocks) add(f *fill, cut api.BlockCut) {
+func (bl *blocks) add(f *fill, cut model.BlockCut) {
 	b := &block{BlockCut: cut}
 	f.blocks[cut.Block] = b
 	f.include(ids.One(cut.Block), cut.Range())
@@ -194,7 +194,7 @@ func (bl *blocks) addClosed(sum *closedSum, b *block) {
 		sum.Totals.DeadTime += b.Range().Len()
 		return
 	}
-	for _, share := range (api.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
+	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
 		sum.Totals.Add(share.Counts, bl.menus.get(share.Menu).Streams)
 	}
 }

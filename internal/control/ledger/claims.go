@@ -11,22 +11,23 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // offer is a store's request that a buffer segment should win the IDs on which it has verdicts.
 type offer struct {
-	sent        []api.Part // with the block numbers in the segment's sheets
-	parts       []api.Part // with the ledger's block numbers, which differ in a late run
+	sent        []model.Part // with the block numbers in the segment's sheets
+	parts       []model.Part // with the ledger's block numbers, which differ in a late run
 	since       time.Time
-	provisional bool       // some part has provisional verdicts
-	broughtBack bool       // a store that had been written off returned with it
-	inherited   bool       // a store had it when it started; see olddisks.go
-	begunIn     uint32     // if it is inherited: the epoch in which it was written
-	deadIn      uint32     // if it has dead time in a shaken block: the epoch in which that is to count
-	asked       uint64     // the serial at which that epoch began
-	deferred    []api.Part // see deferred.go
-	firstFill   ids.Fill   // the oldest fill among its parts; set only if it is provisional
+	provisional bool         // some part has provisional verdicts
+	broughtBack bool         // a store that had been written off returned with it
+	inherited   bool         // a store had it when it started; see olddisks.go
+	begunIn     uint32       // if it is inherited: the epoch in which it was written
+	deadIn      uint32       // if it has dead time in a shaken block: the epoch in which that is to count
+	asked       uint64       // the serial at which that epoch began
+	deferred    []model.Part // see deferred.go
+	firstFill   ids.Fill     // the oldest fill among its parts; set only if it is provisional
 }
 
 // byBlock groups IDs by the block that they are in.
@@ -72,7 +73,7 @@ type claims struct {
 
 // undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
 // out, unless the offer may have returned from lost disks.
-func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
+func (cl *claims) undecided(o *offer, p model.Part) ids.Set {
 	f := cl.fills.get(p.Fill)
 	free := p.IDs.Minus(f.claimed)
 	switch b := f.blocks[p.Block]; {
@@ -88,7 +89,7 @@ func (cl *claims) undecided(o *offer, p api.Part) ids.Set {
 // winnable is the IDs that a part could still win. A block that closed with a verdict for every ID accepts no more,
 // because all stores had offered their results by then. The exception is when an operator wrote off a store that the
 // block was waiting for.
-func (cl *claims) winnable(o *offer, p api.Part) ids.Set {
+func (cl *claims) winnable(o *offer, p model.Part) ids.Set {
 	f, free := cl.fills.get(p.Fill), cl.undecided(o, p)
 	switch {
 	case len(free) == 0 || f.takes(p.Block) || p.Block >= f.count():
@@ -101,12 +102,12 @@ func (cl *claims) winnable(o *offer, p api.Part) ids.Set {
 }
 
 func (cl *claims) canWin(o *offer) bool {
-	return slices.ContainsFunc(o.parts, func(p api.Part) bool { return len(cl.winnable(o, p)) > 0 })
+	return slices.ContainsFunc(o.parts, func(p model.Part) bool { return len(cl.winnable(o, p)) > 0 })
 }
 
 // canClaim reports whether every block in which an offer could win IDs is unfiled. It queues a filed one to be unfiled.
 func (cl *claims) canClaim(s *seg) bool {
-	return !slices.ContainsFunc(s.offer.parts, func(p api.Part) bool {
+	return !slices.ContainsFunc(s.offer.parts, func(p model.Part) bool {
 		return cl.fills.get(p.Fill).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Fill, p.Block))
 	})
 }
@@ -114,7 +115,7 @@ func (cl *claims) canClaim(s *seg) bool {
 // pendingIn reports whether a readable offer could still win IDs in a fill that has ended, or in a block that was given up.
 func (cl *claims) pendingIn(f *fill) bool {
 	for s := range cl.segments.offers {
-		canStillWin := func(p api.Part) bool {
+		canStillWin := func(p model.Part) bool {
 			return p.Fill == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
 		}
 		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
@@ -126,16 +127,16 @@ func (cl *claims) pendingIn(f *fill) bool {
 
 // openOffer enters a buffer segment that the ledger has not seen before. If the segment names an unknown fill, it
 // returns nil and the segment is left on its store.
-func (cl *claims) openOffer(o api.Offer) *seg {
-	if slices.ContainsFunc(o.Parts, func(p api.Part) bool { return cl.fills.get(p.Fill) == nil }) {
+func (cl *claims) openOffer(o nodeapi.Offer) *seg {
+	if slices.ContainsFunc(o.Parts, func(p model.Part) bool { return cl.fills.get(p.Fill) == nil }) {
 		return nil
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now}}
 	s.offer.broughtBack = slices.ContainsFunc(cl.members.stores, func(st *store) bool { return slices.Contains(st.BroughtBack, s.id) })
-	if slices.ContainsFunc(o.Parts, api.Part.Provisional) {
+	if slices.ContainsFunc(o.Parts, model.Part.Provisional) {
 		s.offer.provisional, cl.lastProvisional = true, s.Order
 		cl.rounds.askAfter(s.Order)
-		s.offer.firstFill = slices.MinFunc(o.Parts, func(a, b api.Part) int { return cmp.Compare(a.Fill, b.Fill) }).Fill
+		s.offer.firstFill = slices.MinFunc(o.Parts, func(a, b model.Part) int { return cmp.Compare(a.Fill, b.Fill) }).Fill
 	}
 	cl.segments.addOffer(s)
 	return s
@@ -252,11 +253,11 @@ func (cl *claims) makeWay(won byBlock) {
 // not wait for this store, or if the block was freed without them.
 func (cl *claims) dismiss(s *seg, o *offer) {
 	holders := s.holders()
-	needed := func(p api.Part) bool {
+	needed := func(p model.Part) bool {
 		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Fill, p.Block))
 	}
-	forGood := func(p api.Part) bool { return cl.hidden(o, p) || cl.forestalled(o, p, holders) }
-	stillNeeded := func(p api.Part) bool { // a winner that has come back may be on one rack only
+	forGood := func(p model.Part) bool { return cl.hidden(o, p) || cl.forestalled(o, p, holders) }
+	stillNeeded := func(p model.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
 	}
 	inQuestion := func() bool {
@@ -278,7 +279,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 }
 
 // forestalled reports whether a part has lost to a verdict that did not wait for its stores, or its block was freed without it.
-func (cl *claims) forestalled(o *offer, p api.Part, holders []*store) bool {
+func (cl *claims) forestalled(o *offer, p model.Part, holders []*store) bool {
 	f := cl.fills.get(p.Fill)
 	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Fill })
 	tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
@@ -287,7 +288,7 @@ func (cl *claims) forestalled(o *offer, p api.Part, holders []*store) bool {
 }
 
 // resultAtRisk reports whether a result or archive that may have replaced a part is not known to be on two racks.
-func (cl *claims) resultAtRisk(p api.Part) bool {
+func (cl *claims) resultAtRisk(p model.Part) bool {
 	if p.Grade == parcel.ProvisionalDead {
 		return false
 	}

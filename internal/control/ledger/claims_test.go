@@ -8,7 +8,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 func TestFirstClaimWinsAndLaterOnesWinOnlyTheRest(t *testing.T) {
@@ -25,7 +27,7 @@ func TestFirstClaimWinsAndLaterOnesWinOnlyTheRest(t *testing.T) {
 		t.Fatalf("the later segment lost %v, want [40,60)", lost)
 	}
 	r.drain(0, 1)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 	r.wantOnlyArchives()
 }
 
@@ -122,17 +124,17 @@ func TestProvisionalVerdictsWinWhileMoreKeepComing(t *testing.T) {
 
 func TestAnotherLedgersStoreIsRefused(t *testing.T) {
 	r := newRig(t, 2)
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Ledger: "other"}, r.clock)
-	if !errors.Is(err, api.ErrConflict) {
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Ledger: "other"}, r.clock)
+	if !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("got %v, want a conflict", err)
 	}
 }
 
 func TestUnsortedIDsAreRefused(t *testing.T) {
 	r := newRig(t, 2)
-	parts := []api.Part{{Fill: 1, IDs: ids.Set{{First: 5, End: 9}, {First: 0, End: 7}}}}
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Offers: []api.Offer{{Parts: parts}}}, r.clock)
-	if !errors.Is(err, api.ErrInvalid) {
+	parts := []model.Part{{Fill: 1, IDs: ids.Set{{First: 5, End: 9}, {First: 0, End: 7}}}}
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Offers: []nodeapi.Offer{{Parts: parts}}}, r.clock)
+	if !errors.Is(err, rpc.ErrInvalid) {
 		t.Fatalf("got %v, want invalid", err)
 	}
 }
@@ -152,5 +154,5 @@ func TestAFullBufferDoesNotKeepALoneCopyFromItsClaim(t *testing.T) {
 		t.Fatalf("the provisional segment lost %v, want [0,50)", lost)
 	}
 	r.drain(0, 1)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // commandsKept is far more commands than operators give while one of them is being repeated.
@@ -46,17 +48,17 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 }
 
 // StopOnce is StopRun under Once. Only the run's number is remembered, since its beam profile can be large.
-func (l *Ledger) StopOnce(token, who string, number ids.Run, now time.Time) (api.Run, error) {
+func (l *Ledger) StopOnce(token, who string, number ids.Run, now time.Time) (model.Run, error) {
 	stopped, err := Once(l, token, func() (ids.Run, error) {
 		run, err := l.StopRun(who, number, now)
 		return run.Number, err
 	})
 	if err != nil {
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	r, err := l.answers.findRun(stopped)
 	if err != nil {
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	return r.describe(), nil
 }
@@ -64,12 +66,12 @@ func (l *Ledger) StopOnce(token, who string, number ids.Run, now time.Time) (api
 var errStillFreeing = errors.New("the blocks still take up room")
 
 // FreeOnce is Free, which counts as obeyed once no block waits. A repeat must not undo a later move of the blocks.
-func (l *Ledger) FreeOnce(token, who string, request api.Free, now time.Time) (waiting int, err error) {
-	_, err = Once(l, token, func() (_ api.None, err error) {
+func (l *Ledger) FreeOnce(token, who string, request userapi.Free, now time.Time) (waiting int, err error) {
+	_, err = Once(l, token, func() (_ rpc.None, err error) {
 		if waiting, err = l.Free(who, request, now); waiting > 0 {
 			err = errStillFreeing
 		}
-		return api.None{}, err
+		return rpc.None{}, err
 	})
 	if errors.Is(err, errStillFreeing) {
 		err = nil

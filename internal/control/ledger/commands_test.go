@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 	r := newRig(t, 2)
-	stop := func() api.Run {
+	stop := func() model.Run {
 		run, err := r.StopOnce("token", "op", 0, r.clock)
 		r.must(err)
 		return run
@@ -43,35 +44,35 @@ func TestAStaleLedgerRecordsNoStopAndTellsNoHistory(t *testing.T) {
 	r.elect()
 	r.pass(time.Second)
 	before := r.HistoryLen()
-	if _, err := r.StopRun("op", 0, r.clock); !errors.Is(err, api.ErrConflict) || r.HistoryLen() != before {
+	if _, err := r.StopRun("op", 0, r.clock); !errors.Is(err, rpc.ErrConflict) || r.HistoryLen() != before {
 		t.Errorf("the stop gave %v, and the history has %+v", err, r.History(before))
 	}
-	if _, refusal := r.answer(func() { r.SafeHistory(0) }); !errors.Is(refusal, api.ErrConflict) {
+	if _, refusal := r.answer(func() { r.SafeHistory(0) }); !errors.Is(refusal, rpc.ErrConflict) {
 		t.Errorf("asking for the history gave %v", refusal)
 	}
 }
 
 func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
 	r := newRig(t, 2)
-	r.PutMenu("op", api.Menu{Version: "v2", Name: "second", Text: []byte("name: second")}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "v2", Name: "second", Text: []byte("name: second")}, r.clock)
 	r.pass(time.Second)
 	acts := 0
 	switchTo := func(version string) error {
 		_, refusal := r.Answer(r.clock, func() {
-			_, _ = Once(r.Ledger, version, func() (api.None, error) { // like a handler that leaves its refusal to Answer
+			_, _ = Once(r.Ledger, version, func() (rpc.None, error) { // like a handler that leaves its refusal to Answer
 				acts++
 				_, _ = r.SwitchMenu("op", version, r.clock)
-				return api.None{}, nil
+				return rpc.None{}, nil
 			})
 		})
 		return refusal
 	}
 	r.must(switchTo("v2"))
 	r.silence(1, 2, 4, 5)
-	if err := switchTo("v2"); !errors.Is(err, api.ErrNotReady) || acts != 1 {
+	if err := switchTo("v2"); !errors.Is(err, rpc.ErrNotReady) || acts != 1 {
 		t.Fatalf("with one rack, the repeat gave %v after %d acts", err, acts)
 	}
-	if err := switchTo("v1"); !errors.Is(err, api.ErrNotReady) {
+	if err := switchTo("v1"); !errors.Is(err, rpc.ErrNotReady) {
 		t.Fatalf("with one rack, a new switch gave %v", err)
 	}
 	for _, d := range r.disks {

@@ -5,17 +5,17 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // The mask was due at ID 150, and a second dispatcher has reported that it began at 280.
 func TestAMaskThatTheFirstDispatcherBeganInTimeIsRecordedSo(t *testing.T) {
 	both := parcel.SetOf(3, 7)
-	for name, before := range map[string][]api.MaskChange{"the first": nil, "a wider one": {{Boards: parcel.SetOf(3)}}} {
+	for name, before := range map[string][]model.MaskChange{"the first": nil, "a wider one": {{Boards: parcel.SetOf(3)}}} {
 		r := newRig(t, 1)
 		r.cut(3, false)
 		f := r.fills.get(1)
-		f.Schedule.Masks = append(before, api.MaskChange{FromID: 150, BeganID: 280, Boards: both})
+		f.Schedule.Masks = append(before, model.MaskChange{FromID: 150, BeganID: 280, Boards: both})
 		r.schedules.noteJudged(f, 1, parcel.Setting{Masked: both}, ids.Of(ids.Range{First: 150, End: 200}))
 		if masks := f.Schedule.Masks; masks[len(before)].Begins() != 150 {
 			t.Errorf("%s: the masks are %+v", name, masks)
@@ -29,7 +29,7 @@ func TestALateUnmaskIsToldFromAMaskThatReachedBack(t *testing.T) {
 	for grade, want := range map[parcel.Grade]uint64{parcel.Firm: 160, parcel.ProvisionalMasked: 120, parcel.ProvisionalIncomplete: 120} {
 		r := newRig(t, 1)
 		r.cut(3, false)
-		r.fills.get(1).Schedule.Masks = []api.MaskChange{{Boards: seven}, {FromID: 120}, {FromID: 250, Boards: seven}}
+		r.fills.get(1).Schedule.Masks = []model.MaskChange{{Boards: seven}, {FromID: 120}, {FromID: 250, Boards: seven}}
 		r.fills.save(r.fills.get(1))
 		r.park(graded(grade, span(100, 160)), 0, 1)
 		r.drain(0, 1)

@@ -11,10 +11,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
-func blockOf(p api.Part) blockKey { return keyOf(p.Fill, p.Block) }
+func blockOf(p model.Part) blockKey { return keyOf(p.Fill, p.Block) }
 
 // idle reports whether a buffer segment is on record only for its deferred verdicts. Its Lost then has all its IDs.
 func (s *seg) idle() bool { return len(s.Deferred) > 0 && s.WonSum == 0 }
@@ -31,7 +31,7 @@ func (r *segRecord) makeIdle() {
 // defers reports whether a block has deferred verdicts that can be read.
 func (sg *segments) defers(k blockKey) bool {
 	for s := range sg.deferring {
-		if !s.Gone && slices.ContainsFunc(s.Deferred, func(p api.Part) bool { return blockOf(p) == k }) {
+		if !s.Gone && slices.ContainsFunc(s.Deferred, func(p model.Part) bool { return blockOf(p) == k }) {
 			return true
 		}
 	}
@@ -58,7 +58,7 @@ func (cl *claims) deferInDoubt(o *offer) {
 }
 
 // unclaimed is the rest of some parts, without the IDs that have been won.
-func (cl *claims) unclaimed(parts []api.Part) (rest []api.Part) {
+func (cl *claims) unclaimed(parts []model.Part) (rest []model.Part) {
 	for _, p := range parts {
 		if p.IDs = p.IDs.Minus(cl.fills.get(p.Fill).claimed); len(p.IDs) > 0 {
 			rest = append(rest, p)
@@ -68,9 +68,9 @@ func (cl *claims) unclaimed(parts []api.Part) (rest []api.Part) {
 }
 
 // noteDeferred tells the operator of the blocks that get their first deferred verdicts.
-func (cl *claims) noteDeferred(parts []api.Part) {
+func (cl *claims) noteDeferred(parts []model.Part) {
 	for i, p := range parts {
-		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q api.Part) bool { return blockOf(q) == blockOf(p) }) {
+		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q model.Part) bool { return blockOf(q) == blockOf(p) }) {
 			run, block := cl.fills.get(p.Fill).place(p.Block)
 			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("run %d, block %d: events that lack boards are dead time while their whole results may return; "+
 				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", run, block))
@@ -126,7 +126,7 @@ func (cl *claims) contestedBlocks() map[blockKey]bool {
 }
 
 // resume gives an idle segment the IDs that it has won. It keeps the verdicts that are still deferred.
-func (cl *claims) resume(old *seg, deferred []api.Part, won byBlock) {
+func (cl *claims) resume(old *seg, deferred []model.Part, won byBlock) {
 	record := old.without(nil)
 	switch record.Deferred = deferred; {
 	case len(won) > 0:

@@ -8,7 +8,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 var lesserGrades = []parcel.Grade{parcel.ProvisionalMasked, parcel.ProvisionalIncomplete}
@@ -22,7 +25,7 @@ func (r *rig) judgedFrom() map[segment.ID]uint64 {
 			commit, _ := r.perform(task, 1, 3)
 			r.must(r.Commit(commit, r.clock))
 			for _, p := range commit.Parts {
-				if task.Kind == api.Judge {
+				if task.Kind == nodeapi.Judge {
 					judged[task.Inputs[0].Segment] += p.IDs.Len()
 				}
 			}
@@ -44,14 +47,14 @@ func TestDeferredVerdictsCountOnTheOperatorsWord(t *testing.T) {
 			if waiting := r.Status(r.clock).Backlog.Segments; waiting != 0 {
 				t.Errorf("%d segments count as waiting for stage two", waiting)
 			}
-			r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
-			if err := r.freeFirstBlock(); !errors.Is(err, api.ErrConflict) {
+			r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
+			if err := r.freeFirstBlock(); !errors.Is(err, rpc.ErrConflict) {
 				t.Fatalf("before they have counted, freeing gave %v", err)
 			}
 			if judged := r.judgedFrom(); judged[deferred] != 100 {
 				t.Errorf("stage two judges %v", judged)
 			}
-			r.wantStates(api.Complete, api.Damaged) // the second block's segment is still lost
+			r.wantStates(model.Complete, model.Damaged) // the second block's segment is still lost
 			r.wantOn(deferred)
 		})
 	}
@@ -73,7 +76,7 @@ func TestASegmentsWholeVerdictsDoNotWaitForItsDeferredOnes(t *testing.T) {
 		t.Errorf("once the stores are back, it judges %v", judged)
 	}
 	r.pass(time.Second)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 	r.wantOnlyArchives()
 }
 
@@ -84,6 +87,6 @@ func TestDeferredVerdictsAreDeletedOnceWholeOnesHaveWon(t *testing.T) {
 	r.disks[0].restart()
 	r.disks[2].restart()
 	r.judgedFrom()
-	r.wantStates(api.Complete, api.Damaged)
+	r.wantStates(model.Complete, model.Damaged)
 	r.wantOn(deferred)
 }

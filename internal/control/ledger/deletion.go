@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // proof says whether a segment may be deleted. When several answers are combined, the highest prevails.
@@ -128,7 +128,7 @@ func (dl *deletions) recordArchived(s *seg) (verdict proof) {
 }
 
 // offerArchived says the same of a segment that the ledger knows only from a store's description.
-func (dl *deletions) offerArchived(o api.Offer) (verdict proof) {
+func (dl *deletions) offerArchived(o nodeapi.Offer) (verdict proof) {
 	if o.Segment.Kind == segment.Manifest {
 		return dl.superseded(o.Segment)
 	}
@@ -172,7 +172,7 @@ func (dl *deletions) dropIfSpent(s *seg) {
 
 // takeOrphan handles an offered result, archive or manifest of which the ledger has no record. It reports whether the
 // store should keep the segment and stop offering it.
-func (dl *deletions) takeOrphan(st *store, o api.Offer) (kept bool) {
+func (dl *deletions) takeOrphan(st *store, o nodeapi.Offer) (kept bool) {
 	id := o.Segment
 	switch {
 	case dl.leases.byNumber[id.Name] != nil:

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestSteadyDeletionsAreAllCountedInOneEntryAnHour(t *testing.T) {
@@ -19,7 +19,7 @@ func TestSteadyDeletionsAreAllCountedInOneEntryAnHour(t *testing.T) {
 		r.Tick(r.clock)
 	}
 	r.elect()
-	entries := slices.DeleteFunc(slices.Clone(r.History(0)), func(c api.Change) bool { return c.Action != "segments deleted" })
+	entries := slices.DeleteFunc(slices.Clone(r.History(0)), func(c model.Change) bool { return c.Action != "segments deleted" })
 	if len(entries) != 2 || !strings.HasPrefix(entries[0].Detail, "60 left over") || !strings.HasPrefix(entries[1].Detail, "30 left over") {
 		t.Errorf("the history has %+v", entries)
 	}

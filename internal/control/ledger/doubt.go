@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // doubtMargin is added to the time of a loss, for the beam's position is only estimated.
@@ -70,12 +70,12 @@ func (ac *allClear) noteLoss(st *store) {
 	ac.advanceSweep() // one that has just finished settles the earlier losses
 	dispensable := ac.dispensable(st)
 	ac.noteRisk(st)
-	own := lack{Store: st.Node.Index, Until: ac.now.UTC(), Away: st.Standing == api.Absent}
+	own := lack{Store: st.Node.Index, Until: ac.now.UTC(), Away: st.Standing == model.Absent}
 	if own.Away && !st.silentAt.IsZero() {
 		own.Until = slices.MaxFunc([]time.Time{st.silentAt, st.writtenAt}, time.Time.Compare).UTC()
 	}
 	for _, other := range ac.members.stores {
-		if other != st && other.Standing != api.Absent && ac.dispensable(other) {
+		if other != st && other.Standing != model.Absent && ac.dispensable(other) {
 			own.Spared = append(own.Spared, other.Node.Index)
 		}
 	}
@@ -124,7 +124,7 @@ func (ac *allClear) castDoubt(f *fill, a, b lack) {
 func (ms *members) stillLacking(f *fill) bool {
 	return ms.racks(func(st *store) bool {
 		l, lacks := lackOf(f.Lacks, st)
-		return lacks && (!l.Away || st.Standing == api.Absent || st.offered == 0)
+		return lacks && (!l.Away || st.Standing == model.Absent || st.offered == 0)
 	}) >= 2
 }
 

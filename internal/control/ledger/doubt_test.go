@@ -10,7 +10,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,8 +21,8 @@ var losses = map[string]func(r *rig, store int) (back func()){
 	"written off": func(r *rig, store int) func() {
 		d := r.disks[store]
 		r.silence(store)
-		r.stand(d.node.Name(), api.Absent)
-		return func() { r.stand(d.node.Name(), api.Present); d.restart() }
+		r.stand(d.node.Name(), model.Absent)
+		return func() { r.stand(d.node.Name(), model.Present); d.restart() }
 	},
 	"not mounted": func(r *rig, store int) func() {
 		d := r.disks[store]
@@ -57,7 +59,7 @@ func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
 		for _, grade := range append(lesserGrades, parcel.ProvisionalDead) {
 			t.Run(fmt.Sprint(loss, ", grade ", grade), func(t *testing.T) {
 				r, back := inDoubt(t, loss, grade)
-				if b := r.blocks(1)[0]; b.State != api.Damaged || b.Counts.DeadTime != 100 {
+				if b := r.blocks(1)[0]; b.State != model.Damaged || b.Counts.DeadTime != 100 {
 					t.Fatalf("without the stores the block is %s, with %+v", b.State, b.Counts)
 				}
 				r.elect()
@@ -75,7 +77,7 @@ func TestAWholeResultThatReturnsBeatsWhateverCountedWithoutIt(t *testing.T) {
 				}
 				r.wantInHistory("block reopened", "block 0")
 				if dead > 0 && grade != parcel.ProvisionalDead {
-					r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+					r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 					if r.judgedFrom(); r.blocks(1)[0].Counts.Rejected != 100 {
 						t.Errorf("after the operator's word it has %+v", r.blocks(1)[0].Counts)
 					}
@@ -94,7 +96,7 @@ func TestIncompleteStillCountsIfNoWholeResultCanBeMissing(t *testing.T) {
 		r.silence(c.lost...)
 		r.writeOn(time.Minute, 1, 5)
 		for _, i := range c.lost {
-			r.stand(r.disks[i].node.Name(), api.Absent)
+			r.stand(r.disks[i].node.Name(), model.Absent)
 		}
 		r.cut(c.block+1, false)
 		only := r.park(graded(parcel.ProvisionalIncomplete, span(c.block*blockIDs, (c.block+1)*blockIDs)), 1, 5)
@@ -105,14 +107,14 @@ func TestIncompleteStillCountsIfNoWholeResultCanBeMissing(t *testing.T) {
 
 // freeFirstBlock makes one request to free block 0.
 func (r *rig) freeFirstBlock() error {
-	freed := api.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
-	_, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: freed}}, r.clock)
+	freed := model.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
+	_, err := r.Free("op", userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{0: freed}}, r.clock)
 	return err
 }
 
 func TestABlockIsNotFreedUntilTheResultsThatMayReturnHave(t *testing.T) {
 	r, back := inDoubt(t, "written off", parcel.ProvisionalDead)
-	if err := r.freeFirstBlock(); !errors.Is(err, api.ErrConflict) || r.blocks(1)[0].Final() {
+	if err := r.freeFirstBlock(); !errors.Is(err, rpc.ErrConflict) || r.blocks(1)[0].Final() {
 		t.Fatalf("freeing gave %v", err)
 	}
 	back()
@@ -128,10 +130,10 @@ func TestABlockIsNotFreedUntilTheResultsThatMayReturnHave(t *testing.T) {
 
 func TestABlockInDoubtIsFreedOnTheOperatorsWord(t *testing.T) {
 	r, _ := inDoubt(t, "not mounted", parcel.ProvisionalDead)
-	if err := r.freeFirstBlock(); !errors.Is(err, api.ErrConflict) {
+	if err := r.freeFirstBlock(); !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("freeing gave %v", err)
 	}
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.pass(time.Second)
 	r.must(r.freeFirstBlock())
 }
@@ -194,8 +196,8 @@ func TestADoubtReachesAsFarAsTheWritesToAStoreThatIsWrittenOff(t *testing.T) {
 	r := newRig(t, 1)
 	r.silence(0, 2)
 	r.writeOn(time.Minute, 0, 2)
-	r.stand("store-0", api.Absent)
-	r.stand("store-2", api.Absent)
+	r.stand("store-0", model.Absent)
+	r.stand("store-2", model.Absent)
 	r.cut(61, false)
 	r.park(graded(parcel.ProvisionalIncomplete, span(60*blockIDs, 61*blockIDs)), 1, 3)
 	r.drain(1, 3)

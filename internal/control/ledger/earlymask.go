@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // explainEarly takes a block's results that lie before the change at index next, and whose mask is not the one on record
@@ -17,7 +17,7 @@ import (
 // allow. It returns the IDs that no such change explains.
 func (sd *schedules) explainEarly(f *fill, block uint64, next int, masked parcel.Set, judged ids.Set) ids.Set {
 	masks := f.Schedule.Masks
-	later := slices.IndexFunc(masks[next:], func(c api.MaskChange) bool { return c.Boards == masked })
+	later := slices.IndexFunc(masks[next:], func(c model.MaskChange) bool { return c.Boards == masked })
 	if later < 0 {
 		return judged
 	}
@@ -54,8 +54,8 @@ func (f *fill) keepsMask(block uint64, masked parcel.Set, rest ids.Range) bool {
 		if b != nil && b.First >= rest.End {
 			break
 		}
-		differs := func(s api.Share) bool { return s.Masked != masked }
-		if b == nil || b.closed() && !b.Range().Empty() && slices.ContainsFunc((api.Block{BlockCut: b.BlockCut, Shares: b.Shares}).EveryShare(), differs) {
+		differs := func(s model.Share) bool { return s.Masked != masked }
+		if b == nil || b.closed() && !b.Range().Empty() && slices.ContainsFunc((model.Block{BlockCut: b.BlockCut, Shares: b.Shares}).EveryShare(), differs) {
 			return false
 		}
 	}

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // maxEmptyBlocks bounds the empty blocks that are added to a fill to reach a result with a damaged, very high block
@@ -36,22 +39,22 @@ type endings struct {
 
 // ReportBlocks records the blocks' ranges that the dispatcher reports, and returns the number of the first block that
 // the ledger still lacks.
-func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, error) {
+func (en *endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint64, error) {
 	en.now = now
 	f, err := en.answers.findFill(report.Fill)
 	if err != nil {
 		return 0, err
 	}
 	en.runControl.schedules.noteLate(f, report)
-	limit := f.count() + api.MaxBlockCuts
-	var last *api.BlockCut
+	limit := f.count() + nodeapi.MaxBlockCuts
+	var last *model.BlockCut
 	en.noteFront(f, report)
 	for _, cut := range report.Blocks {
 		if f.Ended || cut.Block != f.count() || f.count() == limit {
 			continue
 		}
 		if cut.End < cut.First {
-			return 0, api.ErrInvalid.With("block %d of fill %d begins at ID %d, and ends at %d", cut.Block, f.Number, cut.First, cut.End)
+			return 0, rpc.ErrInvalid.With("block %d of fill %d begins at ID %d, and ends at %d", cut.Block, f.Number, cut.First, cut.End)
 		}
 		cut = f.follow(cut)
 		if report.Ended && cut.Block+1 == report.Total {
@@ -70,8 +73,8 @@ func (en *endings) ReportBlocks(report api.BlockReport, now time.Time) (uint64, 
 }
 
 // noteFront records the dispatcher's position and the readouts that it skips.
-func (en *endings) noteFront(f *fill, report api.BlockReport) {
-	reading := api.ClockReading{Beam: time.Duration(report.Front.ClockNs), Age: time.Duration(report.Front.ClockAgeNs)}
+func (en *endings) noteFront(f *fill, report nodeapi.BlockReport) {
+	reading := model.ClockReading{Beam: time.Duration(report.Front.ClockNs), Age: time.Duration(report.Front.ClockAgeNs)}
 	f.start = f.front.clock.Start(en.now, f.start, reading, time.Duration(report.Front.BeamNs), clockSlack)
 	if report.Front.BeamNs >= f.front.BeamNs {
 		f.front.advance(report.Front, en.now)
@@ -85,7 +88,7 @@ func (en *endings) noteFront(f *fill, report api.BlockReport) {
 }
 
 // endFill records the dispatcher's report that a fill is over, so that the next fill may start.
-func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) {
+func (en *endings) endFill(f *fill, last *model.BlockCut, report nodeapi.BlockReport) {
 	f.Ended, f.Last, f.Released, f.Outvoted = true, last, &report.Front.NextID, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
@@ -98,7 +101,7 @@ func (en *endings) endFill(f *fill, last *api.BlockCut, report api.BlockReport) 
 
 // CloseBlock lets an open block end without the IDs that no store offers. For a closed block that is in doubt, it is the
 // operator's word that no result will return.
-func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time) error {
+func (en *endings) CloseBlock(who string, request userapi.CloseBlock, now time.Time) error {
 	en.now = now
 	r, err := en.answers.findRun(request.Run)
 	if err != nil {
@@ -106,9 +109,9 @@ func (en *endings) CloseBlock(who string, request api.CloseBlock, now time.Time)
 	}
 	switch f, number := r.fill, r.First+request.Block; {
 	case request.Block >= r.blocks().Len() && r.ended():
-		return api.ErrNotFound.With("run %d has no block %d", r.Number, request.Block)
+		return rpc.ErrNotFound.With("run %d has no block %d", r.Number, request.Block)
 	case request.Block >= r.blocks().Len():
-		return api.ErrNotFound.With("run %d has no block %d yet; `kestrel run stop` ends those that the readouts never report", r.Number, request.Block)
+		return rpc.ErrNotFound.With("run %d has no block %d yet; `kestrel run stop` ends those that the readouts never report", r.Number, request.Block)
 	case f.takes(number) && !f.GivenUp.Has(number):
 		en.blocks.giveUp(f, number)
 		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d", r.Number, request.Block))
@@ -188,7 +191,7 @@ func (en *endings) extend(f *fill) {
 		}
 	}
 	for schedule := f.schedule(); f.count() < blocks; {
-		cut := api.BlockCut{Block: f.count(), First: f.span().End, Menu: schedule.Menus[schedule.MenuAt(f.marked(f.count()))].Menu}
+		cut := model.BlockCut{Block: f.count(), First: f.span().End, Menu: schedule.Menus[schedule.MenuAt(f.marked(f.count()))].Menu}
 		if f.Last != nil && f.Last.Block == cut.Block {
 			cut = *f.Last
 		} else if cut.Block == 0 {

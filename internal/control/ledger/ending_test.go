@@ -11,7 +11,10 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func (r *rig) wantGone(block int, want ...ids.Range) {
@@ -22,10 +25,10 @@ func (r *rig) wantGone(block int, want ...ids.Range) {
 }
 
 func TestARunReachesAsFarAsAnyResultWhateverTheReadoutsRemember(t *testing.T) {
-	for name, report := range map[string]api.BlockReport{
+	for name, report := range map[string]nodeapi.BlockReport{
 		"nothing":       {},
-		"one block":     {Total: 1, Blocks: []api.BlockCut{{End: 100}}},
-		"a short block": {Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 120}}},
+		"one block":     {Total: 1, Blocks: []model.BlockCut{{End: 100}}},
+		"a short block": {Total: 2, Blocks: []model.BlockCut{{End: 100}, {Block: 1, First: 100, End: 120}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
@@ -40,7 +43,7 @@ func TestARunReachesAsFarAsAnyResultWhateverTheReadoutsRemember(t *testing.T) {
 				t.Fatal("the run's end is told before the stores are asked, or kept from the readouts")
 			}
 			r.drain(0, 1)
-			r.wantStates(api.Complete, api.Complete, api.Damaged)
+			r.wantStates(model.Complete, model.Complete, model.Damaged)
 			r.wantGone(2)
 			if run := r.Runs()[0]; !run.Drained || run.IDs != (ids.Range{End: 250}) || run.Totals.Rejected != 230 || run.Totals.DeadTime != 20 {
 				t.Fatalf("the run is %+v", run)
@@ -61,7 +64,7 @@ func TestARunsEndWaitsForAStoreThatMayHaveItsLastResults(t *testing.T) {
 	r.start("the next run need not wait")
 	r.disks[2].silent = false
 	r.drain(0, 1)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 }
 
 func TestAnOperatorClosesABlockWhoseResultsAreGone(t *testing.T) {
@@ -69,17 +72,17 @@ func TestAnOperatorClosesABlockWhoseResultsAreGone(t *testing.T) {
 	r.cut(2, false)
 	r.park(span(40, 200), 0, 1)
 	r.drain(0, 1)
-	r.wantStates(api.Open, api.Complete)
+	r.wantStates(model.Open, model.Complete)
 	r.park(span(30, 40), 2)
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.elect()
 	r.drain(0, 1)
-	r.wantStates(api.Damaged, api.Complete)
+	r.wantStates(model.Damaged, model.Complete)
 	r.wantGone(0, ids.Range{End: 30})
 
 	r.park(span(0, 30), 4, 5)
 	r.drain(0, 1)
-	r.wantStates(api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete)
 	r.wantOnlyArchives()
 }
 
@@ -93,27 +96,27 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 			}
 			r.disks[0].silent, r.disks[1].silent = true, true
 			r.pass(SilentAfter + time.Second)
-			r.stand("store-0", api.Absent)
-			r.stand("store-1", api.Absent)
+			r.stand("store-0", model.Absent)
+			r.stand("store-1", model.Absent)
 			r.cut(2, true)
 			r.park(append(span(0, 50), span(150, 200)...), 2, 3)
 			r.end(2)
 			r.drain(2, 3)
-			r.wantStates(api.Damaged, api.Damaged)
+			r.wantStates(model.Damaged, model.Damaged)
 			r.elect()
 			r.pass(time.Second)
 			r.wantAllFiledBut(1)
 
-			r.stand("store-1", api.Present)
+			r.stand("store-1", model.Present)
 			r.disks[1].restart()
 			r.drain(2, 3)
 			r.elect()
 			r.drain(2, 3)
-			r.wantStates(api.Complete, api.Complete)
+			r.wantStates(model.Complete, model.Complete)
 			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.segments.gone) != 0 {
 				t.Fatalf("the run is %+v", run)
 			}
-			r.stand("store-0", api.Present)
+			r.stand("store-0", model.Present)
 			r.disks[0].restart()
 			r.pass(2 * time.Second)
 			r.wantOnlyArchives()
@@ -141,7 +144,7 @@ func (r *rig) withoutStore2(grade parcel.Grade, awaited bool) (released segment.
 		r.park(late, 1, 3)
 	}
 	r.pass(time.Minute)
-	if r.stand("store-2", api.Absent); !awaited {
+	if r.stand("store-2", model.Absent); !awaited {
 		r.park(late, 1, 3)
 	}
 	r.pass(time.Second)
@@ -156,15 +159,15 @@ func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
 				r.withoutStore2(parcel.ProvisionalDead, awaited)
 				if r.elect(); closed {
 					r.drain(1, 3)
-					r.wantStates(api.Damaged)
+					r.wantStates(model.Damaged)
 					r.wantGone(0)
 					r.elect()
 				}
-				r.stand("store-2", api.Present)
+				r.stand("store-2", model.Present)
 				r.disks[2].restart()
 				r.drain(1, 3)
 				r.drain(1, 3)
-				r.wantStates(api.Damaged)
+				r.wantStates(model.Damaged)
 				r.wantGone(0)
 				if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
 					t.Errorf("the run has %+v", totals)
@@ -191,13 +194,13 @@ func TestAResultBeatsALaterMaskIfAWipedDiskHasCastDoubt(t *testing.T) {
 	r := newRig(t, 2)
 	released := r.withoutStore2(parcel.ProvisionalMasked, true)
 	r.drain(1, 3)
-	r.wantStates(api.Damaged)
-	r.stand("store-2", api.Present)
+	r.wantStates(model.Damaged)
+	r.stand("store-2", model.Present)
 	r.disks[2].restart()
 	if judged := r.judgedFrom(); judged[released] != 60 {
 		t.Errorf("once the store is back, stage two judges %v", judged)
 	}
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 	r.wantOnlyArchives()
 }
 
@@ -210,13 +213,13 @@ func TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept(t *testing.T) {
 	r.disks[2].silent = true
 	r.park(graded(parcel.ProvisionalMasked, span(0, 100)), 1, 3)
 	r.pass(time.Minute)
-	r.stand("store-2", api.Absent)
+	r.stand("store-2", model.Absent)
 	r.drain(1, 3)
 	before := r.blocks(1)[0].Archive.Segment
-	r.stand("store-2", api.Present)
+	r.stand("store-2", model.Present)
 	r.disks[2].restart()
 	r.drain(1, 3)
-	if r.wantStates(api.Complete); r.blocks(1)[0].Archive.Segment != before {
+	if r.wantStates(model.Complete); r.blocks(1)[0].Archive.Segment != before {
 		t.Error("a complete block has changed")
 	}
 	r.wantOn(released, 2)
@@ -235,7 +238,7 @@ func TestNoAllClearComesBeforeUnclaimedDataIsOnTwoRacks(t *testing.T) {
 			return func() bool { return r.Status(r.clock).Storage.AllClear(scrub) }
 		},
 		"retiring": func(r *rig) func() bool {
-			r.stand("store-0", api.Retired)
+			r.stand("store-0", model.Retired)
 			return func() bool {
 				return slices.ContainsFunc(r.Members(), func(m Member) bool { return m.Node == r.disks[0].node && m.Segments == 0 })
 			}
@@ -269,27 +272,27 @@ func TestAReopenedBlockCountsOnceAResultThatItsOldArchiveHasToo(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(2, false)
 	r.park(span(40, 150), 0, 1) // its result stays for block 1
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 1)
-	r.wantStates(api.Damaged, api.Open)
+	r.wantStates(model.Damaged, model.Open)
 	r.park(span(0, 40), 4, 5)
 	r.pass(3 * time.Second)
 	r.elect()
 	r.drain(0, 1)
-	r.wantStates(api.Complete, api.Open)
+	r.wantStates(model.Complete, model.Open)
 }
 
 func TestAResultIsDeletedThoughOneOfItsBlocksWasReopenedWhileItWaitedForAnother(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(2, false)
 	r.park(span(40, 150), 0, 1) // its result stays for block 1
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 1)
 	r.park(span(150, 200), 2, 3)
 	r.park(span(0, 40), 4, 5)
 	r.pass(3 * time.Second)
 	r.drain(0, 1)
-	r.wantStates(api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete)
 	for id := range r.segments.byID {
 		if id.Kind == segment.Result {
 			t.Errorf("%v is left over", id)
@@ -306,26 +309,26 @@ func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
 	r.end(1)
 	r.elect()
 	r.drain(0, 1)
-	r.wantStates(api.Damaged, api.Damaged)
+	r.wantStates(model.Damaged, model.Damaged)
 	r.wantGone(0, ids.Range{First: 90, End: 100}) // these were released, so they had a result
 	r.wantGone(1)
 	if totals := r.Runs()[0].Totals; totals.Rejected != 120 || totals.DeadTime != 80 {
 		t.Errorf("the run has %+v", totals)
 	}
 
-	page, err := r.Blocks(api.BlockQuery{Run: 1, From: 1})
+	page, err := r.Blocks(userapi.BlockQuery{Run: 1, From: 1})
 	if err != nil || page.Blocks[0].Final() {
 		t.Fatalf("a block that a result can still open is listed as final: %+v, %v", page, err)
 	}
-	copied := api.Freed{URL: "file:///tape", Segment: page.Blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}
-	if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{1: copied}}, r.clock); !errors.Is(err, api.ErrConflict) {
+	copied := model.Freed{URL: "file:///tape", Segment: page.Blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}
+	if _, err := r.Free("op", userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{1: copied}}, r.clock); !errors.Is(err, rpc.ErrConflict) {
 		t.Errorf("freeing it gave %v", err)
 	}
 
 	r.park(span(100, 200), 2, 3) // a readout that was cut off may have released these
 	r.drain(0, 1)
 	r.drain(0, 1)
-	r.wantStates(api.Damaged, api.Complete)
+	r.wantStates(model.Damaged, model.Complete)
 }
 
 func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
@@ -348,8 +351,8 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	want(200, 0)
 	r.disks[0].silent, r.disks[1].silent = true, true
 	r.pass(SilentAfter + time.Second)
-	r.stand("store-0", api.Absent)
-	r.stand("store-1", api.Absent)
+	r.stand("store-0", model.Absent)
+	r.stand("store-1", model.Absent)
 	r.pass(time.Second)
 	want(100, 1)
 	if storage := r.Status(r.clock).Storage; storage.GoneBlocks != 1 {
@@ -357,7 +360,7 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	}
 	r.wantAllFiledBut(1)
 
-	r.stand("store-1", api.Present)
+	r.stand("store-1", model.Present)
 	r.disks[1].restart()
 	r.pass(2 * time.Second)
 	want(200, 0)
@@ -367,8 +370,8 @@ func TestDeadTimeThatWasToldStandsOnceTheStoreThatReturnedIsWrittenOffAgain(t *t
 	r := newRig(t, 2)
 	r.withoutStore2(parcel.ProvisionalDead, true)
 	r.drain(1, 3)
-	r.stand("store-2", api.Present) // it never calls
-	r.stand("store-2", api.Absent)
+	r.stand("store-2", model.Present) // it never calls
+	r.stand("store-2", model.Absent)
 	late := r.park(span(0, 60), 1, 3)
 	r.drain(1, 3)
 	r.drain(1, 3)
@@ -390,7 +393,7 @@ func TestDeadTimeThatWasToldYieldsOnlyToWhatTheStoreBringsBack(t *testing.T) {
 			r := newRig(t, 2)
 			r.withoutStore2(parcel.ProvisionalDead, true)
 			r.drain(1, 3)
-			r.stand("store-2", api.Present)
+			r.stand("store-2", model.Present)
 			r.disks[2].restart()
 			r.pass(c.after)
 			late := r.park(span(60, 100), c.stores...)
@@ -410,7 +413,7 @@ func TestWhatAStoreBringsBackWinsThoughTheLeaderChangesAtAnyMoment(t *testing.T)
 		r := newRig(t, 2)
 		r.withoutStore2(parcel.ProvisionalDead, true)
 		r.drain(1, 3)
-		r.stand("store-2", api.Present)
+		r.stand("store-2", model.Present)
 		r.disks[2].restart()
 		r.pass(time.Duration(step) * TickPeriod)
 		r.elect()
@@ -428,7 +431,7 @@ func TestNoLateAttemptPassesForWhatAStoreBringsBack(t *testing.T) {
 		r := newRig(t, 2)
 		r.withoutStore2(parcel.ProvisionalDead, true)
 		r.drain(1, 3)
-		r.stand("store-2", api.Present)
+		r.stand("store-2", model.Present)
 		r.disks[2].restart()
 		for _, d := range r.disks {
 			d.failing = true // so what the store brought back stays on one rack, and undecided

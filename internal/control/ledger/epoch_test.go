@@ -6,7 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALateAttemptThatStoresStartWithChangesNoFinalBlock(t *testing.T) {
@@ -30,7 +30,7 @@ func TestALateAttemptThatStoresStartWithChangesNoFinalBlock(t *testing.T) {
 func TestAResultIsLateOnlyForTheDeadTimeBeforeIt(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
-	powerCut := func(dead []api.Part) {
+	powerCut := func(dead []model.Part) {
 		r.disks[0].restart()
 		r.disks[2].restart()
 		r.park(provisional(dead), 1, 3)
@@ -42,7 +42,7 @@ func TestAResultIsLateOnlyForTheDeadTimeBeforeIt(t *testing.T) {
 	delete(r.disks[0].files, between)
 	delete(r.disks[2].files, between)
 	powerCut(span(50, 100))
-	r.wantStates(api.Damaged)
+	r.wantStates(model.Damaged)
 	for _, d := range []*disk{r.disks[0], r.disks[2]} {
 		d.files[between] = new(hidden)
 		d.restart()
@@ -78,7 +78,7 @@ func TestASiteWithoutDeadTimeInAShakenBlockHasNoEpoch(t *testing.T) {
 	r.disks[2].restart()
 	r.park(span(50, 100), 1, 3)
 	r.drain(1, 3)
-	if b := r.blocks(1)[0]; b.State == api.Open || r.head.Epoch != 0 {
+	if b := r.blocks(1)[0]; b.State == model.Open || r.head.Epoch != 0 {
 		t.Errorf("the block is %s, and the epoch %d", b.State, r.head.Epoch)
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // silence has stores go unheard for long enough to count as silent.
@@ -20,37 +23,37 @@ func (r *rig) silence(stores ...int) {
 }
 
 // archiving has block 0 ready for its archive without IDs 0 to 40, and that task leased.
-func archiving(t *testing.T) (*rig, *api.Task) {
+func archiving(t *testing.T) (*rig, *nodeapi.Task) {
 	r := newRig(t, 2)
 	r.cut(1, false)
 	r.park(span(40, 100), 0, 1)
 	r.drain(0, 1)
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.pass(time.Second)
 	return r, r.Lease("farm-0", r.clock)
 }
 
 func TestACommitIsRefusedIfItsGroundsHaveChanged(t *testing.T) {
 	for name, c := range map[string]struct {
-		begin  func(*testing.T) (*rig, *api.Task)
-		change func(*rig, *api.Commit)
+		begin  func(*testing.T) (*rig, *nodeapi.Task)
+		change func(*rig, *nodeapi.Commit)
 		want   error
 	}{
-		"the ledger is stale": {archiving, func(r *rig, _ *api.Commit) {
-			_, err := r.StoreSync(api.StoreSync{Node: r.disks[5].node, Mirror: mirrorwire.Report{Mark: mirrorwire.Position{Era: 1 << 60, Seq: 1}}}, r.clock)
+		"the ledger is stale": {archiving, func(r *rig, _ *nodeapi.Commit) {
+			_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[5].node, Mirror: mirrorwire.Report{Mark: mirrorwire.Position{Era: 1 << 60, Seq: 1}}}, r.clock)
 			r.must(err)
-		}, api.ErrLeaseLost},
-		"the block has more results": {archiving, func(r *rig, _ *api.Commit) {
+		}, rpc.ErrLeaseLost},
+		"the block has more results": {archiving, func(r *rig, _ *nodeapi.Commit) {
 			r.park(span(0, 40), 0, 1)
 			r.pass(2 * TickPeriod)
-		}, api.ErrLeaseLost},
-		"a store may be switched off": {archiving, func(r *rig, _ *api.Commit) { r.members.byName["store-3"].Emptied = true }, api.ErrLeaseLost},
-		"the archive has an undecided event": {archiving, func(_ *rig, c *api.Commit) {
+		}, rpc.ErrLeaseLost},
+		"a store may be switched off": {archiving, func(r *rig, _ *nodeapi.Commit) { r.members.byName["store-3"].Emptied = true }, rpc.ErrLeaseLost},
+		"the archive has an undecided event": {archiving, func(_ *rig, c *nodeapi.Commit) {
 			c.Counts.Rejected, c.Counts.Undecided = c.Counts.Rejected-1, 1
-		}, api.ErrInvalid},
-		"the input is written off": {func(t *testing.T) (*rig, *api.Task) { return leased(t, 2) }, func(r *rig, c *api.Commit) {
+		}, rpc.ErrInvalid},
+		"the input is written off": {func(t *testing.T) (*rig, *nodeapi.Task) { return leased(t, 2) }, func(r *rig, c *nodeapi.Commit) {
 			r.segments.writeOff(r.leases.byNumber[c.Lease].seg)
-		}, api.ErrLeaseLost},
+		}, rpc.ErrLeaseLost},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, task := c.begin(t)
@@ -64,16 +67,16 @@ func TestACommitIsRefusedIfItsGroundsHaveChanged(t *testing.T) {
 }
 
 func TestAReportThatWasLongOnItsWayIsNotBelieved(t *testing.T) {
-	for name, age := range map[string]func(r *rig, old *api.StoreSync){
-		"overtaken":            func(_ *rig, old *api.StoreSync) { old.Seq-- },
-		"to an earlier leader": func(r *rig, _ *api.StoreSync) { r.elect() },
+	for name, age := range map[string]func(r *rig, old *nodeapi.StoreSync){
+		"overtaken":            func(_ *rig, old *nodeapi.StoreSync) { old.Seq-- },
+		"to an earlier leader": func(r *rig, _ *nodeapi.StoreSync) { r.elect() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			d := r.disks[0]
 			old := d.next
 			old.Node, old.Mirror = d.node, d.replica.Report()
-			old.Offers = []api.Offer{{Segment: segment.ID{Kind: segment.Buffer, Name: 7, Bytes: 1}, Parts: span(0, 100)}}
+			old.Offers = []nodeapi.Offer{{Segment: segment.ID{Kind: segment.Buffer, Name: 7, Bytes: 1}, Parts: span(0, 100)}}
 			age(r, &old)
 			d.silent = true
 			r.pass(time.Second)
@@ -88,7 +91,7 @@ func TestAnOutputIsLeftAloneWhileItsLeaseLasts(t *testing.T) {
 	r, task := archiving(t)
 	output := segment.ID{Kind: segment.Archive, Name: task.Lease, Bytes: 1}
 	r.write(output, provisional(span(0, 100)), 2, 3) // dead time alone, which needs no proof
-	r.pass(api.LeaseLife / 2)
+	r.pass(nodeapi.LeaseLife / 2)
 	r.wantOn(output, 2, 3)
 }
 
@@ -127,8 +130,8 @@ func TestALoserIsKeptIfItsWinnerIsDestroyed(t *testing.T) {
 	r.park(span(0, 100), 0, 1)
 	r.pass(time.Second)
 	r.silence(0, 1)
-	r.stand("store-0", api.Absent)
-	r.stand("store-1", api.Absent)
+	r.stand("store-0", model.Absent)
+	r.stand("store-1", model.Absent)
 	r.pass(time.Second)
 	loser := r.park(span(0, 100), 2, 3)
 	r.pass(time.Minute)
@@ -157,7 +160,7 @@ func TestACompleteBlockTakesNoLateResult(t *testing.T) {
 	parts[0].Block = 0
 	r.park(parts, 3, 4)
 	r.drain(0, 1)
-	if b := r.blocks(1)[0]; b.State != api.Complete || b.End != 100 {
+	if b := r.blocks(1)[0]; b.State != model.Complete || b.End != 100 {
 		t.Errorf("the block is now %+v", b)
 	}
 }
@@ -166,7 +169,7 @@ func TestNoTaskIsNamedBeforeTheLeadersTermIsSafe(t *testing.T) {
 	r, _ := leased(t, 2)
 	r.elect()
 	r.call(r.disks[0])
-	if task := r.Ledger.Lease(api.LeaseRequest{Node: "farm-0"}, r.clock); task != nil {
+	if task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0"}, r.clock); task != nil {
 		t.Errorf("got %+v", task)
 	}
 }
@@ -192,20 +195,20 @@ func TestAResultIsKeptIfTheArchiveOfOneOfItsBlocksIsDestroyed(t *testing.T) {
 	result, _ := r.perform(r.Lease("farm-0", r.clock), 2, 3)
 	r.must(r.Commit(result, r.clock))
 	r.drain(0, 1)
-	r.wantStates(api.Complete, api.Open)
+	r.wantStates(model.Complete, model.Open)
 	r.silence(0, 1)
-	r.stand("store-0", api.Absent)
-	r.stand("store-1", api.Absent)
+	r.stand("store-0", model.Absent)
+	r.stand("store-1", model.Absent)
 	r.park(span(150, 200), 2, 3)
 	r.drain(2, 3)
 	r.drain(2, 3)
-	r.wantStates(api.Damaged, api.Complete)
+	r.wantStates(model.Damaged, model.Complete)
 	r.wantOn(result.Segment, 2, 3)
 }
 
 func TestARetiredStoreThatStillTakesWritesIsNotCalledEmpty(t *testing.T) {
 	r := newRig(t, 2)
-	r.stand("store-5", api.Retired)
+	r.stand("store-5", model.Retired)
 	for range 100 {
 		r.disks[5].next.Refusing = false
 		r.pass(TickPeriod)

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func sumOf(archives []segment.ID) (sum holding) {
@@ -76,7 +76,7 @@ func (vs *volumes) checkFiled(st *store, listed []segment.ID) {
 }
 
 // countFiled adds the filed archives to a status.
-func (vs *volumes) countFiled(s *api.Storage) {
+func (vs *volumes) countFiled(s *model.Storage) {
 	for v := range vs.fills.volumes() {
 		s.Segments += v.Archives
 		s.Unreachable += v.Unreachable

@@ -13,7 +13,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 const (
@@ -38,7 +39,7 @@ const (
 
 // newManifest is a manifest on its way to one store in each rack.
 type newManifest struct {
-	api.Manifest
+	nodeapi.Manifest
 	fill    *fill
 	content *manifest
 	began   time.Time
@@ -191,7 +192,7 @@ func (fi *filing) beginDraft(waiting []stretch) {
 			continue
 		}
 		if m := fi.gather(next.fill, next.fill.firstPage(next.Range)); m != nil {
-			fi.draft = &newManifest{Manifest: api.Manifest{Name: fi.next(), Text: m.encode()}, fill: next.fill, content: m, began: fi.now, sent: map[*store]bool{}}
+			fi.draft = &newManifest{Manifest: nodeapi.Manifest{Name: fi.next(), Text: m.encode()}, fill: next.fill, content: m, began: fi.now, sent: map[*store]bool{}}
 			fi.draft.elder, _ = fi.elderFor(next)
 			return
 		}
@@ -199,7 +200,7 @@ func (fi *filing) beginDraft(waiting []stretch) {
 }
 
 // orderDraft tells a store that keeps a mirror, or the elder, to write the manifest that is being filed.
-func (fi *filing) orderDraft(st *store, reply *api.StoreOrders) {
+func (fi *filing) orderDraft(st *store, reply *nodeapi.StoreOrders) {
 	if d := fi.draft; d != nil && (reply.Mirror.Feed != 0 || st == d.elder) && !d.sent[st] {
 		reply.WriteManifest, d.sent[st] = &d.Manifest, true
 	}
@@ -312,7 +313,7 @@ func (fi *filing) unfileArchive(v *volume, b filedBlock) {
 			continue
 		}
 		st := fi.members.stores[at]
-		if _, doubted := v.doubts[st]; !doubted && st.Standing != api.Absent {
+		if _, doubted := v.doubts[st]; !doubted && st.Standing != model.Absent {
 			if c, _ := s.attach(st); !st.inventoried {
 				c.seen = 0 // the inventory under way has yet to show it
 			}
@@ -327,7 +328,7 @@ func (fi *filing) attachListed(v *volume) {
 	for _, st := range fi.members.stores {
 		for _, id := range v.doubts[st] {
 			switch s := fi.segments.byID[id]; {
-			case st.Standing == api.Absent || st.isToDelete(id):
+			case st.Standing == model.Absent || st.isToDelete(id):
 			case s == nil:
 				st.askAbout(id)
 			case s.Blocks[0].fill() == v.fill.Number && v.Blocks.Has(s.Blocks[0].block()):

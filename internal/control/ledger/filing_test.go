@@ -12,7 +12,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -56,7 +59,7 @@ func (r *rig) wantPlacesKnown() {
 		for _, i := range r.holders(b.Archive.Segment) {
 			holders = append(holders, r.disks[i].node.Name())
 		}
-		if !slices.Equal(slices.Sorted(slices.Values(b.Archive.Stores)), holders) || b.State != api.Complete {
+		if !slices.Equal(slices.Sorted(slices.Values(b.Archive.Stores)), holders) || b.State != model.Complete {
 			r.Fatalf("block %d is %s on %v, and the disks have it on %v", b.Block, b.State, b.Archive.Stores, holders)
 		}
 	}
@@ -88,7 +91,7 @@ func TestFiledBlocksAreFoundByNumberAndByID(t *testing.T) {
 		t.Fatalf("%d blocks are listed", len(all))
 	}
 	for n := range uint64(oldBlocks) {
-		for query, want := range map[api.BlockQuery][]api.Block{
+		for query, want := range map[userapi.BlockQuery][]model.Block{
 			{Run: 1, From: n, Limit: 9}:               all[n:min(n+9, oldBlocks)],
 			{Run: 1, ID: new(n * blockIDs)}:           all[n : n+1],
 			{Run: 1, ID: new((n+1)*blockIDs - 1)}:     all[n : n+1],
@@ -115,8 +118,8 @@ func TestAnOldParcelLosesToAFiledBlock(t *testing.T) {
 }
 
 func TestFiledArchivesAreKeptOnTwoRacks(t *testing.T) {
-	stand := func(r *rig, name string, standing api.Standing) {
-		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: standing}, r.clock))
+	stand := func(r *rig, name string, standing model.Standing) {
+		r.must(r.SetStanding("op", userapi.SetStanding{Node: name, Standing: standing}, r.clock))
 	}
 	troubles := map[string]func(*rig){
 		"a rack is wiped": func(r *rig) { r.disks[0].wipe(); r.disks[3].wipe() },
@@ -146,9 +149,9 @@ func TestFiledArchivesAreKeptOnTwoRacks(t *testing.T) {
 			r.disks[4].wipe()
 			r.disks[4].silent = true
 			r.pass(SilentAfter + time.Second)
-			stand(r, "store-4", api.Absent)
+			stand(r, "store-4", model.Absent)
 		},
-		"a store retires": func(r *rig) { stand(r, "store-5", api.Retired) },
+		"a store retires": func(r *rig) { stand(r, "store-5", model.Retired) },
 		"a disk rots": func(r *rig) {
 			for _, f := range r.disks[0].files {
 				f.rotten = true
@@ -362,7 +365,7 @@ func TestAFiledBlockWhoseArchiveIsDestroyedCountsAsDamaged(t *testing.T) {
 	}
 	r.pass(2 * time.Second)
 	r.elect()
-	if b, run := r.blocks(1)[3], r.Runs()[0]; b.State != api.Damaged || b.Gone.Len() != blockIDs || run.Damaged != 1 || run.Complete != oldBlocks-1 {
+	if b, run := r.blocks(1)[3], r.Runs()[0]; b.State != model.Damaged || b.Gone.Len() != blockIDs || run.Damaged != 1 || run.Complete != oldBlocks-1 {
 		t.Fatalf("the block is %+v, in the run %+v", b, run)
 	}
 }
@@ -382,15 +385,15 @@ func TestAnUnreadableManifestDeletesNothingAndIsReported(t *testing.T) {
 	if !maps.Equal(before, r.disks[1].files) || r.Status(r.clock).Storage.Sound(0) {
 		t.Errorf("of %d files %d are left; storage is %+v", len(before), len(r.disks[1].files), r.Status(r.clock).Storage)
 	}
-	if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "record damaged" }) {
+	if !slices.ContainsFunc(r.History(0), func(c model.Change) bool { return c.Action == "record damaged" }) {
 		t.Error("the history does not tell of it")
 	}
 }
 
 func TestAnInventoryOutOfOrderIsRefused(t *testing.T) {
 	r := newRig(t, 1)
-	page := &api.InventoryPage{Segments: []segment.ID{archiveID(2, 1), archiveID(1, 1)}}
-	if _, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Inventory: page}, r.clock); !errors.Is(err, api.ErrInvalid) {
+	page := &nodeapi.InventoryPage{Segments: []segment.ID{archiveID(2, 1), archiveID(1, 1)}}
+	if _, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Inventory: page}, r.clock); !errors.Is(err, rpc.ErrInvalid) {
 		t.Fatalf("it gave %v", err)
 	}
 }
@@ -399,11 +402,11 @@ func TestTheLossOfStoresCostsOnlyTheBlocksThatHadNoOtherCopy(t *testing.T) {
 	for i := range 8 { // one store of each rack
 		lost := []int{i & 1 * 3, 1 + i>>1&1*3, 2 + i>>2*3}
 		r := oldRun(t)
-		var want []api.BlockState
+		var want []model.BlockState
 		for _, b := range r.blocks(1) {
-			state := api.Damaged
+			state := model.Damaged
 			if slices.ContainsFunc(r.holders(b.Archive.Segment), func(i int) bool { return !slices.Contains(lost, i) }) {
-				state = api.Complete
+				state = model.Complete
 			}
 			want = append(want, state)
 		}

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // ending is what a fill's record says of its end.
 type ending struct {
 	// Settling means that the readouts have ended the fill, and the stores have yet to show how far it goes.
-	Settling bool          `json:"settling,omitempty"`
-	Last     *api.BlockCut `json:"last,omitempty"`    // the readouts' last block, while settling
-	GivenUp  packedSet     `json:"given_up,omitzero"` // blocks that are not to wait for more claims
+	Settling bool            `json:"settling,omitempty"`
+	Last     *model.BlockCut `json:"last,omitempty"`    // the readouts' last block, while settling
+	GivenUp  packedSet       `json:"given_up,omitzero"` // blocks that are not to wait for more claims
 	// Released is the ID at which the dispatcher ended the fill, after releasing all IDs before it. The fill can reach
 	// further, if an earlier dispatcher had gone past that ID.
 	Released *uint64 `json:"released,omitempty"`
@@ -46,10 +46,10 @@ func (f *fill) needsRound() bool {
 // reopenEnd makes the ledger ask the stores once more how far the fill reaches.
 func (f *fill) reopenEnd() { f.Settling, f.heard, f.asked = true, false, 0 }
 
-func (f *fill) schedule() api.Schedule {
+func (f *fill) schedule() model.Schedule {
 	s := f.Schedule
 	if len(s.Menus) == 0 {
-		s.Menus = []api.MenuChange{{Menu: f.Menu}}
+		s.Menus = []model.MenuChange{{Menu: f.Menu}}
 	}
 	return s
 }
@@ -92,12 +92,12 @@ type fill struct {
 }
 
 type fillRecord struct {
-	api.Fill // its first run
+	model.Fill // its first run
 	origin
-	Schedule api.Schedule `json:"schedule,omitzero"`
+	Schedule model.Schedule `json:"schedule,omitzero"`
 	// StopNs is the beam time by the clock at which the fill was told to stop.
 	StopNs int64 `json:"stop_ns,omitempty"`
-	// BlocksAtStop is as in [api.OpenRun].
+	// BlocksAtStop is as in [model.OpenFill].
 	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
 	moveRecord          // of its first run
 	ending

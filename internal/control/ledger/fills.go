@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // fills is the table of fills, each with its blocks, and of the runs that label those (runs.go).
@@ -22,7 +22,7 @@ type fills struct {
 // add enters a fill and its first run.
 func (fs *fills) add(record fillRecord) *fill {
 	f := &fill{
-		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, front: front{clock: api.HeardClock{Dated: fs.now}},
+		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, front: front{clock: model.HeardClock{Dated: fs.now}},
 		blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{},
 	}
 	fs.list = append(fs.list, f)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // A store is written off after another rack has restarted, and IDs 90 to 100 then count as incomplete. It returns with whole results.
@@ -18,14 +18,14 @@ func TestAWrittenOffStoresLoserIsKeptOnlyIfItBeatsAVerdict(t *testing.T) {
 		r.disks[1].restart()
 		r.park(append(span(0, 90), graded(parcel.ProvisionalIncomplete, span(90, 100))...), 1, 2)
 		r.pass(time.Second)
-		r.stand("store-0", api.Absent)
+		r.stand("store-0", model.Absent)
 		r.drain(1, 2)
 		r.drain(1, 2)
 		r.elect()
-		r.stand("store-0", api.Present)
+		r.stand("store-0", model.Present)
 		r.disks[0].silent = false
 		r.pass(3 * reviewKeptEvery)
-		if r.wantStates(api.Complete); (len(r.holders(loser)) > 0) != kept {
+		if r.wantStates(model.Complete); (len(r.holders(loser)) > 0) != kept {
 			t.Errorf("with IDs up to %d, it is on the stores %v", end, r.holders(loser))
 		}
 	}

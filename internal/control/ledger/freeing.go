@@ -17,7 +17,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 const (
@@ -62,19 +65,19 @@ type freeing struct {
 }
 
 // Free starts or continues the freeing of blocks, and returns how many of them still take up room on the stores.
-func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting int, _ error) {
+func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waiting int, _ error) {
 	fr.now = now
 	r, err := fr.answers.findRun(request.Run)
 	if err != nil {
 		return 0, err
 	}
-	if len(request.Blocks) > api.MaxFreeBlocks {
-		return 0, api.ErrInvalid.With("at most %d blocks can be freed at a time", api.MaxFreeBlocks)
+	if len(request.Blocks) > userapi.MaxFreeBlocks {
+		return 0, rpc.ErrInvalid.With("at most %d blocks can be freed at a time", userapi.MaxFreeBlocks)
 	}
 	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
 		freed := request.Blocks[number]
 		if number >= r.blocks().Len() {
-			return 0, api.ErrNotFound.With("run %d has no block %d", r.Number, number)
+			return 0, rpc.ErrNotFound.With("run %d has no block %d", r.Number, number)
 		}
 		b, err := fr.checkFree(r.fill, r.First+number, freed)
 		if err != nil {
@@ -91,13 +94,13 @@ func (fr *freeing) Free(who string, request api.Free, now time.Time) (waiting in
 }
 
 // checkFree returns a block if it is final, and if the segment that was transferred is its archive.
-func (fr *freeing) checkFree(f *fill, number uint64, freed api.Freed) (*block, error) {
+func (fr *freeing) checkFree(f *fill, number uint64, freed model.Freed) (*block, error) {
 	run, inRun := f.place(number)
-	if u, err := url.Parse(freed.URL); err != nil || u.Scheme == "" || u.User != nil || len(freed.URL) > api.MaxURLBytes {
-		return nil, api.ErrInvalid.With("a destination is a URL of at most %d bytes, with no user or password", api.MaxURLBytes)
+	if u, err := url.Parse(freed.URL); err != nil || u.Scheme == "" || u.User != nil || len(freed.URL) > userapi.MaxURLBytes {
+		return nil, rpc.ErrInvalid.With("a destination is a URL of at most %d bytes, with no user or password", userapi.MaxURLBytes)
 	}
 	if sum, err := hex.DecodeString(freed.SHA256); err != nil || len(sum) != sha256.Size {
-		return nil, api.ErrInvalid.With("block %d has no SHA-256 checksum", inRun)
+		return nil, rpc.ErrInvalid.With("block %d has no SHA-256 checksum", inRun)
 	}
 	b, archive, err := fr.volumes.findBlock(f, number)
 	switch {
@@ -106,15 +109,15 @@ func (fr *freeing) checkFree(f *fill, number uint64, freed api.Freed) (*block, e
 	case b.Freed != nil && b.Freed.Segment == freed.Segment && b.Freed.SHA256 == freed.SHA256:
 		return b, nil
 	case archive == nil || archive.Gone || fr.segments.reopenable(f, b):
-		return nil, api.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", inRun, run)
+		return nil, rpc.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", inRun, run)
 	case b.Freed != nil || archive.id != freed.Segment:
-		return nil, api.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", inRun, run)
+		return nil, rpc.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", inRun, run)
 	}
 	return b, nil
 }
 
 // freeBlock takes the next step for one block, and reports whether it is done.
-func (fr *freeing) freeBlock(who string, f *fill, b *block, freed api.Freed) bool {
+func (fr *freeing) freeBlock(who string, f *fill, b *block, freed model.Freed) bool {
 	k := keyOf(f.Number, b.Block)
 	switch {
 	case b.Freed != nil && *b.Freed == freed:
@@ -138,7 +141,7 @@ func (fr *freeing) askReplacement(old segment.ID) *replacement {
 
 // recordFreed records where a block's events have gone. The history gets one entry for each run, destination and
 // operator.
-func (fr *freeing) recordFreed(who string, f *fill, b *block, freed api.Freed) {
+func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed) {
 	b.Freed = &freed
 	fr.fills.saveBlock(f, b)
 	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
@@ -148,14 +151,14 @@ func (fr *freeing) recordFreed(who string, f *fill, b *block, freed api.Freed) {
 }
 
 // orderReplacements tells a store to write the replacements that fall to it.
-func (fr *freeing) orderReplacements(st *store, reply *api.StoreOrders) {
+func (fr *freeing) orderReplacements(st *store, reply *nodeapi.StoreOrders) {
 	for _, p := range fr.replacements {
 		old := fr.segments.byID[p.old]
 		if _, made := p.offeredBy(st); made || old == nil || len(reply.Copy) >= 2*copiesPerStore {
 			continue
 		}
 		if first := fr.bestWriter(p, old, nil); st == first || first != nil && st == fr.bestWriter(p, old, first) {
-			reply.Copy = append(reply.Copy, api.CopyOrder{Segment: old.id, From: old.otherHolders(st), StripAs: p.name})
+			reply.Copy = append(reply.Copy, model.CopyOrder{Segment: old.id, From: old.otherHolders(st), StripAs: p.name})
 		}
 	}
 }

@@ -12,28 +12,30 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // transferred has a finished run of three blocks, and the request that frees them.
-func transferred(t *testing.T) (*rig, api.Free) {
+func transferred(t *testing.T) (*rig, userapi.Free) {
 	r := newRig(t, 2)
 	r.cut(3, true)
 	r.park(span(0, 300), 0, 1)
 	r.drain(0, 2)
-	request := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
+	request := userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{}}
 	for _, b := range r.blocks(1) {
-		request.Blocks[b.Block] = api.Freed{URL: "file:///tape/run-1", Segment: b.Archive.Segment, SHA256: strings.Repeat("ab", 32)}
+		request.Blocks[b.Block] = model.Freed{URL: "file:///tape/run-1", Segment: b.Archive.Segment, SHA256: strings.Repeat("ab", 32)}
 	}
 	return r, request
 }
 
 // tryFree repeats the call for a while, as the command does.
-func (r *rig) tryFree(request api.Free, d time.Duration) (done bool) {
+func (r *rig) tryFree(request userapi.Free, d time.Duration) (done bool) {
 	r.Helper()
 	for range d / TickPeriod {
 		waiting, err := r.Free("op", request, r.clock)
-		if !errors.Is(err, ErrAgain) && !errors.Is(err, api.ErrNotReady) {
+		if !errors.Is(err, ErrAgain) && !errors.Is(err, rpc.ErrNotReady) {
 			r.must(err)
 		}
 		if r.pass(TickPeriod); waiting == 0 && err == nil {
@@ -43,10 +45,10 @@ func (r *rig) tryFree(request api.Free, d time.Duration) (done bool) {
 	return false
 }
 
-func (r *rig) wantFreed(request api.Free) {
+func (r *rig) wantFreed(request userapi.Free) {
 	r.Helper()
 	r.pass(10 * time.Second)
-	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete, model.Complete)
 	r.wantOnlyArchives()
 	for _, b := range r.blocks(1) {
 		if want := request.Blocks[b.Block]; b.Freed == nil || *b.Freed != want || len(r.holders(want.Segment)) > 0 {
@@ -74,7 +76,7 @@ func TestAFreedRunOutlivesControlAndARackAndItsOldArchivesStayDeleted(t *testing
 	r.disks[2].restart()
 	r.wantFreed(request)
 	r.wantInHistory("transfer free", "run 1 to file:///tape/run-1")
-	if slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "data destroyed" }) {
+	if slices.ContainsFunc(r.History(0), func(c model.Change) bool { return c.Action == "data destroyed" }) {
 		t.Errorf("the history has a loss: %+v", r.History(0))
 	}
 
@@ -115,12 +117,12 @@ func TestAFreedBlockLosesNoVerdictWithBothItsStores(t *testing.T) {
 func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 	r, request := transferred(t)
 	good := request.Blocks[0]
-	for _, bad := range []api.Freed{
+	for _, bad := range []model.Freed{
 		request.Blocks[1],
 		{URL: "s3://key:secret@bucket", Segment: good.Segment, SHA256: good.SHA256},
 		{URL: good.URL, Segment: good.Segment},
 	} {
-		if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: bad}}, r.clock); !errors.As(err, new(*api.Error)) {
+		if _, err := r.Free("op", userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{0: bad}}, r.clock); !errors.As(err, new(*rpc.Error)) {
 			t.Errorf("%+v: %v", bad, err)
 		}
 	}
@@ -128,12 +130,12 @@ func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 	r = newRig(t, 2)
 	r.cut(2, false)
 	r.park(span(0, 50), 0, 1)
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 2)
-	r.wantStates(api.Damaged, api.Open)
+	r.wantStates(model.Damaged, model.Open)
 	good.Segment = r.blocks(1)[0].Archive.Segment
 	for number := range uint64(2) {
-		if _, err := r.Free("op", api.Free{Run: 1, Blocks: map[uint64]api.Freed{number: good}}, r.clock); !errors.Is(err, api.ErrConflict) {
+		if _, err := r.Free("op", userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{number: good}}, r.clock); !errors.Is(err, rpc.ErrConflict) {
 			t.Errorf("block %d: %v", number, err)
 		}
 	}
@@ -143,9 +145,9 @@ func TestAResultPastTheEndOfAFreedRunIsDecidedInALateRun(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
 	r.members.stores[5].Overruled = 1
-	r.park([]api.Part{{Fill: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+	r.park([]model.Part{{Fill: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 	r.drainLate()
-	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete, model.Complete)
 	r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310})
 }
 
@@ -187,11 +189,11 @@ func TestALateAttemptAtTheDeadTimeOfAFreedBlockIsDeletedLikeAnyOther(t *testing.
 	r := newRig(t, 2)
 	r.cut(1, true)
 	r.silence(2)
-	r.stand("store-2", api.Absent)
+	r.stand("store-2", model.Absent)
 	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
 	r.drain(1, 3)
-	freed := api.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
-	if !r.tryFree(api.Free{Run: 1, Blocks: map[uint64]api.Freed{0: freed}}, 10*time.Second) {
+	freed := model.Freed{URL: "file:///tape", SHA256: strings.Repeat("0", 64), Segment: r.blocks(1)[0].Archive.Segment}
+	if !r.tryFree(userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{0: freed}}, 10*time.Second) {
 		t.Fatal("the block is not freed")
 	}
 	late := r.park(span(0, 60), 1, 3)
@@ -229,7 +231,7 @@ func TestARepeatedFreeDoesNotUndoAMove(t *testing.T) {
 		_, _ = r.FreeOnce("first", "op", request, r.clock)
 		r.pass(TickPeriod)
 	}
-	moved := api.Free{Run: 1, Blocks: map[uint64]api.Freed{}}
+	moved := userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{}}
 	for block, freed := range request.Blocks {
 		freed.URL = "file:///moved/run-1"
 		moved.Blocks[block] = freed

@@ -12,19 +12,22 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/storeclient/placement"
 )
 
 func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
 	for name, c := range map[string]struct {
-		parts   []api.Part
+		parts   []model.Part
 		destroy bool
 	}{
 		"IDs that the block lacks": {parts: span(30, 50)},
 		"a block past the end":     {parts: span(200, 210)},
-		"an empty block":           {parts: []api.Part{{Fill: 1, Block: 1, IDs: ids.Of(ids.One(100))}}},
+		"an empty block":           {parts: []model.Part{{Fill: 1, Block: 1, IDs: ids.Of(ids.One(100))}}},
 		"a destroyed archive":      {parts: span(40, 50), destroy: true},
 	} {
 		for filed, volumeBlocks := range map[string]int{"filed": 1, "not filed": 100} {
@@ -33,12 +36,12 @@ func TestALeftoverIsKeptIfNoArchiveHasItsVerdicts(t *testing.T) {
 				r.config.VolumeBlocks = volumeBlocks
 				r.elect()
 				r.park(span(40, 100), 0, 1)
-				_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: 2, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 100}}}, r.clock)
+				_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Ended: true, Total: 2, Blocks: []model.BlockCut{{End: 100}, {Block: 1, First: 100, End: 100}}}, r.clock)
 				r.must(err)
 				if r.drain(0, 1); c.destroy {
 					r.silence(0, 1)
-					r.stand("store-0", api.Absent)
-					r.stand("store-1", api.Absent)
+					r.stand("store-0", model.Absent)
+					r.stand("store-1", model.Absent)
 				}
 				r.pass(5 * time.Second)
 				leftover := segment.ID{Kind: segment.Result, Name: 1, Bytes: 1}
@@ -91,7 +94,7 @@ func TestAManifestThatARecoveryMayHaveLostIsKept(t *testing.T) {
 
 func TestASegmentOfAnUnknownRunIsLeftAlone(t *testing.T) {
 	r := newRig(t, 2)
-	stranger := r.park([]api.Part{{Fill: 7, IDs: ids.Of(ids.One(0))}}, 0, 1)
+	stranger := r.park([]model.Part{{Fill: 7, IDs: ids.Of(ids.One(0))}}, 0, 1)
 	r.pass(10 * time.Second)
 	r.wantOn(stranger, 0, 1)
 }
@@ -146,31 +149,31 @@ func TestABlockIsNotGivenUpWhileALoneCopyMayStillWinInIt(t *testing.T) {
 		d.failing = true
 	}
 	r.park(span(0, 100), 0)
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 1)
-	r.wantStates(api.Open)
+	r.wantStates(model.Open)
 }
 
 func TestAnOutputOfTheWrongShapeIsRefused(t *testing.T) {
-	judging := func(t *testing.T) (*rig, *api.Task) { return leased(t, 2) }
+	judging := func(t *testing.T) (*rig, *nodeapi.Task) { return leased(t, 2) }
 	for name, c := range map[string]struct {
-		begin func(*testing.T) (*rig, *api.Task)
-		spoil func(*rig, *api.Commit)
+		begin func(*testing.T) (*rig, *nodeapi.Task)
+		spoil func(*rig, *nodeapi.Commit)
 	}{
-		"an archive that counts an event twice": {archiving, func(_ *rig, c *api.Commit) { c.Counts.Rejected++ }},
-		"an archive with suspects":              {archiving, func(_ *rig, c *api.Commit) { c.Suspects = span(40, 41) }},
-		"a result for an archive":               {archiving, func(_ *rig, c *api.Commit) { c.Segment.Kind = segment.Result }},
-		"suspects that it was not given":        {judging, func(_ *rig, c *api.Commit) { c.Suspects = span(900, 901) }},
-		"an unknown grade":                      {judging, func(_ *rig, c *api.Commit) { c.Parts = graded(parcel.Grades, slices.Clone(c.Parts)) }},
-		"an unknown store":                      {judging, func(_ *rig, c *api.Commit) { c.Stores[0] = "store-9" }},
-		"a farm node for a store":               {judging, func(_ *rig, c *api.Commit) { c.Stores[0] = "farm-1" }},
-		"a store that is written off":           {judging, func(r *rig, _ *api.Commit) { r.members.stores[2].Standing = api.Absent }},
+		"an archive that counts an event twice": {archiving, func(_ *rig, c *nodeapi.Commit) { c.Counts.Rejected++ }},
+		"an archive with suspects":              {archiving, func(_ *rig, c *nodeapi.Commit) { c.Suspects = span(40, 41) }},
+		"a result for an archive":               {archiving, func(_ *rig, c *nodeapi.Commit) { c.Segment.Kind = segment.Result }},
+		"suspects that it was not given":        {judging, func(_ *rig, c *nodeapi.Commit) { c.Suspects = span(900, 901) }},
+		"an unknown grade":                      {judging, func(_ *rig, c *nodeapi.Commit) { c.Parts = graded(parcel.Grades, slices.Clone(c.Parts)) }},
+		"an unknown store":                      {judging, func(_ *rig, c *nodeapi.Commit) { c.Stores[0] = "store-9" }},
+		"a farm node for a store":               {judging, func(_ *rig, c *nodeapi.Commit) { c.Stores[0] = "farm-1" }},
+		"a store that is written off":           {judging, func(r *rig, _ *nodeapi.Commit) { r.members.stores[2].Standing = model.Absent }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, task := c.begin(t)
 			commit, _ := r.perform(task, 2, 3)
 			c.spoil(r, &commit)
-			if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrInvalid) {
+			if err := r.Commit(commit, r.clock); !errors.Is(err, rpc.ErrInvalid) {
 				t.Errorf("got %v", err)
 			}
 		})
@@ -179,7 +182,7 @@ func TestAnOutputOfTheWrongShapeIsRefused(t *testing.T) {
 
 func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *store){
-		"it is present":          func(_ *rig, st *store) { st.Standing = api.Present },
+		"it is present":          func(_ *rig, st *store) { st.Standing = model.Present },
 		"it owes a round":        func(_ *rig, st *store) { st.offered = st.refusing },
 		"it owes an inventory":   func(_ *rig, st *store) { st.inventoried = false },
 		"it holds a segment":     func(_ *rig, st *store) { st.filed.Count = 1 },
@@ -189,7 +192,7 @@ func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
-			r.stand("store-5", api.Retired)
+			r.stand("store-5", model.Retired)
 			r.pass(10 * time.Second)
 			st := r.members.stores[5]
 			if !st.Emptied {
@@ -239,7 +242,7 @@ func TestALedgerIsStaleIfAStoreHasALaterCommitThatIsNotMarkedSafe(t *testing.T) 
 	r.elect()
 	later := r.commits.At
 	later.Seq++
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Mirror: mirrorwire.Report{Copy: later}}, r.clock)
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Mirror: mirrorwire.Report{Copy: later}}, r.clock)
 	if r.must(err); r.Stale() == "" {
 		t.Error("it goes on")
 	}
@@ -249,7 +252,7 @@ func TestAnEmptyLedgerIsStaleIfAStoreBelongsToAnother(t *testing.T) {
 	r := newRig(t, 2)
 	r.Ledger, r.stored = nil, nil
 	r.elect()
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[0].node, Ledger: "another"}, r.clock)
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Ledger: "another"}, r.clock)
 	if r.must(err); r.Stale() == "" {
 		t.Error("it goes on")
 	}
@@ -296,27 +299,29 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 		give    func(r *rig)
 		ordered bool
 	}{
-		"menu put":    {give: func(r *rig) { r.PutMenu("op", api.Menu{Version: "v3"}, r.clock) }},
+		"menu put":    {give: func(r *rig) { r.PutMenu("op", model.Menu{Version: "v3"}, r.clock) }},
 		"menu switch": {give: func(r *rig) { _, _ = r.SwitchMenu("op", "v2", r.clock) }},
-		"lines off":   {give: func(r *rig) { _, _ = r.SwitchLines("op", "v1", api.Menu{Version: "v2"}, nil, "", "", r.clock) }},
+		"lines off":   {give: func(r *rig) { _, _ = r.SwitchLines("op", "v1", model.Menu{Version: "v2"}, nil, "", "", r.clock) }},
 		"move":        {give: func(r *rig) { r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock) }},
-		"mask":        {give: func(r *rig) { _, _ = r.MaskBoards("op", api.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock) }},
+		"mask": {give: func(r *rig) {
+			_, _ = r.MaskBoards("op", userapi.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock)
+		}},
 		"hold":        {give: func(r *rig) { r.HoldStageTwo("op", true, r.clock) }},
-		"block close": {give: func(r *rig) { r.must(r.CloseBlock("op", api.CloseBlock{Run: 1}, r.clock)) }},
+		"block close": {give: func(r *rig) { r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock)) }},
 		"stop":        {give: func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) }, ordered: true},
-		"absent":      {give: func(r *rig) { r.stand("readout-1", api.Absent) }, ordered: true},
-		"revoke":      {give: func(r *rig) { _, _ = r.Revoke("op", api.Revocation{User: "ann", Revoked: true}, r.clock) }, ordered: true},
+		"absent":      {give: func(r *rig) { r.stand("readout-1", model.Absent) }, ordered: true},
+		"revoke":      {give: func(r *rig) { _, _ = r.Revoke("op", userapi.Revocation{User: "ann", Revoked: true}, r.clock) }, ordered: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
-			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 			r.cut(1, false)
 			r.pass(time.Second)
 			r.silence(1, 2, 4, 5)
 			r.pass(2 * mirrorPatience)
 			before := r.Orders().Version
 			for range 2 {
-				if _, refusal := r.answer(func() { c.give(r) }); !errors.Is(refusal, api.ErrNotReady) {
+				if _, refusal := r.answer(func() { c.give(r) }); !errors.Is(refusal, rpc.ErrNotReady) {
 					t.Errorf("it gets %v", refusal)
 				}
 			}
@@ -346,7 +351,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 			r.pass(time.Second)
 			r.staleCheck.note(r.members.stores[0], report)
 			r.recovery.readable[0] = mirrorwire.Position{}
-			if _, err := r.Recover("op", api.Recover{}, r.clock); !errors.Is(err, api.ErrConflict) || r.Recovered() != nil {
+			if _, err := r.Recover("op", userapi.Recover{}, r.clock); !errors.Is(err, rpc.ErrConflict) || r.Recovered() != nil {
 				t.Errorf("the recovery gives %v, and the records %v", err, r.Recovered())
 			}
 		})
@@ -356,7 +361,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 func TestASegmentWinsAnIDOnceThoughItHasItInTwoBlocks(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(2, false)
-	r.park(append(span(0, 100), api.Part{Fill: 1, Block: 1, IDs: ids.Of(ids.One(99))}), 0, 1)
+	r.park(append(span(0, 100), model.Part{Fill: 1, Block: 1, IDs: ids.Of(ids.One(99))}), 0, 1)
 	r.pass(time.Second)
 	r.wantWinners(1)
 }
@@ -368,9 +373,9 @@ func TestAStoreThatWasNotWaitedForLeavesACompleteLastBlockAsItIs(t *testing.T) {
 		r.elect() // the manifest must be fetched, while the offer waits
 		r.pass(time.Second)
 		r.members.stores[5].Overruled = 1
-		r.park([]api.Part{{Fill: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
+		r.park([]model.Part{{Fill: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 		r.drainLate()
-		r.wantStates(api.Complete, api.Complete, api.Complete)
+		r.wantStates(model.Complete, model.Complete, model.Complete)
 		if runs := r.wantRuns(ids.Range{End: 300}, ids.Range{First: 300, End: 310}); runs[1].Totals.Rejected != 10 {
 			t.Errorf("with grade %d the late run has %+v", grade, runs[1].Totals)
 		}
@@ -419,9 +424,9 @@ func TestTheRiskIsOnRecordUntilTheAllClearAndNoLonger(t *testing.T) {
 
 func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
 	for name, word := range map[string]func(r *rig){
-		"node absent": func(r *rig) { r.stand("store-5", api.Absent) },
-		"partial":     func(r *rig) { _, _ = r.Recover("op", api.Recover{NewSite: true}, r.clock) },
-		"recover":     func(r *rig) { _, _ = r.Recover("op", api.Recover{LoseData: true}, r.clock) },
+		"node absent": func(r *rig) { r.stand("store-5", model.Absent) },
+		"partial":     func(r *rig) { _, _ = r.Recover("op", userapi.Recover{NewSite: true}, r.clock) },
+		"recover":     func(r *rig) { _, _ = r.Recover("op", userapi.Recover{LoseData: true}, r.clock) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
@@ -457,7 +462,7 @@ func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
 			r := newRig(t, 2)
 			prepare(r)
 			r.pass(2 * SilentAfter)
-			if state, err := r.tryRecover(api.Recover{NewSite: true}); state.Done || err != nil || r.commits.current() {
+			if state, err := r.tryRecover(userapi.Recover{NewSite: true}); state.Done || err != nil || r.commits.current() {
 				t.Errorf("it gives %+v, %v", state, err)
 			}
 		})
@@ -467,9 +472,9 @@ func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
 func TestAStoreOfAnotherLedgerIsNamedAndHoldsBackTheAllClear(t *testing.T) {
 	r, _ := archived(t)
 	r.silence(5)
-	_, err := r.StoreSync(api.StoreSync{Node: r.disks[5].node, Ledger: "another"}, r.clock)
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[5].node, Ledger: "another"}, r.clock)
 	scrub := r.Scrub("op", r.clock)
-	if r.pass(time.Minute); !errors.Is(err, api.ErrConflict) || !slices.Equal(r.Foreign(), []string{"store-5"}) || r.Status(r.clock).Storage.AllClear(scrub) {
+	if r.pass(time.Minute); !errors.Is(err, rpc.ErrConflict) || !slices.Equal(r.Foreign(), []string{"store-5"}) || r.Status(r.clock).Storage.AllClear(scrub) {
 		t.Fatalf("the store gets %v; %v are named; storage is %+v", err, r.Foreign(), r.Status(r.clock).Storage)
 	}
 	r.disks[5].wipe()
@@ -479,7 +484,7 @@ func TestAStoreOfAnotherLedgerIsNamedAndHoldsBackTheAllClear(t *testing.T) {
 }
 
 func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
-	for _, standing := range []api.Standing{api.Retired, api.Absent} {
+	for _, standing := range []model.Standing{model.Retired, model.Absent} {
 		r := newRig(t, 2)
 		r.commits.mirrorRecord, r.commits.lineage, r.commits.sender = mirrorRecord{}, mirror.Lineage{}, nil
 		r.dirty[mirrorKey], r.dirty[lineageKey] = nil, nil

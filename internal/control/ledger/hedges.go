@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// A farm node that crawls must be no worse than a dead one, whose tasks other nodes take over within api.LeaseLife. So
+// A farm node that crawls must be no worse than a dead one, whose tasks other nodes take over within nodeapi.LeaseLife. So
 // a task that is already leased may be leased again, as a hedge. The first commit wins, and ends the other leases.
 //
 // There is one rule: a node gets a hedge if, starting from nothing, it is estimated to finish before every current
@@ -20,7 +20,7 @@ import (
 const (
 	// paceWindow is the time over which a lease's pace is measured. It is chosen so that a crawling node is noticed as
 	// soon as a dead one.
-	paceWindow = api.LeaseLife - 2*api.RenewPeriod
+	paceWindow = nodeapi.LeaseLife - 2*nodeapi.RenewPeriod
 	// fixedBytes is added to the size of each task's inputs, to stand for the calls and syncs that even the smallest
 	// task needs.
 	fixedBytes = 256 << 10
@@ -84,7 +84,7 @@ type milestone struct {
 
 // estimate predicts when the lease will finish, from its pace over the last paceWindow. The step that is under way
 // counts as done, so the prediction stays finite, and grows while the lease stands still.
-func (held *lease) estimate(renewal api.Renewal, now time.Time) {
+func (held *lease) estimate(renewal nodeapi.Renewal, now time.Time) {
 	if renewal.Done > held.milestones[len(held.milestones)-1].done {
 		held.milestones = append(held.milestones, milestone{now, renewal.Done})
 	}
@@ -114,10 +114,10 @@ func (ls *leases) measure(held *lease, finished bool) {
 // gains reports whether a hedge by a node of speed s would finish a task sooner.
 func (ls *leases) gains(t *task, s speed) bool {
 	own := s.timeFor(t.bytes).Seconds()
-	waiting := max(own, api.RenewPeriod.Seconds()) * float64(ls.tasks.queueOf(t.job()).Len()) / float64(len(ls.byNumber))
+	waiting := max(own, nodeapi.RenewPeriod.Seconds()) * float64(ls.tasks.queueOf(t.job()).Len()) / float64(len(ls.byNumber))
 	// The margin allows for an error of a quarter, plus one renewal period. It doubles with each hedge that has not
 	// helped, since the task or the stores are then the likely cause.
-	needed := math.Ldexp(own*5/4+api.RenewPeriod.Seconds(), len(t.holders)-1) + waiting
+	needed := math.Ldexp(own*5/4+nodeapi.RenewPeriod.Seconds(), len(t.holders)-1) + waiting
 	return !slices.ContainsFunc(t.holders, func(held *lease) bool { return held.due.Sub(ls.now).Seconds() <= needed })
 }
 
@@ -138,7 +138,7 @@ func (ls *leases) findLagging() {
 func (ls *leases) HasLagging() bool { return len(ls.lagging) > 0 }
 
 // hedge leases a lagging task once more, if that gains time.
-func (ls *leases) hedge(request api.LeaseRequest) *api.Task {
+func (ls *leases) hedge(request nodeapi.LeaseRequest) *nodeapi.Task {
 	for _, first := range ls.lagging {
 		t, j := first.task, first.job()
 		switch {

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // shift is a farm that takes a stream of blocks through stage two, while node 0 changes its speed.
@@ -33,7 +35,7 @@ type outcome struct {
 
 // runner is one of a model node's two tasks.
 type runner struct {
-	task         *api.Task
+	task         *nodeapi.Task
 	needS, doneS float64
 	renewed      time.Time
 }
@@ -71,15 +73,15 @@ func (s shift) run(t *testing.T) (o outcome) {
 			case w.task == nil:
 			case w.doneS >= w.needS:
 				commit, _ := r.perform(w.task, 2, 3)
-				if err = r.Commit(commit, r.clock); err == nil && w.task.Kind == api.Archive {
+				if err = r.Commit(commit, r.clock); err == nil && w.task.Kind == nodeapi.Archive {
 					archived, o.worstS = archived+1, max(o.worstS, o.endS-arrived[w.task.Block])
 				}
 				w.task = nil
-			case r.clock.Sub(w.renewed) >= api.RenewPeriod:
+			case r.clock.Sub(w.renewed) >= nodeapi.RenewPeriod:
 				w.renewed = r.clock
-				err = r.Renew(api.Renewal{Lease: w.task.Lease, Progress: uint64(w.doneS * 1e6), Done: uint64(w.doneS / stepS), Left: uint64((w.needS - w.doneS) / stepS)}, r.clock)
+				err = r.Renew(nodeapi.Renewal{Lease: w.task.Lease, Progress: uint64(w.doneS * 1e6), Done: uint64(w.doneS / stepS), Left: uint64((w.needS - w.doneS) / stepS)}, r.clock)
 			}
-			if errors.Is(err, api.ErrLeaseLost) {
+			if errors.Is(err, rpc.ErrLeaseLost) {
 				if w.task = nil; o.endS > s.recoveryS+4*s.taskS+10 {
 					o.needless++
 				}
@@ -87,13 +89,13 @@ func (s shift) run(t *testing.T) (o outcome) {
 				r.must(err)
 			}
 			if w.task == nil {
-				if *w = (runner{task: r.Lease(fmt.Sprint("farm-", i/2), r.clock), needS: archiveS, renewed: r.clock}); w.task != nil && w.task.Kind == api.Judge {
+				if *w = (runner{task: r.Lease(fmt.Sprint("farm-", i/2), r.clock), needS: archiveS, renewed: r.clock}); w.task != nil && w.task.Kind == nodeapi.Judge {
 					w.needS = needs[w.task.Inputs[0].Segment]
 				}
 			}
 		}
 	}
-	r.wantStates(slices.Repeat([]api.BlockState{api.Complete}, s.blocks)...)
+	r.wantStates(slices.Repeat([]model.BlockState{model.Complete}, s.blocks)...)
 	return o
 }
 
@@ -115,7 +117,7 @@ func TestAFarmNodeThatCrawlsIsNoWorseThanADeadOne(t *testing.T) {
 		crawling := s.run(t)
 		dead := s
 		dead.speed = 0
-		want, tolerance := dead.run(t), api.LeaseLife.Seconds()+s.taskS/2
+		want, tolerance := dead.run(t), nodeapi.LeaseLife.Seconds()+s.taskS/2
 		if crawling.worstS > want.worstS+tolerance || crawling.endS > want.endS+tolerance {
 			t.Errorf("%+v: %+v, and with the node dead %+v", s, crawling, want)
 		}
@@ -152,28 +154,28 @@ func TestAHedgedTaskCommitsOnceAndOutlivesEitherLease(t *testing.T) {
 	for _, winner := range []int{0, 1} {
 		for _, loserFails := range []bool{false, true} {
 			r, first := leased(t, 3)
-			var second *api.Task
+			var second *nodeapi.Task
 			for i := uint64(1); second == nil && i < 10; i++ {
-				r.must(r.Renew(api.Renewal{Lease: first.Lease, Progress: i}, r.clock))
-				if r.pass(api.RenewPeriod); r.Lease("farm-0", r.clock) != nil {
+				r.must(r.Renew(nodeapi.Renewal{Lease: first.Lease, Progress: i}, r.clock))
+				if r.pass(nodeapi.RenewPeriod); r.Lease("farm-0", r.clock) != nil {
 					t.Fatal("a node hedges its own lease")
 				}
 				second = r.Lease("farm-1", r.clock)
 			}
-			tasks := []*api.Task{first, second}
+			tasks := []*nodeapi.Task{first, second}
 			won, _ := r.perform(tasks[winner], 2, 3)
 			lost, _ := r.perform(tasks[1-winner], 4, 5)
 			if loserFails {
-				r.Ledger.Fail(api.Failure{Lease: lost.Lease}, r.clock)
+				r.Ledger.Fail(nodeapi.Failure{Lease: lost.Lease}, r.clock)
 				if r.pass(firstBackoff + TickPeriod); r.HasTasks() {
 					t.Error("the task is queued while it is still out")
 				}
 			}
-			if r.must(r.Commit(won, r.clock)); !errors.Is(r.Commit(lost, r.clock), api.ErrLeaseLost) {
+			if r.must(r.Commit(won, r.clock)); !errors.Is(r.Commit(lost, r.clock), rpc.ErrLeaseLost) {
 				t.Error("both leases commit")
 			}
 			r.drain(0, 1)
-			r.wantStates(api.Complete)
+			r.wantStates(model.Complete)
 			r.wantOnlyArchives()
 		}
 	}

@@ -3,7 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // history is the stored list of who changed what.
@@ -12,12 +13,12 @@ type history struct {
 	fills   *fills
 	answers *answers
 
-	entries  []api.Change
+	entries  []model.Change
 	commands []obeyed // the latest, oldest first
 }
 
 func (hi *history) record(who, action, detail string) {
-	change := api.Change{Seq: uint64(len(hi.entries)) + 1, Time: hi.now.UTC(), Who: who, Action: action, Detail: detail}
+	change := model.Change{Seq: uint64(len(hi.entries)) + 1, Time: hi.now.UTC(), Who: who, Action: action, Detail: detail}
 	if r := currentOf(hi.fills.runs); r != nil {
 		change.Run = r.Number
 	}
@@ -43,13 +44,13 @@ func (hi *history) has(who, action, detail string) bool {
 }
 
 // History returns a page of the changes whose Seq is above after.
-func (hi *history) History(after uint64) []api.Change {
+func (hi *history) History(after uint64) []model.Change {
 	rest := hi.entries[min(after, uint64(len(hi.entries))):]
-	return slices.Clip(rest[:min(len(rest), api.MaxHistoryPage)])
+	return slices.Clip(rest[:min(len(rest), userapi.MaxHistoryPage)])
 }
 
 // SafeHistory is History for users. Its answer waits until no recovery could take an entry back.
-func (hi *history) SafeHistory(after uint64) []api.Change {
+func (hi *history) SafeHistory(after uint64) []model.Change {
 	hi.answers.requireCurrent()
 	if len(hi.dirty) > 0 {
 		hi.answers.awaitAll()

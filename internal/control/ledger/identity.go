@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -49,12 +51,12 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 	}
 	var renumbered []*member
 	for i, n := range nodes {
-		record := memberRecord{Standing: api.Present}
+		record := memberRecord{Standing: model.Present}
 		inPlace, left := byName[n.Name()]
 		switch {
 		case matched[i] != nil:
 			record = *matched[i]
-		case left && inPlace.Standing != api.Retired && inPlace.wasListed() && n.Role == site.Store: // its entry was given another host
+		case left && inPlace.Standing != model.Retired && inPlace.wasListed() && n.Role == site.Store: // its entry was given another host
 			record = inPlace
 			delete(byName, n.Name())
 		case n.Role == site.Store && slices.ContainsFunc(records, func(r memberRecord) bool { return r.Node.Name() == n.Name() }):
@@ -62,7 +64,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		}
 		was := record.Node
 		if n.Role == site.Readout && was.Port != 0 && !was.SameAddress(n) { // its place has gone to another machine
-			record.Standing = api.Present
+			record.Standing = model.Present
 		}
 		if record.Boot != 0 && record.RanAt == "" {
 			record.RanAt = was.DataAddr()
@@ -120,7 +122,7 @@ func (mb *membership) dropGuess(node site.Node) {
 	}
 	entry := guessed.Node
 	entry.Index = ms.stores[len(ms.stores)-1].Node.Index + 1
-	m := ms.add(memberRecord{Node: entry, Standing: api.Present})
+	m := ms.add(memberRecord{Node: entry, Standing: model.Present})
 	m.listed, guessed.listed = true, false
 	ms.save(m)
 	ms.noteListed(guessed)
@@ -208,7 +210,7 @@ type whereabouts struct {
 
 // checkDisk decides whether a disk may be the store of its number, if that has last run at another address. The machine
 // that a store has left may boot again at any time, so the order of their calls must not decide it.
-func (ms *members) checkDisk(sync api.StoreSync) error {
+func (ms *members) checkDisk(sync nodeapi.StoreSync) error {
 	node, m := sync.Node, ms.byName[sync.Node.Name()]
 	if m == nil || m.RanAt == node.DataAddr() || m.RanAt == "" && m.Node.SameAddress(node) {
 		return nil
@@ -217,29 +219,29 @@ func (ms *members) checkDisk(sync api.StoreSync) error {
 	leftBehind := sync.Ledger != "" && m.MovedAt.Era != 0 && mirrorwire.Later(sync.Mirror.Mark, sync.Mirror.Copy).Compare(m.MovedAt) <= 0
 	switch {
 	case m.store.live && m.store.begun && m.Changed != 0 && sync.Ledger != "":
-		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them. The one at %[2]s has started with an empty or old disk before: "+
+		return rpc.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them. The one at %[2]s has started with an empty or old disk before: "+
 			"if the data is at %[3]s, stop the one at %[2]s, and move its folder away", node.Name(), was, node.DataAddr())
 	case m.store.live && m.store.begun:
-		return api.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), was, node.DataAddr())
-	case leftBehind && !listed && m.Standing != api.Absent:
-		return api.ErrConflict.With("%s has moved to %s, and the disk at %s is an older copy; stop that one. If the newer disk is lost, "+
+		return rpc.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), was, node.DataAddr())
+	case leftBehind && !listed && m.Standing != model.Absent:
+		return rpc.ErrConflict.With("%s has moved to %s, and the disk at %s is an older copy; stop that one. If the newer disk is lost, "+
 			"put this address in control's site file, or write %[1]s off and take it back", node.Name(), was, node.DataAddr())
 	case m.store.live && (leftBehind || !listed || sync.Ledger == ""):
-		return api.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
+		return rpc.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
 	}
 	return nil
 }
 
 // checkReplacement refuses an empty disk the number of a store that may have moved to a new entry of the site file.
 // A number that has been given cannot be taken back, since the records of copies use it.
-func (ms *members) checkReplacement(sync api.StoreSync) error {
+func (ms *members) checkReplacement(sync nodeapi.StoreSync) error {
 	st := ms.storeFor(sync.Node)
-	if sync.Ledger != "" || st == nil || st.RanAt == "" || st.Untied || st.Standing == api.Absent || st.Emptied {
+	if sync.Ledger != "" || st == nil || st.RanAt == "" || st.Untied || st.Standing == model.Absent || st.Emptied {
 		return nil
 	}
 	for _, entry := range ms.stores {
-		if entry.listed && entry.Standing == api.Present && ms.unused(entry) {
-			return api.ErrConflict.With("%s has an empty disk, and its old one may have moved to %s, where no store has run yet. "+
+		if entry.listed && entry.Standing == model.Present && ms.unused(entry) {
+			return rpc.ErrConflict.With("%s has an empty disk, and its old one may have moved to %s, where no store has run yet. "+
 				"Start the store there. If that must wait, write it off for now: `kestrel node absent %s`", st.Node.Name(), entry.Node.DataAddr(), entry.Node.Name())
 		}
 	}
@@ -273,7 +275,7 @@ func (mb *membership) followDisk(node site.Node) {
 	case displaced == nil && m == nil:
 		return // it is a store that joins
 	case m == nil:
-		m = ms.add(memberRecord{Node: node, Standing: api.Present})
+		m = ms.add(memberRecord{Node: node, Standing: model.Present})
 	}
 	// Each address in the site file keeps one member, so that a new ledger still waits for all of them.
 	switch {

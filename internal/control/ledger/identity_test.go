@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -27,7 +30,7 @@ func (r *rig) relist(role site.Role, hosts string) string {
 	var found []string
 	for _, m := range r.Members() {
 		if m.Node.Role == role {
-			found = append(found, fmt.Sprint(m.Node.Index, m.Node.Host, map[bool]string{true: "-retired"}[m.Standing == api.Retired]))
+			found = append(found, fmt.Sprint(m.Node.Index, m.Node.Host, map[bool]string{true: "-retired"}[m.Standing == model.Retired]))
 		}
 	}
 	return strings.Join(found, " ")
@@ -38,7 +41,7 @@ func TestAFarmNodesStandingFollowsItsAddress(t *testing.T) {
 	r.relist(site.Farm, "a b c d")
 	r.pass(time.Second)
 	for _, name := range []string{"farm-0", "farm-2"} {
-		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Retired}, r.clock))
+		r.must(r.SetStanding("op", userapi.SetStanding{Node: name, Standing: model.Retired}, r.clock))
 	}
 	for range 2 { // the second leader reads what the first has stored
 		if got := r.relist(site.Farm, "b c d"); got != "0b 1c-retired 2d" {
@@ -55,7 +58,7 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 		d.node.RackByTurn = true // as in relist
 	}
 	r.pass(time.Second)
-	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock))
+	r.must(r.SetStanding("op", userapi.SetStanding{Node: "store-0", Standing: model.Retired}, r.clock))
 	r.pass(time.Second)
 	for _, step := range [][2]string{
 		{"b c d e f", "0a-retired 1b 2c 3d 4e 5f"},
@@ -70,13 +73,13 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 	}
 	r.pass(time.Second)
 	for host, want := range map[string]int{"c": 2, "new": 6, "unlisted": 7} {
-		orders, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: host, Port: 1}}, r.clock)
+		orders, err := r.StoreSync(nodeapi.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: host, Port: 1}}, r.clock)
 		if err != nil || !orders.Held || orders.Renumber == nil || *orders.Renumber != want {
 			t.Errorf("an empty disk at %s is told %+v, %v", host, orders, err)
 		}
 	}
-	copied := api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "new", Port: 1}, Ledger: "test"}
-	if _, err := r.StoreSync(copied, r.clock); !errors.Is(err, api.ErrConflict) {
+	copied := nodeapi.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "new", Port: 1}, Ledger: "test"}
+	if _, err := r.StoreSync(copied, r.clock); !errors.Is(err, rpc.ErrConflict) {
 		t.Errorf("a second store-1 is told %v", err)
 	}
 }
@@ -84,7 +87,7 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 func TestTwoEmptyDisksNeverGetOneNumber(t *testing.T) {
 	r := newRig(t, 1)
 	number := func(index int, host string) int {
-		orders, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: index, Host: host, Port: 1}}, r.clock)
+		orders, err := r.StoreSync(nodeapi.StoreSync{Node: site.Node{Role: site.Store, Index: index, Host: host, Port: 1}}, r.clock)
 		if r.must(err); orders.Renumber != nil {
 			return *orders.Renumber
 		}
@@ -105,7 +108,7 @@ func TestAStoresOldMachineNeverOustsIt(t *testing.T) {
 		r.pass(time.Second)
 	}
 	at("a b c d e f")
-	old := api.StoreSync{Node: r.disks[0].node, Ledger: "test", Boot: 9, Mirror: r.disks[0].replica.Report()}
+	old := nodeapi.StoreSync{Node: r.disks[0].node, Ledger: "test", Boot: 9, Mirror: r.disks[0].replica.Report()}
 	at("new b c d e f")
 	knock := func(when string) {
 		t.Helper()
@@ -132,7 +135,7 @@ func TestAReadoutsAbsenceDoesNotPassToTheNextMachine(t *testing.T) {
 	r := newRig(t, 1)
 	r.relist(site.Readout, "a b c")
 	r.pass(time.Second)
-	r.must(r.SetStanding("op", api.SetStanding{Node: "readout-0", Standing: api.Absent}, r.clock))
+	r.must(r.SetStanding("op", userapi.SetStanding{Node: "readout-0", Standing: model.Absent}, r.clock))
 	if r.relist(site.Readout, "a b c"); len(r.Orders().Absent) != 1 {
 		t.Errorf("with the same file %v are absent", r.Orders().Absent)
 	}
@@ -166,7 +169,7 @@ func (r *rig) placeStores(hosts string) {
 // startEmpty starts a store on an empty disk, and returns the number that it gets.
 func (r *rig) startEmpty(index int, host string) int {
 	node := site.Node{Role: site.Store, Index: index, Host: host, Port: 1, RackByTurn: true}
-	orders, err := r.StoreSync(api.StoreSync{Node: node}, r.clock)
+	orders, err := r.StoreSync(nodeapi.StoreSync{Node: node}, r.clock)
 	if r.must(err); orders.Renumber != nil {
 		node.Index = *orders.Renumber
 	}
@@ -261,7 +264,7 @@ func TestTheOperatorIsToldWhichOfTwoDisksStartedEmpty(t *testing.T) {
 	r.pass(time.Second)
 	r.relist(site.Store, "a b c d e f moved")
 	r.pass(2 * SilentAfter)
-	_, err := r.StoreSync(api.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "moved", Port: 1}, Ledger: "test", Boot: 99}, r.clock)
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "moved", Port: 1}, Ledger: "test", Boot: 99}, r.clock)
 	if err == nil || !strings.Contains(err.Error(), "at b:1 has started with an empty or old disk") {
 		t.Errorf("the real disk is told %v", err)
 	}

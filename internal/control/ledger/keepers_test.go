@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // retiresInSilence reports whether a new leader lets store 2 be switched off without hearing from it.
@@ -13,7 +13,7 @@ func (r *rig) retiresInSilence() bool {
 	r.disks[2].silent = true
 	r.elect()
 	r.pass(2 * SilentAfter)
-	r.stand("store-2", api.Retired)
+	r.stand("store-2", model.Retired)
 	r.pass(time.Minute)
 	return r.emptied(2)
 }

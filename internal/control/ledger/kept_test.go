@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALeftoverPastTheEndGoesOnceALateRunHasArchivedItsIDs(t *testing.T) {
@@ -48,8 +48,8 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 			r.must(r.Commit(result, r.clock))
 			r.drain(0, 1)
 			r.silence(0, 1)
-			r.stand("store-0", api.Absent)
-			r.stand("store-1", api.Absent)
+			r.stand("store-0", model.Absent)
+			r.stand("store-1", model.Absent)
 			r.cut(2, true)
 			r.drain(2, 3)
 			kept := spare(r, result.Segment)
@@ -60,7 +60,7 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 			for _, d := range r.disks {
 				d.failing = true // so the archive stays on one rack
 			}
-			r.stand("store-0", api.Present)
+			r.stand("store-0", model.Present)
 			r.disks[0].restart()
 			r.pass(time.Minute)
 			r.wantInHistory("data returned", "archive")
@@ -69,11 +69,11 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 			for _, d := range r.disks {
 				d.failing = false
 			}
-			r.stand("store-1", api.Present)
+			r.stand("store-1", model.Present)
 			r.disks[1].restart()
 			r.drain(2, 3)
 			r.pass(2 * reviewKeptEvery)
-			r.wantStates(api.Complete, api.Complete)
+			r.wantStates(model.Complete, model.Complete)
 			r.wantOn(kept)
 		})
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // takeOffer records a store's offer of a kept segment.
@@ -41,12 +41,12 @@ func (dl *deletions) needs(st *store) bool {
 // endKeptCopy forgets the order to copy a kept segment, and reports whether there was one.
 func (st *store) endKeptCopy(id segment.ID) bool {
 	before := len(st.keptCopies)
-	st.keptCopies = slices.DeleteFunc(st.keptCopies, func(o api.CopyOrder) bool { return o.Segment == id })
+	st.keptCopies = slices.DeleteFunc(st.keptCopies, func(o model.CopyOrder) bool { return o.Segment == id })
 	return len(st.keptCopies) < before
 }
 
 func (rp *repairs) moveKept() {
-	leaving := func(st *store) bool { return st.Standing == api.Retired && !st.Emptied }
+	leaving := func(st *store) bool { return st.Standing == model.Retired && !st.Emptied }
 	if rp.now.Sub(rp.movedAt) < repairPause || !slices.ContainsFunc(rp.members.stores, leaving) {
 		return
 	}
@@ -64,7 +64,7 @@ func (rp *repairs) moveKept() {
 			continue
 		}
 		if st := rp.target(s); st != nil && len(st.keptCopies) < copiesPerStore/4 {
-			st.keptCopies = append(st.keptCopies, api.CopyOrder{Segment: id, From: s.otherHolders(st), Beside: rp.placeOn(st, s) == besideBuffer})
+			st.keptCopies = append(st.keptCopies, model.CopyOrder{Segment: id, From: s.otherHolders(st), Beside: rp.placeOn(st, s) == besideBuffer})
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // keptOnStore2 has ways in which store 2 comes to hold a segment that is kept without end.
@@ -30,10 +30,10 @@ var keptOnStore2 = map[string]func(*testing.T) (*rig, segment.ID){
 		r.disks[0].restart()
 		r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
 		r.pass(time.Second)
-		r.stand("store-2", api.Absent)
+		r.stand("store-2", model.Absent)
 		r.drain(1, 3)
 		r.drain(1, 3)
-		r.stand("store-2", api.Present)
+		r.stand("store-2", model.Present)
 		r.disks[2].silent = false
 		return r, whole
 	},
@@ -48,7 +48,7 @@ func TestAKeptSegmentIsOnTwoOtherRacksBeforeItsStoreMayBeSwitchedOff(t *testing.
 			for _, d := range r.disks {
 				d.failing = true
 			}
-			r.stand("store-2", api.Retired)
+			r.stand("store-2", model.Retired)
 			if r.pass(time.Minute); r.emptied(2) {
 				t.Fatalf("the store may be switched off, and the segment is on %v", r.holders(kept))
 			}
@@ -70,7 +70,7 @@ func TestAKeptSegmentIsOnTwoOtherRacksBeforeItsStoreMayBeSwitchedOff(t *testing.
 func TestAKeptSegmentsOtherCopyIsReadBeforeItIsReliedOn(t *testing.T) {
 	r, kept := keptOnStore2["a result that came back too late"](t)
 	r.disks[0].files[kept].rotten = true
-	r.stand("store-2", api.Retired)
+	r.stand("store-2", model.Retired)
 	r.pass(time.Minute)
 	sound := slices.DeleteFunc(r.holders(kept), func(i int) bool { return i == 2 || r.disks[i].files[kept].rotten })
 	if !r.emptied(2) || len(sound) != 2 {

@@ -12,15 +12,18 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
 // knownRuns has the epoch of each readout's orders, by name. It is not stored.
-type knownRuns map[string]api.Epoch
+type knownRuns map[string]model.Epoch
 
 // Heard records a heartbeat from a node that has joined. It may change the orders.
-func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
+func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	if beat.Node.Role == site.Readout {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
@@ -32,7 +35,7 @@ func (l *Ledger) Heard(beat *api.Heartbeat, now time.Time) {
 }
 
 // StartRun starts a run as runControl does, but no fill under a number that a readout knows for another.
-func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
+func (l *Ledger) StartRun(who string, request userapi.StartRun, notReady error, now time.Time) (model.Run, error) {
 	if err := l.recovery.known.refuseGoingBack(l.fills); err != nil && l.commits.current() {
 		notReady = err
 	}
@@ -41,7 +44,7 @@ func (l *Ledger) StartRun(who string, request api.StartRun, notReady error, now 
 
 // beyond returns a readout that knows of a fill which a ledger lacks, or "".
 func (k knownRuns) beyond(fs *fills) (readout string) {
-	newest := api.Epoch{Fill: fs.newestNumber()}
+	newest := model.Epoch{Fill: fs.newestNumber()}
 	if newest.Fill > 0 {
 		newest.StartNs = fs.newest().Start.UnixNano()
 	}
@@ -57,7 +60,7 @@ func (k knownRuns) beyond(fs *fills) (readout string) {
 // refuseGoingBack fails if a readout knows of a fill that a ledger lacks.
 func (k knownRuns) refuseGoingBack(fs *fills) error {
 	if readout := k.beyond(fs); readout != "" {
-		return api.ErrConflict.With("%s has taken a run %d of which control has no record; bring back the stores' disks and run `kestrel recover`, "+
+		return rpc.ErrConflict.With("%s has taken a run %d of which control has no record; bring back the stores' disks and run `kestrel recover`, "+
 			"or go on without that run with `kestrel recover --lose-data`", readout, k[readout].Fill)
 	}
 	return nil
@@ -70,7 +73,7 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 		if readout == "" && number > upTo {
 			return
 		}
-		lost := api.Fill{Number: ids.Fill(number), Period: api.Period{Ended: true}}
+		lost := model.Fill{Number: ids.Fill(number), Period: model.Period{Ended: true}}
 		if e := known[readout]; e.Fill.FirstRun() == number { // readouts take orders only from a ledger that knows their fill
 			lost.Start = time.Unix(0, e.StartNs).UTC()
 		}
@@ -99,8 +102,8 @@ func (r *recovery) goOnWithout(name string) {
 
 // keepIfOfLostFill reports whether a buffer segment is of a fill that a recovery has lost, and keeps it if so. That goes
 // on record, since nothing in the segment tells it from those of another fill of that number.
-func (dl *deletions) keepIfOfLostFill(st *store, o api.Offer) bool {
-	lost := func(p api.Part) bool {
+func (dl *deletions) keepIfOfLostFill(st *store, o nodeapi.Offer) bool {
+	lost := func(p model.Part) bool {
 		f := dl.fills.get(p.Fill)
 		return st.LostFrom > 0 && p.Fill >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
 	}
@@ -139,7 +142,7 @@ func (r *recovery) goesBack(found *Ledger) error {
 	if forgotten == 0 {
 		return r.known.refuseGoingBack(found.fills)
 	}
-	return api.ErrConflict.With("control's ledger has a run %d that the mirror on %s lacks, and lacks commits that the mirror has; "+
+	return rpc.ErrConflict.With("control's ledger has a run %d that the mirror on %s lacks, and lacks commits that the mirror has; "+
 		"`kestrel recover --lose-data` goes on from the one with more runs, and keeps the other's files on the stores", forgotten, r.from.Node.Name())
 }
 

@@ -10,7 +10,10 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -39,10 +42,10 @@ func (r *rig) finish() {
 func (r *rig) needsLoseData(cause string, hear func()) {
 	r.Helper()
 	hear()
-	if _, err := r.tryRecover(api.Recover{}); !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), cause) {
+	if _, err := r.tryRecover(userapi.Recover{}); !errors.Is(err, rpc.ErrConflict) || !strings.Contains(err.Error(), cause) {
 		r.Fatalf("a plain recovery gave %v", err)
 	}
-	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+	if state, err := r.tryRecover(userapi.Recover{LoseData: true}); !state.Done {
 		r.Fatalf("with --lose-data it gave %+v, %v", state, err)
 	}
 	r.pass(time.Second)
@@ -54,14 +57,14 @@ func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
 		r.finish()
 		backup, rollBack := r.backup(), r.mirrorsNow()
 		r.start("two")
-		beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
+		beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
 		if rollBack(); disk == "empty" {
 			backup = nil
 		}
 		r.restore(backup)
 		r.needsLoseData("readout-0 has taken a run 2", func() {
 			r.Heard(&beat, r.clock)
-			if run, err := r.StartRun("op", api.StartRun{Block: time.Second}, nil, r.clock); err == nil {
+			if run, err := r.StartRun("op", userapi.StartRun{Block: time.Second}, nil, r.clock); err == nil {
 				t.Fatalf("with a disk that is %s, run %d starts again", disk, run.Number)
 			}
 		})
@@ -104,7 +107,7 @@ func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) 
 		d.silent = d.node.Rack != 0
 	}
 	r.restore(nil)
-	if state, err := r.tryRecover(api.Recover{LoseData: true}); err != nil {
+	if state, err := r.tryRecover(userapi.Recover{LoseData: true}); err != nil {
 		t.Fatalf("it gave %+v, %v", state, err)
 	}
 	for _, d := range r.disks {
@@ -119,11 +122,11 @@ func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) 
 	parts[0].Fill = 2
 	r.park(parts, 0, 1)
 	for range 2 {
-		_, err := r.ReportBlocks(api.BlockReport{Fill: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 2, Blocks: []model.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
 		r.must(err)
 		r.drain(0, 1)
 	}
-	if state := r.blocks(2)[0].State; state != api.Complete {
+	if state := r.blocks(2)[0].State; state != model.Complete {
 		t.Fatalf("the new run's block is %s", state)
 	}
 	r.write(lost, parts, 4, 5)
@@ -147,7 +150,7 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		}
 		r.restore(nil)
 		r.write(lost, parts, holders...)
-		if state, err := r.tryRecover(api.Recover{LoseData: true}); err != nil {
+		if state, err := r.tryRecover(userapi.Recover{LoseData: true}); err != nil {
 			t.Fatalf("it gave %+v, %v", state, err)
 		}
 		r.pass(time.Second)
@@ -167,11 +170,11 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		}
 		r.park(parts, 1, 3)
 		for range 2 {
-			_, err := r.ReportBlocks(api.BlockReport{Fill: 2, Blocks: []api.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
+			_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 2, Blocks: []model.BlockCut{{End: blockIDs, Menu: "v1"}}, Total: 1}, r.clock)
 			r.must(err)
 			r.drain(0, 1)
 		}
-		if r.pass(time.Minute); r.blocks(2)[0].State != api.Complete {
+		if r.pass(time.Minute); r.blocks(2)[0].State != model.Complete {
 			t.Errorf("away %v: the new run's block is %s", away, r.blocks(2)[0].State)
 		}
 		r.wantOn(lost, holders...)
@@ -183,7 +186,7 @@ func TestWhatIsLeftOfALostRunIsKeptAndMakesNoLateRun(t *testing.T) {
 	r.finish()
 	rollBack := r.mirrorsNow()
 	r.start("two")
-	beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
+	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
 	rollBack()
 	r.restore(nil)
 	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })

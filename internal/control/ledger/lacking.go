@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
 // NoteLacking records a readout in each run of which it says that it lacked events. An audit holds the verdicts against
 // that word. The readout repeats it, so a block that the ledger does not have yet is noted later.
-func (rc *runControl) NoteLacking(beat *api.Heartbeat, now time.Time) {
+func (rc *runControl) NoteLacking(beat *nodeapi.Heartbeat, now time.Time) {
 	if rc.now = now; beat.Node.Role != site.Readout || rc.answers.staleError() != nil {
 		return
 	}

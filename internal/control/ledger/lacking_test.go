@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -18,8 +19,8 @@ func TestARunKeepsAReadoutsWordThatItLackedEvents(t *testing.T) {
 	r.park(span(0, 700), 0, 1)
 	r.drain(0, 1)
 	r.pass(3 * time.Second)
-	beat := api.Heartbeat{Node: site.Node{Role: site.Readout}, Lacked: map[ids.Fill]ids.Set{1: {{First: 5, End: 9}, {First: 650, End: 651}}, 9: {{End: 900}}}}
-	if r.NoteLacking(&beat, r.clock); slices.ContainsFunc(r.Runs(), func(run api.RunInfo) bool { return !run.Drained || run.Lacking != nil }) {
+	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, Lacked: map[ids.Fill]ids.Set{1: {{First: 5, End: 9}, {First: 650, End: 651}}, 9: {{End: 900}}}}
+	if r.NoteLacking(&beat, r.clock); slices.ContainsFunc(r.Runs(), func(run model.RunInfo) bool { return !run.Drained || run.Lacking != nil }) {
 		t.Fatalf("a finished run of whole events has changed: %+v", r.Runs())
 	}
 	for _, run := range r.fills.get(1).runs {

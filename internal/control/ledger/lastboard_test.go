@@ -4,7 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,11 +21,11 @@ func TestMasksAndAbsencesTogetherLeaveSomeBoard(t *testing.T) {
 		r.elect()
 		r.pass(SilentAfter)
 		mask := func(masked bool, boards ...int) error {
-			_, err := r.MaskBoards("op", api.MaskBoards{Boards: boards, Masked: masked}, 4, r.clock)
+			_, err := r.MaskBoards("op", userapi.MaskBoards{Boards: boards, Masked: masked}, 4, r.clock)
 			return err
 		}
 		absent := func() error {
-			return r.SetStanding("op", api.SetStanding{Node: "readout-1", Standing: api.Absent}, r.clock)
+			return r.SetStanding("op", userapi.SetStanding{Node: "readout-1", Standing: model.Absent}, r.clock)
 		}
 		r.must(mask(true, 0))
 		first, second := absent, func() error { return mask(true, 1) }
@@ -31,7 +33,7 @@ func TestMasksAndAbsencesTogetherLeaveSomeBoard(t *testing.T) {
 			first, second = second, first
 		}
 		r.must(first())
-		if err := second(); !errors.Is(err, api.ErrConflict) {
+		if err := second(); !errors.Is(err, rpc.ErrConflict) {
 			t.Errorf("mask first: %v: the command that leaves no board gave %v", maskFirst, err)
 		}
 		r.must(mask(false, 0))

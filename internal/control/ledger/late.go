@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -86,8 +86,8 @@ func (f *fill) lateRuns() (late []runRecord) {
 
 // locate replaces the block numbers that parts have in their sheets with the ledger's. Once an ID has been claimed, its
 // block never changes.
-func (fs *fills) locate(parts []api.Part) []api.Part {
-	located := make([]api.Part, 0, len(parts))
+func (fs *fills) locate(parts []model.Part) []model.Part {
+	located := make([]model.Part, 0, len(parts))
 	for _, p := range parts {
 		if f := fs.get(p.Fill); f != nil {
 			located = f.appendLocated(located, p)
@@ -98,10 +98,10 @@ func (fs *fills) locate(parts []api.Part) []api.Part {
 	return located
 }
 
-func (f *fill) appendLocated(located []api.Part, p api.Part) []api.Part {
+func (f *fill) appendLocated(located []model.Part, p model.Part) []model.Part {
 	place := func(span ids.Range, block uint64) {
 		if own := p.IDs.Within(span); len(own) > 0 {
-			located, p.IDs = append(located, api.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade}), p.IDs.Minus(own)
+			located, p.IDs = append(located, model.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade}), p.IDs.Minus(own)
 		}
 	}
 	for _, g := range f.Gaps {
@@ -138,7 +138,7 @@ func (bl *blocks) takeLate(f *fill) {
 const lateNews = 10 * time.Minute
 
 // LateRun returns the newest late run that is open or has drained within lateNews, or nil.
-func (qu *queries) LateRun(now time.Time) *api.RunInfo {
+func (qu *queries) LateRun(now time.Time) *model.RunInfo {
 	for _, r := range slices.Backward(qu.fills.announced()) {
 		if r.Late && (!r.drained() || now.Sub(r.LastClosed) < lateNews) {
 			return new(qu.info(r))

@@ -7,7 +7,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // drainLate runs stage two until a late run has had time to end.
@@ -21,10 +23,10 @@ func (r *rig) drainLate() {
 // finishedAt has run 1 end and drain at an ID, which may lie within a block.
 func finishedAt(t *testing.T, end uint64) *rig {
 	r := newRig(t, 2)
-	report := api.BlockReport{Fill: 1, Ended: true, Front: api.Front{NextID: end, BeamNs: int64(end) * 1e9 / blockIDs}}
+	report := nodeapi.BlockReport{Fill: 1, Ended: true, Front: model.Front{NextID: end, BeamNs: int64(end) * 1e9 / blockIDs}}
 	for _, p := range span(0, end) {
 		report.Total++
-		report.Blocks = append(report.Blocks, api.BlockCut{Block: p.Block, First: p.IDs[0].First, End: p.IDs[0].End, Menu: "v1"})
+		report.Blocks = append(report.Blocks, model.BlockCut{Block: p.Block, First: p.IDs[0].First, End: p.IDs[0].End, Menu: "v1"})
 	}
 	r.park(span(0, end), 0, 1)
 	_, err := r.ReportBlocks(report, r.clock)
@@ -36,7 +38,7 @@ func finishedAt(t *testing.T, end uint64) *rig {
 func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 	for name, c := range map[string]struct {
 		end      uint64
-		late     []api.Part
+		late     []model.Part
 		blocks   uint64
 		offsetNs int64
 	}{
@@ -44,13 +46,13 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 		"within the last block":   {150, span(150, 420), 4, 1e9},
 		"incomplete":              {200, graded(parcel.ProvisionalIncomplete, span(200, 420)), 3, 2e9},
 		"dead time":               {200, provisional(span(200, 420)), 3, 2e9},
-		"marked in another way":   {200, []api.Part{{Fill: 1, IDs: ids.Of(ids.Range{First: 100, End: 420})}}, 1, 2e9},
+		"marked in another way":   {200, []model.Part{{Fill: 1, IDs: ids.Of(ids.Range{First: 100, End: 420})}}, 1, 2e9},
 		"in a fill without block": {0, span(0, 420), 5, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for step := range 12 { // the leader changes at any moment
 				r := finishedAt(t, c.end)
-				r.fills.get(1).Schedule.Masks = []api.MaskChange{{FromID: 300, Boards: parcel.SetOf(1)}} // given just before the stop
+				r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 300, Boards: parcel.SetOf(1)}} // given just before the stop
 				r.fills.save(r.fills.get(1))
 				run, blocks := r.Runs()[0], r.blocks(1)
 				r.park(c.late, 4, 5)
@@ -87,7 +89,7 @@ func TestALateRunIsNoDefaultAndHoldsUpNoStart(t *testing.T) {
 	r.drainLate()
 	r.park(span(250, 330), 4, 5)
 	r.drainLate()
-	if next, err := r.StartRun("op", api.StartRun{Token: "five", Next: true}, nil, r.clock); err != nil || next.Number != 5 {
+	if next, err := r.StartRun("op", userapi.StartRun{Token: "five", Next: true}, nil, r.clock); err != nil || next.Number != 5 {
 		t.Fatalf("`run next` gave %+v, %v", next, err)
 	}
 	r.pass(time.Second)
@@ -104,7 +106,7 @@ func TestALateRunStaysOpenWhileADispatcherHasMoreForIt(t *testing.T) {
 	r.park(span(200, 250), 4, 5)
 	for range 4 * lateQuiet / time.Second {
 		r.pass(time.Second)
-		_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{NextID: 400}}, r.clock)
+		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{NextID: 400}}, r.clock)
 		r.must(err)
 	}
 	r.park(span(250, 400), 4, 5)
@@ -152,7 +154,7 @@ func TestAResultForAGapBetweenClaimsIsDecidedWhateverBlockItsSheetHas(t *testing
 			r.elect()
 			r.park(graded(parcel.ProvisionalIncomplete, span(250, 400)), 4, 5)
 			r.drainLate()
-			if fill := api.JoinRuns(r.wantRuns(want...)); fill.Totals.Rejected != 500 || fill.Damaged > 0 {
+			if fill := model.JoinRuns(r.wantRuns(want...)); fill.Totals.Rejected != 500 || fill.Damaged > 0 {
 				t.Errorf("the fill is %+v", fill)
 			}
 			r.wantOnlyArchives()

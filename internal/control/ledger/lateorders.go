@@ -7,7 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // This file keeps a fill's schedule and the orders true to each other. A change that is not yet safe
@@ -15,10 +16,10 @@ import (
 
 // unconfirmedChange is a change of a fill's schedule whose commit may not be safe yet.
 type unconfirmedChange struct {
-	Seq    uint64       `json:"seq"`
-	Term   uint64       `json:"term"`
-	Fill   ids.Fill     `json:"fill"`
-	Before api.Schedule `json:"before"`
+	Seq    uint64         `json:"seq"`
+	Term   uint64         `json:"term"`
+	Fill   ids.Fill       `json:"fill"`
+	Before model.Schedule `json:"before"`
 }
 
 // beginScheduling remembers a fill's schedule before a change that has just been announced.
@@ -50,7 +51,7 @@ func (od *orders) withholdsFrom() uint64 {
 }
 
 // scheduleToOrder is a fill's schedule without the changes that are withheld.
-func (od *orders) scheduleToOrder(f *fill) api.Schedule {
+func (od *orders) scheduleToOrder(f *fill) model.Schedule {
 	for _, c := range od.head.Unconfirmed {
 		if od.withheld != 0 && c.Seq >= od.withheld && c.Fill == f.Number {
 			return c.Before
@@ -67,20 +68,20 @@ func (od *orders) reviewWithheld() {
 }
 
 // noteLate records where the changes began that the dispatcher got late, or not at all before the fill's end.
-func (sd *schedules) noteLate(f *fill, report api.BlockReport) {
+func (sd *schedules) noteLate(f *fill, report nodeapi.BlockReport) {
 	if f.Ended {
 		return
 	}
 	late := report.Late
 	if known := late.KnownMasks; report.Ended && report.Total > 0 && known < len(f.Schedule.Masks) {
-		late.Masks = append(slices.Clip(late.Masks), api.Delay{Due: f.Schedule.Masks[known].Begins(), Began: report.Front.NextID, Change: known})
+		late.Masks = append(slices.Clip(late.Masks), model.Delay{Due: f.Schedule.Masks[known].Begins(), Began: report.Front.NextID, Change: known})
 	}
 	// A later dispatcher knows only where it began a change itself. In closed blocks, the winning results have already shown where that was.
 	if f.firstOpen > 0 {
 		last := f.firstOpen - 1
 		late.Masks, late.Menus = dueFrom(late.Masks, f.endOfClosed(last)), dueFrom(late.Menus, f.marked(last)+1)
 	}
-	late.Masks = slices.DeleteFunc(slices.Clone(late.Masks), func(d api.Delay) bool { return f.inClosedBlock(d.Due) })
+	late.Masks = slices.DeleteFunc(slices.Clone(late.Masks), func(d model.Delay) bool { return f.inClosedBlock(d.Due) })
 	sd.delay(f, late)
 }
 
@@ -96,24 +97,24 @@ func (f *fill) endOfClosed(number uint64) uint64 {
 }
 
 // dueFrom leaves out the delays of changes that were due before a position.
-func dueFrom(delays []api.Delay, from uint64) []api.Delay {
-	return slices.DeleteFunc(slices.Clone(delays), func(d api.Delay) bool { return d.Due < from })
+func dueFrom(delays []model.Delay, from uint64) []model.Delay {
+	return slices.DeleteFunc(slices.Clone(delays), func(d model.Delay) bool { return d.Due < from })
 }
 
 // noteJudged records that a change began late if some of a block's winning results lack it. No dispatcher can
 // report that if it was replaced before it told control, and the readouts have restarted too.
 func (sd *schedules) noteJudged(f *fill, block uint64, setting parcel.Setting, judged ids.Set) {
-	var late api.Late
+	var late model.Late
 	s, marked := &f.Schedule, f.marked(block)
 	moved := slices.Contains(f.runOfBlock(block).ownMoves().targets(), setting.Menu)
 	if at := s.MenuAt(marked); at > 0 && s.Menus[at].Menu != setting.Menu && !moved {
-		if next := lastIndex(s.Menus[:at], func(c api.MenuChange) bool { return c.Menu == setting.Menu }) + 1; next > 0 {
-			late.Menus = []api.Delay{{Due: s.Menus[next].FromBlock, Began: marked + 1, Change: next}}
+		if next := lastIndex(s.Menus[:at], func(c model.MenuChange) bool { return c.Menu == setting.Menu }) + 1; next > 0 {
+			late.Menus = []model.Delay{{Due: s.Menus[next].FromBlock, Began: marked + 1, Change: next}}
 		}
 	}
 	var reachable parcel.Set // the boards of a mask and of the later ones, which may reach back
 	until := uint64(math.MaxUint64)
-	changes := slices.Concat([]api.MaskChange{{}}, s.Masks) // a fill begins with no mask, unless its first change is at ID 0
+	changes := slices.Concat([]model.MaskChange{{}}, s.Masks) // a fill begins with no mask, unless its first change is at ID 0
 	for at, change := range slices.Backward(changes) {
 		under := judged.Within(ids.Range{First: change.Begins(), End: until})
 		reachable, until = reachable.Union(change.Boards), change.Begins()
@@ -124,8 +125,8 @@ func (sd *schedules) noteJudged(f *fill, block uint64, setting parcel.Setting, j
 		if change.Boards.Minus(setting.Masked).Empty() && setting.Masked.Minus(reachable).Empty() {
 			under = under.Minus(f.Coverable.Set)
 		}
-		if next := lastIndex(changes[:at], func(c api.MaskChange) bool { return c.Boards == setting.Masked }); next >= 0 && len(under) > 0 {
-			late.Masks = append(late.Masks, api.Delay{Due: s.Masks[next].Begins(), Began: under.Span().End, Change: next})
+		if next := lastIndex(changes[:at], func(c model.MaskChange) bool { return c.Boards == setting.Masked }); next >= 0 && len(under) > 0 {
+			late.Masks = append(late.Masks, model.Delay{Due: s.Masks[next].Begins(), Began: under.Span().End, Change: next})
 		}
 	}
 	sd.delay(f, late)
@@ -142,7 +143,7 @@ func lastIndex[Change any](changes []Change, matches func(Change) bool) int {
 }
 
 // delay moves changes of a fill's schedule to where they began, and with them any later ones that they would pass.
-func (sd *schedules) delay(f *fill, late api.Late) {
+func (sd *schedules) delay(f *fill, late model.Late) {
 	if len(late.Menus)+len(late.Masks) == 0 {
 		return
 	}
@@ -162,7 +163,7 @@ func (sd *schedules) delay(f *fill, late api.Late) {
 		}
 	}
 	if sd.history.HistoryLen() > entries {
-		f.Schedule = api.Schedule{Menus: menus, Masks: masks}
+		f.Schedule = model.Schedule{Menus: menus, Masks: masks}
 		sd.fills.save(f)
 		sd.orders.revise()
 	}
@@ -170,7 +171,7 @@ func (sd *schedules) delay(f *fill, late api.Late) {
 
 // beganAt is where a change began, given its index in the schedule and the position at which it was due.
 // Menus need no index, since no two are due at one block.
-func beganAt(delays []api.Delay, index int, due uint64) uint64 {
+func beganAt(delays []model.Delay, index int, due uint64) uint64 {
 	began := due
 	for _, delay := range delays {
 		if delay.Due == due && index >= delay.Change {

@@ -8,18 +8,20 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
-func (r *rig) mask(board int, masked bool) api.Mask {
-	mask, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{board}, Masked: masked}, 4, r.clock)
+func (r *rig) mask(board int, masked bool) model.Mask {
+	mask, err := r.MaskBoards("op", userapi.MaskBoards{Boards: []int{board}, Masked: masked}, 4, r.clock)
 	r.must(err)
 	return mask
 }
 
 func (r *rig) beamTime() time.Duration { return r.clock.Sub(r.Orders().Open[0].Start) }
 
-func (r *rig) report(report api.BlockReport) {
+func (r *rig) report(report nodeapi.BlockReport) {
 	report.Fill = 1
 	_, err := r.ReportBlocks(report, r.clock)
 	r.must(err)
@@ -28,9 +30,12 @@ func (r *rig) report(report api.BlockReport) {
 // The rig's beam has 100 events a second.
 func TestAMaskNeverBeginsInThePast(t *testing.T) {
 	for name, learn := range map[string]func(*rig){
-		"old marks":              func(r *rig) { r.report(api.BlockReport{Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}) },
-		"marks that stand still": func(r *rig) { r.cut(3, false); r.report(api.BlockReport{Front: api.Front{BeamNs: 3e9, NextID: 300}}) },
-		"a new leader":           func(r *rig) { r.cut(3, false); r.elect(); r.pass(time.Second) },
+		"old marks": func(r *rig) { r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}) },
+		"marks that stand still": func(r *rig) {
+			r.cut(3, false)
+			r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: 3e9, NextID: 300}})
+		},
+		"a new leader": func(r *rig) { r.cut(3, false); r.elect(); r.pass(time.Second) },
 	} {
 		r := newRig(t, 1)
 		r.pass(20 * time.Second)
@@ -51,8 +56,8 @@ func TestAMaskWaitsBrieflyToHearWhereTheBeamIs(t *testing.T) {
 	r.pass(frontPatience)
 	r.must(r.AwaitFront(r.clock)) // the readouts may be down
 	r.pass(20 * time.Second)
-	r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime() - time.Second), NextID: 8e6}})
-	r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime()), NextID: 9e6}})
+	r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime() - time.Second), NextID: 8e6}})
+	r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime()), NextID: 9e6}})
 	if r.must(r.AwaitFront(r.clock)); r.mask(2, true).FromID < 9.5e6 {
 		t.Error("the mask does not go by the newest rate")
 	}
@@ -64,13 +69,13 @@ func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
 		"menu": func(r *rig) { _, err := r.SwitchMenu("op", "v2", r.clock); r.must(err) },
 		"move": func(r *rig) { r.MoveBacklog("op", 1, []string{r.head.Menu}, "v2", r.clock) },
 		"next": func(r *rig) {
-			_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+			_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 			r.must(err)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
-			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 			r.pass(5 * time.Second)
 			r.mask(1, true)
 			r.pass(time.Second)
@@ -100,13 +105,13 @@ func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
 	}
 }
 
-func sameSchedule(a, b api.Schedule) bool {
+func sameSchedule(a, b model.Schedule) bool {
 	return slices.Equal(a.Menus, b.Menus) && slices.Equal(a.Masks, b.Masks)
 }
 
 func TestALateChangeIsRecordedWhereItBegan(t *testing.T) {
 	r := newRig(t, 1)
-	r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 	r.pass(5 * time.Second)
 	r.cut(3, false)
 	first := r.mask(1, true).FromID
@@ -116,13 +121,13 @@ func TestALateChangeIsRecordedWhereItBegan(t *testing.T) {
 	r.pass(5 * time.Second)
 	second, entries := r.mask(2, true).FromID, r.HistoryLen()
 	for range 2 {
-		r.report(api.BlockReport{Late: api.Late{Menus: []api.Delay{{Due: due, Began: due + 2}}, Masks: []api.Delay{{Due: first, Began: first + 200}}}})
+		r.report(nodeapi.BlockReport{Late: model.Late{Menus: []model.Delay{{Due: due, Began: due + 2}}, Masks: []model.Delay{{Due: first, Began: first + 200}}}})
 	}
 	if got := r.Orders().Open[0].Menus[1].FromBlock; got != due+2 || r.HistoryLen() != entries+2 {
 		t.Errorf("the menu begins at block %d, and not %d; the history has %+v", got, due+2, r.History(entries))
 	}
-	r.report(api.BlockReport{Ended: true, Total: 3, Front: api.Front{NextID: second + 50}, Late: api.Late{KnownMasks: 1}})
-	want := []api.MaskChange{{FromID: first, GivenNs: 4.5e9, Boards: parcel.SetOf(1), BeganID: first + 200}, {FromID: second, GivenNs: 9.5e9, Boards: parcel.SetOf(1, 2), BeganID: second + 50}}
+	r.report(nodeapi.BlockReport{Ended: true, Total: 3, Front: model.Front{NextID: second + 50}, Late: model.Late{KnownMasks: 1}})
+	want := []model.MaskChange{{FromID: first, GivenNs: 4.5e9, Boards: parcel.SetOf(1), BeganID: first + 200}, {FromID: second, GivenNs: 9.5e9, Boards: parcel.SetOf(1, 2), BeganID: second + 50}}
 	if got := r.fills.get(1).Schedule.Masks; !slices.Equal(got, want) {
 		t.Errorf("the masks are %+v, and not %+v", got, want)
 	}
@@ -135,7 +140,7 @@ func TestAMaskAllowsForABeamThatComesBackFromADip(t *testing.T) {
 	second := func(events uint64) {
 		r.pass(time.Second)
 		nextID += events
-		r.report(api.BlockReport{Front: api.Front{BeamNs: int64(r.beamTime()), NextID: nextID}})
+		r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime()), NextID: nextID}})
 	}
 	for _, events := range []uint64{1000, 1000, 10} {
 		second(events)
@@ -166,7 +171,7 @@ func TestTheWinningResultsShowWhereAChangeBegan(t *testing.T) {
 	} {
 		r := newRig(t, 1)
 		f := r.fills.get(1)
-		f.Schedule.Masks = []api.MaskChange{{FromID: 100, Boards: one}, {FromID: 200, Boards: both}, {FromID: 300}}
+		f.Schedule.Masks = []model.MaskChange{{FromID: 100, Boards: one}, {FromID: 200, Boards: both}, {FromID: 300}}
 		r.schedules.noteJudged(f, 0, parcel.Setting{Masked: c.masked}, ids.Of(c.judged))
 		for i, change := range f.Schedule.Masks {
 			if change.Begins() != c.want[i] {
@@ -177,7 +182,7 @@ func TestTheWinningResultsShowWhereAChangeBegan(t *testing.T) {
 	for menu, want := range map[string]uint64{"old": 5, "new": 3, "of a move": 3} {
 		r := newRig(t, 1)
 		f, entries := r.fills.get(1), r.HistoryLen()
-		f.Schedule.Menus = []api.MenuChange{{Menu: "of a move"}, {FromBlock: 1, Menu: "old"}, {FromBlock: 3, Menu: "new"}}
+		f.Schedule.Menus = []model.MenuChange{{Menu: "of a move"}, {FromBlock: 1, Menu: "old"}, {FromBlock: 3, Menu: "new"}}
 		f.Moves = map[string]string{"new": "of a move"}
 		r.schedules.noteJudged(f, 4, parcel.Setting{Menu: menu}, ids.Of(ids.One(400)))
 		if got := f.Schedule.Menus[2].FromBlock; got != want || (r.HistoryLen() > entries) != (want != 3) {
@@ -191,12 +196,12 @@ func TestADispatcherMovesNoChangeThatBeganInAClosedBlock(t *testing.T) {
 	r.cut(3, false)
 	f := r.fills.get(1)
 	open := f.block(2).First
-	f.Schedule.Masks = []api.MaskChange{{FromID: open - 10, Boards: parcel.SetOf(1)}, {FromID: open + 10}}
-	f.Schedule.Menus = []api.MenuChange{{Menu: "first"}, {FromBlock: 1, Menu: "second"}, {FromBlock: 2, Menu: "third"}}
+	f.Schedule.Masks = []model.MaskChange{{FromID: open - 10, Boards: parcel.SetOf(1)}, {FromID: open + 10}}
+	f.Schedule.Menus = []model.MenuChange{{Menu: "first"}, {FromBlock: 1, Menu: "second"}, {FromBlock: 2, Menu: "third"}}
 	f.firstOpen = 2
-	r.schedules.noteLate(f, api.BlockReport{Late: api.Late{
-		Masks: []api.Delay{{Due: open - 10, Began: open - 7}, {Due: open + 10, Began: open + 13, Change: 1}},
-		Menus: []api.Delay{{Due: 1, Began: 2}, {Due: 2, Began: 3}},
+	r.schedules.noteLate(f, nodeapi.BlockReport{Late: model.Late{
+		Masks: []model.Delay{{Due: open - 10, Began: open - 7}, {Due: open + 10, Began: open + 13, Change: 1}},
+		Menus: []model.Delay{{Due: 1, Began: 2}, {Due: 2, Began: 3}},
 	}})
 	if s := f.Schedule; s.Masks[0].Begins() != open-10 || s.Masks[1].Begins() != open+13 || s.Menus[1].FromBlock != 1 || s.Menus[2].FromBlock != 3 {
 		t.Errorf("with the IDs below %d closed, the schedule is %+v", open, s)

@@ -7,7 +7,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -20,8 +22,8 @@ type lease struct {
 	node     string
 	expires  time.Time
 	gone     ids.Set // the IDs that an archive task was told have no verdict
-	partial  bool    // as in its api.Task
-	step     api.Step
+	partial  bool    // as in its nodeapi.Task
+	step     model.Step
 	progress uint64
 	advanced time.Time // when progress last changed
 
@@ -32,7 +34,7 @@ type lease struct {
 
 type stall struct {
 	at   time.Time
-	step api.Step
+	step model.Step
 }
 
 const (
@@ -70,10 +72,10 @@ type leases struct {
 }
 
 // Lease gives a farm node the most urgent task that it may do, or nil.
-func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
+func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Task {
 	node := request.Node
 	ls.now = now
-	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || m.Standing != api.Present {
+	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || m.Standing != model.Present {
 		return nil
 	}
 	ls.witnesses.hear(node, request.Refused, now)
@@ -114,13 +116,13 @@ func (ls *leases) Lease(request api.LeaseRequest, now time.Time) *api.Task {
 	return nil
 }
 
-func (ls *leases) grant(t *task, out *api.Task, node string) *api.Task {
+func (ls *leases) grant(t *task, out *nodeapi.Task, node string) *nodeapi.Task {
 	out.Lease, t.bytes = ls.next(), fixedBytes
 	for _, input := range out.Inputs {
 		t.bytes += input.Segment.Bytes
 	}
 	held := &lease{
-		task: t, number: out.Lease, node: node, expires: ls.now.Add(api.LeaseLife), gone: out.Gone, partial: out.Partial, advanced: ls.now,
+		task: t, number: out.Lease, node: node, expires: ls.now.Add(nodeapi.LeaseLife), gone: out.Gone, partial: out.Partial, advanced: ls.now,
 		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
 	}
 	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)
@@ -141,15 +143,15 @@ func (ls *leases) takeBack(held *lease) {
 }
 
 // isForOthers reports whether a task must go to another node than the one that asks.
-func (ls *leases) isForOthers(request api.LeaseRequest, t *task, out *api.Task) bool {
+func (ls *leases) isForOthers(request nodeapi.LeaseRequest, t *task, out *nodeapi.Task) bool {
 	return ls.refuses(request, t, out) || t.seg != nil && t.seg.Avoid == request.Node && !out.OneNode ||
 		out.OneNode && ls.witnesses.useless(request.Node, ls.now) ||
-		t.stalledOn == request.Node && ls.now.Sub(t.stalledAt) < api.LeaseWait
+		t.stalledOn == request.Node && ls.now.Sub(t.stalledAt) < nodeapi.LeaseWait
 }
 
 // refuses reports whether a task needs a menu that the node cannot run. If no node can run all of the task's menus, one
 // that can run some does its part, and out is marked so.
-func (ls *leases) refuses(request api.LeaseRequest, t *task, out *api.Task) bool {
+func (ls *leases) refuses(request nodeapi.LeaseRequest, t *task, out *nodeapi.Task) bool {
 	at := firstRefused(t.menus, request.Refused, out.Moves)
 	if at < 0 {
 		return false
@@ -164,12 +166,12 @@ func (ls *leases) refuses(request api.LeaseRequest, t *task, out *api.Task) bool
 
 // describeTask returns the message that gives a task to a node, and the task's input segments. It returns nil if the
 // task is no longer needed.
-func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
+func (ls *leases) describeTask(t *task) (*nodeapi.Task, []*seg) {
 	if s := t.seg; s != nil {
 		if !ls.segments.toJudge(s) {
 			return nil, nil
 		}
-		out := &api.Task{Kind: api.Judge, Inputs: []api.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
+		out := &nodeapi.Task{Kind: nodeapi.Judge, Inputs: []model.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
 		out.OneNode = len(s.Crashes) > 0 && ls.oneWitness(t.menus, out.Moves)
 		return out, []*seg{s}
 	}
@@ -178,25 +180,25 @@ func (ls *leases) describeTask(t *task) (*api.Task, []*seg) {
 	if !ok {
 		return nil, nil
 	}
-	out := &api.Task{Kind: api.Archive, Fill: f.Number, Block: number, Cut: f.block(number).BlockCut, Gone: gone}
+	out := &nodeapi.Task{Kind: nodeapi.Archive, Fill: f.Number, Block: number, Cut: f.block(number).BlockCut, Gone: gone}
 	var inputs []*seg
 	inputs, out.Inputs = f.open[number].sources(t.block, func(s *seg) bool { return len(s.IDs) > 0 })
 	return out, inputs
 }
 
 // Renew extends a lease, unless its task has stopped advancing.
-func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
+func (ls *leases) Renew(renewal nodeapi.Renewal, now time.Time) error {
 	ls.now = now
 	held := ls.byNumber[renewal.Lease]
 	if held == nil {
-		return api.ErrLeaseLost
+		return rpc.ErrLeaseLost
 	}
 	ls.witnesses.hear(held.node, ls.witnesses.last[held.node].refused, now)
 	if renewal.Progress != held.progress {
 		held.progress, held.advanced = renewal.Progress, now
 	}
-	if held.step = renewal.Step; now.Sub(held.advanced) <= api.StallLimit<<min(held.stalls, 6) {
-		held.expires = now.Add(api.LeaseLife)
+	if held.step = renewal.Step; now.Sub(held.advanced) <= nodeapi.StallLimit<<min(held.stalls, 6) {
+		held.expires = now.Add(nodeapi.LeaseLife)
 		held.estimate(renewal, now)
 		return nil
 	}
@@ -206,7 +208,7 @@ func (ls *leases) Renew(renewal api.Renewal, now time.Time) error {
 	held.stalls, held.stalledOn, held.stalledAt = held.stalls+1, held.node, now
 	ls.measure(held, false)
 	ls.takeBack(held)
-	return api.ErrLeaseLost
+	return rpc.ErrLeaseLost
 }
 
 func (ls *leases) expire() {
@@ -236,7 +238,7 @@ func (ls *leases) end(winner *lease) {
 }
 
 // Fail takes a task back. It does nothing if the lease has ended already.
-func (ls *leases) Fail(failure api.Failure, now time.Time) {
+func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 	ls.now = now
 	held := ls.byNumber[failure.Lease]
 	if held == nil {
@@ -267,12 +269,12 @@ func (ls *leases) Fail(failure api.Failure, now time.Time) {
 
 // noteCrashes records the events that crashed a judging process on a node, and reports whether any of them is new for
 // that node.
-func (ls *leases) noteCrashes(s *seg, events []api.EventRef, node string) (news bool) {
+func (ls *leases) noteCrashes(s *seg, events []nodeapi.EventRef, node string) (news bool) {
 	if len(events) == 0 {
 		return false
 	}
 	crashes := slices.Clone(s.Crashes) // tasks already given out share the old list
-	places := make(map[api.EventRef]int, len(crashes))
+	places := make(map[nodeapi.EventRef]int, len(crashes))
 	for i, crash := range crashes {
 		places[crash.EventRef] = i
 	}
@@ -280,7 +282,7 @@ func (ls *leases) noteCrashes(s *seg, events []api.EventRef, node string) (news 
 		at, ok := places[event]
 		if !ok {
 			at, places[event] = len(crashes), len(crashes)
-			crashes = append(crashes, api.Crash{EventRef: event})
+			crashes = append(crashes, nodeapi.Crash{EventRef: event})
 		}
 		if !slices.Contains(crashes[at].Nodes, node) {
 			crashes[at].Nodes, news = append(slices.Clip(crashes[at].Nodes), node), true
@@ -292,11 +294,11 @@ func (ls *leases) noteCrashes(s *seg, events []api.EventRef, node string) (news 
 }
 
 // describe adds the recent stalls and refused menus to a backlog's status.
-func (ls *leases) describe(b *api.Backlog) {
+func (ls *leases) describe(b *model.Backlog) {
 	b.Suspects, b.RefusedMenus = ls.tasks.suspects.Len(), slices.Sorted(maps.Keys(ls.refused))
 	for node, s := range ls.stalls {
 		if b.Stalled == nil {
-			b.Stalled = map[string]api.Step{}
+			b.Stalled = map[string]model.Step{}
 		}
 		b.Stalled[node] = s.step
 	}

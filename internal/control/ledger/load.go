@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -59,8 +59,8 @@ func (l *Ledger) recordKinds() []recordKind {
 		{mirrorKey, loads(func(_ string, m *mirrorRecord) error { l.commits.mirrorRecord = *m; return nil })},
 		{lineageKey, loads(func(_ string, eras *mirror.Lineage) error { l.commits.lineage = *eras; return nil })},
 		{memberPrefix, loads(l.members.load)},
-		{menuPrefix, loads(func(_ string, m *api.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
-		{changePrefix, loads(func(_ string, c *api.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
+		{menuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
+		{changePrefix, loads(func(_ string, c *model.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
 		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
 		{runPrefix, loads(l.fills.loadRun)},
@@ -224,7 +224,7 @@ func (sg *segments) load(key string, value []byte) error {
 	misplaced := func(k blockKey) bool {
 		return sg.fills.get(k.fill()) == nil || id.Kind == segment.Archive && !sg.fills.hasBlock(k)
 	}
-	if slices.ContainsFunc(s.Deferred, func(p api.Part) bool { return misplaced(blockOf(p)) }) {
+	if slices.ContainsFunc(s.Deferred, func(p model.Part) bool { return misplaced(blockOf(p)) }) {
 		return errOutOfPlace
 	}
 	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
@@ -235,7 +235,7 @@ func (sg *segments) load(key string, value []byte) error {
 		if err != nil {
 			return err
 		}
-		if st.Standing != api.Absent {
+		if st.Standing != model.Absent {
 			c, _ := s.attach(st)
 			c.damaged = stored.damaged()
 		}

@@ -14,14 +14,14 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const manifestVersion = 1
 
 type manifest struct {
 	Version int          `json:"version"`
-	Fill    api.Fill     `json:"run"`
+	Fill    model.Fill   `json:"run"`
 	Blocks  []filedBlock `json:"blocks"`
 }
 

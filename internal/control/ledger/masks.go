@@ -6,17 +6,19 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
 // MaskBoards takes boards out of the detector, which has the given number of boards, or puts them back. The ID at which
 // the change begins is recorded here before any dispatcher hears of it, so no dispatcher can choose an earlier one.
-func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, now time.Time) (api.Mask, error) {
+func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards int, now time.Time) (model.Mask, error) {
 	sd.now = now
 	unknown := func(board int) bool { return board < 0 || board >= boards && !sd.head.Masked.Has(board) } // a mask outlives its board
 	if i := slices.IndexFunc(request.Boards, unknown); i >= 0 {
-		return api.Mask{}, api.ErrInvalid.With("there is no board %d; the detector has boards 0 to %d", request.Boards[i], boards-1)
+		return model.Mask{}, rpc.ErrInvalid.With("there is no board %d; the detector has boards 0 to %d", request.Boards[i], boards-1)
 	}
 	named, action := parcel.SetOf(request.Boards...), "board mask"
 	masked := sd.head.Masked.Union(named)
@@ -27,18 +29,18 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 	case masked == sd.head.Masked:
 		return sd.mask(), sd.answers.beginChange()
 	case parcel.SetBelow(boards).Minus(masked).Empty():
-		return api.Mask{}, api.ErrConflict.With("that would mask every board of the detector")
+		return model.Mask{}, rpc.ErrConflict.With("that would mask every board of the detector")
 	case request.Masked && len(sd.members.suppliers(masked)) == 0:
-		return api.Mask{}, api.ErrConflict.With("that would leave only the boards of absent readouts, so every event would be lost; first take one back with `kestrel node present`")
+		return model.Mask{}, rpc.ErrConflict.With("that would leave only the boards of absent readouts, so every event would be lost; first take one back with `kestrel node present`")
 	}
 	if err := sd.answers.announce(noRun); err != nil {
-		return api.Mask{}, err
+		return model.Mask{}, err
 	}
 	sd.head.Masked = masked
 	sd.saveHead()
 	for _, f := range sd.fills.open() {
 		sd.beginScheduling(f)
-		change := api.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(now.Sub(f.start), 0)), Boards: masked}
+		change := model.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(now.Sub(f.start), 0)), Boards: masked}
 		if len(f.Schedule.Masks) > 0 {
 			change.FromID = max(change.FromID, f.Schedule.Masks[len(f.Schedule.Masks)-1].Begins())
 		}
@@ -54,7 +56,7 @@ func (sd *schedules) MaskBoards(who string, request api.MaskBoards, boards int, 
 // suppliers lists the readouts that are present, and have a board outside a mask.
 func (ms *members) suppliers(masked parcel.Set) []int {
 	return slices.DeleteFunc(ms.indexes(site.Readout, true), func(i int) bool {
-		return api.AllMasked(ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node, masked)
+		return model.AllMasked(ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node, masked)
 	})
 }
 
@@ -63,8 +65,8 @@ func (sd *schedules) Masked() parcel.Set { return sd.head.Masked }
 
 // mask returns the newest mask, with the run and ID at which it begins. It loops because an earlier release may have
 // left two fills open.
-func (sd *schedules) mask() api.Mask {
-	mask := api.Mask{Boards: sd.head.Masked}
+func (sd *schedules) mask() model.Mask {
+	mask := model.Mask{Boards: sd.head.Masked}
 	for _, f := range sd.fills.open() {
 		var fromID uint64
 		if masks := f.Schedule.Masks; len(masks) > 0 {
@@ -81,9 +83,9 @@ func (sd *schedules) mask() api.Mask {
 }
 
 // first returns the schedule with which a new fill starts.
-func (sd *schedules) first() (s api.Schedule) {
+func (sd *schedules) first() (s model.Schedule) {
 	if !sd.head.Masked.Empty() {
-		s.Masks = []api.MaskChange{{Boards: sd.head.Masked}}
+		s.Masks = []model.MaskChange{{Boards: sd.head.Masked}}
 	}
 	return s
 }

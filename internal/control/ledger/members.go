@@ -7,7 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -24,9 +25,9 @@ type member struct {
 }
 
 type memberRecord struct {
-	Node     site.Node    `json:"node"`
-	Standing api.Standing `json:"standing"`
-	Scrubbed uint64       `json:"scrubbed,omitempty"`
+	Node     site.Node      `json:"node"`
+	Standing model.Standing `json:"standing"`
+	Scrubbed uint64         `json:"scrubbed,omitempty"`
 	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	// A sweep of all stores clears it.
@@ -56,7 +57,7 @@ type memberRecord struct {
 // Member is what the ledger knows of a node.
 type Member struct {
 	Node     site.Node
-	Standing api.Standing
+	Standing model.Standing
 	Listed   bool // in the site file
 	Segments int  // the number that a store holds; at least 1 until a retired store can be switched off
 }
@@ -109,7 +110,7 @@ func (ms *members) racks(want func(*store) bool) int {
 
 // racksWithout counts the racks that have a store present, other than this one.
 func (ms *members) racksWithout(leaving *store) int {
-	return ms.racks(func(st *store) bool { return st != leaving && st.Standing == api.Present })
+	return ms.racks(func(st *store) bool { return st != leaving && st.Standing == model.Present })
 }
 
 // mirrorRacks is how many racks make a commit safe: two, unless the others are written off.
@@ -119,7 +120,7 @@ func (ms *members) mirrorRacks() int { return min(ms.racksWithout(nil), 2) }
 func (ms *members) indexes(role site.Role, present bool) []int {
 	var found []int
 	for _, m := range ms.byName {
-		if m.Node.Role == role && (m.Standing == api.Present) == present {
+		if m.Node.Role == role && (m.Standing == model.Present) == present {
 			found = append(found, m.Node.Index)
 		}
 	}
@@ -130,24 +131,24 @@ func (ms *members) indexes(role site.Role, present bool) []int {
 // startLead is the delay from `run start` to the beam. It grows for the largest sites, whose heartbeats are up to 2 s
 // apart.
 func (ms *members) startLead() time.Duration {
-	return api.StartLead + time.Duration(min(max(len(ms.byName)-1000, 0), 1000))*time.Millisecond
+	return model.StartLead + time.Duration(min(max(len(ms.byName)-1000, 0), 1000))*time.Millisecond
 }
 
 // notice is how long orders take to be mirrored and reach the dispatcher, with some to spare.
 func (ms *members) notice() time.Duration {
-	return 600*time.Millisecond + api.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
+	return 600*time.Millisecond + nodeapi.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
 }
 
 // lacksStore reports whether a store that may hold results of the fill is written off.
 func (ms *members) lacksStore(fill ids.Fill) bool {
-	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == api.Absent && st.Unsettled >= fill })
+	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == model.Absent && st.Unsettled >= fill })
 }
 
 // excuseDeparted upgrades a ledger from before there were mirrors. Stores that it had retired or written off never got
 // a mirror, so they are marked as silent, and a new leader does not wait for them.
 func (ms *members) excuseDeparted() {
 	for _, st := range ms.stores {
-		if st.Standing != api.Present && !st.Silent {
+		if st.Standing != model.Present && !st.Silent {
 			st.Silent = true
 			ms.save(st.member)
 		}
@@ -170,13 +171,13 @@ func (ms *members) unused(st *store) bool {
 // mayHold reports whether a store may have parcels of a fill. Builders may go on writing
 // to a retired store for the rest of the fill in which it was retired.
 func (ms *members) mayHold(st *store, fill ids.Fill) bool {
-	return !ms.unused(st) && (st.Standing == api.Present || st.Standing == api.Retired && !st.Emptied && st.Unsettled >= fill)
+	return !ms.unused(st) && (st.Standing == model.Present || st.Standing == model.Retired && !st.Emptied && st.Unsettled >= fill)
 }
 
 // farmUnheard reports whether a farm node that is present has fallen silent. It may well be building still.
 func (ms *members) farmUnheard() bool {
 	for _, m := range ms.byName {
-		if m.Node.Role == site.Farm && m.Standing == api.Present && ms.now.Sub(m.beatAt) > SilentAfter {
+		if m.Node.Role == site.Farm && m.Standing == model.Present && ms.now.Sub(m.beatAt) > SilentAfter {
 			return true
 		}
 	}
@@ -231,7 +232,7 @@ func (ms *members) Members() []Member {
 		if m.store != nil {
 			list[len(list)-1].Segments = m.store.segments()
 		}
-		if m.store != nil && m.Standing == api.Retired && !m.Emptied {
+		if m.store != nil && m.Standing == model.Retired && !m.Emptied {
 			list[len(list)-1].Segments = max(m.store.segments(), 1)
 		}
 	}

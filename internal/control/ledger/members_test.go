@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,8 +24,8 @@ func TestAnyReadoutButTheLastMayBeAbsent(t *testing.T) {
 	for _, step := range []struct {
 		node string
 		want error
-	}{{"readout-3", nil}, {"readout-0", nil}, {"readout-2", nil}, {"readout-1", api.ErrConflict}} {
-		if err := l.SetStanding("op", api.SetStanding{Node: step.node, Standing: api.Absent}, time.Time{}); !errors.Is(err, step.want) {
+	}{{"readout-3", nil}, {"readout-0", nil}, {"readout-2", nil}, {"readout-1", rpc.ErrConflict}} {
+		if err := l.SetStanding("op", userapi.SetStanding{Node: step.node, Standing: model.Absent}, time.Time{}); !errors.Is(err, step.want) {
 			t.Errorf("%s absent: %v", step.node, err)
 		}
 	}

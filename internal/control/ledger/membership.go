@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -41,18 +43,18 @@ func (mb *membership) Join(node site.Node, now time.Time) error {
 	case node.Role == site.Store && mb.members.numberForEmpty(node) != node.Index: // StoreSync will give this store its number
 		return nil
 	case node.Role != site.Farm && node.Role != site.Store:
-		return api.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
+		return rpc.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
 	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
-		return api.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
+		return rpc.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
 	case m != nil && m.store != nil:
 		mb.moveStore(m.store, node)
 		return nil
 	case m != nil:
 		m.Node = node
 	case len(mb.members.byName) >= maxMembers:
-		return api.ErrConflict.With("the cluster already has %d nodes", maxMembers)
+		return rpc.ErrConflict.With("the cluster already has %d nodes", maxMembers)
 	default:
-		if m = mb.members.add(memberRecord{Node: node, Standing: api.Present}); m.store != nil {
+		if m = mb.members.add(memberRecord{Node: node, Standing: model.Present}); m.store != nil {
 			m.RanAt = node.DataAddr()
 		}
 	}
@@ -88,11 +90,11 @@ func (mb *membership) moveReadout(m *member, to site.Node) {
 }
 
 // SetStanding records that an operator has declared a node present, absent or retired.
-func (mb *membership) SetStanding(who string, request api.SetStanding, now time.Time) error {
+func (mb *membership) SetStanding(who string, request userapi.SetStanding, now time.Time) error {
 	mb.now = now
 	m := mb.members.byName[request.Node]
 	if m == nil {
-		return api.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
+		return rpc.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
 	}
 	if err := mb.checkStanding(m, request.Standing); err != nil {
 		return err
@@ -100,20 +102,20 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 	// Writing a store off or taking it back is allowed on a doubtful ledger, because the mirrors or a recovery may be
 	// waiting for just that. A write-off does not wait to be safe either: a ledger that forgets it merely waits for the
 	// store again, and names it.
-	if m.store == nil || request.Standing == api.Retired {
+	if m.store == nil || request.Standing == model.Retired {
 		if err := mb.answers.beginChange(); err != nil {
 			return err
 		}
-	} else if request.Standing == api.Present {
+	} else if request.Standing == model.Present {
 		mb.answers.confirm()
 	}
 	if m.Standing == request.Standing {
 		return nil
 	}
-	if request.Standing == api.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
+	if request.Standing == model.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
 		m.Overruled = mb.fills.newestNumber()
 	}
-	if m.store != nil && m.Standing == api.Absent {
+	if m.store != nil && m.Standing == model.Absent {
 		m.Returned = mb.fills.newestNumber()
 	}
 	m.Standing = request.Standing
@@ -129,49 +131,49 @@ func (mb *membership) SetStanding(who string, request api.SetStanding, now time.
 	return nil
 }
 
-func (mb *membership) checkStanding(m *member, to api.Standing) error {
+func (mb *membership) checkStanding(m *member, to model.Standing) error {
 	name, role := m.Node.Name(), m.Node.Role
 	switch {
-	case to == api.Present || to == m.Standing:
+	case to == model.Present || to == m.Standing:
 		return nil
-	case to != api.Absent && to != api.Retired:
-		return api.ErrInvalid.With("a node is present, absent or retired, not %q", to)
+	case to != model.Absent && to != model.Retired:
+		return rpc.ErrInvalid.With("a node is present, absent or retired, not %q", to)
 	case role == site.Control:
-		return api.ErrInvalid.With("%s is a control node; those are fixed by the site file", name)
-	case role == site.Readout && to == api.Retired:
-		return api.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
+		return rpc.ErrInvalid.With("%s is a control node; those are fixed by the site file", name)
+	case role == site.Readout && to == model.Retired:
+		return rpc.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
 	case role == site.Readout && len(mb.members.indexes(site.Readout, true)) == 1:
-		return api.ErrConflict.With("%s is the last readout present", name)
+		return rpc.ErrConflict.With("%s is the last readout present", name)
 	case role == site.Readout && slices.Equal(mb.members.suppliers(mb.head.Masked), []int{m.Node.Index}):
-		return api.ErrConflict.With("every other readout is absent or has all its boards masked, so without %s every event would be lost; "+
+		return rpc.ErrConflict.With("every other readout is absent or has all its boards masked, so without %s every event would be lost; "+
 			"first put some boards back with `kestrel board unmask`", name)
-	case role == site.Store && to == api.Absent && m.store.live && !slices.Contains(mb.allClear.awaited(), name):
-		return api.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
-	case role == site.Store && to == api.Retired && mb.members.racksWithout(m.store) < 2:
-		return api.ErrConflict.With("without %s, the stores left would not span two racks", name)
-	case role == site.Store && to == api.Retired && m.Standing == api.Absent:
-		return api.ErrConflict.With("%s is written off, so nobody knows what it holds; to move its data, first take it back with `kestrel node present %s`", name, name)
-	case role == site.Store && to == api.Retired && m.store.writable() && mb.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
-		down := slices.DeleteFunc(slices.Clone(mb.members.stores), func(st *store) bool { return st.Standing != api.Present || st.writable() })
-		return api.ErrConflict.With("without %s, nothing could be written on two racks; first bring back, or make room on, %s", name, strings.Join(namesOf(down), ", "))
+	case role == site.Store && to == model.Absent && m.store.live && !slices.Contains(mb.allClear.awaited(), name):
+		return rpc.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
+	case role == site.Store && to == model.Retired && mb.members.racksWithout(m.store) < 2:
+		return rpc.ErrConflict.With("without %s, the stores left would not span two racks", name)
+	case role == site.Store && to == model.Retired && m.Standing == model.Absent:
+		return rpc.ErrConflict.With("%s is written off, so nobody knows what it holds; to move its data, first take it back with `kestrel node present %s`", name, name)
+	case role == site.Store && to == model.Retired && m.store.writable() && mb.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
+		down := slices.DeleteFunc(slices.Clone(mb.members.stores), func(st *store) bool { return st.Standing != model.Present || st.writable() })
+		return rpc.ErrConflict.With("without %s, nothing could be written on two racks; first bring back, or make room on, %s", name, strings.Join(namesOf(down), ", "))
 	}
 	return nil
 }
 
 // applyStanding updates a store's copies, repairs and mirror after its standing has changed.
 func (mb *membership) applyStanding(st *store) {
-	if st.Standing == api.Absent {
+	if st.Standing == model.Absent {
 		mb.allClear.noteLoss(st)
 		mb.members.giveUpMount(st)
 	}
 	// An emptied store that is taken back holds nothing until it calls, since no writer is told of it before.
-	st.Emptied, st.refusing = st.Emptied && st.Standing == api.Present, 0
+	st.Emptied, st.refusing = st.Emptied && st.Standing == model.Present, 0
 	if mb.members.unsettle(st); !st.Emptied {
 		mb.allClear.noteRisk(st)
 	}
 	mb.commits.dropMirror(st)
 	mb.segments.cancelCopies(st)
-	if st.Standing == api.Absent {
+	if st.Standing == model.Absent {
 		st.live = false
 		mb.endSession(st)
 		for s := range st.held {
@@ -183,10 +185,10 @@ func (mb *membership) applyStanding(st *store) {
 
 // greet begins a session if the store's process is new to this leader.
 func (mb *membership) greet(st *store, boot uint64, tied bool) error {
-	if name := st.Node.Name(); st.Standing == api.Absent {
-		return api.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
+	if name := st.Node.Name(); st.Standing == model.Absent {
+		return rpc.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
-	takenBack := st.Emptied && st.Standing == api.Present
+	takenBack := st.Emptied && st.Standing == model.Present
 	if !st.begun || st.Boot != boot {
 		if st.Boot != boot {
 			st.restarted = mb.next()
@@ -224,7 +226,7 @@ func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
 		st.Boot = boot
 		st.Emptied = false
 		mb.members.save(st.member)
-		if st.Standing == api.Present { // builders write only to stores that are present
+		if st.Standing == model.Present { // builders write only to stores that are present
 			mb.members.unsettle(st)
 		}
 	}

@@ -5,7 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // menus is the table of stored menus.
@@ -14,11 +15,11 @@ type menus struct {
 	answers *answers
 	history *history
 
-	list []api.Menu
+	list []model.Menu
 }
 
 // PutMenu stores a menu that the caller has checked. A version that is already stored is left unchanged.
-func (me *menus) PutMenu(who string, menu api.Menu, now time.Time) api.Menu {
+func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu {
 	me.now = now
 	if me.get(menu.Version).Version == "" && me.answers.announce(noRun) == nil {
 		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
@@ -31,22 +32,22 @@ func (me *menus) PutMenu(who string, menu api.Menu, now time.Time) api.Menu {
 }
 
 // get returns the menu with exactly this version, or a zero one.
-func (me *menus) get(version string) api.Menu {
+func (me *menus) get(version string) model.Menu {
 	for _, menu := range slices.Backward(me.list) {
 		if menu.Version == version {
 			menu.InForce = version == me.head.Menu
 			return menu
 		}
 	}
-	return api.Menu{}
+	return model.Menu{}
 }
 
 // Menu finds a menu by a prefix of its version. Empty means the one in force.
-func (me *menus) Menu(prefix string) (api.Menu, error) {
+func (me *menus) Menu(prefix string) (model.Menu, error) {
 	me.answers.awaitAnnouncements(false)
 	if prefix == "" && me.head.Menu == "" {
 		me.answers.requireCurrent()
-		return api.Menu{}, api.ErrNotFound.With("no menu is in force yet; name one, or give `kestrel menu switch MENU`")
+		return model.Menu{}, rpc.ErrNotFound.With("no menu is in force yet; name one, or give `kestrel menu switch MENU`")
 	}
 	if prefix == "" {
 		prefix = me.head.Menu
@@ -60,15 +61,15 @@ func (me *menus) Menu(prefix string) (api.Menu, error) {
 	switch len(found) {
 	case 0:
 		me.answers.requireCurrent()
-		return api.Menu{}, api.ErrNotFound.With("no stored menu has version %q", prefix)
+		return model.Menu{}, rpc.ErrNotFound.With("no stored menu has version %q", prefix)
 	case 1:
 		return me.get(found[0]), nil
 	}
-	return api.Menu{}, api.ErrInvalid.With("%q could be any of %s", prefix, strings.Join(found, ", "))
+	return model.Menu{}, rpc.ErrInvalid.With("%q could be any of %s", prefix, strings.Join(found, ", "))
 }
 
 // Menus lists the stored menus, oldest first, without their text.
-func (me *menus) Menus() []api.Menu {
+func (me *menus) Menus() []model.Menu {
 	me.answers.awaitAnnouncements(false)
 	list := slices.Clone(me.list)
 	for i := range list {

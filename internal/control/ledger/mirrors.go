@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // snapshotBytes is the size at which a frame of a snapshot takes no further record.
@@ -26,7 +27,7 @@ type mirrors struct {
 }
 
 // hear records a store's report on its mirror, and reports whether the ledger is current.
-func (mr *mirrors) hear(st *store, sync api.StoreSync) bool {
+func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
 	word := storeReport{sync.Mirror, sync.Ledger, sync.Boot}
 	if mr.commits.Stale == "" && !mr.staleCheck.knowsOf(word) {
 		known := mirrorwire.Later(word.Mark, word.Copy)
@@ -61,7 +62,7 @@ func (mr *mirrors) checkCurrent() {
 // serve returns the next frames for a store's mirror, and records which commits have become safe.
 func (mr *mirrors) serve(st *store, report mirrorwire.Report) mirrorwire.Orders {
 	before := mr.commits.safe()
-	if st.Standing != api.Present {
+	if st.Standing != model.Present {
 		return mirrorwire.Orders{Mark: before}
 	}
 	orders := mr.commits.sender.Serve(st.Node.Index, st.Node.Rack, report, mr.members.mirrorRacks(), mr.now)

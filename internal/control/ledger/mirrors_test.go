@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestLargeMenusDoNotMakeALargeFrameOfTheSnapshot(t *testing.T) {
 	r := newRig(t, 1)
 	const menus, menuBytes = 12, 1 << 20
 	for i := range menus {
-		r.PutMenu("op", api.Menu{Version: fmt.Sprint("large", i), Text: make([]byte, menuBytes)}, r.clock)
+		r.PutMenu("op", model.Menu{Version: fmt.Sprint("large", i), Text: make([]byte, menuBytes)}, r.clock)
 		r.pass(100 * time.Millisecond)
 	}
 	var total, largest int

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,7 +21,7 @@ func relistedWithANewEntry(t *testing.T) *rig {
 	r.relist(site.Store, "a b c d e f new")
 	r.pass(2 * SilentAfter)
 	for range 2 {
-		if _, err := r.StoreSync(api.StoreSync{Node: r.disks[1].node, Boot: 98}, r.clock); !errors.Is(err, api.ErrConflict) {
+		if _, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[1].node, Boot: 98}, r.clock); !errors.Is(err, rpc.ErrConflict) {
 			t.Fatalf("the empty disk is told %v", err)
 		}
 		r.pass(time.Minute)
@@ -39,7 +41,7 @@ func TestAnEmptyMachineAtAMovedStoresOldAddressDoesNotKeepItOut(t *testing.T) {
 func TestAnEmptyDiskReplacesAStoreOnceNoNewEntryCanBringIt(t *testing.T) {
 	for name, settle := range map[string]func(*rig){
 		"the new store calls": func(r *rig) { r.startEmpty(6, "new") },
-		"it is written off":   func(r *rig) { r.stand("store-6", api.Absent) },
+		"it is written off":   func(r *rig) { r.stand("store-6", model.Absent) },
 	} {
 		r := relistedWithANewEntry(t)
 		if settle(r); r.startEmpty(1, "b") != 1 {

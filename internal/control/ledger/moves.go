@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // moveRecord says which menus decide a run's parked events. Its invariant is that the later command holds: a move covers
@@ -32,7 +33,7 @@ func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, 
 	}
 	f := r.fill
 	if r.drained() {
-		return 0, nil, api.ErrConflict.With("run %d has no backlog: all its events are decided, and a decision never changes", r.Number)
+		return 0, nil, rpc.ErrConflict.With("run %d has no backlog: all its events are decided, and a decision never changes", r.Number)
 	}
 	schedule := f.schedule()
 	for i, change := range schedule.Menus[schedule.MenuAt(r.Marked):] {
@@ -163,7 +164,7 @@ func (sd *schedules) MovedTo(now time.Time) (versions []string) {
 
 // followMoves says what decides the events of a menu that is about to be put in force. If the menu that it replaces is
 // moved to one of the keys of successors, that is the key's value. Otherwise it is the menu itself.
-func (sd *schedules) followMoves(who, version string, successors map[string]api.Menu) {
+func (sd *schedules) followMoves(who, version string, successors map[string]model.Menu) {
 	for _, r := range sd.runsAhead() {
 		changed, block := r.ownMoves().clone(), sd.dueBlock(r.fill)
 		detail := fmt.Sprintf("run %d: ends for the coming blocks of %s", r.Number, version)
@@ -184,7 +185,7 @@ func (sd *schedules) followMoves(who, version string, successors map[string]api.
 
 // movesFor lists the moves of the runs that a segment has events of. Each move is limited to its run: by block numbers,
 // or by IDs where a late run begins.
-func (fs *fills) movesFor(s *seg) (moves []api.Move) {
+func (fs *fills) movesFor(s *seg) (moves []model.Move) {
 	var last *run
 	for _, k := range s.Blocks {
 		f := fs.get(k.fill())
@@ -197,8 +198,8 @@ func (fs *fills) movesFor(s *seg) (moves []api.Move) {
 	return moves
 }
 
-func (r *run) listMoves() (moves []api.Move) {
-	move := api.Move{Fill: r.fill.Number}
+func (r *run) listMoves() (moves []model.Move) {
+	move := model.Move{Fill: r.fill.Number}
 	if r.Late {
 		move.IDs.First = r.span().First
 	} else {

@@ -9,7 +9,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
@@ -21,7 +24,7 @@ func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
 	if given, _ := r.answer(func() { r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock) }); given {
 		t.Error("the move was confirmed before it was on the stores")
 	}
-	if err := r.Commit(late, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+	if err := r.Commit(late, r.clock); !errors.Is(err, rpc.ErrLeaseLost) {
 		t.Fatalf("a commit under the old menu gave %v", err)
 	}
 	r.pass(time.Second)
@@ -29,15 +32,15 @@ func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
 	r.recover()
 	r.pass(time.Second)
 	r.wantInHistory("stage2 move", "run 1 from v1 to v2")
-	if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, []api.Move{{Fill: 1, From: "v1", To: "v2"}}) {
+	if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, []model.Move{{Fill: 1, From: "v1", To: "v2"}}) {
 		t.Fatalf("after recovery the task has the moves %v", task.Moves)
 	}
 	for _, c := range []struct {
 		to   string
-		want []api.Move
+		want []model.Move
 	}{
-		{"v3", []api.Move{{Fill: 1, From: "v1", To: "v3"}, {Fill: 1, From: "v2", To: "v3"}}},
-		{"v1", []api.Move{{Fill: 1, From: "v2", To: "v1"}, {Fill: 1, From: "v3", To: "v1"}}},
+		{"v3", []model.Move{{Fill: 1, From: "v1", To: "v3"}, {Fill: 1, From: "v2", To: "v3"}}},
+		{"v1", []model.Move{{Fill: 1, From: "v2", To: "v1"}, {Fill: 1, From: "v3", To: "v1"}}},
 	} {
 		r.MoveBacklog("op", 1, []string{"v1"}, c.to, r.clock)
 		if task := r.Lease("farm-1", r.clock); !slices.Equal(task.Moves, c.want) {
@@ -48,8 +51,8 @@ func TestAMoveFencesLeasesAndSurvivesRecovery(t *testing.T) {
 
 func TestAMoveFreesATaskThatNoNodeCouldRun(t *testing.T) {
 	r, task := leased(t, 1)
-	r.Ledger.Fail(api.Failure{Lease: task.Lease, Menu: "v1"}, r.clock)
-	request := api.LeaseRequest{Node: "farm-0", Refused: []string{"v1"}}
+	r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: "v1"}, r.clock)
+	request := nodeapi.LeaseRequest{Node: "farm-0", Refused: []string{"v1"}}
 	if r.Ledger.Lease(request, r.clock) != nil {
 		t.Fatal("a node got a task that it had refused")
 	}
@@ -60,7 +63,7 @@ func TestAMoveFreesATaskThatNoNodeCouldRun(t *testing.T) {
 
 func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 	r := newRig(t, 1)
-	_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+	_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 	r.must(err)
 	second := r.fills.run(2).First
 	r.pass(time.Second)
@@ -72,7 +75,7 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 	moves := r.Lease("farm-0", r.clock).Moves
 	for block, want := range map[uint64]string{second - 1: "v2", second: "v3"} {
 		sheet := parcel.Sheet{Fill: 1, Block: block, Setting: parcel.Setting{Menu: "v1"}, Verdicts: []parcel.Verdict{{Range: ids.One(100 * block)}}}
-		covering := slices.DeleteFunc(slices.Clone(moves), func(m api.Move) bool { return len(m.Covers(&sheet)) == 0 })
+		covering := slices.DeleteFunc(slices.Clone(moves), func(m model.Move) bool { return len(m.Covers(&sheet)) == 0 })
 		if len(covering) != 1 || covering[0].To != want {
 			t.Errorf("block %d has the moves %+v; want one, to %s", block, covering, want)
 		}
@@ -108,7 +111,7 @@ func TestMovesSwitchesAndLinesCombineInAnyOrder(t *testing.T) {
 		r := newRig(t, 1)
 		names := strings.NewReplacer("a", r.head.Menu)
 		for _, name := range []string{"-a", "b", "c"} {
-			r.PutMenu("op", api.Menu{Version: names.Replace(name)}, r.clock)
+			r.PutMenu("op", model.Menu{Version: names.Replace(name)}, r.clock)
 		}
 		for command := range strings.SplitSeq(commands, ", ") {
 			r.pass(3 * time.Second)
@@ -121,10 +124,10 @@ func TestMovesSwitchesAndLinesCombineInAnyOrder(t *testing.T) {
 				_, err := r.SwitchMenu("op", names.Replace(name), r.clock)
 				r.must(err)
 			default:
-				switched := func(version string) api.Menu {
-					return api.Menu{Version: map[string]string{"off": "-"}[verb] + strings.TrimPrefix(version, "-")}
+				switched := func(version string) model.Menu {
+					return model.Menu{Version: map[string]string{"off": "-"}[verb] + strings.TrimPrefix(version, "-")}
 				}
-				successors := map[string]api.Menu{}
+				successors := map[string]model.Menu{}
 				for _, to := range r.MovedTo(r.clock) {
 					successors[to] = switched(to)
 				}

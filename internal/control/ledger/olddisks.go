@@ -14,7 +14,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // shaken is the part of a fill's record that says where old disks may hide released results.
@@ -68,7 +69,7 @@ func (f *fill) hasOpenShaken() bool { return !f.drained() && f.Shaken.Span().End
 
 // beginEpoch begins one for the offers of dead time in shaken blocks that have none yet.
 func (cl *claims) beginEpoch() {
-	yields := func(p api.Part) bool {
+	yields := func(p model.Part) bool {
 		return p.Grade == parcel.ProvisionalDead && cl.fills.get(p.Fill).Shaken.Has(p.Block)
 	}
 	var asked uint64
@@ -84,7 +85,7 @@ func (cl *claims) beginEpoch() {
 }
 
 // noteInherited takes what one of the segment's stores says of it.
-func (o *offer) noteInherited(sent api.Offer) {
+func (o *offer) noteInherited(sent nodeapi.Offer) {
 	if sent.Inherited && (!o.inherited || sent.Epoch < o.begunIn) {
 		o.inherited, o.begunIn = true, sent.Epoch
 	}
@@ -108,7 +109,7 @@ func (ac *allClear) shake(st *store) {
 }
 
 // noteShaken records the IDs that a provisional part wins in a shaken block.
-func (cl *claims) noteShaken(f *fill, p api.Part, free ids.Set, epoch uint32) {
+func (cl *claims) noteShaken(f *fill, p model.Part, free ids.Set, epoch uint32) {
 	if !f.Shaken.Has(p.Block) {
 		return
 	}
@@ -130,7 +131,7 @@ func (o *offer) returned(f *fill, block uint64) bool {
 
 // hidden reports whether a part of an offer is a result that old disks may have hidden while a lesser verdict won.
 // An inherited one that does not win its dead time counts so too, since a recovery can set the epoch back.
-func (cl *claims) hidden(o *offer, p api.Part) bool {
+func (cl *claims) hidden(o *offer, p model.Part) bool {
 	f := cl.fills.get(p.Fill)
 	if o.inherited && p.Grade != parcel.ProvisionalDead && len(p.IDs.Intersect(f.Yielding.Set).Minus(f.claimed)) > 0 {
 		return true
@@ -139,7 +140,7 @@ func (cl *claims) hidden(o *offer, p api.Part) bool {
 }
 
 // beats reports whether a part is better than a verdict that has won in a shaken block.
-func (s *shaken) beats(p api.Part) bool {
+func (s *shaken) beats(p model.Part) bool {
 	beaten := [parcel.Grades]packedSet{parcel.Firm: s.Lesser, parcel.ProvisionalMasked: s.Incomplete}[p.Grade]
 	return slices.ContainsFunc(p.IDs, beaten.Overlaps)
 }

@@ -6,7 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // onOldDisks closes block 0 with verdicts of a grade, while old disks hide the released result on its first 60 IDs.
@@ -57,7 +57,7 @@ func TestDeadTimeAfterAPowerCutYieldsToNoLateAttemptAndCanBeFreed(t *testing.T) 
 	r.drain(1, 3)
 	r.pass(time.Second)
 	r.wantOn(late)
-	r.wantStates(api.Damaged)
+	r.wantStates(model.Damaged)
 	r.must(r.freeFirstBlock())
 	if !r.fills.allClaimed() {
 		t.Error("the stores would be swept after every restart")

@@ -6,7 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestAWholeResultThatOldDisksHidBeatsALesserVerdict(t *testing.T) {
@@ -27,7 +27,7 @@ func TestARecoveryThatLosesDataUsesNoRunsNumberAgain(t *testing.T) {
 		d.silent = d.node.Rack != 0
 	}
 	r.restore(nil)
-	_, err := r.tryRecover(api.Recover{LoseData: true})
+	_, err := r.tryRecover(userapi.Recover{LoseData: true})
 	r.must(err)
 	r.pass(time.Second)
 	openbug.Expect(t, r.fills.nextNumber() == lost.Number.FirstRun(), "a run of which no answering node knows loses its number to the next")

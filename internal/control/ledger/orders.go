@@ -3,7 +3,8 @@ package ledger
 import (
 	"hash/crc64"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -18,17 +19,17 @@ type orders struct {
 	menus   *menus
 
 	beats     heartbeats
-	told      api.Revocations // the latest that a node has reported
-	current   *api.Orders
+	told      model.Revocations // the latest that a node has reported
+	current   *model.Orders
 	changedIn uint64 // the commit in which this leader last changed the orders
 	withheld  uint64 // the value of withholdsFrom when the orders were made
 }
 
 // Orders returns the current orders for the nodes.
-func (od *orders) Orders() *api.Orders { return od.current }
+func (od *orders) Orders() *model.Orders { return od.current }
 
 // OrdersFor returns the orders to send to a node that has seen the given version, or nil if there is nothing to send.
-func (od *orders) OrdersFor(seen uint64) *api.Orders {
+func (od *orders) OrdersFor(seen uint64) *model.Orders {
 	if od.current.Version == seen || !od.MayOrder() {
 		return nil
 	}
@@ -56,8 +57,8 @@ func (od *orders) reissue() {
 // file. The version also follows the clock, so a ledger restored from a backup does not reuse one.
 func (od *orders) revise() {
 	od.withheld = od.withholdsFrom()
-	orders := &api.Orders{
-		Protocol:    api.Protocol,
+	orders := &model.Orders{
+		Protocol:    nodeapi.Protocol,
 		Menu:        od.head.Menu,
 		Masked:      od.head.Masked,
 		Hosts:       od.hosts(),
@@ -75,13 +76,13 @@ func (od *orders) revise() {
 		orders.Fill = new(f.Fill)
 	}
 	for _, f := range od.fills.open() {
-		orders.Open = append(orders.Open, api.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
+		orders.Open = append(orders.Open, model.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
 	}
 	for _, st := range od.members.stores {
-		if st.Standing != api.Absent {
+		if st.Standing != model.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)
 		}
-		if st.Standing == api.Present && !st.Emptied && !st.returning() && st.refusal == nil && !od.members.unused(st) {
+		if st.Standing == model.Present && !st.Emptied && !st.returning() && st.refusal == nil && !od.members.unused(st) {
 			orders.Stores = append(orders.Stores, st.Node)
 		}
 	}
@@ -90,14 +91,14 @@ func (od *orders) revise() {
 		od.head.OrdersVersion = max(od.head.OrdersVersion+1, uint64(max(od.now.UnixMicro(), 0)))
 		od.saveHead()
 	}
-	orders.Version, orders.Menus = od.head.OrdersVersion, map[string]api.MenuText{}
-	var budget api.MenuBudget
+	orders.Version, orders.Menus = od.head.OrdersVersion, map[string]model.MenuText{}
+	var budget model.MenuBudget
 	for _, version := range orders.NamedMenus() {
 		text := od.menus.get(version).Text
 		if !budget.Admits(text) {
 			break
 		}
-		orders.Menus[version] = api.MenuText{Text: text}
+		orders.Menus[version] = model.MenuText{Text: text}
 	}
 	od.current = orders
 }

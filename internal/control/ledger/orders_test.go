@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -22,21 +24,21 @@ func TestTheSiteFileSaysWhoIsFirstInLine(t *testing.T) {
 
 func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
 	r := newRig(t, 1)
-	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{NextID: 5000, BeamNs: 5e9, Rate: 1000}}, r.clock)
+	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{NextID: 5000, BeamNs: 5e9, Rate: 1000}}, r.clock)
 	r.must(err)
 	for _, refused := range [][]int{{-1}, {4}, {0, 1, 2, 3}} {
-		if _, err := r.MaskBoards("op", api.MaskBoards{Boards: refused, Masked: true}, 4, r.clock); err == nil {
+		if _, err := r.MaskBoards("op", userapi.MaskBoards{Boards: refused, Masked: true}, 4, r.clock); err == nil {
 			t.Errorf("boards %v of 4 were masked", refused)
 		}
 	}
-	request := api.MaskBoards{Boards: []int{2}, Masked: true}
+	request := userapi.MaskBoards{Boards: []int{2}, Masked: true}
 	mask, err := r.MaskBoards("op", request, 4, r.clock)
 	r.must(err)
 	r.elect()
 	r.pass(time.Second)
 	repeated, err := r.MaskBoards("op", request, 4, r.clock)
 	r.must(err)
-	want := []api.MaskChange{{FromID: mask.FromID, Boards: parcel.SetOf(2)}}
+	want := []model.MaskChange{{FromID: mask.FromID, Boards: parcel.SetOf(2)}}
 	if got := r.Orders().Open[0].Masks; mask.FromID < 5700 || mask.FromID > 5900 || repeated != mask || !slices.Equal(got, want) {
 		t.Errorf("the mask was %+v, then %+v, and the orders have %v", mask, repeated, got)
 	}
@@ -72,9 +74,9 @@ func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 func TestTheNextRunNeverStartsInThePast(t *testing.T) {
 	r := newRig(t, 2)
 	r.pass(20 * time.Second)
-	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: api.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock) // it awaits a readout
+	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: 3e9, NextID: 300, Rate: 100}}, r.clock) // it awaits a readout
 	r.must(err)
-	if next, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || !next.Start.After(r.clock) {
+	if next, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock); err != nil || !next.Start.After(r.clock) {
 		t.Errorf("at %v the next run starts at %v (%v)", r.clock, next.Start, err)
 	}
 }
@@ -84,7 +86,7 @@ func TestARestoredLedgerReplacesOrdersThatWentOutInAStall(t *testing.T) {
 	r := newRig(t, 1)
 	r.silence(0, 1, 2, 3, 4, 5)
 	backup := r.backup()
-	r.stand("readout-1", api.Absent)
+	r.stand("readout-1", model.Absent)
 	if r.pass(mirrorPatience); !r.MayOrder() {
 		t.Fatal("the orders are held back")
 	}
@@ -98,19 +100,19 @@ func TestARestoredLedgerReplacesOrdersThatWentOutInAStall(t *testing.T) {
 }
 
 func TestAMenuNeverBeginsInThePast(t *testing.T) {
-	for name, front := range map[string]*api.Front{"no report": nil, "no mark": {}, "old marks": {BeamNs: 3e9, NextID: 300, Rate: 100}} {
+	for name, front := range map[string]*model.Front{"no report": nil, "no mark": {}, "old marks": {BeamNs: 3e9, NextID: 300, Rate: 100}} {
 		for _, external := range []bool{false, true} {
 			for _, number := range []uint32{1, 2} {
 				r := newRig(t, 1)
 				r.fills.get(1).External = external
 				if number == 2 {
-					_, err := r.StartRun("op", api.StartRun{Token: "two", Next: true}, nil, r.clock)
+					_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 					r.must(err)
 				}
-				r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+				r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 				r.pass(20 * time.Second)
 				if front != nil {
-					_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Front: *front}, r.clock)
+					_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: *front}, r.clock)
 					r.must(err)
 				}
 				_, err := r.SwitchMenu("op", "v2", r.clock)

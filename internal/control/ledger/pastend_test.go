@@ -7,7 +7,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,16 +20,16 @@ func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
 	}{
 		"it returns": {then: func(r *rig) { r.park(graded(parcel.ProvisionalIncomplete, span(250, 280)), 4, 5) }},
 		"it has lost them": {dead: 30, then: func(r *rig) {
-			r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FillsEnded: 1}, r.clock)
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FillsEnded: 1}, r.clock)
 		}},
-		"it is recorded as absent": {dead: 30, then: func(r *rig) { r.stand("readout-1", api.Absent) }},
+		"it is recorded as absent": {dead: 30, then: func(r *rig) { r.stand("readout-1", model.Absent) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			r.readoutsUnheard = true
 			r.park(append(span(0, 250), span(280, 300)...), 0, 1)
-			r.report(api.BlockReport{Fill: 1, Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
-			r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Readout}, FillsEnded: 1}, r.clock)
+			r.report(nodeapi.BlockReport{Fill: 1, Ended: true, Total: 2, Front: model.Front{NextID: 200}, Blocks: []model.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, FillsEnded: 1}, r.clock)
 			r.pass(time.Minute)
 			r.drainLate()
 			if run := r.Runs()[0]; run.Ended || run.Damaged > 0 {
@@ -46,13 +47,13 @@ func TestAGapPastTheReadoutsEndWaitsForTheReadoutThatMayHoldIt(t *testing.T) {
 // cutOffReadout has readout-1 fall silent with whatever it holds, and the operator go on without it.
 func (r *rig) cutOffReadout() {
 	r.readoutCutOff = true
-	r.stand("readout-1", api.Absent)
+	r.stand("readout-1", model.Absent)
 }
 
 // endWithAGap finishes run 1, of which IDs 250 to 280 lie past the readouts' end and have no result.
-func (r *rig) endWithAGap() api.Block {
+func (r *rig) endWithAGap() model.Block {
 	r.park(append(span(0, 250), span(280, 300)...), 0, 1)
-	r.report(api.BlockReport{Ended: true, Total: 2, Front: api.Front{NextID: 200}, Blocks: []api.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
+	r.report(nodeapi.BlockReport{Ended: true, Total: 2, Front: model.Front{NextID: 200}, Blocks: []model.BlockCut{{End: 100}, {Block: 1, First: 100, End: 200}}})
 	r.drainLate()
 	return r.blocks(1)[2]
 }
@@ -93,17 +94,17 @@ func TestAResultPastTheReadoutsEndThatOldDisksHidWinsItsGap(t *testing.T) {
 		d.restart()
 	}
 	r.drainLate()
-	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete, model.Complete)
 }
 
 func TestABlockThatAnAbsentReadoutOpensAgainWasNeverCalledFinal(t *testing.T) {
 	r := newRig(t, 2)
 	r.cutOffReadout()
-	if b := r.endWithAGap(); b.State != api.Damaged || b.Final() {
+	if b := r.endWithAGap(); b.State != model.Damaged || b.Final() {
 		t.Fatalf("without its events the block is %+v", b)
 	}
 	r.park(span(250, 280), 0, 1)
 	r.drainLate()
-	r.wantStates(api.Complete, api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete, model.Complete)
 	r.wantInHistory("block reopened", "block 2")
 }

@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // unconfirmed is what a fill's record says of provisional verdicts that counted while a store was written off.
@@ -72,7 +72,7 @@ func (cl *claims) settleProvisional() {
 			}
 		}
 	}
-	contested := func(p api.Part) bool {
+	contested := func(p model.Part) bool {
 		return slices.ContainsFunc(p.IDs, waiting[p.Grade][keyOf(p.Fill, p.Block)].Overlaps)
 	}
 	offered := map[ids.Fill]uint64{} // by fill
@@ -114,14 +114,14 @@ func (cl *claims) settleProvisional() {
 }
 
 // mayBeBeaten reports whether a better verdict than a part's may be on a store that has not offered it.
-func (cl *claims) mayBeBeaten(p api.Part) bool {
+func (cl *claims) mayBeBeaten(p model.Part) bool {
 	f := cl.fills.get(p.Fill)
 	return p.Grade != parcel.Firm && (cl.members.lacksStore(p.Fill) || f.InDoubt.Has(p.Block) || f.Shaken.Has(p.Block))
 }
 
 // noteProvisional records the IDs that a part wins while a store is away.
 // It returns true for dead time, which then leaves those IDs unclaimed.
-func (cl *claims) noteProvisional(p api.Part, free ids.Set, epoch uint32) (unclaimed bool) {
+func (cl *claims) noteProvisional(p model.Part, free ids.Set, epoch uint32) (unclaimed bool) {
 	if !cl.mayBeBeaten(p) {
 		return false
 	}

@@ -3,7 +3,8 @@ package ledger
 import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // maxPageSources ends a page of blocks early, to bound the reply.
@@ -25,7 +26,7 @@ type queries struct {
 }
 
 // Runs lists every run, oldest first.
-func (qu *queries) Runs() []api.RunInfo {
+func (qu *queries) Runs() []model.RunInfo {
 	qu.answers.requireCurrent()
 	// A run whose commit is not known to be safe cannot be left out of the list, because an earlier leader may have
 	// shown it.
@@ -35,19 +36,19 @@ func (qu *queries) Runs() []api.RunInfo {
 		seq, _ := qu.commits.unsafe(f.Number)
 		qu.answers.await(seq, false)
 	}
-	list := make([]api.RunInfo, len(runs))
+	list := make([]model.RunInfo, len(runs))
 	for i, r := range runs {
 		list[i] = qu.info(r)
 	}
 	return list
 }
 
-func (qu *queries) info(r *run) api.RunInfo {
+func (qu *queries) info(r *run) model.RunInfo {
 	f := r.fill
 	if f.recountDue {
 		qu.blocks.recount(f)
 	}
-	info := api.RunInfo{
+	info := model.RunInfo{
 		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.Late,
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged,
@@ -83,14 +84,14 @@ func (qu *queries) info(r *run) api.RunInfo {
 
 // Blocks returns a page of a run's blocks. While the mirrors are stalled, the page ends before the first block whose
 // decisions are not safe.
-func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
+func (qu *queries) Blocks(query userapi.BlockQuery) (userapi.BlockPage, error) {
 	qu.answers.requireCurrent()
 	r, err := qu.answers.findRun(query.Run)
 	if err != nil {
-		return api.BlockPage{}, err
+		return userapi.BlockPage{}, err
 	}
 	f, blocks := r.fill, r.blocks()
-	reply, limit := api.BlockPage{Total: blocks.Len()}, api.MaxBlockPage
+	reply, limit := userapi.BlockPage{Total: blocks.Len()}, userapi.MaxBlockPage
 	first := blocks.First + min(query.From, blocks.Len())
 	if query.Limit > 0 {
 		limit = min(limit, query.Limit)
@@ -99,20 +100,20 @@ func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 		if !r.span().Has(*query.ID) {
 			return reply, nil
 		} else if first, err = qu.volumes.blockWith(f, *query.ID); err != nil {
-			return api.BlockPage{}, err
+			return userapi.BlockPage{}, err
 		}
 		limit = 1
 	}
 	seq, unsafeFrom := qu.commits.unsafe(f.Number)
 	for number, sources, size := first, 0, 0; number < blocks.End && len(reply.Blocks) < limit && sources <= maxPageSources && size < pageBytes; number++ {
 		b, err := qu.describe(r, number, query.Sources)
-		if seq != 0 && number >= unsafeFrom && (b.State != api.Open || len(b.Sources) > 0) && err == nil {
+		if seq != 0 && number >= unsafeFrom && (b.State != model.Open || len(b.Sources) > 0) && err == nil {
 			if qu.answers.await(seq, false); qu.commits.stalled(qu.now) {
 				err = errUnmirrored
 			}
 		}
 		if err != nil && len(reply.Blocks) == 0 {
-			return api.BlockPage{}, err
+			return userapi.BlockPage{}, err
 		} else if err != nil {
 			break
 		}
@@ -121,13 +122,13 @@ func (qu *queries) Blocks(query api.BlockQuery) (api.BlockPage, error) {
 	return reply, nil
 }
 
-func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block, error) {
+func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Block, error) {
 	f := r.fill
 	b, archive, err := qu.volumes.findBlock(f, number)
 	if err != nil {
-		return api.Block{}, err
+		return model.Block{}, err
 	}
-	out := api.Block{BlockCut: b.BlockCut, Run: r.Number, Fill: f.Number, FillBlock: number, State: api.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: f.destroyed(b), Freed: b.Freed}
+	out := model.Block{BlockCut: b.BlockCut, Run: r.Number, Fill: f.Number, FillBlock: number, State: model.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: f.destroyed(b), Freed: b.Freed}
 	out.Block, out.Reopenable = number-r.First, qu.segments.reopenable(f, b)
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
@@ -135,7 +136,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block,
 	if !b.closed() {
 		return out, nil
 	}
-	if out.State = api.Damaged; archive != nil {
+	if out.State = model.Damaged; archive != nil {
 		if out.Archive = new(archive.source()); archive.Gone && b.Freed != nil {
 			out.Archive.Stores = nil // the destination has the verdicts as well as the events
 		} else if archive.Gone {
@@ -144,7 +145,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (api.Block,
 		}
 	}
 	if b.whole() {
-		out.State = api.Complete
+		out.State = model.Complete
 	}
 	return out, nil
 }

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 const randomBlocks = 6
@@ -37,7 +39,7 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 	r.elect()
 	pair := func() (int, int) { a := random.IntN(6); return a, (a + 1 + random.IntN(2)) % 6 }
 	var parked uint64
-	var commits []api.Commit
+	var commits []nodeapi.Commit
 	for range 400 {
 		victim := r.disks[3*random.IntN(2)]
 		switch roll := random.IntN(100); {
@@ -57,7 +59,7 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 			}
 		case roll < 50 && len(commits) > 0:
 			commit := commits[len(commits)-1-random.IntN(min(len(commits), 3))]
-			if err := r.Commit(commit, r.clock); err != api.ErrLeaseLost {
+			if err := r.Commit(commit, r.clock); err != rpc.ErrLeaseLost {
 				r.must(err)
 			}
 		case roll < 58:
@@ -84,7 +86,7 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 	r.Scrub("op", r.clock)
 	r.drain(1, 2)
 	r.drain(1, 2)
-	r.wantStates(slices.Repeat([]api.BlockState{api.Complete}, randomBlocks)...)
+	r.wantStates(slices.Repeat([]model.BlockState{model.Complete}, randomBlocks)...)
 	r.wantOnlyArchives()
 	r.flush()
 	return maps.Clone(r.stored)
@@ -100,7 +102,7 @@ func (r *rig) wantEachIDOnce() {
 			continue
 		}
 		if r.must(err); b.Archive != nil {
-			b.Sources = []api.Source{*b.Archive}
+			b.Sources = []model.Source{*b.Archive}
 		}
 		var seen ids.Set
 		for _, source := range b.Sources {

@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -31,7 +32,7 @@ func everyKindOfRecord(t testing.TB) *rig {
 	r.drain(1, 2)
 	r.park(span(140, 200), 3, 4)
 	r.pass(time.Second)
-	r.Ledger.Fail(api.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Crashes: []api.EventRef{{Fill: 1, ID: 160}}}, r.clock)
+	r.Ledger.Fail(nodeapi.Failure{Lease: r.Lease("farm-0", r.clock).Lease, Crashes: []nodeapi.EventRef{{Fill: 1, ID: 160}}}, r.clock)
 	r.flush()
 	return r
 }
@@ -109,7 +110,7 @@ func fileAndRecover(t *testing.T, r *rig) {
 }
 
 func checkSample(t *testing.T, r *rig) {
-	r.wantStates(api.Complete, api.Open)
+	r.wantStates(model.Complete, model.Open)
 	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(r.History(0)) != 4 {
 		t.Errorf("the run is %+v, with history %+v", run, r.History(0))
 	}
@@ -122,7 +123,7 @@ func checkSample(t *testing.T, r *rig) {
 	}
 	commit, _ := r.perform(task, 0, 1)
 	r.must(r.Commit(commit, r.clock))
-	if task = r.Lease("farm-7", r.clock); task.Kind != api.Archive || len(task.Inputs) != 2 {
+	if task = r.Lease("farm-7", r.clock); task.Kind != nodeapi.Archive || len(task.Inputs) != 2 {
 		t.Errorf("the next task is %+v", task)
 	}
 }
@@ -166,7 +167,7 @@ func FuzzOpen(f *testing.F) {
 		if l, _ := Open(r.config, stored, r.clock); l != nil {
 			l.Tick(r.clock)
 			l.Status(r.clock)
-			l.Lease(api.LeaseRequest{Node: "farm-1"}, r.clock)
+			l.Lease(nodeapi.LeaseRequest{Node: "farm-1"}, r.clock)
 		}
 	})
 }

@@ -9,8 +9,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // unheardTerms is how many leaders the commits that a recovery goes on without may have had.
@@ -45,7 +47,7 @@ type recovery struct {
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has
 // records, the owner must store them and open the ledger anew.
-func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.Recovery, error) {
+func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (userapi.Recovery, error) {
 	r.now = now
 	if r.commits.Stale == "" {
 		racks := r.members.racks((*store).takesWrites)
@@ -58,17 +60,17 @@ func (r *recovery) Recover(who string, request api.Recover, now time.Time) (api.
 			}
 		}
 		if r.commits.current() && !request.NewSite && r.known.beyond(r.fills) != "" {
-			return api.Recovery{Stale: true}, r.catchUp(request.LoseData)
+			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)
 		}
 		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
-		return api.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
+		return userapi.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
 	}
 	if request.NewSite {
-		return api.Recovery{Stale: true}, nil
+		return userapi.Recovery{Stale: true}, nil
 	}
 	r.who, r.loseData = who, request.LoseData
 	r.advance()
-	progress := api.Recovery{Stale: true, Awaited: r.awaited, Bytes: r.reader.Bytes}
+	progress := userapi.Recovery{Stale: true, Awaited: r.awaited, Bytes: r.reader.Bytes}
 	if r.from != nil {
 		progress.From = r.from.Node.Name()
 	}
@@ -122,7 +124,7 @@ func (r *recovery) advance() {
 		}
 	}
 	for _, st := range r.members.stores {
-		if _, answered := r.staleCheck.reports[st.Node.Index]; (!answered || !st.live) && st.Standing != api.Absent {
+		if _, answered := r.staleCheck.reports[st.Node.Index]; (!answered || !st.live) && st.Standing != model.Absent {
 			unanswered = append(unanswered, st)
 		}
 	}
@@ -139,10 +141,10 @@ func (r *recovery) advance() {
 		r.records = map[string][]byte{} // the only mirror of a site's first commits is lost, and none of them was safe
 	case len(r.lacking) > 0:
 		later := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(r.lacking))...))))
-		r.failure = api.ErrConflict.With("%v know of commits that are in no mirror that can be read; "+
+		r.failure = rpc.ErrConflict.With("%v know of commits that are in no mirror that can be read; "+
 			"bring back the stores' disks, or go on without those commits with --lose-data", later)
 	default:
-		r.failure = api.ErrConflict.With("no store has a mirror of the ledger that can be read; restore control's disks from a backup")
+		r.failure = rpc.ErrConflict.With("no store has a mirror of the ledger that can be read; restore control's disks from a backup")
 	}
 }
 

@@ -12,7 +12,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -30,7 +33,7 @@ func (r *rig) restore(backup map[string][]byte) {
 }
 
 // tryRecover repeats the call for a while, as the command does, and returns the last answer.
-func (r *rig) tryRecover(request api.Recover) (state api.Recovery, err error) {
+func (r *rig) tryRecover(request userapi.Recover) (state userapi.Recovery, err error) {
 	for range 100 {
 		if state, err = r.Recover("op", request, r.clock); state.Done {
 			break
@@ -48,7 +51,7 @@ func (r *rig) tryRecover(request api.Recover) (state api.Recovery, err error) {
 
 func (r *rig) recover() {
 	r.Helper()
-	if state, err := r.tryRecover(api.Recover{}); !state.Done {
+	if state, err := r.tryRecover(userapi.Recover{}); !state.Done {
 		r.Fatalf("the recovery stops at %+v, %v", state, err)
 	}
 }
@@ -71,7 +74,7 @@ func (r *rig) files() (all []string) {
 
 func (r *rig) wantInHistory(action, detail string) {
 	r.Helper()
-	if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == action && strings.Contains(c.Detail, detail) }) {
+	if !slices.ContainsFunc(r.History(0), func(c model.Change) bool { return c.Action == action && strings.Contains(c.Detail, detail) }) {
 		r.Fatalf("the history has no %q of %q: %+v", action, detail, r.History(0))
 	}
 }
@@ -124,8 +127,8 @@ func TestALostOrOldLedgerDeletesNothingAndIsRecoveredWithARackGone(t *testing.T)
 					r.elect()
 					r.pass(10 * time.Second)
 				}
-				_, refusal := r.answer(func() { _, _ = r.StartRun("op", api.StartRun{Token: "three", Menu: "v1"}, nil, r.clock) })
-				if r.Stale() == "" || r.MayOrder() || r.HasTasks() || !errors.Is(refusal, api.ErrConflict) || !slices.Equal(r.files(), files) {
+				_, refusal := r.answer(func() { _, _ = r.StartRun("op", userapi.StartRun{Token: "three", Menu: "v1"}, nil, r.clock) })
+				if r.Stale() == "" || r.MayOrder() || r.HasTasks() || !errors.Is(refusal, rpc.ErrConflict) || !slices.Equal(r.files(), files) {
 					t.Fatalf("stale: %q; a start gives %v; the files were %v, and are %v", r.Stale(), refusal, files, r.files())
 				}
 				r.recover()
@@ -135,7 +138,7 @@ func TestALostOrOldLedgerDeletesNothingAndIsRecoveredWithARackGone(t *testing.T)
 				r.wantInHistory("recover", "")
 				r.pass(SilentAfter)
 				r.drain((rack+1)%3, (rack+2)%3)
-				r.wantStates(api.Complete, api.Complete, api.Complete)
+				r.wantStates(model.Complete, model.Complete, model.Complete)
 				r.wantOnlyArchives()
 			})
 		}
@@ -145,7 +148,7 @@ func TestALostOrOldLedgerDeletesNothingAndIsRecoveredWithARackGone(t *testing.T)
 func TestRecoverLeavesACurrentLedgerAlone(t *testing.T) {
 	r, _ := halfDone(t)
 	before := r.backup()
-	if state, err := r.Recover("op", api.Recover{LoseData: true}, r.clock); !state.Done || err != nil || !reflect.DeepEqual(r.backup(), before) {
+	if state, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); !state.Done || err != nil || !reflect.DeepEqual(r.backup(), before) {
 		t.Fatalf("it gave %+v, %v, or changed the records", state, err)
 	}
 }
@@ -161,11 +164,11 @@ func TestNothingIsToldOrDeletedBeforeItIsOnTwoRacks(t *testing.T) {
 	}
 	r.must(r.Commit(commit, r.clock))
 	r.pass(time.Second)
-	if given, _ := r.answer(func() { _, _ = r.Blocks(api.BlockQuery{Run: 1, Sources: true}) }); given {
+	if given, _ := r.answer(func() { _, _ = r.Blocks(userapi.BlockQuery{Run: 1, Sources: true}) }); given {
 		t.Fatal("a result is told while one rack knows that it won")
 	}
 	r.pass(time.Minute)
-	if _, err := r.Blocks(api.BlockQuery{Run: 1, Sources: true}); !errors.Is(err, api.ErrNotReady) {
+	if _, err := r.Blocks(userapi.BlockQuery{Run: 1, Sources: true}); !errors.Is(err, rpc.ErrNotReady) {
 		t.Fatalf("with the mirrors stalled, the blocks gave %v", err)
 	}
 	r.wantOn(parked, 0, 1)
@@ -194,7 +197,7 @@ func TestAnOperatorsChangeIsNotConfirmedByALedgerThatMayBeStale(t *testing.T) {
 	}
 	r.elect()
 	r.pass(time.Minute)
-	if _, refusal := r.answer(hold); !errors.Is(refusal, api.ErrNotReady) || r.Status(r.clock).Backlog.Held {
+	if _, refusal := r.answer(hold); !errors.Is(refusal, rpc.ErrNotReady) || r.Status(r.clock).Backlog.Held {
 		t.Fatalf("with two racks unheard, the hold gave %v", refusal)
 	}
 	for _, d := range r.disks {
@@ -212,7 +215,7 @@ func TestFinishedRunsAreReadWithOneRackLeft(t *testing.T) {
 		d.silent = d.node.Rack != 0
 	}
 	r.pass(time.Minute)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 }
 
 func TestAfterAPowerCutAnswersWaitForARackThatStaysDown(t *testing.T) {
@@ -227,14 +230,14 @@ func TestAfterAPowerCutAnswersWaitForARackThatStaysDown(t *testing.T) {
 			t.Fatal(refusal)
 		}
 	}
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 }
 
 func TestARecoveryWaitsForTheRackThatMayKnowMore(t *testing.T) {
 	r, _ := halfDone(t)
 	r.disks[2].silent, r.disks[5].silent = true, true
 	r.pass(time.Second)
-	r.PutMenu("op", api.Menu{Version: "late"}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "late"}, r.clock)
 	r.pass(time.Second)
 	story := r.story()
 	for _, d := range r.disks {
@@ -243,7 +246,7 @@ func TestARecoveryWaitsForTheRackThatMayKnowMore(t *testing.T) {
 		}
 	}
 	r.restore(nil)
-	if state, _ := r.tryRecover(api.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-1", "store-4"}) {
+	if state, _ := r.tryRecover(userapi.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-1", "store-4"}) {
 		t.Fatalf("the recovery is at %+v", state)
 	}
 	r.disks[1].silent, r.disks[4].silent = false, false
@@ -282,10 +285,10 @@ func TestWithNoWholeMirrorAnOperatorDecidesAndNoNumberIsUsedAgain(t *testing.T) 
 	r.disks[0].restart()
 	r.disks[3].restart()
 	r.restore(nil)
-	if _, err := r.tryRecover(api.Recover{}); !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), "--lose-data") {
+	if _, err := r.tryRecover(userapi.Recover{}); !errors.Is(err, rpc.ErrConflict) || !strings.Contains(err.Error(), "--lose-data") {
 		t.Fatalf("it gave %v", err)
 	}
-	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+	if state, err := r.tryRecover(userapi.Recover{LoseData: true}); !state.Done {
 		t.Fatalf("it gave %+v, %v", state, err)
 	}
 	r.end(1)
@@ -302,7 +305,7 @@ func TestARecoveryThatIsCutShortIsMadeAgain(t *testing.T) {
 	story := r.story()
 	r.restore(backup)
 	for r.Recovered() == nil {
-		_, _ = r.Recover("op", api.Recover{}, r.clock)
+		_, _ = r.Recover("op", userapi.Recover{}, r.clock)
 		r.pass(TickPeriod)
 	}
 	batches := Replace(r.stored, r.Recovered())
@@ -324,7 +327,7 @@ func TestASegmentThatTheLedgerDoesNotKnowGoesOnlyOnceItsBlockIsArchived(t *testi
 	r.pass(time.Second)
 	abandoned, _ := r.perform(r.Lease("farm-0", r.clock), 2, 3)
 	stranger := segment.ID{Kind: segment.Archive, Name: 1, Bytes: 1}
-	r.write(stranger, []api.Part{{Fill: 9, IDs: span(0, 100)[0].IDs}}, 2, 3)
+	r.write(stranger, []model.Part{{Fill: 9, IDs: span(0, 100)[0].IDs}}, 2, 3)
 	r.pass(time.Minute)
 	r.wantOn(abandoned.Segment, 2, 3)
 	r.drain(0, 1)
@@ -343,7 +346,7 @@ func TestAnEmptyLedgerWaitsForEveryStoreIfAReadoutKnowsOfARun(t *testing.T) {
 		}
 	}
 	r.restore(nil)
-	if _, err := r.ReportBlocks(api.BlockReport{Fill: 1}, r.clock); err == nil {
+	if _, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1}, r.clock); err == nil {
 		t.Fatal("the ledger takes blocks of a run that it lacks")
 	}
 	r.pass(time.Minute)
@@ -367,8 +370,8 @@ func TestAnOldLedgerDoesNotTakeAWrittenOffRackForHeard(t *testing.T) {
 	}
 	r.restore(backup)
 	r.pass(time.Minute)
-	r.stand("store-0", api.Absent)
-	r.stand("store-3", api.Absent)
+	r.stand("store-0", model.Absent)
+	r.stand("store-3", model.Absent)
 	r.elect()
 	r.pass(time.Minute)
 	r.wantAwaited("store-1", "store-4")
@@ -395,10 +398,10 @@ func TestASiteStartsAfreshWithoutTheStoreThatHadItsOnlyMirror(t *testing.T) {
 	r.restore(nil)
 	r.disks[0].silent = true
 	r.elect()
-	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-0"}) {
+	if state, err := r.tryRecover(userapi.Recover{}); state.Done || !slices.Equal(state.Awaited, []string{"store-0"}) {
 		t.Fatalf("the recovery gives %+v, %v", state, err)
 	}
-	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+	if state, err := r.tryRecover(userapi.Recover{LoseData: true}); !state.Done {
 		t.Errorf("with data lost, it gives %+v, %v", state, err)
 	}
 }
@@ -415,8 +418,8 @@ func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
 	r.elect()
 	r.commits.beginEra(r.mirrors.snapshot)
 	r.pass(2 * mirrorPatience)
-	var runs []api.RunInfo
-	if _, refusal := r.answer(func() { runs = r.Runs() }); !errors.Is(refusal, api.ErrNotReady) {
+	var runs []model.RunInfo
+	if _, refusal := r.answer(func() { runs = r.Runs() }); !errors.Is(refusal, rpc.ErrNotReady) {
 		t.Errorf("%d runs are listed, with the refusal %v", len(runs), refusal)
 	}
 }
@@ -425,9 +428,9 @@ func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
 func TestARecoveryWaitsForAStoreThatFellSilentWithALaterMirror(t *testing.T) {
 	r := newRig(t, 2)
 	r.silence(2, 5)
-	r.stand("store-1", api.Retired) // its mirror stays behind, and store-4 takes over
+	r.stand("store-1", model.Retired) // its mirror stays behind, and store-4 takes over
 	r.pass(2 * time.Second)
-	r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 	r.pass(2 * time.Second)
 	r.disks[0].wipe()
 	r.disks[3].wipe()
@@ -437,11 +440,11 @@ func TestARecoveryWaitsForAStoreThatFellSilentWithALaterMirror(t *testing.T) {
 	}
 	r.restore(nil)
 	r.silence(4)
-	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
+	if state, err := r.tryRecover(userapi.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
 		t.Fatalf("the recovery gives %+v, %v", state, err)
 	}
 	r.disks[2].silent, r.disks[5].silent = false, false // their rack could have taken commits beside the wiped one
-	if state, err := r.tryRecover(api.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
+	if state, err := r.tryRecover(userapi.Recover{}); state.Done || !slices.Contains(state.Awaited, "store-4") {
 		t.Fatalf("with only store-4 silent the recovery gives %+v, %v", state, err)
 	}
 	r.disks[4].silent = false
@@ -468,7 +471,7 @@ func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
 		t.Fatal("the ledger does not notice the mirror on store-0")
 	}
 	for i := 0; i < 100 && r.Recovered() == nil; i++ {
-		_, err := r.Recover("op", api.Recover{}, r.clock)
+		_, err := r.Recover("op", userapi.Recover{}, r.clock)
 		r.must(err)
 		r.pass(TickPeriod)
 	}
@@ -484,7 +487,7 @@ func TestARecoveredLedgerTiesNoStoreBeforeItsFirstSafeCommit(t *testing.T) {
 func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 	for name, command := range map[string]func(r *rig){
 		"retire": func(r *rig) {
-			_ = r.SetStanding("op", api.SetStanding{Node: "store-3", Standing: api.Retired}, r.clock)
+			_ = r.SetStanding("op", userapi.SetStanding{Node: "store-3", Standing: model.Retired}, r.clock)
 		},
 		"stop": func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) },
 		"menu": func(r *rig) { _, _ = r.SwitchMenu("op", "v1", r.clock) },
@@ -500,7 +503,7 @@ func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 				t.Error("it is answered before the stores have been heard")
 			}
 			r.pass(time.Second)
-			if _, refusal := r.answer(func() { command(r) }); !errors.Is(refusal, api.ErrConflict) {
+			if _, refusal := r.answer(func() { command(r) }); !errors.Is(refusal, rpc.ErrConflict) {
 				t.Errorf("the repeat gets %v", refusal)
 			}
 		})
@@ -510,18 +513,18 @@ func TestACommandThatAStaleLedgerTookIsRefusedWhenItIsRepeated(t *testing.T) {
 func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 	for name, change := range map[string]func(r *rig) error{
 		"mask": func(r *rig) error {
-			_, err := r.MaskBoards("op", api.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock)
+			_, err := r.MaskBoards("op", userapi.MaskBoards{Boards: []int{0}, Masked: true}, 2, r.clock)
 			return err
 		},
 		"menu": func(r *rig) error { _, err := r.SwitchMenu("op", "v2", r.clock); return err },
 		"stop": func(r *rig) error { _, err := r.StopRun("op", 1, r.clock); return err },
 		"absent": func(r *rig) error {
-			return r.SetStanding("op", api.SetStanding{Node: "readout-1", Standing: api.Absent}, r.clock)
+			return r.SetStanding("op", userapi.SetStanding{Node: "readout-1", Standing: model.Absent}, r.clock)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
-			r.PutMenu("op", api.Menu{Version: "v2"}, r.clock)
+			r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 			r.pass(time.Second)
 			r.must(change(r))
 			for _, d := range r.disks {
@@ -557,13 +560,13 @@ func TestAnOldMirrorDoesNotExcuseTheStoresThatItHasAsSilent(t *testing.T) {
 	}
 	silence(1)
 	silence(2)
-	r.PutMenu("op", api.Menu{Version: "late"}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "late"}, r.clock)
 	r.pass(time.Second)
 	for _, d := range r.disks {
 		d.silent = d.node.Rack != 2
 	}
 	r.restore(nil)
-	if state, _ := r.tryRecover(api.Recover{}); state.Done || len(state.Awaited) != 4 {
+	if state, _ := r.tryRecover(userapi.Recover{}); state.Done || len(state.Awaited) != 4 {
 		t.Fatalf("with two racks silent the recovery is at %+v", state)
 	}
 	silence(0)

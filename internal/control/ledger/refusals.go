@@ -10,7 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -25,7 +27,7 @@ type refusal struct {
 }
 
 // identify returns the store that a report comes from, or refuses it.
-func (mb *membership) identify(sync api.StoreSync) (*store, error) {
+func (mb *membership) identify(sync nodeapi.StoreSync) (*store, error) {
 	ms, node := mb.members, sync.Node
 	if err := mb.checkLedger(node, sync.Ledger); err != nil {
 		return nil, mb.refuse(node, refusal{cause: err, foreign: true})
@@ -38,14 +40,14 @@ func (mb *membership) identify(sync api.StoreSync) (*store, error) {
 		mb.followDisk(node)
 		err = mb.Join(node, mb.now)
 	}
-	if errors.Is(err, api.ErrNotReady) {
+	if errors.Is(err, rpc.ErrNotReady) {
 		return nil, err
 	} else if err != nil {
 		return nil, mb.refuse(node, refusal{cause: err})
 	}
 	st := ms.byName[node.Name()].store
 	if st.Node.Rack != node.Rack && !node.RackByTurn {
-		return nil, mb.refuse(node, refusal{cause: api.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
+		return nil, mb.refuse(node, refusal{cause: rpc.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
 			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack)})
 	}
 	mb.noteRan(st)
@@ -62,7 +64,7 @@ func (mb *membership) checkLedger(node site.Node, ledger string) error {
 	if ledger == "" || ledger == mb.head.ID || mb.commits.New {
 		return nil
 	}
-	return api.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, mb.head.ID)
+	return rpc.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, mb.head.ID)
 }
 
 // checkMachine refuses a store that would join on a machine that has a store of another rack. On loopback each node
@@ -73,7 +75,7 @@ func (ms *members) checkMachine(node site.Node) error {
 	}
 	for _, st := range ms.stores {
 		if other := st.Node; other.Host == node.Host && other.Port != node.Port && other.Index != node.Index && other.Rack != node.Rack && st.takesWrites() {
-			return api.ErrConflict.With("%s is in rack %d, and %s on the same machine in rack %d; give them their real rack", node.Name(), node.Rack, other.Name(), other.Rack)
+			return rpc.ErrConflict.With("%s is in rack %d, and %s on the same machine in rack %d; give them their real rack", node.Name(), node.Rack, other.Name(), other.Rack)
 		}
 	}
 	return nil
@@ -111,7 +113,7 @@ func (ms *members) storeFor(node site.Node) *store {
 
 // CheckStore says why the store that sent a heartbeat is refused, if it is. own means that the heartbeat speaks for
 // the member of its name, and not for another process that uses the name.
-func (mb *membership) CheckStore(beat *api.Heartbeat) (own bool, _ error) {
+func (mb *membership) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
 	st, r := mb.members.storeFor(beat.Node), mb.members.strangers[beat.Node.DataAddr()]
 	if st != nil {
 		r = st.refusal
@@ -126,7 +128,7 @@ func (mb *membership) CheckStore(beat *api.Heartbeat) (own bool, _ error) {
 // Foreign names the stores that hold the data of another ledger, and are not written off.
 func (ms *members) Foreign() (names []string) {
 	for _, st := range ms.stores {
-		if st.refusal != nil && st.refusal.foreign && st.Standing != api.Absent {
+		if st.refusal != nil && st.refusal.foreign && st.Standing != model.Absent {
 			names = append(names, st.Node.Name())
 		}
 	}

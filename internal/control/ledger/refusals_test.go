@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -20,10 +23,10 @@ func TestAStoreInAnotherRackCountsForNoCopyUntilThatIsSettled(t *testing.T) {
 	r.pass(time.Second)
 	moved := r.disks[1]
 	moved.node.Rack, moved.silent = 0, true
-	if _, err := r.StoreSync(api.StoreSync{Node: moved.node, Ledger: "test"}, r.clock); !errors.Is(err, api.ErrConflict) {
+	if _, err := r.StoreSync(nodeapi.StoreSync{Node: moved.node, Ledger: "test"}, r.clock); !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("the store is told %v", err)
 	}
-	if _, err := r.CheckStore(&api.Heartbeat{Node: moved.node}); err == nil || r.writesTo(1) {
+	if _, err := r.CheckStore(&nodeapi.Heartbeat{Node: moved.node}); err == nil || r.writesTo(1) {
 		t.Errorf("its heartbeat is told %v, and the writers %v", err, r.Orders().Stores)
 	}
 	if r.pass(2 * time.Second); len(r.holders(id)) != 3 {
@@ -39,8 +42,8 @@ func TestAStoreOfAnotherLedgerNeverJoinsOrStandsForAMember(t *testing.T) {
 	r := newRig(t, 1)
 	for _, index := range []int{2, 9} {
 		node := site.Node{Role: site.Store, Index: index, Host: "elsewhere", Port: index}
-		_, err := r.StoreSync(api.StoreSync{Node: node, Ledger: "another"}, r.clock)
-		if own, beatErr := r.CheckStore(&api.Heartbeat{Node: node, Ledger: "another"}); err == nil || beatErr == nil || own {
+		_, err := r.StoreSync(nodeapi.StoreSync{Node: node, Ledger: "another"}, r.clock)
+		if own, beatErr := r.CheckStore(&nodeapi.Heartbeat{Node: node, Ledger: "another"}); err == nil || beatErr == nil || own {
 			t.Errorf("%s is told %v and %v, and is the member: %v", node.Name(), err, beatErr, own)
 		}
 	}
@@ -54,14 +57,14 @@ func TestAStoreOfAnotherLedgerNeverJoinsOrStandsForAMember(t *testing.T) {
 
 func TestALedgerTakesBackRevocationsThatItHasLost(t *testing.T) {
 	r := newRig(t, 1)
-	_, err := r.Revoke("op", api.Revocation{User: "ann", Revoked: true}, r.clock)
+	_, err := r.Revoke("op", userapi.Revocation{User: "ann", Revoked: true}, r.clock)
 	r.must(err)
-	later := api.Revocations{Revoked: []string{"bob"}, RevokedAt: r.Orders().RevokedAt + 1e9}
+	later := model.Revocations{Revoked: []string{"bob"}, RevokedAt: r.Orders().RevokedAt + 1e9}
 	r.HearRevocations(later, r.clock)
 	if got := r.Orders().Revocations; !slices.Equal(got.Revoked, []string{"ann", "bob"}) || !later.Behind(got) {
 		t.Fatalf("the orders have %+v", got)
 	}
-	_, err = r.Revoke("op", api.Revocation{User: "bob"}, r.clock)
+	_, err = r.Revoke("op", userapi.Revocation{User: "bob"}, r.clock)
 	r.must(err)
 	if r.HearRevocations(later, r.clock); !slices.Equal(r.Orders().Revoked, []string{"ann"}) {
 		t.Errorf("a node's old list undoes a restore: %v", r.Orders().Revoked)
@@ -75,7 +78,7 @@ func TestOneMachineNeverJoinsAsTwoRacks(t *testing.T) {
 		refused bool
 	}{{1, false}, {2, true}, {1, false}} {
 		node := site.Node{Role: site.Store, Index: 10 + i, Host: "new", Port: 100 + 4*i, Rack: c.rack}
-		if _, err := r.StoreSync(api.StoreSync{Node: node}, r.clock); (err != nil) != c.refused {
+		if _, err := r.StoreSync(nodeapi.StoreSync{Node: node}, r.clock); (err != nil) != c.refused {
 			t.Errorf("%+v is told %v", node, err)
 		}
 	}

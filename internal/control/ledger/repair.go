@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 const (
@@ -274,7 +274,7 @@ func (rp *repairs) trim(s *seg) {
 	rp.segments.save(s)
 }
 
-func (rp *repairs) takeCopyFailure(st *store, failure api.CopyFailure) {
+func (rp *repairs) takeCopyFailure(st *store, failure nodeapi.CopyFailure) {
 	if k := rp.deletions.kept[failure.Segment]; st.endKeptCopy(failure.Segment) && k != nil {
 		k.refuser = st
 	}

@@ -10,7 +10,10 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -41,7 +44,7 @@ func TestAResultWhoseStoreWasWipedBeforeItsCommitIsMadeAgain(t *testing.T) {
 	commit, _ := r.perform(task, 2, 3)
 	r.disks[2].wipe()
 	r.pass(time.Second)
-	if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+	if err := r.Commit(commit, r.clock); !errors.Is(err, rpc.ErrLeaseLost) {
 		t.Fatalf("the commit gave %v", err)
 	}
 	r.pass(time.Second)
@@ -71,19 +74,19 @@ func TestSilenceNeverWritesDataOff(t *testing.T) {
 	if storage := r.Status(r.clock).Storage; storage.Unreachable != 1 || storage.Gone != 0 {
 		t.Fatalf("storage is %+v", storage)
 	}
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 
 	for _, name := range []string{"store-0", "store-1"} {
-		r.must(r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Absent}, r.clock))
+		r.must(r.SetStanding("op", userapi.SetStanding{Node: name, Standing: model.Absent}, r.clock))
 	}
 	r.pass(time.Second)
 	r.elect()
-	r.wantStates(api.Damaged)
+	r.wantStates(model.Damaged)
 
-	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Present}, r.clock))
+	r.must(r.SetStanding("op", userapi.SetStanding{Node: "store-0", Standing: model.Present}, r.clock))
 	r.disks[0].restart()
 	r.pass(time.Second)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 }
 
 func TestTheMostEndangeredIsRepairedFirst(t *testing.T) {
@@ -97,7 +100,7 @@ func TestTheMostEndangeredIsRepairedFirst(t *testing.T) {
 	r.pass(time.Second)
 	r.disks[2].next.Room.Full = false
 	r.obey(r.disks[2], r.call(r.disks[2]))
-	r.must(r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock))
+	r.must(r.SetStanding("op", userapi.SetStanding{Node: "store-0", Standing: model.Retired}, r.clock))
 	r.Tick(r.clock.Add(time.Second))
 	if orders := r.call(r.disks[2]).Copy; len(orders) != 2 || orders[0].Segment != lost || orders[1].Segment != leaving {
 		t.Fatalf("the orders are %+v, want %v and then %v", orders, lost, leaving)
@@ -138,15 +141,15 @@ func TestABlockWhoseDataIsDestroyedEndsAsDamaged(t *testing.T) {
 			destroy(r, destroyed)
 			r.drain(0, 1)
 			r.elect()
-			r.wantStates(api.Open, api.Open) // the rest of the block is still to come
+			r.wantStates(model.Open, model.Open) // the rest of the block is still to come
 			r.park(span(30, 200), 0, 1)
 			r.drain(0, 1)
 			r.elect()
-			r.wantStates(api.Damaged, api.Complete)
+			r.wantStates(model.Damaged, model.Complete)
 			if gone := r.blocks(1)[0].Gone; !slices.Equal(gone, ids.Of(ids.Range{End: 30})) {
 				t.Fatalf("gone are %v, want [0,30)", gone)
 			}
-			if !slices.ContainsFunc(r.History(0), func(c api.Change) bool { return c.Action == "data destroyed" }) {
+			if !slices.ContainsFunc(r.History(0), func(c model.Change) bool { return c.Action == "data destroyed" }) {
 				t.Fatal("the history does not tell of the loss")
 			}
 		})
@@ -156,12 +159,12 @@ func TestABlockWhoseDataIsDestroyedEndsAsDamaged(t *testing.T) {
 func TestAStoreRetiresWithoutLoss(t *testing.T) {
 	r, archive := archived(t)
 	retire := func(name string) error {
-		return r.SetStanding("op", api.SetStanding{Node: name, Standing: api.Retired}, r.clock)
+		return r.SetStanding("op", userapi.SetStanding{Node: name, Standing: model.Retired}, r.clock)
 	}
 	for _, name := range []string{"store-0", "store-2", "store-5"} {
 		r.must(retire(name))
 	}
-	if err := retire("store-3"); !errors.Is(err, api.ErrConflict) {
+	if err := retire("store-3"); !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("retiring the last store of a second rack gave %v", err)
 	}
 	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 0})
@@ -185,11 +188,11 @@ func TestADestroyedArchiveComesBackOnceItsFileIsIntactAgain(t *testing.T) {
 			r.disks[0].files[archive].rotten, r.disks[1].files[archive].rotten = true, true
 			r.Scrub("op", r.clock)
 			r.pass(10 * time.Second)
-			r.wantStates(api.Damaged)
+			r.wantStates(model.Damaged)
 			*r.disks[1].files[archive] = file{parts: span(0, 100)}
 			notice(r)
 			r.pass(10 * time.Second)
-			r.wantStates(api.Complete)
+			r.wantStates(model.Complete)
 			r.wantOnlyArchives()
 		})
 	}
@@ -204,14 +207,14 @@ func TestADestroyedArchiveIsForgottenOnceAFullerOneHasReplacedIt(t *testing.T) {
 	r.disks[0].wipe()
 	r.disks[1].wipe()
 	r.drain(0, 1)
-	r.wantStates(api.Damaged)
+	r.wantStates(model.Damaged)
 	for i, files := range real {
 		r.disks[i].files = files
 		r.disks[i].restart()
 	}
 	r.drain(2, 3)
 	r.drain(2, 3)
-	r.wantStates(api.Complete)
+	r.wantStates(model.Complete)
 	if storage := r.Status(r.clock).Storage; storage.Gone != 0 {
 		t.Errorf("nothing is lost, and storage is %+v", storage)
 	}
@@ -261,13 +264,13 @@ func TestAStoreThatWasWrittenOffIsRetiredOnlyOnceItHasSaidWhatItHolds(t *testing
 	r, archive := archived(t)
 	r.disks[1].wipe()
 	r.silence(0)
-	r.stand("store-0", api.Absent)
+	r.stand("store-0", model.Absent)
 	r.pass(5 * time.Second)
-	if err := r.SetStanding("op", api.SetStanding{Node: "store-0", Standing: api.Retired}, r.clock); !errors.Is(err, api.ErrConflict) {
+	if err := r.SetStanding("op", userapi.SetStanding{Node: "store-0", Standing: model.Retired}, r.clock); !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("retiring a store that is written off gave %v", err)
 	}
-	r.stand("store-0", api.Present)
-	r.stand("store-0", api.Retired)
+	r.stand("store-0", model.Present)
+	r.stand("store-0", model.Retired)
 	r.pass(5 * time.Second)
 	r.disks[0].silent = false
 	for i := 0; i < 200 && !r.emptied(0); i++ {
@@ -285,14 +288,14 @@ func TestAStoreIsNotRetiredIfThatWouldStopAllWriting(t *testing.T) {
 		"full":   func(r *rig) { r.disks[2].next.Room.DiskFull, r.disks[5].next.Room.DiskFull = true, true },
 	} {
 		r := newRig(t, 2)
-		r.stand("store-4", api.Retired)
+		r.stand("store-4", model.Retired)
 		disable(r)
 		r.pass(time.Second)
-		err := r.SetStanding("op", api.SetStanding{Node: "store-1", Standing: api.Retired}, r.clock)
-		if !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), "store-2, store-5") {
+		err := r.SetStanding("op", userapi.SetStanding{Node: "store-1", Standing: model.Retired}, r.clock)
+		if !errors.Is(err, rpc.ErrConflict) || !strings.Contains(err.Error(), "store-2, store-5") {
 			t.Errorf("with a rack %s, retiring gave %v", name, err)
 		}
-		r.stand("store-2", api.Retired) // it takes no writes anyway
+		r.stand("store-2", model.Retired) // it takes no writes anyway
 	}
 }
 
@@ -300,13 +303,13 @@ func TestAStoreThatCannotSealHoldsUpNoScrubAndIsRetired(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, false)
 	d := r.disks[0]
-	d.unsealed, d.failing, d.next.Room = true, true, api.Room{BufferBytes: 1000, Full: true, DiskFull: true, Failing: true}
+	d.unsealed, d.failing, d.next.Room = true, true, model.Room{BufferBytes: 1000, Full: true, DiskFull: true, Failing: true}
 	released := r.park(span(0, 100), 1) // its other copy is in the open file
 	scrub := r.Scrub("op", r.clock)
 	if r.pass(20 * time.Second); !r.Status(r.clock).Storage.AllClear(scrub) {
 		t.Errorf("storage is %+v", r.Status(r.clock).Storage)
 	}
-	r.stand("store-0", api.Retired)
+	r.stand("store-0", model.Retired)
 	if r.pass(20 * time.Second); !r.emptied(0) {
 		t.Error("the store is never emptied")
 	}
@@ -317,7 +320,7 @@ func TestAStoreThatCannotSealIsAwaitedIfItMayHaveALastCopy(t *testing.T) {
 	r := newRig(t, 2)
 	r.disks[0].unsealed, r.disks[0].next.Room.Failing = true, true
 	r.disks[1].wipe()
-	r.stand("store-0", api.Retired)
+	r.stand("store-0", model.Retired)
 	if r.pass(time.Minute); r.emptied(0) {
 		t.Error("the store counts as emptied")
 	}
@@ -330,12 +333,12 @@ func TestAResultWhoseStoreHasFallenSilentBeforeItsCommitIsMadeAgain(t *testing.T
 	r.disks[2].silent = true
 	for progress := range uint64(10) {
 		r.pass(time.Second)
-		r.must(r.Renew(api.Renewal{Lease: task.Lease, Progress: progress}, r.clock))
+		r.must(r.Renew(nodeapi.Renewal{Lease: task.Lease, Progress: progress}, r.clock))
 	}
 	if storage := r.Status(r.clock).Storage; !storage.AllClear(0) {
 		t.Fatalf("storage is %+v", storage)
 	}
-	if err := r.Commit(commit, r.clock); !errors.Is(err, api.ErrLeaseLost) {
+	if err := r.Commit(commit, r.clock); !errors.Is(err, rpc.ErrLeaseLost) {
 		t.Fatalf("after the all-clear, a commit of one copy gave %v", err)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func (r *rig) fillBuffers(besideBytes int64) {
@@ -44,7 +44,7 @@ func TestASegmentThatNoStoreHasRoomToCopyIsJudgedFirst(t *testing.T) {
 	r.disks[0].wipe()
 	r.pass(2 * time.Second)
 	r.wantOn(endangered, 1)
-	if task := r.Lease("farm-0", r.clock); task.Kind != api.Judge || task.Inputs[0].Segment != endangered {
+	if task := r.Lease("farm-0", r.clock); task.Kind != nodeapi.Judge || task.Inputs[0].Segment != endangered {
 		t.Errorf("the first task is %+v", task)
 	}
 }

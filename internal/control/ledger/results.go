@@ -8,7 +8,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // results accepts the output of tasks.
@@ -27,14 +29,14 @@ type results struct {
 
 // Commit accepts a task's output and frees its inputs, if its lease is alive.
 // Output that is not what the task asked for fails the task.
-func (re *results) Commit(commit api.Commit, now time.Time) error {
+func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 	re.now = now
 	if commit.Segment.Name == commit.Lease && commit.Segment.Kind != segment.Buffer && re.segments.byID[commit.Segment] != nil {
 		return nil // the node has sent the same commit again
 	}
 	held := re.leases.byNumber[commit.Lease]
 	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
-		return api.ErrLeaseLost
+		return rpc.ErrLeaseLost
 	}
 	// A store that has restarted or fallen silent since the lease began may have lost its copy of the output, and the
 	// all-clear may have been given since. The inputs must not be deleted while the output has only one copy.
@@ -43,13 +45,13 @@ func (re *results) Commit(commit api.Commit, now time.Time) error {
 		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease || m.store.silentAt.After(held.began))
 	}
 	if held.seg == nil && !re.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
-		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent or retired"}, now)
-		return api.ErrLeaseLost
+		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent or retired"}, now)
+		return rpc.ErrLeaseLost
 	}
 	written := byBlock{}
 	stores, err := re.checkCommit(&commit, held, written)
 	if err != nil {
-		re.leases.Fail(api.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
+		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
 		return err
 	}
 	re.leases.end(held)
@@ -81,7 +83,7 @@ func (re *results) stillArchivable(held *lease) bool {
 
 // checkCommit checks that a commit has exactly its task's IDs and is on two racks, and returns its stores. It also
 // gives the commit's parts the ledger's block numbers, and adds their IDs to written.
-func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock) ([]*store, error) {
+func (re *results) checkCommit(commit *nodeapi.Commit, held *lease, written byBlock) ([]*store, error) {
 	kind, want := segment.Result, uint64(0)
 	if held.seg != nil {
 		want = held.seg.WonSum
@@ -89,11 +91,11 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 		span := re.fills.get(held.block.fill()).block(held.block.block()).Range()
 		kind, want = segment.Archive, byBlock{held.block: ids.Of(span)}.sum()
 		if commit.Counts.Undecided != 0 || commit.Counts.Events() != span.Len() {
-			return nil, api.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
+			return nil, rpc.ErrInvalid.With("%v counts %d events, %d of them undecided, for a block of %d", commit.Segment, commit.Counts.Events(), commit.Counts.Undecided, span.Len())
 		}
 	}
 	if commit.Segment.Kind != kind || commit.Segment.Name != commit.Lease {
-		return nil, api.ErrInvalid.With("%v is not the %v segment of lease %x", commit.Segment, kind, commit.Lease)
+		return nil, rpc.ErrInvalid.With("%v is not the %v segment of lease %x", commit.Segment, kind, commit.Lease)
 	}
 	if err := cmp.Or(checkParts(commit.Parts), checkParts(commit.Suspects)); err != nil {
 		return nil, err
@@ -112,27 +114,27 @@ func (re *results) checkCommit(commit *api.Commit, held *lease, written byBlock)
 		}
 	}
 	if len(written) == 0 || accounted.sum() != want {
-		return nil, api.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
+		return nil, rpc.ErrInvalid.With("%v does not have exactly the IDs that its task was given", commit.Segment)
 	}
 	for _, p := range commit.Suspects {
 		if held.seg == nil || held.seg.id.Kind != segment.Buffer && !held.partial || len(p.IDs.Minus(written[keyOf(p.Fill, p.Block)])) > 0 {
-			return nil, api.ErrInvalid.With("%v may not leave %v undecided", commit.Segment, p.IDs)
+			return nil, rpc.ErrInvalid.With("%v may not leave %v undecided", commit.Segment, p.IDs)
 		}
 	}
 	var stores []*store
 	for _, name := range commit.Stores {
-		if m := re.members.byName[name]; m != nil && m.store != nil && m.Standing != api.Absent {
+		if m := re.members.byName[name]; m != nil && m.store != nil && m.Standing != model.Absent {
 			stores = append(stores, m.store)
 		}
 	}
 	if !slices.ContainsFunc(stores, func(st *store) bool { return st.Node.Rack != stores[0].Node.Rack }) {
-		return nil, api.ErrInvalid.With("%v is on %v, which are not stores in two racks", commit.Segment, commit.Stores)
+		return nil, rpc.ErrInvalid.With("%v is on %v, which are not stores in two racks", commit.Segment, commit.Stores)
 	}
 	return stores, nil
 }
 
 // commitResult frees a buffer segment, or settles the suspects of an earlier result.
-func (re *results) commitResult(result, input *seg, written byBlock, undecided []api.Part) {
+func (re *results) commitResult(result, input *seg, written byBlock, undecided []model.Part) {
 	suspects := byBlock{}
 	for _, p := range undecided {
 		suspects.add(keyOf(p.Fill, p.Block), p.IDs)
@@ -164,7 +166,7 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	re.deletions.dropIfSpent(result)
 }
 
-func (re *results) commitArchive(archive *seg, held *lease, commit api.Commit) {
+func (re *results) commitArchive(archive *seg, held *lease, commit nodeapi.Commit) {
 	re.segments.admit(archive)
 	re.segments.save(archive)
 	f := re.fills.get(held.block.fill())

@@ -13,7 +13,9 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -44,7 +46,7 @@ type disk struct {
 	files     map[segment.ID]*file
 	mirror    *mirrortest.Memory
 	replica   *mirror.Replica
-	next      api.StoreSync
+	next      nodeapi.StoreSync
 	inventory uint64
 	unlisted  []segment.ID // of that inventory
 	epoch     uint32
@@ -54,7 +56,7 @@ type disk struct {
 }
 
 type file struct {
-	parts              []api.Part
+	parts              []model.Part
 	text               []byte // of a manifest
 	described, beside  bool
 	inherited          bool // it was there when the store started
@@ -77,7 +79,7 @@ func newRig(t testing.TB, farms int) *rig {
 		r.addDisk(site.Node{Role: site.Store, Index: i, Host: "h", Rack: i % 3})
 	}
 	r.elect()
-	r.PutMenu("op", api.Menu{Version: "v1", Name: "first", Text: []byte("name: first"), Streams: []string{"charm", "muons"}, Levels: 12}, r.clock)
+	r.PutMenu("op", model.Menu{Version: "v1", Name: "first", Text: []byte("name: first"), Streams: []string{"charm", "muons"}, Levels: 12}, r.clock)
 	r.pass(time.Second)
 	r.start("one")
 	r.pass(time.Second)
@@ -89,7 +91,7 @@ func (r *rig) read(key string) ([]byte, error) {
 }
 
 func (r *rig) addDisk(node site.Node) {
-	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: api.StoreSync{Boot: 1, Room: api.Room{BufferBytes: 1000}}}
+	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: nodeapi.StoreSync{Boot: 1, Room: model.Room{BufferBytes: 1000}}}
 	d.replica, r.disks = d.mirror.Open(), append(r.disks, d)
 }
 
@@ -100,11 +102,11 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) start(token string) api.Fill {
+func (r *rig) start(token string) model.Fill {
 	r.Helper()
-	run, err := r.StartRun("op", api.StartRun{Token: token, Menu: "v1", Rate: blockIDs, Block: time.Second}, nil, r.clock)
+	run, err := r.StartRun("op", userapi.StartRun{Token: token, Menu: "v1", Rate: blockIDs, Block: time.Second}, nil, r.clock)
 	r.must(err)
-	return api.Fill{Number: ids.Fill(run.Number), Period: run.Period}
+	return model.Fill{Number: ids.Fill(run.Number), Period: run.Period}
 }
 
 func (r *rig) flush() {
@@ -128,11 +130,11 @@ func (r *rig) elect() {
 }
 
 // Lease first gives a new leader the time that it needs to mirror its term.
-func (r *rig) Lease(node string, _ time.Time) *api.Task {
+func (r *rig) Lease(node string, _ time.Time) *nodeapi.Task {
 	for i := 0; i < 5 && !r.commits.established(); i++ {
 		r.pass(TickPeriod)
 	}
-	return r.Ledger.Lease(api.LeaseRequest{Node: node}, r.clock)
+	return r.Ledger.Lease(nodeapi.LeaseRequest{Node: node}, r.clock)
 }
 
 // pass lets time go by, with the stores calling.
@@ -167,7 +169,7 @@ func (d *disk) sorted() []segment.ID {
 }
 
 // call sends a store's report. The reply is lost unless it is passed to obey.
-func (r *rig) call(d *disk) api.StoreOrders {
+func (r *rig) call(d *disk) nodeapi.StoreOrders {
 	d.next.Seq++
 	sync := d.next
 	sync.Node, sync.Mirror = d.node, d.replica.Report()
@@ -175,7 +177,7 @@ func (r *rig) call(d *disk) api.StoreOrders {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, api.Offer{Segment: id, Described: f.described, Inherited: f.inherited, Epoch: f.epoch})
+			sync.Offers = append(sync.Offers, nodeapi.Offer{Segment: id, Described: f.described, Inherited: f.inherited, Epoch: f.epoch})
 			if id.Kind == segment.Buffer || f.described {
 				sync.Offers[len(sync.Offers)-1].Parts = f.parts
 			}
@@ -187,7 +189,7 @@ func (r *rig) call(d *disk) api.StoreOrders {
 	return orders
 }
 
-func (r *rig) obey(d *disk, orders api.StoreOrders) {
+func (r *rig) obey(d *disk, orders nodeapi.StoreOrders) {
 	if r.must(d.replica.Apply(orders.Mirror)); orders.Held {
 		return
 	}
@@ -225,7 +227,7 @@ func (r *rig) obey(d *disk, orders api.StoreOrders) {
 	}
 }
 
-func (r *rig) obeyRarely(d *disk, orders api.StoreOrders) {
+func (r *rig) obeyRarely(d *disk, orders nodeapi.StoreOrders) {
 	d.next.Refusing, d.next.Manifests = orders.Retired, nil
 	for _, id := range orders.Describe {
 		if f := d.files[id]; f == nil {
@@ -241,7 +243,7 @@ func (r *rig) obeyRarely(d *disk, orders api.StoreOrders) {
 		if f := d.files[id]; f != nil && f.rotten {
 			f.damaged = true
 		} else if f != nil {
-			d.next.Manifests = append(d.next.Manifests, api.Manifest{Name: id.Name, Text: f.text})
+			d.next.Manifests = append(d.next.Manifests, nodeapi.Manifest{Name: id.Name, Text: f.text})
 			r.reads++
 		}
 	}
@@ -250,13 +252,13 @@ func (r *rig) obeyRarely(d *disk, orders api.StoreOrders) {
 func (r *rig) nextPage(d *disk, number int) {
 	d.unlisted = slices.DeleteFunc(d.unlisted, func(id segment.ID) bool { return d.files[id] == nil })
 	size := min(cmp.Or(r.pageSegments, len(d.unlisted)), len(d.unlisted))
-	d.next.Inventory = &api.InventoryPage{Number: d.inventory, Page: number, Segments: d.unlisted[:size], Last: size == len(d.unlisted)}
+	d.next.Inventory = &nodeapi.InventoryPage{Number: d.inventory, Page: number, Segments: d.unlisted[:size], Last: size == len(d.unlisted)}
 	d.unlisted = d.unlisted[size:]
 }
 
-func (r *rig) copyTo(d *disk, order api.CopyOrder) {
+func (r *rig) copyTo(d *disk, order model.CopyOrder) {
 	if d.failing || d.next.Room.Full && order.Segment.Kind == segment.Buffer && !order.Unblocks && !order.Beside {
-		d.next.Failed = append(d.next.Failed, api.CopyFailure{Segment: order.Segment})
+		d.next.Failed = append(d.next.Failed, nodeapi.CopyFailure{Segment: order.Segment})
 		return
 	}
 	if order.StripAs != 0 {
@@ -267,7 +269,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 		}
 		return
 	}
-	failure := api.CopyFailure{Segment: order.Segment, Unmendable: true}
+	failure := nodeapi.CopyFailure{Segment: order.Segment, Unmendable: true}
 	for _, node := range append(order.From, d.node) {
 		from := r.disks[node.Index]
 		switch f := from.files[order.Segment]; {
@@ -275,7 +277,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 			failure.Unmendable = failure.Unmendable && from == d
 		case f.rotten:
 			if f.damaged = true; f.spoiled != nil {
-				failure.Salvage = &api.Salvage{}
+				failure.Salvage = &nodeapi.Salvage{}
 				for _, r := range f.spoiled {
 					failure.Salvage.Spoiled = append(failure.Salvage.Spoiled, span(r.First, r.End)...)
 				}
@@ -290,7 +292,7 @@ func (r *rig) copyTo(d *disk, order api.CopyOrder) {
 
 // restart starts a store's process again, which remembers nothing but its files.
 func (d *disk) restart() {
-	d.next = api.StoreSync{Boot: d.next.Boot + 1, Ledger: d.next.Ledger, Room: d.next.Room}
+	d.next = nodeapi.StoreSync{Boot: d.next.Boot + 1, Ledger: d.next.Ledger, Room: d.next.Room}
 	d.inventory, d.silent, d.replica = 0, false, d.mirror.Open()
 	for _, f := range d.files {
 		f.unsettled, f.damaged, f.inherited = false, false, true
@@ -304,17 +306,17 @@ func (d *disk) wipe() {
 }
 
 // span is the IDs from first to end of run 1, by block.
-func span(first, end uint64) []api.Part {
-	var parts []api.Part
+func span(first, end uint64) []model.Part {
+	var parts []model.Part
 	for b := first / blockIDs; b*blockIDs < end; b++ {
-		parts = append(parts, api.Part{Fill: 1, Block: b, IDs: ids.Of(ids.Range{First: max(first, b*blockIDs), End: min(end, (b+1)*blockIDs)})})
+		parts = append(parts, model.Part{Fill: 1, Block: b, IDs: ids.Of(ids.Range{First: max(first, b*blockIDs), End: min(end, (b+1)*blockIDs)})})
 	}
 	return parts
 }
 
-func provisional(parts []api.Part) []api.Part { return graded(parcel.ProvisionalDead, parts) }
+func provisional(parts []model.Part) []model.Part { return graded(parcel.ProvisionalDead, parts) }
 
-func graded(grade parcel.Grade, parts []api.Part) []api.Part {
+func graded(grade parcel.Grade, parts []model.Part) []model.Part {
 	for i := range parts {
 		parts[i].Grade = grade
 	}
@@ -322,7 +324,7 @@ func graded(grade parcel.Grade, parts []api.Part) []api.Part {
 }
 
 // park writes a buffer segment to some stores, as a builder does.
-func (r *rig) park(parts []api.Part, stores ...int) segment.ID {
+func (r *rig) park(parts []model.Part, stores ...int) segment.ID {
 	r.names++
 	id := segment.ID{Kind: segment.Buffer, Name: r.names, Bytes: 1}
 	r.write(id, parts, stores...)
@@ -334,7 +336,7 @@ func (r *rig) park(parts []api.Part, stores ...int) segment.ID {
 	return id
 }
 
-func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []string) {
+func (r *rig) write(id segment.ID, parts []model.Part, stores ...int) (names []string) {
 	for _, i := range stores {
 		r.disks[i].files[id] = &file{parts: parts, unsettled: true, epoch: r.disks[i].epoch}
 		names = append(names, r.disks[i].node.Name())
@@ -345,7 +347,7 @@ func (r *rig) write(id segment.ID, parts []api.Part, stores ...int) (names []str
 // end has the readouts end run 1 now.
 func (r *rig) end(blocks uint64) {
 	r.Helper()
-	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Ended: true, Total: blocks, Front: api.Front{NextID: blocks * blockIDs}}, r.clock)
+	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Ended: true, Total: blocks, Front: model.Front{NextID: blocks * blockIDs}}, r.clock)
 	r.must(err)
 	r.endsAt = 0
 }
@@ -356,24 +358,24 @@ func (r *rig) cut(blocks uint64, ended bool) {
 	if ended {
 		r.endsAt = blocks
 	}
-	report := api.BlockReport{Fill: 1, Total: blocks}
+	report := nodeapi.BlockReport{Fill: 1, Total: blocks}
 	for b := range blocks {
-		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * blockIDs, End: (b + 1) * blockIDs, Menu: "v1"})
+		report.Blocks = append(report.Blocks, model.BlockCut{Block: b, First: b * blockIDs, End: (b + 1) * blockIDs, Menu: "v1"})
 	}
 	_, err := r.ReportBlocks(report, r.clock)
 	r.must(err)
 }
 
-func (f *file) yields(source api.Source) bool {
+func (f *file) yields(source model.Source) bool {
 	return !f.rotten || f.spoiled != nil && len(f.spoiled.Minus(source.Lost[1])) == 0
 }
 
 // counted reads from the stores the IDs that count in a source.
-func (r *rig) counted(source api.Source) (parts []api.Part, ok bool) {
+func (r *rig) counted(source model.Source) (parts []model.Part, ok bool) {
 	for _, d := range r.disks {
 		if f := d.files[source.Segment]; f != nil && f.yields(source) && !d.silent && slices.Contains(source.Stores, d.node.Name()) {
 			for _, p := range f.parts {
-				parts = append(parts, api.Part{Fill: p.Fill, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Fill])})
+				parts = append(parts, model.Part{Fill: p.Fill, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Fill])})
 			}
 			return parts, true
 		}
@@ -382,8 +384,8 @@ func (r *rig) counted(source api.Source) (parts []api.Part, ok bool) {
 }
 
 // perform does a task as a farm node would, up to its commit.
-func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool) {
-	commit = api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
+func (r *rig) perform(task *nodeapi.Task, stores ...int) (commit nodeapi.Commit, ok bool) {
+	commit = nodeapi.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
 	for _, input := range task.Inputs {
 		parts, ok := r.counted(input)
 		if !ok {
@@ -391,7 +393,7 @@ func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool
 		}
 		commit.Parts = append(commit.Parts, parts...)
 	}
-	if task.Kind == api.Archive {
+	if task.Kind == nodeapi.Archive {
 		commit.Segment.Kind = segment.Archive
 		commit.Counts = parcel.Counts{DeadTime: task.Gone.Len()}
 		all := task.Gone.Clone()
@@ -401,7 +403,7 @@ func (r *rig) perform(task *api.Task, stores ...int) (commit api.Commit, ok bool
 				commit.Counts.Rejected += p.IDs.Within(task.Cut.Range()).Len() // a double would show here
 			}
 		}
-		commit.Parts = []api.Part{{Fill: task.Fill, Block: task.Block, IDs: all}}
+		commit.Parts = []model.Part{{Fill: task.Fill, Block: task.Block, IDs: all}}
 	}
 	commit.Stores = r.write(commit.Segment, commit.Parts, stores...)
 	return commit, true
@@ -416,14 +418,14 @@ func (r *rig) drain(a, b int) {
 			if commit, ok := r.perform(task, a, b); ok {
 				r.must(r.Commit(commit, r.clock))
 			} else {
-				r.Ledger.Fail(api.Failure{Lease: task.Lease, Reason: "unreadable"}, r.clock)
+				r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Reason: "unreadable"}, r.clock)
 			}
 		}
 	}
 }
 
 // page asks for blocks, and lets time pass if their manifest must be fetched.
-func (r *rig) page(query api.BlockQuery) (api.BlockPage, error) {
+func (r *rig) page(query userapi.BlockQuery) (userapi.BlockPage, error) {
 	for range 50 {
 		if page, err := r.Blocks(query); !errors.Is(err, ErrAgain) {
 			return page, err
@@ -433,10 +435,10 @@ func (r *rig) page(query api.BlockQuery) (api.BlockPage, error) {
 	return r.Blocks(query)
 }
 
-func (r *rig) blocks(run ids.Run) (blocks []api.Block) {
+func (r *rig) blocks(run ids.Run) (blocks []model.Block) {
 	r.Helper()
 	for {
-		page, err := r.page(api.BlockQuery{Run: run, From: uint64(len(blocks)), Sources: true})
+		page, err := r.page(userapi.BlockQuery{Run: run, From: uint64(len(blocks)), Sources: true})
 		r.must(err)
 		if blocks = append(blocks, page.Blocks...); uint64(len(blocks)) == page.Total {
 			return blocks
@@ -444,9 +446,9 @@ func (r *rig) blocks(run ids.Run) (blocks []api.Block) {
 	}
 }
 
-func (r *rig) wantStates(want ...api.BlockState) {
+func (r *rig) wantStates(want ...model.BlockState) {
 	r.Helper()
-	var got []api.BlockState
+	var got []model.BlockState
 	for _, b := range r.blocks(1) {
 		got = append(got, b.State)
 	}

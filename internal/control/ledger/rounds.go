@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // In a *round*, a store seals and offers everything that it holds. A provisional verdict may win only after every
@@ -93,7 +93,7 @@ func (ro *rounds) settleStores(asked uint64) {
 		return
 	}
 	for _, st := range ro.members.stores {
-		if st.Standing == api.Present && st.Unsettled != 0 {
+		if st.Standing == model.Present && st.Unsettled != 0 {
 			st.Unsettled = 0
 			ro.members.save(st.member)
 		}

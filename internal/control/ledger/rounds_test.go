@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func (r *rig) wantAwaited(want ...string) {
@@ -16,9 +17,9 @@ func (r *rig) wantAwaited(want ...string) {
 	}
 }
 
-func (r *rig) stand(node string, standing api.Standing) {
+func (r *rig) stand(node string, standing model.Standing) {
 	r.Helper()
-	r.must(r.SetStanding("op", api.SetStanding{Node: node, Standing: standing}, r.clock))
+	r.must(r.SetStanding("op", userapi.SetStanding{Node: node, Standing: standing}, r.clock))
 }
 
 func TestAProvisionalVerdictWinsWithOneRackDownIfTheOthersRanOn(t *testing.T) {
@@ -48,7 +49,7 @@ func TestAProvisionalVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *test
 		"written off": func(r *rig) {
 			r.disks[0].silent = true
 			r.pass(SilentAfter + time.Second)
-			r.stand("store-0", api.Absent)
+			r.stand("store-0", model.Absent)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,10 +82,10 @@ func TestAnOperatorEndsTheWaitForARackThatIsGone(t *testing.T) {
 	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 1)
 	r.pass(time.Minute)
 	r.wantAwaited("store-2", "store-5")
-	r.stand("store-2", api.Absent)
+	r.stand("store-2", model.Absent)
 	r.pass(time.Second)
 	r.wantWinners(0)
-	r.stand("store-5", api.Absent)
+	r.stand("store-5", model.Absent)
 	r.pass(time.Second)
 	r.wantWinners(0, only)
 }
@@ -93,7 +94,7 @@ func TestAnOperatorEndsTheWaitForARackThatIsGone(t *testing.T) {
 func TestARetiredStoreIsAwaitedOnlyInTheRunsThatKnewIt(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
-	r.stand("store-2", api.Retired)
+	r.stand("store-2", model.Retired)
 	r.disks[2].silent = true
 	r.disks[0].wipe()
 	r.park(provisional(span(0, 100)), 0, 1)
@@ -124,7 +125,7 @@ func TestAStoreThatCannotFinishItsRoundIsAwaitedToo(t *testing.T) {
 	}
 	r.wantWinners(0)
 	r.wantAwaited("store-2")
-	r.stand("store-2", api.Absent)
+	r.stand("store-2", model.Absent)
 	r.pass(time.Second)
 	r.wantWinners(0, only)
 }
@@ -135,7 +136,7 @@ func TestTheOnlyRackThatIsLeftMustFinishItsRound(t *testing.T) {
 	r.disks[0].unsealed = true
 	r.silence(1, 2, 4, 5)
 	for _, name := range []string{"store-1", "store-2", "store-4", "store-5"} {
-		r.stand(name, api.Absent)
+		r.stand(name, model.Absent)
 	}
 	r.end(1)
 	if r.pass(5 * time.Second); r.fills.list[0].final() {

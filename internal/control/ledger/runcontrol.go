@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
 )
@@ -27,7 +29,7 @@ type runControl struct {
 // StartRun starts a fill, whose Rate and Block the caller has filled in. With request.Next it starts a further run of
 // the current fill instead. notReady says why the nodes cannot start a fill, or is nil. A repeated request gets the run
 // that its first try started, whatever notReady says.
-func (rc *runControl) StartRun(who string, request api.StartRun, notReady error, now time.Time) (api.Run, error) {
+func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady error, now time.Time) (model.Run, error) {
 	rc.now = now
 	at := slices.IndexFunc(rc.fills.runs, func(r *run) bool { return r.Token == request.Token && r.Token != "" })
 	var err error
@@ -40,7 +42,7 @@ func (rc *runControl) StartRun(who string, request api.StartRun, notReady error,
 	}
 	if err != nil {
 		rc.answers.awaitRuns(ids.Run(len(rc.fills.runs))) // the error may name the newest run
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	r := rc.fills.runs[at]
 	rc.answers.confirmRun(r.Number)
@@ -50,18 +52,18 @@ func (rc *runControl) StartRun(who string, request api.StartRun, notReady error,
 // checkNotStopping refuses a new run while a fill that was told to stop has not ended.
 func checkNotStopping(open []*fill) error {
 	if len(open) > 0 && open[0].Stop {
-		return api.ErrConflict.With("run %d has not ended yet; it is stopping", open[0].lastRun().Number)
+		return rpc.ErrConflict.With("run %d has not ended yet; it is stopping", open[0].lastRun().Number)
 	}
 	return nil
 }
 
-func (rc *runControl) beginFill(who string, request api.StartRun, notReady error) error {
+func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady error) error {
 	if request.External && len(request.Beam)+len(request.Faults) > 0 {
-		return api.ErrInvalid.With(`"beam" and "board_faults" steer the generator, and this run would take outside feeders; end it with a stop`)
+		return rpc.ErrInvalid.With(`"beam" and "board_faults" steer the generator, and this run would take outside feeders; end it with a stop`)
 	}
 	if open := rc.fills.open(); len(open) > 0 {
 		return cmp.Or(checkNotStopping(open),
-			error(api.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].lastRun().Number)))
+			error(rpc.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].lastRun().Number)))
 	}
 	if _, err := rc.menus.Menu(request.Menu); err != nil {
 		return err
@@ -77,8 +79,8 @@ func (rc *runControl) beginFill(who string, request api.StartRun, notReady error
 		return err
 	}
 	f := rc.fills.add(fillRecord{
-		Fill: api.Fill{
-			Number: ids.Fill(rc.fills.nextNumber()), Period: api.Period{
+		Fill: model.Fill{
+			Number: ids.Fill(rc.fills.nextNumber()), Period: model.Period{
 				Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External,
 				Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
 			},
@@ -97,7 +99,7 @@ func (rc *runControl) beginFill(who string, request api.StartRun, notReady error
 func (rc *runControl) beginNext(by origin) error {
 	open := rc.fills.open()
 	if len(open) == 0 {
-		return api.ErrConflict.With("no run is being taken; start one with `kestrel run start`")
+		return rpc.ErrConflict.With("no run is being taken; start one with `kestrel run start`")
 	} else if err := checkNotStopping(open); err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func (rc *runControl) beginNext(by origin) error {
 	beamTime := rc.fills.reached(f)
 	first := max(uint64(max(beamTime, 0)/f.Block)+1, f.count(), last.First+1)
 	if len(f.Beam) > 0 && time.Duration(first)*f.Block >= profile.Length(f.Beam) {
-		return api.ErrConflict.With("run %d has a set length, and ends by itself before another could begin", last.Number)
+		return rpc.ErrConflict.With("run %d has a set length, and ends by itself before another could begin", last.Number)
 	}
 	if err := rc.answers.refuseUnsafeChange(); err != nil {
 		return err
@@ -120,11 +122,11 @@ func (rc *runControl) beginNext(by origin) error {
 
 // StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
 // nothing, since it has already ended.
-func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (api.Run, error) {
+func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.Run, error) {
 	rc.now = now
 	if err := rc.answers.staleError(); err != nil {
 		rc.answers.awaitAll()
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	r := rc.fills.run(number)
 	if number == 0 {
@@ -142,7 +144,7 @@ func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (api.Ru
 	}
 	r, err := rc.answers.findRun(number)
 	if err != nil {
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	rc.answers.confirmRun(r.Number)
 	return r.describe(), nil

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // origin is who started a run, and the readouts that some of it was built without.
@@ -80,8 +80,8 @@ func (r *run) drained() bool { return r.ended() && r.openBlocks() == 0 }
 func (r *run) offset() time.Duration { return time.Duration(r.Marked) * r.fill.Block }
 
 // describe returns the run as users see it, with the detector and beam of its fill.
-func (r *run) describe() api.Run {
-	run := api.Run{Number: r.Number, Period: r.fill.Period}
+func (r *run) describe() model.Run {
+	run := model.Run{Number: r.Number, Period: r.fill.Period}
 	run.Start, run.Menu = run.Start.Add(r.offset()), r.Menu
 	run.Stop, run.Ended = run.Stop || r.next != nil && !r.next.Late, r.ended()
 	return run
@@ -89,7 +89,7 @@ func (r *run) describe() api.Run {
 
 // masks lists the fill's changes of mask that affect this run. A mask that began in an earlier run is listed from this
 // run's first ID.
-func (r *run) masks() (masks []api.MaskChange) {
+func (r *run) masks() (masks []model.MaskChange) {
 	span := r.span()
 	for _, change := range r.fill.Schedule.Masks {
 		if r.Number != r.Fill.FirstRun() && change.Begins() < span.First {
@@ -186,9 +186,9 @@ func (fs *fills) announced() []*run {
 	return told
 }
 
-// currentOf returns the run that is meant where none is named, or nil if there is none. It follows the rule of [api.CurrentRun].
+// currentOf returns the run that is meant where none is named, or nil if there is none. It follows the rule of [model.CurrentRun].
 func currentOf(runs []*run) *run {
-	r, _ := api.CurrentRun(runs, func(r *run) (late bool, start time.Time) { return r.Late, r.fill.Start })
+	r, _ := model.CurrentRun(runs, func(r *run) (late bool, start time.Time) { return r.Late, r.fill.Start })
 	return r
 }
 

@@ -11,29 +11,32 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
 // nextAt gives `run next` in the middle of the fill's block before first.
-func (r *rig) nextAt(first uint64) api.Run {
+func (r *rig) nextAt(first uint64) model.Run {
 	r.Helper()
 	fill := r.Orders().Fill
 	r.pass(fill.Start.Add(time.Duration(first)*fill.Block - fill.Block/2).Sub(r.clock))
-	run, err := r.StartRun("op", api.StartRun{Token: fmt.Sprint("at ", first), Next: true}, nil, r.clock)
+	run, err := r.StartRun("op", userapi.StartRun{Token: fmt.Sprint("at ", first), Next: true}, nil, r.clock)
 	r.must(err)
 	return run
 }
 
 // wantRuns demands that the runs have drained with these IDs, and that each one's blocks count from 0 and add up to its totals.
-func (r *rig) wantRuns(want ...ids.Range) []api.RunInfo {
+func (r *rig) wantRuns(want ...ids.Range) []model.RunInfo {
 	r.Helper()
 	runs := r.Runs()
 	if len(runs) != len(want) {
 		r.Fatalf("the runs are %+v, want %v", runs, want)
 	}
 	for i, run := range runs {
-		end, totals := run.IDs.First, api.Totals{}
+		end, totals := run.IDs.First, model.Totals{}
 		for number, b := range r.blocks(run.Number) {
 			if b.Run != run.Number || b.Fill != run.Fill || b.Block != uint64(number) || b.First != end {
 				r.Fatalf("block %d of run %d is %+v", number, run.Number, b)
@@ -87,7 +90,7 @@ func TestRunsShareOutTheirFillThroughFilingElectionsAndRecovery(t *testing.T) {
 			r.wantAllFiled()
 		}
 		for run, want := range map[ids.Run]int{1: 0, 2: 0, 3: 1} {
-			page, err := r.page(api.BlockQuery{Run: run, ID: new(uint64(512))})
+			page, err := r.page(userapi.BlockQuery{Run: run, ID: new(uint64(512))})
 			if err != nil || len(page.Blocks) != want || want == 1 && (page.Blocks[0].Block != 1 || page.Blocks[0].FillBlock != 5) {
 				t.Errorf("ID 512 in run %d: %+v, %v", run, page, err)
 			}
@@ -114,7 +117,7 @@ func TestRunNextNeedsAFillThatGoesOn(t *testing.T) {
 	r := newRig(t, 1)
 	wantRefused := func(when string) {
 		t.Helper()
-		if _, err := r.StartRun("op", api.StartRun{Token: when, Next: true}, nil, r.clock); !errors.Is(err, api.ErrConflict) || len(r.Runs()) != 1 {
+		if _, err := r.StartRun("op", userapi.StartRun{Token: when, Next: true}, nil, r.clock); !errors.Is(err, rpc.ErrConflict) || len(r.Runs()) != 1 {
 			t.Errorf("%s: %v", when, err)
 		}
 	}
@@ -133,7 +136,7 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 	r.pass(time.Second)
 	r.silence(1, 2, 4, 5)
 	r.pass(mirrorPatience)
-	request := api.StartRun{Token: "two", Next: true}
+	request := userapi.StartRun{Token: "two", Next: true}
 	next := func() { _, _ = r.StartRun("op", request, nil, r.clock) }
 	tells := func(calls func()) bool {
 		given, refusal := r.answer(calls)
@@ -189,14 +192,14 @@ func TestAFillThatEndsBeforeItsNextRunLeavesThatRunEmpty(t *testing.T) {
 
 func TestEachRunHasItsOwnMenuMasksAndAbsentReadouts(t *testing.T) {
 	r := newRig(t, 2)
-	r.fills.get(1).Schedule.Masks = []api.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}
+	r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}
 	r.fills.save(r.fills.get(1))
 	r.nextAt(1)
 	r.nextAt(3)
 	r.park(span(0, 100), 0, 1)
 	r.cut(1, false)
 	r.pass(time.Second)
-	_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Skipped: []int{1}, Blocks: []api.BlockCut{
+	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Skipped: []int{1}, Blocks: []model.BlockCut{
 		{Block: 1, First: 100, End: 200, Menu: "v1"}, {Block: 2, First: 200, End: 300, Menu: "v1"}, {Block: 3, First: 300, End: 400, Menu: "v2"},
 	}}, r.clock)
 	r.must(err)
@@ -206,9 +209,9 @@ func TestEachRunHasItsOwnMenuMasksAndAbsentReadouts(t *testing.T) {
 		got = append(got, fmt.Sprint(run.Menu, run.Masks, run.Absent))
 	}
 	if want := []string{
-		fmt.Sprint("v1", []api.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}}, []int{}),
-		fmt.Sprint("v1", []api.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}, []int{1}),
-		fmt.Sprint("v2", []api.MaskChange{}, []int{1}),
+		fmt.Sprint("v1", []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}}, []int{}),
+		fmt.Sprint("v1", []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}, []int{1}),
+		fmt.Sprint("v2", []model.MaskChange{}, []int{1}),
 	}; !slices.Equal(got, want) {
 		t.Errorf("the runs have %q, want %q", got, want)
 	}
@@ -219,14 +222,14 @@ func TestBlocksAreClosedAndFreedByTheirNumbersInTheRun(t *testing.T) {
 	r.nextAt(2)
 	r.cut(4, false)
 	r.park(span(0, 350), 0, 1)
-	if err := r.CloseBlock("op", api.CloseBlock{Run: 1, Block: 3}, r.clock); !errors.Is(err, api.ErrNotFound) {
+	if err := r.CloseBlock("op", userapi.CloseBlock{Run: 1, Block: 3}, r.clock); !errors.Is(err, rpc.ErrNotFound) {
 		t.Errorf("closing a block of run 2 through run 1: %v", err)
 	}
-	r.must(r.CloseBlock("op", api.CloseBlock{Run: 2, Block: 1}, r.clock))
+	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 2, Block: 1}, r.clock))
 	r.drain(0, 1)
 	blocks := r.blocks(2)
-	request := api.Free{Run: 2, Blocks: map[uint64]api.Freed{0: {URL: "file:///tape", Segment: blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}}}
-	if !r.tryFree(request, 10*time.Second) || blocks[1].State != api.Damaged || r.blocks(2)[0].Freed == nil || r.blocks(1)[0].Freed != nil {
+	request := userapi.Free{Run: 2, Blocks: map[uint64]model.Freed{0: {URL: "file:///tape", Segment: blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}}}
+	if !r.tryFree(request, 10*time.Second) || blocks[1].State != model.Damaged || r.blocks(2)[0].Freed == nil || r.blocks(1)[0].Freed != nil {
 		t.Errorf("run 1 has %+v, and run 2 %+v", r.blocks(1), r.blocks(2))
 	}
 	r.wantInHistory(freeAction, "run 2 to")
@@ -243,7 +246,7 @@ func TestAFillCanBeStoppedThoughARecoveryHasLostItsNewestLabel(t *testing.T) {
 	r.disks[0].mirror = &earlier
 	r.disks[0].restart()
 	r.restore(nil)
-	if state, err := r.tryRecover(api.Recover{LoseData: true}); !state.Done {
+	if state, err := r.tryRecover(userapi.Recover{LoseData: true}); !state.Done {
 		t.Fatalf("the recovery gave %+v, %v", state, err)
 	}
 	r.wantInHistory("run lost", "run 2")
@@ -259,7 +262,7 @@ func TestAFillCanBeStoppedThoughARecoveryHasLostItsNewestLabel(t *testing.T) {
 // A mask can cover earlier IDs though another replaces it at once, so none may drop out of the record.
 func TestEveryMaskAtARunsFirstIDIsListed(t *testing.T) {
 	r := newRig(t, 1)
-	masks := []api.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}, {FromID: 100}}
+	masks := []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}, {FromID: 100}}
 	r.fills.get(1).Schedule.Masks = masks
 	r.nextAt(1)
 	if r.cut(2, false); !slices.Equal(r.Runs()[1].Masks, masks) {

@@ -11,7 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // salvageRecheck is how often a segment that awaits its salvage is read again, in case the damage has grown.
@@ -52,7 +52,7 @@ func (s *seg) spoiledWon() byBlock {
 }
 
 // setSalvage begins, changes or ends a segment's salvage.
-func (sg *segments) setSalvage(s *seg, salvage *api.Salvage) {
+func (sg *segments) setSalvage(s *seg, salvage *nodeapi.Salvage) {
 	s.Salvage = salvage
 	sg.save(s)
 	sg.reviewCovered(s)
@@ -72,7 +72,7 @@ func (sg *segments) reviewCovered(s *seg) {
 }
 
 // salvage begins or updates the salvage of a segment that cannot be mended, and reports whether there is any use in that.
-func (bl *blocks) salvage(s *seg, found *api.Salvage) bool {
+func (bl *blocks) salvage(s *seg, found *nodeapi.Salvage) bool {
 	f, begins := bl.fills.get(s.Blocks[0].fill()), s.Salvage == nil
 	b := f.blocks[s.Blocks[0].block()]
 	closesBlock := s.id.Kind == segment.Archive && len(s.IDs) == 0
@@ -80,7 +80,7 @@ func (bl *blocks) salvage(s *seg, found *api.Salvage) bool {
 	case found == nil || s.id.Kind == segment.Manifest:
 		return false
 	case s.id.Kind == segment.Buffer:
-		found = &api.Salvage{Spoiled: bl.fills.locate(found.Spoiled)}
+		found = &nodeapi.Salvage{Spoiled: bl.fills.locate(found.Spoiled)}
 	case s.WonSum != 0: // its suspects may be among the spoiled
 		return false
 	case closesBlock && (b == nil || b.Freed != nil): // the destination has a freed block's verdicts

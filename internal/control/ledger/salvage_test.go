@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // lastCopies each put a segment with IDs 0 to 200, or those of block 1, on stores 0 and 1.
@@ -47,7 +47,7 @@ func (r *rig) wantDecidedWithout(want ids.Set) {
 	r.drain(2, 3)
 	r.drain(2, 3)
 	blocks := r.blocks(1)
-	if b := blocks[1]; blocks[0].State != api.Complete || b.State == api.Open || !slices.Equal(b.Gone, want) || b.Counts.Rejected != blockIDs-want.Len() {
+	if b := blocks[1]; blocks[0].State != model.Complete || b.State == model.Open || !slices.Equal(b.Gone, want) || b.Counts.Rejected != blockIDs-want.Len() {
 		r.Fatalf("block 0 is %s, and block 1 is %s without %v, with %+v", blocks[0].State, b.State, b.Gone, b.Counts)
 	}
 }
@@ -102,7 +102,7 @@ func TestASalvageFollowsWhatBecomesOfTheLastCopy(t *testing.T) {
 			r.disks[1].wipe()
 			r.drain(2, 3)
 			r.drain(2, 3)
-			if b := r.blocks(1)[1]; b.State != api.Damaged || b.Gone.Len() != blockIDs {
+			if b := r.blocks(1)[1]; b.State != model.Damaged || b.Gone.Len() != blockIDs {
 				t.Errorf("with no copy left, block 1 is %s without %v", b.State, b.Gone)
 			}
 		})

@@ -10,7 +10,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 var backlog = flag.Int("backlog", 100_000, "buffer segments that wait for stage two in the benchmarks")
@@ -25,8 +26,8 @@ const (
 
 // productionPart is the slices of the nth segment, which interleave with all the
 // other segments of its block.
-func productionPart(n uint64) api.Part {
-	p := api.Part{Fill: 1, Block: n / segmentsPerBlock}
+func productionPart(n uint64) model.Part {
+	p := model.Part{Fill: 1, Block: n / segmentsPerBlock}
 	for i := range uint64(slicesPerSegment) {
 		first := p.Block*productionIDs + (i*segmentsPerBlock+n*7%segmentsPerBlock)*sliceIDs
 		p.IDs = append(p.IDs, ids.Range{First: first, End: first + sliceIDs})
@@ -37,16 +38,16 @@ func productionPart(n uint64) api.Part {
 // offerProduction has two stores offer the nth segment, and confirm their deletions.
 func (r *rig) offerProduction(n uint64) {
 	p := productionPart(n)
-	offers := []api.Offer{{Segment: segment.ID{Name: n, Bytes: 1}, Parts: []api.Part{p}}}
+	offers := []nodeapi.Offer{{Segment: segment.ID{Name: n, Bytes: 1}, Parts: []model.Part{p}}}
 	for _, d := range []*disk{r.disks[n%6], r.disks[(n+1)%6]} {
 		d.next.Seq++
-		orders, err := r.StoreSync(api.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted, Mirror: d.replica.Report()}, r.clock)
+		orders, err := r.StoreSync(nodeapi.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted, Mirror: d.replica.Report()}, r.clock)
 		r.must(errors.Join(err, d.replica.Apply(orders.Mirror)))
 		d.next.Deleted = orders.Delete
 	}
 	if n%segmentsPerBlock == 0 {
-		cut := api.BlockCut{Block: p.Block, First: p.Block * productionIDs, End: (p.Block + 1) * productionIDs}
-		_, err := r.ReportBlocks(api.BlockReport{Fill: 1, Blocks: []api.BlockCut{cut}}, r.clock)
+		cut := model.BlockCut{Block: p.Block, First: p.Block * productionIDs, End: (p.Block + 1) * productionIDs}
+		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Blocks: []model.BlockCut{cut}}, r.clock)
 		r.must(err)
 	}
 	if n%10 == 0 { // a commit every 10 ms of beam
@@ -56,14 +57,14 @@ func (r *rig) offerProduction(n uint64) {
 }
 
 // commitProduction does the next task, and reports its kind.
-func (r *rig) commitProduction() api.TaskKind {
+func (r *rig) commitProduction() nodeapi.TaskKind {
 	task := r.Lease("farm-0", r.clock)
-	commit := api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease}, Stores: []string{"store-0", "store-1"}}
-	if task.Kind == api.Judge {
-		commit.Parts = []api.Part{productionPart(task.Inputs[0].Segment.Name)}
+	commit := nodeapi.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease}, Stores: []string{"store-0", "store-1"}}
+	if task.Kind == nodeapi.Judge {
+		commit.Parts = []model.Part{productionPart(task.Inputs[0].Segment.Name)}
 	} else {
 		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: productionIDs}
-		commit.Parts = []api.Part{{Fill: 1, Block: task.Block, IDs: ids.Of(task.Cut.Range())}}
+		commit.Parts = []model.Part{{Fill: 1, Block: task.Block, IDs: ids.Of(task.Cut.Range())}}
 	}
 	r.must(r.Commit(commit, r.clock))
 	return task.Kind
@@ -86,7 +87,7 @@ func BenchmarkSegment(b *testing.B) {
 	r := withBacklog(b)
 	for n := uint64(*backlog); b.Loop(); n++ {
 		r.offerProduction(n)
-		if r.commitProduction() == api.Archive {
+		if r.commitProduction() == nodeapi.Archive {
 			r.commitProduction()
 		}
 	}

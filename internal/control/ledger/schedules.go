@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // schedules decides where in the open fill a change of menu or mask begins.
@@ -21,19 +22,19 @@ type schedules struct {
 }
 
 // SwitchMenu puts a stored menu in force, for both stages.
-func (sd *schedules) SwitchMenu(who, version string, now time.Time) (api.Menu, error) {
+func (sd *schedules) SwitchMenu(who, version string, now time.Time) (model.Menu, error) {
 	sd.now = now
 	return sd.switchMenu(who, version, nil)
 }
 
-func (sd *schedules) switchMenu(who, version string, successors map[string]api.Menu) (api.Menu, error) {
+func (sd *schedules) switchMenu(who, version string, successors map[string]model.Menu) (model.Menu, error) {
 	menu, err := sd.menus.Menu(version)
 	if err != nil {
 		return menu, err
 	} else if menu.InForce && (version == "" || !sd.head.MenuOffered && len(sd.MovedTo(sd.now)) == 0) {
 		return menu, sd.answers.beginChange()
 	} else if err := sd.answers.announce(noRun); err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
 	sd.followMoves(who, menu.Version, successors)
 	sd.head.Menu, sd.head.MenuOffered = menu.Version, false
@@ -48,7 +49,7 @@ func (sd *schedules) switchMenu(who, version string, successors map[string]api.M
 
 // OfferMenu puts a stored menu in force only if none is in force yet, so a default can never replace an operator's
 // choice.
-func (sd *schedules) OfferMenu(who, version string, now time.Time) (api.Menu, error) {
+func (sd *schedules) OfferMenu(who, version string, now time.Time) (model.Menu, error) {
 	if sd.head.Menu != "" {
 		return sd.menus.Menu("")
 	}
@@ -63,17 +64,17 @@ func (sd *schedules) MenuChosen() bool { return sd.head.Menu != "" && !sd.head.M
 // SwitchLines replaces the menu from with the menu to, which differs only in the lines that are off. It fails if from
 // is no longer in force. successors has, for each menu of MovedTo, its version with the same lines off. failing names
 // the algorithm whose failures caused the switch, if any.
-func (sd *schedules) SwitchLines(who, from string, to api.Menu, successors map[string]api.Menu, failing, detail string, now time.Time) (api.Menu, error) {
+func (sd *schedules) SwitchLines(who, from string, to model.Menu, successors map[string]model.Menu, failing, detail string, now time.Time) (model.Menu, error) {
 	sd.now = now
 	switch sd.head.Menu {
 	case to.Version:
 		return sd.menus.get(to.Version), sd.answers.beginChange()
 	case from:
 	default:
-		return api.Menu{}, api.ErrConflict.With("menu %s has been replaced meanwhile", from)
+		return model.Menu{}, rpc.ErrConflict.With("menu %s has been replaced meanwhile", from)
 	}
 	if err := sd.answers.announce(noRun); err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
 	if len(to.Off) > 0 {
 		to.Failing = sd.menus.get(from).Failing
@@ -98,10 +99,10 @@ func (sd *schedules) dueBlock(f *fill) uint64 {
 func (sd *schedules) scheduleMenu() {
 	for _, f := range sd.fills.open() {
 		s := f.schedule()
-		change := api.MenuChange{FromBlock: sd.dueBlock(f), Menu: sd.head.Menu, Number: s.MenuChanges() + 1}
+		change := model.MenuChange{FromBlock: sd.dueBlock(f), Menu: sd.head.Menu, Number: s.MenuChanges() + 1}
 		sd.beginScheduling(f)
 		kept := slices.Clone(s.Menus[s.MenuAt(f.firstOpen):])
-		kept = slices.DeleteFunc(kept, func(c api.MenuChange) bool { return c.FromBlock == change.FromBlock })
+		kept = slices.DeleteFunc(kept, func(c model.MenuChange) bool { return c.FromBlock == change.FromBlock })
 		f.Schedule.Menus = append(kept, change)
 		sd.fills.save(f)
 	}

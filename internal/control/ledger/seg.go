@@ -6,7 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -47,13 +48,13 @@ type segRecord struct {
 // segRareFields is the part of a record that is nearly always empty.
 type segRareFields struct {
 	Lost    map[ids.Fill]packedSet `json:"lost,omitempty"` // buffer: its IDs that others won
-	Crashes []api.Crash            `json:"strikes,omitempty"`
+	Crashes []nodeapi.Crash        `json:"strikes,omitempty"`
 	Avoid   string                 `json:"avoid,omitempty"`   // the node of the last crash
 	Gone    bool                   `json:"gone,omitempty"`    // no copy can be read
-	Salvage *api.Salvage           `json:"salvage,omitempty"` // set while it is being salvaged
+	Salvage *nodeapi.Salvage       `json:"salvage,omitempty"` // set while it is being salvaged
 	Freed   bool                   `json:"freed,omitempty"`   // it is gone, and was a freed block's archive
 	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
-	Deferred []api.Part `json:"deferred,omitempty"`
+	Deferred []model.Part `json:"deferred,omitempty"`
 }
 
 // replica is one store's copy of a segment.
@@ -118,8 +119,8 @@ func (s *seg) otherHolders(reader *store) (nodes []site.Node) {
 	return nodes
 }
 
-func (s *seg) source() api.Source {
-	source := api.Source{Segment: s.id}
+func (s *seg) source() model.Source {
+	source := model.Source{Segment: s.id}
 	for _, st := range s.bestFirst() {
 		source.Stores = append(source.Stores, st.Node.Name())
 	}

@@ -6,7 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // A verdict that waits for a silent store is deferred if that store and one more then lose their disks.
@@ -37,6 +37,6 @@ func TestDeadTimeThatCouldYieldWaitsForEveryRack(t *testing.T) {
 	r.silence(2)
 	r.park(provisional(span(0, 100)), 0, 1)
 	r.drain(0, 1)
-	r.wantStates(api.Open)
+	r.wantStates(model.Open)
 	r.wantAwaited("store-2")
 }

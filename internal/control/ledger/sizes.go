@@ -3,14 +3,14 @@ package ledger
 import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // pageBytes is the size of JSON at which a reply, or a new volume, takes no further record.
 const pageBytes = 16 << 20
 
 // blockBytes estimates the JSON of a block's record, which grows with its menus' lines and its settings.
-func blockBytes(counts parcel.Counts, shares []api.Share, gone ids.Set) int {
+func blockBytes(counts parcel.Counts, shares []model.Share, gone ids.Set) int {
 	const fixedBytes, countBytes, rangeBytes = 512, 8, 48
 	size := fixedBytes + countBytes*(len(counts.Lines)+4*len(counts.Streams)) + rangeBytes*len(gone)
 	for _, share := range shares {

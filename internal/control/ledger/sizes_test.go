@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestPagesAndVolumesOfWideBlocksEndBySize(t *testing.T) {
@@ -22,7 +22,7 @@ func TestPagesAndVolumesOfWideBlocksEndBySize(t *testing.T) {
 	for _, b := range r.fills.get(1).blocks {
 		b.Counts.Lines = make([]uint64, pageBytes/8/2)
 	}
-	if page, err := r.page(api.BlockQuery{Run: 1}); err != nil || len(page.Blocks) != 2 || page.Total != blocks {
+	if page, err := r.page(userapi.BlockQuery{Run: 1}); err != nil || len(page.Blocks) != 2 || page.Total != blocks {
 		t.Errorf("a page has %d of %d blocks, %v", len(page.Blocks), page.Total, err)
 	}
 	r.pass(15 * time.Second)

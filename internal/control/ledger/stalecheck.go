@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // storeReport is a store's report of the ledger that it last knew.
@@ -50,9 +50,9 @@ func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (mis
 	doubtful, restarted := map[int]bool{}, false
 	for _, st := range sc.members.stores {
 		switch word, answered := reports[st.Node.Index]; {
-		case st.Standing == api.Absent && !st.Silent: // written off since the last leader that was current
+		case st.Standing == model.Absent && !st.Silent: // written off since the last leader that was current
 			doubtful[st.Node.Rack] = true
-		case st.Standing == api.Absent || st.Emptied:
+		case st.Standing == model.Absent || st.Emptied:
 		case answered:
 			restarted = restarted || word.boot != st.Boot
 			if word.Mark.Era == 0 && word.Copy.Era == 0 && (sc.commits.At.Era != 0 || sc.commits.New) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // unmount starts stores on bare mount points. What they write there vanishes when their disks are mounted.
@@ -49,12 +49,12 @@ func TestBlocksThatClosedWithoutTheDisksReopenWithThem(t *testing.T) {
 	r.drain(0, 1)
 	r.drain(0, 1)
 	r.pass(15 * time.Second)
-	r.wantStates(api.Damaged, api.Damaged)
+	r.wantStates(model.Damaged, model.Damaged)
 	mount()
 	r.elect()
 	r.drain(0, 1)
 	r.drain(0, 1)
-	r.wantStates(api.Complete, api.Complete)
+	r.wantStates(model.Complete, model.Complete)
 }
 
 func TestDamagedBlocksAreFiledIfAStoreHasKeptItsDisk(t *testing.T) {

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
 // Status fills in the parts of a status that come from the ledger.
-func (qu *queries) Status(now time.Time) api.Status {
-	status := api.Status{
+func (qu *queries) Status(now time.Time) model.Status {
+	status := model.Status{
 		Time: now, Menu: qu.head.Menu, MenuName: qu.menus.get(qu.head.Menu).Name, MaxLevel: qu.menus.topLevel(),
 		Backlog: qu.backlog(now), Storage: qu.allClear.storage(),
 	}
@@ -23,14 +23,14 @@ func (qu *queries) Status(now time.Time) api.Status {
 	return status
 }
 
-func (qu *queries) timedInfo(r *run, now time.Time) api.RunInfo {
+func (qu *queries) timedInfo(r *run, now time.Time) model.RunInfo {
 	info := qu.info(r)
 	info.Step = now.Sub(r.fill.Start) - now.Sub(r.fill.start)
 	return info
 }
 
 // RunsBefore describes those of the numbered runs that are older than newest.
-func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []api.RunInfo) {
+func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []model.RunInfo) {
 	for _, r := range qu.fills.announced() {
 		if r.Number < newest && slices.Contains(numbers, r.Number) {
 			list = append(list, qu.timedInfo(r, qu.now))
@@ -41,8 +41,8 @@ func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []api.Run
 
 // buffer adds up the stores that take writes. Each event is parked on two racks, so its fill is of the
 // room that can be paired: one rack's free room is of no use once all the others are full.
-func (qu *queries) buffer() (b api.Buffer) {
-	const usable = api.ParkingStopsAtPercent / 100.0
+func (qu *queries) buffer() (b model.Buffer) {
+	const usable = model.ParkingStopsAtPercent / 100.0
 	room, free := site.RackRoom{}, site.RackRoom{}
 	for _, st := range qu.members.stores {
 		if st.takesWrites() {
@@ -59,8 +59,8 @@ func (qu *queries) buffer() (b api.Buffer) {
 	return b
 }
 
-func (qu *queries) backlog(now time.Time) api.Backlog {
-	b := api.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
+func (qu *queries) backlog(now time.Time) model.Backlog {
+	b := model.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
 	qu.leases.describe(&b)
 	for _, r := range qu.fills.runs {
 		b.OpenBlocks += r.openBlocks()

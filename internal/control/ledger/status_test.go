@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -21,8 +21,8 @@ func TestTheBuffersFillIsThatOfTheRacksThatAWriteNeeds(t *testing.T) {
 	} {
 		qu := queries{members: &members{}}
 		for i, rack := range c.racks {
-			st := &store{member: &member{}, live: true, room: api.Room{BufferBytes: 100, UsedBytes: c.used[i]}}
-			st.Node, st.Standing = site.Node{Rack: rack}, api.Present
+			st := &store{member: &member{}, live: true, room: model.Room{BufferBytes: 100, UsedBytes: c.used[i]}}
+			st.Node, st.Standing = site.Node{Rack: rack}, model.Present
 			qu.members.stores = append(qu.members.stores, st)
 		}
 		if got := qu.buffer().Fill; math.Abs(got-c.want) > 1e-9 {

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func namesOf(stores []*store) (names []string) {
@@ -16,7 +17,7 @@ func namesOf(stores []*store) (names []string) {
 
 // SilentAfter is how long a store may go unheard before its copies are made
 // again elsewhere. Silence alone never writes data off.
-const SilentAfter = api.SilentAfter
+const SilentAfter = model.SilentAfter
 
 type store struct {
 	*member
@@ -24,7 +25,7 @@ type store struct {
 	filed holding // its archives in volumes, which are not in held
 	heard time.Time
 	live  bool
-	room  api.Room
+	room  model.Room
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
 	// writtenAt is when a farm node last said that the store takes its parcels, although it is silent.
@@ -64,7 +65,7 @@ type session struct {
 	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
 	copying  []*seg
 	// keptCopies is the orders to copy kept segments (keptmove.go).
-	keptCopies []api.CopyOrder
+	keptCopies []model.CopyOrder
 
 	doomedBytes int64 // of the buffer segments in toDelete
 }
@@ -72,11 +73,11 @@ type session struct {
 // newStore counts a store as live at first, so that a new leader repairs nothing
 // before the stores have had time to find it.
 func newStore(m *member, now time.Time) *store {
-	return &store{member: m, held: map[*seg]struct{}{}, heard: now, live: m.Standing != api.Absent}
+	return &store{member: m, held: map[*seg]struct{}{}, heard: now, live: m.Standing != model.Absent}
 }
 
 // takesWrites reports whether the store is live and present, so that new copies may be put on it.
-func (st *store) takesWrites() bool { return st.live && st.Standing == api.Present }
+func (st *store) takesWrites() bool { return st.live && st.Standing == model.Present }
 
 // writable reports whether builders can write to the store now.
 func (st *store) writable() bool { return st.takesWrites() && !st.room.DiskFull && !st.returning() }
@@ -115,7 +116,7 @@ func (st *store) nextDeletes(safe uint64) []segment.ID {
 	}
 	var next []segment.ID
 	for _, id := range st.deletes {
-		if len(next) == api.MaxOffers {
+		if len(next) == nodeapi.MaxOffers {
 			break
 		}
 		if after, ordered := st.toDelete[id]; ordered && after <= safe {

@@ -8,11 +8,11 @@ import (
 	"math"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // follow fits a reported block to the end of the last one, and to the IDs that have been claimed in it.
-func (f *fill) follow(cut api.BlockCut) api.BlockCut {
+func (f *fill) follow(cut model.BlockCut) model.BlockCut {
 	if cut.Block > 0 {
 		cut.First = f.span().End
 	}
@@ -40,7 +40,7 @@ func (cl *claims) placeStrays(o *offer) {
 }
 
 // strays is the unclaimed IDs of a part that are known not to be in its block.
-func (f *fill) strays(p api.Part) ids.Set {
+func (f *fill) strays(p model.Part) ids.Set {
 	own := ids.Range{First: f.span().End, End: math.MaxUint64}
 	if b := f.block(p.Block); b != nil {
 		own = b.Range()

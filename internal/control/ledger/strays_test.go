@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // A second dispatcher has the boundary between blocks 0 and 1 elsewhere than the first, whose report the ledger has.
@@ -15,7 +15,7 @@ func TestAResultWhoseSheetNamesAnotherBlockCountsInTheLedgers(t *testing.T) {
 			r := newRig(t, 2)
 			r.cut(1+known, false)
 			r.park(span(0, 50), 0, 1)
-			r.park([]api.Part{
+			r.park([]model.Part{
 				{Fill: 1, Block: 0, IDs: ids.Of(ids.Range{First: 50, End: boundary})},
 				{Fill: 1, Block: 1, IDs: ids.Of(ids.Range{First: boundary, End: 200})},
 			}, 0, 1)
@@ -23,7 +23,7 @@ func TestAResultWhoseSheetNamesAnotherBlockCountsInTheLedgers(t *testing.T) {
 			r.elect()
 			r.cut(2, true)
 			r.drain(0, 1)
-			r.wantStates(api.Complete, api.Complete)
+			r.wantStates(model.Complete, model.Complete)
 			if run := r.Runs()[0]; run.Totals.Rejected != 200 {
 				t.Errorf("with the boundary at %d, the run is %+v", boundary, run)
 			}

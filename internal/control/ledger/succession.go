@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -41,7 +42,7 @@ type farmBeat struct {
 }
 
 // Heard records a heartbeat from a node that has joined. It may change the orders.
-func (od *orders) Heard(beat *api.Heartbeat, now time.Time) {
+func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	od.now = now
 	for _, number := range beat.Leftovers {
 		if f := od.fills.get(number); f != nil {
@@ -136,7 +137,7 @@ func (od *orders) hosts() (hosts []site.Node) {
 }
 
 func (ms *members) presentFarmNode(index int) *site.Node {
-	if m := ms.byName[site.Node{Role: site.Farm, Index: index}.Name()]; m != nil && m.Standing == api.Present {
+	if m := ms.byName[site.Node{Role: site.Farm, Index: index}.Name()]; m != nil && m.Standing == model.Present {
 		return &m.Node
 	}
 	return nil
@@ -148,7 +149,7 @@ func (ms *members) presentFarmNode(index int) *site.Node {
 func (ms *members) succession() []int {
 	line, turn, inRack := ms.indexes(site.Readout, true), map[int]int{}, map[int]int{}
 	for _, i := range line {
-		if node := ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node; api.AllMasked(node, ms.head.Masked) {
+		if node := ms.byName[site.Node{Role: site.Readout, Index: i}.Name()].Node; model.AllMasked(node, ms.head.Masked) {
 			turn[i] = len(line) + 1
 		} else if !node.Dispatcher {
 			inRack[node.Rack]++
@@ -160,7 +161,7 @@ func (ms *members) succession() []int {
 }
 
 // late lists the ended fills of which some readout still holds events, and apart from them those that are lost.
-func (od *orders) late() (late []api.LateFill, lost []ids.Fill) {
+func (od *orders) late() (late []model.LateFill, lost []ids.Fill) {
 	numbers := slices.Concat(slices.Collect(maps.Values(od.beats.leftovers))...)
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
@@ -175,7 +176,7 @@ func (od *orders) late() (late []api.LateFill, lost []ids.Fill) {
 		for last.next != nil && !last.next.Late {
 			last = last.next
 		}
-		l := api.LateFill{OpenFill: api.OpenFill{Fill: f.Fill, Schedule: f.schedule()}, Blocks: last.blocks().End, End: last.span().End}
+		l := model.LateFill{OpenFill: model.OpenFill{Fill: f.Fill, Schedule: f.schedule()}, Blocks: last.blocks().End, End: last.span().End}
 		if f.Last != nil {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}

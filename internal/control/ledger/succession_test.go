@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
 func (r *rig) hearFrom(nodes ...site.Node) {
 	for _, node := range nodes {
-		r.Heard(&api.Heartbeat{Node: node}, r.clock)
+		r.Heard(&nodeapi.Heartbeat{Node: node}, r.clock)
 	}
 }
 

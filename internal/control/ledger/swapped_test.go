@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -37,7 +38,7 @@ func TestARetiredStoreIsToldWhenItCanBeSwitchedOff(t *testing.T) {
 	r := newRig(t, 1)
 	r.park(span(0, 100), 0, 1)
 	r.pass(time.Second)
-	r.stand("store-1", api.Retired)
+	r.stand("store-1", model.Retired)
 	if r.call(r.disks[1]).Emptied {
 		t.Error("it is told before its data has moved")
 	}
@@ -56,7 +57,7 @@ func TestRecoveryKnowsEmptyDisksByTheirAddresses(t *testing.T) {
 	r.startEmpty(3, "newer")
 	r.pass(2 * SilentAfter)
 	for range 20 {
-		if _, err := r.Recover("op", api.Recover{}, r.clock); err != nil || r.Recovered() != nil {
+		if _, err := r.Recover("op", userapi.Recover{}, r.clock); err != nil || r.Recovered() != nil {
 			r.must(err)
 			return
 		}
@@ -72,7 +73,7 @@ func TestASilentStoreWithAKeptSegmentIsNotReportedEmpty(t *testing.T) {
 	r.pass(time.Minute)
 	r.wantInHistory("segment kept", leftover.String())
 	r.silence(2)
-	r.stand("store-2", api.Retired)
+	r.stand("store-2", model.Retired)
 	if r.pass(time.Minute); r.emptied(2) {
 		t.Error("the store may be switched off, with the only copy of some verdicts")
 	}

@@ -8,25 +8,27 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
-func checkSync(sync api.StoreSync) error {
+func checkSync(sync nodeapi.StoreSync) error {
 	name := sync.Node.Name()
 	switch {
 	case sync.Node.Role != site.Store:
-		return api.ErrInvalid.With("%s is not a store", name)
+		return rpc.ErrInvalid.With("%s is not a store", name)
 	case sync.Room.BufferBytes < 0 || sync.Room.UsedBytes < 0:
-		return api.ErrInvalid.With("%s reports a negative amount of room", name)
-	case max(len(sync.Offers), len(sync.Damaged), len(sync.Deleted), len(sync.Failed)) > api.MaxOffers:
-		return api.ErrInvalid.With("%s sent a list of more than %d segments", name, api.MaxOffers)
-	case len(sync.Manifests) > api.MaxManifests:
-		return api.ErrInvalid.With("%s sent more than %d manifests", name, api.MaxManifests)
-	case sync.Inventory != nil && len(sync.Inventory.Segments) > api.MaxInventoryPage:
-		return api.ErrInvalid.With("%s sent an inventory page of more than %d segments", name, api.MaxInventoryPage)
+		return rpc.ErrInvalid.With("%s reports a negative amount of room", name)
+	case max(len(sync.Offers), len(sync.Damaged), len(sync.Deleted), len(sync.Failed)) > nodeapi.MaxOffers:
+		return rpc.ErrInvalid.With("%s sent a list of more than %d segments", name, nodeapi.MaxOffers)
+	case len(sync.Manifests) > nodeapi.MaxManifests:
+		return rpc.ErrInvalid.With("%s sent more than %d manifests", name, nodeapi.MaxManifests)
+	case sync.Inventory != nil && len(sync.Inventory.Segments) > nodeapi.MaxInventoryPage:
+		return rpc.ErrInvalid.With("%s sent an inventory page of more than %d segments", name, nodeapi.MaxInventoryPage)
 	case sync.Inventory != nil && !slices.IsSortedFunc(sync.Inventory.Segments, segment.ID.Compare):
-		return api.ErrInvalid.With("%s sent an inventory page that is out of order", name)
+		return rpc.ErrInvalid.With("%s sent an inventory page that is out of order", name)
 	}
 	for _, o := range sync.Offers {
 		if err := checkParts(o.Parts); err != nil {
@@ -42,15 +44,15 @@ func checkSync(sync api.StoreSync) error {
 }
 
 // checkParts makes sure that sets from the wire have the form that ids.Set needs.
-func checkParts(parts []api.Part) error {
+func checkParts(parts []model.Part) error {
 	for _, p := range parts {
 		if p.Grade >= parcel.Grades {
-			return api.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Fill, p.Block, p.Grade)
+			return rpc.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Fill, p.Block, p.Grade)
 		}
 		var last ids.Range
 		for i, r := range p.IDs {
 			if r.Empty() || i > 0 && r.First <= last.End {
-				return api.ErrInvalid.With("the IDs of run %d, block %d are not sorted, separate ranges at %v", p.Fill, p.Block, r)
+				return rpc.ErrInvalid.With("the IDs of run %d, block %d are not sorted, separate ranges at %v", p.Fill, p.Block, r)
 			}
 			last = r
 		}
@@ -79,45 +81,45 @@ type storeSync struct {
 	recovery    *recovery
 }
 
-// StoreSync takes a store's report and gives its orders. api.StoreSync describes
+// StoreSync takes a store's report and gives its orders. nodeapi.StoreSync describes
 // the protocol.
-func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrders, error) {
+func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.StoreOrders, error) {
 	sy.now = now
 	if err := checkSync(sync); err != nil {
-		return api.StoreOrders{}, err
+		return nodeapi.StoreOrders{}, err
 	}
 	if sync.Ledger == "" {
 		sy.membership.dropGuess(sync.Node)
 	}
 	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
-		return api.StoreOrders{Held: true, Renumber: &number}, nil
+		return nodeapi.StoreOrders{Held: true, Renumber: &number}, nil
 	}
 	st, err := sy.membership.identify(sync)
 	if err != nil {
-		return api.StoreOrders{}, err
+		return nodeapi.StoreOrders{}, err
 	}
 	if !sy.mirrors.hear(st, sync) {
-		if st.Standing != api.Absent || sy.commits.Stale != "" {
+		if st.Standing != model.Absent || sy.commits.Stale != "" {
 			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
 			sy.membership.hear(st)
 		}
-		return api.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
+		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
 	restarted := st.Boot != 0 && st.Boot != sync.Boot
 	if err := sy.membership.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
-		return api.StoreOrders{}, err
+		return nodeapi.StoreOrders{}, err
 	}
 	if restarted {
 		sy.allClear.shake(st)
 	}
-	reply := api.StoreOrders{Ledger: sy.head.ID}
+	reply := nodeapi.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {
 		return reply, nil
 	}
 	st.seq, st.room = sync.Seq, sync.Room
 	sy.membership.hear(st)
 	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
-		return api.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
+		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
 	if sync.Losses > 0 {
 		sy.allClear.noteLoss(st)
@@ -136,7 +138,7 @@ func (sy *storeSync) StoreSync(sync api.StoreSync, now time.Time) (api.StoreOrde
 }
 
 // takeReport applies a store's report, and returns the segments that the store may stop offering.
-func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.InventoryPage) (accepted []segment.ID) {
+func (sy *storeSync) takeReport(st *store, sync nodeapi.StoreSync, page *nodeapi.InventoryPage) (accepted []segment.ID) {
 	for _, id := range sync.Deleted {
 		st.confirmDelete(id)
 		delete(st.unknown, id)
@@ -161,7 +163,7 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 	for _, m := range sync.Manifests {
 		sy.volumes.takeManifest(m)
 	}
-	if sync.Refusing && st.refusing == 0 && st.Standing == api.Retired {
+	if sync.Refusing && st.refusing == 0 && st.Standing == model.Retired {
 		st.refusing = sy.rounds.ask()
 	}
 	if sync.Offered == st.round {
@@ -174,7 +176,7 @@ func (sy *storeSync) takeReport(st *store, sync api.StoreSync, page *api.Invento
 	return accepted
 }
 
-func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
+func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	st.endKeptCopy(o.Segment)
 	s := sy.segments.known(st, o.Segment)
 	switch {
@@ -207,7 +209,7 @@ func (sy *storeSync) takeOffer(st *store, o api.Offer) (accepted bool) {
 	return s.offer == nil
 }
 
-func (sy *storeSync) takeInventory(st *store, page *api.InventoryPage) (accepted []segment.ID) {
+func (sy *storeSync) takeInventory(st *store, page *nodeapi.InventoryPage) (accepted []segment.ID) {
 	if page.Page > st.nextPage {
 		sy.members.askInventory(st)
 		return nil
@@ -296,15 +298,15 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	return false
 }
 
-func (sy *storeSync) giveOrders(st *store, reply *api.StoreOrders) {
-	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == api.Retired || st.returning()
+func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
+	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == model.Retired || st.returning()
 	reply.Emptied, reply.Epoch = st.Emptied, sy.head.Epoch
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
-	reply.Describe = reply.Describe[:min(len(reply.Describe), api.MaxOffers)]
+	reply.Describe = reply.Describe[:min(len(reply.Describe), nodeapi.MaxOffers)]
 	sy.filing.orderDraft(st, reply)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
-		order := api.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside}
+		order := model.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside}
 		if o := s.offer; o != nil { // the next leader may hear of it only from this copy
 			order.Unblocks, order.Inherited = true, o.inherited || o.broughtBack
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestNewDisksOfRetiredStoresCastNoDoubt(t *testing.T) {
@@ -15,7 +15,7 @@ func TestNewDisksOfRetiredStoresCastNoDoubt(t *testing.T) {
 	retired := []*disk{r.disks[0], r.disks[2]}
 	writtenTo := func(d *disk) bool { return slices.Contains(r.Orders().Stores, d.node) }
 	for _, d := range retired {
-		r.stand(d.node.Name(), api.Retired)
+		r.stand(d.node.Name(), model.Retired)
 	}
 	r.writeOn(10*time.Second, 1, 3)
 	for _, d := range retired {
@@ -23,7 +23,7 @@ func TestNewDisksOfRetiredStoresCastNoDoubt(t *testing.T) {
 	}
 	r.writeOn(10*time.Second, 1, 3)
 	for _, d := range retired {
-		if r.stand(d.node.Name(), api.Present); writtenTo(d) {
+		if r.stand(d.node.Name(), model.Present); writtenTo(d) {
 			t.Errorf("writers are told of %s, though the ledger counts on its holding nothing", d.node.Name())
 		}
 	}
@@ -41,11 +41,11 @@ func TestNewDisksOfRetiredStoresCastNoDoubt(t *testing.T) {
 
 func TestAnEmptiedStoreThatStillRunsIsTakenBack(t *testing.T) {
 	r := newRig(t, 1)
-	r.stand("store-0", api.Retired)
+	r.stand("store-0", model.Retired)
 	if r.writeOn(10*time.Second, 1, 3); !r.emptied(0) {
 		t.Fatal("the store was not emptied")
 	}
-	r.stand("store-0", api.Present)
+	r.stand("store-0", model.Present)
 	if orders := r.call(r.disks[0]); orders.Emptied || orders.Retired || !slices.Contains(r.Orders().Stores, r.disks[0].node) {
 		t.Errorf("it has the orders %+v, and writers are told of %v", orders, r.Orders().Stores)
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -24,13 +24,13 @@ type head struct {
 	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
 	Epoch         uint32 `json:"epoch,omitempty"`        // rounds
 	risk
-	Masked          parcel.Set          `json:"masked,omitempty"`       // schedules
-	Unconfirmed     []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
-	Moved           []site.Node         `json:"moved,omitempty"`        // membership: readouts on spare machines
-	Hosts           []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
-	Replaced        []string            `json:"replaced,omitempty"`     // membership: the addresses that readouts have left
-	FirstStores     int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
-	api.Revocations                     // orders
+	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
+	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
+	Moved             []site.Node         `json:"moved,omitempty"`        // membership: readouts on spare machines
+	Hosts             []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
+	Replaced          []string            `json:"replaced,omitempty"`     // membership: the addresses that readouts have left
+	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
+	model.Revocations                     // orders
 }
 
 // txn gathers the changes for the next commit. Every part of the ledger embeds it, and so shares the time, the serial

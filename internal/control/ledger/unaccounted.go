@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // firstSummedVersion is the first format of records that was stored only with a sum.
@@ -39,7 +39,7 @@ func (f *fill) unjudged(number uint64, set ids.Set) ids.Set {
 }
 
 // unproven is the inherited IDs of a part whose winner is not known to exist. If it does, it may still be parked.
-func (cl *claims) unproven(p api.Part) ids.Set {
+func (cl *claims) unproven(p model.Part) ids.Set {
 	f := cl.fills.get(p.Fill)
 	if !f.Unsummed || p.Grade == parcel.ProvisionalDead {
 		return nil
@@ -54,7 +54,7 @@ func (w *work) judging() bool {
 
 // unaccounted is the IDs of a part that are claimed, and whose winner is in no record. It is false if that cannot be told
 // yet, because a parked segment's record does not list its IDs.
-func (cl *claims) unaccounted(p api.Part) (_ ids.Set, known bool) {
+func (cl *claims) unaccounted(p model.Part) (_ ids.Set, known bool) {
 	f, set := cl.fills.get(p.Fill), cl.unproven(p)
 	if len(set) == 0 || f.open[p.Block].judging() {
 		return nil, len(set) == 0
@@ -108,7 +108,7 @@ func (cl *claims) freeUnaccounted(o *offer) {
 }
 
 // mayBeTheWinner reports whether a part that has lost may itself be the winner, whose record has vanished.
-func (cl *claims) mayBeTheWinner(p api.Part) bool {
+func (cl *claims) mayBeTheWinner(p model.Part) bool {
 	_, known := cl.unaccounted(p)
 	return !known
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // upgradeFrom begins a term from the stored records as an earlier format version had them, less one that has vanished.
@@ -39,7 +39,7 @@ func TestAParcelWhoseRecordHasVanishedIsNotDeleted(t *testing.T) {
 			for range 4 {
 				r.drain(1, 3)
 			}
-			r.wantStates(api.Complete)
+			r.wantStates(model.Complete)
 			if counts := r.blocks(1)[0].Counts; counts.Rejected != 100 {
 				t.Errorf("the block has %+v", counts)
 			}

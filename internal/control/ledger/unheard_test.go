@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -13,7 +14,7 @@ import (
 func (r *rig) writeOn(d time.Duration, stores ...int) {
 	for range d / TickPeriod {
 		r.pass(TickPeriod)
-		r.Heard(&api.Heartbeat{Node: site.Node{Role: site.Farm}, WroteTo: stores}, r.clock)
+		r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Farm}, WroteTo: stores}, r.clock)
 	}
 }
 
@@ -27,7 +28,7 @@ func TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy(t *testing.T) {
 	parked := r.park(span(0, 100), 0, 1)
 	r.disks[0].wipe()
 	r.writeOn(10*time.Second, 0, 1, 2)
-	r.stand("store-1", api.Retired)
+	r.stand("store-1", model.Retired)
 	r.pass(time.Minute)
 	if status := r.Status(r.clock); status.Storage.UnderReplicated == 0 || r.emptied(1) || !slices.Equal(status.Backlog.Awaited, []string{"store-1"}) {
 		t.Fatalf("with the last copy on store-1, storage is %+v, and %v are awaited", status.Storage, status.Backlog.Awaited)
@@ -42,7 +43,7 @@ func TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy(t *testing.T) {
 func TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed(t *testing.T) {
 	r := newRig(t, 1)
 	r.silence(1)
-	r.stand("store-1", api.Retired)
+	r.stand("store-1", model.Retired)
 	if r.writeOn(time.Minute, 1); r.emptied(1) {
 		t.Fatal("the store may be switched off while the farm writes to it")
 	}

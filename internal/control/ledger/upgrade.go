@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/uvarint"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -112,7 +112,7 @@ func (u *upgrade) volumes(key string, value []byte) error {
 		err = errors.Join(bad, json.Unmarshal(text, &filed))
 	}
 	u.old = append(u.old, key)
-	last := api.BlockCut{Block: 1<<64 - 1, End: filed.FirstID}
+	last := model.BlockCut{Block: 1<<64 - 1, End: filed.FirstID}
 	for i := 0; i < len(filed.Volumes) && err == nil; i++ {
 		var in *uvarint.Reader
 		in, err = u.cold(runRecordKey(oldVolumePrefix, fill, uint64(i)))
@@ -128,7 +128,7 @@ func (u *upgrade) volumes(key string, value []byte) error {
 
 // readOldBlock reads seven rows: numbers, menu if it has changed, three lists of counts,
 // the ranges that are gone, and shares as JSON. A row of text begins with a 0.
-func readOldBlock(in *uvarint.Reader, rows *[7]series, before api.BlockCut) (b block, err error) {
+func readOldBlock(in *uvarint.Reader, rows *[7]series, before model.BlockCut) (b block, err error) {
 	text := func(row []uint64) (text []byte) {
 		for _, letter := range row[min(len(row), 1):] {
 			text = append(text, byte(letter))
@@ -147,7 +147,7 @@ func readOldBlock(in *uvarint.Reader, rows *[7]series, before api.BlockCut) (b b
 	if err != nil || in.Bad || len(n) < 11 {
 		return b, errBadRows
 	}
-	b.BlockCut = api.BlockCut{Block: before.Block + 1, First: before.End, End: before.End + n[0], Menu: before.Menu, Level: int(n[1])}
+	b.BlockCut = model.BlockCut{Block: before.Block + 1, First: before.End, End: before.End + n[0], Menu: before.Menu, Level: int(n[1])}
 	if b.Closed = time.Unix(0, int64(n[2])).UTC(); menu != nil {
 		b.Menu = string(text(menu))
 	}

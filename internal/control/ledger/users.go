@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // mostRevoked bounds the list of revoked users, which goes to every node with each change of orders.
@@ -12,13 +14,13 @@ const mostRevoked = 4096
 
 // Revocations is the latest list of revoked users that this leader knows of. checked means that the ledger is current,
 // so that no node is likely to have a later one.
-func (od *orders) Revocations() (_ api.Revocations, checked bool) {
+func (od *orders) Revocations() (_ model.Revocations, checked bool) {
 	return od.head.Merge(od.told), od.commits.current()
 }
 
 // HearRevocations takes a node's copy of the list. A current ledger that lacks some of its names has lost them with a
 // recovery, and takes them back. It never lets a user in on a node's word.
-func (od *orders) HearRevocations(list api.Revocations, now time.Time) {
+func (od *orders) HearRevocations(list model.Revocations, now time.Time) {
 	if od.now, od.told = now, od.told.Merge(list); !od.commits.current() || !od.head.Behind(od.told) {
 		return
 	}
@@ -36,7 +38,7 @@ func (od *orders) reviseRevoked() {
 }
 
 // Revoke shuts a user out or lets one back in, and returns all who are shut out.
-func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]string, error) {
+func (od *orders) Revoke(who string, request userapi.Revocation, now time.Time) ([]string, error) {
 	od.now = now
 	if err := od.answers.beginChange(); err != nil {
 		return nil, err
@@ -48,7 +50,7 @@ func (od *orders) Revoke(who string, request api.Revocation, now time.Time) ([]s
 		od.head.Revoked = slices.DeleteFunc(slices.Clone(od.head.Revoked), func(user string) bool { return user == request.User })
 		od.history.record(who, "user restore", request.User)
 	case len(od.head.Revoked) >= mostRevoked:
-		return nil, api.ErrConflict.With("%d users are revoked already; take those whose certificates have expired off the list", mostRevoked)
+		return nil, rpc.ErrConflict.With("%d users are revoked already; take those whose certificates have expired off the list", mostRevoked)
 	default:
 		od.head.Revoked = append(slices.Clip(od.head.Revoked), request.User)
 		od.history.record(who, "user revoke", request.User)

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 type volume struct {
@@ -114,13 +116,13 @@ func (vs *volumes) manifestOf(v *volume) *manifest {
 }
 
 // orderFetches asks the first store that calls, and has a copy, for each manifest that is wanted.
-func (vs *volumes) orderFetches(st *store, reply *api.StoreOrders) {
+func (vs *volumes) orderFetches(st *store, reply *nodeapi.StoreOrders) {
 	for _, wanted := range vs.fetches {
 		has := slices.Contains(wanted.holders, st)
 		if s := vs.segments.byID[wanted.id]; s != nil {
 			has = s.replicaOn(st) != nil && s.replicaOn(st).usable()
 		}
-		if has && vs.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < api.MaxManifests {
+		if has && vs.now.Sub(wanted.asked) > manifestPatience && len(reply.ReadManifests) < nodeapi.MaxManifests {
 			reply.ReadManifests, wanted.asked = append(reply.ReadManifests, wanted.id), vs.now
 			if reply.ReadFrom == nil {
 				reply.ReadFrom = map[uint64]int{}
@@ -130,7 +132,7 @@ func (vs *volumes) orderFetches(st *store, reply *api.StoreOrders) {
 	}
 }
 
-func (vs *volumes) takeManifest(sent api.Manifest) {
+func (vs *volumes) takeManifest(sent nodeapi.Manifest) {
 	at := slices.IndexFunc(vs.fetches, func(o *fetch) bool { return o.id.Name == sent.Name })
 	if at < 0 || sent.Offset != len(vs.fetches[at].got) {
 		return
@@ -179,14 +181,14 @@ func (vs *volumes) blockWith(f *fill, id uint64) (uint64, error) {
 func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 	switch {
 	case v.manifest == nil && v.failure != nil:
-		return nil, api.ErrConflict.With("%v", v.failure)
+		return nil, rpc.ErrConflict.With("%v", v.failure)
 	case v.manifest == nil && !vs.canFetch(v):
 		run, first := v.fill.place(v.Blocks.First)
-		return nil, api.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",
+		return nil, rpc.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",
 			first, first+v.Blocks.Len()-1, run, v.Manifest, vs.segments.byID[v.Manifest].source().Stores)
 	case vs.manifestOf(v) == nil:
 		at, _ := v.fill.findVolume(v.Blocks.First)
-		for _, next := range v.fill.volumes[at:min(at+api.MaxManifests, len(v.fill.volumes))] { // read ahead, since most readers go on to the next blocks
+		for _, next := range v.fill.volumes[at:min(at+nodeapi.MaxManifests, len(v.fill.volumes))] { // read ahead, since most readers go on to the next blocks
 			if vs.canFetch(next) {
 				vs.manifestOf(next)
 			}
@@ -215,7 +217,7 @@ func (vs *volumes) findBlock(f *fill, number uint64) (b *block, archive *seg, _ 
 	}
 	archive = &seg{id: *b.Archive}
 	for _, index := range stores {
-		if st := vs.members.storeAt(index); st.Standing != api.Absent {
+		if st := vs.members.storeAt(index); st.Standing != model.Absent {
 			archive.copies = append(archive.copies, replica{store: st})
 		}
 	}

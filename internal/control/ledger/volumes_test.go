@@ -4,19 +4,20 @@ import (
 	"errors"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestAManifestIsPutTogetherFromPiecesThatMayRepeat(t *testing.T) {
 	r := oldRun(t)
-	if _, err := r.Blocks(api.BlockQuery{Run: 1}); !errors.Is(err, ErrAgain) {
+	if _, err := r.Blocks(userapi.BlockQuery{Run: 1}); !errors.Is(err, ErrAgain) {
 		t.Fatalf("with no manifest in memory it gave %v", err)
 	}
 	v := r.fills.get(1).volumes[0]
 	holder := r.segments.byID[v.Manifest].copies[0].store
 	text := r.disks[holder.Node.Index].files[v.Manifest].text
 	for pieces := 0; v.manifest == nil; pieces++ {
-		var orders api.StoreOrders
+		var orders nodeapi.StoreOrders
 		r.volumes.orderFetches(holder, &orders)
 		from, asked := orders.ReadFrom[v.Manifest.Name]
 		if !asked || from != 100*pieces {
@@ -24,7 +25,7 @@ func TestAManifestIsPutTogetherFromPiecesThatMayRepeat(t *testing.T) {
 		}
 		end := min(from+100, len(text))
 		for range 2 {
-			r.volumes.takeManifest(api.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
+			r.volumes.takeManifest(nodeapi.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -78,17 +78,17 @@ func (ls *leases) Witnesses(version string, now time.Time) int {
 }
 
 // oneWitness reports whether at most one node could try a task's suspects.
-func (ls *leases) oneWitness(menus []string, moves []api.Move) bool {
+func (ls *leases) oneWitness(menus []string, moves []model.Move) bool {
 	return len(slices.DeleteFunc(ls.listWitnesses(menus, moves), func(node string) bool { return ls.witnesses.useless(node, ls.now) })) <= 1
 }
 
-func (ls *leases) listWitnesses(menus []string, moves []api.Move) (nodes []string) {
+func (ls *leases) listWitnesses(menus []string, moves []model.Move) (nodes []string) {
 	w := &ls.witnesses
 	allAwaited := ls.now.Sub(w.until) > deafAfter || ls.now.Sub(w.since) < witnessWait
 	for name, m := range ls.members.byName {
 		last := w.last[name]
 		awaited := allAwaited || ls.now.Sub(last.at) < witnessWait
-		if m.Node.Role == site.Farm && m.Standing == api.Present && awaited && firstRefused(menus, last.refused, moves) < 0 {
+		if m.Node.Role == site.Farm && m.Standing == model.Present && awaited && firstRefused(menus, last.refused, moves) < 0 {
 			nodes = append(nodes, name)
 		}
 	}
@@ -96,8 +96,8 @@ func (ls *leases) listWitnesses(menus []string, moves []api.Move) (nodes []strin
 }
 
 // firstRefused is the index of the first of a task's menus that a node has refused and would need, or -1.
-func firstRefused(menus, refused []string, moves []api.Move) int {
+func firstRefused(menus, refused []string, moves []model.Move) int {
 	return slices.IndexFunc(menus, func(version string) bool {
-		return slices.Contains(refused, version) && !slices.ContainsFunc(moves, func(m api.Move) bool { return m.From == version })
+		return slices.Contains(refused, version) && !slices.ContainsFunc(moves, func(m model.Move) bool { return m.From == version })
 	})
 }

@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func TestACrashDoesNotWaitForANodeWhoseTasksAllFail(t *testing.T) {
-	killer := api.EventRef{Fill: 1, ID: 7}
+	killer := nodeapi.EventRef{Fill: 1, ID: 7}
 	r, task := leased(t, 2)
-	r.Ledger.Fail(api.Failure{Lease: task.Lease, Crashes: []api.EventRef{killer}}, r.clock)
+	r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Crashes: []nodeapi.EventRef{killer}}, r.clock)
 	began := r.clock
 	for task = nil; task == nil && r.clock.Sub(began) < 3*witnessWait; task = r.Lease("farm-0", r.clock) {
 		r.pass(time.Second)
 		if doomed := r.Lease("farm-1", r.clock); doomed != nil {
-			r.Ledger.Fail(api.Failure{Lease: doomed.Lease, Reason: "no store answers"}, r.clock)
+			r.Ledger.Fail(nodeapi.Failure{Lease: doomed.Lease, Reason: "no store answers"}, r.clock)
 		}
 	}
 	if task == nil || !task.Confirms(killer, "farm-0") || r.clock.Sub(began) < witnessWait {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // pass ticks for a while, and returns the time at which that ends.
@@ -33,7 +33,7 @@ func TestTheMirrorsAreNotBlamedForTheTimeInWhichTheLeaderWasHeldUp(t *testing.T)
 		if term.commitAll(now); q.answers > 0 {
 			t.Errorf("%s: the stores have had no time, and the call is %+v", name, q)
 		}
-		if term.commitAll(term.pass(now, 3*time.Second)); !errors.Is(q.err, api.ErrNotReady) {
+		if term.commitAll(term.pass(now, 3*time.Second)); !errors.Is(q.err, rpc.ErrNotReady) {
 			t.Errorf("%s: the stores have had their time, and the call is %+v", name, q)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // Wait is the point that an answer waits for. Refusals and reads wait too, since they may depend on a change that is
@@ -44,7 +44,7 @@ type call struct {
 }
 
 // Ask runs fn on the ledger, perhaps more than once, and calls done with the last result once that may be sent. If the
-// term ends first, the error is api.ErrNotLeader. After withdraw is called, fn is not run again.
+// term ends first, the error is rpc.ErrNotLeader. After withdraw is called, fn is not run again.
 func Ask[Reply any](t *Term, now time.Time, wait Wait, fn func(*ledger.Ledger, time.Time) (Reply, error), done func(Reply, error)) (withdraw func()) {
 	var reply Reply
 	c := &call{done: func(err error) { done(reply, err) }}
@@ -75,7 +75,7 @@ func (t *Term) noteTime(now time.Time) {
 
 func (t *Term) run(c *call, now time.Time) {
 	if t.noteTime(now); t.over {
-		c.done(api.ErrNotLeader)
+		c.done(rpc.ErrNotLeader)
 	} else if c.needed, c.err = c.run(now); errors.Is(c.err, ledger.ErrAgain) {
 		t.held = append(t.held, c)
 	} else {
@@ -112,7 +112,7 @@ func (t *Term) EndCommit(now time.Time, stored bool) (recovered map[string][]byt
 	}
 	if t.busy, t.over = false, !stored || recovered != nil; t.over {
 		for _, c := range slices.Concat(t.held, t.committing, t.next) {
-			c.done(api.ErrNotLeader)
+			c.done(rpc.ErrNotLeader)
 		}
 		t.held, t.committing, t.next = nil, nil, nil
 	}

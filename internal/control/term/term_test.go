@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -40,10 +40,10 @@ type question struct {
 
 func (t *Term) ask(wait Wait, fn func(*ledger.Ledger, time.Time) error) *question {
 	q := &question{}
-	q.withdraw = Ask(t, start, wait, func(lg *ledger.Ledger, now time.Time) (api.None, error) {
+	q.withdraw = Ask(t, start, wait, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
 		q.runs++
-		return api.None{}, fn(lg, now)
-	}, func(_ api.None, err error) { q.answers, q.err = q.answers+1, err })
+		return rpc.None{}, fn(lg, now)
+	}, func(_ rpc.None, err error) { q.answers, q.err = q.answers+1, err })
 	return q
 }
 
@@ -75,7 +75,7 @@ func TestACommitInDoubtEndsTheTermAndEveryCall(t *testing.T) {
 	term.EndCommit(start, false)
 	late := term.ask(Committed, hold)
 	for _, q := range []*question{held, committing, next, late} {
-		if q.answers != 1 || !errors.Is(q.err, api.ErrNotLeader) {
+		if q.answers != 1 || !errors.Is(q.err, rpc.ErrNotLeader) {
 			t.Errorf("a call is %+v", q)
 		}
 	}
@@ -91,7 +91,7 @@ func TestAnAnswerIsMadeAfreshOnceTheMirrorsStallUnlessItIsWithdrawn(t *testing.T
 		t.Fatalf("with no mirror, the call is %+v", kept)
 	}
 	withdrawn.withdraw()
-	if term.commitAll(term.pass(start, time.Minute)); kept.runs != 2 || !errors.Is(kept.err, api.ErrNotReady) || withdrawn.runs != 1 {
+	if term.commitAll(term.pass(start, time.Minute)); kept.runs != 2 || !errors.Is(kept.err, rpc.ErrNotReady) || withdrawn.runs != 1 {
 		t.Errorf("the calls are %+v and %+v", kept, withdrawn)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
@@ -119,7 +119,7 @@ func (s *Server) hearBuilder(ctx context.Context, builder *dispatch.Builder, out
 	case wire.KindObstacles:
 		return tellJSON(ctx, s, body, func(n *Node, _ time.Time, obstacles wire.Obstacles) { n.Hinder(builder, obstacles) })
 	case wire.KindEpoch:
-		return tellJSON(ctx, s, body, func(n *Node, _ time.Time, theirs api.Epoch) {
+		return tellJSON(ctx, s, body, func(n *Node, _ time.Time, theirs model.Epoch) {
 			if theirs.After(n.Epoch()) {
 				out.Post(wire.JSON(wire.KindEpoch, n.Epoch()))
 			}

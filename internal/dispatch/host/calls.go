@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -23,7 +23,7 @@ const (
 type contact struct {
 	called time.Time
 	// epoch is the epoch of the readout's orders, if the readout has answered.
-	epoch    api.Epoch
+	epoch    model.Epoch
 	answered bool
 	// lost means that the last attempt to connect to it failed.
 	lost bool

@@ -17,7 +17,8 @@ import (
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -76,10 +77,10 @@ func BenchmarkCalls(b *testing.B) {
 		s.Nodes = append(s.Nodes, site.Node{Role: site.Readout, Index: i, Host: self.Host, Port: port, FirstBoard: i, Boards: 1})
 	}
 	server := NewServer(node.Env{Site: s, Node: self, Credentials: &credentials.Set{DataKey: benchKey}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)}, nil)
-	server.Control = api.NewClient(s, server.Credentials, self)
+	server.Control = nodeapi.NewClient(s, server.Credentials, self)
 	server.reporting.Do(func() {}) // there is no control
-	fill := api.OpenFill{Fill: api.Fill{Number: 1, Period: api.Period{Start: start, Block: time.Second}}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
-	server.Obey(api.Orders{Version: 1, Fill: &fill.Fill, Open: []api.OpenFill{fill}, Hosts: []site.Node{self}})
+	fill := model.OpenFill{Fill: model.Fill{Number: 1, Period: model.Period{Start: start, Block: time.Second}}, Schedule: model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}}}
+	server.Obey(model.Orders{Version: 1, Fill: &fill.Fill, Open: []model.OpenFill{fill}, Hosts: []site.Node{self}})
 	go server.Run(b.Context())
 	time.Sleep(2 * time.Second)
 	began, cpu := time.Now(), cpuSeconds()

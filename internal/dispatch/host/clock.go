@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // clockSlack is by how much a dispatcher's beam time may differ from the readouts', if theirs does not outrank it.
@@ -13,8 +13,8 @@ const clockSlack = 2 * time.Second
 // dating is when a fill began by one process's clock, and when a wall clock was read for that. Both are on this process's monotonic clock.
 type dating struct{ start, dated time.Time }
 
-func (d dating) at(now time.Time) api.ClockReading {
-	return api.ClockReading{Beam: now.Sub(d.start), Age: now.Sub(d.dated)}
+func (d dating) at(now time.Time) model.ClockReading {
+	return model.ClockReading{Beam: now.Sub(d.start), Age: now.Sub(d.dated)}
 }
 
 // setClock dates a fill by the readouts' clocks, if they are truer than this node's own. All that was timed by the old
@@ -24,10 +24,10 @@ func (l *lead) setClock(now time.Time, t *tracker) {
 	outranks := func(f *follower) bool { return f.at(now).Outranks(own, time.Duration(f.BeamNs)) }
 	nearer := func(f *follower) bool { return f.at(now).NearerToMarks(own, time.Duration(f.BeamNs), clockSlack) }
 	if f := t.medianClock(outranks); f != nil {
-		if off := t.start.Sub(f.start); off < -api.ClockTolerance || off > api.ClockTolerance+f.answeredIn {
+		if off := t.start.Sub(f.start); off < -model.ClockTolerance || off > model.ClockTolerance+f.answeredIn {
 			t.start = f.start
 		}
-		if l.informed && f.answeredIn <= api.ClockTolerance {
+		if l.informed && f.answeredIn <= model.ClockTolerance {
 			t.dated = f.dated
 		}
 	} else if t.medianClock(nearer) != nil {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Health is what a dispatcher reports for control's alarms. It is zero on a node that does not lead.
@@ -50,7 +50,7 @@ func (n *Node) Ladder() (rung dispatch.Rung) {
 }
 
 // Loads is how near each resource is to its limit. It is nil unless this node dispatches a fill.
-func (n *Node) Loads() []api.Load {
+func (n *Node) Loads() []model.Load {
 	if n.lead == nil || n.lead.session.fill == nil {
 		return nil
 	}

@@ -8,7 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	readout "valmont.example/kestrel/internal/readout/follower"
 )
@@ -211,7 +212,7 @@ func TestAStuckReadoutIsAwaitedThenSkippedThenTakenBack(t *testing.T) {
 func TestSpilledEventsWaitForASkippedReadoutWhileThatLosesNothing(t *testing.T) {
 	for name, end := range map[string]func(r *rig){
 		"it is back":      func(r *rig) { r.start(2) },
-		"it is absent":    func(r *rig) { r.setStanding("readout-2", api.Absent) },
+		"it is absent":    func(r *rig) { r.setStanding("readout-2", model.Absent) },
 		"a spill is full": func(r *rig) { r.machines[0].spillFill = spillNeeded },
 		"it is masked":    func(r *rig) { r.mask(true, 4, 5) },
 		"it is back after a stop": func(r *rig) {
@@ -313,13 +314,13 @@ func TestADispatcherWithOldOrdersDoesNotSkipAReadoutThatIsBack(t *testing.T) {
 			r := newRig(t, readouts)
 			r.startRun()
 			r.kill(1)
-			r.setStanding("readout-1", api.Absent)
+			r.setStanding("readout-1", model.Absent)
 			r.run(2 * time.Second)
 			r.part(0, 1, 2)
 			r.machines[0].deaf = true
 			r.run(time.Second)
 			r.start(1)
-			r.setStanding("readout-1", api.Present)
+			r.setStanding("readout-1", model.Present)
 			miss(r)
 			r.run(3 * time.Second)
 			clear(r.cut)
@@ -339,7 +340,7 @@ func TestAReadoutThatIsRecordedAbsentIsSkippedThoughItRuns(t *testing.T) {
 	} {
 		r := newRig(t, 3)
 		r.startRun()
-		r.setStanding("readout-2", api.Absent)
+		r.setStanding("readout-2", model.Absent)
 		r.run(time.Second)
 		fault(r)
 		r.run(3 * time.Second)
@@ -561,7 +562,7 @@ func TestOrdersFromALedgerThatLacksARunAreRefused(t *testing.T) {
 				t.Fatalf("readout %d is ready: %v; it takes %+v", i, m.duty.Ready(r.now), state.Fills)
 			}
 		}
-		_, _ = r.ledger.StartRun("op", api.StartRun{Menu: "b", Block: time.Second}, nil, r.now) // another run 1
+		_, _ = r.ledger.StartRun("op", userapi.StartRun{Menu: "b", Block: time.Second}, nil, r.now) // another run 1
 		r.run(time.Second)
 	}
 	if got := r.ids(1, func(b built) bool { return b.Setting.Menu == "a" }); len(got) != 1 || got.Len() < 2900 {
@@ -608,9 +609,9 @@ func TestARunKeepsTheBlocksThatOneReadoutMarkedAfterTheOthersEnded(t *testing.T)
 
 func TestControlIsRemindedOfAnEndThatOnlyAnotherReadoutHeardOf(t *testing.T) {
 	r := newRig(t, 1)
-	n, fill := r.machines[0].Node, api.Fill{Number: 1, Period: api.Period{Start: r.now, Block: time.Second}}
-	n.Obey(r.now, api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
-	n.Adopt(r.now, &api.Orders{Version: 2, Fill: &fill})
+	n, fill := r.machines[0].Node, model.Fill{Number: 1, Period: model.Period{Start: r.now, Block: time.Second}}
+	n.Obey(r.now, model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+	n.Adopt(r.now, &model.Orders{Version: 2, Fill: &fill})
 	n.Step(r.now)
 	if report, due := n.BlockReport(r.now); !due || report.Fill != 1 || !report.Ended {
 		t.Errorf("the report is %+v; due: %v", report, due)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -30,7 +30,7 @@ func (n *Node) noteAnswer(readout int, answered bool) {
 // lackedReadouts counts the lost readouts that the site needs. To reach one that is masked or absent is no claim to the duty.
 func (n *Node) lackedReadouts() (count int) {
 	for i := 0; n.lostReadouts > 0 && i < len(n.peers); i++ {
-		if n.peers[i].lost && !slices.Contains(n.orders.Absent, i) && !api.AllMasked(n.Readouts[i], n.orders.Masked) {
+		if n.peers[i].lost && !slices.Contains(n.orders.Absent, i) && !model.AllMasked(n.Readouts[i], n.orders.Masked) {
 			count++
 		}
 	}

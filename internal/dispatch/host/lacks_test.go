@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -35,7 +35,7 @@ func TestADispatcherThatLacksOneReadoutGivesWayToOneThatHasIt(t *testing.T) {
 func TestAReadoutThatNobodyCanCallLosesTheDutyOnceItIsNotNeeded(t *testing.T) {
 	for name, excuse := range map[string]func(*rig){
 		"masked": func(r *rig) { r.maskReadouts(0) },
-		"absent": func(r *rig) { r.setStanding("readout-0", api.Absent) },
+		"absent": func(r *rig) { r.setStanding("readout-0", model.Absent) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newHostedRig(t)

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch/marks"
 	"valmont.example/kestrel/internal/dispatch/succession"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -47,9 +47,9 @@ type lead struct {
 // tracker follows one fill on all readouts.
 type tracker struct {
 	id      wire.FillID
-	ordered *api.OpenFill
+	ordered *model.OpenFill
 	// late is nil unless the fill has ended in the ledger.
-	late *api.LateFill
+	late *model.LateFill
 	dating
 	vote     marks.Vote
 	released ids.Set
@@ -67,7 +67,7 @@ type tracker struct {
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
 	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
-	answered, inherited api.Epoch
+	answered, inherited model.Epoch
 	rate                meter
 	report              reporter
 }
@@ -115,7 +115,7 @@ func (t *tracker) release(durable ids.Set) {
 // track keeps a tracker for each fill that the orders have open or late.
 func (l *lead) track(now time.Time) {
 	var fills []*tracker
-	follow := func(ordered *api.OpenFill, late *api.LateFill) {
+	follow := func(ordered *model.OpenFill, late *model.LateFill) {
 		id := wire.FillIDOf(&ordered.Fill)
 		t := &tracker{id: id, dating: dating{ordered.StartOn(now), now}, vote: marks.Vote{Block: ordered.Block}, stamps: newStamps()}
 		if i := slices.IndexFunc(l.fills, func(t *tracker) bool { return t.id == id && (t.late == nil) == (late == nil) }); i >= 0 {

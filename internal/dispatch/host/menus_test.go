@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -16,7 +16,7 @@ func TestNoNumberOfMenusInABacklogMakesALongFrame(t *testing.T) {
 	r.run(500 * ms)
 	r.builder.unlinked = []int{0}
 	for i := range changes {
-		r.switchMenu(r.ledger.PutMenu("op", api.Menu{Version: fmt.Sprint("wide", i), Text: make([]byte, menuBytes), Levels: 1}, r.now).Version)
+		r.switchMenu(r.ledger.PutMenu("op", model.Menu{Version: fmt.Sprint("wide", i), Text: make([]byte, menuBytes), Levels: 1}, r.now).Version)
 		r.run(time.Second)
 	}
 	n := r.machines[0].Node

@@ -7,13 +7,13 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
 func TestWordThatAnotherDispatcherMissedAMaskMovesItOnlyUntilItHasBegun(t *testing.T) {
 	for stamped, begins := range map[uint64]uint64{20: 42, 29: 42, 41: 29} {
-		ordered := &api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 29, Boards: parcel.SetOf(1)}}}
+		ordered := &model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 29, Boards: parcel.SetOf(1)}}}
 		st := newStamps()
 		st.marks.add(mark{1, 0})
 		st.follow(ordered)

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/dispatch/succession"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
@@ -48,10 +48,10 @@ type Node struct {
 	began      time.Time
 	stepped    time.Time
 
-	orders   api.Orders
-	open     []api.OpenFill // in control's last orders, which may be older
-	readouts []int          // in the order of succession
-	peers    []contact      // by readout
+	orders   model.Orders
+	open     []model.OpenFill // in control's last orders, which may be older
+	readouts []int            // in the order of succession
+	peers    []contact        // by readout
 	// lostReadouts counts the peers that are lost.
 	lostReadouts int
 	lacksControl bool
@@ -74,16 +74,16 @@ func New(now time.Time, c Config) *Node {
 func (n *Node) Dispatching() bool { return n.lead != nil }
 
 // Epoch returns the epoch of the node's orders.
-func (n *Node) Epoch() api.Epoch { return n.orders.Epoch() }
+func (n *Node) Epoch() model.Epoch { return n.orders.Epoch() }
 
 // Obey takes orders from control.
-func (n *Node) Obey(now time.Time, orders api.Orders) {
+func (n *Node) Obey(now time.Time, orders model.Orders) {
 	n.Adopt(now, &orders)
 	n.open = orders.Open
 }
 
 // Adopt takes orders from any node, if they are newer than those known.
-func (n *Node) Adopt(now time.Time, orders *api.Orders) {
+func (n *Node) Adopt(now time.Time, orders *model.Orders) {
 	if orders == nil || !orders.Epoch().After(n.orders.Epoch()) {
 		return
 	}

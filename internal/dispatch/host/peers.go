@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -237,5 +237,5 @@ func (l *lead) outlasted(readout int) bool {
 // masked reports whether all of a readout's boards are masked, or soon will be. For a late fill, the site's present mask counts too.
 func (l *lead) masked(t *tracker, readout int) bool {
 	boards := l.node.Readouts[readout]
-	return api.AllMasked(boards, t.ordered.LastMask()) || t.late != nil && api.AllMasked(boards, l.node.orders.Masked)
+	return model.AllMasked(boards, t.ordered.LastMask()) || t.late != nil && model.AllMasked(boards, l.node.orders.Masked)
 }

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 const (
@@ -22,13 +23,13 @@ type reporter struct {
 }
 
 // BlockReport is the next report to make to the ledger, if one is due.
-func (n *Node) BlockReport(now time.Time) (report api.BlockReport, due bool) {
+func (n *Node) BlockReport(now time.Time) (report nodeapi.BlockReport, due bool) {
 	if n.lead == nil {
 		return report, false
 	}
 	if fill := n.forgotten(); fill != 0 && now.Sub(n.lead.reminded) >= frontEvery { // the stores will show how far it went
 		n.lead.reminded = now
-		return api.BlockReport{Fill: fill, Ended: true}, true
+		return nodeapi.BlockReport{Fill: fill, Ended: true}, true
 	}
 	var oldest *tracker
 	for _, t := range n.lead.fills {
@@ -59,11 +60,11 @@ func (n *Node) Reported(fill ids.Fill, lacking uint64) {
 	}
 }
 
-func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
+func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 	v := &t.vote
-	report := api.BlockReport{
+	report := nodeapi.BlockReport{
 		Fill: t.id.Number, Total: v.Wanted(),
-		Front: api.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start)), ClockAgeNs: int64(now.Sub(t.dated))},
+		Front: model.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start)), ClockAgeNs: int64(now.Sub(t.dated))},
 	}
 	if t == l.session.fill {
 		report.Skipped = l.node.Health(now).Skipped
@@ -75,9 +76,9 @@ func (l *lead) blockReport(now time.Time, t *tracker) api.BlockReport {
 	if report.Late = l.followed(t).late; !settled {
 		closed = min(closed, uint64(v.BeamNs/int64(v.Block))) // a short block may yet grow
 	}
-	for block := t.report.next; block < closed && len(report.Blocks) < api.MaxBlockCuts; block++ {
+	for block := t.report.next; block < closed && len(report.Blocks) < nodeapi.MaxBlockCuts; block++ {
 		menu, _ := t.stamps.menus.at(block)
-		report.Blocks = append(report.Blocks, api.BlockCut{
+		report.Blocks = append(report.Blocks, model.BlockCut{
 			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu,
 		})
 	}

@@ -11,8 +11,10 @@ import (
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	readout "valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
@@ -132,7 +134,7 @@ func (r *rig) resetLedger() {
 		r.stepControl()
 	}
 	for _, version := range []string{"a", "b", "c"} {
-		r.ledger.PutMenu("op", api.Menu{Version: version, Text: []byte(version)}, r.now)
+		r.ledger.PutMenu("op", model.Menu{Version: version, Text: []byte(version)}, r.now)
 	}
 }
 
@@ -203,8 +205,8 @@ func (r *rig) part(a int, others ...int) {
 }
 
 // startRun starts a run under menu a, and goes on to its beam time 0.
-func (r *rig) startRun() api.Run {
-	run, err := r.ledger.StartRun("op", api.StartRun{Menu: "a", Block: time.Second, External: !r.generated}, nil, r.now)
+func (r *rig) startRun() model.Run {
+	run, err := r.ledger.StartRun("op", userapi.StartRun{Menu: "a", Block: time.Second, External: !r.generated}, nil, r.now)
 	r.must(err)
 	r.run(run.Start.Sub(r.now))
 	return run
@@ -215,8 +217,8 @@ func (r *rig) stopRun() {
 	r.must(err)
 }
 
-func (r *rig) setStanding(node string, standing api.Standing) {
-	r.must(r.ledger.SetStanding("op", api.SetStanding{Node: node, Standing: standing}, r.now))
+func (r *rig) setStanding(node string, standing model.Standing) {
+	r.must(r.ledger.SetStanding("op", userapi.SetStanding{Node: node, Standing: standing}, r.now))
 }
 
 func (r *rig) switchMenu(version string) {
@@ -224,8 +226,8 @@ func (r *rig) switchMenu(version string) {
 	r.must(err)
 }
 
-func (r *rig) mask(masked bool, boards ...int) api.Mask {
-	mask, err := r.ledger.MaskBoards("op", api.MaskBoards{Boards: boards, Masked: masked}, boardsEach*r.readouts, r.now)
+func (r *rig) mask(masked bool, boards ...int) model.Mask {
+	mask, err := r.ledger.MaskBoards("op", userapi.MaskBoards{Boards: boards, Masked: masked}, boardsEach*r.readouts, r.now)
 	r.must(err)
 	return mask
 }
@@ -258,7 +260,7 @@ func (m *machine) Free(fill ids.Fill, released, _ ids.Set) {
 }
 
 // markAsAllowed moves a fill's marks towards the present, and asks the follower again at each boundary.
-func (m *machine) markAsAllowed(fill api.Fill, now time.Time) {
+func (m *machine) markAsAllowed(fill model.Fill, now time.Time) {
 	feederNow := fill.Start.Add(now.Sub(fill.Start) / (1 + m.slowed))
 	if !feederNow.Before(fill.Start) {
 		feederNow = feederNow.Add(m.early)
@@ -278,7 +280,7 @@ func (m *machine) markAsAllowed(fill api.Fill, now time.Time) {
 }
 
 // mark moves a fill's marks up to the present. It ends at its stop, or at its next boundary if it is past that.
-func (m *machine) mark(fill api.Fill, now time.Time) {
+func (m *machine) mark(fill model.Fill, now time.Time) {
 	if m.fills[fill.Number] == nil {
 		m.fills[fill.Number] = &wire.FillProgress{}
 	}
@@ -373,7 +375,7 @@ func (m *machine) save(now time.Time) {
 }
 
 func (r *rig) heartbeat(m *machine) {
-	beat := api.Heartbeat{Node: m.Self}
+	beat := nodeapi.Heartbeat{Node: m.Self}
 	if m.duty != nil {
 		state, _ := m.duty.State()
 		beat.Leftovers = state.Leftovers()
@@ -549,7 +551,7 @@ func (r *rig) finish(number ids.Run) ids.Range {
 	if open := r.ledger.Orders().Open; len(open) > 0 {
 		r.Fatalf("run %d has not ended", open[0].Number)
 	}
-	page, err := r.ledger.Blocks(api.BlockQuery{Run: number})
+	page, err := r.ledger.Blocks(userapi.BlockQuery{Run: number})
 	r.must(err)
 	span := ids.Range{First: firstID, End: firstID}
 	for _, b := range page.Blocks {

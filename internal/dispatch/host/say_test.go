@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func (r *rig) maskReadouts(readouts ...int) {
@@ -216,7 +217,7 @@ func TestAReadoutWhoseLastMarkIsFarAheadDoesNotSetTheEnd(t *testing.T) {
 
 func TestASuccessorThatCatchesUpInStagesMovesNoMask(t *testing.T) {
 	r := newSite(t, 2, 2)
-	run, err := r.ledger.StartRun("op", api.StartRun{Menu: "a", Block: ms, External: true}, nil, r.now)
+	run, err := r.ledger.StartRun("op", userapi.StartRun{Menu: "a", Block: ms, External: true}, nil, r.now)
 	r.must(err)
 	r.run(run.Start.Sub(r.now) + 4500*ms)
 	from := r.mask(true, 3).FromID
@@ -241,7 +242,7 @@ func TestALateFillDoesNotWaitForAReadoutThatHasSinceDiedAndBeenMasked(t *testing
 	span := r.endWithout(2)
 	r.kill(1)
 	r.maskReadouts(1)
-	r.setStanding("readout-2", api.Present)
+	r.setStanding("readout-2", model.Present)
 	r.isolate(2, false)
 	r.run(5 * time.Second)
 	r.wantLateIDsBuilt(2, span.End)

@@ -7,7 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
@@ -44,18 +45,18 @@ func NewServer(env node.Env, local func(*wire.Call) wire.Status) *Server {
 }
 
 // Obey takes orders from control.
-func (s *Server) Obey(orders api.Orders) {
+func (s *Server) Obey(orders model.Orders) {
 	s.act(func(n *Node, now time.Time) { n.Obey(now, orders) })
 	s.stepDue.Ask()
 }
 
 // Adopt takes orders that the node has kept on its disk.
-func (s *Server) Adopt(orders api.Orders) {
+func (s *Server) Adopt(orders model.Orders) {
 	s.act(func(n *Node, now time.Time) { n.Adopt(now, &orders) })
 }
 
 // Amend adds the dispatcher's estimate of each resource's load to a heartbeat, and the epoch of the node's orders.
-func (s *Server) Amend(beat *api.Heartbeat) {
+func (s *Server) Amend(beat *nodeapi.Heartbeat) {
 	s.act(func(n *Node, _ time.Time) { beat.Loads, beat.Knows = n.Loads(), n.Epoch() })
 }
 
@@ -117,7 +118,7 @@ func (s *Server) Run(ctx context.Context) {
 // reportBlocks tells the ledger of the fills' blocks and ends, whenever this node dispatches and control can be reached.
 func (s *Server) reportBlocks(ctx context.Context) {
 	for failing := false; pace.Sleep(ctx, pace.UntilBeat(ReportEvery)); {
-		var report api.BlockReport
+		var report nodeapi.BlockReport
 		var due bool
 		if s.act(func(n *Node, now time.Time) { report, due = n.BlockReport(now) }); !due {
 			continue

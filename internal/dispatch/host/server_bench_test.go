@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
@@ -93,8 +93,8 @@ func listeningDispatcher(b *testing.B, buffers *modelBuffers) (*Server, site.Nod
 		s.FragmentBytes = append(s.FragmentBytes, dispatchtest.EventBytes/dispatchtest.Readouts)
 	}
 	d := NewServer(node.Env{Site: s, Node: s.Nodes[0], Metrics: telemetry.NewSet()}, nil)
-	fill := api.OpenFill{Fill: api.Fill{Number: 1, Period: api.Period{Start: buffers.start, Block: time.Second}}, Schedule: api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}}}
-	d.Obey(api.Orders{Version: 1, Fill: &fill.Fill, Open: []api.OpenFill{fill}})
+	fill := model.OpenFill{Fill: model.Fill{Number: 1, Period: model.Period{Start: buffers.start, Block: time.Second}}, Schedule: model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}}}
+	d.Obey(model.Orders{Version: 1, Fill: &fill.Fill, Open: []model.OpenFill{fill}})
 	d.act(func(n *Node, now time.Time) { n.Step(now) })
 	go d.hear(b.Context())
 	go wire.Serve(b.Context(), listener, slog.Default(), map[wire.Purpose]wire.Handler{wire.ForSlices: d.ServeBuilder})

@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -21,12 +21,12 @@ type stamps struct {
 	masks steps[parcel.Set]
 	// The stamps of the blocks below fixedBlock, and of the IDs below fixedID, no longer change.
 	fixedBlock, fixedID uint64
-	orders              api.Epoch // the last that were taken in
+	orders              model.Epoch // the last that were taken in
 	// Control's ID for a mask is an estimate, so the mask also waits for the marks to reach the time of its command.
 	marks   pastMarks
-	floors  []uint64 // for each of the first changes of mask, the ID at that time
-	lagging bool     // the marks have not reached the time of the next
-	late    api.Late // what control must be told, so that its record is what happened
+	floors  []uint64   // for each of the first changes of mask, the ID at that time
+	lagging bool       // the marks have not reached the time of the next
+	late    model.Late // what control must be told, so that its record is what happened
 
 	missedMenus, missedMasks missedChanges
 }
@@ -41,7 +41,7 @@ func (st *stamps) inherit(m wire.Missed) {
 	}
 	if c := all[m.Change]; m.Until > c.until {
 		c.until = m.Until
-		all[m.Change], st.orders = c, api.Epoch{}
+		all[m.Change], st.orders = c, model.Epoch{}
 	}
 }
 
@@ -70,12 +70,12 @@ func (l *lead) mayStamp(t *tracker) bool {
 	return t.stamps.fixedBlock > 0 || t.inherited == l.node.orders.Epoch()
 }
 
-func (st *stamps) follow(ordered *api.Schedule) {
+func (st *stamps) follow(ordered *model.Schedule) {
 	st.followMenus(ordered)
 	st.followMasks(ordered.Masks)
 }
 
-func (st *stamps) followMenus(ordered *api.Schedule) {
+func (st *stamps) followMenus(ordered *model.Schedule) {
 	var due, menus steps[string]
 	var earliest uint64
 	st.missedMenus.forgetAfter(ordered.MenuChanges())
@@ -90,7 +90,7 @@ func (st *stamps) followMenus(ordered *api.Schedule) {
 
 // followMasks applies the ordered changes of mask. A change that would begin before the beam time of its command is
 // moved to that time.
-func (st *stamps) followMasks(changes []api.MaskChange) {
+func (st *stamps) followMasks(changes []model.MaskChange) {
 	var due, masks steps[parcel.Set]
 	var earliest uint64
 	st.missedMasks.forgetAfter(len(changes))
@@ -120,9 +120,9 @@ func (s *session) stamp(block, first uint64) dispatch.Stamp {
 	}
 	masks := !stamp.Masked.Empty()
 	for i, unasked := range s.unasked {
-		if p := &s.lead.peers[i]; p.excused && !p.givenUp && !api.AllMasked(n.Readouts[i], stamp.Masked.Union(stamp.Cover)) {
+		if p := &s.lead.peers[i]; p.excused && !p.givenUp && !model.AllMasked(n.Readouts[i], stamp.Masked.Union(stamp.Cover)) {
 			stamp.Until = first // it has been unmasked since it was last judged, and is about to be waited for again
-		} else if first >= unasked || masks && api.AllMasked(n.Readouts[i], stamp.Masked) {
+		} else if first >= unasked || masks && model.AllMasked(n.Readouts[i], stamp.Masked) {
 			stamp.Skip = append(stamp.Skip, i)
 		} else {
 			stamp.Until = min(stamp.Until, unasked)
@@ -166,11 +166,11 @@ func (s *session) firstUnreleased() uint64 {
 // notNeeded reports whether no slice will ask a readout for anything, as things stand.
 func (s *session) notNeeded(readout int) bool {
 	if s.fill == nil {
-		return api.AllMasked(s.lead.node.Readouts[readout], s.lead.node.orders.Masked)
+		return model.AllMasked(s.lead.node.Readouts[readout], s.lead.node.orders.Masked)
 	}
 	first := s.firstUnreleased()
 	masked, until := s.followed().masks.at(first)
-	return first >= s.unasked[readout] || until == never && api.AllMasked(s.lead.node.Readouts[readout], masked)
+	return first >= s.unasked[readout] || until == never && model.AllMasked(s.lead.node.Readouts[readout], masked)
 }
 
 // neededMenus returns the menus that a slice may still be stamped with, and the texts of the newest.
@@ -178,7 +178,7 @@ func (s *session) neededMenus() map[string][]byte {
 	boundaries, first := s.fill.vote.Boundaries, s.firstUnreleased()
 	open := uint64(max(sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > first }), 1) - 1)
 	menus, needed := s.followed().menus, map[string][]byte{}
-	var budget api.MenuBudget
+	var budget model.MenuBudget
 	for _, step := range slices.Backward(menus[menus.after(open)-1:]) {
 		menu := step.value
 		if _, listed := needed[menu]; listed {

@@ -6,18 +6,18 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
 	one, two := parcel.SetOf(1), parcel.SetOf(1, 2)
-	ordered := api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 100, Boards: one}}}
+	ordered := model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 100, Boards: one}}}
 	st := newStamps()
 	st.follow(&ordered)
 	st.fixedBlock, st.fixedID = 5, 450
-	ordered.Menus = append(ordered.Menus, api.MenuChange{FromBlock: 3, Menu: "b"}, api.MenuChange{FromBlock: 9, Menu: "c"})
-	ordered.Masks = append(ordered.Masks, api.MaskChange{FromID: 100, Boards: two}, api.MaskChange{FromID: 800})
-	check := func(want api.Late) {
+	ordered.Menus = append(ordered.Menus, model.MenuChange{FromBlock: 3, Menu: "b"}, model.MenuChange{FromBlock: 9, Menu: "c"})
+	ordered.Masks = append(ordered.Masks, model.MaskChange{FromID: 100, Boards: two}, model.MaskChange{FromID: 800})
+	check := func(want model.Late) {
 		t.Helper()
 		st.follow(&ordered)
 		menus, masks := steps[string]{{0, "a"}, {5, "b"}, {9, "c"}}, steps[parcel.Set]{{100, one}, {450, two}, {800, ""}}
@@ -25,19 +25,19 @@ func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
 			t.Errorf("it follows %v and %v, and reports %+v", st.menus, st.masks, st.late)
 		}
 	}
-	late := api.Late{Menus: []api.Delay{{Due: 3, Began: 5, Change: 1}}, Masks: []api.Delay{{Due: 100, Began: 450, Change: 1}}, KnownMasks: 3}
+	late := model.Late{Menus: []model.Delay{{Due: 3, Began: 5, Change: 1}}, Masks: []model.Delay{{Due: 100, Began: 450, Change: 1}}, KnownMasks: 3}
 	check(late)
 	st.fixedBlock, st.fixedID = 7, 700
 	check(late)
 	ordered.Menus[1].FromBlock, ordered.Masks[1].BeganID = 5, 450 // control has recorded it
-	check(api.Late{KnownMasks: 3})
+	check(model.Late{KnownMasks: 3})
 }
 
 func TestAChangeThatHasBegunStaysWhenAnotherDispatcherHasItRecordedAsLate(t *testing.T) {
 	one := parcel.SetOf(1)
-	ordered := api.Schedule{
-		Menus: []api.MenuChange{{Menu: "a"}, {FromBlock: 3, Menu: "b", Number: 1}},
-		Masks: []api.MaskChange{{FromID: 100, Boards: one}},
+	ordered := model.Schedule{
+		Menus: []model.MenuChange{{Menu: "a"}, {FromBlock: 3, Menu: "b", Number: 1}},
+		Masks: []model.MaskChange{{FromID: 100, Boards: one}},
 	}
 	st := newStamps()
 	st.follow(&ordered)
@@ -50,7 +50,7 @@ func TestAChangeThatHasBegunStaysWhenAnotherDispatcherHasItRecordedAsLate(t *tes
 }
 
 func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
-	ordered := api.Schedule{Menus: []api.MenuChange{{Menu: "a"}}, Masks: []api.MaskChange{{FromID: 100, GivenNs: 3e9, Boards: parcel.SetOf(1)}}}
+	ordered := model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 100, GivenNs: 3e9, Boards: parcel.SetOf(1)}}}
 	st := newStamps()
 	for _, c := range []struct {
 		mark   mark
@@ -62,7 +62,7 @@ func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
 		}
 		st.fixedID = c.mark.nextID
 	}
-	if want := []api.Delay{{Due: 100, Began: 400}}; !slices.Equal(st.late.Masks, want) {
+	if want := []model.Delay{{Due: 100, Began: 400}}; !slices.Equal(st.late.Masks, want) {
 		t.Errorf("it reports %+v", st.late)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // step is a value that holds from a position on: a menu from a block, or a mask from an ID.
@@ -44,7 +44,7 @@ func (s steps[T]) splice(position uint64, ordered steps[T]) steps[T] {
 }
 
 // delays lists the ordered steps that s does not follow at once, each with the position from which the two agree again.
-func (s steps[T]) delays(ordered steps[T]) (delays []api.Delay) {
+func (s steps[T]) delays(ordered steps[T]) (delays []model.Delay) {
 	for i, st := range ordered {
 		began := st.from
 		if own, _ := s.at(began); slices.Contains(ordered[i:], step[T]{began, own}) {
@@ -59,7 +59,7 @@ func (s steps[T]) delays(ordered steps[T]) (delays []api.Delay) {
 			began = min(ownUntil, until)
 		}
 		if began != st.from && began != never {
-			delays = append(delays, api.Delay{Due: st.from, Began: began, Change: i})
+			delays = append(delays, model.Delay{Due: st.from, Began: began, Change: i})
 		}
 	}
 	return delays

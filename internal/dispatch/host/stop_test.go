@@ -7,7 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // wantLateIDsBuilt checks that all that a readout has marked of fill 1 past its end has been built, and that the readout has let the fill go.
@@ -43,7 +44,7 @@ func TestRunNextIsNeverHeardAndCostsNoEvent(t *testing.T) {
 	r.isolate(2, true)
 	r.run(2 * time.Second)
 	before := r.ledger.Orders().Epoch()
-	_, err := r.ledger.StartRun("op", api.StartRun{Next: true}, nil, r.now)
+	_, err := r.ledger.StartRun("op", userapi.StartRun{Next: true}, nil, r.now)
 	r.must(err)
 	if r.run(5 * time.Second); r.ledger.Orders().Epoch() != before {
 		t.Errorf("the orders went from %+v to %+v", before, r.ledger.Orders().Epoch())
@@ -85,7 +86,7 @@ func TestAStopWaitsForAReadoutThatIsCutOffAndCostsNoEvent(t *testing.T) {
 func TestAStopWaitsForAReadoutNoLongerThanEventsDo(t *testing.T) {
 	for name, giveUp := range map[string]func(*rig){
 		"masked":       func(r *rig) { r.mask(true, 4, 5) },
-		"absent":       func(r *rig) { r.setStanding("readout-2", api.Absent) },
+		"absent":       func(r *rig) { r.setStanding("readout-2", model.Absent) },
 		"a full spill": func(r *rig) { r.machines[0].spillFill = spillPressed },
 	} {
 		r := newSite(t, 3, 2)
@@ -133,7 +134,7 @@ func (r *rig) endWithout(away int) ids.Range {
 	r.startRun()
 	r.run(1200 * ms)
 	r.isolate(away, true)
-	r.setStanding(r.nodes()[away].Name(), api.Absent)
+	r.setStanding(r.nodes()[away].Name(), model.Absent)
 	return r.finish(1)
 }
 
@@ -142,7 +143,7 @@ func TestWhatAReadoutMarksPastTheEndOfAFillIsBuiltAsBacklog(t *testing.T) {
 		for away := range 3 {
 			r := newSite(t, 3, farmNodes)
 			span := r.endWithout(away)
-			r.setStanding(r.nodes()[away].Name(), api.Present)
+			r.setStanding(r.nodes()[away].Name(), model.Present)
 			r.isolate(away, false)
 			r.run(3 * time.Second)
 			r.wantLateIDsBuilt(away, span.End)
@@ -156,8 +157,8 @@ func TestWhatAReadoutMarksPastTheEndOfAFillIsBuiltAsBacklog(t *testing.T) {
 func TestBacklogOfAnEndedFillNeverHoldsUpTheNext(t *testing.T) {
 	r := newSite(t, 3, 2)
 	span := r.endWithout(2)
-	r.setStanding("readout-2", api.Present)
-	next, err := r.ledger.StartRun("op", api.StartRun{Menu: "b", Block: time.Second, External: true}, nil, r.now)
+	r.setStanding("readout-2", model.Present)
+	next, err := r.ledger.StartRun("op", userapi.StartRun{Menu: "b", Block: time.Second, External: true}, nil, r.now)
 	r.must(err)
 	r.isolate(2, false)
 	r.run(5 * time.Second)
@@ -180,7 +181,7 @@ func TestAReadoutWithNothingRealPastTheEndLetsTheFillGo(t *testing.T) {
 		r := newSite(t, 3, 2)
 		spoil(r.machines[2])
 		span := r.endWithout(2)
-		r.setStanding("readout-2", api.Present)
+		r.setStanding("readout-2", model.Present)
 		r.isolate(2, false)
 		r.run(3 * time.Second)
 		if state, _ := r.machines[2].duty.State(); len(state.Fills) > 0 || r.ids(1, all).Span() != span {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -232,7 +232,7 @@ func TestControlNamesANewHostInPlaceOfOneThatIsLostOrRetired(t *testing.T) {
 	}
 	r.start(2)
 	r.run(time.Second)
-	r.setStanding("farm-1", api.Retired)
+	r.setStanding("farm-1", model.Retired)
 	if r.run(time.Second); !slices.Equal(hosts(), []int{2, 0}) || r.worstWait() > 350*ms {
 		t.Errorf("with farm-1 retired the hosts are %v, and a slice waited for %v", hosts(), r.worstWait())
 	}

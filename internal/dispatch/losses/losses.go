@@ -8,7 +8,7 @@ package losses
 
 import (
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -21,7 +21,7 @@ type Book struct {
 	doubtful ids.Set
 	// reported holds the events that have been reported as lost, but are not yet recorded.
 	reported   ids.Set
-	incomplete []api.BlockLoss
+	incomplete []nodeapi.BlockLoss
 }
 
 type slice struct {
@@ -49,7 +49,7 @@ func (b *Book) Finish(r wire.Result, released ids.Set) {
 		}
 		b.recorded.AddSet(r.DeadTime.Minus(released).Minus(b.reported))
 		if events := r.Incomplete.Minus(released).Len(); events > 0 {
-			b.incomplete = append(b.incomplete, api.BlockLoss{Block: s.block, Incomplete: events})
+			b.incomplete = append(b.incomplete, nodeapi.BlockLoss{Block: s.block, Incomplete: events})
 		}
 	case r.Judging > 0: // the builder had the events, and one store's copy is enough for a claim
 		b.Abandon(r.Attempt)
@@ -67,7 +67,7 @@ func (b *Book) Abandon(attempt uint64) {
 
 // Take appends the losses that have become certain since the last call. givenUp is the events that
 // are named as dead time and have no record yet, and blockOf gives an event's block with its IDs.
-func (b *Book) Take(news []api.BlockLoss, givenUp, released ids.Set, blockOf func(id uint64) (uint64, ids.Range)) []api.BlockLoss {
+func (b *Book) Take(news []nodeapi.BlockLoss, givenUp, released ids.Set, blockOf func(id uint64) (uint64, ids.Range)) []nodeapi.BlockLoss {
 	news, b.incomplete = append(news, b.incomplete...), b.incomplete[:0]
 	b.recorded, b.reported = b.recorded.Minus(b.doubtful), b.reported.Intersect(givenUp)
 	b.doubtful = b.doubtful.Minus(released)
@@ -89,7 +89,7 @@ func (b *Book) Take(news []api.BlockLoss, givenUp, released ids.Set, blockOf fun
 				b.reported.Remove(rest)
 				break
 			}
-			news, rest.First = append(news, api.BlockLoss{Block: block, Dead: ids.Of(rest.Clip(span))}), span.End
+			news, rest.First = append(news, nodeapi.BlockLoss{Block: block, Dead: ids.Of(rest.Clip(span))}), span.End
 		}
 	}
 	return news

@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/feeder"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -59,7 +59,7 @@ type share struct {
 
 // generate writes a run's collisions as their times come, and never waits for room.
 func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
-	var settings api.Fill
+	var settings model.Fill
 	if err := json.Unmarshal(fed.Settings, &settings); err != nil {
 		return err
 	}

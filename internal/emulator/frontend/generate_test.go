@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/boardtest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -41,7 +41,7 @@ type rig struct {
 
 // welcomed is a fill, as the test knows it.
 type welcomed struct {
-	api.Fill
+	model.Fill
 	schedule beam.Schedule
 }
 
@@ -66,7 +66,7 @@ func newRig(t *testing.T, ringBytes int64) rig {
 }
 
 func (g rig) welcome(number ids.Fill, in time.Duration, rate float64, phases ...profile.Phase) *welcomed {
-	settings := api.Fill{Number: number, Period: api.Period{
+	settings := model.Fill{Number: number, Period: model.Period{
 		Start: time.Now().Add(in), Block: time.Second, Rate: rate, Beam: phases,
 		Faults: []profile.BoardFault{{Do: string(scenario.SilenceBoard), Board: 1, At: time.Millisecond, For: 20 * time.Millisecond}},
 	}}

@@ -6,7 +6,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -25,9 +25,9 @@ func (b boardFaults) addFlaw(f fetch.Flaw, readout site.Node, e event.Event, mas
 	if f.Entry == wire.Lost || f.Entry == wire.Overflow {
 		return
 	}
-	cause, part := api.BoardSilent, event.Event{Data: e.Data, Offsets: e.Offsets[readout.FirstBoard:][:readout.Boards]}
+	cause, part := model.BoardSilent, event.Event{Data: e.Data, Offsets: e.Offsets[readout.FirstBoard:][:readout.Boards]}
 	if part.Size() < len(f.Record) {
-		cause = api.BoardGarbled
+		cause = model.BoardGarbled
 	}
 	for i, at := range part.Offsets {
 		if board := readout.FirstBoard + i; at == event.Absent && !masked.Has(board) {
@@ -38,7 +38,7 @@ func (b boardFaults) addFlaw(f fetch.Flaw, readout site.Node, e event.Event, mas
 
 func (b boardFaults) addOutOfStep(boards []uint16) {
 	for _, board := range boards {
-		b[boardFault{api.BoardOutOfStep, int(board)}]++
+		b[boardFault{model.BoardOutOfStep, int(board)}]++
 	}
 }
 

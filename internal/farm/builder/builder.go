@@ -20,7 +20,8 @@ import (
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/judge"
@@ -51,11 +52,11 @@ type Builder struct {
 	shownRefused []string
 
 	locating sync.Mutex
-	located  api.Epoch // of the orders that last said where the stores and readouts are
+	located  model.Epoch // of the orders that last said where the stores and readouts are
 
 	// current is the connection that is being served, or nil. Earlier ones may still be ending their attempts.
 	current   atomic.Pointer[connection]
-	orders    atomic.Pointer[api.Orders]
+	orders    atomic.Pointer[model.Orders]
 	summonses chan *summons
 	lateUntil atomic.Int64 // by now
 
@@ -113,10 +114,10 @@ func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
 // Amend adds to a heartbeat the stores that take the builder's parcels.
-func (b *Builder) Amend(beat *api.Heartbeat) { beat.WroteTo = b.writer.WroteTo() }
+func (b *Builder) Amend(beat *nodeapi.Heartbeat) { beat.WroteTo = b.writer.WroteTo() }
 
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
-func (b *Builder) Obey(orders api.Orders) {
+func (b *Builder) Obey(orders model.Orders) {
 	b.orders.Store(&orders)
 	b.locating.Lock()
 	defer b.locating.Unlock()
@@ -128,7 +129,7 @@ func (b *Builder) Obey(orders api.Orders) {
 
 // locate follows the stores and the readouts. Control and the dispatcher both tell of them, since either may be out of
 // reach. The caller holds locating.
-func (b *Builder) locate(epoch api.Epoch, ledger string, stores, moved []site.Node) {
+func (b *Builder) locate(epoch model.Epoch, ledger string, stores, moved []site.Node) {
 	b.located = epoch
 	if len(stores) > 0 {
 		b.stores.SetLedger(ledger)
@@ -139,7 +140,7 @@ func (b *Builder) locate(epoch api.Epoch, ledger string, stores, moved []site.No
 
 // MayTake reports whether a farm node's last orders, if it has any, let it take more slices of a fill. It takes none
 // once it is retired, and none of a fill that has ended: a readout with an old disk would take that up again.
-func MayTake(orders *api.Orders, farmNode int, fill ids.Fill) bool {
+func MayTake(orders *model.Orders, farmNode int, fill ids.Fill) bool {
 	return orders == nil || !slices.Contains(orders.Retired, farmNode) && !orders.Finished(fill)
 }
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
@@ -166,7 +166,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 func (c *connection) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(c.limits.Timing.NoteEvery() / 3)
 	defer ticker.Stop()
-	for named := (*api.Orders)(nil); ; {
+	for named := (*model.Orders)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return

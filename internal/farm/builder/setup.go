@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -201,7 +201,7 @@ func (b *Builder) showRefused(versions []string) {
 	b.showing.Lock()
 	defer b.showing.Unlock()
 	for _, version := range slices.Concat(b.shownRefused, versions) {
-		b.Metrics.Gauge(telemetry.Labelled(api.MenuUnbuildable, version)).SetFlag(slices.Contains(versions, version))
+		b.Metrics.Gauge(telemetry.Labelled(model.MenuUnbuildable, version)).SetFlag(slices.Contains(versions, version))
 	}
 	b.shownRefused = versions
 }

@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -43,13 +43,13 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		"not reached in time": {last: last, reason: parcel.Unjudged, held: all},
 		"killed its child":    {last: last, stageOne: parcel.Suspect, reason: parcel.Suspect, held: all},
 
-		"silent, wanted":   {stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardSilent},
-		"silent, unwanted": {stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, fault: api.BoardSilent},
-		"silent, a sample": {stageOne: parcel.Stage1, budget: 1, reason: parcel.Parked, missing: true, held: first, fault: api.BoardSilent},
-		"garbled":          {last: junk, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: slices.Concat(first, junk), fault: api.BoardGarbled},
-		"out of step":      {last: slipped, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardOutOfStep},
-		"poses as another": {last: fragment(1, 9), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardGarbled},
-		"of no such board": {last: fragment(3, 7), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: api.BoardGarbled},
+		"silent, wanted":   {stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: model.BoardSilent},
+		"silent, unwanted": {stageOne: parcel.Stage1, reason: parcel.Incomplete, missing: true, fault: model.BoardSilent},
+		"silent, a sample": {stageOne: parcel.Stage1, budget: 1, reason: parcel.Parked, missing: true, held: first, fault: model.BoardSilent},
+		"garbled":          {last: junk, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: slices.Concat(first, junk), fault: model.BoardGarbled},
+		"out of step":      {last: slipped, stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: model.BoardOutOfStep},
+		"poses as another": {last: fragment(1, 9), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: model.BoardGarbled},
+		"of no such board": {last: fragment(3, 7), stageOne: parcel.Parked, reason: parcel.Parked, missing: true, held: first, fault: model.BoardGarbled},
 
 		"masked":              {last: last, masked: board2, stageOne: parcel.Parked, reason: parcel.Parked, held: first},
 		"masked, out of step": {last: slipped, masked: board2, stageOne: parcel.Stage1, reason: parcel.Stage1},

@@ -7,21 +7,22 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // archive merges a block's results into one segment. To bound its memory it keeps their sheets encoded, and decodes and
 // writes one stretch of IDs at a time. It never decodes the results' verdicts on other blocks.
-func (r *Runner) archive(ctx context.Context, task *api.Task) (api.Commit, error) {
+func (r *Runner) archive(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
 	cursors := make([][]parcel.Cursor, len(task.Inputs))
 	if err := r.readEach(ctx, len(cursors), func(ctx context.Context, i int) (err error) {
 		defer r.advance()
 		cursors[i], err = r.Stores.Cursors(ctx, task.Inputs[i].Segment, task.Inputs[i].Stores, task.Cut.Range())
 		return err
 	}); err != nil {
-		return api.Commit{}, err
+		return nodeapi.Commit{}, err
 	}
-	r.enter(api.Writing)
+	r.enter(model.Writing)
 	var written archived
 	id, stores, err := r.Stores.Put(ctx, segment.Archive, task.Lease, func(add func(*parcel.Parcel) error) error {
 		written = nil // an earlier call's stores have failed
@@ -40,7 +41,7 @@ func (r *Runner) archive(ctx context.Context, task *api.Task) (api.Commit, error
 
 // partsOf returns the verdicts that count in each input's sheets on a stretch, and the inputs that hold that stretch's
 // events.
-func partsOf(task *api.Task, stretch ids.Range, sheets [][]parcel.Sheet) (inputs []input, parts []parcel.Sheet) {
+func partsOf(task *nodeapi.Task, stretch ids.Range, sheets [][]parcel.Sheet) (inputs []input, parts []parcel.Sheet) {
 	for i, source := range task.Inputs {
 		from := len(parts)
 		for _, s := range counting(sheets[i], source) {
@@ -58,36 +59,36 @@ func partsOf(task *api.Task, stretch ids.Range, sheets [][]parcel.Sheet) (inputs
 type archived []archivedShare
 
 type archivedShare struct {
-	share api.Share
-	part  api.Part
+	share model.Share
+	part  model.Part
 }
 
 func (a *archived) add(sheets []parcel.Sheet) {
 	for _, s := range sheets {
 		at := slices.IndexFunc(*a, func(sum archivedShare) bool { return sum.share.Setting == s.Setting })
 		if at < 0 {
-			at, *a = len(*a), append(*a, archivedShare{api.Share{Setting: s.Setting}, api.Part{Fill: s.Fill, Block: s.Block}})
+			at, *a = len(*a), append(*a, archivedShare{model.Share{Setting: s.Setting}, model.Part{Fill: s.Fill, Block: s.Block}})
 		}
 		(*a)[at].share.Counts.Add(s.Counts())
 		(*a)[at].part.IDs.AddSet(s.IDs())
 	}
 }
 
-func (a archived) commit(task *api.Task, id segment.ID, stores []string) api.Commit {
+func (a archived) commit(task *nodeapi.Task, id segment.ID, stores []string) nodeapi.Commit {
 	slices.SortFunc(a, func(x, y archivedShare) int {
 		return parcel.CompareShares(x.share.Counts, y.share.Counts, x.part.IDs.Span().First, y.part.IDs.Span().First)
 	})
-	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
+	commit := nodeapi.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, sum := range a {
 		commit.Parts, commit.Shares = append(commit.Parts, sum.part), append(commit.Shares, sum.share)
 	}
-	commit.Counts = api.SumOf(commit.Shares)
+	commit.Counts = model.SumOf(commit.Shares)
 	return commit
 }
 
 // counting returns the verdicts that count in an input. It leaves out dead time in a block's earlier archive that a
 // later result has replaced.
-func counting(sheets []parcel.Sheet, source api.Source) []parcel.Sheet {
+func counting(sheets []parcel.Sheet, source model.Source) []parcel.Sheet {
 	if len(source.Lost) == 0 {
 		return sheets
 	}

@@ -10,7 +10,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // These constants bound a task's memory, whatever the size of its segments.
@@ -39,9 +40,9 @@ func heldBy(sheets []parcel.Sheet) byFill {
 
 // input is a segment that a task takes events from.
 type input struct {
-	api.Source
+	model.Source
 	held     byFill
-	shadowed map[api.EventRef]int
+	shadowed map[nodeapi.EventRef]int
 }
 
 // readEach calls read for each input, readsAtOnce at a time, until a call fails.
@@ -72,10 +73,10 @@ func (r *Runner) scan(ctx context.Context, in *input, want byFill, fn func(fill 
 	if len(anyRun) == 0 {
 		return nil
 	}
-	seen := map[api.EventRef]int{}
+	seen := map[nodeapi.EventRef]int{}
 	return r.Stores.Scan(ctx, in.Segment, in.Stores, anyRun, func(fill ids.Fill, e parcel.Stored) error {
 		r.advance()
-		event := api.EventRef{Fill: fill, ID: e.ID}
+		event := nodeapi.EventRef{Fill: fill, ID: e.ID}
 		if seen[event]++; !want[fill].Has(e.ID) || seen[event] != in.shadowed[event]+1 {
 			return nil
 		}

@@ -10,7 +10,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/program"
@@ -18,7 +19,7 @@ import (
 
 // crashesError ends a task in which these events crashed a judging process, or made an algorithm panic.
 // Another node must confirm them before they count.
-type crashesError []api.EventRef
+type crashesError []nodeapi.EventRef
 
 func (c crashesError) Error() string {
 	return fmt.Sprintf("a second node must confirm the failures on %d events, the first being %d of run %d", len(c), c[0].ID, c[0].Fill)
@@ -28,36 +29,36 @@ func (c crashesError) Error() string {
 // again to be written.
 type judging struct {
 	*Runner
-	task     *api.Task
+	task     *nodeapi.Task
 	input    input
 	sheets   []parcel.Sheet
 	menus    []*menu.Menu     // for each sheet that has events to judge
 	boards   map[ids.Fill]int // by run
-	verdicts map[api.EventRef]judge.Judged
+	verdicts map[nodeapi.EventRef]judge.Judged
 	crashes  crashesError
 	alone    byFill       // the suspects that have killed or held up a process
 	left     map[int]bool // the sheets whose menus this node cannot run
 }
 
-func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) {
-	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[api.EventRef]judge.Judged{}}
+func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
+	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[nodeapi.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
 	if err != nil {
-		return api.Commit{}, err
+		return nodeapi.Commit{}, err
 	}
 	for _, set := range undecided {
 		r.events.Add(set.Len())
 	}
-	r.enter(api.Judging)
+	r.enter(model.Judging)
 	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
-		return api.Commit{}, err
+		return nodeapi.Commit{}, err
 	}
 	if !task.ConfirmsAll(j.crashes, r.Node.Name()) {
-		return api.Commit{}, j.crashes
+		return nodeapi.Commit{}, j.crashes
 	}
 	decided, err := j.decide()
 	if err != nil {
-		return api.Commit{}, err
+		return nodeapi.Commit{}, err
 	}
 	r.count = func() {
 		for i := range decided {
@@ -65,7 +66,7 @@ func (r *Runner) judge(ctx context.Context, task *api.Task) (api.Commit, error) 
 			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], &decided[i])
 		}
 	}
-	r.enter(api.Writing)
+	r.enter(model.Writing)
 	id, stores, err := r.Stores.Put(ctx, segment.Result, task.Lease, func(add func(*parcel.Parcel) error) error {
 		return r.writeSheets(ctx, decided, []input{j.input}, add)
 	})
@@ -126,7 +127,7 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 // consume takes a verdict. This node's machine may be to blame for a panic, as for a crash, so the event is set aside
 // as a suspect until two nodes agree. Its verdict meanwhile names the lines that failed.
 func (j *judging) consume(judged judge.Judged) {
-	event := api.EventRef{Fill: judged.Fill, ID: judged.First}
+	event := nodeapi.EventRef{Fill: judged.Fill, ID: judged.First}
 	j.judged.Add(1)
 	if judged.Panicked && !j.task.Suspects {
 		judged.Outcome = parcel.Outcome{Reason: parcel.Suspect, Failed: judged.Failed}
@@ -142,7 +143,7 @@ func (j *judging) decide() (decided []parcel.Sheet, err error) {
 			decided = append(decided, s)
 			continue
 		}
-		of := func(id uint64) judge.Judged { return j.verdicts[api.EventRef{Fill: s.Fill, ID: id}] }
+		of := func(id uint64) judge.Judged { return j.verdicts[nodeapi.EventRef{Fill: s.Fill, ID: id}] }
 		if len(s.Undecided()) > 0 {
 			s.JudgedBy(program.ID())
 		}

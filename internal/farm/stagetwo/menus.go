@@ -10,7 +10,8 @@ import (
 
 	"k8s.io/utils/lru"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -61,7 +62,7 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	defer ms.mu.Unlock()
 	if err != nil {
 		slog.Error("this program cannot run a menu", "menu", version, "error", err)
-		ms.metrics.Gauge(telemetry.Labelled(api.MenuRefused, version)).Set(1)
+		ms.metrics.Gauge(telemetry.Labelled(model.MenuRefused, version)).Set(1)
 		ms.refusals[version] = err.Error()
 		return nil, refusalError{version, err.Error()}
 	}
@@ -92,7 +93,7 @@ func (ms *menus) Refused() (versions []string) {
 // answerControl tries each menu that control asks about, until ctx ends.
 func (ms *menus) answerControl(ctx context.Context, node string) {
 	for ctx.Err() == nil {
-		asked, err := ms.control.TryMenus(ctx, api.MenuAnswers{Node: node, Program: program.ID(), Refusals: ms.answers()})
+		asked, err := ms.control.TryMenus(ctx, nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: ms.answers()})
 		for i := 0; i < len(asked) && err == nil; i++ {
 			if _, err = ms.Get(ctx, asked[i]); errors.As(err, new(refusalError)) {
 				err = nil

@@ -7,7 +7,7 @@ import (
 
 	"k8s.io/utils/lru"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
@@ -18,8 +18,8 @@ type storedMenus struct {
 	texts map[string][]byte
 }
 
-func (s storedMenus) Menu(_ context.Context, version string) (api.Menu, error) {
-	return api.Menu{Text: s.texts[version]}, nil
+func (s storedMenus) Menu(_ context.Context, version string) (model.Menu, error) {
+	return model.Menu{Text: s.texts[version]}, nil
 }
 
 func TestANodeThatMeetsManyMenusKeepsFewAndStillAnswersForEach(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // This file says what a task makes of its sheets. It does no I/O.
@@ -35,7 +36,7 @@ func winning(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) ([]parcel.Sheet, 
 }
 
 // sheetsToJudge returns the sheets that a judge task is to decide, given all the sheets of its input.
-func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
+func sheetsToJudge(task *nodeapi.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	if task.Suspects {
 		all = slices.Clone(all)
 		for i := range all {
@@ -51,20 +52,20 @@ func sheetsToJudge(task *api.Task, all []parcel.Sheet) ([]parcel.Sheet, error) {
 	if err != nil || len(task.Moves) == 0 {
 		return sheets, err
 	}
-	return winning(api.AfterMoves(sheets, task.Moves), nil)
+	return winning(model.AfterMoves(sheets, task.Moves), nil)
 }
 
 // shadowed counts, for each event that a segment holds more than once, the
 // records that come before the one whose verdict counts. They may differ, as
 // when a provisional sheet quarantines part of an event that a later one has whole.
-func shadowed(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) map[api.EventRef]int {
-	counts, decided := map[api.EventRef]int{}, map[ids.Fill]ids.Set{}
+func shadowed(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) map[nodeapi.EventRef]int {
+	counts, decided := map[nodeapi.EventRef]int{}, map[ids.Fill]ids.Set{}
 	for i, won := range parcel.Winners(sheets, lost) {
 		run := decided[won.Fill]
 		run.AddSet(won.IDs())
 		decided[won.Fill] = run
 		for id := range each(sheets[i].Held().Minus(run).Minus(lost[won.Fill])) {
-			counts[api.EventRef{Fill: won.Fill, ID: id}]++
+			counts[nodeapi.EventRef{Fill: won.Fill, ID: id}]++
 		}
 	}
 	return counts
@@ -104,7 +105,7 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 
 // blockSheets merges the inputs' verdicts on a stretch of a block into one sheet for each setting. It fails unless they
 // give each ID of the stretch exactly one final verdict.
-func blockSheets(task *api.Task, stretch ids.Range, parts []parcel.Sheet) ([]parcel.Sheet, error) {
+func blockSheets(task *nodeapi.Task, stretch ids.Range, parts []parcel.Sheet) ([]parcel.Sheet, error) {
 	gone := parcel.Sheet{Fill: task.Fill, Block: task.Block, Setting: parcel.Setting{Menu: task.Cut.Menu, Level: task.Cut.Level}}
 	for _, r := range task.Gone.Within(stretch) {
 		gone.Add(parcel.Verdict{Range: r, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
@@ -124,7 +125,7 @@ func blockSheets(task *api.Task, stretch ids.Range, parts []parcel.Sheet) ([]par
 }
 
 // partOf is the part of a result's sheet that belongs in a stretch of the task's block.
-func partOf(task *api.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet {
+func partOf(task *nodeapi.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet {
 	if s.Fill != task.Fill {
 		return parcel.Sheet{}
 	}
@@ -134,13 +135,13 @@ func partOf(task *api.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet {
 
 // commitOf describes a judge task's output from the sheets that were written, and not
 // from what the task was given, so that the ledger's check means something.
-func commitOf(task *api.Task, sheets []parcel.Sheet, id segment.ID, stores []string) api.Commit {
-	commit := api.Commit{Lease: task.Lease, Segment: id, Stores: stores}
+func commitOf(task *nodeapi.Task, sheets []parcel.Sheet, id segment.ID, stores []string) nodeapi.Commit {
+	commit := nodeapi.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, s := range sheets {
 		suspects := s.Undecided()
-		commit.Parts = append(commit.Parts, api.Part{Fill: s.Fill, Block: s.Block, IDs: s.IDs()})
+		commit.Parts = append(commit.Parts, model.Part{Fill: s.Fill, Block: s.Block, IDs: s.IDs()})
 		if len(suspects) > 0 {
-			commit.Suspects = append(commit.Suspects, api.Part{Fill: s.Fill, Block: s.Block, IDs: suspects})
+			commit.Suspects = append(commit.Suspects, model.Part{Fill: s.Fill, Block: s.Block, IDs: suspects})
 		}
 	}
 	return commit

@@ -14,7 +14,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/pace"
@@ -53,11 +54,11 @@ func (s *shelf) Put(_ context.Context, _ segment.Kind, _ uint64, write func(func
 
 // results makes what so many builders' segments become in stage two, when each spans so many blocks. As in production, a slice
 // has 1,000 IDs, one event in 30 passes stage one, and one in 10,000 is saved. The task archives the middle block.
-func results(t testing.TB, builders, blocks int, blockIDs uint64, level func(slice uint64) int) (*shelf, *api.Task) {
+func results(t testing.TB, builders, blocks int, blockIDs uint64, level func(slice uint64) int) (*shelf, *nodeapi.Task) {
 	const sliceIDs = 1000
 	stores, random := &shelf{files: map[segment.ID][]byte{}}, rand.New(rand.NewPCG(1, 2))
 	middle := uint64(blocks / 2)
-	task := &api.Task{Kind: api.Archive, Fill: 1, Block: middle, Cut: api.BlockCut{First: middle * blockIDs, End: (middle + 1) * blockIDs}}
+	task := &nodeapi.Task{Kind: nodeapi.Archive, Fill: 1, Block: middle, Cut: model.BlockCut{First: middle * blockIDs, End: (middle + 1) * blockIDs}}
 	for name := range uint64(builders) {
 		var records []byte
 		for block := range uint64(blocks) {
@@ -86,14 +87,14 @@ func results(t testing.TB, builders, blocks int, blockIDs uint64, level func(sli
 			t.Fatal(err)
 		}
 		stores.files[b.ID()] = slices.Concat(segment.AppendHeader(nil, segment.Result, name), records, b.Tail())
-		task.Inputs = append(task.Inputs, api.Source{Segment: b.ID()})
+		task.Inputs = append(task.Inputs, model.Source{Segment: b.ID()})
 	}
 	return stores, task
 }
 
 func oneLevel(uint64) int { return 0 }
 
-func (s *shelf) archive(t testing.TB, task *api.Task) api.Commit {
+func (s *shelf) archive(t testing.TB, task *nodeapi.Task) nodeapi.Commit {
 	r := &Runner{Config: Config{Stores: s}, Clock: pace.System, Pipeline: new(judge.Pipeline)}
 	commit, err := r.archive(t.Context(), task)
 	if err != nil {
@@ -103,7 +104,7 @@ func (s *shelf) archive(t testing.TB, task *api.Task) api.Commit {
 }
 
 // cost is the megabytes that a task holds while it writes, and those that it allocates in all.
-func (s *shelf) cost(t testing.TB, task *api.Task) (held, allocated float64) {
+func (s *shelf) cost(t testing.TB, task *nodeapi.Task) (held, allocated float64) {
 	var before, now runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
@@ -165,8 +166,8 @@ func TestStretchesAddUpToTheWholeBlock(t *testing.T) {
 	if got, err := parcel.Shares(written); err != nil || len(written) < 5 || !reflect.DeepEqual(got, want) {
 		t.Errorf("the %d sheets that were written are not the block's verdicts: %v", len(written), err)
 	}
-	shares := []api.Share{api.ShareOf(&want[0]), api.ShareOf(&want[1])}
-	wantCommit := api.Commit{Shares: shares, Counts: api.SumOf(shares), Parts: []api.Part{{Fill: 1, Block: 1, IDs: want[0].IDs()}, {Fill: 1, Block: 1, IDs: want[1].IDs()}}}
+	shares := []model.Share{model.ShareOf(&want[0]), model.ShareOf(&want[1])}
+	wantCommit := nodeapi.Commit{Shares: shares, Counts: model.SumOf(shares), Parts: []model.Part{{Fill: 1, Block: 1, IDs: want[0].IDs()}, {Fill: 1, Block: 1, IDs: want[1].IDs()}}}
 	if !reflect.DeepEqual(commit, wantCommit) {
 		t.Errorf("committed %+v, want %+v", commit.Shares, shares)
 	}

@@ -21,7 +21,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
@@ -40,14 +42,14 @@ const (
 	troublePause = 200 * time.Millisecond
 )
 
-// Ledger is the part of an [api.Client] that stage two uses.
+// Ledger is the part of an [nodeapi.Client] that stage two uses.
 type Ledger interface {
-	Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error)
-	Renew(ctx context.Context, renewal api.Renewal) error
-	Commit(ctx context.Context, commit api.Commit) error
-	Fail(ctx context.Context, failure api.Failure) error
-	Menu(ctx context.Context, version string) (api.Menu, error)
-	TryMenus(ctx context.Context, answers api.MenuAnswers) ([]string, error)
+	Lease(ctx context.Context, request nodeapi.LeaseRequest) (*nodeapi.Task, error)
+	Renew(ctx context.Context, renewal nodeapi.Renewal) error
+	Commit(ctx context.Context, commit nodeapi.Commit) error
+	Fail(ctx context.Context, failure nodeapi.Failure) error
+	Menu(ctx context.Context, version string) (model.Menu, error)
+	TryMenus(ctx context.Context, answers nodeapi.MenuAnswers) ([]string, error)
 }
 
 // Stores is the part of a store client that stage two uses.
@@ -84,7 +86,7 @@ type Runner struct {
 	// Judge is normally Pipeline.Judge. The simulation replaces it.
 	Judge func(ctx context.Context, produce func(add func(judge.Case) error) error, consume func(judge.Judged)) error
 
-	step atomic.Value // an api.Step
+	step atomic.Value // an model.Step
 	// events is how many events the current task has to judge, and judged how many it has done.
 	events, judged atomic.Uint64
 	// count adds the task's verdicts to the node's metrics, once they are committed.
@@ -117,11 +119,11 @@ func (r *Runner) Run(ctx context.Context) {
 		if r.AwaitTurn != nil && !r.Pipeline.Isolate {
 			r.AwaitTurn(ctx)
 		}
-		task, err := r.Control.Lease(ctx, api.LeaseRequest{Node: r.Node.Name(), Suspects: r.Pipeline.Isolate, Refused: r.Menus.Refused()})
+		task, err := r.Control.Lease(ctx, nodeapi.LeaseRequest{Node: r.Node.Name(), Suspects: r.Pipeline.Isolate, Refused: r.Menus.Refused()})
 		if task != nil && err == nil {
 			err = r.doLeased(ctx, task)
 		}
-		if err != nil && ctx.Err() == nil && !errors.Is(err, api.ErrLeaseLost) { // another node has the task
+		if err != nil && ctx.Err() == nil && !errors.Is(err, rpc.ErrLeaseLost) { // another node has the task
 			slog.Warn("stage two will try again", "error", err)
 			r.Clock.Wait(ctx, troublePause, nil)
 		}
@@ -129,18 +131,18 @@ func (r *Runner) Run(ctx context.Context) {
 }
 
 // doLeased does a task while renewing its lease, and commits it or gives it back.
-func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
+func (r *Runner) doLeased(ctx context.Context, task *nodeapi.Task) error {
 	leased, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	r.events.Store(0)
 	r.judged.Store(0)
 	r.count = func() {}
-	r.enter(api.Reading)
+	r.enter(model.Reading)
 	r.Clock.Group().Go(func() { end(r.renew(leased, task.Lease)) })
 
 	commit, err := r.do(leased, task)
 	if err == nil {
-		r.enter(api.Committing)
+		r.enter(model.Committing)
 		// This call does not use leased, because the commit itself ends the lease.
 		if err = r.Control.Commit(ctx, commit); err == nil {
 			r.count()
@@ -150,7 +152,7 @@ func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
 	if leased.Err() != nil {
 		return fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, context.Cause(leased))
 	}
-	failure := api.Failure{Lease: task.Lease, Reason: err.Error()}
+	failure := nodeapi.Failure{Lease: task.Lease, Reason: err.Error()}
 	if crashes, ok := errors.AsType[crashesError](err); ok {
 		failure.Crashes = crashes
 		return r.Control.Fail(ctx, failure)
@@ -165,17 +167,17 @@ func (r *Runner) doLeased(ctx context.Context, task *api.Task) error {
 }
 
 // do writes a task's output to two racks, and returns the commit that makes it count.
-func (r *Runner) do(ctx context.Context, task *api.Task) (api.Commit, error) {
+func (r *Runner) do(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
 	switch {
-	case task.Kind == api.Judge && len(task.Inputs) == 1:
+	case task.Kind == nodeapi.Judge && len(task.Inputs) == 1:
 		return r.judge(ctx, task)
-	case task.Kind == api.Archive:
+	case task.Kind == nodeapi.Archive:
 		return r.archive(ctx, task)
 	}
-	return api.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
+	return nodeapi.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
 }
 
-func (r *Runner) enter(step api.Step) {
+func (r *Runner) enter(step model.Step) {
 	r.step.Store(step)
 	r.advance()
 }
@@ -185,14 +187,14 @@ func (r *Runner) advance() { r.Pipeline.Progress.Add(1) }
 // renew returns when the lease is lost or ctx ends. While control is out of
 // reach the work goes on, since only the commit needs a live lease.
 func (r *Runner) renew(ctx context.Context, lease uint64) error {
-	for r.Clock.Wait(ctx, api.RenewPeriod, nil) {
-		renewal := api.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(api.Step)}
+	for r.Clock.Wait(ctx, nodeapi.RenewPeriod, nil) {
+		renewal := nodeapi.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(model.Step)}
 		judged := r.judged.Load()
 		renewal.Done, renewal.Left = judged/stepEvents, (max(r.events.Load(), judged)-judged)/stepEvents
-		if renewal.Step == api.Judging && !r.Pipeline.Waiting() {
-			renewal.Step = api.Reading
+		if renewal.Step == model.Judging && !r.Pipeline.Waiting() {
+			renewal.Step = model.Reading
 		}
-		if err := r.Control.Renew(ctx, renewal); errors.Is(err, api.ErrLeaseLost) {
+		if err := r.Control.Renew(ctx, renewal); errors.Is(err, rpc.ErrLeaseLost) {
 			return err
 		}
 	}

@@ -14,7 +14,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -45,15 +47,15 @@ type node struct {
 	cluster  *storetest.Cluster
 	stores   *storeclient.Client
 	menu     *menu.Menu
-	tasks    map[bool]chan *api.Task // by Suspects
-	answers  chan any                // a Commit or a Failure
+	tasks    map[bool]chan *nodeapi.Task // by Suspects
+	answers  chan any                    // a Commit or a Failure
 	serial   uint64
 	renewed  atomic.Bool // and so told that the lease is lost, if revoke is set
 	revoke   atomic.Bool
 	progress atomic.Uint64
 }
 
-func (n *node) Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, error) {
+func (n *node) Lease(ctx context.Context, request nodeapi.LeaseRequest) (*nodeapi.Task, error) {
 	select {
 	case task := <-n.tasks[request.Suspects]:
 		return task, nil
@@ -62,33 +64,33 @@ func (n *node) Lease(ctx context.Context, request api.LeaseRequest) (*api.Task, 
 	}
 }
 
-func (n *node) Renew(_ context.Context, renewal api.Renewal) error {
+func (n *node) Renew(_ context.Context, renewal nodeapi.Renewal) error {
 	n.progress.Store(renewal.Progress)
 	if n.renewed.Store(true); n.revoke.Load() {
-		return api.ErrLeaseLost
+		return rpc.ErrLeaseLost
 	}
-	return api.ErrUnavailable // which must not stop the work
+	return rpc.ErrUnavailable // which must not stop the work
 }
 
-func (n *node) Commit(_ context.Context, c api.Commit) error { n.answers <- c; return nil }
-func (n *node) Fail(_ context.Context, f api.Failure) error  { n.answers <- f; return nil }
+func (n *node) Commit(_ context.Context, c nodeapi.Commit) error { n.answers <- c; return nil }
+func (n *node) Fail(_ context.Context, f nodeapi.Failure) error  { n.answers <- f; return nil }
 
-func (n *node) TryMenus(ctx context.Context, _ api.MenuAnswers) ([]string, error) {
+func (n *node) TryMenus(ctx context.Context, _ nodeapi.MenuAnswers) ([]string, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-func (n *node) Menu(_ context.Context, version string) (api.Menu, error) {
+func (n *node) Menu(_ context.Context, version string) (model.Menu, error) {
 	if version == n.menu.Version {
-		return api.Menu{Text: n.menu.Text}, nil
+		return model.Menu{Text: n.menu.Text}, nil
 	}
-	return api.Menu{Text: []byte(menutest.Text + "algorithms: {toy_sum: 2}")}, nil
+	return model.Menu{Text: []byte(menutest.Text + "algorithms: {toy_sum: 2}")}, nil
 }
 
 // start runs the node farm-0.
 func start(t *testing.T) *node {
 	t.Parallel()
-	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: map[bool]chan *api.Task{false: make(chan *api.Task), true: make(chan *api.Task)}, answers: make(chan any, 8)}
+	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: map[bool]chan *nodeapi.Task{false: make(chan *nodeapi.Task), true: make(chan *nodeapi.Task)}, answers: make(chan any, 8)}
 	n.stores = n.cluster.Client()
 	ended := make(chan error)
 	go func() {
@@ -119,7 +121,7 @@ func (n *node) built(fill ids.Fill, block uint64, r ids.Range, reason parcel.Rea
 	return p
 }
 
-func (n *node) put(parcels ...*parcel.Parcel) api.Source {
+func (n *node) put(parcels ...*parcel.Parcel) model.Source {
 	n.serial++
 	id, stores, err := n.stores.Put(n.t.Context(), segment.Result, n.serial, func(add func(*parcel.Parcel) error) (err error) {
 		for i := 0; i < len(parcels) && err == nil; i++ {
@@ -128,11 +130,11 @@ func (n *node) put(parcels ...*parcel.Parcel) api.Source {
 		return err
 	})
 	n.check(err)
-	return api.Source{Segment: id, Stores: stores}
+	return model.Source{Segment: id, Stores: stores}
 }
 
 // do gives out a task and returns the node's answer, which must be an Answer.
-func do[Answer api.Commit | api.Failure](n *node, task api.Task) Answer {
+func do[Answer nodeapi.Commit | nodeapi.Failure](n *node, task nodeapi.Task) Answer {
 	n.t.Helper()
 	n.serial++
 	task.Lease = n.serial
@@ -145,13 +147,13 @@ func do[Answer api.Commit | api.Failure](n *node, task api.Task) Answer {
 	return answer
 }
 
-func toJudge(source api.Source) api.Task {
-	return api.Task{Kind: api.Judge, Inputs: []api.Source{source}}
+func toJudge(source model.Source) nodeapi.Task {
+	return nodeapi.Task{Kind: nodeapi.Judge, Inputs: []model.Source{source}}
 }
 
 // suspectsOf is the task that follows a commit with suspects.
-func suspectsOf(c api.Commit, crashes ...api.Crash) api.Task {
-	return api.Task{Kind: api.Judge, Inputs: []api.Source{{Segment: c.Segment, Stores: c.Stores}}, Suspects: true, Crashes: crashes}
+func suspectsOf(c nodeapi.Commit, crashes ...nodeapi.Crash) nodeapi.Task {
+	return nodeapi.Task{Kind: nodeapi.Judge, Inputs: []model.Source{{Segment: c.Segment, Stores: c.Stores}}, Suspects: true, Crashes: crashes}
 }
 
 // output is a committed segment, as read from a store.
@@ -159,16 +161,16 @@ type output struct {
 	t      *testing.T
 	sheets []parcel.Sheet
 	order  []uint64
-	events map[api.EventRef][]byte
+	events map[nodeapi.EventRef][]byte
 }
 
-func (n *node) read(c api.Commit) output {
-	o := output{t: n.t, events: map[api.EventRef][]byte{}}
+func (n *node) read(c nodeapi.Commit) output {
+	o := output{t: n.t, events: map[nodeapi.EventRef][]byte{}}
 	var err error
 	o.sheets, err = n.stores.Sheets(n.t.Context(), c.Segment, c.Stores)
 	n.check(err)
 	n.check(n.stores.Scan(n.t.Context(), c.Segment, c.Stores, nil, func(fill ids.Fill, e parcel.Stored) error {
-		o.order, o.events[api.EventRef{Fill: fill, ID: e.ID}] = append(o.order, e.ID), slices.Clone(e.Data)
+		o.order, o.events[nodeapi.EventRef{Fill: fill, ID: e.ID}] = append(o.order, e.ID), slices.Clone(e.Data)
 		return nil
 	}))
 	return o
@@ -186,7 +188,7 @@ func (o output) expect(fill ids.Fill, id uint64, outcome parcel.Outcome, late bo
 	if len(got) != 1 || got[0].Outcome != outcome || got[0].Late != late || got[0].Held != (data != nil) {
 		o.t.Errorf("event %d of run %d has verdicts %#v", id, fill, got)
 	}
-	if !bytes.Equal(o.events[api.EventRef{Fill: fill, ID: id}], data) {
+	if !bytes.Equal(o.events[nodeapi.EventRef{Fill: fill, ID: id}], data) {
 		o.t.Errorf("event %d of run %d has the wrong bytes", id, fill)
 	}
 }
@@ -209,8 +211,8 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	source.Lost = map[ids.Fill]ids.Set{1: {span(4, 7)}}
 	n.cluster.Stop(slices.IndexFunc(n.cluster.Nodes, func(s site.Node) bool { return s.Name() == source.Stores[0] }))
 
-	commit := do[api.Commit](n, toJudge(source))
-	want := []api.Part{
+	commit := do[nodeapi.Commit](n, toJudge(source))
+	want := []model.Part{
 		{Fill: 1, Block: 0, IDs: ids.Set{span(0, 4), span(7, 20)}}, {Fill: 1, Block: 1, IDs: ids.Set{span(40, 43)}}, {Fill: 2, IDs: ids.Set{span(0, 10)}},
 	}
 	if !reflect.DeepEqual(commit.Parts, want) || commit.Segment.Kind != segment.Result || commit.Segment.Name != commit.Lease {
@@ -226,10 +228,10 @@ func TestJudgeDecidesWhatTheSegmentWon(t *testing.T) {
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Suspect, Failed: menutest.Hard.Union(menutest.Soft)}, true, poison.Bytes(1, 14))
 	o.expect(1, 40, parcel.Outcome{Reason: parcel.Incomplete}, false, toy{}.Bytes(1, 40))
 	o.expect(1, 41, saved, false, wanted.Bytes(1, 41))
-	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []api.Part{{Fill: 1, IDs: ids.Set{span(14, 15)}}, {Fill: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
+	if len(o.order) != 7 || !reflect.DeepEqual(commit.Suspects, []model.Part{{Fill: 1, IDs: ids.Set{span(14, 15)}}, {Fill: 2, IDs: ids.Set{span(1, 2), span(5, 6)}}}) {
 		t.Errorf("the result holds events %v, and its suspects are %v", o.order, commit.Suspects)
 	}
-	o = n.read(do[api.Commit](n, suspectsOf(commit, api.Crash{EventRef: api.EventRef{Fill: 1, ID: 14}, Nodes: []string{"farm-1"}})))
+	o = n.read(do[nodeapi.Commit](n, suspectsOf(commit, nodeapi.Crash{EventRef: nodeapi.EventRef{Fill: 1, ID: 14}, Nodes: []string{"farm-1"}})))
 	o.expect(1, 14, parcel.Outcome{Reason: parcel.Debug, Failed: menutest.Hard.Union(menutest.Soft)}, false, poison.Bytes(1, 14))
 	o.expect(2, 1, failed, true, nil)
 	o.expect(2, 5, saved, true, wanted.Bytes(2, 5))
@@ -240,20 +242,20 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 	for name, fault := range map[string]menutest.Fault{"exit": menutest.Exit, "hang": menutest.Sleep} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
-			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, api.EventRef{Fill: 1, ID: 3}
-			first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: wanted, 3: killer, 4: dud}))))
+			killer, event := toy{Pt: []float64{30}, Fault: fault, InStageTwo: true}, nodeapi.EventRef{Fill: 1, ID: 3}
+			first := do[nodeapi.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Parked, map[uint64]toy{2: wanted, 3: killer, 4: dud}))))
 			o := n.read(first) // its neighbours do not wait
 			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Suspect}, false, killer.Bytes(1, 3))
 			o.expect(1, 4, failed, false, nil)
-			for _, task := range []api.Task{suspectsOf(first), suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-0"}})} {
-				if failure := do[api.Failure](n, task); !slices.Equal(failure.Crashes, []api.EventRef{event}) {
+			for _, task := range []nodeapi.Task{suspectsOf(first), suspectsOf(first, nodeapi.Crash{EventRef: event, Nodes: []string{"farm-0"}})} {
+				if failure := do[nodeapi.Failure](n, task); !slices.Equal(failure.Crashes, []nodeapi.EventRef{event}) {
 					t.Errorf("one node reported %+v", failure)
 				}
 			}
-			second := do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: event, Nodes: []string{"farm-1"}}))
-			o = n.read(do[api.Commit](n, api.Task{
-				Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
+			second := do[nodeapi.Commit](n, suspectsOf(first, nodeapi.Crash{EventRef: event, Nodes: []string{"farm-1"}}))
+			o = n.read(do[nodeapi.Commit](n, nodeapi.Task{
+				Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
 			}))
 			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
 			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
@@ -266,8 +268,8 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 
 func TestOneCrashElsewhereSendsNothingToDebug(t *testing.T) {
 	n := start(t)
-	first := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{4: dud}))))
-	n.read(do[api.Commit](n, suspectsOf(first, api.Crash{EventRef: api.EventRef{Fill: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
+	first := do[nodeapi.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{4: dud}))))
+	n.read(do[nodeapi.Commit](n, suspectsOf(first, nodeapi.Crash{EventRef: nodeapi.EventRef{Fill: 1, ID: 4}, Nodes: []string{"farm-1"}}))).expect(1, 4, failed, true, nil)
 }
 
 func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
@@ -275,10 +277,10 @@ func TestLostLeaseEndsTheWorkInSilence(t *testing.T) {
 	n.revoke.Store(true)
 	source := n.put(n.built(1, 0, span(0, 9), parcel.Suspect, map[uint64]toy{3: {Fault: menutest.Sleep}}))
 	for range 2 { // the last is taken only when the runner has given up
-		task := suspectsOf(api.Commit{Segment: source.Segment, Stores: source.Stores})
+		task := suspectsOf(nodeapi.Commit{Segment: source.Segment, Stores: source.Stores})
 		n.tasks[task.Suspects] <- &task
 	}
-	time.Sleep(api.RenewPeriod / 2)
+	time.Sleep(nodeapi.RenewPeriod / 2)
 	if !n.renewed.Load() || len(n.answers) > 0 {
 		t.Errorf("renewed: %v; answers: %d", n.renewed.Load(), len(n.answers))
 	}
@@ -290,19 +292,19 @@ func TestTasksThatCannotBeDoneAreGivenBack(t *testing.T) {
 	foreign.Sheet.Menu, hollow.Events = "0123456789abcdef", nil
 	result := n.built(1, 0, span(0, 9), 0, nil)
 	result.Sheet.Add(parcel.Verdict{Range: span(9, 10), Outcome: saved, Held: true})
-	for want, task := range map[string]api.Task{
-		"but their segments gave 0": {Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(result)}},
+	for want, task := range map[string]nodeapi.Task{
+		"but their segments gave 0": {Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []model.Source{n.put(result)}},
 		"which this binary lacks":   toJudge(n.put(foreign)),
 		"does not hold it":          toJudge(n.put(hollow)),
 		"no final verdict on [9,10)": {
-			Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []api.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
+			Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 10, Menu: n.menu.Version}, Inputs: []model.Source{n.put(n.built(1, 0, span(0, 9), 0, nil))},
 		},
 		"has two verdicts": {
-			Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 10, Menu: n.menu.Version},
-			Inputs: []api.Source{n.put(n.built(1, 0, span(0, 5), 0, nil)), n.put(n.built(1, 0, span(4, 9), 0, nil))},
+			Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 10, Menu: n.menu.Version},
+			Inputs: []model.Source{n.put(n.built(1, 0, span(0, 5), 0, nil)), n.put(n.built(1, 0, span(4, 9), 0, nil))},
 		},
 	} {
-		if failure := do[api.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Crashes) > 0 || (failure.Menu != "") != strings.Contains(want, "lacks") {
+		if failure := do[nodeapi.Failure](n, task); !strings.Contains(failure.Reason, want) || len(failure.Crashes) > 0 || (failure.Menu != "") != strings.Contains(want, "lacks") {
 			t.Errorf("got %+v, want %q", failure, want)
 		}
 	}
@@ -312,8 +314,8 @@ func TestAnArchiveLeavesOutWhatItsInputsHaveLost(t *testing.T) {
 	n := start(t)
 	old := n.put(n.built(1, 0, span(0, 9), 0, nil))
 	old.Lost = map[ids.Fill]ids.Set{1: {span(4, 9)}}
-	task := api.Task{Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: []api.Source{old, n.put(n.built(1, 0, span(4, 9), 0, nil))}}
-	if commit := do[api.Commit](n, task); commit.Counts.Events() != 9 {
+	task := nodeapi.Task{Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: []model.Source{old, n.put(n.built(1, 0, span(4, 9), 0, nil))}}
+	if commit := do[nodeapi.Commit](n, task); commit.Counts.Events() != 9 {
 		t.Errorf("committed %+v", commit)
 	}
 }
@@ -330,13 +332,13 @@ func TestArchiveMergesInIDOrder(t *testing.T) {
 			for i := range uint64(10) {
 				halves[i%2] = append(halves[i%2], n.built(1, i/7, span(100*i, 100*i+100), parcel.Parked, all))
 			}
-			task := api.Task{Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
+			task := nodeapi.Task{Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 700, Menu: n.menu.Version}, Gone: ids.Set{span(0, 100)}}
 			for _, parcels := range [][]*parcel.Parcel{halves[1], halves[0][1:], {n.built(2, 0, span(0, 700), parcel.Parked, map[uint64]toy{200: wanted})}} {
-				result := do[api.Commit](n, toJudge(n.put(parcels...)))
-				task.Inputs = append(task.Inputs, api.Source{Segment: result.Segment, Stores: result.Stores})
+				result := do[nodeapi.Commit](n, toJudge(n.put(parcels...)))
+				task.Inputs = append(task.Inputs, model.Source{Segment: result.Segment, Stores: result.Stores})
 			}
-			commit := do[api.Commit](n, task)
-			if c := commit.Counts; c.Saved != 600 || c.DeadTime != 100 || c.Events() != 700 || !reflect.DeepEqual(commit.Parts, []api.Part{{Fill: 1, IDs: ids.Set{span(0, 700)}}}) {
+			commit := do[nodeapi.Commit](n, task)
+			if c := commit.Counts; c.Saved != 600 || c.DeadTime != 100 || c.Events() != 700 || !reflect.DeepEqual(commit.Parts, []model.Part{{Fill: 1, IDs: ids.Set{span(0, 700)}}}) {
 				t.Errorf("committed %+v", commit)
 			}
 			o := n.read(commit)
@@ -356,10 +358,10 @@ func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	events := map[uint64]toy{1: wanted, 4: wanted, 8: wanted}
 	middle := n.built(1, 0, span(3, 5), parcel.Parked, events)
 	middle.Sheet.Level = 1
-	result := do[api.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
-	commit := do[api.Commit](n, api.Task{
-		Kind: api.Archive, Fill: 1, Cut: api.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
-		Inputs: []api.Source{{Segment: result.Segment, Stores: result.Stores}},
+	result := do[nodeapi.Commit](n, toJudge(n.put(n.built(1, 0, span(0, 3), parcel.Parked, events), middle, n.built(1, 0, span(5, 9), parcel.Parked, events))))
+	commit := do[nodeapi.Commit](n, nodeapi.Task{
+		Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 9, Menu: n.menu.Version, Level: 1},
+		Inputs: []model.Source{{Segment: result.Segment, Stores: result.Stores}},
 	})
 	if s := commit.Shares; len(s) != 2 || s[0].Level != 0 || s[0].Counts.Events() != 7 || s[1].Level != 1 || commit.Counts.Saved != 3 {
 		t.Errorf("committed %+v", commit)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -55,7 +55,7 @@ func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, data []byte, of
 			unchanged[board] = 1
 		}
 	}
-	metrics.AddTally(api.TallySamples, map[int]int64{0: 1})
-	metrics.AddTally(api.TallyUnchanged, unchanged)
-	metrics.AddTally(api.TallyUnseen, unseen)
+	metrics.AddTally(model.TallySamples, map[int]int64{0: 1})
+	metrics.AddTally(model.TallyUnchanged, unchanged)
+	metrics.AddTally(model.TallyUnseen, unseen)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -23,7 +23,7 @@ func TestAPayloadThatNeverChangesIsCountedWhateverItsFragmentsTail(t *testing.T)
 			c.Sample(metrics, time.Unix(int64(id), 0), e.Data, e.Offsets, 4)
 		}
 	}
-	want := map[string]telemetry.Tally{api.TallySamples: {0, 10}, api.TallyUnchanged: {1, 9, 2, 9}, api.TallyUnseen: {0, 1, 1, 1, 2, 1, 3, 10}}
+	want := map[string]telemetry.Tally{model.TallySamples: {0, 10}, model.TallyUnchanged: {1, 9, 2, 9}, model.TallyUnseen: {0, 1, 1, 1, 2, 1, 3, 10}}
 	if got := metrics.Report().Tallies; !reflect.DeepEqual(got, want) {
 		t.Errorf("the tallies are %v", got)
 	}

@@ -7,7 +7,8 @@ import (
 	"strconv"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -31,7 +32,7 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 		switch v.Reason {
 		case parcel.DeadTime:
 		case parcel.Unjudged, parcel.Suspect:
-			t.events[api.StageOneDeferred] += int64(v.Len())
+			t.events[model.StageOneDeferred] += int64(v.Len())
 		default:
 			t.stageOne(v, sheet.Early)
 		}
@@ -61,15 +62,15 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 		addAll(t.failed, v.Failed.Minus(parked.Failed), v.Len())
 		if v.Late && len(v.Boards) == 0 && !v.Passed.Empty() {
 			if addAll(t.late, v.Passed, v.Len()); after.Early {
-				t.events[api.StageOneLateEarly] += int64(v.Len())
+				t.events[model.StageOneLateEarly] += int64(v.Len())
 			}
 		}
 		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
-			t.events[api.StageTwoJudged] += int64(v.Len())
+			t.events[model.StageTwoJudged] += int64(v.Len())
 			addAll(t.reached, v.Passed, v.Len())
 		}
 		if v.Reason.Decision() == parcel.DecisionSaved && !v.Fired.Empty() {
-			t.events[api.StageTwoSaved] += int64(v.Len())
+			t.events[model.StageTwoSaved] += int64(v.Len())
 			addAll(t.fired, v.Fired, v.Len())
 		}
 	}
@@ -92,12 +93,12 @@ func newTally(metrics *telemetry.Set, m *menu.Menu) *tally {
 }
 
 func (t *tally) stageOne(v *parcel.Verdict, early bool) {
-	t.events[api.StageOneJudged] += int64(v.Len())
+	t.events[model.StageOneJudged] += int64(v.Len())
 	if early {
-		t.events[api.StageOneEarly] += int64(v.Len())
+		t.events[model.StageOneEarly] += int64(v.Len())
 	}
 	if !v.Passed.Empty() {
-		t.events[api.StageOnePassed] += int64(v.Len())
+		t.events[model.StageOnePassed] += int64(v.Len())
 	}
 	addAll(t.passed, v.Passed, v.Len())
 	addAll(t.failed, v.Failed, v.Len())
@@ -110,7 +111,7 @@ func addAll(counts map[int]int64, members parcel.Set, n uint64) {
 }
 
 func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
-	version, loss := sheet.Menu, api.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
+	version, loss := sheet.Menu, nodeapi.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
 	loss.Report(t.metrics, sheet.Fill)
 	t.add("events_saved", counts.Saved)
 	t.add("events_debug", counts.Debug)
@@ -121,11 +122,11 @@ func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
 			t.add(telemetry.Labelled("line_failed", t.menu.Lines[line].Name), uint64(n))
 		}
 	}
-	t.metrics.AddTally(telemetry.Labelled(api.TallyEvents, version), t.events)
-	t.metrics.AddTally(telemetry.Labelled(api.TallyPassed, version), t.passed)
-	t.metrics.AddTally(telemetry.Labelled(api.TallyLate, version), t.late)
-	t.metrics.AddTally(telemetry.Labelled(api.TallyReached, version), t.reached)
-	t.metrics.AddTally(telemetry.Labelled(api.TallyFired, version), t.fired)
+	t.metrics.AddTally(telemetry.Labelled(model.TallyEvents, version), t.events)
+	t.metrics.AddTally(telemetry.Labelled(model.TallyPassed, version), t.passed)
+	t.metrics.AddTally(telemetry.Labelled(model.TallyLate, version), t.late)
+	t.metrics.AddTally(telemetry.Labelled(model.TallyReached, version), t.reached)
+	t.metrics.AddTally(telemetry.Labelled(model.TallyFired, version), t.fired)
 }
 
 func (t *tally) add(counter string, n uint64) {

@@ -6,7 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -48,7 +48,7 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 	}
 	if want := map[string]telemetry.Tally{
 		"line_passed/v": {0, 7, 1, 20}, "line_late/v": {1, 3}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
-		"menu_events/v": {api.StageOneJudged, 128, api.StageOnePassed, 27, api.StageTwoJudged, 8, api.StageTwoSaved, 5, api.StageOneDeferred, 9},
+		"menu_events/v": {model.StageOneJudged, 128, model.StageOnePassed, 27, model.StageTwoJudged, 8, model.StageTwoSaved, 5, model.StageOneDeferred, 9},
 	}; !reflect.DeepEqual(report.Tallies, want) {
 		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)
 	}
@@ -63,7 +63,7 @@ func TestASliceInTwoStepsSaysSoAndWhatItPutOff(t *testing.T) {
 	sheet.Add(parcel.Verdict{Range: ids.Range{First: 90, End: 100}, Outcome: parcel.Outcome{Reason: parcel.Unjudged}})
 	metrics := telemetry.NewSet()
 	StageOne(metrics, &menu.Menu{}, &sheet)
-	want := telemetry.Tally{api.StageOneJudged, 90, api.StageOneEarly, 90, api.StageOneDeferred, 10}
+	want := telemetry.Tally{model.StageOneJudged, 90, model.StageOneEarly, 90, model.StageOneDeferred, 10}
 	if got := metrics.Report().Tallies["menu_events/v"]; !reflect.DeepEqual(got, want) {
 		t.Errorf("the tally is %v, want %v", got, want)
 	}

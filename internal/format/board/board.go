@@ -28,7 +28,7 @@ const (
 	KindEnd      = 4 // a mark at which the run ends
 	KindPacket   = 5 // version 2 only
 
-	KindWelcome = 101 // Welcome, Status, and in version 2 the api.Run as JSON
+	KindWelcome = 101 // Welcome, Status, and in version 2 the model.Run as JSON
 	KindStatus  = 102 // Status, and in version 2 the run u64
 	KindError   = 103 // code u32, text
 	KindNotice  = 104 // the same, of something that was passed over: the connection goes on

@@ -14,7 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Readout keeps all that its newest connection has sent.
@@ -96,7 +96,7 @@ func (r *Readout) must(_ int, err error) {
 }
 
 // Welcome announces a fill.
-func (r *Readout) Welcome(fill api.Fill, status board.Status) {
+func (r *Readout) Welcome(fill model.Fill, status board.Status) {
 	settings, err := json.Marshal(fill)
 	r.must(0, err)
 	welcome := board.Welcome{Magic: [4]byte([]byte(board.Magic)), Version: board.Version, Fill: fill.Number, StartUnixNs: fill.Start.UnixNano(), BlockNs: int64(fill.Block)}

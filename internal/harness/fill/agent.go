@@ -18,7 +18,9 @@ import (
 	"valmont.example/kestrel/internal/launch/firewall"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/pace"
@@ -37,7 +39,7 @@ type agent struct {
 	fill     string // fingerprint of the scenario and the site
 	plan     fault.Plan
 	firewall *firewall.Firewall
-	run      api.Run
+	run      model.Run
 	work     sync.WaitGroup // ends with the context given to begin
 
 	mu      sync.Mutex
@@ -51,7 +53,7 @@ type agent struct {
 // command takes it back into that run after a power cut.
 type memo struct {
 	Fill string       `json:"fill"`
-	Run  api.Run      `json:"run"`
+	Run  model.Run    `json:"run"`
 	Seen measurements `json:"seen"`
 }
 
@@ -79,7 +81,7 @@ func (a *agent) save() {
 }
 
 // begin joins a run, perhaps one that is well under way.
-func (a *agent) begin(ctx context.Context, run api.Run) {
+func (a *agent) begin(ctx context.Context, run model.Run) {
 	a.run = run
 	if m, found := a.recall(); found && m.Run.Start.Equal(run.Start) {
 		a.seen = m.Seen
@@ -155,7 +157,7 @@ func (a *agent) record(applied fault.Applied) {
 
 // status returns control's status, and records which control node leads. Its Run covers the whole fill, because an
 // operator may give `run next` while a scenario is running.
-func (a *agent) status(ctx context.Context) (api.Status, error) {
+func (a *agent) status(ctx context.Context) (model.Status, error) {
 	status, err := a.Control.Status(ctx)
 	if err == nil {
 		a.mu.Lock()
@@ -173,15 +175,15 @@ func (a *agent) status(ctx context.Context) (api.Status, error) {
 		if err != nil {
 			return status, err
 		}
-		status.Run = new(api.JoinRuns(runs))
+		status.Run = new(model.JoinRuns(runs))
 	}
 	return status, err
 }
 
-func (a *agent) runsOf(ctx context.Context, fill ids.Fill) ([]api.RunInfo, error) {
+func (a *agent) runsOf(ctx context.Context, fill ids.Fill) ([]model.RunInfo, error) {
 	runs, err := a.Control.Runs(ctx)
-	if runs = api.RunsOfFill(runs, fill); err == nil && len(runs) == 0 {
-		err = api.ErrNotFound.With("control no longer knows of run %d", fill)
+	if runs = model.RunsOfFill(runs, fill); err == nil && len(runs) == 0 {
+		err = rpc.ErrNotFound.With("control no longer knows of run %d", fill)
 	}
 	return runs, err
 }
@@ -226,7 +228,7 @@ func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 	// An audit shows no progress, so it gets far longer than it should ever need.
 	ctx, cancel := context.WithTimeout(ctx, 10*(time.Minute+a.Layout.Scenario.Length()))
 	defer cancel()
-	reader, err := archive.NewReader(ctx, a.Layout.Site, api.NewClient(a.Layout.Site, a.Credentials, site.Node{}), storeclient.ForReader(a.Layout.Site, a.Credentials))
+	reader, err := archive.NewReader(ctx, a.Layout.Site, userapi.NewClient(a.Layout.Site, a.Credentials), storeclient.ForReader(a.Layout.Site, a.Credentials))
 	if err != nil {
 		return nil, err
 	}

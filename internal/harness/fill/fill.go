@@ -23,7 +23,7 @@ import (
 	"valmont.example/kestrel/internal/launch/firewall"
 	"valmont.example/kestrel/internal/launch/janitor"
 	"valmont.example/kestrel/internal/monitor/web"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -197,7 +197,7 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 }
 
 // join returns the fill's run, and the machine that leads it.
-func (f *fill) join(ctx context.Context) (run api.Run, leading string, err error) {
+func (f *fill) join(ctx context.Context) (run model.Run, leading string, err error) {
 	if f.Name() == f.Leads()[0] {
 		return f.startOrResume(ctx)
 	}

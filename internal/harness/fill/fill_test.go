@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/launch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -25,10 +25,10 @@ func goodFill(t *testing.T) evidence {
 	start := time.Unix(1e9, 0)
 	return evidence{
 		site: sitefile.Local(scenario.Default(), t.TempDir()),
-		run: api.RunInfo{
-			Run: api.Run{Number: 1, Period: api.Period{Start: start}}, IDs: ids.Range{End: 300_000},
+		run: model.RunInfo{
+			Run: model.Run{Number: 1, Period: model.Period{Start: start}}, IDs: ids.Range{End: 300_000},
 			Blocks: 30, Complete: 30, Drained: true, LastClosed: start.Add(32 * time.Second),
-			Totals: api.Totals{Rejected: 299_970, Saved: 30, Stage1Passed: 10_000},
+			Totals: model.Totals{Rejected: 299_970, Saved: 30, Stage1Passed: 10_000},
 		},
 		hosts: []string{launch.LocalHost},
 		seen:  map[string]measurements{launch.LocalHost: {Metrics: metrics.Snapshot()}},
@@ -40,7 +40,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 	shed := func(e *evidence, fill, peak float64) {
 		e.site.Scenario.Expect.Shed = scenario.Required
 		e.run.Totals.Prescaled, e.run.Block = map[string]uint64{"charm": 5}, time.Second
-		e.blocks = []api.Block{{}, {BlockCut: api.BlockCut{Block: 10, Level: 1}}}
+		e.blocks = []model.Block{{}, {BlockCut: model.BlockCut{Block: 10, Level: 1}}}
 		seen := e.seen[launch.LocalHost]
 		seen.Metrics.Gauges = map[string]float64{"buffer_fill_peak": peak}
 		e.seen[launch.LocalHost] = seen
@@ -87,7 +87,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 		{"never raised", func(e *evidence) { shed(e, 0.7, 0.7); e.blocks = nil }},
 		{"waited more than 40 ms", func(e *evidence) {
 			shed(e, 0.7, 0.7)
-			e.blocks[1].Shares = []api.Share{{Setting: parcel.Setting{Level: 1, Early: true}}}
+			e.blocks[1].Shares = []model.Share{{Setting: parcel.Setting{Level: 1, Early: true}}}
 		}},
 		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},
 		{"menu.saved:", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 100, 299_900 }},
@@ -122,11 +122,11 @@ func TestReportJoinsHosts(t *testing.T) {
 func TestGoingInCirclesIsNoProgress(t *testing.T) {
 	h, steps := newHeadway(), 0
 	for i := range 100 {
-		if h.note(api.Status{Storage: api.Storage{Chores: 3 + i%2}, Backlog: api.Backlog{Leases: i % 3}}) {
+		if h.note(model.Status{Storage: model.Storage{Chores: 3 + i%2}, Backlog: model.Backlog{Leases: i % 3}}) {
 			steps++
 		}
 	}
-	if steps != 1 || !h.note(api.Status{Storage: api.Storage{Chores: 2}}) {
+	if steps != 1 || !h.note(model.Status{Storage: model.Storage{Chores: 2}}) {
 		t.Errorf("%d steps of progress", steps)
 	}
 }

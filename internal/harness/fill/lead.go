@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -24,9 +25,9 @@ const scrubPerSegment = 50 * time.Millisecond
 // lead is the one machine that acts as the operator and writes the report.
 type lead struct {
 	*fill
-	last       api.Status // the newest that control gave
+	last       model.Status // the newest that control gave
 	fills      []fillSample
-	loads      []api.Load
+	loads      []model.Load
 	absent     []site.Node
 	violations []string
 
@@ -80,13 +81,13 @@ func (l *lead) scrub(ctx context.Context) {
 		return
 	}
 	patience := l.config.Patience + time.Duration(l.last.Storage.Segments)*scrubPerSegment
-	l.await(ctx, "repair", patience, func(s api.Status) string { return unsound(s.Storage, number) })
+	l.await(ctx, "repair", patience, func(s model.Status) string { return unsound(s.Storage, number) })
 }
 
 // examine gathers the evidence, and checks it against the promises and the scenario's expectations.
 func (l *lead) examine(ctx context.Context, drained bool) *Report {
 	l.screen.Progress("audit", "collecting measurements")
-	e := evidence{site: l.Layout, plan: l.plan, run: api.RunInfo{Run: l.run}, hosts: l.Hosts(), seen: l.collectAll(ctx), ownMenus: len(l.config.Menus) > 0}
+	e := evidence{site: l.Layout, plan: l.plan, run: model.RunInfo{Run: l.run}, hosts: l.Hosts(), seen: l.collectAll(ctx), ownMenus: len(l.config.Menus) > 0}
 	if run := l.last.Run; run != nil && run.Number == l.run.Number {
 		e.run = *run
 	}
@@ -125,7 +126,7 @@ func (l *lead) readLedger(ctx context.Context, e *evidence) error {
 	e.fills, e.loads = l.fills, l.loads
 	runs, err := l.runsOf(ctx, ids.Fill(l.run.Number))
 	for _, run := range runs {
-		err = errors.Join(err, l.Control.EachBlock(ctx, api.BlockQuery{Run: run.Number}, func(b api.Block) error {
+		err = errors.Join(err, l.Control.EachBlock(ctx, userapi.BlockQuery{Run: run.Number}, func(b model.Block) error {
 			b.Block += uint64(run.OffsetNs / int64(run.Block)) // the report counts through the fill
 			e.blocks = append(e.blocks, b)
 			return nil

@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestTheBottleneckIsTheHighestLoadThatLasted(t *testing.T) {
-	samples := []api.Load{{Resource: api.FarmResource, Load: 1}}
+	samples := []model.Load{{Resource: model.FarmResource, Load: 1}}
 	for second := range 20 {
-		samples = append(samples, api.Load{Resource: api.FarmResource, Load: 0.3},
-			api.Load{Resource: api.ReadoutResource, Nodes: []string{fmt.Sprint("readout-", second/10)}, Load: 0.4 + 0.4*float64(second/10)})
+		samples = append(samples, model.Load{Resource: model.FarmResource, Load: 0.3},
+			model.Load{Resource: model.ReadoutResource, Nodes: []string{fmt.Sprint("readout-", second/10)}, Load: 0.4 + 0.4*float64(second/10)})
 	}
 	if got := fmt.Sprint(peakLoads(samples)); got != "[{readout [readout-1] 0.8} {farm [] 0.3}]" {
 		t.Errorf("the loads are %s", got)

@@ -7,7 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // The machines of a site talk through notes in the control leader's memory. The
@@ -28,7 +29,7 @@ type bulletin struct {
 	Fill     string    `json:"fill"` // fingerprint of the scenario and the site
 	Lead     string    `json:"lead"`
 	Posted   time.Time `json:"posted"` // only ever compared with an earlier one
-	Run      api.Run   `json:"run"`
+	Run      model.Run `json:"run"`
 	Drained  bool      `json:"drained,omitempty"`
 	Question *question `json:"question,omitempty"`
 	Verdict  *verdict  `json:"verdict,omitempty"`
@@ -63,7 +64,7 @@ func (a *agent) post(ctx context.Context, topic string, note any) error {
 	if err != nil {
 		return err
 	}
-	return a.Control.PutNote(ctx, api.Note{Topic: topic, Host: a.Name(), Data: data})
+	return a.Control.PutNote(ctx, userapi.Note{Topic: topic, Host: a.Name(), Data: data})
 }
 
 // readNotes returns a topic's notes by host, without those that do not parse.

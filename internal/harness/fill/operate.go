@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/harness/fill/fault"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -54,7 +56,7 @@ func (l *lead) switchMenus(ctx context.Context) {
 		if _, done := l.recorded(step); done || late && step.Missed(l.run.Start) || !fault.SleepUntil(ctx, l.run.Start.Add(step.At)) {
 			continue
 		}
-		var stored api.Menu
+		var stored model.Menu
 		err := insist(ctx, func() (err error) {
 			if stored, err = l.putMenu(ctx, i+1, l.config.Menus...); err == nil {
 				_, err = l.Control.SwitchMenu(ctx, stored.Version)
@@ -89,7 +91,7 @@ func (l *lead) applied(step fault.Fault, err error) fault.Applied {
 // insist repeats a call for as long as control is down.
 func insist(ctx context.Context, call func() error) error {
 	for {
-		if err := call(); !errors.Is(err, api.ErrUnavailable) || ctx.Err() != nil {
+		if err := call(); !errors.Is(err, rpc.ErrUnavailable) || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -98,7 +100,7 @@ func insist(ctx context.Context, call func() error) error {
 // writeOffHalted does as an operator would once the beam has ended: it records
 // as absent the readouts and stores that the scenario has halted for good,
 // and the stores that are awaited while their disks are full for good.
-func (l *lead) writeOffHalted(ctx context.Context, status api.Status) {
+func (l *lead) writeOffHalted(ctx context.Context, status model.Status) {
 	now := time.Since(l.run.Start)
 	for _, f := range l.plan {
 		switch {
@@ -114,7 +116,7 @@ func (l *lead) writeOffHalted(ctx context.Context, status api.Status) {
 // writeOffSilent is the last resort of a wait that has stalled. It records as
 // absent the nodes whose machines have gone, and reports whether there were any.
 // Stores in more than one rack are waited for: writing them off would lose data.
-func (l *lead) writeOffSilent(ctx context.Context, status api.Status) bool {
+func (l *lead) writeOffSilent(ctx context.Context, status model.Status) bool {
 	var silent []site.Node
 	racks := map[int]bool{}
 	for _, state := range status.Nodes {
@@ -132,7 +134,7 @@ func (l *lead) writeOff(ctx context.Context, nodes []site.Node) (recorded bool) 
 		if n.Role != site.Readout && n.Role != site.Store || slices.Contains(l.absent, n) {
 			continue
 		}
-		if l.Control.ChangeStanding(ctx, api.SetStanding{Node: n.Name(), Standing: api.Absent, LoseData: true}) != nil {
+		if l.Control.ChangeStanding(ctx, userapi.SetStanding{Node: n.Name(), Standing: model.Absent, LoseData: true}) != nil {
 			break // the wait calls again, or gives up
 		}
 		l.screen.Say("Recorded %s as absent.", n.Name())

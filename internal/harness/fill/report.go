@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/fill/fault"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -65,8 +65,8 @@ type Report struct {
 	Counters           map[string]int64      `json:"counters"` // all that the nodes keep, summed
 
 	// Bottleneck is the first of Loads. Its resource is empty if control never told of any.
-	Bottleneck api.Load   `json:"bottleneck"`
-	Loads      []api.Load `json:"loads"`
+	Bottleneck model.Load   `json:"bottleneck"`
+	Loads      []model.Load `json:"loads"`
 
 	Audit      Audited             `json:"audit"`
 	Hosts      int                 `json:"hosts"`
@@ -106,10 +106,10 @@ func (r *Report) WriteFile(path string) error {
 type evidence struct {
 	site   *sitefile.File
 	plan   fault.Plan
-	run    api.RunInfo
-	blocks []api.Block
+	run    model.RunInfo
+	blocks []model.Block
 	fills  []fillSample
-	loads  []api.Load // of each status under beam
+	loads  []model.Load // of each status under beam
 	hosts  []string
 	seen   map[string]measurements // by host
 

@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/launch"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // startOrResume starts the fill's run once every node is ready, unless this
 // machine has been restarted in the middle of it.
-func (f *fill) startOrResume(ctx context.Context) (run api.Run, leading string, err error) {
+func (f *fill) startOrResume(ctx context.Context) (run model.Run, leading string, err error) {
 	sc, began := f.Layout.Scenario, time.Now()
-	request := api.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
+	request := userapi.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
 	err = f.RetryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {
@@ -42,14 +44,14 @@ func (f *fill) checkTurns(ctx context.Context) error {
 	turns, err := readNotes[int](ctx, f.Machine, turnTopic)
 	for _, name := range f.Hosts() {
 		if err == nil && name != f.Name() && turns[name] != f.config.Turn {
-			err = api.ErrNotReady.With("%s has yet to begin fill %d of the search", name, f.config.Turn)
+			err = rpc.ErrNotReady.With("%s has yet to begin fill %d of the search", name, f.config.Turn)
 		}
 	}
 	return err
 }
 
 // unfinished finds the run that this fill had begun before, and its lead.
-func (f *fill) unfinished(ctx context.Context, status api.Status) (run api.Run, leading string, err error) {
+func (f *fill) unfinished(ctx context.Context, status model.Status) (run model.Run, leading string, err error) {
 	if f.Site == nil || status.Run == nil {
 		return run, "", nil
 	}
@@ -67,52 +69,52 @@ func (f *fill) unfinished(ctx context.Context, status api.Status) (run api.Run, 
 	return run, "", err
 }
 
-func (f *fill) startRun(ctx context.Context, status api.Status, request api.StartRun) (api.Run, error) {
+func (f *fill) startRun(ctx context.Context, status model.Status, request userapi.StartRun) (model.Run, error) {
 	if err := checkUnused(status); err != nil && f.Site != nil {
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	if !f.asked {
 		if err := f.tidy(ctx, status); err != nil {
-			return api.Run{}, err
+			return model.Run{}, err
 		}
 	}
 	if request.Partial && f.config.NewSite {
-		if _, err := f.Control.Recover(ctx, api.Recover{NewSite: true}); err != nil {
-			return api.Run{}, err
+		if _, err := f.Control.Recover(ctx, userapi.Recover{NewSite: true}); err != nil {
+			return model.Run{}, err
 		}
 	}
 	stored, err := f.putMenu(ctx, 0, f.config.Menus...)
 	if err != nil {
-		return api.Run{}, err
+		return model.Run{}, err
 	}
 	request.Menu = stored.Version
 	run, err := f.Control.StartRun(ctx, request)
-	f.asked = errors.Is(err, api.ErrUnavailable)
+	f.asked = errors.Is(err, rpc.ErrUnavailable)
 	return run, err
 }
 
 // checkUnused refuses a site whose last run is no fill's, and is still taking beam or has a backlog that is held.
-func checkUnused(status api.Status) error {
+func checkUnused(status model.Status) error {
 	switch last := status.Run; {
 	case last == nil || last.Drained || !last.External && len(last.Beam) > 0:
 	case !last.Ended && !last.Stop:
-		return api.ErrConflict.With("the site is taking run %d, which no fill began; end it with `kestrel run stop` first", last.Number)
+		return rpc.ErrConflict.With("the site is taking run %d, which no fill began; end it with `kestrel run stop` first", last.Number)
 	case status.Backlog.Held:
-		return api.ErrConflict.With("stage two is held with a backlog of run %d, which no fill began; give `kestrel stage2 resume` first", last.Number)
+		return rpc.ErrConflict.With("stage two is held with a backlog of run %d, which no fill began; give `kestrel stage2 resume` first", last.Number)
 	}
 	return nil
 }
 
 // tidy undoes what an earlier fill left in force, and is ErrNotReady until that
 // fill's backlog is gone, which would otherwise count against this one.
-func (f *fill) tidy(ctx context.Context, status api.Status) error {
+func (f *fill) tidy(ctx context.Context, status model.Status) error {
 	var err error
 	if status.Backlog.Held {
 		err = f.Control.HoldStageTwo(ctx, false)
 	}
 	for _, n := range status.Nodes {
-		if n.Alive && n.Standing == api.Absent {
-			err = errors.Join(err, f.Control.SetStanding(ctx, n.Name, api.Present))
+		if n.Alive && n.Standing == model.Absent {
+			err = errors.Join(err, f.Control.SetStanding(ctx, n.Name, model.Present))
 		}
 	}
 	last := status.Run
@@ -124,11 +126,11 @@ func (f *fill) tidy(ctx context.Context, status api.Status) error {
 			return err
 		}
 	}
-	return api.ErrNotReady.With("run %d has yet to drain", last.Number)
+	return rpc.ErrNotReady.With("run %d has yet to drain", last.Number)
 }
 
 // putMenu stores a variant of the scenario's menu, or one of those given. Variant 0 starts the run.
-func (a *agent) putMenu(ctx context.Context, variant int, given ...[]byte) (api.Menu, error) {
+func (a *agent) putMenu(ctx context.Context, variant int, given ...[]byte) (model.Menu, error) {
 	if len(given) > 0 {
 		return a.Control.PutMenu(ctx, "--menu", given[variant%len(given)])
 	}

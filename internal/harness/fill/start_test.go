@@ -5,25 +5,26 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
 func TestAFillLeavesAloneARunThatNoFillBegan(t *testing.T) {
 	finite := []profile.Phase{{For: time.Second, Rate: 1}}
 	for name, c := range map[string]struct {
-		run           api.Run
+		run           model.Run
 		held, drained bool
 		want          error
 	}{
-		"real boards":          {api.Run{Period: api.Period{External: true, Beam: finite}}, false, false, api.ErrConflict},
-		"an endless run":       {api.Run{}, false, false, api.ErrConflict},
-		"its held backlog":     {api.Run{Period: api.Period{External: true, Ended: true}}, true, false, api.ErrConflict},
-		"one that is draining": {api.Run{Period: api.Period{External: true, Ended: true}}, false, false, nil},
-		"one that is done":     {api.Run{Period: api.Period{External: true, Ended: true}}, true, true, nil},
-		"an earlier fill's":    {api.Run{Period: api.Period{Beam: finite}}, true, false, nil},
+		"real boards":          {model.Run{Period: model.Period{External: true, Beam: finite}}, false, false, rpc.ErrConflict},
+		"an endless run":       {model.Run{}, false, false, rpc.ErrConflict},
+		"its held backlog":     {model.Run{Period: model.Period{External: true, Ended: true}}, true, false, rpc.ErrConflict},
+		"one that is draining": {model.Run{Period: model.Period{External: true, Ended: true}}, false, false, nil},
+		"one that is done":     {model.Run{Period: model.Period{External: true, Ended: true}}, true, true, nil},
+		"an earlier fill's":    {model.Run{Period: model.Period{Beam: finite}}, true, false, nil},
 	} {
-		status := api.Status{Run: &api.RunInfo{Run: c.run, Drained: c.drained}}
+		status := model.Status{Run: &model.RunInfo{Run: c.run, Drained: c.drained}}
 		if status.Backlog.Held = c.held; !errors.Is(checkUnused(status), c.want) {
 			t.Errorf("%s: %v", name, checkUnused(status))
 		}

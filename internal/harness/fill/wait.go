@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -26,13 +26,13 @@ type headway struct {
 func newHeadway() headway { return headway{repairs: math.MaxInt, level: math.MaxInt} }
 
 // note reports whether the status shows progress.
-func (h *headway) note(s api.Status) bool {
+func (h *headway) note(s model.Status) bool {
 	was := *h
 	if s.Run != nil {
 		h.blocks, h.closed = max(h.blocks, s.Run.Blocks), max(h.closed, s.Run.Complete+s.Run.Damaged)
 	}
 	h.backlog = s.Backlog.Segments
-	h.crashes = max(h.crashes, min(sumOf(s, api.AlgorithmFatal), 4*sumOf(s, api.AlgorithmStops)))
+	h.crashes = max(h.crashes, min(sumOf(s, model.AlgorithmFatal), 4*sumOf(s, model.AlgorithmStops)))
 	h.level = min(h.level, s.Level)
 	h.repairs = min(h.repairs, s.Storage.UnderReplicated+s.Storage.Chores)
 	if s.Storage.Scrubbed < s.Storage.ScrubAsked { // the scrub may yet find more
@@ -41,7 +41,7 @@ func (h *headway) note(s api.Status) bool {
 	return *h != was
 }
 
-func sumOf(s api.Status, family string) (sum int64) {
+func sumOf(s model.Status, family string) (sum int64) {
 	for _, n := range telemetry.Family(s.Metrics.Counters, family) {
 		sum += n
 	}
@@ -51,7 +51,7 @@ func sumOf(s api.Status, family string) (sum int64) {
 // await polls control until missing returns "". Once the beam and the scenario's
 // steps are over, it gives up after patience without progress, and records what
 // is still missing as a violation. It reports whether the wait succeeded.
-func (l *lead) await(ctx context.Context, phase string, patience time.Duration, missing func(api.Status) string) bool {
+func (l *lead) await(ctx context.Context, phase string, patience time.Duration, missing func(model.Status) string) bool {
 	progress, lastProgress := newHeadway(), time.Now()
 	for {
 		asking, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -95,7 +95,7 @@ func (l *lead) await(ctx context.Context, phase string, patience time.Duration, 
 }
 
 // undrained says what keeps the run from being drained.
-func (l *lead) undrained(s api.Status) string {
+func (l *lead) undrained(s model.Status) string {
 	switch run := s.Run; {
 	case run == nil || run.Number != l.run.Number:
 		return fmt.Sprintf("run %d is not control's newest", l.run.Number)
@@ -112,7 +112,7 @@ func (l *lead) undrained(s api.Status) string {
 
 // unsettled says which steps are still to come, and which nodes that they hit
 // have yet to return. A scrub passes over stores that are away.
-func (l *lead) unsettled(s api.Status) string {
+func (l *lead) unsettled(s model.Status) string {
 	const margin = 250 * time.Millisecond // for the last step to take effect
 	if left := l.plan.End() + margin - time.Since(l.run.Start); left > 0 {
 		return fmt.Sprintf("the scenario's steps end in %.0f s", math.Ceil(left.Seconds()))
@@ -137,7 +137,7 @@ func (l *lead) unsettled(s api.Status) string {
 }
 
 // unsound says what keeps every segment from being verified on two racks.
-func unsound(s api.Storage, scrub uint64) string {
+func unsound(s model.Storage, scrub uint64) string {
 	switch {
 	case s.Sound(scrub):
 		return ""

@@ -6,7 +6,8 @@ import (
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -91,10 +92,10 @@ func (t *taking) advanceTo(now time.Duration) {
 func (t *taking) over() bool { return t.Now > t.Beam.Length+time.Minute }
 
 // blocks reports those whose beam time is over, from the given one.
-func (t *taking) blocks(from uint64, menu string) api.BlockReport {
-	report := api.BlockReport{Fill: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
+func (t *taking) blocks(from uint64, menu string) nodeapi.BlockReport {
+	report := nodeapi.BlockReport{Fill: t.number, Ended: t.Now >= t.Beam.Length, Total: uint64(t.Beam.Length / time.Second)}
 	for b := from; b < min(uint64(t.Now/time.Second), report.Total); b++ {
-		report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu})
+		report.Blocks = append(report.Blocks, model.BlockCut{Block: b, First: b * t.Beam.Rate, End: (b + 1) * t.Beam.Rate, Menu: menu})
 	}
 	return report
 }

@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -83,9 +84,9 @@ func usualMetrics() telemetry.Snapshot {
 }
 
 func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
-	client := api.NewClient(l.site, l.creds, n)
+	client := nodeapi.NewClient(l.site, l.creds, n)
 	context.AfterFunc(l.ctx, client.Close)
-	beat := api.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}
+	beat := nodeapi.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}
 	l.every(1750*time.Millisecond, func() {
 		l.timed("heartbeat", func() error {
 			orders, err := client.Heartbeat(l.ctx, beat)
@@ -96,7 +97,7 @@ func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 		})
 	})
 	if n.Role == site.Store {
-		l.every(api.SyncPeriod*3/4, func() { l.timed("sync", func() error { return l.sync(client, n) }) })
+		l.every(nodeapi.SyncPeriod*3/4, func() { l.timed("sync", func() error { return l.sync(client, n) }) })
 	}
 	if n.Role == site.Farm {
 		l.running.Go(func() { l.lane(client, n) })
@@ -104,22 +105,22 @@ func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 	}
 }
 
-func (l *load) sync(client *api.Client, n site.Node) (err error) {
+func (l *load) sync(client *nodeapi.Client, n site.Node) (err error) {
 	for urgent, calls := true, 0; urgent && err == nil && calls < 4; calls++ {
-		urgent, err = l.disks.sync(l.disks.stores[n.Index], func(request api.StoreSync) (api.StoreOrders, error) { return client.StoreSync(l.ctx, request) })
+		urgent, err = l.disks.sync(l.disks.stores[n.Index], func(request nodeapi.StoreSync) (nodeapi.StoreOrders, error) { return client.StoreSync(l.ctx, request) })
 	}
 	return err
 }
 
-func (l *load) lane(client *api.Client, n site.Node) {
+func (l *load) lane(client *nodeapi.Client, n site.Node) {
 	for pace.Sleep(l.ctx, rand.N(4*time.Second)); l.ctx.Err() == nil; {
-		task, err := client.Lease(l.ctx, api.LeaseRequest{Node: n.Name()})
+		task, err := client.Lease(l.ctx, nodeapi.LeaseRequest{Node: n.Name()})
 		if task == nil || err != nil {
 			continue
 		}
-		for end := time.Now().Add(sped(taskTime)); err == nil && task.Kind == api.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(api.RenewPeriod)); {
+		for end := time.Now().Add(sped(taskTime)); err == nil && task.Kind == nodeapi.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(nodeapi.RenewPeriod)); {
 			l.timed("renew", func() error {
-				err = client.Renew(l.ctx, api.Renewal{Lease: task.Lease, Progress: uint64(time.Now().UnixNano())})
+				err = client.Renew(l.ctx, nodeapi.Renewal{Lease: task.Lease, Progress: uint64(time.Now().UnixNano())})
 				return err
 			})
 		}
@@ -133,10 +134,10 @@ func (l *load) lane(client *api.Client, n site.Node) {
 }
 
 // startBeam starts a run with real-sized slices, and watches it as the control room does.
-func (l *load) startBeam(b *testing.B, client *api.Client) {
+func (l *load) startBeam(b *testing.B, client *nodeapi.Client) {
 	version := must(client.PutMenu(l.ctx, "none", menu.None)).Version
 	for tries := 0; ; tries++ {
-		if _, err := client.StartRun(l.ctx, api.StartRun{Menu: version}); err == nil {
+		if _, err := client.StartRun(l.ctx, userapi.StartRun{Menu: version}); err == nil {
 			break
 		} else if pace.Sleep(l.ctx, 200*time.Millisecond); tries == 100 {
 			b.Fatal(err)
@@ -163,7 +164,7 @@ func BenchmarkControl(b *testing.B) {
 	defer l.running.Wait()
 	defer stop()
 	l.creds, l.disks = nodeCredentials(b, l.site), newDisks(l.site.Of(site.Store), dispatchtest.Rate, 1<<50)
-	metrics, client := usualMetrics(), api.NewClient(l.site, l.creds, site.Node{})
+	metrics, client := usualMetrics(), nodeapi.NewClient(l.site, l.creds, site.Node{})
 	members := startMembers(b, l.site)
 	must(client.Status(ctx))
 	for _, n := range l.site.Nodes {
@@ -196,7 +197,7 @@ func BenchmarkControl(b *testing.B) {
 }
 
 // watchLag returns the number of open blocks at each second of the measurement.
-func watchLag(ctx context.Context, client *api.Client) (lags []float64) {
+func watchLag(ctx context.Context, client *nodeapi.Client) (lags []float64) {
 	for began := time.Now(); time.Since(began) < *measured; {
 		time.Sleep(time.Until(began.Add(time.Duration(len(lags)+1) * time.Second)))
 		lags = append(lags, float64(must(client.Status(ctx)).Backlog.OpenBlocks))
@@ -215,7 +216,7 @@ func slope(values []float64) float64 {
 }
 
 // takeOver kills the leader, and returns the time until half as many leases are held again.
-func takeOver(ctx context.Context, client *api.Client, leader, leases int) time.Duration {
+func takeOver(ctx context.Context, client *nodeapi.Client, leader, leases int) time.Duration {
 	began := time.Now()
 	must(0, syscall.Kill(leader, syscall.SIGKILL))
 	for pace.Sleep(ctx, 200*time.Millisecond) && must(client.Status(ctx)).Backlog.Leases < leases/2 {

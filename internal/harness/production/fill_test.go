@@ -13,8 +13,11 @@ import (
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -86,7 +89,7 @@ func newFills(t testing.TB, cluster scenario.Cluster, length time.Duration) *fil
 		f.lanes = append(f.lanes, lane{node: n.Name()}, lane{node: n.Name()})
 	}
 	f.open()
-	f.ledger.PutMenu("operator", api.Menu{Version: "v1", Streams: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Levels: 6}, f.clock())
+	f.ledger.PutMenu("operator", model.Menu{Version: "v1", Streams: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Levels: 6}, f.clock())
 	return f
 }
 
@@ -118,7 +121,7 @@ func (f *fills) run(afterElection func()) {
 }
 
 func (f *fills) startRun(length time.Duration) {
-	run, err := f.ledger.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
+	run, err := f.ledger.StartRun("operator", userapi.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	f.began, f.told = f.now, 0
 	f.taking = newTaking(ids.Fill(run.Number), dispatchtest.Config{
@@ -157,7 +160,7 @@ func (f *fills) storeIsDown() bool {
 }
 
 // serve is one second of the leader's work.
-func (f *fills) serve() api.Status {
+func (f *fills) serve() model.Status {
 	now := f.clock()
 	if t := f.taking; t != nil {
 		var err error
@@ -192,7 +195,7 @@ func (f *fills) commit() {
 	ledger.Batch{Puts: puts, Deletes: deletes}.Apply(f.stored)
 }
 
-func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
+func (f *fills) storeSync(request nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	defer func(began time.Time) { f.syncing += time.Since(began) }(time.Now())
 	defer f.commit()
 	return f.ledger.StoreSync(request, f.clock())
@@ -201,7 +204,7 @@ func (f *fills) storeSync(request api.StoreSync) (api.StoreOrders, error) {
 // lane is one of a farm node's two places for a task.
 type lane struct {
 	node        string
-	task        *api.Task
+	task        *nodeapi.Task
 	began, done time.Duration
 }
 
@@ -214,7 +217,7 @@ func (f *fills) work(takeMore bool) {
 	}
 	for i := range f.lanes {
 		l := &f.lanes[i]
-		if l.task != nil && f.ledger.Renew(api.Renewal{Lease: l.task.Lease, Progress: uint64(f.now)}, now) != nil {
+		if l.task != nil && f.ledger.Renew(nodeapi.Renewal{Lease: l.task.Lease, Progress: uint64(f.now)}, now) != nil {
 			l.task = nil
 		}
 		if l.task != nil && f.now >= l.done {
@@ -223,21 +226,21 @@ func (f *fills) work(takeMore bool) {
 		}
 		if l.task == nil && takeMore && f.ledger.HasTasks() {
 			l.began = f.now
-			l.task, l.done = f.ledger.Lease(api.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
+			l.task, l.done = f.ledger.Lease(nodeapi.LeaseRequest{Node: l.node}, now), f.now+time.Duration(float64(took)*(0.75+f.disks.random.Float64()/2))
 		}
 	}
 }
 
-func (f *fills) finish(task *api.Task, began time.Duration) {
+func (f *fills) finish(task *nodeapi.Task, began time.Duration) {
 	switch commit, err := f.disks.perform(task); {
 	case err != nil:
-		f.ledger.Fail(api.Failure{Lease: task.Lease, Reason: err.Error()}, f.clock())
+		f.ledger.Fail(nodeapi.Failure{Lease: task.Lease, Reason: err.Error()}, f.clock())
 	case f.disks.random.IntN(1000) > 0:
 		// A store that has restarted since the lease began may have lost the output, so the task is done again.
 		doubtful := slices.ContainsFunc(f.disks.stores, func(s *store) bool {
 			return s.restarted >= began && slices.Contains(commit.Stores, s.node.Name())
 		})
-		if err := f.ledger.Commit(commit, f.clock()); !doubtful || !errors.Is(err, api.ErrLeaseLost) {
+		if err := f.ledger.Commit(commit, f.clock()); !doubtful || !errors.Is(err, rpc.ErrLeaseLost) {
 			f.must(err)
 		}
 	}
@@ -308,7 +311,7 @@ func (f *fills) checkLeftovers(blocks int) {
 	}
 	for _, run := range f.ledger.Runs() {
 		for from := uint64(0); from < run.Blocks; {
-			page, err := f.ledger.Blocks(api.BlockQuery{Run: run.Number, From: from})
+			page, err := f.ledger.Blocks(userapi.BlockQuery{Run: run.Number, From: from})
 			if from += uint64(len(page.Blocks)); errors.Is(err, ledger.ErrAgain) {
 				f.serve()
 				f.now += time.Second

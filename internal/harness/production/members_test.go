@@ -14,7 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 	must(0, json.NewDecoder(os.Stdin).Decode(s))
 	n, creds := s.Of(site.Control)[index], must(credentials.Load(s.Credentials, credentials.Node))
 	must(0, control.Run(context.Background(), node.Env{
-		Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler), Control: api.NewClient(s, creds, n),
+		Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds, Log: slog.New(slog.DiscardHandler), Control: nodeapi.NewClient(s, creds, n),
 	}))
 }
 

@@ -11,7 +11,9 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -23,7 +25,7 @@ var thinning = flag.Int("thinning", 1, "by how much BenchmarkRecovery shrinks ea
 func (f *fills) park(blocks uint64) {
 	const span, builders, blocksPerStep = 17, 2040, 100
 	f.ledger.HoldStageTwo("operator", true, f.clock())
-	run, err := f.ledger.StartRun("operator", api.StartRun{Token: "held", Menu: "v1", Block: time.Second}, nil, f.clock())
+	run, err := f.ledger.StartRun("operator", userapi.StartRun{Token: "held", Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	size := f.disks.blockIDs
 	for b := range blocks {
@@ -34,7 +36,7 @@ func (f *fills) park(blocks uint64) {
 			}
 			f.disks.write(segment.ID{Name: f.disks.random.Uint64(), Bytes: 1}, &file{fill: ids.Fill(run.Number), ids: own}, f.disks.pair()...)
 		}
-		_, err = f.ledger.ReportBlocks(api.BlockReport{Fill: ids.Fill(run.Number), Blocks: []api.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
+		_, err = f.ledger.ReportBlocks(nodeapi.BlockReport{Fill: ids.Fill(run.Number), Blocks: []model.BlockCut{{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"}}}, f.clock())
 		if f.must(err); b%blocksPerStep == 0 {
 			f.serve()
 			f.now += time.Second
@@ -57,17 +59,17 @@ func (f *fills) recoverOnEmptyDisks(b *testing.B) (l *load, members map[string]i
 	b.Cleanup(l.running.Wait)
 	members = startMembers(b, l.site)
 	for _, n := range l.site.Of(site.Store) {
-		client := api.NewClient(l.site, l.creds, n)
+		client := nodeapi.NewClient(l.site, l.creds, n)
 		context.AfterFunc(ctx, client.Close)
 		l.running.Go(func() {
-			for pace.Sleep(ctx, api.SyncPeriod/4) {
+			for pace.Sleep(ctx, nodeapi.SyncPeriod/4) {
 				_ = l.sync(client, n) // it is repeated
 			}
 		})
 	}
-	client, began := api.NewClient(l.site, l.creds, site.Node{}), time.Now()
-	for state := (api.Recovery{}); !state.Done; time.Sleep(200 * time.Millisecond) {
-		state, _ = client.Recover(ctx, api.Recover{}) // no member leads while the records are stored
+	client, began := nodeapi.NewClient(l.site, l.creds, site.Node{}), time.Now()
+	for state := (userapi.Recovery{}); !state.Done; time.Sleep(200 * time.Millisecond) {
+		state, _ = client.Recover(ctx, userapi.Recover{}) // no member leads while the records are stored
 	}
 	b.ReportMetric(time.Since(began).Seconds(), "recovered-s")
 	after, _ := client.Status(ctx)
@@ -89,7 +91,7 @@ func BenchmarkNewLeader(b *testing.B) {
 			f := newFills(b, production, time.Minute)
 			f.park(4 * 360 * tenths)
 			l, members := f.recoverOnEmptyDisks(b)
-			client := api.NewClient(l.site, l.creds, site.Node{})
+			client := nodeapi.NewClient(l.site, l.creds, site.Node{})
 			must(0, client.HoldStageTwo(l.ctx, false))
 			commits := l.metrics.Counter("commits")
 			for _, n := range l.site.Of(site.Farm)[:30] { // each takes four tasks a second, and production has 120
@@ -111,10 +113,10 @@ func BenchmarkNewLeader(b *testing.B) {
 }
 
 func (l *load) commitQuickly(n site.Node, commits *telemetry.Counter) {
-	client := api.NewClient(l.site, l.creds, n)
+	client := nodeapi.NewClient(l.site, l.creds, n)
 	defer client.Close()
 	for ticks := time.Tick(time.Second / 4); l.ctx.Err() == nil; <-ticks {
-		if task, _ := client.Lease(l.ctx, api.LeaseRequest{Node: n.Name()}); task != nil {
+		if task, _ := client.Lease(l.ctx, nodeapi.LeaseRequest{Node: n.Name()}); task != nil {
 			if commit, err := l.disks.perform(task); err == nil && client.Commit(l.ctx, commit) == nil {
 				commits.Add(1)
 			}

@@ -15,7 +15,8 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/syncstate"
 )
@@ -45,7 +46,7 @@ type store struct {
 	syncState *syncstate.State
 	mirror    *mirrortest.Memory
 	replica   *mirror.Replica
-	manifests []api.Manifest // read for the next call
+	manifests []nodeapi.Manifest // read for the next call
 	ledger    string
 	boot      uint64
 	restarted time.Duration // when it last did
@@ -62,12 +63,12 @@ func newDisks(nodes []site.Node, blockIDs uint64, bufferBytes int64) *disks {
 	return d
 }
 
-func (d *disks) parts(f *file) (parts []api.Part) {
+func (d *disks) parts(f *file) (parts []model.Part) {
 	for rest := f.ids.Span(); !rest.Empty(); {
 		block := rest.First / d.blockIDs
 		rest.First = (block + 1) * d.blockIDs
 		if in := f.ids.Within(ids.Range{First: block * d.blockIDs, End: rest.First}); len(in) > 0 {
-			parts = append(parts, api.Part{Fill: f.fill, Block: block, IDs: in})
+			parts = append(parts, model.Part{Fill: f.fill, Block: block, IDs: in})
 		}
 	}
 	return parts
@@ -94,7 +95,7 @@ func (d *disks) pair() []*store {
 
 // write seals a segment on those of the stores that still run, and names them.
 func (d *disks) write(id segment.ID, f *file, stores ...*store) (names []string) {
-	var parts []api.Part
+	var parts []model.Part
 	if id.Kind == segment.Buffer {
 		parts = d.parts(f)
 	}
@@ -155,11 +156,11 @@ func (d *disks) restart(s *store, wiped bool) {
 
 // sync makes one call to the ledger, and carries out its orders, with at most one copy.
 // It reports whether the ledger waits for the next.
-func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)) (urgent bool, _ error) {
+func (d *disks) sync(s *store, call func(nodeapi.StoreSync) (nodeapi.StoreOrders, error)) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Mirror, request.Manifests, request.Ledger = s.replica.Report(), s.manifests, s.ledger
 	d.mu.Lock()
-	request.Node, request.Boot, request.Room = s.node, s.boot, api.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
+	request.Node, request.Boot, request.Room = s.node, s.boot, model.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
 	d.mu.Unlock()
 	orders, err := call(request)
 	if err != nil {
@@ -172,7 +173,7 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 		d.write(id, cmp.Or(d.read(id), &file{text: m.Text}), s)
 	}
 	for _, id := range orders.ReadManifests {
-		s.manifests = append(s.manifests, api.Manifest{Name: id.Name, Text: d.read(id).text})
+		s.manifests = append(s.manifests, nodeapi.Manifest{Name: id.Name, Text: d.read(id).text})
 	}
 	for _, id := range s.syncState.ToDelete() {
 		d.remove(id, s)
@@ -182,7 +183,7 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 		s.syncState.Described(id, d.parts(d.read(id)))
 	}
 	if order, ok := s.syncState.NextCopy(); ok {
-		failure := &api.CopyFailure{Segment: order.Segment}
+		failure := &nodeapi.CopyFailure{Segment: order.Segment}
 		if f := d.read(order.Segment); f != nil {
 			d.write(order.Segment, f, s)
 			failure = nil
@@ -194,21 +195,21 @@ func (d *disks) sync(s *store, call func(api.StoreSync) (api.StoreOrders, error)
 
 // perform does a task as a farm node would, up to its commit. An archive counts
 // every ID of every input, so an event that was decided twice spoils it.
-func (d *disks) perform(task *api.Task) (api.Commit, error) {
-	commit := api.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
+func (d *disks) perform(task *nodeapi.Task) (nodeapi.Commit, error) {
+	commit := nodeapi.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
 	out := &file{}
 	for _, input := range task.Inputs {
 		in := d.read(input.Segment)
 		if in == nil {
 			return commit, fmt.Errorf("no store serves %v", input.Segment)
 		}
-		if out.fill = in.fill; task.Kind == api.Judge {
+		if out.fill = in.fill; task.Kind == nodeapi.Judge {
 			out.ids = in.ids.Minus(input.Lost[in.fill])
 		} else {
 			out.ids = append(out.ids, in.ids.Within(task.Cut.Range())...)
 		}
 	}
-	if task.Kind == api.Archive {
+	if task.Kind == nodeapi.Archive {
 		commit.Segment.Kind, commit.Counts = segment.Archive, parcel.Counts{Rejected: out.ids.Len()}
 		slices.SortFunc(out.ids, func(a, b ids.Range) int { return cmp.Compare(a.First, b.First) })
 		out.ids = ids.Of(out.ids...)
@@ -220,7 +221,7 @@ func (d *disks) perform(task *api.Task) (api.Commit, error) {
 
 // addUsualCounts gives a block's record its size under a menu of 8 streams and 32 lines.
 // They scatter as real counts do, since a manifest is compressed.
-func addUsualCounts(commit *api.Commit) {
+func addUsualCounts(commit *nodeapi.Commit) {
 	random, c := rand.New(rand.NewPCG(commit.Lease, 0)), &commit.Counts
 	about := func(mean uint64) uint64 {
 		return uint64(max(0, float64(mean)+random.NormFloat64()*math.Sqrt(float64(mean))))

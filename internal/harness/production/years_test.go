@@ -8,7 +8,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -18,14 +20,14 @@ var pastFills = flag.Int("fills", 256, "how many fills BenchmarkManyFills takes"
 // are parked at once, in few segments. What it leaves behind is the same.
 func (f *fills) hurry(blocks uint64) {
 	const blocksPerSegment = 600
-	run, err := f.ledger.StartRun("operator", api.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
+	run, err := f.ledger.StartRun("operator", userapi.StartRun{Token: strconv.Itoa(int(f.now)), Menu: "v1", Block: time.Second}, nil, f.clock())
 	f.must(err)
 	size := f.disks.blockIDs
 	for first := uint64(0); first < blocks; first += blocksPerSegment {
 		end := min(first+blocksPerSegment, blocks)
-		report := api.BlockReport{Fill: ids.Fill(run.Number), Ended: end == blocks, Total: blocks}
+		report := nodeapi.BlockReport{Fill: ids.Fill(run.Number), Ended: end == blocks, Total: blocks}
 		for b := first; b < end; b++ {
-			report.Blocks = append(report.Blocks, api.BlockCut{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"})
+			report.Blocks = append(report.Blocks, model.BlockCut{Block: b, First: b * size, End: (b + 1) * size, Menu: "v1"})
 		}
 		_, err = f.ledger.ReportBlocks(report, f.clock())
 		f.must(err)

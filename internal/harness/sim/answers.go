@@ -9,12 +9,12 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/store/segfiles"
 )
 
 // counted records segments that the ledger relies on.
-func (c *checker) counted(sources []api.Source) {
+func (c *checker) counted(sources []model.Source) {
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; s == nil || !s.racks.two() {
 			c.w.failf("one rack: %v counts, but has never been on two racks", source.Segment)
@@ -23,7 +23,7 @@ func (c *checker) counted(sources []api.Source) {
 }
 
 // shown records segments whose verdicts a reader has been given.
-func (c *checker) shown(sources []api.Source) {
+func (c *checker) shown(sources []model.Source) {
 	c.counted(sources)
 	for _, source := range sources {
 		if s := c.segments[source.Segment]; c.w.failure == nil && !s.shown {
@@ -80,11 +80,11 @@ func (c *checker) surveyed(s survey) {
 		ref := blockRef{b.Fill, b.Block}
 		before, known := c.blocks[ref]
 		marked := c.rangeOf(c.markedAs(b.Fill, b.Block))
-		if known || b.State != api.Open || len(b.Sources) > 0 { // a range alone is no decision
+		if known || b.State != model.Open || len(b.Sources) > 0 { // a range alone is no decision
 			c.blocks[ref] = b
 		}
 		switch {
-		case known && before.State != api.Open && (reflect.DeepEqual(wherever(b), wherever(before)) || !c.reopens(before)):
+		case known && before.State != model.Open && (reflect.DeepEqual(wherever(b), wherever(before)) || !c.reopens(before)):
 			if !reflect.DeepEqual(wherever(b), wherever(before)) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -95,7 +95,7 @@ func (c *checker) surveyed(s survey) {
 		case b.Range() != marked && (!c.mayEndShort(b.Fill, marked.First) || !b.Range().Empty() && b.End > marked.End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), marked)
 		case !b.Range().Empty():
-			if c.shown(b.Sources); b.State != api.Open {
+			if c.shown(b.Sources); b.State != model.Open {
 				c.closed(b)
 			}
 		}
@@ -104,31 +104,31 @@ func (c *checker) surveyed(s survey) {
 
 // wherever returns a closed block's record without its list of stores, which is the only part that may change. A freed
 // block must name the archive that it replaces.
-func wherever(b api.Block) api.Block {
+func wherever(b model.Block) model.Block {
 	if b.Freed != nil {
-		b.Archive, b.Freed = &api.Source{Segment: b.Freed.Segment}, nil
+		b.Archive, b.Freed = &model.Source{Segment: b.Freed.Segment}, nil
 	} else if b.Archive != nil {
-		b.Archive = &api.Source{Segment: b.Archive.Segment}
+		b.Archive = &model.Source{Segment: b.Archive.Segment}
 	}
 	return b
 }
 
 // closed checks a block that has just stopped being open.
-func (c *checker) closed(b api.Block) {
+func (c *checker) closed(b model.Block) {
 	if b.Archive == nil || len(b.Gone) > 0 {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
-	if c.shown([]api.Source{*b.Archive}); c.w.failure != nil {
+	if c.shown([]model.Source{*b.Archive}); c.w.failure != nil {
 		return
 	}
 	var (
 		decided ids.Set
-		shares  []api.Share
+		shares  []model.Share
 		dead    bool
 	)
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
-		shares = append(shares, api.ShareOf(&sheet))
+		shares = append(shares, model.ShareOf(&sheet))
 		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
 			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined && c.mayEndShort(sheet.Fill, id)), false
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
@@ -142,7 +142,7 @@ func (c *checker) closed(b api.Block) {
 	switch {
 	case !slices.Equal(decided, ids.Of(b.Range())):
 		c.w.failf("not complete: block %d of run %d is %v, but has decisions on %v", b.Block, b.Run, b.Range(), decided)
-	case dead != (b.State == api.Damaged):
+	case dead != (b.State == model.Damaged):
 		c.w.failf("not complete: block %d of run %d is %s; has dead time: %v", b.Block, b.Run, b.State, dead)
 	case !reflect.DeepEqual(b.EveryShare(), shares) || b.Menu != shares[0].Menu || b.Level != shares[0].Level || b.Counts.Events() != b.Range().Len():
 		c.w.failf("miscounted: block %d of run %d is recorded as %+v, and its sheets have %+v", b.Block, b.Run, b, shares)

@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -22,7 +22,7 @@ import (
 // boards feeds one fill to the product's buffer in one readout process, through a ring.
 type boards struct {
 	*readoutNode
-	fill     api.Fill
+	fill     model.Fill
 	buffer   *buffer.Buffer
 	schedule beam.Schedule
 	ring     *ring.Reader
@@ -34,7 +34,7 @@ type boards struct {
 	doubtful       ids.Set // a failed disk may have only seemed to spill these
 }
 
-func (r *readoutNode) openFill(fill api.Fill) *boards {
+func (r *readoutNode) openFill(fill model.Fill) *boards {
 	if r.readoutDisks == nil {
 		r.readoutDisks = map[ids.Fill]*disktest.Memory{}
 	}

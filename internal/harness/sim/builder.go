@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -22,7 +22,7 @@ type farmNode struct {
 	lost    []bool // by readout: it has no connection to it
 	current *connection
 	last    builder.LastSlice
-	orders  *api.Orders
+	orders  *model.Orders
 
 	// Stage one is sometimes slow or hung.
 	workerFreeAt, hungUntil, slowUntil time.Duration
@@ -48,7 +48,7 @@ func startFarm(p *process) {
 	p.builder, f.writer = f, f.stores.NewWriter(p.sealAfter)
 	startHost(p)
 	f.workFor(p.readouts[p.node.Index%len(p.readouts)])
-	f.heartbeat(0, func(orders *api.Orders) { f.orders = orders; p.host.obey(orders); f.current.passOn() })
+	f.heartbeat(0, func(orders *model.Orders) { f.orders = orders; p.host.obey(orders); f.current.passOn() })
 	f.every(30*time.Millisecond, func() bool {
 		f.current.session.Tick(f.now)
 		return true
@@ -168,7 +168,7 @@ func (c *connection) adopt(setup *wire.Setup) {
 }
 
 // levelCosts halves the low-priority stream at each level, as examinesLow does.
-func levelCosts(m api.Menu) wire.MenuCosts {
+func levelCosts(m model.Menu) wire.MenuCosts {
 	costs := wire.MenuCosts{Menu: m.Version}
 	for level := range m.Levels {
 		costs.Levels = append(costs.Levels, wire.LevelCost{Examined: 1 / float64(int(1)<<level), Fetched: 0.6})

@@ -8,7 +8,8 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // This file checks that a command never acts in the past, never flips back, is recorded as it happened, and holds back no stop.
@@ -36,7 +37,7 @@ func (s stamp) String() string { return fmt.Sprint(s.menu, s.masked) }
 
 type sessionEvent struct {
 	session uint64
-	api.EventRef
+	nodeapi.EventRef
 }
 
 func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
@@ -46,7 +47,7 @@ func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
 }
 
 // menuOrdered records control's orders just after a change of menu.
-func (c *checker) menuOrdered(orders *api.Orders) {
+func (c *checker) menuOrdered(orders *model.Orders) {
 	for _, fill := range orders.Open {
 		change := fill.Menus[len(fill.Menus)-1]
 		c.notPast("menu "+change.Menu, fill.Start.Add(time.Duration(change.FromBlock)*fill.Block), c.w.now)
@@ -55,7 +56,7 @@ func (c *checker) menuOrdered(orders *api.Orders) {
 }
 
 // maskOrdered records control's orders just after a change of mask.
-func (c *checker) maskOrdered(orders *api.Orders) {
+func (c *checker) maskOrdered(orders *model.Orders) {
 	for _, fill := range orders.Open {
 		if from := fill.Masks[len(fill.Masks)-1].FromID; !fill.Stop && !c.w.isDark(fill.Number) { // or the IDs may have ended
 			c.notPast("a mask", fill.Start.Add(time.Duration(c.schedule.TimeOf(from+1))), c.w.now)
@@ -70,7 +71,7 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 		c.sessions[s.Fill] = append(c.sessions[s.Fill], session)
 	}
 	c.eachEvent(s, func(id uint64, _ parcel.Verdict, _ *history) {
-		at := sessionEvent{session, api.EventRef{Fill: s.Fill, ID: id}}
+		at := sessionEvent{session, nodeapi.EventRef{Fill: s.Fill, ID: id}}
 		if before, known := c.masksGiven[at]; s.Covered {
 			return
 		} else if known && before != s.Masked {
@@ -83,10 +84,10 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 // followed checks a drained fill's decisions against its commands. Its setting changes no more often than was ordered, and its masks
 // are the recorded ones. A successor knows only a bound on where a mask that came late began, so drawn schedules ask that only of a lone dispatcher.
 // Of any other they ask that a change holds from its recorded beginning on.
-func (c *checker) followed(fill api.RunInfo) {
+func (c *checker) followed(fill model.RunInfo) {
 	lone := len(c.sessions[fill.Fill]) == 1 || c.w.scripted
 	onRecord := lone && !c.w.quorum.tampered && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(fill.Start) })
-	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m api.MaskChange) bool { return m.BeganID != 0 }) {
+	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m model.MaskChange) bool { return m.BeganID != 0 }) {
 		c.w.failf("late: run %d has the masks %+v", fill.Number, fill.Masks)
 	}
 	var spells []stamp
@@ -114,13 +115,13 @@ func (c *checker) followed(fill api.RunInfo) {
 }
 
 // maskBehindRecord reports whether an event has a mask that the record has ended by then, and that does not come again.
-func maskBehindRecord(changes []api.MaskChange, id uint64, masked parcel.Set) bool {
-	return masked != maskAt(changes, id) && !slices.ContainsFunc(changes, func(c api.MaskChange) bool {
+func maskBehindRecord(changes []model.MaskChange, id uint64, masked parcel.Set) bool {
+	return masked != maskAt(changes, id) && !slices.ContainsFunc(changes, func(c model.MaskChange) bool {
 		return c.Begins() > id && masked.Minus(c.Boards).Empty()
 	})
 }
 
-func maskAt(changes []api.MaskChange, id uint64) (masked parcel.Set) {
+func maskAt(changes []model.MaskChange, id uint64) (masked parcel.Set) {
 	for _, change := range changes {
 		if change.Begins() <= id {
 			masked = change.Boards
@@ -135,7 +136,7 @@ func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
 		return
 	}
 	c.w.seen["moved event"]++
-	if !slices.ContainsFunc(c.told, func(r api.RunInfo) bool { return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, menu}] }) {
+	if !slices.ContainsFunc(c.told, func(r model.RunInfo) bool { return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, menu}] }) {
 		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
 	}
 }

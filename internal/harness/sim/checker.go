@@ -12,7 +12,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // checker remembers every sync, release and answer, across all crashes, and holds
@@ -21,23 +22,23 @@ import (
 type checker struct {
 	w          *world
 	schedule   beam.Schedule
-	events     map[api.EventRef]*history
+	events     map[nodeapi.EventRef]*history
 	changes    map[ids.Fill]int      // by fill: how many of menu or mask any leader has recorded
 	sessions   map[ids.Fill][]uint64 // by fill: the dispatchers for which something was built
 	masksGiven map[sessionEvent]parcel.Set
 	moves      map[move]bool
 	menus      map[sessionBlock]string
-	masks      map[ids.Fill][]api.MaskChange // by run
-	parcels    map[string]*parcelHistory     // by their records
+	masks      map[ids.Fill][]model.MaskChange // by run
+	parcels    map[string]*parcelHistory       // by their records
 	segments   map[segment.ID]*segmentHistory
-	blocks     map[blockRef]api.Block // as last seen
-	absent     []int                  // the readouts, in the last orders
-	sidelined  bool                   // some readout has been absent or masked
-	stopAsked  map[ids.Fill]time.Time // by run
-	firstStops map[ids.Fill]uint64    // by run: where a readout first ended it
-	told       []api.RunInfo          // the runs, as a reader was last told
-	deferring  []*history             // the events that have been shown as dead time for now
-	stops      map[ids.Fill]uint64    // the blocks after which the readouts first said that each run ends
+	blocks     map[blockRef]model.Block // as last seen
+	absent     []int                    // the readouts, in the last orders
+	sidelined  bool                     // some readout has been absent or masked
+	stopAsked  map[ids.Fill]time.Time   // by run
+	firstStops map[ids.Fill]uint64      // by run: where a readout first ended it
+	told       []model.RunInfo          // the runs, as a reader was last told
+	deferring  []*history               // the events that have been shown as dead time for now
+	stops      map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
 }
 
 type blockRef struct {
@@ -111,14 +112,14 @@ type history struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		changes: map[ids.Fill]int{}, sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
-		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[api.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]api.MaskChange{},
-		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]api.Block{}, stops: map[ids.Fill]uint64{},
+		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[nodeapi.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]model.MaskChange{},
+		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]model.Block{}, stops: map[ids.Fill]uint64{},
 		stopAsked: map[ids.Fill]time.Time{}, firstStops: map[ids.Fill]uint64{},
 	}
 }
 
 func (c *checker) event(fill ids.Fill, id uint64) *history {
-	ref := api.EventRef{Fill: fill, ID: id}
+	ref := nodeapi.EventRef{Fill: fill, ID: id}
 	if c.events[ref] == nil {
 		c.events[ref] = &history{}
 	}

@@ -9,7 +9,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/term"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // This file puts the product's term.Term on the simulated clock and network. It stands in for
@@ -122,7 +124,7 @@ func (l *leader) replace(batches []ledger.Batch) {
 
 // mayRefuse reports whether an error is one that control gives until its ledger is current and mirrored.
 func (w *world) mayRefuse(err error) bool {
-	return errors.Is(err, api.ErrNotReady) || w.quorum.tampered && errors.Is(err, api.ErrConflict) && strings.Contains(err.Error(), "kestrel recover")
+	return errors.Is(err, rpc.ErrNotReady) || w.quorum.tampered && errors.Is(err, rpc.ErrConflict) && strings.Contains(err.Error(), "kestrel recover")
 }
 
 // ask has the leader run a request, and calls done with the reply once that is durable. Like the real client, it
@@ -145,7 +147,7 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 	serve := func(p *process, send func(answer)) {
 		l := p.leader
 		if l == nil || !l.serving {
-			send(answer{err: api.ErrNotLeader})
+			send(answer{err: rpc.ErrNotLeader})
 			return
 		}
 		withdraw := term.Ask(&l.Term, l.wallClock(), wait, request, func(reply Reply, err error) { send(answer{reply, err}) })
@@ -155,7 +157,7 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 	}
 	at := from.leaderGuess
 	call(from, from.controls[at], timeout, serve, func(a answer, ok bool) {
-		if ok && !errors.Is(a.err, api.ErrNotLeader) {
+		if ok && !errors.Is(a.err, rpc.ErrNotLeader) {
 			done(a.reply, a.err)
 			return
 		}
@@ -165,8 +167,8 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 }
 
 // heartbeat passes on each new version of control's orders.
-func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
-	beat := api.Heartbeat{Node: p.node}
+func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
+	beat := nodeapi.Heartbeat{Node: p.node}
 	if p.readout != nil {
 		state := p.readout.state.Load()
 		beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
@@ -174,10 +176,10 @@ func (p *process) heartbeat(seen uint64, obey func(*api.Orders)) {
 	if p.builder != nil {
 		beat.WroteTo = p.builder.writer.WroteTo()
 	}
-	ask(p, func(l *ledger.Ledger, now time.Time) (*api.Orders, error) {
+	ask(p, func(l *ledger.Ledger, now time.Time) (*model.Orders, error) {
 		l.Heard(&beat, now)
 		return l.OrdersFor(seen), nil
-	}, func(orders *api.Orders, _ error) {
+	}, func(orders *model.Orders, _ error) {
 		if orders != nil {
 			seen = orders.Version
 			obey(orders)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -109,7 +109,7 @@ func (w *world) drawFaults() {
 		}
 	}
 	if w.oneIn(8) && w.farmCount > 1 { // the others finish the run
-		w.plan(fault{"builder paused past the stop", func(w *world, lasts time.Duration) { w.pauseAtGrant(lasts, false) }}, w.beam+api.StartLead, longestFault)
+		w.plan(fault{"builder paused past the stop", func(w *world, lasts time.Duration) { w.pauseAtGrant(lasts, false) }}, w.beam+model.StartLead, longestFault)
 	}
 	w.calmAt += time.Second
 }
@@ -255,8 +255,8 @@ func loseAndSilence(w *world, lasts time.Duration) {
 
 func retireStore(w *world, lasts time.Duration) {
 	m := pick(w, w.stores...)
-	w.operator.setStanding(m, api.Retired)
-	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+	w.operator.setStanding(m, model.Retired)
+	w.after(lasts, func() { w.operator.setStanding(m, model.Present) })
 }
 
 // absentReadout has the operator give up on a readout, rightly or not, and take it back.
@@ -268,8 +268,8 @@ func absentReadout(w *world, lasts time.Duration) {
 	case 1:
 		m.pause(w.between(lasts/2, lasts))
 	}
-	w.operator.setStanding(m, api.Absent)
-	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+	w.operator.setStanding(m, model.Absent)
+	w.after(lasts, func() { w.operator.setStanding(m, model.Present) })
 }
 
 // failDisk has the disk refuse some changes, or nearly all.
@@ -296,9 +296,9 @@ func replaceReadout(w *world, lasts time.Duration) { pick(w, w.readouts...).wipe
 // replaceAbsentReadout brings a readout back on an empty disk before the operator makes it present.
 func replaceAbsentReadout(w *world, lasts time.Duration) {
 	m := pick(w, w.readouts...)
-	w.operator.setStanding(m, api.Absent)
+	w.operator.setStanding(m, model.Absent)
 	w.after(w.between(0, lasts/2), func() { m.wipeReadout(w.between(0, lasts/4)) })
-	w.after(lasts, func() { w.operator.setStanding(m, api.Present) })
+	w.after(lasts, func() { w.operator.setStanding(m, model.Present) })
 }
 
 func (m *machine) wipeReadout(down time.Duration) {

@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/dispatch/host"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -60,7 +60,7 @@ func (w *world) machineOf(node site.Node) *machine {
 	return w.readouts[node.Index]
 }
 
-func (h *hostNode) obey(orders *api.Orders) {
+func (h *hostNode) obey(orders *model.Orders) {
 	h.act(func(n *host.Node, now time.Time) { n.Obey(now, *orders) })
 	h.stepAt = 0
 }
@@ -73,7 +73,7 @@ func (h *hostNode) step() {
 	if h.leading = h.duty.Dispatching() && h.duty.Health(h.wallClock()).Dispatching; h.leading != was {
 		h.logf("leads: %v", h.leading)
 	}
-	if h.leading && !was && h.now > api.StartLead {
+	if h.leading && !was && h.now > model.StartLead {
 		h.seen["takeover by a "+string(h.node.Role)+" node"]++
 	}
 	if h.duty.Dispatching() && !h.reporting {
@@ -216,7 +216,7 @@ func (l *builderLink) ping() {
 	l.socket.send(func() { l.far.session.Heard(l.far.now) })
 }
 
-func (l *builderLink) passOn(orders *api.Orders) {
+func (l *builderLink) passOn(orders *model.Orders) {
 	l.host.act(func(n *host.Node, now time.Time) { n.Adopt(now, orders) })
 }
 

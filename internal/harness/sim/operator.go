@@ -11,7 +11,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // operator starts and stops the runs, and reads their blocks for the checker.
@@ -21,7 +23,7 @@ type operator struct {
 	commands  []command
 	wishes    []wish        // the last command on each store
 	repeating bool          // those are to be given again
-	listed    []api.Block   // of a survey that is not over
+	listed    []model.Block // of a survey that is not over
 	givenUp   bool          // a recovery waits only for stores that are destroyed
 	awayUntil time.Duration // nobody reads the blocks until then
 	left      string        // to do, by the last survey that waited for no manifest
@@ -42,9 +44,9 @@ type wish struct {
 
 // survey is all that a reader can learn from control at one moment.
 type survey struct {
-	runs     []api.RunInfo
-	blocks   []api.Block
-	storage  api.Storage
+	runs     []model.RunInfo
+	blocks   []model.Block
+	storage  model.Storage
 	whole    bool // no block was held back
 	fetching bool // the next is in a manifest that is on its way
 }
@@ -98,9 +100,9 @@ func (o *operator) repeatWishes() {
 func (o *operator) startRun(length time.Duration, next bool) {
 	o.started++
 	number := o.started
-	request := api.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block, External: o.fed}
+	request := userapi.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block, External: o.fed}
 	o.command("run start", func(l *ledger.Ledger, now time.Time) (err error) {
-		var run api.Run
+		var run model.Run
 		if next {
 			run, err = nextRun(l, request, now)
 		} else {
@@ -109,7 +111,7 @@ func (o *operator) startRun(length time.Duration, next bool) {
 		o.numbers[number] = cmp.Or(run.Number, o.numbers[number])
 		return err
 	})
-	o.after(api.StartLead+length, func() {
+	o.after(model.StartLead+length, func() {
 		if o.started < o.runs && o.dark == 0 && o.started == number && o.oneIn(2) {
 			o.startRun(2*time.Second, true)
 		} else {
@@ -119,13 +121,13 @@ func (o *operator) startRun(length time.Duration, next bool) {
 }
 
 // nextRun has a run follow on from the one before, or start afresh if that has been stopped meanwhile.
-func nextRun(l *ledger.Ledger, request api.StartRun, now time.Time) (api.Run, error) {
-	run, err := l.StartRun("sim", api.StartRun{Token: request.Token, Next: true}, nil, now)
-	if errors.Is(err, api.ErrConflict) {
+func nextRun(l *ledger.Ledger, request userapi.StartRun, now time.Time) (model.Run, error) {
+	run, err := l.StartRun("sim", userapi.StartRun{Token: request.Token, Next: true}, nil, now)
+	if errors.Is(err, rpc.ErrConflict) {
 		run, err = l.StartRun("sim", request, nil, now)
 	}
-	if errors.Is(err, api.ErrConflict) {
-		err = api.ErrNotReady.With("%v", err)
+	if errors.Is(err, rpc.ErrConflict) {
+		err = rpc.ErrNotReady.With("%v", err)
 	}
 	return run, err
 }
@@ -153,21 +155,21 @@ func maskBoard(w *world, lasts time.Duration) {
 
 func (m *machine) orderMask(masked bool) {
 	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
-		if err := m.maskCommand("sim", m.node.Index, masked)(l, now); !errors.Is(err, api.ErrConflict) { // it may be the last board
+		if err := m.maskCommand("sim", m.node.Index, masked)(l, now); !errors.Is(err, rpc.ErrConflict) { // it may be the last board
 			return err
 		}
 		return nil
 	})
 }
 
-func (o *operator) setStanding(m *machine, standing api.Standing) {
+func (o *operator) setStanding(m *machine, standing model.Standing) {
 	o.command(m.node.Name()+": "+string(standing), standingCommand(m, standing))
 }
 
-func standingCommand(m *machine, standing api.Standing) command {
+func standingCommand(m *machine, standing model.Standing) command {
 	return func(l *ledger.Ledger, now time.Time) error {
 		// The ledger may refuse, as it does for the last readout.
-		_ = l.SetStanding("sim", api.SetStanding{Node: m.node.Name(), Standing: standing}, now)
+		_ = l.SetStanding("sim", userapi.SetStanding{Node: m.node.Name(), Standing: standing}, now)
 		return nil
 	}
 }
@@ -180,7 +182,7 @@ func (o *operator) next() {
 			o.recover()
 		case gone != nil:
 			o.seen["store written off"]++
-			o.give(standingCommand(gone, api.Absent), func() {})
+			o.give(standingCommand(gone, model.Absent), func() {})
 		case o.now > o.calmAt+healWithin && len(o.commands) > 0:
 			o.failf("no progress: %v after the last fault, a command is still refused", healWithin)
 		case o.repeating:
@@ -199,7 +201,7 @@ func (o *operator) next() {
 
 // glance is what the status says.
 type glance struct {
-	api.Status
+	model.Status
 	stale bool
 }
 
@@ -208,7 +210,7 @@ func takeGlance(l *ledger.Ledger, now time.Time) (glance, error) {
 }
 
 func (o *operator) give(c command, given func()) {
-	askDurably(o.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, c(l, now) }, func(_ api.None, err error) {
+	askDurably(o.process, func(l *ledger.Ledger, now time.Time) (rpc.None, error) { return rpc.None{}, c(l, now) }, func(_ rpc.None, err error) {
 		if err == nil {
 			given()
 			o.next()
@@ -224,15 +226,15 @@ func (o *operator) give(c command, given func()) {
 // It does the same with a resume of stage two, since a fill cannot end while a hold keeps the buffer full.
 func (o *operator) clearTheWay() {
 	wishes := slices.Clone(o.wishes)
-	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ api.None, err error) {
+	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
 		if o.resume > o.done {
 			l.HoldStageTwo("sim", false, now)
 		}
 		for _, w := range wishes {
 			err = errors.Join(err, w.command(l, now))
 		}
-		return api.None{}, err
-	}, func(api.None, error) { o.next() })
+		return rpc.None{}, err
+	}, func(rpc.None, error) { o.next() })
 }
 
 // recover answers the alarm about a stale ledger, after a while.
@@ -240,11 +242,11 @@ func (o *operator) recover() {
 	if o.seen["stale ledger"]++; !o.quorum.tampered {
 		o.failf("the ledger takes itself for stale, and control has lost nothing")
 	}
-	request := api.Recover{LoseData: o.givenUp}
+	request := userapi.Recover{LoseData: o.givenUp}
 	o.after(o.between(0, pick(o.world, 300*time.Millisecond, 3*time.Second)), func() {
-		ask(o.process, func(l *ledger.Ledger, now time.Time) (api.Recovery, error) {
+		ask(o.process, func(l *ledger.Ledger, now time.Time) (userapi.Recovery, error) {
 			return l.Recover("sim", request, now)
-		}, func(state api.Recovery, err error) {
+		}, func(state userapi.Recovery, err error) {
 			if o.logf("recovers: %+v", state); err != nil || o.now > o.calmAt+healWithin {
 				o.failf("no recovery: %+v, %v", state, err)
 			}
@@ -255,10 +257,10 @@ func (o *operator) recover() {
 }
 
 // takeSurvey goes on from the blocks that were listed before a manifest had to be fetched.
-func takeSurvey(l *ledger.Ledger, now time.Time, listed []api.Block) (survey, error) {
+func takeSurvey(l *ledger.Ledger, now time.Time, listed []model.Block) (survey, error) {
 	s := survey{runs: l.Runs(), blocks: slices.Clip(listed), whole: true, storage: l.Status(now).Storage}
 	for _, run := range s.runs {
-		query := api.BlockQuery{Run: run.Number, Sources: true}
+		query := userapi.BlockQuery{Run: run.Number, Sources: true}
 		if len(listed) > 0 && listed[len(listed)-1].Run > run.Number {
 			continue
 		} else if len(listed) > 0 && listed[len(listed)-1].Run == run.Number {
@@ -266,7 +268,7 @@ func takeSurvey(l *ledger.Ledger, now time.Time, listed []api.Block) (survey, er
 		}
 		for query.From < run.Blocks {
 			page, err := l.Blocks(query)
-			if s.fetching = errors.Is(err, ledger.ErrAgain); s.fetching || errors.Is(err, api.ErrNotReady) {
+			if s.fetching = errors.Is(err, ledger.ErrAgain); s.fetching || errors.Is(err, rpc.ErrNotReady) {
 				s.whole = false
 				return s, nil
 			} else if err != nil {
@@ -295,8 +297,8 @@ func (o *operator) review(s survey, err error) {
 		o.seen["check of filed archives"]++
 	}
 	fills := s.byFill()
-	s.runs = slices.DeleteFunc(slices.Clone(s.runs), func(r api.RunInfo) bool { return r.StartedBy != "sim" })
-	if len(s.runs) == o.started && len(s.runs) < o.runs && !slices.ContainsFunc(o.checker.told, func(r api.RunInfo) bool { return !r.Late && !r.Ended }) {
+	s.runs = slices.DeleteFunc(slices.Clone(s.runs), func(r model.RunInfo) bool { return r.StartedBy != "sim" })
+	if len(s.runs) == o.started && len(s.runs) < o.runs && !slices.ContainsFunc(o.checker.told, func(r model.RunInfo) bool { return !r.Late && !r.Ended }) {
 		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)
@@ -304,7 +306,7 @@ func (o *operator) review(s survey, err error) {
 		o.left = unfinished
 	}
 	if o.checker.stillDefers() && o.now > o.calmAt {
-		ask(o.process, s.closeDeferred, func(api.None, error) {}) // it is given again until the verdicts count
+		ask(o.process, s.closeDeferred, func(rpc.None, error) {}) // it is given again until the verdicts count
 	}
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
@@ -332,13 +334,13 @@ func (o *operator) destroyedAmong(awaited []string) *machine {
 
 // unfinished says what is left to do, if anything.
 func (o *operator) unfinished(s survey) string {
-	if i := slices.IndexFunc(s.blocks, func(b api.Block) bool { return b.State == api.Open }); i >= 0 {
+	if i := slices.IndexFunc(s.blocks, func(b model.Block) bool { return b.State == model.Open }); i >= 0 {
 		return fmt.Sprintf("block %d of run %d is open", s.blocks[i].Block, s.blocks[i].Run)
 	}
 	if !s.whole {
 		return "some blocks cannot be listed"
 	}
-	if len(s.runs) < o.runs || slices.ContainsFunc(o.checker.told, func(r api.RunInfo) bool { return !r.Drained }) {
+	if len(s.runs) < o.runs || slices.ContainsFunc(o.checker.told, func(r model.RunInfo) bool { return !r.Drained }) {
 		return "a run has not ended"
 	}
 	if o.checker.stillDefers() {

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // This file checks control's orders against what the nodes do.
 
 // ordered records the masks that a leader has ordered, whether or not they will last.
-func (c *checker) ordered(orders *api.Orders) {
+func (c *checker) ordered(orders *model.Orders) {
 	c.absent, c.sidelined = orders.Absent, c.sidelined || len(orders.Absent) > 0 || !orders.Masked.Empty()
 	for _, fill := range orders.Open {
 		c.masks[fill.Number] = append(c.masks[fill.Number], fill.Masks...)
@@ -33,16 +33,16 @@ func (c *checker) masked(s *parcel.Sheet) {
 		c.w.seen["mask that reached back"]++
 		c.eachEvent(s, func(_ uint64, _ parcel.Verdict, e *history) { e.covered = append(e.covered, s.Masked) })
 	}
-	if !slices.ContainsFunc(c.masks[s.Fill], func(m api.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) && !s.Covered {
+	if !slices.ContainsFunc(c.masks[s.Fill], func(m model.MaskChange) bool { return m.FromID <= first && m.Boards == s.Masked }) && !s.Covered {
 		c.w.failf("early mask: event %d of run %d was built with boards %v masked, and control recorded %v", first, s.Fill, s.Masked, c.masks[s.Fill])
 	}
 }
 
 // maskRecorded checks that the run's record, in the end, has the mask under which an event was decided.
-func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
+func (c *checker) maskRecorded(run model.RunInfo, id uint64) {
 	e := c.event(run.Fill, id)
 	boards := e.setting.Masked
-	recorded := slices.ContainsFunc(run.Masks, func(m api.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
+	recorded := slices.ContainsFunc(run.Masks, func(m model.MaskChange) bool { return m.FromID <= id && m.Boards == boards })
 	if slices.Contains(e.covered, boards) {
 		for _, m := range c.masks[run.Fill] { // a run lists no change that another replaced before the run began
 			boards = boards.Minus(m.Boards)
@@ -55,7 +55,7 @@ func (c *checker) maskRecorded(run api.RunInfo, id uint64) {
 
 // ended is called when a readout ends a fill. The readout may drop no collision from before the order to stop. A readout
 // that ends before another drops fragments that the other keeps, and only a readout that was out of reach excuses that.
-func (c *checker) ended(fill api.Fill, stop uint64) {
+func (c *checker) ended(fill model.Fill, stop uint64) {
 	const clocks = time.Second / 2
 	asked, known := c.stopAsked[fill.Number]
 	if at := fill.Start.Add(time.Duration(stop) * fill.Block); !known || at.Before(asked.Add(-clocks)) {

@@ -8,12 +8,12 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Each readout has one board, and a hash stands in for the algorithms.
 
-var menus = []api.Menu{
+var menus = []model.Menu{
 	{Version: "a", Streams: []string{"protected", "low"}, Levels: 4},
 	{Version: "b", Streams: []string{"protected", "low"}, Levels: 4},
 	{Version: "c", Streams: []string{"protected", "low"}, Levels: 2},

@@ -101,7 +101,7 @@ var plantedBugs = []plantedBug{
 	{"dead time beats a result that returns", "control/ledger/provisional.go", "!cl.mayBeBeaten(p)", "true"},
 	{"a used site is taken for a new one", "control/ledger/stalecheck.go", "(sc.commits.At.Era != 0 || sc.commits.New)", "sc.commits.At.Era != 0"},
 	{"a site that has only menus is taken for a new one", "control/ledger/stalecheck.go", "(sc.commits.At.Era != 0 || sc.commits.New)", "sc.commits.At.Era != 0"},
-	{"a written-off rack counts as heard", "control/ledger/stalecheck.go", "st.Standing == api.Absent && !st.Silent:", "false:"},
+	{"a written-off rack counts as heard", "control/ledger/stalecheck.go", "st.Standing == model.Absent && !st.Silent:", "false:"},
 	{"a backup excuses stores that have returned", "control/ledger/stalecheck.go", "case !st.Silent || st.live ||", "case !st.Silent ||"},
 	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},
 	{"all provisional verdicts rank alike", "format/parcel/winners.go", "case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):\n\t\t\treturn g == ProvisionalIncomplete", "case s.Provisional:\n\t\t\treturn g == ProvisionalDead"},

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout"
@@ -41,7 +41,7 @@ func startReadout(p *process) {
 	p.host.duty.Adopt(p.wallClock(), &r.state.Load().Orders)
 	r.soon(r.takeFills)
 	r.every(follower.StepEvery, func() bool { r.duty.Step(r.wallClock()); r.follow(); return true })
-	r.heartbeat(0, func(orders *api.Orders) { r.duty.Obey(*orders); r.follow(); p.host.obey(orders) })
+	r.heartbeat(0, func(orders *model.Orders) { r.duty.Obey(*orders); r.follow(); p.host.obey(orders) })
 }
 
 func (r *readoutNode) answerCall(call *wire.Call) wire.Status {

@@ -5,18 +5,18 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // This file checks the runs that label a fill. The rest of the checker knows only fills, as the boards do.
 
 // labelled checks that the runs of a fill share out its IDs, and that no run changes once a reader has been told of it.
-func (c *checker) labelled(runs []api.RunInfo) {
+func (c *checker) labelled(runs []model.RunInfo) {
 	if len(runs) < len(c.told) {
 		c.w.failf("not final: there were %d runs, and now are %d", len(c.told), len(runs))
 		return
 	}
-	lastOf := map[ids.Fill]api.RunInfo{}
+	lastOf := map[ids.Fill]model.RunInfo{}
 	for i, run := range runs {
 		if last, follows := lastOf[run.Fill]; follows && last.Ended && last.Blocks > 0 && run.IDs.First != last.IDs.End {
 			c.w.failf("wrong run: run %d has %v, and run %d after it has %v", last.Number, last.IDs, run.Number, run.IDs)
@@ -44,7 +44,7 @@ func (s survey) byFill() survey {
 	s.runs, s.blocks = nil, slices.Clone(s.blocks)
 	for _, run := range runs {
 		if run.Number == run.Fill.FirstRun() {
-			s.runs = append(s.runs, api.JoinRuns(api.RunsOfFill(runs, run.Fill)))
+			s.runs = append(s.runs, model.JoinRuns(model.RunsOfFill(runs, run.Fill)))
 		}
 	}
 	for i := range s.blocks {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -58,12 +58,12 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 	},
 	"destroy": func(m *machine, _ time.Duration) { m.crash(0, true); m.storeDisk, m.destroyed = storeDisk{}, true },
 	"present": func(m *machine, lasts time.Duration) {
-		m.operator.setStanding(m, api.Present)
+		m.operator.setStanding(m, model.Present)
 		m.operator.awayUntil = m.now + lasts
 	},
 	// Until the store is present again, and has offered what it holds, the blocks may lack its results.
 	"write-off": func(m *machine, _ time.Duration) {
-		m.operator.setStanding(m, api.Absent)
+		m.operator.setStanding(m, model.Absent)
 		m.writtenOff, m.operator.awayUntil = true, time.Hour
 	},
 	// A readout comes back after a while with the state file that it has now, and no spill.

@@ -9,7 +9,9 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // This file has the shifter, who gives the commands that must cost no event. Unlike the operator's, they
@@ -56,19 +58,19 @@ func (w *world) shift(what string, c command) {
 	}
 	var try func()
 	try = func() {
-		askDurably(o.process, func(l *ledger.Ledger, now time.Time) (api.None, error) {
+		askDurably(o.process, func(l *ledger.Ledger, now time.Time) (rpc.None, error) {
 			if over || w.now > giveUp {
-				return api.None{}, nil // control drops a request whose caller has gone
+				return rpc.None{}, nil // control drops a request whose caller has gone
 			}
 			w.logf("shifter orders %s", what)
 			defer func() { w.checker.ordered(l.Orders()) }()
-			return api.None{}, c(l, now)
-		}, func(_ api.None, err error) {
+			return rpc.None{}, c(l, now)
+		}, func(_ rpc.None, err error) {
 			switch {
-			case errors.Is(err, api.ErrNotReady):
+			case errors.Is(err, rpc.ErrNotReady):
 				w.seen["unconfirmed command"]++
 				o.after(500*time.Millisecond, try)
-			case err == nil || errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrNotFound):
+			case err == nil || errors.Is(err, rpc.ErrConflict) || errors.Is(err, rpc.ErrNotFound):
 				over = true
 			default:
 				w.failf("%s is refused: %v", what, err)
@@ -79,7 +81,7 @@ func (w *world) shift(what string, c command) {
 }
 
 func (w *world) orderNextRun() {
-	request := api.StartRun{Token: fmt.Sprint(shifterName, w.random.Uint64()), Next: true}
+	request := userapi.StartRun{Token: fmt.Sprint(shifterName, w.random.Uint64()), Next: true}
 	given := w.now
 	w.shift("run next", func(l *ledger.Ledger, now time.Time) error {
 		if err := l.AwaitClock(now); err != nil {
@@ -121,7 +123,7 @@ func (w *world) orderMove(run ids.Run, from string) {
 	})
 }
 
-func menuSchedules(l *ledger.Ledger) (changes []api.MenuChange) {
+func menuSchedules(l *ledger.Ledger) (changes []model.MenuChange) {
 	for _, fill := range l.Orders().Open {
 		changes = append(changes, fill.Menus...)
 	}
@@ -134,7 +136,7 @@ func (w *world) menuCommand(who, version string) command {
 			return err
 		}
 		before := l.HistoryLen()
-		inForce := slices.ContainsFunc(l.Menus(), func(m api.Menu) bool { return m.InForce && m.Version == version })
+		inForce := slices.ContainsFunc(l.Menus(), func(m model.Menu) bool { return m.InForce && m.Version == version })
 		was := menuSchedules(l)
 		_, err := l.SwitchMenu(who, version, now)
 		withheld := len(was) > 0 && was[len(was)-1].Menu != version       // the earlier switch was not yet safe on the stores
@@ -154,7 +156,7 @@ func (w *world) maskCommand(who string, board int, masked bool) command {
 			return err
 		}
 		before := l.HistoryLen()
-		_, err := l.MaskBoards(who, api.MaskBoards{Boards: []int{board}, Masked: masked}, len(w.readouts), now)
+		_, err := l.MaskBoards(who, userapi.MaskBoards{Boards: []int{board}, Masked: masked}, len(w.readouts), now)
 		if l.HistoryLen() > before {
 			w.checker.maskOrdered(l.Orders())
 		}

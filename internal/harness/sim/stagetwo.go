@@ -11,7 +11,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -45,12 +46,12 @@ func request[Reply any](p *process, do func(*ledger.Ledger, time.Time) (Reply, e
 }
 
 func (r *runner) tell(do func(*ledger.Ledger, time.Time) error) error {
-	_, err := request(r.process, func(l *ledger.Ledger, now time.Time) (api.None, error) { return api.None{}, do(l, now) })
+	_, err := request(r.process, func(l *ledger.Ledger, now time.Time) (rpc.None, error) { return rpc.None{}, do(l, now) })
 	return err
 }
 
-func (r *runner) Lease(ctx context.Context, asked api.LeaseRequest) (*api.Task, error) {
-	task, err := request(r.process, func(l *ledger.Ledger, now time.Time) (*api.Task, error) { return l.Lease(asked, now), nil })
+func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeapi.Task, error) {
+	task, err := request(r.process, func(l *ledger.Ledger, now time.Time) (*nodeapi.Task, error) { return l.Lease(asked, now), nil })
 	if r.storesFailed = false; task != nil {
 		r.logf("leases %+v", *task)
 		r.checker.counted(task.Inputs)
@@ -62,13 +63,13 @@ func (r *runner) Lease(ctx context.Context, asked api.LeaseRequest) (*api.Task, 
 	return task, err
 }
 
-func (r *runner) Renew(_ context.Context, renewal api.Renewal) error {
+func (r *runner) Renew(_ context.Context, renewal nodeapi.Renewal) error {
 	return r.tell(func(l *ledger.Ledger, now time.Time) error { return l.Renew(renewal, now) })
 }
 
-func (r *runner) Commit(_ context.Context, commit api.Commit) error {
+func (r *runner) Commit(_ context.Context, commit nodeapi.Commit) error {
 	err := r.tell(func(l *ledger.Ledger, now time.Time) error { return l.Commit(commit, now) })
-	if r.logf("commits lease %x: %v", commit.Lease, err); errors.Is(err, api.ErrLeaseLost) {
+	if r.logf("commits lease %x: %v", commit.Lease, err); errors.Is(err, rpc.ErrLeaseLost) {
 		r.seen["stale commit"]++
 	} else if err != nil && !r.dead {
 		r.failf("the ledger refuses a task's output: %v", err)
@@ -76,7 +77,7 @@ func (r *runner) Commit(_ context.Context, commit api.Commit) error {
 	return err
 }
 
-func (r *runner) Fail(_ context.Context, failure api.Failure) error {
+func (r *runner) Fail(_ context.Context, failure nodeapi.Failure) error {
 	if r.logf("gives back lease %x: %s", failure.Lease, failure.Reason); !r.storesFailed {
 		r.failf("a task can never be done: %s", failure.Reason)
 	}

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/store"
 )
 
@@ -47,10 +48,10 @@ func (n *storeNode) Wait(ctx context.Context, d time.Duration, wake <-chan struc
 	return n.process.Wait(ctx, d, wake)
 }
 
-func (n *storeNode) StoreSync(_ context.Context, sent api.StoreSync) (api.StoreOrders, error) {
+func (n *storeNode) StoreSync(_ context.Context, sent nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	n.caller = n.current
-	orders, err := request(n.process, func(l *ledger.Ledger, now time.Time) (api.StoreOrders, error) { return l.StoreSync(sent, now) })
-	if err != nil && !errors.Is(err, api.ErrConflict) && !n.dead {
+	orders, err := request(n.process, func(l *ledger.Ledger, now time.Time) (nodeapi.StoreOrders, error) { return l.StoreSync(sent, now) })
+	if err != nil && !errors.Is(err, rpc.ErrConflict) && !n.dead {
 		n.failf("the ledger refuses %s: %v", n.node.Name(), err)
 	}
 	if len(sent.Offers)+len(orders.Delete)+len(orders.Copy) > 0 || orders.Round+orders.Inventory != 0 {
@@ -73,7 +74,7 @@ func (n *storeNode) Handle(_ context.Context, r slog.Record) error {
 	conflict := false
 	r.Attrs(func(a slog.Attr) bool {
 		err, _ := a.Value.Any().(error)
-		attrs, conflict = append(attrs, a), conflict || errors.Is(err, api.ErrConflict)
+		attrs, conflict = append(attrs, a), conflict || errors.Is(err, rpc.ErrConflict)
 		return true
 	})
 	n.logf("%s %v", r.Message, attrs)

@@ -12,7 +12,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // Dead time is no decision, and this file says when it may yield. In each case the ledger hears just what it would hear
@@ -64,14 +66,14 @@ func (c *checker) started(m *machine) {
 }
 
 // reopens reports whether a block that was shown as closed may open again. If so, it takes back its dead time.
-func (c *checker) reopens(b api.Block) bool {
+func (c *checker) reopens(b model.Block) bool {
 	var dead []*history
 	for id := b.First; id < b.End; id++ {
 		if e := c.event(ids.Fill(b.Run), id); e.lost == allLost || e.yielded {
 			dead = append(dead, e)
 		}
 	}
-	if b.State != api.Damaged || !b.Reopenable || !slices.ContainsFunc(dead, (*history).mayYield) {
+	if b.State != model.Damaged || !b.Reopenable || !slices.ContainsFunc(dead, (*history).mayYield) {
 		return false
 	}
 	c.w.seen["block reopened"]++
@@ -109,16 +111,16 @@ func (c *checker) stillDefers() bool {
 
 // closeDeferred does what the manual says for lost disks that will not return: it closes the damaged blocks that the
 // history lists.
-func (s survey) closeDeferred(l *ledger.Ledger, now time.Time) (_ api.None, err error) {
+func (s survey) closeDeferred(l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
 	for _, b := range s.blocks {
-		lists := func(c api.Change) bool {
+		lists := func(c model.Change) bool {
 			return c.Action == "verdicts deferred" && strings.HasPrefix(c.Detail, fmt.Sprintf("run %d, block %d:", b.Run, b.Block))
 		}
-		if b.State == api.Damaged && b.Reopenable && slices.ContainsFunc(l.History(0), lists) {
-			err = errors.Join(err, l.CloseBlock("sim", api.CloseBlock{Run: b.Run, Block: b.Block}, now))
+		if b.State == model.Damaged && b.Reopenable && slices.ContainsFunc(l.History(0), lists) {
+			err = errors.Join(err, l.CloseBlock("sim", userapi.CloseBlock{Run: b.Run, Block: b.Block}, now))
 		}
 	}
-	return api.None{}, err
+	return rpc.None{}, err
 }
 
 // beatsAVerdict reports whether a segment must be kept, since it may have been put back and is better than what counts.

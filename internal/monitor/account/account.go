@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // Cause is a way in which events are lost.
@@ -95,8 +96,8 @@ func countsOf(dead, incomplete uint64, prescaled, unexamined map[string]uint64) 
 }
 
 // Losses is the run's totals.
-func (r *Run) Losses() api.Losses {
-	return api.Losses{
+func (r *Run) Losses() model.Losses {
+	return model.Losses{
 		DeadTime: r.Shown.total(DeadTime), Incomplete: r.Shown.total(Incomplete),
 		Prescaled: maps.Clone(r.Shown[Prescaled]), Unexamined: maps.Clone(r.Shown[Unexamined]),
 	}
@@ -105,7 +106,7 @@ func (r *Run) Losses() api.Losses {
 // Report is a node's count of the losses in one block of a fill.
 type Report struct {
 	Fill ids.Fill
-	api.BlockLoss
+	nodeapi.BlockLoss
 }
 
 // Change is what one update did to the totals of one cause.
@@ -128,11 +129,11 @@ func (a *Account) Followed() (runs []ids.Run) {
 
 // Update takes the nodes' new reports and what the ledger knows of the runs, oldest first. Every
 // collision before closedUntil is in a closed block. The result is empty if nothing has changed.
-func (a *Account) Update(now, closedUntil time.Time, runs []api.RunInfo, reports []Report) map[Cause]Change {
+func (a *Account) Update(now, closedUntil time.Time, runs []model.RunInfo, reports []Report) map[Cause]Change {
 	changes, before := map[Cause]Change{}, a.Runs
 	a.Runs = nil
 	runs = runs[max(len(runs)-mostRuns, 0):]
-	byRun := make([][]api.BlockLoss, len(runs))
+	byRun := make([][]nodeapi.BlockLoss, len(runs))
 	for _, report := range reports {
 		for i, info := range slices.Backward(runs) {
 			if first := uint64(info.OffsetNs / int64(max(info.Block, 1))); report.Fill == info.Fill && report.Block >= first {
@@ -157,7 +158,7 @@ func (a *Account) Update(now, closedUntil time.Time, runs []api.RunInfo, reports
 }
 
 // update applies the nodes' reports, whose block numbers count from the run's start, and the ledger's totals.
-func (r *Run) update(info api.RunInfo, closedUntil time.Time, reports []api.BlockLoss, changes map[Cause]Change) {
+func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeapi.BlockLoss, changes map[Cause]Change) {
 	length := max(info.Block, 1)
 	closed := min(info.Complete+info.Damaged, uint64(max(closedUntil.Sub(info.Began()), 0)/length))
 	if r.Counted == nil {

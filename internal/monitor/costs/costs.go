@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -31,7 +31,7 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 	}
 	for name, tally := range tallies {
 		switch family, _, _ := strings.Cut(name, "/"); family {
-		case api.TallyJudgingNs, api.TallyAlgorithmNs, api.TallyLineNs, api.TallyOwnerNs:
+		case model.TallyJudgingNs, model.TallyAlgorithmNs, model.TallyLineNs, model.TallyOwnerNs:
 			for _, ns := range tally.All {
 				m.newer.ns[name] += float64(ns)
 			}
@@ -40,12 +40,12 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 }
 
 // Look gives the recent costs, and moves the window on.
-func (m *Meter) Look(now time.Time) api.Costs {
+func (m *Meter) Look(now time.Time) model.Costs {
 	if now.Sub(m.newer.began) >= window {
 		m.older, m.newer = m.newer, half{now, map[string]float64{}}
 	}
 	if m.older.ns == nil {
-		return api.Costs{}
+		return model.Costs{}
 	}
 	cores := map[string]float64{}
 	for _, h := range []half{m.older, m.newer} {
@@ -53,14 +53,14 @@ func (m *Meter) Look(now time.Time) api.Costs {
 			cores[name] += ns / float64(now.Sub(m.older.began))
 		}
 	}
-	dearest := func(family string) (list []api.Cost) {
+	dearest := func(family string) (list []model.Cost) {
 		for name, cores := range telemetry.Family(cores, family) {
-			list = append(list, api.Cost{Name: name, Cores: cores})
+			list = append(list, model.Cost{Name: name, Cores: cores})
 		}
-		slices.SortFunc(list, func(a, b api.Cost) int { return cmp.Or(cmp.Compare(b.Cores, a.Cores), cmp.Compare(a.Name, b.Name)) })
-		return list[:min(len(list), api.MostCosts)]
+		slices.SortFunc(list, func(a, b model.Cost) int { return cmp.Or(cmp.Compare(b.Cores, a.Cores), cmp.Compare(a.Name, b.Name)) })
+		return list[:min(len(list), model.MostCosts)]
 	}
-	return api.Costs{
-		Cores: cores[api.TallyJudgingNs], Algorithms: dearest(api.TallyAlgorithmNs), Lines: dearest(api.TallyLineNs), Owners: dearest(api.TallyOwnerNs),
+	return model.Costs{
+		Cores: cores[model.TallyJudgingNs], Algorithms: dearest(model.TallyAlgorithmNs), Lines: dearest(model.TallyLineNs), Owners: dearest(model.TallyOwnerNs),
 	}
 }

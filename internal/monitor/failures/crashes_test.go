@@ -3,11 +3,11 @@ package failures
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestCrashesCountWhileHangsHoldUpTheTrials(t *testing.T) {
-	crashes := api.AlgorithmCrashes[0]
+	crashes := model.AlgorithmCrashes[0]
 	everywhere := func(r rates) [3]rates { return [3]rates{r, r, r} }
 	for name, c := range map[string]struct {
 		farm   [3]rates
@@ -27,7 +27,7 @@ func TestCrashesCountWhileHangsHoldUpTheTrials(t *testing.T) {
 // With stage two held, no other node tries the sick one's suspects, and so none clears them.
 func TestASickNodesStopsDoNotCountBesideAFewFatalEventsElsewhere(t *testing.T) {
 	rare := rates{stops: 0.05, fatal: 0.05, trials: 0.05}
-	if first, _, said := watch(t, [3]rates{rare, {stops: 20, api.AlgorithmCrashes[0]: 20, fatal: 0.12, trials: 0.12}, rare}, 3); first != 0 || said.Node != "farm-1" {
+	if first, _, said := watch(t, [3]rates{rare, {stops: 20, model.AlgorithmCrashes[0]: 20, fatal: 0.12, trials: 0.12}, rare}, 3); first != 0 || said.Node != "farm-1" {
 		t.Errorf("the algorithm is failing from %d s, as %+v", first, said)
 	}
 }

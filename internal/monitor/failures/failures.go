@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -94,7 +94,7 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 		return
 	}
 	for counter, n := range counters {
-		followed := strings.HasPrefix(counter, "algorithm_") || slices.Contains(api.JudgedEvents[:], counter)
+		followed := strings.HasPrefix(counter, "algorithm_") || slices.Contains(model.JudgedEvents[:], counter)
 		if rise := float64(n - before.counters[counter]); followed && rise > 0 {
 			if m.recent[counter] == nil {
 				m.recent[counter] = &count{each: map[string]float64{}}
@@ -120,7 +120,7 @@ type Failing struct {
 // witnesses gives the number that can be asked about a menu.
 func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Failing) {
 	labels := map[string]bool{}
-	for _, family := range append(api.AlgorithmPanics[:], api.AlgorithmStops) {
+	for _, family := range append(model.AlgorithmPanics[:], model.AlgorithmStops) {
 		for label, c := range telemetry.Family(m.recent, family) {
 			if m.persists(*c) {
 				labels[label] = true
@@ -129,7 +129,7 @@ func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Faili
 	}
 	for _, label := range slices.Sorted(maps.Keys(labels)) {
 		var f Failing
-		f.Menu, f.Algorithm = api.SplitAlgorithmLabel(label)
+		f.Menu, f.Algorithm = model.SplitAlgorithmLabel(label)
 		lone := witnesses(f.Menu) < 2
 		panics, deaths := m.panics(label, lone), m.deaths(label, farm, lone)
 		if f.Events = int(panics.confirmed + deaths.confirmed); f.Events > 0 {
@@ -159,8 +159,8 @@ func (c count) shared(lone bool) float64 {
 }
 
 func (m *Meter) panics(label string, lone bool) (e evidence) {
-	for stage, family := range api.AlgorithmPanics {
-		c, judged := m.of(telemetry.Labelled(family, label)), m.of(api.JudgedEvents[stage])
+	for stage, family := range model.AlgorithmPanics {
+		c, judged := m.of(telemetry.Labelled(family, label)), m.of(model.JudgedEvents[stage])
 		if m.persists(c) && c.shared(lone) >= max(leastFailures, leastShare*judged.faded) {
 			e.confirmed += c.faded
 		} else if node := failsAlone(c, judged); node != "" && m.persists(c) {
@@ -175,23 +175,23 @@ func (m *Meter) panics(label string, lone bool) (e evidence) {
 //
 // A few hangs can hold up all trials for many seconds. So until a trial has cleared an event, crashes count without one.
 func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
-	version, _ := api.SplitAlgorithmLabel(label)
-	stops, fatal := m.of(telemetry.Labelled(api.AlgorithmStops, label)), m.of(telemetry.Labelled(api.AlgorithmFatal, label))
-	trials, least := m.of(telemetry.Labelled(api.AlgorithmTrials, version)), min(leastShare*m.of(api.JudgedEvents[0]).faded, leastStopsPerNode*float64(farm))
+	version, _ := model.SplitAlgorithmLabel(label)
+	stops, fatal := m.of(telemetry.Labelled(model.AlgorithmStops, label)), m.of(telemetry.Labelled(model.AlgorithmFatal, label))
+	trials, least := m.of(telemetry.Labelled(model.AlgorithmTrials, version)), min(leastShare*m.of(model.JudgedEvents[0]).faded, leastStopsPerNode*float64(farm))
 	if !m.persists(stops) || stops.faded < least {
 		return e
 	}
 	e.doubted, e.node = stops.faded, failsAlone(fatal, trials)
-	for stage, family := range api.AlgorithmCrashes { // the others may have been given all the trials
+	for stage, family := range model.AlgorithmCrashes { // the others may have been given all the trials
 		crashes := m.of(telemetry.Labelled(family, label))
-		e.node = cmp.Or(e.node, failsAlone(crashes, m.of(api.JudgedEvents[stage])))
+		e.node = cmp.Or(e.node, failsAlone(crashes, m.of(model.JudgedEvents[stage])))
 		if cleared := trials.faded - fatal.faded; cleared < 0.5 && crashes.shared(lone) >= max(leastFailures, least) {
 			e.confirmed = crashes.faded
 		}
 	}
 	var worst, sick string
 	if !lone {
-		worst, sick = fatal.worst(), failsAlone(stops, m.of(api.JudgedEvents[0]))
+		worst, sick = fatal.worst(), failsAlone(stops, m.of(model.JudgedEvents[0]))
 	}
 	if died := fatal.without(worst); died >= leastFatal {
 		share := died / (died + 2*max(trials.without(worst)-died, 0)) // a fatal event is tried twice
@@ -204,8 +204,8 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 
 // stopsUnder adds up the stops of all of a menu's algorithms, as its trials are.
 func (m *Meter) stopsUnder(menu string) (stops float64) {
-	for label, c := range telemetry.Family(m.recent, api.AlgorithmStops) {
-		if version, _ := api.SplitAlgorithmLabel(label); version == menu {
+	for label, c := range telemetry.Family(m.recent, model.AlgorithmStops) {
+		if version, _ := model.SplitAlgorithmLabel(label); version == menu {
 			stops += c.faded
 		}
 	}

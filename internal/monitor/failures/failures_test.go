@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -33,9 +33,9 @@ func follow(t *testing.T, farm [3]rates, witnesses int, each func(second int, f 
 	for s := range 400 {
 		m.Tick(time.Unix(1e9+int64(s), 0))
 		for i, node := range farm {
-			counters := map[string]int64{api.JudgedEvents[0]: int64(3000 * s), api.JudgedEvents[1]: int64(100 * s)}
+			counters := map[string]int64{model.JudgedEvents[0]: int64(3000 * s), model.JudgedEvents[1]: int64(100 * s)}
 			for family, perS := range node {
-				label := api.AlgorithmLabel("v", "a")
+				label := model.AlgorithmLabel("v", "a")
 				if family == trials {
 					label = "v"
 				}
@@ -52,9 +52,9 @@ func follow(t *testing.T, farm [3]rates, witnesses int, each func(second int, f 
 	}
 }
 
-const stops, fatal, trials = api.AlgorithmStops, api.AlgorithmFatal, api.AlgorithmTrials
+const stops, fatal, trials = model.AlgorithmStops, model.AlgorithmFatal, model.AlgorithmTrials
 
-var panics, latePanics = api.AlgorithmPanics[0], api.AlgorithmPanics[1]
+var panics, latePanics = model.AlgorithmPanics[0], model.AlgorithmPanics[1]
 
 func TestOnlyAnAlgorithmThatKeepsCrashingOrHangingIsFailing(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -70,7 +70,7 @@ func TestOnlyAnAlgorithmThatKeepsCrashingOrHangingIsFailing(t *testing.T) {
 		"hangs rarely":                      {rates{stops: 0.03, fatal: 0.06, trials: 0.06}, 0, 0},
 		"is only slow":                      {rates{stops: 7, trials: 7}, 1, 0},
 		"is slow, and crashes now and then": {rates{stops: 7, fatal: 0.06, trials: 7}, 1, 0},
-		"runs out of steps":                 {rates{api.AlgorithmExhausted: 1500}, 0, 0},
+		"runs out of steps":                 {rates{model.AlgorithmExhausted: 1500}, 0, 0},
 	} {
 		first, last := 0, 0
 		follow(t, [3]rates{c.perS, c.perS, c.perS}, 3, func(s int, f Failing) {
@@ -101,7 +101,7 @@ func TestANodeThatFailsAloneIsNamedAndCountsOnlyIfNoOtherCanBeAsked(t *testing.T
 }
 
 func TestANodeThatCrashesAloneIsNamedThoughItHoldsNoTrial(t *testing.T) {
-	if first, _, said := watch(t, [3]rates{{trials: 20}, {stops: 20, api.AlgorithmCrashes[1]: 20}, {}}, 3); first != 0 || said.Node != "farm-1" {
+	if first, _, said := watch(t, [3]rates{{trials: 20}, {stops: 20, model.AlgorithmCrashes[1]: 20}, {}}, 3); first != 0 || said.Node != "farm-1" {
 		t.Errorf("the algorithm is failing from %d s, as %+v", first, said)
 	}
 }

@@ -1,7 +1,7 @@
 package linerates
 
 import (
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -27,8 +27,8 @@ type lateGap struct {
 }
 
 func (m *Meter) hearLate(passes telemetry.Tally, events map[int]float64) {
-	m.late.beam += events[api.StageOneJudged] + events[api.StageOneDeferred]
-	m.late.early = m.late.early || events[api.StageOneLateEarly] > 0
+	m.late.beam += events[model.StageOneJudged] + events[model.StageOneDeferred]
+	m.late.early = m.late.early || events[model.StageOneLateEarly] > 0
 	for index, n := range passes.All {
 		if index >= 0 && index < len(m.lines) && n > 0 {
 			m.late.passes, m.lines[index].latePassed = m.late.passes+float64(n), true

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALineThatDiesWhileTheFarmParksUnjudgedIsCalledDead(t *testing.T) {
@@ -12,7 +12,7 @@ func TestALineThatDiesWhileTheFarmParksUnjudgedIsCalledDead(t *testing.T) {
 	f.run(30, ordinary)
 	share := f.shares[4001]
 	f.early, f.putOff, f.judgedLate, f.shares[4001] = true, true, 0.1, 0
-	if got := f.run(60, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line4001": api.LineDead}) {
+	if got := f.run(60, ordinary); !reflect.DeepEqual(got, map[string]model.LineState{"line4001": model.LineDead}) {
 		t.Fatalf("marked %v", got)
 	}
 	f.shares[4001] = share

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/gaps"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -96,17 +96,17 @@ func (m *Meter) Version() string { return m.version }
 func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 	of := func(family string) telemetry.Tally { return tallies[telemetry.Labelled(family, m.version)] }
 	events := map[int]float64{}
-	for index, n := range of(api.TallyEvents).All {
+	for index, n := range of(model.TallyEvents).All {
 		events[index] = float64(n)
 	}
-	m.judged[1] += events[api.StageOneJudged]
-	m.passed[1] += events[api.StageOnePassed]
-	m.deferred[1] += events[api.StageOneDeferred]
-	m.early[1] += events[api.StageOneEarly]
-	m.hearLate(of(api.TallyLate), events)
-	m.saved[1] += events[api.StageTwoSaved]
-	m.anyPass.Add(events[api.StageOneJudged], events[api.StageOnePassed])
-	m.anySave.Add(events[api.StageTwoJudged], events[api.StageTwoSaved])
+	m.judged[1] += events[model.StageOneJudged]
+	m.passed[1] += events[model.StageOnePassed]
+	m.deferred[1] += events[model.StageOneDeferred]
+	m.early[1] += events[model.StageOneEarly]
+	m.hearLate(of(model.TallyLate), events)
+	m.saved[1] += events[model.StageTwoSaved]
+	m.anyPass.Add(events[model.StageOneJudged], events[model.StageOnePassed])
+	m.anySave.Add(events[model.StageTwoJudged], events[model.StageTwoSaved])
 	add := func(family string, to func(*line) *counts) {
 		for index, n := range of(family).All {
 			if index >= 0 && index < len(m.lines) {
@@ -114,10 +114,10 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 			}
 		}
 	}
-	add(api.TallyPassed, func(l *line) *counts { return &l.passed })
-	add(api.TallyLate, func(l *line) *counts { return &l.late })
-	add(api.TallyReached, func(l *line) *counts { return &l.reached })
-	add(api.TallyFired, func(l *line) *counts { return &l.fired })
+	add(model.TallyPassed, func(l *line) *counts { return &l.passed })
+	add(model.TallyLate, func(l *line) *counts { return &l.late })
+	add(model.TallyReached, func(l *line) *counts { return &l.reached })
+	add(model.TallyFired, func(l *line) *counts { return &l.fired })
 }
 
 // Conditions is what keeps lines from seeing their events at present.
@@ -227,22 +227,22 @@ func (m *Meter) Forget() {
 }
 
 // Rates gives each line's part of the events a second that are judged and saved.
-func (m *Meter) Rates(judgedPerS, savedPerS float64) []api.LineRate {
-	rates := make([]api.LineRate, len(m.lines))
+func (m *Meter) Rates(judgedPerS, savedPerS float64) []model.LineRate {
+	rates := make([]model.LineRate, len(m.lines))
 	for i := range m.lines {
 		l, r := &m.lines[i], &rates[i]
-		*r = api.LineRate{
+		*r = model.LineRate{
 			Name: l.Name, Passed: judgedPerS * l.passed.sum() / max(m.judged.sum(), 1),
 			Usual: l.examined(judgedPerS) * l.Stages[0].Share(), Saved: savedPerS * l.fired.sum() / max(m.saved.sum(), 1),
 			Learning: l.Stages[0] == gaps.Series{},
 		}
 		switch {
 		case l.Off:
-			r.State = api.LineOff
+			r.State = model.LineOff
 		case l.DeadAt > 0:
-			r.State, r.DeadAt, r.NeverPassed = api.LineDead, l.DeadAt, l.Stages[0].Hits == 0
+			r.State, r.DeadAt, r.NeverPassed = model.LineDead, l.DeadAt, l.Stages[0].Hits == 0
 		case l.hot:
-			r.State = api.LineHot
+			r.State = model.LineHot
 		default:
 			r.Unknown = l.unseen > 0 && l.Stages[0].Overdue(l.examined(l.unseen))
 		}

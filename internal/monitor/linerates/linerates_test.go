@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -47,8 +47,8 @@ func (f *farm) draw(mean float64) (n int64) {
 }
 
 // run returns the lines that were marked at any time.
-func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
-	marked := map[string]api.LineState{}
+func (f *farm) run(seconds int, c Conditions) map[string]model.LineState {
+	marked := map[string]model.LineState{}
 	for range seconds {
 		var passed, late, reached, fired telemetry.Tally
 		var all int64
@@ -62,12 +62,12 @@ func (f *farm) run(seconds int, c Conditions) map[string]api.LineState {
 				reached, fired = append(reached, int64(i), n), append(fired, int64(i), f.draw(saves*float64(n)))
 			}
 		}
-		events := telemetry.Tally{api.StageOneJudged, eventsPerS, api.StageOnePassed, all}
+		events := telemetry.Tally{model.StageOneJudged, eventsPerS, model.StageOnePassed, all}
 		if f.putOff {
-			passed, events = nil, telemetry.Tally{api.StageOneJudged, eventsPerS - all, api.StageOneDeferred, all}
+			passed, events = nil, telemetry.Tally{model.StageOneJudged, eventsPerS - all, model.StageOneDeferred, all}
 		}
 		if f.early {
-			events = append(events, api.StageOneEarly, events[1])
+			events = append(events, model.StageOneEarly, events[1])
 		}
 		f.Hear(map[string]telemetry.Tally{
 			"line_passed/" + f.version: passed, "menu_events/" + f.version: events,
@@ -89,7 +89,7 @@ var ordinary Conditions
 func TestOnlyLinesThatChangeAreMarked(t *testing.T) {
 	f := newFarm()
 	f.shares[7] = 0
-	if got := f.run(300, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line7": api.LineDead}) {
+	if got := f.run(300, ordinary); !reflect.DeepEqual(got, map[string]model.LineState{"line7": model.LineDead}) {
 		t.Fatalf("chance marked %v", got)
 	}
 	if l := f.Rates(eventsPerS, 0)[lines-1]; math.Abs(l.Passed-20) > 6 || math.Abs(l.Usual-20) > 1 {
@@ -98,12 +98,12 @@ func TestOnlyLinesThatChangeAreMarked(t *testing.T) {
 	f.menu.Version = "v2"
 	f.Follow(&f.menu)
 	f.shares[7], f.shares[3000], f.shares[4000] = 1e-6, 20*f.shares[3000], 0
-	want := map[string]api.LineState{"line3000": api.LineHot, "line4000": api.LineDead}
+	want := map[string]model.LineState{"line3000": model.LineHot, "line4000": model.LineDead}
 	if got := f.run(12, ordinary); !reflect.DeepEqual(got, want) {
 		t.Fatalf("within 12 s of a new menu %v are marked", got)
 	}
 	f.run(600, ordinary)
-	if got := f.run(1, ordinary); got["line3000"] != api.LineHot || got["line4000"] != api.LineDead {
+	if got := f.run(1, ordinary); got["line3000"] != model.LineHot || got["line4000"] != model.LineDead {
 		t.Fatalf("ten minutes later %v are marked", got)
 	}
 }
@@ -118,7 +118,7 @@ func TestALineThatIsKeptFromEventsIsNotDeadAndHidesNoOther(t *testing.T) {
 	if got := f.run(30, Conditions{Lacking: true}); len(got) != 1 {
 		t.Fatalf("while events are incomplete, %v are marked", got)
 	}
-	want := map[string]api.LineState{"line4003": api.LineOff, "line4001": api.LineDead} // which is protected, as line4000 is not
+	want := map[string]model.LineState{"line4003": model.LineOff, "line4001": model.LineDead} // which is protected, as line4000 is not
 	f.early = true
 	if got := f.run(300, ordinary); !reflect.DeepEqual(got, want) {
 		t.Fatalf("%v are marked", got)
@@ -136,7 +136,7 @@ func TestALineWhosePassesAreParkedUnjudgedIsNotDead(t *testing.T) {
 		t.Errorf("stage one is said to have passed none of %d events", one)
 	}
 	f.early, f.putOff, f.shares[4001] = false, false, 0
-	if got := f.run(30, ordinary); !reflect.DeepEqual(got, map[string]api.LineState{"line4001": api.LineDead}) {
+	if got := f.run(30, ordinary); !reflect.DeepEqual(got, map[string]model.LineState{"line4001": model.LineDead}) {
 		t.Fatalf("once the farm is whole, %v are marked", got)
 	}
 }
@@ -165,12 +165,12 @@ func TestBarren(t *testing.T) {
 		tally    telemetry.Tally
 		one, two int64
 	}{
-		{telemetry.Tally{api.StageOneJudged, 1000}, 0, 0},
-		{telemetry.Tally{api.StageOneJudged, 1000}, 2000, 0},
-		{telemetry.Tally{api.StageOneJudged, 98_000, api.StageOnePassed, 10}, 0, 0},
-		{telemetry.Tally{api.StageOneJudged, 50_000}, 0, 0}, // five gaps of a tight menu
-		{telemetry.Tally{api.StageOneJudged, 400_000, api.StageTwoJudged, 5000}, 450_000, 5000},
-		{telemetry.Tally{api.StageOnePassed, 1, api.StageTwoSaved, 1}, 0, 0},
+		{telemetry.Tally{model.StageOneJudged, 1000}, 0, 0},
+		{telemetry.Tally{model.StageOneJudged, 1000}, 2000, 0},
+		{telemetry.Tally{model.StageOneJudged, 98_000, model.StageOnePassed, 10}, 0, 0},
+		{telemetry.Tally{model.StageOneJudged, 50_000}, 0, 0}, // five gaps of a tight menu
+		{telemetry.Tally{model.StageOneJudged, 400_000, model.StageTwoJudged, 5000}, 450_000, 5000},
+		{telemetry.Tally{model.StageOnePassed, 1, model.StageTwoSaved, 1}, 0, 0},
 	} {
 		m.Hear(map[string]telemetry.Tally{"menu_events/v": c.tally})
 		if one, two := m.Barren(); one != c.one || two != c.two {

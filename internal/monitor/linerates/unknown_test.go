@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALineThatNobodyHasRunIsNotShownAsWell(t *testing.T) {
@@ -16,7 +16,7 @@ func TestALineThatNobodyHasRunIsNotShownAsWell(t *testing.T) {
 		t.Errorf("on a sound farm: %s", shown().Summary)
 	}
 	f.putOff = true
-	if f.run(15, ordinary); !unknown() || shown().Rows[0].State != api.LineUnknown || !f.Rates(eventsPerS, 0)[4001].Unknown {
+	if f.run(15, ordinary); !unknown() || shown().Rows[0].State != model.LineUnknown || !f.Rates(eventsPerS, 0)[4001].Unknown {
 		t.Errorf("while all passes are parked: %s", shown().Summary)
 	}
 	f.judgedLate = 1

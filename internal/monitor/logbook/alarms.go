@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -23,13 +23,13 @@ const (
 
 // episode is an alarm from its start until it has been gone for a while.
 type episode struct {
-	api.Alarm           // at its worst, with every party that it has named
-	Seen      time.Time `json:"seen"`
-	Raised    bool      `json:"raised"`
+	model.Alarm           // at its worst, with every party that it has named
+	Seen        time.Time `json:"seen"`
+	Raised      bool      `json:"raised"`
 	// Named is how many parties the alarm had when it was last raised. That may be more than the record keeps.
-	Named            int                   `json:"named"`
-	NamedAtWorst     int                   `json:"named_at_worst,omitempty"`
-	Acknowledgements []api.Acknowledgement `json:"acknowledgements,omitempty"`
+	Named            int                     `json:"named"`
+	NamedAtWorst     int                     `json:"named_at_worst,omitempty"`
+	Acknowledgements []model.Acknowledgement `json:"acknowledgements,omitempty"`
 }
 
 // Cost is a change in the count of events that are lost in the way that an alarm names.
@@ -43,7 +43,7 @@ type Cost struct {
 	Run time.Time
 }
 
-func (c Cost) addTo(a *api.Alarm) {
+func (c Cost) addTo(a *model.Alarm) {
 	a.Lost, a.Unexamined = uint64(max(int64(a.Lost)+c.Lost, 0)), uint64(max(int64(a.Unexamined)+c.Unexamined, 0))
 }
 
@@ -64,7 +64,7 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 		}
 		b.changed = true
 	case c.From.IsZero():
-		b.ended.amendLast(func(r api.AlarmRecord) bool { return r.Name == c.Alarm && r.Ended.After(c.Run) }, func(r *api.AlarmRecord) { c.addTo(&r.Alarm) })
+		b.ended.amendLast(func(r model.AlarmRecord) bool { return r.Name == c.Alarm && r.Ended.After(c.Run) }, func(r *model.AlarmRecord) { c.addTo(&r.Alarm) })
 		b.changed = true
 	default:
 		b.early = append(b.early, earlyCost{c, at})
@@ -73,18 +73,18 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 
 // Resume records a period in which no control node was watching. The alarms from before it stay open while the monitor
 // rediscovers them.
-func (b *Logbook) Resume(away api.AlarmRecord) {
+func (b *Logbook) Resume(away model.AlarmRecord) {
 	b.ended.add(away)
 	b.opened, b.changed = away.Ended, true
 }
 
 // Alarms takes the alarms that are raised now, and the new losses. In each alarm it fills in the start time, the totals
 // and who has acknowledged it. An acknowledgement lapses when its alarm ends or gets worse.
-func (b *Logbook) Alarms(raised []api.Alarm, now time.Time, costs ...Cost) {
+func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 	for i := range raised {
 		e := b.episode(raised[i].Name)
 		if e == nil {
-			e = &episode{Alarm: api.Alarm{Name: raised[i].Name, Since: now.UTC()}}
+			e = &episode{Alarm: model.Alarm{Name: raised[i].Name, Since: now.UTC()}}
 			b.head.Current = append(b.head.Current, e)
 		}
 		if e.follow(raised[i]) {
@@ -130,15 +130,15 @@ func (b *Logbook) episode(name string) *episode {
 }
 
 // follow updates the episode from its alarm, and reports whether the alarm is new, more severe or names more parties.
-func (e *episode) follow(a api.Alarm) (worse bool) {
-	worse = !e.Raised || len(a.Parties) > e.Named || a.Severity == api.Critical && e.Severity != api.Critical
+func (e *episode) follow(a model.Alarm) (worse bool) {
+	worse = !e.Raised || len(a.Parties) > e.Named || a.Severity == model.Critical && e.Severity != model.Critical
 	for _, party := range a.Parties[:min(len(a.Parties), mostParties)] {
 		if len(e.Parties) < mostParties && !slices.Contains(e.Parties, party) {
 			e.Parties, worse = append(slices.Clip(e.Parties), party), true
 		}
 	}
 	larger := cmp.Or(cmp.Compare(a.Size, e.Size), cmp.Compare(a.EventsPerS, e.EventsPerS), cmp.Compare(len(a.Parties), e.NamedAtWorst)) >= 0
-	if a.Severity == e.Severity && larger || a.Severity != e.Severity && e.Severity != api.Critical {
+	if a.Severity == e.Severity && larger || a.Severity != e.Severity && e.Severity != model.Critical {
 		e.NamedAtWorst = len(a.Parties)
 		e.Severity, e.Size, e.EventsPerS, e.Message = a.Severity, a.Size, a.EventsPerS, a.Message[:min(len(a.Message), mostMessageBytes)]
 	}
@@ -146,8 +146,8 @@ func (e *episode) follow(a api.Alarm) (worse bool) {
 	return worse
 }
 
-func (e *episode) record() api.AlarmRecord {
-	r := api.AlarmRecord{Alarm: e.Alarm, Acknowledgements: e.Acknowledgements}
+func (e *episode) record() model.AlarmRecord {
+	r := model.AlarmRecord{Alarm: e.Alarm, Acknowledgements: e.Acknowledgements}
 	if !e.Raised {
 		r.Ended = e.Seen
 	}
@@ -162,19 +162,19 @@ func (b *Logbook) Acknowledge(name, who string, now time.Time) bool {
 	}
 	if e.AcknowledgedBy != who { // a repeated call is not entered twice
 		kept := e.Acknowledgements[:min(len(e.Acknowledgements), mostAcknowledgements-1)]
-		e.Acknowledgements = append(slices.Clip(kept), api.Acknowledgement{Who: who, Time: now.UTC()})
+		e.Acknowledgements = append(slices.Clip(kept), model.Acknowledgement{Who: who, Time: now.UTC()})
 	}
 	e.AcknowledgedBy, b.changed = who, true
 	return true
 }
 
 // AlarmsSince returns the alarms that were raised at any time from then on, in order of their start.
-func (b *Logbook) AlarmsSince(then time.Time) []api.AlarmRecord {
-	records := b.ended.where(func(r api.AlarmRecord) bool { return !r.Ended.Before(then) })
+func (b *Logbook) AlarmsSince(then time.Time) []model.AlarmRecord {
+	records := b.ended.where(func(r model.AlarmRecord) bool { return !r.Ended.Before(then) })
 	for _, e := range b.head.Current {
 		records = append(records, e.record())
 	}
-	slices.SortStableFunc(records, func(a, b api.AlarmRecord) int { return a.Since.Compare(b.Since) })
+	slices.SortStableFunc(records, func(a, b model.AlarmRecord) int { return a.Since.Compare(b.Since) })
 	return records
 }
 

@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -40,9 +40,9 @@ type Logbook struct {
 	opened  time.Time
 	kept    map[string][]byte // not yet stored
 
-	points ring[api.TrendPoint]
-	point  api.TrendPoint // being gathered
-	ended  ring[api.AlarmRecord]
+	points ring[model.TrendPoint]
+	point  model.TrendPoint // being gathered
+	ended  ring[model.AlarmRecord]
 	early  []earlyCost
 }
 
@@ -58,8 +58,8 @@ func New(now time.Time) *Logbook {
 	const pointsInPage = 30
 	return &Logbook{
 		head: head{Version: formatVersion}, opened: now, kept: map[string][]byte{},
-		points: ring[api.TrendPoint]{name: "trend", pageSize: pointsInPage, pages: int(api.MaxPast/trendStep)/pointsInPage + 1},
-		ended:  ring[api.AlarmRecord]{name: "alarms", pageSize: 16, pages: 129},
+		points: ring[model.TrendPoint]{name: "trend", pageSize: pointsInPage, pages: int(model.MaxPast/trendStep)/pointsInPage + 1},
+		ended:  ring[model.AlarmRecord]{name: "alarms", pageSize: 16, pages: 129},
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // rig is a logbook with its stored records and its clock.
@@ -37,7 +37,7 @@ func (r *rig) elect() {
 }
 
 // raise has the alarms raised for so many seconds, and returns them as they were last shown.
-func (r *rig) raise(seconds int, alarms ...api.Alarm) []api.Alarm {
+func (r *rig) raise(seconds int, alarms ...model.Alarm) []model.Alarm {
 	for range seconds {
 		r.now = r.now.Add(time.Second)
 		r.Alarms(alarms, r.now)
@@ -57,7 +57,7 @@ func TestTwelveHoursOutliveLeadersInAFixedRoom(t *testing.T) {
 				live = 0.25
 			}
 			r.Sample(map[string]float64{"live": live}, r.now)
-			r.Alarms([]api.Alarm{{Name: fmt.Sprintf("flapping_%05d", s)}}, r.now)
+			r.Alarms([]model.Alarm{{Name: fmt.Sprintf("flapping_%05d", s)}}, r.now)
 			maps.Copy(r.stored, r.Changes())
 			if s%7000 == 0 {
 				r.elect()
@@ -71,14 +71,14 @@ func TestTwelveHoursOutliveLeadersInAFixedRoom(t *testing.T) {
 		t.Errorf("each day ends with %v bytes, and the last with %d keys", bytes, len(r.stored))
 	}
 	r.elect()
-	points, step := r.Trends(api.MaxPast, r.now)
+	points, step := r.Trends(model.MaxPast, r.now)
 	var dips []time.Duration
 	for _, p := range points {
-		if p.Figures["live"] != (api.Extent{1, 1}) {
+		if p.Figures["live"] != (model.Extent{1, 1}) {
 			dips = append(dips, r.now.Sub(p.Time).Round(10*time.Minute))
 		}
 	}
-	if back := r.now.Sub(points[0].Time); back < api.MaxPast-step || len(points) > mostPoints+1 || !reflect.DeepEqual(dips, []time.Duration{6 * time.Hour}) {
+	if back := r.now.Sub(points[0].Time); back < model.MaxPast-step || len(points) > mostPoints+1 || !reflect.DeepEqual(dips, []time.Duration{6 * time.Hour}) {
 		t.Errorf("%d points go back %v, with dips %v ago", len(points), back, dips)
 	}
 	if n := len(r.AlarmsSince(time.Time{})); n < 2000 {
@@ -88,16 +88,16 @@ func TestTwelveHoursOutliveLeadersInAFixedRoom(t *testing.T) {
 
 func TestAnAlarmIsOneRecordFromStartToEnd(t *testing.T) {
 	r := newRig(t)
-	at := func(severity api.Severity, message, node string) api.Alarm {
-		return api.Alarm{Name: "a", Severity: severity, Message: message, Parties: api.Parties(api.PartyNode, node)}
+	at := func(severity model.Severity, message, node string) model.Alarm {
+		return model.Alarm{Name: "a", Severity: severity, Message: message, Parties: model.Parties(model.PartyNode, node)}
 	}
 	start := r.now.Add(time.Second)
-	r.raise(20, at(api.Warning, "begins", "farm-0"))
+	r.raise(20, at(model.Warning, "begins", "farm-0"))
 	r.raise(3)
-	r.raise(2, at(api.Critical, "worst", "farm-1"))
+	r.raise(2, at(model.Critical, "worst", "farm-1"))
 	r.elect()
 	r.raise(5) // a new leader does not know yet
-	r.raise(2, at(api.Warning, "fades", "farm-1"))
+	r.raise(2, at(model.Warning, "fades", "farm-1"))
 	end := r.now
 	r.raise(30)
 	r.elect()
@@ -113,7 +113,7 @@ func TestAnAlarmIsOneRecordFromStartToEnd(t *testing.T) {
 func TestARecordHasTheHighestRateThatItsAlarmCost(t *testing.T) {
 	r := newRig(t)
 	for _, rate := range []float64{300, 2000, 40} {
-		r.raise(2, api.Alarm{Name: "a", Severity: api.Critical, Message: fmt.Sprint(rate), EventsPerS: rate})
+		r.raise(2, model.Alarm{Name: "a", Severity: model.Critical, Message: fmt.Sprint(rate), EventsPerS: rate})
 	}
 	if got := r.AlarmsSince(time.Time{}); len(got) != 1 || got[0].Message != "2000" {
 		t.Errorf("the records are %+v", got)
@@ -121,17 +121,17 @@ func TestARecordHasTheHighestRateThatItsAlarmCost(t *testing.T) {
 }
 
 func TestAnAcknowledgementHoldsUntilTheAlarmEndsOrGetsWorse(t *testing.T) {
-	one := api.Alarm{Name: "a", Severity: api.Warning, Parties: api.Parties(api.PartyBoard, 1)}
+	one := model.Alarm{Name: "a", Severity: model.Warning, Parties: model.Parties(model.PartyBoard, 1)}
 	for name, c := range map[string]struct {
 		between func(*rig)
-		then    api.Alarm
+		then    model.Alarm
 		want    string
 	}{
 		"same":        {func(*rig) {}, one, "ada"},
 		"election":    {func(r *rig) { r.elect(); r.raise(5) }, one, "ada"},
 		"ended":       {func(r *rig) { r.raise(1) }, one, ""},
-		"other party": {func(*rig) {}, api.Alarm{Name: "a", Severity: api.Warning, Parties: api.Parties(api.PartyBoard, 2)}, ""},
-		"critical":    {func(*rig) {}, api.Alarm{Name: "a", Severity: api.Critical, Parties: one.Parties}, ""},
+		"other party": {func(*rig) {}, model.Alarm{Name: "a", Severity: model.Warning, Parties: model.Parties(model.PartyBoard, 2)}, ""},
+		"critical":    {func(*rig) {}, model.Alarm{Name: "a", Severity: model.Critical, Parties: one.Parties}, ""},
 	} {
 		r := newRig(t)
 		if r.raise(20, one); r.Acknowledge("b", "ada", r.now) || !r.Acknowledge("a", "ada", r.now) {
@@ -158,7 +158,7 @@ func TestVersion1IsRead(t *testing.T) {
 	r.elect()
 	points, _ := r.Trends(time.Hour, r.now)
 	alarms := r.AlarmsSince(time.Time{})
-	if len(points) != 1 || points[0].Figures["live"] != (api.Extent{0.5, 1}) ||
+	if len(points) != 1 || points[0].Figures["live"] != (model.Extent{0.5, 1}) ||
 		len(alarms) != 2 || alarms[0].Ended.Sub(alarms[0].Since) != time.Minute || alarms[1].AcknowledgedBy != "ada" {
 		t.Errorf("read %+v and %+v", points, alarms)
 	}

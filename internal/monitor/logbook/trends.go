@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -21,26 +21,26 @@ func (b *Logbook) Sample(figures map[string]float64, now time.Time) {
 			b.points.add(b.point)
 			b.changed = true
 		}
-		b.point = api.TrendPoint{Time: start, Figures: map[string]api.Extent{}}
+		b.point = model.TrendPoint{Time: start, Figures: map[string]model.Extent{}}
 	}
 	for name, value := range figures {
 		if short := float32(value); !math.IsNaN(value) && !math.IsInf(float64(short), 0) {
-			widen(b.point.Figures, name, api.Extent{short, short})
+			widen(b.point.Figures, name, model.Extent{short, short})
 		}
 	}
 }
 
-func widen(figures map[string]api.Extent, name string, by api.Extent) {
+func widen(figures map[string]model.Extent, name string, by model.Extent) {
 	if have, ok := figures[name]; ok {
-		by = api.Extent{min(have[0], by[0]), max(have[1], by[1])}
+		by = model.Extent{min(have[0], by[0]), max(have[1], by[1])}
 	}
 	figures[name] = by
 }
 
 // Trends returns the points of the last span, and the time that each covers.
 // Joining points keeps their extremes, so that a short loss shows on a long plot.
-func (b *Logbook) Trends(span time.Duration, now time.Time) (joined []api.TrendPoint, step time.Duration) {
-	recent := b.points.where(func(p api.TrendPoint) bool { return now.Sub(p.Time) <= span })
+func (b *Logbook) Trends(span time.Duration, now time.Time) (joined []model.TrendPoint, step time.Duration) {
+	recent := b.points.where(func(p model.TrendPoint) bool { return now.Sub(p.Time) <= span })
 	if len(b.point.Figures) > 0 {
 		recent = append(recent, b.point)
 	}
@@ -51,7 +51,7 @@ func (b *Logbook) Trends(span time.Duration, now time.Time) (joined []api.TrendP
 	for _, p := range recent {
 		start, last := p.Time.Truncate(step), len(joined)-1
 		if last < 0 || !joined[last].Time.Equal(start) {
-			joined = append(joined, api.TrendPoint{Time: start, Figures: maps.Clone(p.Figures)})
+			joined = append(joined, model.TrendPoint{Time: start, Figures: maps.Clone(p.Figures)})
 			continue
 		}
 		for name, extent := range p.Figures {

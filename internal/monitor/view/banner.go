@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Banner answers the shifter's first questions: is data being lost, how much, and where?
@@ -19,27 +19,27 @@ type Banner struct {
 // BannerOf chooses the headline: a loss comes first, then a danger, and otherwise the run's state. An acknowledged
 // warning no longer colours the banner, but a loss or a critical alarm always does. Earlier losses are appended to the
 // headline.
-func BannerOf(s api.Status) Banner {
-	alarms := func(want func(api.Alarm) bool) []api.Alarm {
-		return slices.DeleteFunc(slices.Clone(s.Alarms), func(a api.Alarm) bool { return !want(a) })
+func BannerOf(s model.Status) Banner {
+	alarms := func(want func(model.Alarm) bool) []model.Alarm {
+		return slices.DeleteFunc(slices.Clone(s.Alarms), func(a model.Alarm) bool { return !want(a) })
 	}
 	const destroyed = "data_destroyed" // that loss is in the past, and must not hide a present danger
-	if losing := alarms(func(a api.Alarm) bool { return a.Losing }); len(losing) > 0 {
+	if losing := alarms(func(a model.Alarm) bool { return a.Losing }); len(losing) > 0 {
 		// An alarm that has a total says more than the alarm of its cause.
-		sized := losing[max(slices.IndexFunc(losing, func(a api.Alarm) bool { return a.Severity == losing[0].Severity && a.Lost > 0 }), 0)]
+		sized := losing[max(slices.IndexFunc(losing, func(a model.Alarm) bool { return a.Severity == losing[0].Severity && a.Lost > 0 }), 0)]
 		b := Banner{"Data is being lost" + at(losing), Message(sized), Tone(s.Alarms[0].Severity)}
 		if s.LiveTime.Now < 1 && s.Run != nil {
 			b.Headline += ": live time " + Percent(s.LiveTime.Now)
 		}
 		return b
 	}
-	b, unseen := calm(s), alarms(func(a api.Alarm) bool { return a.AcknowledgedBy == "" })
-	switch critical := alarms(func(a api.Alarm) bool { return a.Severity == api.Critical && a.Name != destroyed }); {
+	b, unseen := calm(s), alarms(func(a model.Alarm) bool { return a.AcknowledgedBy == "" })
+	switch critical := alarms(func(a model.Alarm) bool { return a.Severity == model.Critical && a.Name != destroyed }); {
 	case len(critical) > 0:
 		if b.Detail, b.Tone = Message(critical[0]), Critical; len(s.WaitsFor) == 0 {
 			b.Headline = "Data is at risk" + at(critical)
 		}
-	case s.Storage.Gone > 0 && !slices.ContainsFunc(s.Alarms, func(a api.Alarm) bool { return a.Name == destroyed && a.AcknowledgedBy != "" }):
+	case s.Storage.Gone > 0 && !slices.ContainsFunc(s.Alarms, func(a model.Alarm) bool { return a.Name == destroyed && a.AcknowledgedBy != "" }):
 		return Banner{"Data has been lost", s.Storage.Loss(), Critical}
 	case len(unseen) > 0:
 		b.Detail, b.Tone = Message(unseen[0]), Warning
@@ -49,7 +49,7 @@ func BannerOf(s api.Status) Banner {
 }
 
 // lasting is what stays in the headline after its alarm has been acknowledged.
-func lasting(s api.Status) (text string) {
+func lasting(s model.Status) (text string) {
 	if lost := s.DeadTimeEvents + s.IncompleteEvents; lost > 0 {
 		text += fmt.Sprintf("; run %d has lost %s events", s.Run.Number, Count(lost))
 	}
@@ -67,9 +67,9 @@ func lasting(s api.Status) (text string) {
 	return text
 }
 
-func stopping(s api.Status) bool { return s.Run != nil && s.Run.Stop && !s.Run.Ended }
+func stopping(s model.Status) bool { return s.Run != nil && s.Run.Stop && !s.Run.Ended }
 
-func calm(s api.Status) Banner {
+func calm(s model.Status) Banner {
 	switch {
 	case s.Run == nil || s.Run.Drained:
 		return Banner{Headline: "No run in progress", Tone: Idle}
@@ -81,7 +81,7 @@ func calm(s api.Status) Banner {
 		return Banner{Headline: "Draining", Tone: Good}
 	case !s.Rates.Known:
 		return Banner{Headline: "Run in progress, rates not known yet", Tone: Idle}
-	case slices.ContainsFunc(s.Alarms, func(a api.Alarm) bool { return a.Name == "no_collisions" }):
+	case slices.ContainsFunc(s.Alarms, func(a model.Alarm) bool { return a.Name == "no_collisions" }):
 		return Banner{Headline: "Run in progress, no collisions arriving", Tone: Warning}
 	case s.Rates.Input == 0:
 		return Banner{Headline: "Run in progress", Tone: Idle}
@@ -90,8 +90,8 @@ func calm(s api.Status) Banner {
 }
 
 // at names the parties to the most severe of the alarms.
-func at(alarms []api.Alarm) string {
-	var parties []api.Party
+func at(alarms []model.Alarm) string {
+	var parties []model.Party
 	for _, a := range alarms {
 		if a.Severity == alarms[0].Severity {
 			parties = append(parties, a.Parties...)
@@ -104,12 +104,12 @@ func at(alarms []api.Alarm) string {
 }
 
 // partyList names each party once, and the boards first, as ranges.
-func partyList(parties []api.Party) string {
+func partyList(parties []model.Party) string {
 	var names []string
 	var boards []int
-	seen := map[api.Party]bool{}
+	seen := map[model.Party]bool{}
 	for _, p := range parties {
-		if board, err := strconv.Atoi(p.Name); p.Kind == api.PartyBoard && err == nil {
+		if board, err := strconv.Atoi(p.Name); p.Kind == model.PartyBoard && err == nil {
 			boards = append(boards, board)
 		} else if !seen[p] {
 			names, seen[p] = append(names, p.String()), true
@@ -122,11 +122,11 @@ func partyList(parties []api.Party) string {
 }
 
 // Message returns an alarm's message, with its totals, and with its parties if the message does not name them already.
-func Message(a api.Alarm) string {
+func Message(a model.Alarm) string {
 	text := a.Message
 	if len(a.Parties) > 0 {
 		name := a.Parties[0].Name
-		if a.Parties[0].Kind == api.PartyBoard {
+		if a.Parties[0].Kind == model.PartyBoard {
 			name = partyList(a.Parties)
 		}
 		if !strings.Contains(text, name) {

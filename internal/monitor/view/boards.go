@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"strconv"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
 // boards is the map of the boards, grouped by readout.
-func boards(s api.Status) Map {
-	blamed := map[api.Party]bool{}
+func boards(s model.Status) Map {
+	blamed := map[model.Party]bool{}
 	for _, a := range s.Alarms {
 		for _, party := range a.Parties {
 			blamed[party] = true
@@ -30,7 +30,7 @@ func boards(s api.Status) Map {
 				cell.State = "masked"
 			case lacking > 0:
 				cell.State, cell.Detail = "faulty", fmt.Sprintf("events lack it at %s", Rate(lacking))
-			case blamed[api.Party{Kind: api.PartyBoard, Name: cell.Name}] || blamed[api.Party{Kind: api.PartyFeeder, Name: n.Name}]:
+			case blamed[model.Party{Kind: model.PartyBoard, Name: cell.Name}] || blamed[model.Party{Kind: model.PartyFeeder, Name: n.Name}]:
 				cell.State = "faulty"
 			case !n.Alive:
 				cell.State, cell.Detail = "unknown", "its readout does not answer"

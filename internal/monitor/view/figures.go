@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Figure is one number with its context.
@@ -22,7 +22,7 @@ type Figure struct {
 }
 
 // Trends returns the figures that are known, by key.
-func Trends(s api.Status) map[string]float64 {
+func Trends(s model.Status) map[string]float64 {
 	values := map[string]float64{}
 	for _, f := range slices.Concat(health(s), flow(s)) {
 		if !f.unknown {
@@ -43,7 +43,7 @@ func (f Figure) showing(value float64, write func(float64) string, known bool) F
 
 const noFigure = "–"
 
-func flow(s api.Status) []Figure {
+func flow(s model.Status) []Figure {
 	r := s.Rates
 	stage := func(key, label string, perS float64, detail string) Figure {
 		if !r.Known {
@@ -72,7 +72,7 @@ func flow(s api.Status) []Figure {
 }
 
 // toneOf returns the tone of the most severe raised alarm among those named.
-func toneOf(s api.Status, alarms ...string) Tone {
+func toneOf(s model.Status, alarms ...string) Tone {
 	for _, a := range s.Alarms {
 		if slices.Contains(alarms, a.Name) {
 			return Tone(a.Severity)
@@ -81,7 +81,7 @@ func toneOf(s api.Status, alarms ...string) Tone {
 	return Good
 }
 
-func health(s api.Status) []Figure {
+func health(s model.Status) []Figure {
 	lost := fmt.Sprintf("%s in this run: %s dead, %s incomplete", Percent(s.LiveTime.Run), Count(s.DeadTimeEvents), Count(s.IncompleteEvents))
 	if s.OverflowEvents > 0 {
 		lost += ", and about " + Count(s.OverflowEvents) + " not yet counted"
@@ -116,11 +116,11 @@ func health(s api.Status) []Figure {
 	}
 }
 
-func bufferOutlook(b api.Buffer) string {
+func bufferOutlook(b model.Buffer) string {
 	switch {
 	case b.FullInS > 0:
 		return "parking stops in " + Span(b.FullInS)
-	case b.Fill >= api.ParkingStopsAtPercent/100.0:
+	case b.Fill >= model.ParkingStopsAtPercent/100.0:
 		return "parking has stopped"
 	case b.EmptyInS > 0:
 		return "empty in " + Span(b.EmptyInS)
@@ -128,7 +128,7 @@ func bufferOutlook(b api.Buffer) string {
 	return "steady"
 }
 
-func spaceOutlook(s api.Space) string {
+func spaceOutlook(s model.Space) string {
 	if s.FullInS > 0 {
 		return s.FirstFull + " full in " + Span(s.FullInS)
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Lines lists the lines of the menu in force. Hot lines come first, then dead and unknown ones, then those that are off, and then
@@ -17,18 +17,18 @@ type Lines struct {
 
 // Line is one line's row.
 type Line struct {
-	Name   string        `json:"name"`
-	State  api.LineState `json:"state"`
-	Passed string        `json:"passed"`
-	Usual  string        `json:"usual"`
-	Saved  string        `json:"saved"`
+	Name   string          `json:"name"`
+	State  model.LineState `json:"state"`
+	Passed string          `json:"passed"`
+	Usual  string          `json:"usual"`
+	Saved  string          `json:"saved"`
 }
 
 // LinesOf describes the lines.
-func LinesOf(rates []api.LineRate) Lines {
-	rank := map[api.LineState]int{api.LineHot: -4, api.LineDead: -3, api.LineUnknown: -2, api.LineOff: -1}
-	lines, states := Lines{Rows: []Line{}}, map[api.LineState]int{}
-	for _, l := range slices.SortedStableFunc(slices.Values(rates), func(a, b api.LineRate) int {
+func LinesOf(rates []model.LineRate) Lines {
+	rank := map[model.LineState]int{model.LineHot: -4, model.LineDead: -3, model.LineUnknown: -2, model.LineOff: -1}
+	lines, states := Lines{Rows: []Line{}}, map[model.LineState]int{}
+	for _, l := range slices.SortedStableFunc(slices.Values(rates), func(a, b model.LineRate) int {
 		return cmp.Or(rank[a.Shown()]-rank[b.Shown()], cmp.Compare(b.Usual, a.Usual))
 	}) {
 		states[l.Shown()]++
@@ -38,8 +38,8 @@ func LinesOf(rates []api.LineRate) Lines {
 		}
 		lines.Rows = append(lines.Rows, Line{l.Name, l.Shown(), Rate(l.Passed), usual, Rate(l.Saved)})
 	}
-	lines.Summary = fmt.Sprintf("%s in the menu, %s hot, %s dead", Count(len(rates)), Count(states[api.LineHot]), Count(states[api.LineDead]))
-	for _, state := range []api.LineState{api.LineUnknown, api.LineOff} {
+	lines.Summary = fmt.Sprintf("%s in the menu, %s hot, %s dead", Count(len(rates)), Count(states[model.LineHot]), Count(states[model.LineDead]))
+	for _, state := range []model.LineState{model.LineUnknown, model.LineOff} {
 		if states[state] > 0 {
 			lines.Summary += ", " + Count(states[state]) + " " + string(state)
 		}
@@ -57,7 +57,7 @@ type Menu struct {
 }
 
 // MenusOf lists the stored menus, newest first.
-func MenusOf(stored []api.Menu) []Menu {
+func MenusOf(stored []model.Menu) []Menu {
 	menus := []Menu{}
 	for _, m := range slices.Backward(stored) {
 		label := m.Name

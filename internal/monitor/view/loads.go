@@ -3,7 +3,7 @@ package view
 import (
 	"cmp"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Load is one resource's bar.
@@ -15,13 +15,13 @@ type Load struct {
 	Tone  Tone    `json:"tone"`
 }
 
-var resourceWords = map[api.Resource]string{
-	api.FarmResource: "the farm's time", api.ReadoutResource: "a readout machine's speed", api.StoresResource: "the stores' speed",
-	api.BufferResource: "the buffer's room", api.SpillResource: "a spill's room",
+var resourceWords = map[model.Resource]string{
+	model.FarmResource: "the farm's time", model.ReadoutResource: "a readout machine's speed", model.StoresResource: "the stores' speed",
+	model.BufferResource: "the buffer's room", model.SpillResource: "a spill's room",
 }
 
 // Resource names what a load is of, with its machines.
-func Resource(l api.Load) string {
+func Resource(l model.Load) string {
 	words := cmp.Or(resourceWords[l.Resource], string(l.Resource))
 	if len(l.Nodes) > 0 {
 		words += " (" + SomeOf(l.Nodes) + ")"
@@ -30,7 +30,7 @@ func Resource(l api.Load) string {
 }
 
 // loads returns a bar for each resource, with the scarcest first.
-func loads(s api.Status) (rows []Load) {
+func loads(s model.Status) (rows []Load) {
 	for i, l := range s.Loads {
 		row := Load{Label: string(l.Resource), Text: wholePercent(l.Load), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
 		if i == 0 {
@@ -41,7 +41,7 @@ func loads(s api.Status) (rows []Load) {
 	return rows
 }
 
-func headroom(s api.Status) Figure {
+func headroom(s model.Status) Figure {
 	f, left := Figure{Key: "headroom", Label: "Headroom", Limit: 1, Tone: toneOf(s, "headroom_low", "parking_unjudged")}, 0.0
 	if b := s.Bottleneck; b != nil {
 		f.Detail, left = "of "+Resource(*b), max(1-b.Load, 0)

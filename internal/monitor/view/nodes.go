@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,7 +33,7 @@ type Cell struct {
 
 const namesShown = 6
 
-func roles(nodes []api.NodeStatus) (list []Map) {
+func roles(nodes []model.NodeStatus) (list []Map) {
 	for _, role := range site.Roles {
 		racks, all, versions := map[int][]Cell{}, []Cell{}, map[string]int{}
 		for _, n := range nodes {
@@ -72,10 +72,10 @@ func summary(cells []Cell, shorten func(names []string) []string, states ...stri
 }
 
 // NodeOf describes one node.
-func NodeOf(n api.NodeStatus) Cell {
+func NodeOf(n model.NodeStatus) Cell {
 	cell := Cell{Name: n.Name, State: "up", Detail: fmt.Sprintf("%s, rack %d", n.Host, n.Rack)}
 	switch {
-	case cmp.Or(n.Standing, api.Present) != api.Present:
+	case cmp.Or(n.Standing, model.Present) != model.Present:
 		cell.State = string(n.Standing)
 	case !n.Alive:
 		cell.State = "silent"

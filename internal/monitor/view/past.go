@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Past is the trends and the log of a span. Its times are in Unix seconds, by the leader's clock.
@@ -38,7 +38,7 @@ type Entry struct {
 func unix(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
 
 // PastOf describes the past.
-func PastOf(p api.Past) Past {
+func PastOf(p model.Past) Past {
 	const shortest = time.Minute
 	past := Past{To: unix(p.Time), Step: p.Step.Seconds(), Trends: trendsOf(p.Points), Log: logOf(p)}
 	past.From = past.To - shortest.Seconds()
@@ -52,9 +52,9 @@ func PastOf(p api.Past) Past {
 	return past
 }
 
-func trendsOf(points []api.TrendPoint) map[string]Trend {
+func trendsOf(points []model.TrendPoint) map[string]Trend {
 	trends := map[string]Trend{}
-	for _, f := range slices.Concat(health(api.Status{}), flow(api.Status{})) {
+	for _, f := range slices.Concat(health(model.Status{}), flow(model.Status{})) {
 		var trend Trend
 		var all []float64
 		for _, p := range points {
@@ -71,7 +71,7 @@ func trendsOf(points []api.TrendPoint) map[string]Trend {
 	return trends
 }
 
-func logOf(p api.Past) []Entry {
+func logOf(p model.Past) []Entry {
 	log := []Entry{}
 	for _, a := range p.Alarms {
 		e := Entry{Kind: "alarm", From: unix(a.Since), To: unix(cmp.Or(a.Ended, p.Time)), Title: a.Name, Text: AtItsWorst(a), Tone: Tone(a.Severity)}
@@ -95,7 +95,7 @@ func logOf(p api.Past) []Entry {
 		}
 		lost, followed := p.Losses[r.Number]
 		if !followed {
-			lost = api.Losses{DeadTime: r.Totals.DeadTime, Incomplete: r.Totals.Incomplete, Prescaled: r.Totals.Prescaled}
+			lost = model.Losses{DeadTime: r.Totals.DeadTime, Incomplete: r.Totals.Incomplete, Prescaled: r.Totals.Prescaled}
 		}
 		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost))
 		log = append(log, e)
@@ -109,7 +109,7 @@ func logOf(p api.Past) []Entry {
 }
 
 // AtItsWorst describes a past or standing alarm as it was at its worst.
-func AtItsWorst(r api.AlarmRecord) string {
+func AtItsWorst(r model.AlarmRecord) string {
 	if r.Size+r.EventsPerS > 0 {
 		return "At its worst: " + Message(r.Alarm)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Count writes a number with commas.
@@ -97,7 +97,7 @@ func ByStream[N float64 | uint64](amounts map[string]N, write func(N) string) st
 }
 
 // Losses says what a run has lost.
-func Losses(l api.Losses) string {
+func Losses(l model.Losses) string {
 	text := fmt.Sprintf("%s dead, %s incomplete", Count(l.DeadTime), Count(l.Incomplete))
 	if len(l.Prescaled) > 0 {
 		text += "; prescales dropped " + ByStream(l.Prescaled, Count)

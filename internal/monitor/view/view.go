@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -20,23 +20,23 @@ type Tone string
 const (
 	Idle     Tone = "idle"
 	Good     Tone = "good"
-	Warning       = Tone(api.Warning)
-	Critical      = Tone(api.Critical)
+	Warning       = Tone(model.Warning)
+	Critical      = Tone(model.Critical)
 )
 
 // View is one status, in words.
 type View struct {
 	Banner
-	Run     string      `json:"run"`
-	Menu    string      `json:"menu"`
-	Leader  string      `json:"leader"`
-	Alarms  []api.Alarm `json:"alarms,omitempty"`
-	Flow    []Figure    `json:"flow"`   // the rate through each stage
-	Health  []Figure    `json:"health"` // the margins
-	Loads   []Load      `json:"loads,omitempty"`
-	Streams []Stream    `json:"streams,omitempty"`
-	Boards  Map         `json:"boards"`
-	Roles   []Map       `json:"roles,omitempty"`
+	Run     string        `json:"run"`
+	Menu    string        `json:"menu"`
+	Leader  string        `json:"leader"`
+	Alarms  []model.Alarm `json:"alarms,omitempty"`
+	Flow    []Figure      `json:"flow"`   // the rate through each stage
+	Health  []Figure      `json:"health"` // the margins
+	Loads   []Load        `json:"loads,omitempty"`
+	Streams []Stream      `json:"streams,omitempty"`
+	Boards  Map           `json:"boards"`
+	Roles   []Map         `json:"roles,omitempty"`
 	// Running is the run that takes beam, or 0.
 	Running ids.Run `json:"running"`
 	// Missing names the nodes that are down, if a run can start without them.
@@ -44,7 +44,7 @@ type View struct {
 	// Masses is the dimuon mass spectrum of saved events, in MeV.
 	Masses []telemetry.Bin `json:"masses,omitempty"`
 
-	costs api.Costs // for the text alone
+	costs model.Costs // for the text alone
 }
 
 // Stream is one output stream's row. The rates are current, the drops are the run's total so far, and the saved events
@@ -60,7 +60,7 @@ type Stream struct {
 }
 
 // Of describes a status.
-func Of(s api.Status) View {
+func Of(s model.Status) View {
 	v := View{
 		Banner: BannerOf(s), Run: "No run yet", Menu: "No menu in force", Leader: s.Leader,
 		Flow: flow(s), Health: health(s), Loads: loads(s), Streams: streams(s), Boards: boards(s), Roles: roles(s.Nodes),
@@ -68,7 +68,7 @@ func Of(s api.Status) View {
 	}
 	var missing []string
 	for _, n := range s.Nodes {
-		if n.Standing == api.Present && !n.Ready && (n.Role == site.Farm || n.Role == site.Store) {
+		if n.Standing == model.Present && !n.Ready && (n.Role == site.Farm || n.Role == site.Store) {
 			missing = append(missing, n.Name)
 		}
 	}
@@ -93,8 +93,8 @@ func Of(s api.Status) View {
 	return v
 }
 
-func streams(s api.Status) []Stream {
-	var totals api.Totals
+func streams(s model.Status) []Stream {
+	var totals model.Totals
 	if s.Run != nil {
 		totals = s.Run.Totals
 	}

@@ -12,7 +12,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 const maxActionBytes = 4 << 10
@@ -31,31 +33,31 @@ type action struct {
 func (r *room) routeActions(mux *http.ServeMux) {
 	mask := func(masked bool, done string) func(context.Context, action) (string, error) {
 		return func(ctx context.Context, a action) (string, error) {
-			boards, err := api.BoardsNamed(r.Site, strings.Fields(strings.ReplaceAll(a.Board, ",", " "))...)
+			boards, err := userapi.BoardsNamed(r.Site, strings.Fields(strings.ReplaceAll(a.Board, ",", " "))...)
 			if err != nil || len(boards) == 0 {
-				return "", cmp.Or[error](err, api.ErrInvalid.With("name the boards, such as 7, 120-179 or readout-2"))
+				return "", cmp.Or[error](err, rpc.ErrInvalid.With("name the boards, such as 7, 120-179 or readout-2"))
 			}
 			slices.Sort(boards)
 			boards = slices.Compact(boards)
-			mask, err := r.Control.MaskBoards(ctx, api.MaskBoards{Boards: boards, Masked: masked})
+			mask, err := r.Control.MaskBoards(ctx, userapi.MaskBoards{Boards: boards, Masked: masked})
 			return fmt.Sprintf(done, view.Boards(boards), mask.Since()), err
 		}
 	}
 	for path, do := range map[string]func(context.Context, action) (string, error){
 		"start": func(ctx context.Context, a action) (string, error) {
-			run, err := r.Control.StartRun(ctx, api.StartRun{Token: a.Token, Menu: a.Menu, External: a.Boards, Partial: a.Partial})
+			run, err := r.Control.StartRun(ctx, userapi.StartRun{Token: a.Token, Menu: a.Menu, External: a.Boards, Partial: a.Partial})
 			return fmt.Sprintf("Run %d starts.", run.Number), err
 		},
 		// The page names the run that it shows, so that an old page cannot stop a newer one.
 		"stop": func(ctx context.Context, a action) (string, error) {
 			if a.Run == 0 {
-				return "", api.ErrInvalid.With("name the run")
+				return "", rpc.ErrInvalid.With("name the run")
 			}
 			if _, err := r.Control.StopRun(ctx, a.Run); err != nil {
 				return "", err
 			}
 			if s, err := r.Control.Status(ctx); err == nil && s.Run != nil && s.Run.Number > a.Run && !s.Run.Stop && !s.Run.Ended {
-				return "", api.ErrConflict.With("The beam goes on: run %d has followed run %d. Press Stop again to end it.", s.Run.Number, a.Run)
+				return "", rpc.ErrConflict.With("The beam goes on: run %d has followed run %d. Press Stop again to end it.", s.Run.Number, a.Run)
 			}
 			return fmt.Sprintf("Run %d stops at the end of a block.", a.Run), nil
 		},
@@ -66,7 +68,7 @@ func (r *room) routeActions(mux *http.ServeMux) {
 			}
 			menu, err := r.Control.SwitchMenu(ctx, a.Menu)
 			// For the menu in force, control finds something to do only if nobody had chosen it.
-			if slices.ContainsFunc(before, func(m api.Menu) bool { return m.InForce && m.Version == menu.Version }) {
+			if slices.ContainsFunc(before, func(m model.Menu) bool { return m.InForce && m.Version == menu.Version }) {
 				return fmt.Sprintf("Nothing changes: menu %s was in force already, by default. It now counts as chosen.", menu.Name), err
 			}
 			return fmt.Sprintf("Menu %s takes over at the next block.", menu.Name), err
@@ -80,7 +82,7 @@ func (r *room) routeActions(mux *http.ServeMux) {
 		mux.HandleFunc("POST /do/"+path, func(w http.ResponseWriter, request *http.Request) {
 			done, err := r.act(w, request, do)
 			if err != nil {
-				refusal := api.ErrNotLeader
+				refusal := rpc.ErrNotLeader
 				errors.As(err, &refusal)
 				http.Error(w, err.Error(), refusal.HTTPStatus())
 				return
@@ -96,18 +98,18 @@ func (r *room) routeActions(mux *http.ServeMux) {
 func (r *room) act(w http.ResponseWriter, request *http.Request, do func(context.Context, action) (string, error)) (string, error) {
 	user := r.identify(request)
 	if !user.CanOperate() {
-		return "", api.ErrForbidden.With("this needs an operator's credentials")
+		return "", rpc.ErrForbidden.With("this needs an operator's credentials")
 	}
 	if request.Header.Get("Content-Type") != "application/json" {
-		return "", api.ErrForbidden.With("the request must be application/json")
+		return "", rpc.ErrForbidden.With("the request must be application/json")
 	}
 	var a action
 	body := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxActionBytes))
 	body.DisallowUnknownFields()
 	if err := body.Decode(&a); err != nil {
-		return "", api.ErrInvalid.With("the request is not valid: %v", err)
+		return "", rpc.ErrInvalid.With("the request is not valid: %v", err)
 	}
-	ctx, effect := api.WatchEffect(api.OnBehalfOf(request.Context(), user.Name))
+	ctx, effect := rpc.WatchEffect(rpc.OnBehalfOf(request.Context(), user.Name))
 	done, err := do(ctx, a)
 	if err == nil && effect.NothingToDo() {
 		done = "Nothing to do: it was so already."

@@ -11,7 +11,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"valmont.example/kestrel/internal/harness/browser"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
 
@@ -91,7 +91,7 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	}
 	b.Do(chromedp.KeyEvent(kb.Tab))
 	more := production()
-	more.Alarms = slices.Insert(more.Alarms, 0, api.Alarm{Name: "store_full", Severity: api.Critical})
+	more.Alarms = slices.Insert(more.Alarms, 0, model.Alarm{Name: "store_full", Severity: model.Critical})
 	l.Store(&more)
 	b.Await("another-alarm", has("#alarms button", 2))
 	press(kb.Enter, "acknowledge farm_silent")

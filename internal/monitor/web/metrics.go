@@ -8,20 +8,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // metricsHandler exports the whole cluster, so Prometheus scrapes a few control
 // members and not thousands of nodes. A stale status exports nothing but that fact.
-func metricsHandler(status *source[api.Status], lines *source[[]api.LineRate]) http.Handler {
+func metricsHandler(status *source[model.Status], lines *source[[]model.LineRate]) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{status, lines})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
 
 type collector struct {
-	status *source[api.Status]
-	lines  *source[[]api.LineRate]
+	status *source[model.Status]
+	lines  *source[[]model.LineRate]
 }
 
 // Describe declares nothing, since the series follow the nodes and streams.
@@ -74,7 +74,7 @@ func flag(b bool) float64 {
 	return 0
 }
 
-func (out exporter) flow(s api.Status) {
+func (out exporter) flow(s model.Status) {
 	r := s.Rates
 	if !r.Known {
 		return
@@ -97,7 +97,7 @@ func (out exporter) flow(s api.Status) {
 	}
 }
 
-func (out exporter) lines(lines []api.LineRate) {
+func (out exporter) lines(lines []model.LineRate) {
 	for _, l := range lines {
 		for stage, perS := range map[string]float64{"stage1": l.Passed, "usual": l.Usual, "saved": l.Saved} {
 			if stage == "usual" && l.Learning {
@@ -111,16 +111,16 @@ func (out exporter) lines(lines []api.LineRate) {
 	}
 }
 
-func (out exporter) costs(c api.Costs) {
+func (out exporter) costs(c model.Costs) {
 	out.gauge("judging_cores", "Cores that both stages keep busy, over the last few seconds.", c.Cores)
-	for kind, list := range map[string][]api.Cost{"algorithm": c.Algorithms, "line": c.Lines, "owner": c.Owners} {
+	for kind, list := range map[string][]model.Cost{"algorithm": c.Algorithms, "line": c.Lines, "owner": c.Owners} {
 		for _, cost := range list {
 			out.gauge(kind+"_cores", "Cores that each of the dearest "+kind+"s keeps busy.", cost.Cores, kind, cost.Name)
 		}
 	}
 }
 
-func (out exporter) margins(s api.Status) {
+func (out exporter) margins(s model.Status) {
 	for _, l := range s.Loads {
 		out.gauge("load_ratio", "Share of each resource that the beam needs with nothing shed.", l.Load, "resource", string(l.Resource))
 	}
@@ -147,7 +147,7 @@ func (out exporter) margins(s api.Status) {
 	}
 }
 
-func (out exporter) alarms(s api.Status) {
+func (out exporter) alarms(s model.Status) {
 	for _, a := range s.Alarms {
 		out.gauge("alarm", "An alarm that the control room shows.", 1, "name", a.Name, "severity", string(a.Severity))
 		out.gauge("alarm_acknowledged", "Whether an operator has seen it.", flag(a.AcknowledgedBy != ""), "name", a.Name)
@@ -157,7 +157,7 @@ func (out exporter) alarms(s api.Status) {
 	}
 }
 
-func (out exporter) run(s api.Status) {
+func (out exporter) run(s model.Status) {
 	out.gauge("menu_info", "The menu in force.", 1, "name", s.MenuName, "version", s.Menu)
 	if s.Run == nil {
 		return
@@ -199,7 +199,7 @@ var nodeMetrics = []struct {
 	{"disk_free_bytes", "store_free_bytes", "What it may still write.", 1, exporter.gauge},
 }
 
-func (out exporter) nodes(s api.Status) {
+func (out exporter) nodes(s model.Status) {
 	for _, n := range s.Nodes {
 		out.gauge("node_up", "Whether control hears from the node.", flag(n.Alive),
 			"node", n.Name, "role", string(n.Role), "rack", strconv.Itoa(n.Rack), "standing", string(n.Standing))

@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 
 	"valmont.example/kestrel/internal/monitor/view"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -22,13 +22,13 @@ import (
 var files embed.FS
 
 // spans are the lengths of history that the page offers.
-var spans = map[string]time.Duration{"15m": 15 * time.Minute, "1h": time.Hour, "12h": api.MaxPast}
+var spans = map[string]time.Duration{"15m": 15 * time.Minute, "1h": time.Hour, "12h": model.MaxPast}
 
 // room answers the page's requests.
 type room struct {
 	Config
 	identify func(*http.Request) credentials.Identity
-	status   *source[api.Status]
+	status   *source[model.Status]
 }
 
 func newHandler(ctx context.Context, c Config, identify func(*http.Request) credentials.Identity) http.Handler {
@@ -50,7 +50,7 @@ func newHandler(ctx context.Context, c Config, identify func(*http.Request) cred
 	read("/lines.json", shown(lines, view.LinesOf))
 	read("/menus.json", shown(newSource(ctx, 2*time.Second, c.Control.Menus), view.MenusOf))
 	for name, span := range spans {
-		ask := func(ctx context.Context) (api.Past, error) { return c.Control.Past(ctx, span) }
+		ask := func(ctx context.Context) (model.Past, error) { return c.Control.Past(ctx, span) }
 		read("/past/"+name+".json", shown(newSource(ctx, 2*time.Second, ask), view.PastOf))
 	}
 	r.routeActions(mux)

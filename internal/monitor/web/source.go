@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 const (
@@ -70,7 +70,7 @@ func (s *source[Answer]) refresh() {
 	defer s.mu.Unlock()
 	if err == nil {
 		s.last = sample[Answer]{answer: answer, at: s.askedAt}
-	} else if errors.Is(err, api.ErrForbidden) { // any other failure shows as age
+	} else if errors.Is(err, rpc.ErrForbidden) { // any other failure shows as age
 		s.last = sample[Answer]{forbidden: err}
 	}
 	s.asking = false

@@ -18,23 +18,24 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
 )
 
-// Control is the part of an api.Client that the control room uses.
+// Control is the part of an userapi.Client that the control room uses.
 type Control interface {
-	Status(context.Context) (api.Status, error)
-	Past(context.Context, time.Duration) (api.Past, error)
-	Lines(context.Context) ([]api.LineRate, error)
-	Menus(context.Context) ([]api.Menu, error)
+	Status(context.Context) (model.Status, error)
+	Past(context.Context, time.Duration) (model.Past, error)
+	Lines(context.Context) ([]model.LineRate, error)
+	Menus(context.Context) ([]model.Menu, error)
 
-	StartRun(context.Context, api.StartRun) (api.Run, error)
-	StopRun(context.Context, ids.Run) (api.Run, error)
-	SwitchMenu(context.Context, string) (api.Menu, error)
-	MaskBoards(context.Context, api.MaskBoards) (api.Mask, error)
+	StartRun(context.Context, userapi.StartRun) (model.Run, error)
+	StopRun(context.Context, ids.Run) (model.Run, error)
+	SwitchMenu(context.Context, string) (model.Menu, error)
+	MaskBoards(context.Context, userapi.MaskBoards) (model.Mask, error)
 	Acknowledge(context.Context, string) error
 }
 

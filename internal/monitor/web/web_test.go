@@ -17,7 +17,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
@@ -35,23 +37,23 @@ func must(t *testing.T, err error) {
 
 // production is a full-size site with one rack of farm nodes down, whose users
 // have put markup in every name that they choose.
-func production() api.Status {
+func production() model.Status {
 	metrics := telemetry.NewSet()
 	metrics.Histogram("dimuon_mass_mev").Record(3097, 500)
 	metrics.Histogram("dimuon_mass_mev").Record(91188, 40)
-	s := api.Status{
-		Leader: "control-1", Run: &api.RunInfo{Run: api.Run{Number: 7}}, Menu: "0123456789abcdef", MenuName: markup,
-		Alarms:   []api.Alarm{{Name: "farm_silent", Severity: api.Warning, Message: markup, Action: "Restart it.", Parties: api.Parties(api.PartyNode, "farm-17")}},
-		Rates:    api.Rates{Known: true, Input: 30e6, Streams: map[string]float64{markup: 1, "muons": 2000}, Boards: map[string]float64{"7": 3}},
-		LiveTime: api.LiveTime{Now: 1, Run: 1}, Masked: parcel.SetOf(9, 10),
+	s := model.Status{
+		Leader: "control-1", Run: &model.RunInfo{Run: model.Run{Number: 7}}, Menu: "0123456789abcdef", MenuName: markup,
+		Alarms:   []model.Alarm{{Name: "farm_silent", Severity: model.Warning, Message: markup, Action: "Restart it.", Parties: model.Parties(model.PartyNode, "farm-17")}},
+		Rates:    model.Rates{Known: true, Input: 30e6, Streams: map[string]float64{markup: 1, "muons": 2000}, Boards: map[string]float64{"7": 3}},
+		LiveTime: model.LiveTime{Now: 1, Run: 1}, Masked: parcel.SetOf(9, 10),
 		DimuonMeV: metrics.Histogram("dimuon_mass_mev").Distribution(),
-		Loads:     []api.Load{{Resource: api.ReadoutResource, Nodes: []string{"readout-12"}, Load: 0.82}, {Resource: api.FarmResource, Load: 0.4}},
+		Loads:     []model.Load{{Resource: model.ReadoutResource, Nodes: []string{"readout-12"}, Load: 0.82}, {Resource: model.FarmResource, Load: 0.4}},
 	}
 	s.Bottleneck = &s.Loads[0]
 	for role, count := range map[site.Role]int{site.Readout: 480, site.Farm: 2000, site.Store: 60, site.Control: 5} {
 		for i := range count {
-			n := api.NodeStatus{
-				Name: fmt.Sprintf("%s-%d", role, i), Role: role, Host: markup, Rack: i % 40, Standing: api.Present,
+			n := model.NodeStatus{
+				Name: fmt.Sprintf("%s-%d", role, i), Role: role, Host: markup, Rack: i % 40, Standing: model.Present,
 				Alive: role != site.Farm || i%40 != 17, Metrics: map[string]float64{"buffer_fill": 0.5, "events_in": 9, "damaged_segments": 1},
 			}
 			if n.Ready = n.Alive; role == site.Readout {
@@ -65,7 +67,7 @@ func production() api.Status {
 
 // leader answers with the status that it holds, or not at all, and notes what it is told to do.
 type leader struct {
-	atomic.Pointer[api.Status]
+	atomic.Pointer[model.Status]
 	orders  chan string
 	lines   int
 	revoked atomic.Bool
@@ -73,67 +75,67 @@ type leader struct {
 	noMenu bool
 }
 
-func newLeader(s api.Status) *leader {
+func newLeader(s model.Status) *leader {
 	l := &leader{orders: make(chan string, 100), lines: 4096}
 	l.Store(&s)
 	return l
 }
 
-func (l *leader) Status(context.Context) (api.Status, error) {
+func (l *leader) Status(context.Context) (model.Status, error) {
 	if l.revoked.Load() {
-		return api.Status{}, api.ErrForbidden.With("the credentials of ada are revoked")
+		return model.Status{}, rpc.ErrForbidden.With("the credentials of ada are revoked")
 	}
 	if s := l.Load(); s != nil {
 		return *s, nil
 	}
-	return api.Status{}, api.ErrUnavailable
+	return model.Status{}, rpc.ErrUnavailable
 }
 
-func (l *leader) Past(_ context.Context, span time.Duration) (api.Past, error) {
+func (l *leader) Past(_ context.Context, span time.Duration) (model.Past, error) {
 	now := time.Now()
-	past := api.Past{
-		Time: now, Span: span, Step: span / 240, Runs: []api.RunInfo{{Run: api.Run{Number: 7, Period: api.Period{Start: now.Add(-11 * time.Hour)}}}},
-		Changes: []api.Change{{Time: now.Add(-time.Minute), Action: "menu switch", Detail: markup, Who: "ada"}},
+	past := model.Past{
+		Time: now, Span: span, Step: span / 240, Runs: []model.RunInfo{{Run: model.Run{Number: 7, Period: model.Period{Start: now.Add(-11 * time.Hour)}}}},
+		Changes: []model.Change{{Time: now.Add(-time.Minute), Action: "menu switch", Detail: markup, Who: "ada"}},
 	}
 	if span > time.Hour {
-		past.Alarms = []api.AlarmRecord{{Alarm: api.Alarm{Name: "dead_time", Severity: api.Critical, Since: now.Add(-9 * time.Hour)}, Ended: now.Add(-8 * time.Hour)}}
+		past.Alarms = []model.AlarmRecord{{Alarm: model.Alarm{Name: "dead_time", Severity: model.Critical, Since: now.Add(-9 * time.Hour)}, Ended: now.Add(-8 * time.Hour)}}
 	}
 	for at := now.Add(-span); at.Before(now); at = at.Add(past.Step) {
-		past.Points = append(past.Points, api.TrendPoint{Time: at, Figures: map[string]api.Extent{"input": {2e7, 3e7}}})
+		past.Points = append(past.Points, model.TrendPoint{Time: at, Figures: map[string]model.Extent{"input": {2e7, 3e7}}})
 	}
 	return past, nil
 }
 
-func (l *leader) Lines(context.Context) (lines []api.LineRate, _ error) {
+func (l *leader) Lines(context.Context) (lines []model.LineRate, _ error) {
 	for i := range max(l.lines, 7) {
-		lines = append(lines, api.LineRate{Name: fmt.Sprint("line_", i), Passed: float64(i), Usual: float64(i)})
+		lines = append(lines, model.LineRate{Name: fmt.Sprint("line_", i), Passed: float64(i), Usual: float64(i)})
 	}
-	lines[5].State, lines[6].State, lines[6].Name = api.LineDead, api.LineHot, markup
+	lines[5].State, lines[6].State, lines[6].Name = model.LineDead, model.LineHot, markup
 	return lines, nil
 }
 
-func (l *leader) Menus(context.Context) ([]api.Menu, error) {
-	return []api.Menu{{Version: "old", Name: "cosmics", Off: []string{"z"}, AddedBy: "ada", Added: time.Date(2030, 3, 15, 12, 0, 0, 0, time.UTC)}, {Version: "new", Name: markup, InForce: !l.noMenu}}, nil
+func (l *leader) Menus(context.Context) ([]model.Menu, error) {
+	return []model.Menu{{Version: "old", Name: "cosmics", Off: []string{"z"}, AddedBy: "ada", Added: time.Date(2030, 3, 15, 12, 0, 0, 0, time.UTC)}, {Version: "new", Name: markup, InForce: !l.noMenu}}, nil
 }
 
-func (l *leader) StartRun(_ context.Context, r api.StartRun) (api.Run, error) {
+func (l *leader) StartRun(_ context.Context, r userapi.StartRun) (model.Run, error) {
 	l.orders <- fmt.Sprint("start ", r.Menu, " ", r.External, " ", r.Partial)
-	return api.Run{Number: 8}, nil
+	return model.Run{Number: 8}, nil
 }
 
-func (l *leader) StopRun(_ context.Context, run ids.Run) (api.Run, error) {
+func (l *leader) StopRun(_ context.Context, run ids.Run) (model.Run, error) {
 	l.orders <- fmt.Sprint("stop ", run)
-	return api.Run{}, nil
+	return model.Run{}, nil
 }
 
-func (l *leader) SwitchMenu(_ context.Context, version string) (api.Menu, error) {
+func (l *leader) SwitchMenu(_ context.Context, version string) (model.Menu, error) {
 	l.orders <- "switch " + version
-	return api.Menu{}, api.ErrConflict.With("farm-3 cannot run it")
+	return model.Menu{}, rpc.ErrConflict.With("farm-3 cannot run it")
 }
 
-func (l *leader) MaskBoards(_ context.Context, m api.MaskBoards) (api.Mask, error) {
+func (l *leader) MaskBoards(_ context.Context, m userapi.MaskBoards) (model.Mask, error) {
 	l.orders <- fmt.Sprint("mask ", m.Boards, " ", m.Masked)
-	return api.Mask{}, nil
+	return model.Mask{}, nil
 }
 
 func (l *leader) Acknowledge(_ context.Context, name string) error {

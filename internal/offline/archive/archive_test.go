@@ -16,7 +16,9 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/storeclient"
 )
 
@@ -24,7 +26,7 @@ var everyBlock = archive.Query{Run: archivetest.Number, Blocks: archive.AllBlock
 
 func decisions(t *testing.T, r *archive.Reader, q archive.Query) (all []archive.Decision) {
 	t.Helper()
-	read := func(ctx context.Context, b api.Block) ([]archive.Decision, error) {
+	read := func(ctx context.Context, b model.Block) ([]archive.Decision, error) {
 		return archivetest.Decisions(ctx, r, b)
 	}
 	err := archive.Map(t.Context(), r, q, 3, read, func(block []archive.Decision) error {
@@ -117,13 +119,13 @@ func TestOpenBlockShowsOnlyWhatIsCommitted(t *testing.T) {
 func TestReadFollowsABlockThatCloses(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	closed := c.Block(0)
-	c.Reopen(0, api.Source{Segment: segment.ID{Kind: segment.Result, Name: 999, Bytes: 4096}, Stores: closed.Archive.Stores})
-	read := func(ctx context.Context, b api.Block) (*archive.Contents, error) {
+	c.Reopen(0, model.Source{Segment: segment.ID{Kind: segment.Result, Name: 999, Bytes: 4096}, Stores: closed.Archive.Stores})
+	read := func(ctx context.Context, b model.Block) (*archive.Contents, error) {
 		c.Set(closed)
 		return c.Reader.Read(ctx, b, archive.Choice{})
 	}
-	err := archive.MapBlocks(t.Context(), c.Reader, []api.Block{c.Block(0)}, 1, read, func(got *archive.Contents) error {
-		if got.Block.State != api.Complete || got.Shares[0].IDs.Len() != 300 {
+	err := archive.MapBlocks(t.Context(), c.Reader, []model.Block{c.Block(0)}, 1, read, func(got *archive.Contents) error {
+		if got.Block.State != model.Complete || got.Shares[0].IDs.Len() != 300 {
 			t.Errorf("read %+v", got.Block)
 		}
 		return nil
@@ -135,15 +137,15 @@ func TestReadFollowsABlockThatCloses(t *testing.T) {
 
 type absentLedger struct{ archive.Ledger }
 
-func (absentLedger) Blocks(context.Context, api.BlockQuery) (api.BlockPage, error) {
-	return api.BlockPage{}, api.ErrUnavailable
+func (absentLedger) Blocks(context.Context, userapi.BlockQuery) (userapi.BlockPage, error) {
+	return userapi.BlockPage{}, rpc.ErrUnavailable
 }
 
 func TestStoresThatWaitForControlCountAsItsOutage(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	readOnSecondTry := func() error {
 		err := storeclient.ErrUnanswered
-		return archive.MapBlocks(t.Context(), c.Reader, []api.Block{c.Block(0)}, 1, func(context.Context, api.Block) (int, error) {
+		return archive.MapBlocks(t.Context(), c.Reader, []model.Block{c.Block(0)}, 1, func(context.Context, model.Block) (int, error) {
 			defer func() { err = nil }()
 			return 0, err
 		}, func(int) error { return nil })
@@ -152,7 +154,7 @@ func TestStoresThatWaitForControlCountAsItsOutage(t *testing.T) {
 		t.Errorf("with control back: %v", err)
 	}
 	c.Reader.Ledger = absentLedger{c}
-	if err := readOnSecondTry(); !errors.Is(err, api.ErrUnavailable) {
+	if err := readOnSecondTry(); !errors.Is(err, rpc.ErrUnavailable) {
 		t.Errorf("with control down: %v", err)
 	}
 }
@@ -161,7 +163,7 @@ func TestMapStopsAtTheFirstError(t *testing.T) {
 	r := archivetest.Example(t).Serve(t).Reader
 	broken := errors.New("broken")
 	var emitted []uint64
-	err := archive.Map(t.Context(), r, everyBlock, 2, func(_ context.Context, b api.Block) (uint64, error) {
+	err := archive.Map(t.Context(), r, everyBlock, 2, func(_ context.Context, b model.Block) (uint64, error) {
 		if b.Block == 2 {
 			return 0, broken
 		}
@@ -221,7 +223,7 @@ func TestSummary(t *testing.T) {
 		s.LinePrescales["d0"] != float64(s.Prescales["charm"]) || s.LinePrescales["unbiased"] < 1000 {
 		t.Errorf("%+v", s)
 	}
-	if empty := archive.Summarize(api.Block{}, run.Menus[0], api.Share{}); empty.Last != "-1" {
+	if empty := archive.Summarize(model.Block{}, run.Menus[0], model.Share{}); empty.Last != "-1" {
 		t.Errorf("an empty first block ends at %s", empty.Last)
 	}
 }

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/storeclient"
 )
 
@@ -52,13 +54,13 @@ type Query struct {
 const sourcePage = 256
 
 // EachBlock calls fn, in order, for the chosen blocks whose beam time is over.
-func (r *Reader) EachBlock(ctx context.Context, q Query, fn func(api.Block) error) error {
-	limit := uint64(api.MaxBlockPage)
+func (r *Reader) EachBlock(ctx context.Context, q Query, fn func(model.Block) error) error {
+	limit := uint64(userapi.MaxBlockPage)
 	if q.Sources {
 		limit = sourcePage
 	}
 	for rest := q.Blocks; !rest.Empty(); {
-		page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: q.Run, From: rest.First, Limit: int(min(rest.Len(), limit)), Sources: q.Sources})
+		page, err := r.Ledger.Blocks(ctx, userapi.BlockQuery{Run: q.Run, From: rest.First, Limit: int(min(rest.Len(), limit)), Sources: q.Sources})
 		if err != nil || len(page.Blocks) == 0 {
 			return err
 		}
@@ -77,14 +79,14 @@ func BlocksAtOnce() int { return max(8, runtime.GOMAXPROCS(0)) }
 
 // Map runs read on up to width of the chosen blocks at once, and passes the results to emit in block order. It repeats
 // a read if the block's segments were replaced meanwhile, so a failed read must leave no side effects.
-func Map[T any](ctx context.Context, r *Reader, q Query, width int, read func(context.Context, api.Block) (T, error), emit func(T) error) error {
-	each := func(ctx context.Context, fn func(api.Block) error) error { return r.EachBlock(ctx, q, fn) }
+func Map[T any](ctx context.Context, r *Reader, q Query, width int, read func(context.Context, model.Block) (T, error), emit func(T) error) error {
+	each := func(ctx context.Context, fn func(model.Block) error) error { return r.EachBlock(ctx, q, fn) }
 	return mapEach(ctx, r, each, width, read, emit)
 }
 
 // MapBlocks is Map over a list of blocks.
-func MapBlocks[T any](ctx context.Context, r *Reader, blocks []api.Block, width int, read func(context.Context, api.Block) (T, error), emit func(T) error) error {
-	each := func(_ context.Context, fn func(api.Block) error) error {
+func MapBlocks[T any](ctx context.Context, r *Reader, blocks []model.Block, width int, read func(context.Context, model.Block) (T, error), emit func(T) error) error {
+	each := func(_ context.Context, fn func(model.Block) error) error {
 		for _, b := range blocks {
 			if err := fn(b); err != nil {
 				return err
@@ -95,8 +97,8 @@ func MapBlocks[T any](ctx context.Context, r *Reader, blocks []api.Block, width 
 	return mapEach(ctx, r, each, width, read, emit)
 }
 
-func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, func(api.Block) error) error, width int,
-	read func(context.Context, api.Block) (T, error), emit func(T) error) error {
+func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, func(model.Block) error) error, width int,
+	read func(context.Context, model.Block) (T, error), emit func(T) error) error {
 	type result struct {
 		value T
 		err   error
@@ -105,7 +107,7 @@ func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, f
 	queue := make(chan chan result, max(width, 1)-1)
 	group.Go(func() error {
 		defer close(queue)
-		return each(ctx, func(b api.Block) error {
+		return each(ctx, func(b model.Block) error {
 			done := make(chan result, 1)
 			select {
 			case queue <- done:
@@ -140,7 +142,7 @@ func mapEach[T any](ctx context.Context, r *Reader, each func(context.Context, f
 //
 // Stores stop serving users during a long outage of control. So a read that they did not answer is tried once more when
 // control answers, and fails as an outage of control when it does not.
-func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(context.Context, api.Block) (T, error)) (T, error) {
+func readCurrent[T any](ctx context.Context, r *Reader, b model.Block, read func(context.Context, model.Block) (T, error)) (T, error) {
 	for retried := false; ; {
 		value, err := read(ctx, b)
 		if err == nil {
@@ -151,7 +153,7 @@ func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(c
 		switch {
 		case moved:
 			b = now
-		case unanswered && errors.Is(away, api.ErrUnavailable):
+		case unanswered && errors.Is(away, rpc.ErrUnavailable):
 			return value, fmt.Errorf("run %d, block %d: %w, and %w", b.Run, b.Block, err, away)
 		case unanswered && away == nil && !retried:
 			retried = true
@@ -163,18 +165,18 @@ func readCurrent[T any](ctx context.Context, r *Reader, b api.Block, read func(c
 
 // Away reports whether an error says only that control or the stores cannot answer now, so that a follower should wait.
 func Away(err error) bool {
-	return errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotReady) || errors.Is(err, storeclient.ErrUnanswered)
+	return errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrNotReady) || errors.Is(err, storeclient.ErrUnanswered)
 }
 
 // Moved reports whether the ledger now names other segments, stores or another destination for the block, and returns
 // its present record.
-func (r *Reader) Moved(ctx context.Context, b api.Block) (api.Block, bool) {
+func (r *Reader) Moved(ctx context.Context, b model.Block) (model.Block, bool) {
 	b, moved, _ := r.moved(ctx, b)
 	return b, moved
 }
 
-func (r *Reader) moved(ctx context.Context, b api.Block) (api.Block, bool, error) {
-	page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: b.Run, From: b.Block, Limit: 1, Sources: true})
+func (r *Reader) moved(ctx context.Context, b model.Block) (model.Block, bool, error) {
+	page, err := r.Ledger.Blocks(ctx, userapi.BlockQuery{Run: b.Run, From: b.Block, Limit: 1, Sources: true})
 	if err != nil || len(page.Blocks) == 0 || reflect.DeepEqual(places(page.Blocks[0]), places(b)) {
 		return b, false, err
 	}
@@ -183,15 +185,15 @@ func (r *Reader) moved(ctx context.Context, b api.Block) (api.Block, bool, error
 }
 
 // sources lists the segments that hold the block's verdicts.
-func sources(b api.Block) []api.Source {
+func sources(b model.Block) []model.Source {
 	if b.Archive != nil {
-		return []api.Source{*b.Archive}
+		return []model.Source{*b.Archive}
 	}
 	return b.Sources
 }
 
 // places is the set of copies that the ledger knows of.
-func places(b api.Block) map[string]bool {
+func places(b model.Block) map[string]bool {
 	set := make(map[string]bool)
 	if b.Freed != nil {
 		set[b.Freed.URL] = true
@@ -205,12 +207,12 @@ func places(b api.Block) map[string]bool {
 }
 
 // CheckBlocks fails if a choice of blocks starts beyond those that the run has.
-func CheckBlocks(run api.RunInfo, blocks ids.Range) error {
+func CheckBlocks(run model.RunInfo, blocks ids.Range) error {
 	switch {
 	case blocks == AllBlocks || blocks.First < run.Blocks:
 		return nil
 	case run.Ended:
-		return api.ErrNotFound.With("run %d has no block %d: it has %d blocks, numbered from 0", run.Number, blocks.First, run.Blocks)
+		return rpc.ErrNotFound.With("run %d has no block %d: it has %d blocks, numbered from 0", run.Number, blocks.First, run.Blocks)
 	}
-	return api.ErrNotFound.With("run %d has not reached the end of block %d: it has %d blocks so far", run.Number, blocks.First, run.Blocks)
+	return rpc.ErrNotFound.With("run %d has not reached the end of block %d: it has %d blocks so far", run.Number, blocks.First, run.Blocks)
 }

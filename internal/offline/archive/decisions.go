@@ -7,7 +7,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -97,7 +99,7 @@ func (e *Encoded) Decisions(ctx context.Context, each func(Span) error) error {
 
 // walk turns a block's verdicts into spans.
 type walk struct {
-	block *api.Block
+	block *model.Block
 	each  func(Span) error
 	next  uint64 // the first ID that no span has covered
 
@@ -234,14 +236,14 @@ func (r *Reader) Lookup(ctx context.Context, run ids.Run, id uint64) (Decision, 
 	if err != nil {
 		return Decision{}, err
 	}
-	page, err := r.Ledger.Blocks(ctx, api.BlockQuery{Run: info.Number, ID: &id, Sources: true})
+	page, err := r.Ledger.Blocks(ctx, userapi.BlockQuery{Run: info.Number, ID: &id, Sources: true})
 	if err != nil {
 		return Decision{}, err
 	}
 	if len(page.Blocks) == 0 {
 		return Decision{}, r.noEvent(ctx, info, id)
 	}
-	return readCurrent(ctx, r, page.Blocks[0], func(ctx context.Context, b api.Block) (found Decision, err error) {
+	return readCurrent(ctx, r, page.Blocks[0], func(ctx context.Context, b model.Block) (found Decision, err error) {
 		e, err := r.Fetch(ctx, b, ids.One(id))
 		if err == nil {
 			err = e.Decisions(ctx, func(s Span) error {
@@ -254,18 +256,18 @@ func (r *Reader) Lookup(ctx context.Context, run ids.Run, id uint64) (Decision, 
 }
 
 // noEvent says why a run has no event with an ID. IDs go on through a fill, so another of its runs may have it.
-func (r *Reader) noEvent(ctx context.Context, info api.RunInfo, id uint64) error {
+func (r *Reader) noEvent(ctx context.Context, info model.RunInfo, id uint64) error {
 	runs, err := r.Ledger.Runs(ctx)
-	run, other := info.Number, slices.IndexFunc(runs, func(o api.RunInfo) bool { return o.Fill == info.Fill && o.Number != info.Number && o.IDs.Has(id) })
+	run, other := info.Number, slices.IndexFunc(runs, func(o model.RunInfo) bool { return o.Fill == info.Fill && o.Number != info.Number && o.IDs.Has(id) })
 	switch {
 	case err != nil:
 		return err
 	case other >= 0:
-		return api.ErrNotFound.With("run %d has no event %d: it is in run %d, of the same fill", run, id, runs[other].Number)
+		return rpc.ErrNotFound.With("run %d has no event %d: it is in run %d, of the same fill", run, id, runs[other].Number)
 	case !info.Ended && id >= info.IDs.First:
-		return api.ErrNotFound.With("run %d has no block with event %d yet: it is still taking data, and its blocks so far hold %d events", run, id, info.IDs.Len())
+		return rpc.ErrNotFound.With("run %d has no block with event %d yet: it is still taking data, and its blocks so far hold %d events", run, id, info.IDs.Len())
 	case info.IDs.Empty():
-		return api.ErrNotFound.With("run %d has no events", run)
+		return rpc.ErrNotFound.With("run %d has no events", run)
 	}
-	return api.ErrNotFound.With("run %d has no event %d: its IDs go from %d to %d", run, id, info.IDs.First, info.IDs.End-1)
+	return rpc.ErrNotFound.With("run %d has no event %d: its IDs go from %d to %d", run, id, info.IDs.First, info.IDs.End-1)
 }

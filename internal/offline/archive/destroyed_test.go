@@ -5,11 +5,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestFreeingABlockDoesNotHideItsDestroyedResults(t *testing.T) {
-	b := api.Block{Freed: &api.Freed{}}
+	b := model.Block{Freed: &model.Freed{}}
 	if got := archive.Destroyed(b); len(got) > 0 {
 		t.Errorf("a whole block gives %v", got)
 	}

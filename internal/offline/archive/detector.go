@@ -6,19 +6,19 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // Detector returns the detector with which a run was taken, whatever the site has today. Early releases did not record
 // it. For their runs Cabling is empty, and Boards is counted from a stored event.
-func (r *Reader) Detector(ctx context.Context, number ids.Run) (api.Detector, error) {
+func (r *Reader) Detector(ctx context.Context, number ids.Run) (model.Detector, error) {
 	if known, ok := r.detectors.Load(number); ok {
-		return known.(api.Detector), nil
+		return known.(model.Detector), nil
 	}
 	run, err := r.Run(ctx, number)
 	if err != nil {
-		return api.Detector{}, err
+		return model.Detector{}, err
 	}
 	d := run.Detector
 	if d.Boards == 0 {
@@ -27,7 +27,7 @@ func (r *Reader) Detector(ctx context.Context, number ids.Run) (api.Detector, er
 		}
 	}
 	if d.Boards == 0 { // The run stored no event, so a wrong count cannot do harm.
-		return api.Detector{Boards: r.Site.Boards()}, nil
+		return model.Detector{Boards: r.Site.Boards()}, nil
 	}
 	r.detectors.Store(run.Number, d)
 	return d, nil
@@ -39,11 +39,11 @@ func (r *Reader) storedBoards(ctx context.Context, run ids.Run) (boards int, err
 	found := errors.New("found")
 	var unread error
 	for _, whole := range []bool{true, false} {
-		err := r.EachBlock(ctx, Query{Run: run, Blocks: AllBlocks, Sources: true}, func(b api.Block) (err error) {
-			if b.State != api.Open && b.Counts.Saved == 0 && (whole || b.Counts.Incomplete == 0) {
+		err := r.EachBlock(ctx, Query{Run: run, Blocks: AllBlocks, Sources: true}, func(b model.Block) (err error) {
+			if b.State != model.Open && b.Counts.Saved == 0 && (whole || b.Counts.Incomplete == 0) {
 				return nil
 			}
-			boards, err = readCurrent(ctx, r, b, func(ctx context.Context, b api.Block) (int, error) { return r.blockBoards(ctx, b, whole) })
+			boards, err = readCurrent(ctx, r, b, func(ctx context.Context, b model.Block) (int, error) { return r.blockBoards(ctx, b, whole) })
 			if err != nil {
 				unread = err // another block will do
 			} else if boards > 0 {
@@ -60,7 +60,7 @@ func (r *Reader) storedBoards(ctx context.Context, run ids.Run) (boards int, err
 	return 0, unread
 }
 
-func (r *Reader) blockBoards(ctx context.Context, b api.Block, whole bool) (boards int, err error) {
+func (r *Reader) blockBoards(ctx context.Context, b model.Block, whole bool) (boards int, err error) {
 	held := Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Held && whole == (len(v.Boards) == 0) }}
 	c, err := r.Read(ctx, b, held.First(1))
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestARunWithNoRecordOfItsDetectorIsReadByItsEvents(t *testing.T) {
@@ -21,8 +21,8 @@ func TestARunWithNoRecordOfItsDetectorIsReadByItsEvents(t *testing.T) {
 				}
 			}
 			c := run.Serve(t)
-			c.Edit(func(info *api.RunInfo, blocks []api.Block) []api.Block {
-				info.Detector = api.Detector{}
+			c.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
+				info.Detector = model.Detector{}
 				return blocks
 			})
 			if d, err := c.Reader.Detector(t.Context(), archivetest.Number); err != nil || d.Boards != 24 {

@@ -18,7 +18,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // QuarantineStream stands for the incomplete events that are kept, though they
@@ -29,12 +29,12 @@ const QuarantineStream = "quarantine"
 const ParkedSample = "(parked)"
 
 // CheckStream fails unless some menu of the run has the stream, or the name is one of the built-in streams.
-func (r *Reader) CheckStream(ctx context.Context, run api.RunInfo, name string) error {
+func (r *Reader) CheckStream(ctx context.Context, run model.RunInfo, name string) error {
 	known, versions := []string{DebugStream, QuarantineStream}, map[string]bool{run.Menu: true}
 	if name == "" || name == ParkedSample || slices.Contains(known, name) {
 		return nil
 	}
-	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b api.Block) error {
+	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b model.Block) error {
 		for _, share := range b.EveryShare() {
 			versions[share.Menu] = true
 		}
@@ -84,7 +84,7 @@ type Listing struct {
 }
 
 // Destroyed returns the set of just the block's number if results of it have no copy left, and else an empty set.
-func Destroyed(b api.Block) ids.Set {
+func Destroyed(b model.Block) ids.Set {
 	if len(b.Gone) == 0 {
 		return nil
 	}
@@ -101,7 +101,7 @@ func DestroyedError(blocks ids.Set) error {
 
 // Events reads every copy of the events in a stream; see Stream. It fails if
 // an event has no good copy, or if two copies differ.
-func (r *Reader) Events(ctx context.Context, b api.Block, stream string) (Listing, error) {
+func (r *Reader) Events(ctx context.Context, b model.Block, stream string) (Listing, error) {
 	c, err := r.Read(ctx, b, Stream(stream))
 	if err != nil {
 		return Listing{}, err
@@ -144,7 +144,7 @@ type lister struct {
 // block would wait for the same timeout.
 const silentPause = time.Minute
 
-func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set) {
+func (l *lister) readCopies(ctx context.Context, source model.Source, want ids.Set) {
 	if len(want) == 0 {
 		return
 	}
@@ -172,7 +172,7 @@ func (l *lister) readCopies(ctx context.Context, source api.Source, want ids.Set
 // readCopy reads the events in want from one store. If it meets damage, it reads the remaining events one by one, since
 // the other copy may be damaged in another place.
 func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want ids.Set) error {
-	source := api.Source{Segment: id, Stores: []string{store}}
+	source := model.Source{Segment: id, Stores: []string{store}}
 	missed, err := l.reader.scan(ctx, l.contents.Block.Fill, source, want, func(e parcel.Stored) error { return l.add(store, e) })
 	if errors.Is(err, segment.ErrDamaged) && want.Len() > 1 {
 		for _, r := range missed {

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // BenchmarkLookupInProductionFill asks for the last ID of 43,200 blocks of 30
@@ -16,10 +16,10 @@ import (
 func BenchmarkLookupInProductionFill(b *testing.B) {
 	const blocks, events = 43_200, 30_000_000
 	c := archivetest.Example(b).Serve(b)
-	ledger := make([]api.Block, blocks)
+	ledger := make([]model.Block, blocks)
 	for i := range ledger {
 		n := uint64(i)
-		ledger[i] = api.Block{Run: archivetest.Number, Fill: archivetest.Number, FillBlock: n, State: api.Complete, BlockCut: api.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
+		ledger[i] = model.Block{Run: archivetest.Number, Fill: archivetest.Number, FillBlock: n, State: model.Complete, BlockCut: model.BlockCut{Block: n, First: n * events, End: (n + 1) * events, Menu: c.Block(0).Menu}}
 	}
 	last := &ledger[blocks-1]
 	sheet := parcel.Sheet{Fill: last.Fill, Block: last.Block, Setting: parcel.Setting{Menu: last.Menu}}
@@ -31,7 +31,7 @@ func BenchmarkLookupInProductionFill(b *testing.B) {
 		at = parked + 1
 	}
 	last.Archive = new(c.Put(b, segment.Archive, parcel.Parcel{Sheet: sheet}))
-	c.Edit(func(*api.RunInfo, []api.Block) []api.Block { return ledger })
+	c.Edit(func(*model.RunInfo, []model.Block) []model.Block { return ledger })
 	for b.Loop() {
 		if d, err := c.Reader.Lookup(b.Context(), archivetest.Number, last.End-1); err != nil || d.Stage != 2 {
 			b.Fatal(d, err)

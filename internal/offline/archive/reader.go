@@ -13,18 +13,20 @@ import (
 	"k8s.io/utils/lru"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
 
-// Ledger is the part of control's API that a Reader needs. *api.Client implements it.
+// Ledger is the part of control's API that a Reader needs. *userapi.Client implements it.
 type Ledger interface {
-	Runs(context.Context) ([]api.RunInfo, error)
-	Blocks(context.Context, api.BlockQuery) (api.BlockPage, error)
-	Menu(ctx context.Context, version string) (api.Menu, error)
+	Runs(context.Context) ([]model.RunInfo, error)
+	Blocks(context.Context, userapi.BlockQuery) (userapi.BlockPage, error)
+	Menu(ctx context.Context, version string) (model.Menu, error)
 	Stores(context.Context) ([]site.Node, error)
 	Close()
 }
@@ -38,7 +40,7 @@ type Reader struct {
 	OfCopy bool
 
 	silent       sync.Map // when each store last timed out
-	detectors    sync.Map // of api.Detector, by run
+	detectors    sync.Map // of model.Detector, by run
 	destinations sync.Map // by URL
 
 	mu    sync.Mutex
@@ -58,7 +60,7 @@ func Open(ctx context.Context, s *site.Site) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewReader(ctx, s, api.NewClient(s, creds, site.Node{}), storeclient.ForReader(s, creds))
+	return NewReader(ctx, s, userapi.NewClient(s, creds), storeclient.ForReader(s, creds))
 }
 
 // NewReader makes a Reader that owns ledger and stores, and closes them if it fails.
@@ -107,16 +109,16 @@ func (r *Reader) Racks(stores []string) int {
 	return len(seen)
 }
 
-// Run describes a run; number 0 means the one that api.CurrentRun picks.
-func (r *Reader) Run(ctx context.Context, number ids.Run) (api.RunInfo, error) {
+// Run describes a run; number 0 means the one that model.CurrentRun picks.
+func (r *Reader) Run(ctx context.Context, number ids.Run) (model.RunInfo, error) {
 	runs, err := r.Ledger.Runs(ctx)
 	if err != nil {
-		return api.RunInfo{}, err
+		return model.RunInfo{}, err
 	}
 	if len(runs) == 0 {
-		return api.RunInfo{}, api.ErrNotFound.With("this cluster has taken no run yet")
+		return model.RunInfo{}, rpc.ErrNotFound.With("this cluster has taken no run yet")
 	}
-	if current, found := api.CurrentRun(runs, func(r api.RunInfo) (bool, time.Time) { return r.Late, r.Start }); found && number == 0 {
+	if current, found := model.CurrentRun(runs, func(r model.RunInfo) (bool, time.Time) { return r.Late, r.Start }); found && number == 0 {
 		return current, nil
 	}
 	for _, run := range runs {
@@ -124,7 +126,7 @@ func (r *Reader) Run(ctx context.Context, number ids.Run) (api.RunInfo, error) {
 			return run, nil
 		}
 	}
-	return api.RunInfo{}, api.ErrNotFound.With("there is no run %d: the newest is run %d", number, runs[len(runs)-1].Number)
+	return model.RunInfo{}, rpc.ErrNotFound.With("there is no run %d: the newest is run %d", number, runs[len(runs)-1].Number)
 }
 
 // keptOutlines is the size of the cache of menus. It is enough for the blocks that are read at once, even if each has

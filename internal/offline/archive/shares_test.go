@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestEachDecisionOfABlockWithTwoMenusHasItsOwn(t *testing.T) {
@@ -22,7 +22,7 @@ func TestEachDecisionOfABlockWithTwoMenusHasItsOwn(t *testing.T) {
 	}
 	c := run.Serve(t)
 	closed := c.Block(0)
-	for _, block := range []api.Block{closed, {BlockCut: b.Cut, Run: closed.Run, Fill: closed.Fill, FillBlock: closed.FillBlock, State: api.Open, Sources: []api.Source{*closed.Archive}}} {
+	for _, block := range []model.Block{closed, {BlockCut: b.Cut, Run: closed.Run, Fill: closed.Fill, FillBlock: closed.FillBlock, State: model.Open, Sources: []model.Source{*closed.Archive}}} {
 		c.Set(block)
 		var next uint64
 		for _, d := range decisions(t, c.Reader, archive.Query{Run: closed.Run, Blocks: ids.One(0), Sources: true}) {

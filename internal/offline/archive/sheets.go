@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -23,7 +23,7 @@ const segmentsAtOnce = 16
 
 // Contents is what a reader chose of a block's committed verdicts, and where their events are.
 type Contents struct {
-	Block api.Block
+	Block model.Block
 	// Shares has one entry for each setting, which nearly always means one, and is never empty; see parcel.Shares.
 	// While the block is open, some IDs are in no share.
 	Shares []Share
@@ -38,20 +38,20 @@ type Share struct {
 
 // part is what one segment holds of a block.
 type part struct {
-	api.Source
+	model.Source
 	held ids.Set
 }
 
 // Encoded is the committed sheets of a block, fetched and not yet decoded. Those of a production block take 3 MB.
 type Encoded struct {
-	Block   api.Block
+	Block   model.Block
 	reader  *Reader
 	want    ids.Range
 	cursors [][]parcel.Cursor // for each of the block's sources
 }
 
 // Fetch reads the sheets of a block that have verdicts on the IDs in want.
-func (r *Reader) Fetch(ctx context.Context, b api.Block, want ids.Range) (*Encoded, error) {
+func (r *Reader) Fetch(ctx context.Context, b model.Block, want ids.Range) (*Encoded, error) {
 	if b.Fill == 0 { // The third release wrote this record, and every run was then a fill of its own.
 		b.Fill, b.FillBlock = ids.Fill(b.Run), b.Block
 	}
@@ -67,7 +67,7 @@ func (r *Reader) Fetch(ctx context.Context, b api.Block, want ids.Range) (*Encod
 	return e, group.Wait()
 }
 
-func (e *Encoded) fetchSource(ctx context.Context, source api.Source) (cursors []parcel.Cursor, err error) {
+func (e *Encoded) fetchSource(ctx context.Context, source model.Source) (cursors []parcel.Cursor, err error) {
 	if len(source.Stores) == 0 {
 		source = EventSource(e.Block, source)
 	}
@@ -98,7 +98,7 @@ func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
 		}
 		return each(sheets)
 	})
-	if err == nil && b.State == api.Complete && !e.want.Empty() && !found {
+	if err == nil && b.State == model.Complete && !e.want.Empty() && !found {
 		err = fmt.Errorf("it is complete, and yet its archive has no verdict on event %d of fill %d", e.want.First, b.Fill)
 	}
 	return err
@@ -106,7 +106,7 @@ func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
 
 // Read counts the verdicts of a block, and keeps those on the chosen events. It decodes a
 // stretch at a time, so its memory follows the choice and not the block's IDs.
-func (r *Reader) Read(ctx context.Context, b api.Block, choice Choice) (*Contents, error) {
+func (r *Reader) Read(ctx context.Context, b model.Block, choice Choice) (*Contents, error) {
 	e, err := r.Fetch(ctx, b, b.Range())
 	if err != nil {
 		return nil, err
@@ -147,15 +147,15 @@ func (r *Reader) Read(ctx context.Context, b api.Block, choice Choice) (*Content
 
 // join groups sheets into shares, with all their verdicts but without counts. For a closed block, it fails if a share
 // has a setting that the ledger does not record.
-func (r *Reader) join(ctx context.Context, b api.Block, sheets []parcel.Sheet) ([]Share, error) {
+func (r *Reader) join(ctx context.Context, b model.Block, sheets []parcel.Sheet) ([]Share, error) {
 	sheets, err := parcel.Shares(sheets)
 	if err != nil {
 		return nil, err
 	}
 	shares := make([]Share, len(sheets))
 	for i, s := range sheets {
-		recorded := func(share api.Share) bool { return share.Setting == s.Setting }
-		if b.State != api.Open && !slices.ContainsFunc(b.EveryShare(), recorded) {
+		recorded := func(share model.Share) bool { return share.Setting == s.Setting }
+		if b.State != model.Open && !slices.ContainsFunc(b.EveryShare(), recorded) {
 			return nil, fmt.Errorf("it has verdicts under %s, which the ledger does not record", s.Describe())
 		}
 		shares[i].Sheet = s
@@ -194,7 +194,7 @@ func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Eve
 }
 
 // scan calls fn once for each event of want in the source, and returns those it did not reach.
-func (r *Reader) scan(ctx context.Context, fill ids.Fill, source api.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
+func (r *Reader) scan(ctx context.Context, fill ids.Fill, source model.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
 	if len(want) == 0 {
 		return nil, nil
 	}

@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -19,12 +19,12 @@ type Summary struct {
 	Block uint64  `json:"block"`
 	First uint64  `json:"first"`
 	// Last is inclusive. It is First-1 if the block is empty, and so may be -1.
-	Last   json.Number    `json:"last"`
-	State  api.BlockState `json:"state"`
-	Menu   string         `json:"menu"`
-	Level  int            `json:"prescale_level"`
-	Early  bool           `json:"early_prescales,omitempty"`
-	Masked parcel.Set     `json:"masked_boards,omitempty"`
+	Last   json.Number      `json:"last"`
+	State  model.BlockState `json:"state"`
+	Menu   string           `json:"menu"`
+	Level  int              `json:"prescale_level"`
+	Early  bool             `json:"early_prescales,omitempty"`
+	Masked parcel.Set       `json:"masked_boards,omitempty"`
 	// FreedTo is where its events are, once they have left the stores.
 	FreedTo string `json:"freed_to,omitempty"`
 	// IDs is set in a share: the events that were judged under its setting.
@@ -66,7 +66,7 @@ type IDRange struct {
 }
 
 // Summarize names the counts of one share of a block, whose menu is m.
-func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
+func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 	c := &share.Counts
 	s := Summary{
 		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
@@ -91,8 +91,8 @@ func Summarize(b api.Block, m *menu.Menu, share api.Share) Summary {
 }
 
 // Summary names the counts of the share, which is of block b.
-func (s *Share) Summary(b api.Block) Summary {
-	return Summarize(b, s.Menu, api.Share{Setting: s.Sheet.Setting, Counts: s.Counts})
+func (s *Share) Summary(b model.Block) Summary {
+	return Summarize(b, s.Menu, model.Share{Setting: s.Sheet.Setting, Counts: s.Counts})
 }
 
 func at(list []uint64, i int) uint64 {
@@ -105,7 +105,7 @@ func at(list []uint64, i int) uint64 {
 // Summary describes a block. It reads the stores only to count an open block when countOpen is set, or to find which
 // IDs had which setting when there are several. IDs that the counts leave out are undecided while the block is open,
 // and dead time once it is closed.
-func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summary, error) {
+func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Summary, error) {
 	summaries, err := r.summarizeShares(ctx, b, countOpen)
 	if err != nil {
 		return Summary{}, err
@@ -116,7 +116,7 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 		s.FreedTo = b.Freed.URL
 	}
 	uncounted := b.Range().Len() - min(b.Range().Len(), s.Events)
-	if s.Events = b.Range().Len(); b.State == api.Open {
+	if s.Events = b.Range().Len(); b.State == model.Open {
 		s.Undecided += uncounted
 	} else {
 		s.DeadTime += uncounted
@@ -124,8 +124,8 @@ func (r *Reader) Summary(ctx context.Context, b api.Block, countOpen bool) (Summ
 	return s, nil
 }
 
-func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen bool) (summaries []Summary, err error) {
-	if b.State == api.Open && countOpen || len(b.Shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
+func (r *Reader) summarizeShares(ctx context.Context, b model.Block, countOpen bool) (summaries []Summary, err error) {
+	if b.State == model.Open && countOpen || len(b.Shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
 		c, err := r.Read(ctx, b, Choice{})
 		if err != nil {
 			return nil, err
@@ -141,7 +141,7 @@ func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen boo
 	}
 	shares := b.EveryShare()
 	if len(b.Gone) > 0 && b.Gone.Covers(b.Range()) { // what the ledger counted is no longer there
-		shares = []api.Share{{Setting: shares[0].Setting}}
+		shares = []model.Share{{Setting: shares[0].Setting}}
 	}
 	for _, share := range shares {
 		m, err := r.Menu(ctx, share.Menu)
@@ -154,7 +154,7 @@ func (r *Reader) summarizeShares(ctx context.Context, b api.Block, countOpen boo
 }
 
 // Programs reads from the stores which programs judged a block's events.
-func (r *Reader) Programs(ctx context.Context, b api.Block) ([]string, error) {
+func (r *Reader) Programs(ctx context.Context, b model.Block) ([]string, error) {
 	e, err := r.Fetch(ctx, b, b.Range())
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/replay"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -56,14 +56,14 @@ type Result struct {
 	Violations []string `json:"violations"` // the first MaxViolations
 	Found      uint64   `json:"violations_found"`
 
-	Blocks   uint64     `json:"blocks"`      // audited
-	Open     uint64     `json:"blocks_open"` // and so not audited
-	Events   uint64     `json:"events"`      // IDs in the audited blocks
-	Kept     uint64     `json:"kept"`        // saved or quarantined
-	Copies   uint64     `json:"copies"`      // of those, read and found right
-	Rejudged uint64     `json:"rejudged"`
-	Spoiled  uint64     `json:"spoiled"` // incomplete events that the scenario's `bad` explains
-	Totals   api.Totals `json:"totals"`  // counted from the sheets on the stores
+	Blocks   uint64       `json:"blocks"`      // audited
+	Open     uint64       `json:"blocks_open"` // and so not audited
+	Events   uint64       `json:"events"`      // IDs in the audited blocks
+	Kept     uint64       `json:"kept"`        // saved or quarantined
+	Copies   uint64       `json:"copies"`      // of those, read and found right
+	Rejudged uint64       `json:"rejudged"`
+	Spoiled  uint64       `json:"spoiled"` // incomplete events that the scenario's `bad` explains
+	Totals   model.Totals `json:"totals"`  // counted from the sheets on the stores
 
 	// Unread counts the copies whose stores did not answer. They are no violation, but the audit is then unfinished.
 	Unread     uint64 `json:"copies_unread,omitempty"`
@@ -94,8 +94,8 @@ func (r *Result) violate(format string, args ...any) {
 // auditor is what the audits of a run's blocks share.
 type auditor struct {
 	Config
-	run      api.RunInfo
-	detector api.Detector
+	run      model.RunInfo
+	detector model.Detector
 	judge    *replay.Judge
 	schedule beam.Schedule
 	menus    menu.Cache
@@ -123,7 +123,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 			return Result{}, fmt.Errorf("run %d has %d boards, so a scenario with %d did not make it", a.run.Number, a.detector.Boards, sc.Detector.Boards)
 		}
 		if a.detector.Cabling == nil {
-			a.detector = api.DetectorOf(sitefile.Local(*sc, "").Site)
+			a.detector = model.DetectorOf(sitefile.Local(*sc, "").Site)
 		}
 		a.schedule = beam.NewSchedule(sc.Rate, sc.Beam)
 		if a.Source == nil {
@@ -144,8 +144,8 @@ func Run(ctx context.Context, c Config) (Result, error) {
 
 func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 	result := Result{Run: a.run.Number, Violations: []string{}}
-	var blocks []api.Block
-	err := a.Reader.EachBlock(ctx, archive.Query{Run: a.run.Number, Blocks: archive.AllBlocks}, func(b api.Block) error {
+	var blocks []model.Block
+	err := a.Reader.EachBlock(ctx, archive.Query{Run: a.run.Number, Blocks: archive.AllBlocks}, func(b model.Block) error {
 		blocks = append(blocks, b)
 		return nil
 	})
@@ -155,7 +155,7 @@ func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 	if a.Shard == 0 {
 		result.Add(a.checkTiling(blocks))
 	}
-	own := slices.DeleteFunc(blocks, func(b api.Block) bool { return b.Block%uint64(a.Shards) != uint64(a.Shard) })
+	own := slices.DeleteFunc(blocks, func(b model.Block) bool { return b.Block%uint64(a.Shards) != uint64(a.Shard) })
 	err = archive.MapBlocks(ctx, a.Reader, own, a.judge.Workers, a.auditBlock, func(of Result) error {
 		result.Add(of)
 		return nil
@@ -167,7 +167,7 @@ func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 }
 
 // checkTiling makes sure that the blocks share out exactly the IDs that the beam made.
-func (a *auditor) checkTiling(blocks []api.Block) (r Result) {
+func (a *auditor) checkTiling(blocks []model.Block) (r Result) {
 	end := a.run.IDs.First
 	for i, b := range blocks {
 		switch {

@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
@@ -158,21 +158,21 @@ func TestWrongContentsAreFound(t *testing.T) {
 }
 
 func TestWrongLedgerIsFound(t *testing.T) {
-	for want, spoil := range map[string]func(blocks []api.Block) []api.Block{
-		"not in two racks":          func(b []api.Block) []api.Block { b[0].Archive.Stores = b[0].Archive.Stores[:1]; return b },
-		"the ledger counts":         func(b []api.Block) []api.Block { b[1].Counts.Saved++; return b },
-		"still open":                func(b []api.Block) []api.Block { b[2].State = api.Open; return b },
-		"the block before it ends":  func(b []api.Block) []api.Block { b[1].First++; return b },
-		"the beam made [300,600)":   func(b []api.Block) []api.Block { b[1].End++; b[2].First++; return b },
-		"the beam made 900 events":  func(b []api.Block) []api.Block { return b[:2] },
-		"[0,300) have no decision":  func(b []api.Block) []api.Block { b[0].Archive = nil; return b },
-		"damaged with 0 events of ": func(b []api.Block) []api.Block { b[0].State = api.Damaged; return b },
+	for want, spoil := range map[string]func(blocks []model.Block) []model.Block{
+		"not in two racks":          func(b []model.Block) []model.Block { b[0].Archive.Stores = b[0].Archive.Stores[:1]; return b },
+		"the ledger counts":         func(b []model.Block) []model.Block { b[1].Counts.Saved++; return b },
+		"still open":                func(b []model.Block) []model.Block { b[2].State = model.Open; return b },
+		"the block before it ends":  func(b []model.Block) []model.Block { b[1].First++; return b },
+		"the beam made [300,600)":   func(b []model.Block) []model.Block { b[1].End++; b[2].First++; return b },
+		"the beam made 900 events":  func(b []model.Block) []model.Block { return b[:2] },
+		"[0,300) have no decision":  func(b []model.Block) []model.Block { b[0].Archive = nil; return b },
+		"damaged with 0 events of ": func(b []model.Block) []model.Block { b[0].State = model.Damaged; return b },
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			run := archivetest.Example(t)
 			c := run.Serve(t)
-			c.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return spoil(blocks) })
+			c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return spoil(blocks) })
 			wantViolation(t, mustRun(t, config(run, c)), want)
 		})
 	}

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/storeclient"
 )
@@ -21,7 +21,7 @@ import (
 // blockAudit is the audit of one block, or the part of it that one goroutine does.
 type blockAudit struct {
 	*auditor
-	block api.Block
+	block model.Block
 	// cursors holds the block's sheets, still encoded. Those of a production block would take 270 MB decoded, so they
 	// are decoded twice, a stretch at a time: first for the digests, and then to check each verdict.
 	cursors []parcel.Cursor
@@ -40,8 +40,8 @@ type shareAudit struct {
 	sheet parcel.Sheet // with the ledger's heading, and the verdicts at hand
 }
 
-func (a *auditor) auditBlock(ctx context.Context, block api.Block) (Result, error) {
-	if block.State == api.Open && a.Live {
+func (a *auditor) auditBlock(ctx context.Context, block model.Block) (Result, error) {
+	if block.State == model.Open && a.Live {
 		return Result{Open: 1}, nil
 	}
 	b := &blockAudit{auditor: a, block: block}
@@ -72,7 +72,7 @@ func (b *blockAudit) violate(format string, args ...any) {
 }
 
 func (b *blockAudit) check(ctx context.Context) error {
-	if b.block.State == api.Open {
+	if b.block.State == model.Open {
 		b.result.Open++
 		b.violate("it is still open, so its %d events are not known to be decided", b.block.Range().Len())
 		return nil
@@ -230,10 +230,10 @@ func (b *blockAudit) checkCounts(recorded, found parcel.Counts) {
 // checkTotal checks what the ledger says of all the shares together.
 func (b *blockAudit) checkTotal() {
 	if len(b.block.Shares) > 0 {
-		b.checkCounts(b.block.Counts, api.SumOf(b.block.Shares))
+		b.checkCounts(b.block.Counts, model.SumOf(b.block.Shares))
 	}
 	dead := b.result.Totals.DeadTime
-	if damaged := dead > 0 || len(b.block.Gone) > 0; damaged != (b.block.State == api.Damaged) {
+	if damaged := dead > 0 || len(b.block.Gone) > 0; damaged != (b.block.State == model.Damaged) {
 		b.violate("it is %s with %d events of dead time", b.block.State, dead)
 	}
 }

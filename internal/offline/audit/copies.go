@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // digests holds the hash of each event on the first store that gave it.
@@ -38,8 +38,8 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 	return sound
 }
 
-func (b *blockAudit) eventsOn(stores ...string) api.Source {
-	return archive.EventSource(b.block, api.Source{Segment: b.block.Archive.Segment, Stores: stores})
+func (b *blockAudit) eventsOn(stores ...string) model.Source {
+	return archive.EventSource(b.block, model.Source{Segment: b.block.Archive.Segment, Stores: stores})
 }
 
 func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, first digests) {

@@ -6,7 +6,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
@@ -27,7 +27,7 @@ func TestAnEventMayLackJustTheReadoutsThatTheRunNames(t *testing.T) {
 		word            bool
 		found           uint64
 	}{{[]int{1}, nil, false, 0}, {nil, []int{1}, true, 0}, {[]int{0}, []int{0}, true, 1}, {nil, []int{1}, false, 1}} {
-		c.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+		c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 			run.Absent, run.Lacking = test.absent, test.lacking
 			return blocks
 		})
@@ -48,6 +48,6 @@ func TestTheOpenBlocksOfADrainingRunAreLeftOut(t *testing.T) {
 	if r := mustRun(t, cfg); r.Found > 0 || r.Open != 1 || r.Blocks != 3 {
 		t.Errorf("%+v", r)
 	}
-	c.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:2] })
+	c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return blocks[:2] })
 	wantViolation(t, mustRun(t, cfg), "the beam made 900 events")
 }

@@ -12,7 +12,8 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/storeclient"
 )
 
@@ -22,7 +23,7 @@ type changingLedger struct {
 	change func()
 }
 
-func (l changingLedger) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+func (l changingLedger) Blocks(ctx context.Context, q userapi.BlockQuery) (userapi.BlockPage, error) {
 	defer l.change()
 	return l.Cluster.Blocks(ctx, q)
 }
@@ -62,7 +63,7 @@ func TestADestinationThatDoesNotAnswerLeavesTheAuditUnfinishedAndViolatesNothing
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "key")
 	b := c.Block(1)
-	b.Freed = &api.Freed{URL: "s3://tape/run-1?region=r&endpoint=" + server.URL, Segment: b.Archive.Segment}
+	b.Freed = &model.Freed{URL: "s3://tape/run-1?region=r&endpoint=" + server.URL, Segment: b.Archive.Segment}
 	c.Set(b)
 	if r, err := audit.Run(t.Context(), config(run, c)); err == nil || r.Found > 0 || r.Unread == 0 {
 		t.Errorf("%+v, %v", r, err)

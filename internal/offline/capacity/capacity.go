@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/yamlfile"
@@ -142,7 +142,7 @@ func (r Role) busiest() float64 { return max(r.CPUShare, r.LinkShare, r.DiskShar
 // Bottleneck is something that a site can run out of.
 type Bottleneck struct {
 	// Resource is named as in a fill's report.
-	Resource api.Resource `json:"resource"`
+	Resource model.Resource `json:"resource"`
 	// Part is "cores", "link" or "disk".
 	Part string `json:"part"`
 }
@@ -155,10 +155,10 @@ type demand struct {
 
 func demands(readout, farm, store Role) (all []demand) {
 	for i, r := range []Role{readout, farm, store} {
-		of := []api.Resource{api.ReadoutResource, api.FarmResource, api.StoresResource}[i]
+		of := []model.Resource{model.ReadoutResource, model.FarmResource, model.StoresResource}[i]
 		all = append(all, demand{Bottleneck{of, "cores"}, r.CPUShare}, demand{Bottleneck{of, "link"}, r.LinkShare}, demand{Bottleneck{of, "disk"}, r.DiskShare})
 	}
 	return all
 }
 
-var nodeNouns = map[api.Resource]string{api.ReadoutResource: "readout", api.FarmResource: "farm node", api.StoresResource: "store"}
+var nodeNouns = map[model.Resource]string{model.ReadoutResource: "readout", model.FarmResource: "farm node", model.StoresResource: "store"}

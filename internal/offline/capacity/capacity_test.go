@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -70,9 +70,9 @@ func TestAChosenSiteIsTheSmallestThatAbsorbsTheLag(t *testing.T) {
 
 func TestTheCeilingAndItsCauseDoNotDependOnThePlannedRate(t *testing.T) {
 	for want, starve := range map[Bottleneck]func(*Needs){
-		{api.ReadoutResource, "link"}: func(n *Needs) { n.Readout.LinkGbitS = 1 },
-		{api.FarmResource, "cores"}:   func(n *Needs) { n.Farm.Cores = 1 },
-		{api.StoresResource, "disk"}:  func(n *Needs) { n.Store.DiskMBS = 20 },
+		{model.ReadoutResource, "link"}: func(n *Needs) { n.Readout.LinkGbitS = 1 },
+		{model.FarmResource, "cores"}:   func(n *Needs) { n.Farm.Cores = 1 },
+		{model.StoresResource, "disk"}:  func(n *Needs) { n.Store.DiskMBS = 20 },
 	} {
 		at := func(rate float64) Plan {
 			return plan(t, func(n *Needs) { n.Given, n.Scenario.Rate = true, rate; starve(n) })

@@ -41,17 +41,17 @@ const (
 	bytesPerGbit = 1e9 / 8
 )
 
-// model is the flows that follow from the needs, each for one second of beam.
-type model struct {
+// sizing is the flows that follow from the needs, each for one second of beam.
+type sizing struct {
 	Needs
 	rate, bytes, parkedBytes float64
 	stage1S, stage2S         float64 // for the mean event
 	keepUp                   float64 // the share of the parked events that stage two judges under beam
 }
 
-func newModel(n Needs) model {
+func newModel(n Needs) sizing {
 	sc := n.Scenario
-	m := model{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
+	m := sizing{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
 	m.bytes = m.rate * float64(sc.Detector.EventBytes)
 	if m.BoardBytes = slices.Clone(n.BoardBytes); m.BoardBytes == nil {
 		m.BoardBytes = sc.BoardBytes()
@@ -93,7 +93,7 @@ func Make(n Needs) (Plan, error) {
 
 // ceiling searches for the lowest rate that exhausts some resource. It cannot simply scale the loads at the planned
 // rate, because an idle node has a cost too, and the slices of a slow beam leave before they are full.
-func (m model) ceiling(nodes scenario.Cluster) (rate float64, first Bottleneck) {
+func (m sizing) ceiling(nodes scenario.Cluster) (rate float64, first Bottleneck) {
 	const mostRate = 1e12
 	scarcest := func(rate int) demand {
 		at, factor := m, float64(rate)/m.rate
@@ -106,7 +106,7 @@ func (m model) ceiling(nodes scenario.Cluster) (rate float64, first Bottleneck) 
 }
 
 // chooseNodes finds the fewest nodes that stay within the load. The stores do so with a rack lost.
-func (m model) chooseNodes() scenario.Cluster {
+func (m sizing) chooseNodes() scenario.Cluster {
 	fewest := func(most int, role func(int) Role) int {
 		return 1 + sort.Search(most-1, func(i int) bool { return role(i+1).busiest() <= m.Load })
 	}
@@ -118,7 +118,7 @@ func (m model) chooseNodes() scenario.Cluster {
 }
 
 // sliceEvents is where the dispatcher cuts: by size, by stage one's time, or by age.
-func (m model) sliceEvents(readouts int) uint64 {
+func (m sizing) sliceEvents(readouts int) uint64 {
 	sliceBytes := min(timing.SliceBytes(readouts), timing.BuilderSliceBytes(m.Farm.Cores))
 	full := dispatch.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
 	gathered := m.rate * timing.For(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
@@ -126,7 +126,7 @@ func (m model) sliceEvents(readouts int) uint64 {
 }
 
 // busiestReadoutBytes shares the boards out as a site does.
-func (m model) busiestReadoutBytes(readouts int) (most float64) {
+func (m sizing) busiestReadoutBytes(readouts int) (most float64) {
 	nodes, next := make([]site.Node, readouts), 0
 	if m.Given && m.Cabling != nil {
 		for i, boards := range m.Cabling {
@@ -149,12 +149,12 @@ func sum(values []float64) (total float64) {
 }
 
 // carried is the fragments' bytes a second that fill links of this speed in all, when so many readouts pack them.
-func (m model) carried(gbitS float64, readouts int) float64 {
+func (m sizing) carried(gbitS float64, readouts int) float64 {
 	link := gbitS * bytesPerGbit
 	return min(link/(1-m.PackingSaves), link+m.PackingSaves*packedBytesPerS*float64(readouts))
 }
 
-func (m model) readouts(nodes int) Role {
+func (m sizing) readouts(nodes int) Role {
 	slices, bytes := m.rate/float64(m.sliceEvents(nodes)), m.busiestReadoutBytes(nodes)
 	return Role{
 		Nodes: nodes, Cores: readoutCost.cores(m.bytes, slices*float64(nodes), float64(nodes)),
@@ -163,7 +163,7 @@ func (m model) readouts(nodes int) Role {
 	}
 }
 
-func (m model) farm(readouts, nodes int) Role {
+func (m sizing) farm(readouts, nodes int) Role {
 	messages := m.rate / float64(m.sliceEvents(readouts)) * float64(readouts)
 	cores := farmCost.cores(m.bytes, messages, float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
 	links := float64(nodes) * m.Farm.LinkGbitS
@@ -173,7 +173,7 @@ func (m model) farm(readouts, nodes int) Role {
 	}
 }
 
-func (m model) stores(nodes int) Role {
+func (m sizing) stores(nodes int) Role {
 	bytes := 2 * m.parkedBytes / float64(nodes)
 	cores := storeCost.cores(bytes, 0, 1)
 	return Role{
@@ -184,7 +184,7 @@ func (m model) stores(nodes int) Role {
 
 // addOutage follows the busiest readout. Its memory overflows once the spill is
 // full, or sooner if its disk is slower than its boards.
-func (m model) addOutage(p *Plan) {
+func (m sizing) addOutage(p *Plan) {
 	sc, bytes, disk := m.Scenario, m.busiestReadoutBytes(p.Readout.Nodes), m.Readout.DiskMBS*1e6
 	memoryS := sc.ReadoutBuffer.Seconds()
 	p.ReadoutMemoryBytes = bytes * memoryS
@@ -200,7 +200,7 @@ const startBytes, protectedWork = 0.12, 0.5
 
 // addFarmLoss compares the farm with what the beam needs of it, without stage two. In two steps, the events
 // that protected lines keep are fetched whole and judged again, and each readout is asked up to twice.
-func (m model) addFarmLoss(p *Plan) {
+func (m sizing) addFarmLoss(p *Plan) {
 	m.keepUp = 0
 	nodes := float64(p.Farm.Nodes)
 	spare := func(nodesNeeded float64) float64 { return max(0, 1-math.Ceil(nodesNeeded)/nodes) }
@@ -217,7 +217,7 @@ func (m model) addFarmLoss(p *Plan) {
 }
 
 // addBacklog sizes the buffer so that the lag, and the segments on their way in and out, shed nothing.
-func (m model) addBacklog(p *Plan) {
+func (m sizing) addBacklog(p *Plan) {
 	sealAfter := timing.SealAfter(p.Farm.Nodes)
 	sealS, lagS := sealAfter.Seconds(), m.Lag.Seconds()
 	p.BufferBytesPerS = 2 * m.parkedBytes
@@ -237,7 +237,7 @@ func (m model) addBacklog(p *Plan) {
 	p.DrainS = lagS * max(judging, reading, p.Store.busiest()/2)
 }
 
-func (m model) warn(p *Plan) {
+func (m sizing) warn(p *Plan) {
 	warn := func(short bool, format string, args ...any) {
 		if short {
 			p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))

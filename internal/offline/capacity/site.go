@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -24,7 +24,7 @@ func (n *Needs) ForSite(s *sitefile.File) {
 	for _, store := range s.Of(site.Store) {
 		racks[store.Rack] = true
 	}
-	n.Scenario, n.Cabling = s.Scenario, api.DetectorOf(s.Site).Cabling
+	n.Scenario, n.Cabling = s.Scenario, model.DetectorOf(s.Site).Cabling
 	n.Scenario.Rate, n.Scenario.Beam = s.PeakRate, scenario.Default().Beam
 	n.Scenario.Cluster = scenario.Cluster{
 		Readout: len(s.Of(site.Readout)), Farm: len(s.Of(site.Farm)), Store: len(s.Of(site.Store)), Control: len(s.Of(site.Control)), Racks: len(racks),
@@ -55,7 +55,7 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number ids.
 		return fmt.Errorf("run %d is not finished, or has no events", run.Number)
 	}
 	var mostInBlock, judged, passed uint64
-	err = reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks}, func(b api.Block) error {
+	err = reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks}, func(b model.Block) error {
 		mostInBlock = max(mostInBlock, b.Range().Len())
 		for _, share := range b.EveryShare() {
 			if c := share.Counts; !share.Early { // passes are counted only among whole events that every line has judged
@@ -96,7 +96,7 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number ids.
 
 // tryRun judges all of the run's saved events. It also judges, as typical events, those of a stream that only blind
 // lines feed, if such a stream has enough of them.
-func tryRun(ctx context.Context, reader *archive.Reader, run api.RunInfo) (typical, saved trial.Report, err error) {
+func tryRun(ctx context.Context, reader *archive.Reader, run model.RunInfo) (typical, saved trial.Report, err error) {
 	m, err := reader.Menu(ctx, run.Menu)
 	if err == nil {
 		m, err = menu.ParseStored(m.Version, m.Text)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
@@ -32,14 +32,14 @@ func TestASiteIsPlannedAsItsFileHasIt(t *testing.T) {
 
 func TestARunGivesItsRateSizesAndShare(t *testing.T) {
 	run := archivetest.Example(t)
-	var totals api.Totals
+	var totals model.Totals
 	for _, b := range run.Blocks {
 		totals.Add(b.Sheet.Counts(), nil)
 	}
 	n := DefaultNeeds()
 	n.BoardBytes, n.Stage1, n.Stage2 = make([]float64, run.Scenario.Detector.Boards), 0, 0
 	cluster := run.Serve(t)
-	cluster.Edit(func(info *api.RunInfo, blocks []api.Block) []api.Block {
+	cluster.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
 		info.Drained, info.Totals = true, totals
 		return blocks
 	})

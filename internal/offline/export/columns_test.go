@@ -17,7 +17,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/lumi"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
 )
@@ -128,7 +128,7 @@ type labelled struct {
 func TestALaterRunOfAFillHasItsOwnNumbersAndChosenPayloads(t *testing.T) {
 	run := archivetest.Example(t)
 	c := run.Serve(t)
-	c.Edit(func(info *api.RunInfo, blocks []api.Block) []api.Block {
+	c.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
 		info.Number, info.OffsetNs, blocks = 2, 1e9, blocks[1:]
 		for i := range blocks {
 			blocks[i].Run, blocks[i].Block = 2, uint64(i)

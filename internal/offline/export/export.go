@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -61,17 +61,17 @@ type Config struct {
 
 // File is the state of one block's export, or of several in one file.
 type File struct {
-	Run      ids.Run        `json:"run"`
-	Block    uint64         `json:"block"`
-	Blocks   uint64         `json:"blocks"` // from Block on
-	State    api.BlockState `json:"state"`
-	Path     string         `json:"file,omitempty"`       // none while the block is open, or destroyed
-	More     []string       `json:"more_files,omitempty"` // raw files of the block's settings after the first
-	Resumed  bool           `json:"resumed,omitempty"`    // the file was there already
-	Events   uint64         `json:"events"`               // written now
-	Bytes    int64          `json:"bytes"`
-	Of       uint64         `json:"of"`                 // chosen blocks that the run has so far
-	Failures Failures       `json:"failures,omitempty"` // on the events written now
+	Run      ids.Run          `json:"run"`
+	Block    uint64           `json:"block"`
+	Blocks   uint64           `json:"blocks"` // from Block on
+	State    model.BlockState `json:"state"`
+	Path     string           `json:"file,omitempty"`       // none while the block is open, or destroyed
+	More     []string         `json:"more_files,omitempty"` // raw files of the block's settings after the first
+	Resumed  bool             `json:"resumed,omitempty"`    // the file was there already
+	Events   uint64           `json:"events"`               // written now
+	Bytes    int64            `json:"bytes"`
+	Of       uint64           `json:"of"`                 // chosen blocks that the run has so far
+	Failures Failures         `json:"failures,omitempty"` // on the events written now
 }
 
 // Result sums up an export. The sets hold block numbers.
@@ -160,8 +160,8 @@ type exporter struct {
 	marks        bool            // some say which candidates fired
 	examiner     *judge.Examiner // runs them
 	joined       *table
-	whyNarrow    error      // of the last file that was passed over
-	moves        []api.Move // of the run, for a sample of parked events
+	whyNarrow    error        // of the last file that was passed over
+	moves        []model.Move // of the run, for a sample of parked events
 }
 
 func (e *exporter) prepare(ctx context.Context) error {
@@ -208,7 +208,7 @@ func (e *exporter) prepare(ctx context.Context) error {
 // outcome is the result of exporting one block: its file, or its rows if they are still to be joined into a file.
 type outcome struct {
 	File
-	block api.Block
+	block model.Block
 	rows  *blockRows
 }
 
@@ -228,7 +228,7 @@ func (e *exporter) pass(ctx context.Context) error {
 	known, there := e.wanted.Within(ids.Range{End: run.Blocks}), e.there.Clone()
 	due := known.Minus(e.done).Minus(e.narrow)
 	e.known = known.Len()
-	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: due.Span()}, e.Workers, func(ctx context.Context, b api.Block) (*outcome, error) {
+	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: due.Span()}, e.Workers, func(ctx context.Context, b model.Block) (*outcome, error) {
 		if !due.Has(b.Block) {
 			return nil, nil
 		}
@@ -260,7 +260,7 @@ func (e *exporter) record(o *outcome) error {
 		return nil
 	}
 	r, block := &e.result, ids.One(o.Block)
-	if o.State == api.Open {
+	if o.State == model.Open {
 		if !r.Open.Has(o.Block) {
 			r.Open.Add(block)
 			o.Of = e.known
@@ -283,7 +283,7 @@ func (e *exporter) record(o *outcome) error {
 }
 
 // noteDone adds a closed block to the result.
-func (e *exporter) noteDone(b api.Block) {
+func (e *exporter) noteDone(b model.Block) {
 	r, block := &e.result, ids.One(b.Block)
 	r.Open.Remove(block)
 	e.done.Add(block)
@@ -291,7 +291,7 @@ func (e *exporter) noteDone(b api.Block) {
 	r.Damaged.Remove(block)
 	if destroyed(b) {
 		r.Destroyed.Add(block)
-	} else if b.State == api.Damaged {
+	} else if b.State == model.Damaged {
 		r.Damaged.Add(block)
 	}
 }
@@ -317,16 +317,16 @@ func (e *exporter) report(f File, joined bool) error {
 }
 
 // block makes sure that a closed block's file is there, or reads the rows that are to be joined.
-func (e *exporter) block(ctx context.Context, b api.Block, there bool) (*outcome, error) {
-	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State, Resumed: there && b.State != api.Open}, block: b}
-	if b.State == api.Open || there || destroyed(b) {
+func (e *exporter) block(ctx context.Context, b model.Block, there bool) (*outcome, error) {
+	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State, Resumed: there && b.State != model.Open}, block: b}
+	if b.State == model.Open || there || destroyed(b) {
 		return o, nil
 	}
 	if o.Path = e.path(ids.One(b.Block)); e.Format == Raw {
 		return o, e.writeRaw(ctx, b, &o.File)
 	}
 	if !e.hasMenusOf(b) {
-		o.State = api.Open // it closed after the columns were laid out
+		o.State = model.Open // it closed after the columns were laid out
 		return o, nil
 	}
 	read, err := e.rowsOf(ctx, b)
@@ -341,4 +341,4 @@ func (e *exporter) block(ctx context.Context, b api.Block, there bool) (*outcome
 }
 
 // destroyed reports whether no store has anything of a block. It gets no file, since an empty one would claim that nothing was saved.
-func destroyed(b api.Block) bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }
+func destroyed(b model.Block) bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }

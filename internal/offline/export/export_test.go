@@ -19,7 +19,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -139,7 +139,7 @@ func TestOpenBlockIsReportedAndResumed(t *testing.T) {
 	if r, err := export.Run(t.Context(), cfg); err != nil || r.Written != 1 || r.Resumed != 3 || len(r.Open) > 0 {
 		t.Fatalf("%+v, %v", r, err)
 	}
-	c.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Start = run.Start.Add(time.Hour)
 		return blocks
 	})
@@ -151,7 +151,7 @@ func TestOpenBlockIsReportedAndResumed(t *testing.T) {
 func TestDestroyedBlockIsExportedOnceItsStoreReturns(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	cfg, intact, gone := config(t, c, export.Raw), c.Block(1), c.Block(1)
-	gone.State, gone.Gone = api.Damaged, ids.Of(gone.Range())
+	gone.State, gone.Gone = model.Damaged, ids.Of(gone.Range())
 	c.Set(gone)
 	if r, err := export.Run(t.Context(), cfg); err != nil || r.Written != 3 || !slices.Equal(r.Destroyed, ids.Of(ids.One(1))) {
 		t.Fatalf("%+v, %v", r, err)
@@ -164,8 +164,8 @@ func TestDestroyedBlockIsExportedOnceItsStoreReturns(t *testing.T) {
 
 func TestFollowWaitsForTheRest(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
-	var final []api.Block
-	c.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	var final []model.Block
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		final, run.Ended = slices.Clone(blocks), false
 		return blocks[:2]
 	})
@@ -174,7 +174,7 @@ func TestFollowWaitsForTheRest(t *testing.T) {
 	var order []uint64
 	cfg.Follow, cfg.Progress = true, func(f export.File) {
 		if order = append(order, f.Block); f.Block == 1 {
-			c.Edit(func(run *api.RunInfo, _ []api.Block) []api.Block {
+			c.Edit(func(run *model.RunInfo, _ []model.Block) []model.Block {
 				run.Ended = true
 				return final
 			})

@@ -15,7 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // asideSuffix is added to the name of an outdated file, so that no pattern such as *.root finds it. If that name is
@@ -26,7 +26,7 @@ const asideSuffix = ".outdated"
 // other columns, or the files of another cluster, which also numbers its runs from 1.
 type claim struct{ name, text, otherwise string }
 
-func (e *exporter) claims(run api.Run) []claim {
+func (e *exporter) claims(run model.Run) []claim {
 	prefix := fmt.Sprintf(".run%06d", run.Number)
 	claims := []claim{{prefix + ".start", run.Start.UTC().Format(time.RFC3339Nano) + "\n", "of another cluster"}}
 	if e.Format == Raw {
@@ -106,7 +106,7 @@ func exists(path string) bool {
 }
 
 // findFiles lists what earlier exports wrote of the run, in this stream and format.
-func (e *exporter) findFiles(ctx context.Context, run api.RunInfo) (files []*exported, _ error) {
+func (e *exporter) findFiles(ctx context.Context, run model.RunInfo) (files []*exported, _ error) {
 	entries, err := os.ReadDir(e.Dir)
 	name := regexp.MustCompile(fmt.Sprintf(`^run%06d-(?:block(\d+)|blocks(\d+)-(\d+))%s([.+]\d+)?\.%s((?:\.\d+)?%s)?$`,
 		e.Run, regexp.QuoteMeta(e.streamSuffix()), e.Format, regexp.QuoteMeta(asideSuffix)))

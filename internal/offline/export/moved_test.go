@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 )
@@ -48,8 +48,8 @@ func TestParkedEventsAreExportedWithTheConstantsThatWillDecideThem(t *testing.T)
 		return menus, mass
 	}
 	parked, before := sample()
-	c.Edit(func(info *api.RunInfo, blocks []api.Block) []api.Block {
-		info.Moves = []api.Move{{Fill: archivetest.Number, From: run.Menus[0].Version, To: calibrated.Version}}
+	c.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
+		info.Moves = []model.Move{{Fill: archivetest.Number, From: run.Menus[0].Version, To: calibrated.Version}}
 		return blocks
 	})
 	menus, after := sample()

@@ -8,7 +8,8 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -41,13 +42,13 @@ func underTwoMenus(t *testing.T) (c *archivetest.Cluster, grow func()) {
 		t.Fatal(err)
 	}
 	c = run.Serve(t)
-	var all []api.Block
-	c.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	var all []model.Block
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		all, run.Ended = blocks, false
 		return blocks[:2]
 	})
 	return c, func() {
-		c.Edit(func(run *api.RunInfo, _ []api.Block) []api.Block {
+		c.Edit(func(run *model.RunInfo, _ []model.Block) []model.Block {
 			run.Ended = true
 			return all
 		})
@@ -72,10 +73,10 @@ type failingMenus struct {
 	failures chan struct{}
 }
 
-func (l failingMenus) Menu(ctx context.Context, version string) (api.Menu, error) {
+func (l failingMenus) Menu(ctx context.Context, version string) (model.Menu, error) {
 	select {
 	case <-l.failures:
-		return api.Menu{}, api.ErrUnavailable
+		return model.Menu{}, rpc.ErrUnavailable
 	default:
 		return l.Cluster.Menu(ctx, version)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // errEnough ends the reading of a sample.
@@ -30,7 +30,7 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	read := func(ctx context.Context, b api.Block) (parkedBlock, error) { return e.parkedRows(ctx, b, limit) }
+	read := func(ctx context.Context, b model.Block) (parkedBlock, error) { return e.parkedRows(ctx, b, limit) }
 	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: e.Blocks, Sources: true}, e.Workers, read, func(b parkedBlock) error {
 		if len(b.rows) == 0 {
 			return nil
@@ -47,7 +47,7 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if err != nil && !errors.Is(err, errEnough) {
 		return File{}, errors.Join(err, t.discard())
 	}
-	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: api.Open, Events: t.events, Bytes: t.bytes, Failures: t.failures}
+	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: model.Open, Events: t.events, Bytes: t.bytes, Failures: t.failures}
 	f.Path = filepath.Join(e.Dir, fmt.Sprintf("parked-run%06d.%s", e.Run, e.Format))
 	return f, t.finish(f.Path, []note{jsonNote(blocksNote, t.blocks)})
 }
@@ -58,8 +58,8 @@ type parkedBlock struct {
 	rows []*row
 }
 
-func (e *exporter) parkedRows(ctx context.Context, b api.Block, limit uint64) (read parkedBlock, _ error) {
-	if b.State != api.Open {
+func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) (read parkedBlock, _ error) {
+	if b.State != model.Open {
 		return read, nil
 	}
 	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream).First(limit))
@@ -68,7 +68,7 @@ func (e *exporter) parkedRows(ctx context.Context, b api.Block, limit uint64) (r
 	}
 	var shares []archive.Share
 	for _, share := range contents.Shares {
-		for _, sheet := range api.AfterMoves([]parcel.Sheet{share.Sheet}, e.moves) { // the events get the constants that will decide them
+		for _, sheet := range model.AfterMoves([]parcel.Sheet{share.Sheet}, e.moves) { // the events get the constants that will decide them
 			if m := e.menus[sheet.Menu]; m != nil { // or else it came into force after the columns were laid out
 				shares = append(shares, archive.Share{Menu: m.Menu, Digest: parcel.Digest{Sheet: sheet}})
 			}

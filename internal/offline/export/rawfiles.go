@@ -10,12 +10,12 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // writeRaw writes one file for each share. The first share's file is written last, so that whoever waits for it also
 // finds the others. Their names end in "+1" and so on, as no stream's name can.
-func (e *exporter) writeRaw(ctx context.Context, b api.Block, f *File) error {
+func (e *exporter) writeRaw(ctx context.Context, b model.Block, f *File) error {
 	c, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
 	if err != nil {
 		return err

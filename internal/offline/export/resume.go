@@ -20,7 +20,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/durable"
 )
 
@@ -44,7 +44,7 @@ type revision struct {
 }
 
 // revisionOf takes the counts of each of a block's settings.
-func revisionOf(state api.BlockState, shares []api.Share) (r revision) {
+func revisionOf(state model.BlockState, shares []model.Share) (r revision) {
 	var parts []string
 	for _, s := range shares {
 		r.decided, r.saved = r.decided+s.Counts.Rejected+s.Counts.Saved, r.saved+s.Counts.Saved
@@ -57,12 +57,12 @@ func revisionOf(state api.BlockState, shares []api.Share) (r revision) {
 
 // recordedRevision is the revision of a block that a file describes with a summary of each setting.
 func recordedRevision(summaries ...archive.Summary) revision {
-	var shares []api.Share
+	var shares []model.Share
 	for _, s := range summaries {
 		if len(s.Shares) > 0 {
 			return recordedRevision(s.Shares...)
 		}
-		shares = append(shares, api.Share{
+		shares = append(shares, model.Share{
 			Setting: parcel.Setting{Menu: s.Menu, Level: s.Level, Early: s.Early, Masked: s.Masked},
 			Counts:  parcel.Counts{Rejected: s.Rejected, Saved: s.Saved, Incomplete: s.Incomplete, Debug: s.Debug},
 		})
@@ -71,12 +71,12 @@ func recordedRevision(summaries ...archive.Summary) revision {
 }
 
 // noteRevision records the state in which a block is being exported.
-func (h *holdings) noteRevision(b api.Block) {
+func (h *holdings) noteRevision(b model.Block) {
 	h.revisions[b.Block] = revisionOf(b.State, b.EveryShare())
 	h.noteState(b)
 }
 
-func (h *holdings) noteState(b api.Block) {
+func (h *holdings) noteState(b model.Block) {
 	block := ids.One(b.Block)
 	h.unsettled.Remove(block)
 	h.lacking.Remove(block)
@@ -96,7 +96,7 @@ func (h *holdings) hold(f *exported) {
 }
 
 // resume takes up the files that earlier exports left of the chosen blocks.
-func (e *exporter) resume(ctx context.Context, run api.RunInfo) error {
+func (e *exporter) resume(ctx context.Context, run model.RunInfo) error {
 	claims := e.claims(run.Run)
 	unclaimed, err := e.checkClaims(claims)
 	if err != nil {
@@ -236,7 +236,7 @@ func (e *exporter) readSummaries(file *os.File, f *exported) (summaries []archiv
 // review sets aside the files that the ledger has outdated, and reports whether any block must be exported again.
 func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 	for _, blocks := range e.unsettled.Clone() {
-		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b api.Block) error {
+		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b model.Block) error {
 			f := e.files[b.Block]
 			switch {
 			case len(b.Gone) > 0 && e.narrow.Has(b.Block): // a wider file may lack events that this one has
@@ -244,7 +244,7 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 				return e.outdate(f)
 			case destroyed(b) || revisionOf(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
 				e.noteState(b)
-			case b.State == api.Open && e.Reader.OfCopy:
+			case b.State == model.Open && e.Reader.OfCopy:
 			case f != nil:
 				outdated = true
 				return e.outdate(f)

@@ -18,7 +18,7 @@ import (
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func must(t *testing.T, err error) {
@@ -111,7 +111,7 @@ func TestAFollowingExportReplacesWhatChangesMeanwhile(t *testing.T) {
 	eachLayout(t, func(t *testing.T, c *archivetest.Cluster, cfg export.Config, saved []uint64) {
 		whole := c.WriteOff(t, 1)
 		cfg.Follow, cfg.Progress = true, func(f export.File) {
-			if f.State == api.Damaged {
+			if f.State == model.Damaged {
 				c.Set(whole)
 			}
 		}
@@ -158,7 +158,7 @@ func TestTheFileOfABlockThatWasDestroyedSinceIsKept(t *testing.T) {
 		whole := c.WriteOff(t, 1)
 		exportAll(t, cfg)
 		gone := c.Block(2)
-		gone.State, gone.Gone, gone.Archive = api.Damaged, ids.Of(gone.Range()), &api.Source{Segment: gone.Archive.Segment}
+		gone.State, gone.Gone, gone.Archive = model.Damaged, ids.Of(gone.Range()), &model.Source{Segment: gone.Archive.Segment}
 		c.Set(gone)
 		c.Set(whole)
 		r := exportAll(t, cfg)
@@ -200,7 +200,7 @@ func TestACopyThatLacksBlocksOutdatesNoFile(t *testing.T) {
 	eachLayout(t, func(t *testing.T, c *archivetest.Cluster, cfg export.Config, saved []uint64) {
 		exportAll(t, cfg)
 		c.Reopen(1)
-		c.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:2] })
+		c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return blocks[:2] })
 		c.Reader.OfCopy = true
 		if r, err := export.Run(t.Context(), cfg); err != nil || len(r.Outdated) > 0 || !slices.Equal(eventsIn(t, cfg), saved) {
 			t.Errorf("%+v, %v", r, err)

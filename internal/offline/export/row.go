@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/uvarint"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -46,7 +46,7 @@ func (m *indexedMenu) algorithm(name string) int { return m.algorithms[name] - 1
 type row struct {
 	parcel.Verdict
 	reconstruction
-	block    *api.Block
+	block    *model.Block
 	sheet    *parcel.Sheet
 	menu     *indexedMenu
 	id       uint64

@@ -10,16 +10,16 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // layOut gives all files the columns of all the menus of the run so far, so that they can be read together.
-func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
+func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	versions, closed := append([]string{run.Menu}, e.AlsoMenus...), e.laidOut
-	err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: ids.Range{First: e.laidOut, End: run.Blocks}}, func(b api.Block) error {
-		if b.State != api.Open && b.Block == closed {
+	err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: ids.Range{First: e.laidOut, End: run.Blocks}}, func(b model.Block) error {
+		if b.State != model.Open && b.Block == closed {
 			closed++
 		}
 		for _, share := range b.EveryShare() {
@@ -78,12 +78,12 @@ func (e *exporter) layOut(ctx context.Context, run api.RunInfo) error {
 }
 
 // hasMenusOf reports whether a block's menus were known when the columns were laid out.
-func (e *exporter) hasMenusOf(b api.Block) bool {
-	return !slices.ContainsFunc(b.EveryShare(), func(s api.Share) bool { return e.menus[s.Menu] == nil })
+func (e *exporter) hasMenusOf(b model.Block) bool {
+	return !slices.ContainsFunc(b.EveryShare(), func(s model.Share) bool { return e.menus[s.Menu] == nil })
 }
 
 // rowsOf reads a block, and encodes its columns.
-func (e *exporter) rowsOf(ctx context.Context, b api.Block) (*blockRows, error) {
+func (e *exporter) rowsOf(ctx context.Context, b model.Block) (*blockRows, error) {
 	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
 	if err != nil {
 		return nil, err
@@ -162,9 +162,9 @@ func (e *exporter) finishJoined() error {
 }
 
 func (e *exporter) describe(t *table, path string) File {
-	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: api.Complete, Path: path, Events: t.events, Failures: t.failures}
-	if slices.ContainsFunc(t.blocks, func(s archive.Summary) bool { return s.State == api.Damaged }) {
-		f.State = api.Damaged
+	f := File{Run: e.Run, Block: t.blocks[0].Block, Blocks: uint64(len(t.blocks)), State: model.Complete, Path: path, Events: t.events, Failures: t.failures}
+	if slices.ContainsFunc(t.blocks, func(s archive.Summary) bool { return s.State == model.Damaged }) {
+		f.State = model.Damaged
 	}
 	return f
 }

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 var errNotWhole = errors.New("some of its blocks are not there whole")
@@ -49,12 +49,12 @@ func (e *exporter) widen(ctx context.Context) error {
 // of the destinations that did not answer, by URL, so that each is waited for only once.
 func (e *exporter) rewrite(ctx context.Context, blocks ids.Range, silent *sync.Map) error {
 	var t *table
-	var read []api.Block
-	err := archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: blocks}, e.Workers, func(ctx context.Context, b api.Block) (o outcome, err error) {
-		if b.State == api.Open || len(b.Gone) > 0 || !e.hasMenusOf(b) {
+	var read []model.Block
+	err := archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: blocks}, e.Workers, func(ctx context.Context, b model.Block) (o outcome, err error) {
+		if b.State == model.Open || len(b.Gone) > 0 || !e.hasMenusOf(b) {
 			return o, errNotWhole
 		}
-		place := cmp.Or(b.Freed, &api.Freed{}).URL
+		place := cmp.Or(b.Freed, &model.Freed{}).URL
 		if why, found := silent.Load(place); found {
 			return o, why.(error)
 		}
@@ -85,7 +85,7 @@ func (e *exporter) rewrite(ctx context.Context, blocks ids.Range, silent *sync.M
 }
 
 // replace gives a table of these blocks the name of their narrow file.
-func (e *exporter) replace(f *exported, t *table, blocks []api.Block) error {
+func (e *exporter) replace(f *exported, t *table, blocks []model.Block) error {
 	record := jsonNote(blockNote, e.header(t.blocks[0]))
 	if f.joined {
 		record = jsonNote(blocksNote, t.blocks)

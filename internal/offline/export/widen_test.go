@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/export"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestATableThatCannotBeWidenedStaysAndHoldsUpNoOther(t *testing.T) {
@@ -16,7 +16,7 @@ func TestATableThatCannotBeWidenedStaysAndHoldsUpNoOther(t *testing.T) {
 		c, grow := underTwoMenus(t)
 		cfg, kept, grown := config(t, c, export.Parquet), c.Block(0), false
 		freed := kept
-		freed.Freed = &api.Freed{URL: "file://" + filepath.Join(t.TempDir(), "unmounted")}
+		freed.Freed = &model.Freed{URL: "file://" + filepath.Join(t.TempDir(), "unmounted")}
 		cfg.Follow, cfg.FileBytes, cfg.Columns = true, fileBytes, []string{"event", "line_*"}
 		cfg.Progress = func(f export.File) {
 			if f.Block == 1 && !grown {
@@ -93,7 +93,7 @@ func TestAFileThatWasMovedAwayIsNotListedAsSetAside(t *testing.T) {
 	c.WriteOff(t, 1)
 	cfg := config(t, c, export.Raw)
 	cfg.Progress = func(f export.File) {
-		if f.State == api.Damaged {
+		if f.State == model.Damaged {
 			c.Reopen(1)
 			must(t, os.Remove(f.Path))
 		}

@@ -11,7 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Flaw is a reason to leave a block out of an analysis.
@@ -101,7 +101,7 @@ func Of(s archive.Summary) Block {
 	if b.LiveTime = 1; b.Events > 0 {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
-	for flaw, has := range map[Flaw]bool{Open: s.State == api.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
+	for flaw, has := range map[Flaw]bool{Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
 		if has {
 			b.Flaws = append(b.Flaws, flaw)
 		}
@@ -118,7 +118,7 @@ func (b *Block) Require(lines []string) {
 }
 
 // Read computes a block's exposure, and its flaws for the yields of those lines.
-func Read(ctx context.Context, r *archive.Reader, block api.Block, lines []string) (Block, error) {
+func Read(ctx context.Context, r *archive.Reader, block model.Block, lines []string) (Block, error) {
 	s, err := r.Summary(ctx, block, false)
 	if err != nil {
 		return Block{}, err

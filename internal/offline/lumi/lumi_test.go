@@ -10,11 +10,11 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestExposureOverSeveralSettings(t *testing.T) {
-	b := Of(archive.Summary{State: api.Damaged, Events: 1000, DeadTime: 150, Incomplete: 50, Shares: []archive.Summary{
+	b := Of(archive.Summary{State: model.Damaged, Events: 1000, DeadTime: 150, Incomplete: 50, Shares: []archive.Summary{
 		{Rejected: 440, Saved: 10, Incomplete: 50, LinePrescales: map[string]float64{"z": 1, "d0": 1, "old": 2, "off": 0}},
 		{Rejected: 400, DeadTime: 150, Masked: parcel.SetOf(7), LinePrescales: map[string]float64{"z": 1, "d0": 4}},
 	}})
@@ -24,7 +24,7 @@ func TestExposureOverSeveralSettings(t *testing.T) {
 	if !slices.Equal(b.Flaws, []Flaw{DeadTime, Incomplete, Masked}) || b.Good([]Flaw{DeadTime, Masked}) || !b.Good(b.Flaws) {
 		t.Errorf("the flaws are %v", b.Flaws)
 	}
-	if open := Of(archive.Summary{State: api.Open, Events: 5, Undecided: 5}); open.Good([]Flaw{DeadTime, Incomplete, Masked}) {
+	if open := Of(archive.Summary{State: model.Open, Events: 5, Undecided: 5}); open.Good([]Flaw{DeadTime, Incomplete, Masked}) {
 		t.Error("an open block is good")
 	}
 }
@@ -42,7 +42,7 @@ func TestGoodListHasTheFormThatCMSUses(t *testing.T) {
 func TestABlockWhoseArchiveIsDestroyedHasNoLiveTime(t *testing.T) {
 	c := archivetest.Example(t).Serve(t)
 	gone := c.Block(1)
-	gone.State, gone.Gone, gone.Archive.Stores = api.Damaged, ids.Of(gone.Range()), nil
+	gone.State, gone.Gone, gone.Archive.Stores = model.Damaged, ids.Of(gone.Range()), nil
 	s, err := c.Reader.Summary(t.Context(), gone, false)
 	if err != nil || s.Saved+s.Rejected != 0 || s.DeadTime != 300 || s.Destroyed != 300 {
 		t.Fatalf("%+v, %v", s, err)
@@ -54,7 +54,7 @@ func TestABlockWhoseArchiveIsDestroyedHasNoLiveTime(t *testing.T) {
 
 func TestABlockIsGoodForALineOnlyIfThatWasOnThroughout(t *testing.T) {
 	for line, good := range map[string]bool{"on": true, "resampled": true, "switched": false, "added": false, "off": false, "absent": false} {
-		b := Of(archive.Summary{State: api.Complete, Events: 200, Shares: []archive.Summary{
+		b := Of(archive.Summary{State: model.Complete, Events: 200, Shares: []archive.Summary{
 			{Rejected: 100, LinePrescales: map[string]float64{"on": 1, "resampled": 1, "switched": 1, "off": 0}},
 			{Rejected: 100, LinePrescales: map[string]float64{"on": 1, "resampled": 2.5, "switched": 0, "added": 1, "off": 0}},
 		}})

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Cluster replays the committed events of a stream; see archive.Stream.
@@ -28,7 +28,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 	}
 	defer j.Close()
 	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce()),
-		func(ctx context.Context, b api.Block) (Tally, error) {
+		func(ctx context.Context, b model.Block) (Tally, error) {
 			c, err := r.Read(ctx, b, archive.Stream(stream))
 			if err != nil {
 				return Tally{}, err

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -28,17 +28,17 @@ var (
 // outcome is a block that is at the destination.
 type outcome struct {
 	Progress
-	block api.Block
-	free  *api.Freed // what to tell the ledger, if the block is to be freed
+	block model.Block
+	free  *model.Freed // what to tell the ledger, if the block is to be freed
 }
 
 // onlyCopy reports whether the block's events were freed into this destination.
-func (t *transfer) onlyCopy(b api.Block) bool {
+func (t *transfer) onlyCopy(b model.Block) bool {
 	return b.Freed != nil && destination.Same(b.Freed.URL, t.to.URL())
 }
 
 // place makes sure that a closed block's file is at the destination, and has been read back from there.
-func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error) {
+func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err error) {
 	o.block, o.Entry = b, entryOf(b)
 	if last, err := t.lastCopy(ctx, b); err != nil || last.File != "" {
 		o.Entry, o.Resumed = last, true
@@ -81,13 +81,13 @@ func (t *transfer) place(ctx context.Context, b api.Block) (o outcome, err error
 		}
 	}
 	if t.Free && b.Final() {
-		o.free = &api.Freed{URL: t.to.URL(), Segment: source.Segment, SHA256: o.SHA256}
+		o.free = &model.Freed{URL: t.to.URL(), Segment: source.Segment, SHA256: o.SHA256}
 	}
 	return o, err
 }
 
 // copy writes a block's segment to the destination, and returns its checksum.
-func (t *transfer) copy(ctx context.Context, b api.Block, source api.Source) (sum string, err error) {
+func (t *transfer) copy(ctx context.Context, b model.Block, source model.Source) (sum string, err error) {
 	name := destination.FileName(source.Segment)
 	err = t.writer.Put(ctx, name, func(file io.Writer) error {
 		hash := sha256.New()

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // contents is what an archive itself says that it holds. The zero value holds nothing.
@@ -42,8 +42,8 @@ func (c contents) covers(o contents) bool {
 
 // findOrigin asks which numbers the archive of the run's first block carries. A late run's do not follow from its offset.
 func (t *transfer) findOrigin(ctx context.Context) error {
-	t.origin = api.Block{Fill: t.run.Fill, FillBlock: uint64(t.run.OffsetNs / int64(t.run.Block))}
-	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.One(0)}, func(b api.Block) error {
+	t.origin = model.Block{Fill: t.run.Fill, FillBlock: uint64(t.run.OffsetNs / int64(t.run.Block))}
+	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.One(0)}, func(b model.Block) error {
 		t.origin = b
 		return nil
 	})
@@ -51,7 +51,7 @@ func (t *transfer) findOrigin(ctx context.Context) error {
 
 // readVerdicts reads all that needs no event.
 func (t *transfer) readVerdicts(r *segment.Reader) (contents, error) {
-	c := contents{Entry: Entry{File: destination.FileName(r.ID), Bytes: r.ID.Bytes, State: api.Complete}, decided: map[parcel.Reason]ids.Set{}}
+	c := contents{Entry: Entry{File: destination.FileName(r.ID), Bytes: r.ID.Bytes, State: model.Complete}, decided: map[parcel.Reason]ids.Set{}}
 	cursors, err := r.Cursors(segment.Everything)
 	if err != nil {
 		return c, err
@@ -66,7 +66,7 @@ func (t *transfer) readVerdicts(r *segment.Reader) (contents, error) {
 		}
 		for _, v := range share.Verdicts {
 			if all.Add(v.Range); v.Reason == parcel.DeadTime {
-				c.State = api.Damaged
+				c.State = model.Damaged
 				continue
 			}
 			set := c.decided[v.Reason]
@@ -93,7 +93,7 @@ func (t *transfer) readContents(r *segment.Reader) (contents, error) {
 }
 
 // siteContents reads what the site has of a block.
-func (t *transfer) siteContents(ctx context.Context, b api.Block) (c contents, err error) {
+func (t *transfer) siteContents(ctx context.Context, b model.Block) (c contents, err error) {
 	if b.Archive == nil || destroyed(b) || b.Counts.DeadTime == b.Range().Len() {
 		return c, nil
 	} else if b.Freed != nil { // the folder may have moved here

@@ -10,7 +10,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -19,7 +20,7 @@ const freePatience = 2 * time.Minute
 
 // freeListed takes blocks that the manifest now lists, and frees those of them that are to be freed.
 func (t *transfer) freeListed(ctx context.Context, listed []outcome) error {
-	for batch := range slices.Chunk(slices.DeleteFunc(listed, func(o outcome) bool { return o.free == nil }), api.MaxFreeBlocks) {
+	for batch := range slices.Chunk(slices.DeleteFunc(listed, func(o outcome) bool { return o.free == nil }), userapi.MaxFreeBlocks) {
 		var names []string
 		for _, o := range batch {
 			names = append(names, o.File)
@@ -47,7 +48,7 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 
 // free returns once the stores have given up the events of some blocks.
 func (t *transfer) free(ctx context.Context, batch []outcome) error {
-	request := api.Free{Run: t.result.Run, Blocks: map[uint64]api.Freed{}}
+	request := userapi.Free{Run: t.result.Run, Blocks: map[uint64]model.Freed{}}
 	for _, o := range batch {
 		request.Blocks[o.Block] = *o.free
 	}
@@ -84,7 +85,7 @@ func (t *transfer) checkStillFreedHere(ctx context.Context) error {
 	var moved ids.Set
 	var other string
 	err := retry(ctx, func() error {
-		return t.Reader.EachBlock(ctx, archive.Query{Run: t.result.Run, Blocks: t.freed.Span()}, func(b api.Block) error {
+		return t.Reader.EachBlock(ctx, archive.Query{Run: t.result.Run, Blocks: t.freed.Span()}, func(b model.Block) error {
 			if t.freed.Has(b.Block) && b.Freed != nil && !t.onlyCopy(b) {
 				moved.Add(ids.One(b.Block))
 				other = b.Freed.URL

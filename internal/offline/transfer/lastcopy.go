@@ -12,17 +12,18 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // destroyed reports whether a block's archive is lost. The ledger still names the stores of copies that cannot be
 // mended. It also has every ID as gone if the results were lost first, and then the archive is all dead time.
-func destroyed(b api.Block) bool {
+func destroyed(b model.Block) bool {
 	return b.Archive != nil && b.Freed == nil && (len(b.Archive.Stores) == 0 || b.Gone.Covers(b.Range()) && b.Counts.DeadTime < b.Range().Len())
 }
 
 // siteFile is the name of the file that has a block's events as the site has them, if any.
-func siteFile(b api.Block) string {
+func siteFile(b model.Block) string {
 	if b.Archive == nil {
 		return ""
 	}
@@ -30,17 +31,17 @@ func siteFile(b api.Block) string {
 }
 
 // outlives reports whether the entry alone shows that its file has what the site has lost of the block since.
-func (e Entry) outlives(b api.Block) bool {
+func (e Entry) outlives(b model.Block) bool {
 	if e.File == "" {
 		return false
 	} else if e.File == siteFile(b) {
 		return destroyed(b)
 	}
-	return e.State == api.Complete && b.State != api.Complete || e.Saved > b.Counts.Saved
+	return e.State == model.Complete && b.State != model.Complete || e.Saved > b.Counts.Saved
 }
 
 // lastCopy returns the entry of an intact file that has more of a block than the site. It is zero if there is none.
-func (t *transfer) lastCopy(ctx context.Context, b api.Block) (e Entry, err error) {
+func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e Entry, err error) {
 	last, rival := t.lastListed(b.Block), siteFile(b)
 	if last.outlives(b) {
 		if err := t.verify(ctx, last); err == nil {
@@ -55,7 +56,7 @@ func (t *transfer) lastCopy(ctx context.Context, b api.Block) (e Entry, err erro
 		rival = ""
 	}
 	others := t.filesBut(b.Block, rival)
-	if len(others) == 0 || b.State == api.Complete {
+	if len(others) == 0 || b.State == model.Complete {
 		return e, nil
 	}
 	var least contents
@@ -99,7 +100,7 @@ func (t *transfer) keepMenus(ctx context.Context, versions []string) error {
 	for _, version := range versions {
 		if stored, err := t.Reader.Ledger.Menu(ctx, version); err == nil {
 			t.tell(func() { t.menus[version] = string(stored.Text) })
-		} else if !errors.Is(err, api.ErrNotFound) {
+		} else if !errors.Is(err, rpc.ErrNotFound) {
 			return err
 		}
 	}
@@ -109,9 +110,9 @@ func (t *transfer) keepMenus(ctx context.Context, versions []string) error {
 var errApart = errors.New("choose another destination for what the site has")
 
 // checkHasSites fails if the file that is listed in place of a block's archive lacks something of that.
-func (t *transfer) checkHasSites(ctx context.Context, b api.Block) error {
+func (t *transfer) checkHasSites(ctx context.Context, b model.Block) error {
 	e := t.listed(b.Block)
-	if e.File == "" || e.State == api.Complete {
+	if e.File == "" || e.State == model.Complete {
 		return nil
 	}
 	theirs, err := t.siteContents(ctx, b)
@@ -132,12 +133,12 @@ func (t *transfer) lostByLedger(ctx context.Context, entries []Entry) (lost ids.
 	}
 	known := map[uint64]ids.Range{}
 	// The run may have grown while this transfer waited for the lock.
-	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: math.MaxUint64}}, func(b api.Block) error {
+	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: math.MaxUint64}}, func(b model.Block) error {
 		known[b.Block] = b.Range()
 		return nil
 	})
 	for _, e := range entries {
-		if cut, exists := known[e.Block]; !exists || e.State == api.Complete && cut != (ids.Range{First: e.First, End: e.End}) {
+		if cut, exists := known[e.Block]; !exists || e.State == model.Complete && cut != (ids.Range{First: e.First, End: e.End}) {
 			lost.Add(ids.One(e.Block))
 		}
 	}

@@ -11,7 +11,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // zero destroys a block's archive in place, so that the ledger still names its stores.
@@ -20,7 +21,7 @@ func (r rig) zero(block int) {
 	for which := range b.Archive.Stores {
 		r.must(os.WriteFile(r.Path(block, which), make([]byte, b.Archive.Segment.Bytes), 0o600))
 	}
-	b.State, b.Gone = api.Damaged, ids.Of(b.Range())
+	b.State, b.Gone = model.Damaged, ids.Of(b.Range())
 	r.Set(b)
 }
 
@@ -29,7 +30,7 @@ func (r rig) wantReadable(block int, saved uint64) {
 	copied, err := transfer.Open(r.Context(), "file://"+r.to, 1)
 	r.must(err)
 	defer copied.Close()
-	page, err := copied.Ledger.Blocks(r.Context(), api.BlockQuery{Run: 1})
+	page, err := copied.Ledger.Blocks(r.Context(), userapi.BlockQuery{Run: 1})
 	r.must(err)
 	if b := page.Blocks[block]; len(b.Gone) > 0 || b.Counts.Saved != saved || len(b.Archive.Stores) == 0 {
 		r.Errorf("the copy has %d of %d saved events, and %v are gone", b.Counts.Saved, saved, b.Gone)
@@ -37,9 +38,9 @@ func (r rig) wantReadable(block int, saved uint64) {
 }
 
 func TestALedgerThatHasLostBlocksDoesNotRewriteTheirManifest(t *testing.T) {
-	for name, forget := range map[string]func(*api.RunInfo, []api.Block) []api.Block{
-		"fewer blocks": func(run *api.RunInfo, blocks []api.Block) []api.Block { run.Blocks = 1; return blocks[:1] },
-		"other IDs":    func(_ *api.RunInfo, blocks []api.Block) []api.Block { blocks[2].End--; return blocks },
+	for name, forget := range map[string]func(*model.RunInfo, []model.Block) []model.Block{
+		"fewer blocks": func(run *model.RunInfo, blocks []model.Block) []model.Block { run.Blocks = 1; return blocks[:1] },
+		"other IDs":    func(_ *model.RunInfo, blocks []model.Block) []model.Block { blocks[2].End--; return blocks },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -67,7 +68,7 @@ func TestACompleteFileIsNotReplacedByDeadTime(t *testing.T) {
 func TestTheFileOfADamagedBlockOutlivesItsArchive(t *testing.T) {
 	r := newRig(t)
 	b := r.Block(1)
-	b.State = api.Damaged
+	b.State = model.Damaged
 	r.Set(b)
 	r.want(false, 3, 0, 0)
 	r.zero(1)
@@ -106,7 +107,7 @@ type growing struct {
 	asked atomic.Bool
 }
 
-func (g *growing) Runs(ctx context.Context) ([]api.RunInfo, error) {
+func (g *growing) Runs(ctx context.Context) ([]model.RunInfo, error) {
 	runs, err := g.Ledger.Runs(ctx)
 	if !g.asked.Swap(true) {
 		runs = slices.Clone(runs)

@@ -17,7 +17,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -93,13 +93,13 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, run := range slices.DeleteFunc(runs, func(run api.RunInfo) bool { return run.Number == t.run.Number }) {
+	for _, run := range slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number }) {
 		folder, err := openRun(t.To, run.Number)
 		if err != nil {
 			return err
 		}
 		var freed []Entry
-		err = t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}}, func(b api.Block) error {
+		err = t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}}, func(b model.Block) error {
 			if b.Freed != nil && destination.Same(b.Freed.URL, folder.URL()) {
 				freed = append(freed, Entry{Block: b.Block, File: destination.FileName(b.Freed.Segment), Bytes: b.Freed.Segment.Bytes})
 			}

@@ -14,7 +14,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -28,33 +28,33 @@ type Manifest struct {
 	Version int    `json:"version"`
 	// Complete means that the run is finished, and Blocks has all of it.
 	Complete bool              `json:"complete"`
-	Run      api.RunInfo       `json:"run"`
+	Run      model.RunInfo     `json:"run"`
 	Menus    map[string]string `json:"menus"` // texts, by version
 	Blocks   []Entry           `json:"blocks"`
 	// Pending is the run's other blocks, which the folder lacks.
-	Pending []api.BlockCut `json:"pending,omitempty"`
+	Pending []model.BlockCut `json:"pending,omitempty"`
 	// Withdrawn is the earlier entries of some of those, which may yet prove to have more than the stores.
 	Withdrawn []Entry `json:"withdrawn,omitempty"`
 }
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
 type Entry struct {
-	Block  uint64         `json:"block"`
-	First  uint64         `json:"first"`
-	End    uint64         `json:"end"`
-	State  api.BlockState `json:"state"`
-	Saved  uint64         `json:"saved"`
-	File   string         `json:"file,omitempty"`
-	Bytes  int64          `json:"bytes,omitempty"`
-	SHA256 string         `json:"sha256,omitempty"`
+	Block  uint64           `json:"block"`
+	First  uint64           `json:"first"`
+	End    uint64           `json:"end"`
+	State  model.BlockState `json:"state"`
+	Saved  uint64           `json:"saved"`
+	File   string           `json:"file,omitempty"`
+	Bytes  int64            `json:"bytes,omitempty"`
+	SHA256 string           `json:"sha256,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
 	// results, which their files do not show.
-	Record *api.Block `json:"record,omitempty"`
+	Record *model.Block `json:"record,omitempty"`
 }
 
 // entryOf describes a closed block, but not yet its file.
-func entryOf(b api.Block) Entry {
+func entryOf(b model.Block) Entry {
 	b.Archive, b.Sources, b.Freed = nil, nil, nil
 	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Saved: b.Counts.Saved, Record: &b}
 }
@@ -225,7 +225,7 @@ func (t *transfer) lastListed(block uint64) (e Entry) {
 // withdraw unlists a block that is open again, or has another archive. A late result may be the cause, but so may a
 // salvage, so the entry is remembered. No result can outdate a complete block, which stays listed.
 func (t *transfer) withdraw(block uint64) {
-	if e := t.listed(block); e.State != api.Complete {
+	if e := t.listed(block); e.State != model.Complete {
 		if e.Record = nil; e.File != "" {
 			t.tell(func() { t.withdrawn[block] = e })
 		}

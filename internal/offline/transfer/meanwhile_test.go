@@ -9,7 +9,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // transferWhileOpen runs a transfer that finds block 1 open again, as it is during its salvage, and ends it.
@@ -36,7 +37,7 @@ func TestAWholeFileStaysListedWhileItsBlockIsSalvaged(t *testing.T) {
 	}
 	r.Set(salvaged)
 	r.want(false, 0, 3, 0)
-	if after := r.manifest().Blocks[1]; after.State != api.Complete || after.File != before.File {
+	if after := r.manifest().Blocks[1]; after.State != model.Complete || after.File != before.File {
 		t.Errorf("the entry was %+v, and is %+v", before, after)
 	}
 }
@@ -44,7 +45,7 @@ func TestAWholeFileStaysListedWhileItsBlockIsSalvaged(t *testing.T) {
 func TestADamagedBlocksFileIsListedAgainIfItsSalvageHasLess(t *testing.T) {
 	r := newRig(t)
 	b := r.Block(1)
-	b.State, b.Gone = api.Damaged, ids.Of(ids.One(b.First))
+	b.State, b.Gone = model.Damaged, ids.Of(ids.One(b.First))
 	r.Set(b)
 	r.want(false, 3, 0, 0)
 	before := r.manifest().Blocks[1]
@@ -78,7 +79,7 @@ func TestAFollowingTransferWaitsForStoresThatAreAway(t *testing.T) {
 // rival is control while another transfer frees block 0 to another place, each time just after this one.
 type rival struct{ rig }
 
-func (r rival) Free(ctx context.Context, request api.Free) (int, error) {
+func (r rival) Free(ctx context.Context, request userapi.Free) (int, error) {
 	waiting, err := r.rig.Free(ctx, request)
 	if freed, asked := request.Blocks[0]; asked {
 		b := r.Block(0)

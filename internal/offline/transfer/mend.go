@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -24,9 +24,9 @@ func (t *transfer) checkMendable(ctx context.Context, damage error) error {
 	if !t.run.Drained {
 		return notMended(damage, fmt.Sprintf("run %d is not finished", t.run.Number))
 	}
-	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b api.Block) error {
+	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b model.Block) error {
 		switch {
-		case b.State == api.Open:
+		case b.State == model.Open:
 			return notMended(damage, fmt.Sprintf("block %d is not finished", b.Block))
 		case len(b.Gone) > 0:
 			return notMended(damage, fmt.Sprintf("the stores have lost events of block %d", b.Block))
@@ -40,7 +40,7 @@ func (t *transfer) mend(ctx context.Context, damage error) (err error) {
 	t.Notice("%v; writing it afresh", damage)
 	clear(t.menus)
 	for done := false; !done && err == nil; {
-		if done, err = t.pass(ctx, func(api.Block) bool { return true }); !done && t.Follow {
+		if done, err = t.pass(ctx, func(model.Block) bool { return true }); !done && t.Follow {
 			pace.Sleep(ctx, pollPeriod)
 		}
 		err = cmp.Or(err, ctx.Err())

@@ -9,7 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // alter changes the manifest, and returns a check that it is still so.
@@ -38,7 +38,7 @@ func TestAGarbledManifestStaysIfTheStoresHaveLostEvents(t *testing.T) {
 func TestAnAlteredManifestStaysWhileABlockIsOpenAgain(t *testing.T) {
 	r := newRig(t)
 	b := r.Block(1)
-	b.State, b.Gone = api.Damaged, ids.Of(ids.One(b.First))
+	b.State, b.Gone = model.Damaged, ids.Of(ids.One(b.First))
 	r.Set(b)
 	r.want(false, 3, 0, 0)
 	r.transferWhileOpen()
@@ -75,6 +75,6 @@ func TestAnAlteredManifestStaysIfItHasMoreBlocksThanTheLedger(t *testing.T) {
 	r := newRig(t)
 	r.want(false, 3, 0, 0)
 	defer r.alter(`"end": 600`, `"end": 400`)()
-	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block { run.Blocks = 1; return blocks[:1] })
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block { run.Blocks = 1; return blocks[:1] })
 	r.wantRefused("more blocks than the ledger")
 }

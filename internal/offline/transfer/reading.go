@@ -19,7 +19,9 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -47,7 +49,7 @@ func Open(ctx context.Context, url string, run ids.Run) (*Copy, error) {
 	}
 	c := &Copy{Number: m.Run.Number, URL: folder.URL(), Complete: m.Complete}
 	for _, b := range l.blocks {
-		if b.State == api.Open {
+		if b.State == model.Open {
 			c.Lacking.Add(ids.One(b.Block.Block))
 		}
 	}
@@ -85,7 +87,7 @@ func findRun(ctx context.Context, url string, run ids.Run) (folder destination.D
 // manifestLedger is an archive.Ledger of one transferred run.
 type manifestLedger struct {
 	folder destination.Destination
-	run    api.RunInfo
+	run    model.RunInfo
 	menus  map[string]string
 	blocks []*listedBlock
 }
@@ -94,7 +96,7 @@ type manifestLedger struct {
 // they are first needed.
 type listedBlock struct {
 	sync.Mutex
-	api.Block
+	model.Block
 	uncounted bool
 }
 
@@ -104,7 +106,7 @@ func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLed
 	if _, kept := m.Menus[l.run.Menu]; !kept && len(m.Menus) > 0 {
 		l.run.Menu = slices.Min(slices.Collect(maps.Keys(m.Menus))) // the third release kept only the menus that had judged events
 	}
-	entries, cuts := map[uint64]Entry{}, map[uint64]api.BlockCut{}
+	entries, cuts := map[uint64]Entry{}, map[uint64]model.BlockCut{}
 	for _, e := range m.Blocks {
 		entries[e.Block] = e
 	}
@@ -115,8 +117,8 @@ func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLed
 		return nil, fmt.Errorf("it lists %d blocks of %d, each %v long", listed, l.run.Blocks, l.run.Block)
 	}
 	for number, next := uint64(0), l.run.IDs.First; number < l.run.Blocks; number++ {
-		b := &listedBlock{Block: api.Block{
-			BlockCut: cmp.Or(cuts[number], api.BlockCut{Block: number, First: next, End: next}), State: api.Open,
+		b := &listedBlock{Block: model.Block{
+			BlockCut: cmp.Or(cuts[number], model.BlockCut{Block: number, First: next, End: next}), State: model.Open,
 			Run: l.run.Number, Fill: l.run.Fill, FillBlock: uint64(l.run.OffsetNs/int64(l.run.Block)) + number,
 		}}
 		if e, listed := entries[number]; listed {
@@ -138,22 +140,22 @@ func (l *manifestLedger) close(b *listedBlock, e Entry) error {
 	if e.Record != nil {
 		b.Block = *e.Record
 	}
-	if b.Block.Block, b.First, b.End, b.State = e.Block, e.First, e.End, e.State; e.End < e.First || e.State != api.Complete && e.State != api.Damaged {
+	if b.Block.Block, b.First, b.End, b.State = e.Block, e.First, e.End, e.State; e.End < e.First || e.State != model.Complete && e.State != model.Damaged {
 		return fmt.Errorf("it is %q, with the IDs from %d up to %d", e.State, e.First, e.End)
 	}
 	switch {
 	case e.File != "":
 		id, err := segment.ParseID(strings.TrimSuffix(e.File, ".seg"))
-		b.Archive, b.uncounted = &api.Source{Segment: id, Stores: []string{l.folder.URL()}}, e.Record == nil
+		b.Archive, b.uncounted = &model.Source{Segment: id, Stores: []string{l.folder.URL()}}, e.Record == nil
 		return err
 	case !b.Range().Empty(): // it was destroyed before it could be copied
-		b.Archive, b.Gone = &api.Source{}, ids.Of(b.Range())
+		b.Archive, b.Gone = &model.Source{}, ids.Of(b.Range())
 	}
 	return nil
 }
 
 // record returns a block's whole record.
-func (l *manifestLedger) record(ctx context.Context, b *listedBlock) (api.Block, error) {
+func (l *manifestLedger) record(ctx context.Context, b *listedBlock) (model.Block, error) {
 	b.Lock()
 	defer b.Unlock()
 	if !b.uncounted {
@@ -168,34 +170,34 @@ func (l *manifestLedger) record(ctx context.Context, b *listedBlock) (api.Block,
 		})
 	}
 	if err != nil || len(shares) == 0 {
-		return api.Block{}, fmt.Errorf("run %d, block %d in %s: %w", b.Run, b.Block.Block, l.folder.URL(), cmp.Or(err, errors.New("its file has no verdicts")))
+		return model.Block{}, fmt.Errorf("run %d, block %d in %s: %w", b.Run, b.Block.Block, l.folder.URL(), cmp.Or(err, errors.New("its file has no verdicts")))
 	}
 	shares.Sort()
 	for _, share := range shares {
-		b.Shares = append(b.Shares, api.Share{Setting: share.Sheet.Setting, Counts: share.Counts})
+		b.Shares = append(b.Shares, model.Share{Setting: share.Sheet.Setting, Counts: share.Counts})
 	}
 	first := &shares[0].Sheet
-	b.Menu, b.Level, b.FillBlock, b.Counts, b.uncounted = first.Menu, first.Level, first.Block, api.SumOf(b.Shares), false
+	b.Menu, b.Level, b.FillBlock, b.Counts, b.uncounted = first.Menu, first.Level, first.Block, model.SumOf(b.Shares), false
 	return b.Block, nil
 }
 
-func (l *manifestLedger) Runs(context.Context) ([]api.RunInfo, error) {
-	return []api.RunInfo{l.run}, nil
+func (l *manifestLedger) Runs(context.Context) ([]model.RunInfo, error) {
+	return []model.RunInfo{l.run}, nil
 }
 
-func (l *manifestLedger) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+func (l *manifestLedger) Blocks(ctx context.Context, q userapi.BlockQuery) (userapi.BlockPage, error) {
 	chosen := l.blocks[min(q.From, l.run.Blocks):]
-	chosen = chosen[:min(len(chosen), cmp.Or(q.Limit, api.MaxBlockPage))]
+	chosen = chosen[:min(len(chosen), cmp.Or(q.Limit, userapi.MaxBlockPage))]
 	if q.ID != nil {
 		chosen = l.blocks[sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].End > *q.ID }):]
 		if chosen = chosen[:min(len(chosen), 1)]; len(chosen) == 0 || chosen[0].First > *q.ID {
 			if l.run.IDs.Has(*q.ID) {
-				return api.BlockPage{}, api.ErrNotFound.With("%s lacks the block with event %d", l.folder.URL(), *q.ID)
+				return userapi.BlockPage{}, rpc.ErrNotFound.With("%s lacks the block with event %d", l.folder.URL(), *q.ID)
 			}
 			chosen = nil
 		}
 	}
-	page := api.BlockPage{Blocks: make([]api.Block, len(chosen)), Total: l.run.Blocks}
+	page := userapi.BlockPage{Blocks: make([]model.Block, len(chosen)), Total: l.run.Blocks}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(archive.BlocksAtOnce())
 	for i, b := range chosen {
@@ -207,16 +209,16 @@ func (l *manifestLedger) Blocks(ctx context.Context, q api.BlockQuery) (api.Bloc
 	return page, group.Wait()
 }
 
-func (l *manifestLedger) Menu(_ context.Context, version string) (api.Menu, error) {
+func (l *manifestLedger) Menu(_ context.Context, version string) (model.Menu, error) {
 	text, kept := l.menus[version]
 	if !kept {
-		return api.Menu{}, api.ErrNotFound.With("the manifest in %s has no menu %s", l.folder.URL(), version)
+		return model.Menu{}, rpc.ErrNotFound.With("the manifest in %s has no menu %s", l.folder.URL(), version)
 	}
 	m, err := menu.Outline(version, []byte(text))
 	if err != nil {
-		return api.Menu{}, err
+		return model.Menu{}, err
 	}
-	return api.Menu{Version: version, Text: []byte(text), Streams: m.StreamNames(m.AllStreams())}, nil
+	return model.Menu{Version: version, Text: []byte(text), Streams: m.StreamNames(m.AllStreams())}, nil
 }
 
 func (l *manifestLedger) Stores(context.Context) ([]site.Node, error) { return nil, nil }

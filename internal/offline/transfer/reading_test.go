@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func (r rig) editManifest(edit func(*transfer.Manifest)) {
@@ -32,7 +32,7 @@ type told struct {
 
 func (r rig) readAll(reader *archive.Reader) (all []told) {
 	r.Helper()
-	r.must(archive.Map(r.Context(), reader, archive.Query{Run: 1, Blocks: archive.AllBlocks}, 2, func(ctx context.Context, b api.Block) (t told, err error) {
+	r.must(archive.Map(r.Context(), reader, archive.Query{Run: 1, Blocks: archive.AllBlocks}, 2, func(ctx context.Context, b model.Block) (t told, err error) {
 		if t.Summary, err = reader.Summary(ctx, b, false); err != nil {
 			return t, err
 		}
@@ -67,7 +67,7 @@ func TestACopyTellsWhatTheSiteTold(t *testing.T) {
 	r.setDrained(true)
 	r.WriteOff(t, 1)
 	gone := r.Block(2)
-	gone.State, gone.Gone, gone.Archive.Stores = api.Damaged, ids.Of(gone.Range()), nil
+	gone.State, gone.Gone, gone.Archive.Stores = model.Damaged, ids.Of(gone.Range()), nil
 	r.Set(gone)
 	r.want(false, 2, 0, 0)
 	want := r.readAll(r.Reader)

@@ -15,11 +15,11 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func (r rig) setDrained(drained bool) {
-	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Drained = drained
 		return blocks
 	})
@@ -111,7 +111,7 @@ func TestFilesThatVanishDuringATransferStopIt(t *testing.T) {
 // secondRun shows the rig's run a second time, as run 2, with nothing freed.
 type secondRun struct{ archive.Ledger }
 
-func (s secondRun) Runs(ctx context.Context) ([]api.RunInfo, error) {
+func (s secondRun) Runs(ctx context.Context) ([]model.RunInfo, error) {
 	runs, err := s.Ledger.Runs(ctx)
 	runs = append(runs, runs[0])
 	runs[1].Number = 2
@@ -156,10 +156,10 @@ func TestAFileOutlivesItsBlockOnTheStores(t *testing.T) {
 	r := newRig(t)
 	r.want(false, 3, 0, 0)
 	before, b := r.manifest().Blocks[1], r.Block(1)
-	b.State, b.Gone, b.Archive = api.Damaged, ids.Of(b.Range()), &api.Source{Segment: b.Archive.Segment}
+	b.State, b.Gone, b.Archive = model.Damaged, ids.Of(b.Range()), &model.Source{Segment: b.Archive.Segment}
 	r.Set(b)
 	r.want(false, 0, 3, 0)
-	if after := r.manifest().Blocks[1]; after.State != api.Complete || after.SHA256 != before.SHA256 || len(after.Record.Gone) > 0 {
+	if after := r.manifest().Blocks[1]; after.State != model.Complete || after.SHA256 != before.SHA256 || len(after.Record.Gone) > 0 {
 		t.Errorf("the entry was %+v, and is %+v", before, after)
 	}
 }
@@ -170,7 +170,7 @@ func TestAWholeFileIsNotReplacedByWhatTheStoresHaveSalvaged(t *testing.T) {
 	before := r.manifest().Blocks[1]
 	r.WriteOff(t, 1)
 	r.want(false, 0, 3, 0)
-	if after := r.manifest().Blocks[1]; after.State != api.Complete || after.File != before.File || len(after.Record.Gone) > 0 {
+	if after := r.manifest().Blocks[1]; after.State != model.Complete || after.File != before.File || len(after.Record.Gone) > 0 {
 		t.Errorf("the entry was %+v, and is %+v", before, after)
 	}
 }
@@ -195,7 +195,7 @@ func TestNothingOfAnEarlierManifestIsTakenOnTrust(t *testing.T) {
 	r.want(false, 3, 0, 0)
 	good, damaged := r.manifest(), r.manifest()
 	damaged.Menus[damaged.Run.Menu] = "field_tesla: 3"
-	damaged.Blocks = append(damaged.Blocks, transfer.Entry{Block: 67, State: api.Complete})
+	damaged.Blocks = append(damaged.Blocks, transfer.Entry{Block: 67, State: model.Complete})
 	text, err := json.Marshal(damaged)
 	r.must(err)
 	r.must(os.WriteFile(r.path("manifest.json"), text, 0o600))

@@ -23,7 +23,8 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -47,7 +48,7 @@ type Config struct {
 	// NodeDirs is where the nodes say that their machines keep their folders. A user's own site file does not tell.
 	NodeDirs []string
 	Control  interface { // as an operator; used only to free
-		Free(context.Context, api.Free) (int, error)
+		Free(context.Context, userapi.Free) (int, error)
 	}
 	// Progress is called for each block once it is verified, and Notice with what else
 	// the user should know. Calls do not overlap.
@@ -80,7 +81,7 @@ type transfer struct {
 	Config
 	to     destination.Destination
 	writer destination.Writer
-	origin api.Block // the run's first, for its Fill and FillBlock
+	origin model.Block // the run's first, for its Fill and FillBlock
 
 	// These belong to the goroutine that polls the ledger.
 	visited map[uint64]revision
@@ -91,15 +92,15 @@ type transfer struct {
 	watched uint64          // the block from which the next look for lost files starts
 
 	mu        sync.Mutex
-	run       api.RunInfo
-	cuts      map[uint64]api.BlockCut // of every block that the ledger has listed
+	run       model.RunInfo
+	cuts      map[uint64]model.BlockCut // of every block that the ledger has listed
 	entries   map[uint64]Entry
 	withdrawn map[uint64]Entry
-	files     map[uint64][]string  // that the folder has had of each block, listed or not
-	own       map[string]bool      // files that this transfer or a sound manifest has listed
-	apart     map[uint64]api.Block // placed blocks whose entry does not name the site's archive
-	putOff    ids.Set              // blocks whose stores did not answer in this pass
-	awaited   ids.Set              // or in any
+	files     map[uint64][]string    // that the folder has had of each block, listed or not
+	own       map[string]bool        // files that this transfer or a sound manifest has listed
+	apart     map[uint64]model.Block // placed blocks whose entry does not name the site's archive
+	putOff    ids.Set                // blocks whose stores did not answer in this pass
+	awaited   ids.Set                // or in any
 	freed     ids.Set
 	menus     map[string]string
 	changed   bool      // since the manifest was last written
@@ -112,13 +113,13 @@ type transfer struct {
 
 // revision is what a late result changes in the record of a block.
 type revision struct {
-	state   api.BlockState
+	state   model.BlockState
 	archive segment.ID
 	final   bool
 }
 
-func revisionOf(b api.Block) revision {
-	r := revision{state: b.State, final: b.Final() || b.State != api.Open && b.Range().Empty()}
+func revisionOf(b model.Block) revision {
+	r := revision{state: b.State, final: b.Final() || b.State != model.Open && b.Range().Empty()}
 	if b.Archive != nil {
 		r.archive = b.Archive.Segment
 	}
@@ -129,9 +130,9 @@ func revisionOf(b api.Block) revision {
 func Run(ctx context.Context, c Config) (Result, error) {
 	began := time.Now()
 	t := &transfer{
-		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]api.BlockCut{},
+		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
-		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]api.Block{},
+		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{},
 	}
 	err := t.checkRequest(ctx)
 	if err == nil {
@@ -170,8 +171,8 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 		return err
 	}
 	t.result = Result{Run: t.run.Number, URL: t.to.URL()}
-	if len(t.to.URL()) > api.MaxURLBytes {
-		return fmt.Errorf("a destination may have at most %d bytes", api.MaxURLBytes)
+	if len(t.to.URL()) > userapi.MaxURLBytes {
+		return fmt.Errorf("a destination may have at most %d bytes", userapi.MaxURLBytes)
 	}
 	if folder, local := t.to.(destination.Folder); local {
 		stores, err := t.Reader.Ledger.Stores(ctx)
@@ -228,7 +229,7 @@ func (t *transfer) resume(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err = t.pass(ctx, func(b api.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
+	_, err = t.pass(ctx, func(b model.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
 		maps.DeleteFunc(t.entries, func(block uint64, _ Entry) bool { _, exists := t.cuts[block]; return !exists })
 	}
@@ -269,7 +270,7 @@ func (t *transfer) copyRest(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(placed)
 		for {
-			done, err := t.pass(working, func(api.Block) bool { return true })
+			done, err := t.pass(working, func(model.Block) bool { return true })
 			if done || err != nil {
 				return err
 			}
@@ -298,7 +299,7 @@ func (t *transfer) copyRest(ctx context.Context) error {
 
 // pass copies the chosen blocks that have closed or changed since they were last seen. It reports whether the run is
 // finished and there were no such blocks. With Follow, it waits for control if control is away.
-func (t *transfer) pass(ctx context.Context, chosen func(api.Block) bool) (done bool, err error) {
+func (t *transfer) pass(ctx context.Context, chosen func(model.Block) bool) (done bool, err error) {
 	for {
 		workers, working := errgroup.WithContext(ctx)
 		workers.SetLimit(t.Workers)
@@ -311,7 +312,7 @@ func (t *transfer) pass(ctx context.Context, chosen func(api.Block) bool) (done 
 	}
 }
 
-func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, chosen func(api.Block) bool) (done bool, err error) {
+func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, chosen func(model.Block) bool) (done bool, err error) {
 	run, err := t.Reader.Run(ctx, t.result.Run)
 	if err != nil {
 		return false, err
@@ -322,11 +323,11 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 		t.settled, t.putOff = t.settled.Minus(t.putOff), nil
 	})
 	// All blocks are listed before any is copied, so that the manifest can say which it lacks.
-	var changed []api.Block
+	var changed []model.Block
 	for _, blocks := range t.settled.Missing(ids.Range{End: run.Blocks}) {
-		err := t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: blocks}, func(b api.Block) error {
+		err := t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: blocks}, func(b model.Block) error {
 			t.tell(func() { t.cuts[b.Block] = b.BlockCut })
-			if b.State == api.Open {
+			if b.State == model.Open {
 				delete(t.visited, b.Block)
 				t.withdraw(b.Block)
 			} else if t.visited[b.Block] != revisionOf(b) && chosen(b) {
@@ -357,12 +358,12 @@ func (t *transfer) tell(fn func()) {
 }
 
 // visit copies one block. A failure affects only that block, unless there are many failures.
-func (t *transfer) visit(ctx context.Context, b api.Block) error {
+func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	err := retry(ctx, func() error {
-		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []api.Block{b}, 1, t.place, t.note))
+		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []model.Block{b}, 1, t.place, t.note))
 	})
 	if err == nil || ctx.Err() != nil || errors.Is(err, destination.ErrBusy) {
 		return cmp.Or(ctx.Err(), err)
@@ -394,7 +395,7 @@ func (t *transfer) unlessPutOff(block uint64, err error) error {
 }
 
 func (t *transfer) note(o outcome) error {
-	if o.block.State == api.Open { // a late result has just opened it, and a later pass takes it up
+	if o.block.State == model.Open { // a late result has just opened it, and a later pass takes it up
 		t.withdraw(o.Block)
 		return nil
 	}

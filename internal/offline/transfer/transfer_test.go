@@ -16,7 +16,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/transfer"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -30,7 +31,7 @@ type rig struct {
 func newRig(t *testing.T) rig {
 	t.Parallel()
 	r := rig{t, archivetest.Example(t).Serve(t), t.TempDir()}
-	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Drained = true
 		return blocks
 	})
@@ -64,7 +65,7 @@ func (r rig) spoil(block int) {
 }
 
 // Free stands in for control. It demands that what it is told of is in the manifest, and intact.
-func (r rig) Free(_ context.Context, request api.Free) (int, error) {
+func (r rig) Free(_ context.Context, request userapi.Free) (int, error) {
 	for number, freed := range request.Blocks {
 		listed := func(e transfer.Entry) bool { return e.Block == number && e.SHA256 == freed.SHA256 }
 		sum := fmt.Sprintf("%x", sha256.Sum256(r.read(r.path(freed.Segment.String()+".seg"))))
@@ -179,7 +180,7 @@ func TestAFreedBlockIsReadWhenNoStoreHasItsVerdicts(t *testing.T) {
 	r := newRig(t)
 	r.want(true, 3, 0, 3)
 	b := r.Block(0)
-	b.Archive = &api.Source{Segment: b.Archive.Segment}
+	b.Archive = &model.Source{Segment: b.Archive.Segment}
 	if listing, err := r.Reader.Events(t.Context(), b, ""); err != nil || uint64(len(listing.Events)) != b.Counts.Saved {
 		t.Errorf("%d of %d events, %v", len(listing.Events), b.Counts.Saved, err)
 	}
@@ -188,7 +189,7 @@ func TestAFreedBlockIsReadWhenNoStoreHasItsVerdicts(t *testing.T) {
 func TestABlockThatMayOpenAgainIsCopiedAndKept(t *testing.T) {
 	r := newRig(t)
 	b := r.Block(1)
-	b.State, b.Gone = api.Damaged, ids.Of(ids.One(b.First))
+	b.State, b.Gone = model.Damaged, ids.Of(ids.One(b.First))
 	r.Set(b)
 	if got := r.want(true, 3, 0, 2); !slices.Equal(got.Kept, ids.Of(ids.One(1))) {
 		t.Errorf("%v were kept", got.Kept)
@@ -197,7 +198,7 @@ func TestABlockThatMayOpenAgainIsCopiedAndKept(t *testing.T) {
 
 func TestTheFirstManifestIsStillRead(t *testing.T) {
 	r := newRig(t)
-	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 		return blocks
 	})

@@ -14,7 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // archivesBut lists the folder's archives, without those of some entries.
@@ -40,7 +40,7 @@ func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, 
 		return nil, err
 	}
 	for _, e := range sound {
-		if e.File != "" && (e.State == api.Complete || e.Saved > 0) {
+		if e.File != "" && (e.State == model.Complete || e.Saved > 0) {
 			results = append(results, e)
 			t.addFile(e)
 		}

@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // without gives block 1 an archive that has dead time for some IDs.
@@ -20,7 +20,7 @@ func (r rig) without(lacking ...ids.Range) {
 	for _, gap := range lacking {
 		contents.Replace(parcel.Verdict{Range: gap, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	}
-	b.State, b.Gone, b.Counts = api.Damaged, ids.Of(lacking...), contents.Sheet.Counts()
+	b.State, b.Gone, b.Counts = model.Damaged, ids.Of(lacking...), contents.Sheet.Counts()
 	b.Archive = new(r.Put(r.T, segment.Archive, contents.Parcel))
 	r.Set(b)
 }
@@ -58,7 +58,7 @@ func TestBlocksThatTheLedgerHasLostAreListedThoughTheirManifestIsGone(t *testing
 	r := newRig(t)
 	r.want(false, 3, 0, 0)
 	before := r.manifest().Blocks[2]
-	r.Edit(func(_ *api.RunInfo, blocks []api.Block) []api.Block { return blocks[:1] })
+	r.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return blocks[:1] })
 	wantKept := r.alter("\n ", "\n!")
 	r.wantRefused("the ledger has lost")
 	wantKept()
@@ -145,7 +145,7 @@ func TestAFileThatABlockWasFreedIntoIsNeverRemoved(t *testing.T) {
 
 func TestTheFilesOfALateRunAreKnownByTheLedgersBlockNumbers(t *testing.T) {
 	r := newRig(t)
-	r.Edit(func(run *api.RunInfo, blocks []api.Block) []api.Block {
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Late, run.OffsetNs = true, int64(run.Block) // by the boards' marks, which its sheets do not follow
 		return blocks
 	})

@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -92,7 +92,7 @@ func (s Shift) Gross() string {
 
 // Move judges a sample of a run's backlog under the menus that would decide it after the run's earlier moves, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
-func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Run, earlier ...api.Move) (_ Shift, err error) {
+func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Run, earlier ...model.Move) (_ Shift, err error) {
 	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
@@ -163,7 +163,7 @@ var errFailing = errors.New("the new menu's algorithms keep failing")
 // move is a Shift while it is being measured.
 type move struct {
 	to       *menu.Menu
-	earlier  []api.Move
+	earlier  []model.Move
 	movedTo  map[string]*menu.Menu // their menus, by version
 	replayer *judge.Replayer
 	menus    menu.Cache

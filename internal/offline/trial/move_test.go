@@ -11,7 +11,8 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 )
@@ -65,7 +66,7 @@ func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
 	first := run.Menus[0]
 	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
 	run.Menus = append(slices.Clone(run.Menus), wrong)
-	earlier := api.Move{Fill: archivetest.Number, From: first.Version, To: wrong.Version}
+	earlier := model.Move{Fill: archivetest.Number, From: first.Version, To: wrong.Version}
 	shift, err := Move(t.Context(), first, run.Serve(t).Reader, archivetest.Number, earlier)
 	if err != nil || shift.Discards || !shift.Saved.gross() {
 		t.Errorf("moving back gives %+v and %v", shift.Saved, err)
@@ -75,16 +76,16 @@ func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
 // justBegun is a ledger whose fill has a second run, with no block yet.
 type justBegun struct{ archive.Ledger }
 
-func (l justBegun) Runs(ctx context.Context) ([]api.RunInfo, error) {
+func (l justBegun) Runs(ctx context.Context) ([]model.RunInfo, error) {
 	runs, err := l.Ledger.Runs(ctx)
 	next := runs[0]
 	next.Number, next.Blocks, next.Ended = next.Number+1, 0, false
 	return append(runs, next), err
 }
 
-func (l justBegun) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+func (l justBegun) Blocks(ctx context.Context, q userapi.BlockQuery) (userapi.BlockPage, error) {
 	if q.Run != archivetest.Number {
-		return api.BlockPage{}, nil
+		return userapi.BlockPage{}, nil
 	}
 	return l.Ledger.Blocks(ctx, q)
 }
@@ -101,9 +102,9 @@ func TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore(t *testing.T) {
 // unreadableBefore is a ledger whose fill has an earlier run that cannot be read.
 type unreadableBefore struct{ justBegun }
 
-func (l unreadableBefore) Blocks(ctx context.Context, q api.BlockQuery) (api.BlockPage, error) {
+func (l unreadableBefore) Blocks(ctx context.Context, q userapi.BlockQuery) (userapi.BlockPage, error) {
 	if q.Run == archivetest.Number {
-		return api.BlockPage{}, fs.ErrPermission
+		return userapi.BlockPage{}, fs.ErrPermission
 	}
 	return l.Ledger.Blocks(ctx, q)
 }

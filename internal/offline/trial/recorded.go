@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -95,7 +95,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Ru
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(archive.BlocksAtOnce())
 	err = archive.Map(ctx, reader, archive.Query{Run: run, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce(),
-		func(ctx context.Context, b api.Block) (*archive.Contents, error) {
+		func(ctx context.Context, b model.Block) (*archive.Contents, error) {
 			return reader.Read(ctx, b, choice)
 		},
 		func(c *archive.Contents) error {

@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export/raw"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 )
@@ -91,7 +91,7 @@ func TestAStreamThatNoBlindLineFeedsIsBiased(t *testing.T) {
 }
 
 func TestTheInputRateOfRealBoardsIsMeasured(t *testing.T) {
-	run := api.RunInfo{Run: api.Run{Period: api.Period{External: true, Rate: 5000, Block: 2 * time.Second}}, Blocks: 3, IDs: ids.Range{First: 100, End: 3100}}
+	run := model.RunInfo{Run: model.Run{Period: model.Period{External: true, Rate: 5000, Block: 2 * time.Second}}, Blocks: 3, IDs: ids.Range{First: 100, End: 3100}}
 	if rate := inputRate(run); rate != 500 {
 		t.Errorf("the rate is %v", rate)
 	}

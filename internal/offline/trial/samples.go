@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -100,7 +100,7 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number ids.R
 }
 
 // inputRate is the generator's rate, or the mean of real boards. A run of those records only the site's highest.
-func inputRate(run api.RunInfo) float64 {
+func inputRate(run model.RunInfo) float64 {
 	if !run.External || run.Blocks == 0 {
 		return run.Rate
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -64,7 +64,7 @@ type FillID struct {
 }
 
 // FillIDOf names a fill.
-func FillIDOf(fill *api.Fill) FillID { return FillID{fill.Number, fill.Start.UnixNano()} }
+func FillIDOf(fill *model.Fill) FillID { return FillID{fill.Number, fill.Start.UnixNano()} }
 
 // Regard tells a readout how the dispatcher sees its part in the fill.
 type Regard struct {
@@ -77,9 +77,9 @@ type Regard struct {
 // Call is a dispatcher's message to a readout, sent on a timer and on any news. The readout answers with a Status.
 type Call struct {
 	Claim
-	Epoch api.Epoch
+	Epoch model.Epoch
 	// Orders is attached if the readout is known to have older ones.
-	Orders *api.Orders
+	Orders *model.Orders
 	Fills  []FillCall
 	// Brief means that only marks and load are wanted: neither side sends what is released.
 	Brief bool
@@ -106,16 +106,16 @@ type FillCall struct {
 	Tenure                 uint64
 	KnownMasks, KnownMenus int
 	// Clock is the beam time by the dispatcher's clock.
-	Clock api.ClockReading
+	Clock model.ClockReading
 	// Begun says where this dispatcher has begun the changes that came late. A successor must not begin them later.
 	Begun []Missed
 }
 
 // Status answers a Call.
 type Status struct {
-	Epoch api.Epoch
+	Epoch model.Epoch
 	// Orders is attached if the caller has older ones.
-	Orders *api.Orders
+	Orders *model.Orders
 	// Following is the dispatcher that the readout follows, which last called it Quiet ago.
 	// Left means that this dispatcher has since hung up or stood down.
 	Following Claim
@@ -133,7 +133,7 @@ type FillStatus struct {
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
-	Clock api.ClockReading
+	Clock model.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
 	Missed []Missed
 }
@@ -282,8 +282,8 @@ func (f *fields) claim() Claim {
 	return Claim{Candidate{f.flag(), f.count()}, f.count(), Standing(f.UpTo(uint64(Sound))), Lacks{f.count(), f.flag(), f.flag()}}
 }
 
-func (f *fields) clock() api.ClockReading {
-	return api.ClockReading{Beam: time.Duration(f.Number()), Age: time.Duration(f.Number())}
+func (f *fields) clock() model.ClockReading {
+	return model.ClockReading{Beam: time.Duration(f.Number()), Age: time.Duration(f.Number())}
 }
 
 func (f *fields) fillNumber() ids.Fill { return ids.Fill(f.UpTo(1<<32 - 1)) }
@@ -291,7 +291,7 @@ func (f *fields) fillNumber() ids.Fill { return ids.Fill(f.UpTo(1<<32 - 1)) }
 func (f *fields) fillID() FillID { return FillID{f.fillNumber(), int64(f.Number())} }
 
 // appendOrders appends an epoch and, as JSON, the orders that rarely go with it.
-func appendOrders(dst []byte, e api.Epoch, orders *api.Orders) []byte {
+func appendOrders(dst []byte, e model.Epoch, orders *model.Orders) []byte {
 	var text []byte
 	if orders != nil {
 		text, _ = json.Marshal(orders) // they came as JSON
@@ -299,10 +299,10 @@ func appendOrders(dst []byte, e api.Epoch, orders *api.Orders) []byte {
 	return appendText(appendNumbers(dst, uint64(e.Fill), uint64(e.StartNs), uint64(e.Ended), e.Version), string(text))
 }
 
-func (f *fields) orders() (e api.Epoch, orders *api.Orders, err error) {
-	e = api.Epoch{Fill: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
+func (f *fields) orders() (e model.Epoch, orders *model.Orders, err error) {
+	e = model.Epoch{Fill: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
 	if text := f.text(); text != "" {
-		orders = new(api.Orders)
+		orders = new(model.Orders)
 		if err := json.Unmarshal([]byte(text), orders); err != nil {
 			return e, nil, errors.Join(ErrMalformed, err)
 		}

@@ -2,7 +2,7 @@ package wire
 
 import (
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -13,12 +13,12 @@ type Setup struct {
 	Fill    ids.Fill `json:"run"` // 0 between runs
 	// Cabling is how many boards each readout has in the fill, which counts even if the site file has changed.
 	Cabling []int `json:"cabling,omitempty"`
-	// Menus has, by version, those that a slice may yet be stamped with. Texts beyond an api.MenuBudget are empty.
+	// Menus has, by version, those that a slice may yet be stamped with. Texts beyond an model.MenuBudget are empty.
 	Menus  map[string][]byte `json:"menus,omitempty"`
 	Stores []site.Node       `json:"stores"`
 	Ledger string            `json:"ledger,omitempty"` // that the stores belong to
 	// Epoch is that of the orders from which the stores and Moved were taken.
-	Epoch api.Epoch `json:"epoch,omitzero"`
+	Epoch model.Epoch `json:"epoch,omitzero"`
 	// Moved lists the readouts that are not at the address that the site file gives.
 	Moved []site.Node `json:"moved,omitempty"`
 	// Skipped is the readouts that a builder need not reach in order to offer credit.

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
@@ -149,12 +149,12 @@ func TestAfterARestartEachRingsEventsAreServedWhateverTheOtherHas(t *testing.T) 
 }
 
 // announceNext opens run 4, which begins after one block, and waits for the feeder's welcome to it.
-func (f *fed) announceNext(c *feeder) (api.Fill, *buffer.Buffer) {
-	next := api.Fill{Number: 4, Period: api.Period{Start: f.fill.Start.Add(1000), Block: 1000, External: true}}
+func (f *fed) announceNext(c *feeder) (model.Fill, *buffer.Buffer) {
+	next := model.Fill{Number: 4, Period: model.Period{Start: f.fill.Start.Add(1000), Block: 1000, External: true}}
 	h := f.open(next)
 	f.Cleanup(func() { must(f, h.Close()) })
 	f.fill.StopBlock = 1
-	f.server.Take([]api.Fill{f.fill, next}, []*buffer.Buffer{f.Buffer, h})
+	f.server.Take([]model.Fill{f.fill, next}, []*buffer.Buffer{f.Buffer, h})
 	for c.welcome.Fill != 4 {
 		if r := c.receive(); r != nil {
 			f.Fatal(r)

@@ -9,14 +9,14 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 func TestAMaskedLaneHasNoSayInIDsOrDeadTime(t *testing.T) {
-	masked := []api.MaskChange{{Boards: parcel.SetOf(5)}}
+	masked := []model.MaskChange{{Boards: parcel.SetOf(5)}}
 	for name, c := range map[string]struct {
-		masks    []api.MaskChange
+		masks    []model.MaskChange
 		dead     bool
 		id       uint64
 		overflow uint64
@@ -24,9 +24,9 @@ func TestAMaskedLaneHasNoSayInIDsOrDeadTime(t *testing.T) {
 	}{
 		"not masked":       {nil, false, 5, 5, 2},
 		"masked":           {masked, false, 10, 10, 1},
-		"masked later":     {[]api.MaskChange{{FromID: 7, Boards: parcel.SetOf(5)}}, false, 5, 5, 2},
-		"soon unmasked":    {append(masked[:1:1], api.MaskChange{FromID: 7}), false, 5, 5, 2},
-		"all masked":       {[]api.MaskChange{{Boards: parcel.SetOf(4, 5)}}, false, 5, 5, 2},
+		"masked later":     {[]model.MaskChange{{FromID: 7, Boards: parcel.SetOf(5)}}, false, 5, 5, 2},
+		"soon unmasked":    {append(masked[:1:1], model.MaskChange{FromID: 7}), false, 5, 5, 2},
+		"all masked":       {[]model.MaskChange{{Boards: parcel.SetOf(4, 5)}}, false, 5, 5, 2},
 		"dead":             {nil, true, 10, 0, 1},
 		"dead, and masked": {masked, true, 10, 10, 1},
 	} {
@@ -65,7 +65,7 @@ func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
 			m.mark(l, mark{})
 			m.mark(l, mark{beamNs: 100, id: 1})
 		}
-		m.mask([]api.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
+		m.mask([]model.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
 		var last step
 		m.advance(0, false, func(s step) bool { last = s; return true })
 		if len(last.batches) != 1 || len(last.batches[0].Parts) != parts {
@@ -82,7 +82,7 @@ func TestAMaskedFeederIsNotWaitedForWhenThatLosesEvents(t *testing.T) {
 			m.join(board.Hello{FirstBoard: 5, Boards: 1, Lanes: 1})
 		}
 		m.mark(healthy, mark{beamNs: 100, id: 10})
-		m.mask([]api.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
+		m.mask([]model.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
 		for _, pressed := range []bool{false, true} {
 			if m.advance(0, pressed, func(step) bool { return true }); (m.head.NextID == 10) != pressed {
 				t.Errorf("joined %v, pressed %v: the head is %+v", joined, pressed, m.head)

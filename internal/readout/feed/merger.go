@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
@@ -52,7 +52,7 @@ type merger struct {
 }
 
 // mask notes which lanes are masked, given the fill's changes of mask and the readout's first board.
-func (m *merger) mask(changes []api.MaskChange, firstBoard int) {
+func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 	from := -1
 	for i, c := range changes {
 		if c.Begins() <= m.head.NextID && c.GivenNs <= m.head.BeamNs {
@@ -64,7 +64,7 @@ func (m *merger) mask(changes []api.MaskChange, firstBoard int) {
 			return count
 		}
 		for b := first; b < first+count; b++ {
-			if slices.ContainsFunc(changes[from:], func(c api.MaskChange) bool { return !c.Boards.Has(b) }) {
+			if slices.ContainsFunc(changes[from:], func(c model.MaskChange) bool { return !c.Boards.Has(b) }) {
 				boards++
 			}
 		}

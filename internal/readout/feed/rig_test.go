@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/site"
@@ -39,20 +39,20 @@ type fed struct {
 	testing.TB
 	*buffer.Buffer
 	server    *Server
-	fill      api.Fill
+	fill      model.Fill
 	metrics   *telemetry.Set
 	addr, dir string
 	kill      func()
 }
 
 func startFed(t testing.TB) *fed {
-	f := &fed{TB: t, dir: t.TempDir(), fill: api.Fill{Number: 3, Period: api.Period{Start: time.Now().Add(time.Hour), Block: 1000, External: true}}, kill: func() {}}
+	f := &fed{TB: t, dir: t.TempDir(), fill: model.Fill{Number: 3, Period: model.Period{Start: time.Now().Add(time.Hour), Block: 1000, External: true}}, kill: func() {}}
 	f.restart()
 	t.Cleanup(func() { f.kill() })
 	return f
 }
 
-func (f *fed) open(fill api.Fill) *buffer.Buffer {
+func (f *fed) open(fill model.Fill) *buffer.Buffer {
 	h, err := buffer.Open(buffer.Config{Disk: disk.Folder(f.dir), Fill: fill.Number, Start: fill.Start, Block: fill.Block, Depth: time.Hour, SpillBytes: 1 << 30, Metrics: f.metrics})
 	must(f, err)
 	return h
@@ -81,7 +81,7 @@ func (f *fed) restart() {
 
 func (f *fed) stopAt(block uint64) {
 	f.fill.StopBlock = block
-	f.server.Take([]api.Fill{f.fill}, []*buffer.Buffer{f.Buffer})
+	f.server.Take([]model.Fill{f.fill}, []*buffer.Buffer{f.Buffer})
 }
 
 // read gives each record of a range to each, and returns the IDs that found no room.

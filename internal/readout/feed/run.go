@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
@@ -21,7 +21,7 @@ const (
 
 // fill carries one fill's data from its feeders to its buffer.
 type fill struct {
-	api.Fill
+	model.Fill
 	buffer *buffer.Buffer
 	// onEnd tells the feeders that the fill has ended, or is confirmed.
 	onEnd  func()

@@ -16,7 +16,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -40,7 +40,7 @@ type Config struct {
 	// the one at headNs. It may be nil.
 	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
-	MasksOf func(fill ids.Fill) []api.MaskChange
+	MasksOf func(fill ids.Fill) []model.MaskChange
 }
 
 // Server speaks the board protocol, for all the fills that a readout takes.
@@ -127,7 +127,7 @@ func (s *Server) unfit(refusal error) error {
 // Take makes these the fills that feeders write to, oldest first, each with its
 // buffer. When it returns, nothing writes to any other. A fill ends at its StopBlock, if
 // set. An external run never goes back: if it is past that block, it ends at the next.
-func (s *Server) Take(orders []api.Fill, buffers []*buffer.Buffer) {
+func (s *Server) Take(orders []model.Fill, buffers []*buffer.Buffer) {
 	was, _ := s.current()
 	var fills []*fill
 	for i, o := range orders {
@@ -147,7 +147,7 @@ func (s *Server) Take(orders []api.Fill, buffers []*buffer.Buffer) {
 		if !slices.Contains(fills, r) {
 			r.mu.Lock()
 			r.close()
-			if slices.ContainsFunc(orders, func(o api.Fill) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
+			if slices.ContainsFunc(orders, func(o model.Fill) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
 				r.refuseFeeders()
 			} else {
 				r.over = !s.frozen.Load()
@@ -161,7 +161,7 @@ func (s *Server) Take(orders []api.Fill, buffers []*buffer.Buffer) {
 	s.announce()
 }
 
-func (s *Server) newFill(o api.Fill, h *buffer.Buffer) *fill {
+func (s *Server) newFill(o model.Fill, h *buffer.Buffer) *fill {
 	head, _ := h.Head()
 	resumed, _ := h.Resumed()
 	r := &fill{Fill: o, buffer: h, onEnd: s.announce, stopOf: s.StopOf, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}

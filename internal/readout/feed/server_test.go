@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
@@ -190,7 +190,7 @@ func FuzzFeeder(f *testing.F) {
 			must(t, errors.Join(h.Mark(0, 5, nil, nil), h.Mark(1000, 6, nil, nil)))
 		}
 		s := NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 4096})
-		s.Take([]api.Fill{{Number: 3, Period: api.Period{Start: time.Unix(0, 0), Block: 1000, External: true}}}, []*buffer.Buffer{h})
+		s.Take([]model.Fill{{Number: 3, Period: model.Period{Start: time.Unix(0, 0), Block: 1000, External: true}}}, []*buffer.Buffer{h})
 		feeder, readout := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, feeder) }()
 		go func() { _, _ = feeder.Write(data); _ = feeder.Close() }()

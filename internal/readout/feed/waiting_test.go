@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -27,7 +27,7 @@ func withPiped(t *testing.T, test func(p *piped)) { withSpill(t, 0, test) }
 
 func withSpill(t *testing.T, spillBytes int64, test func(p *piped)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fed{TB: t, fill: api.Fill{Number: 3, Period: api.Period{Start: time.Now(), Block: time.Hour, External: true}}, metrics: telemetry.NewSet()}
+		f := &fed{TB: t, fill: model.Fill{Number: 3, Period: model.Period{Start: time.Now(), Block: time.Hour, External: true}}, metrics: telemetry.NewSet()}
 		var err error
 		f.Buffer, err = buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 3, Start: f.fill.Start, Block: f.fill.Block, Depth: 2 * time.Second, SpillBytes: spillBytes, Metrics: f.metrics})
 		must(t, err)

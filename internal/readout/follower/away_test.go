@@ -6,15 +6,15 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch/host"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
-func ordersFor(fill ids.Fill) api.Orders {
-	ordered := api.Fill{Number: fill, Period: api.Period{Block: time.Second}}
-	return api.Orders{Version: uint64(fill), Fill: &ordered, Open: []api.OpenFill{{Fill: ordered}}}
+func ordersFor(fill ids.Fill) model.Orders {
+	ordered := model.Fill{Number: fill, Period: model.Period{Block: time.Second}}
+	return model.Orders{Version: uint64(fill), Fill: &ordered, Open: []model.OpenFill{{Fill: ordered}}}
 }
 
 func TestAReadoutWithOldOrdersWaitsForTheNewerOnesThatItsCallerHas(t *testing.T) {

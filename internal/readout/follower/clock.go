@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -15,7 +15,7 @@ const clockSlack = 500 * time.Millisecond
 // beamClock dates one fill on the monotonic clock.
 type beamClock struct {
 	start time.Time
-	heard api.HeardClock
+	heard model.HeardClock
 }
 
 // Boot is one run of a machine's kernel. Its clock is never stepped, and outlives the readout's process.
@@ -35,21 +35,21 @@ type Dating struct {
 // newClock dates a fill as an earlier process on this machine did, or else by the wall clock.
 func (f *Follower) newClock(now time.Time, fill *Fill) *beamClock {
 	if d := fill.Dating; d.Boot != "" && d.Boot == f.Boot.ID {
-		return &beamClock{start: f.Boot.At.Add(d.Start), heard: api.HeardClock{Dated: f.Boot.At.Add(d.Dated)}}
+		return &beamClock{start: f.Boot.At.Add(d.Start), heard: model.HeardClock{Dated: f.Boot.At.Add(d.Dated)}}
 	}
-	return &beamClock{start: fill.StartOn(now), heard: api.HeardClock{Dated: now}}
+	return &beamClock{start: fill.StartOn(now), heard: model.HeardClock{Dated: now}}
 }
 
 // keepClock puts a fill's clock in the state, unless that has it nearly as it is.
 func (f *Follower) keepClock(fill *Fill, c *beamClock) {
 	kept, d := fill.Dating, Dating{f.Boot.ID, c.start.Sub(f.Boot.At), c.heard.Dated.Sub(f.Boot.At)}
-	if d.Boot != "" && (d.Boot != kept.Boot || (d.Start-kept.Start).Abs() > api.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
+	if d.Boot != "" && (d.Boot != kept.Boot || (d.Start-kept.Start).Abs() > model.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
 		f.edit(fill.Number, func(fill *Fill) { fill.Dating = d })
 	}
 }
 
 // beamTime is a fill's beam time by the clock, given the dispatcher's reading if there is one, and the readout's newest mark.
-func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading, headNs int64) api.ClockReading {
+func (f *Follower) beamTime(now time.Time, fill *Fill, reading model.ClockReading, headNs int64) model.ClockReading {
 	id := wire.FillIDOf(&fill.Fill)
 	if f.clocks[id] == nil {
 		maps.DeleteFunc(f.clocks, func(id wire.FillID, _ *beamClock) bool { return f.state.fill(id.Number) == nil })
@@ -58,5 +58,5 @@ func (f *Follower) beamTime(now time.Time, fill *Fill, reading api.ClockReading,
 	c := f.clocks[id]
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
 	f.keepClock(fill, c)
-	return api.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
+	return model.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
@@ -66,7 +66,7 @@ type Follower struct {
 	hold      hold
 	told      map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
-	unrecalled map[wire.FillID]api.OpenFill
+	unrecalled map[wire.FillID]model.OpenFill
 	clocks     map[wire.FillID]*beamClock
 }
 
@@ -78,7 +78,7 @@ type WrongHead struct {
 
 // New resumes a readout from the state on its disk, which may be old or empty.
 func New(now time.Time, c Config, state State) *Follower {
-	unrecalled := map[wire.FillID]api.OpenFill{}
+	unrecalled := map[wire.FillID]model.OpenFill{}
 	for _, open := range state.Orders.Open {
 		unrecalled[wire.FillIDOf(&open.Fill)] = open
 	}
@@ -89,7 +89,7 @@ func New(now time.Time, c Config, state State) *Follower {
 }
 
 // Obey takes orders from control.
-func (f *Follower) Obey(orders api.Orders) {
+func (f *Follower) Obey(orders model.Orders) {
 	f.adopt(&orders)
 	f.refused = orders.Epoch().Lacks(f.state.Orders.Epoch())
 }

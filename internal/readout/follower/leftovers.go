@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Leftovers lists the fills that have ended in the ledger, and that this readout still holds. The readout names them in
@@ -58,12 +58,12 @@ func (f *Follower) owes(fill *Fill) bool {
 
 // maskedAstray reports whether the readout is wholly masked, and did not pass the fill's end in step with the others. Its
 // marks have no say, so the IDs that it alone has are then no events.
-func (f *Follower) maskedAstray(late *api.LateFill) bool {
+func (f *Follower) maskedAstray(late *model.LateFill) bool {
 	own, _ := f.Buffers.Progress(late.Number, late.Blocks, 1)
 	first, reached := own.Boundary(late.Blocks)
 	inStep := reached && first == late.End
 	for _, change := range slices.Backward(late.Masks) {
-		if inStep || !api.AllMasked(f.Self, change.Boards) {
+		if inStep || !model.AllMasked(f.Self, change.Boards) {
 			break
 		} else if change.Begins() <= late.Released {
 			return true
@@ -74,7 +74,7 @@ func (f *Follower) maskedAstray(late *api.LateFill) bool {
 
 // ranAhead reports whether the readout's event counter was past a fill's end at the fill's last boundary or before, or
 // was outvoted at that end. The counter is then wrong, and its IDs belong to no collision.
-func (f *Follower) ranAhead(late *api.LateFill) bool {
+func (f *Follower) ranAhead(late *model.LateFill) bool {
 	if outvoted := slices.Contains(late.Outvoted, f.Self.Index); outvoted || late.Blocks == 0 {
 		return outvoted
 	}

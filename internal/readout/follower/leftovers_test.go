@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -20,11 +20,11 @@ func (unreleased) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 }
 
 func TestAFillThatARecoveryHasLostIsLetGo(t *testing.T) {
-	fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+	fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
 	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: unreleased{}}, State{})
-	f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
+	f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
 	for i, lost := range [][]ids.Fill{nil, {2}} {
-		f.Obey(api.Orders{Version: uint64(2 + i), Fill: &fill, Lost: lost})
+		f.Obey(model.Orders{Version: uint64(2 + i), Fill: &fill, Lost: lost})
 		if state, _ := f.State(); len(state.Fills)+len(lost) != 1 {
 			t.Errorf("with the fills %v lost, it holds %+v", lost, state.Fills)
 		}
@@ -40,10 +40,10 @@ func (pastTheEnd) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 
 func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 	for _, atBoundary := range []bool{false, true} {
-		fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+		fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
 		f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
-		f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
-		f.Obey(api.Orders{Version: 2, Fill: &fill, Late: []api.LateFill{{OpenFill: api.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
+		f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+		f.Obey(model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
 		if state, _ := f.State(); (len(state.Fills) == 0) != atBoundary {
 			t.Errorf("the fill ended at a boundary: %v; the readout holds %+v", atBoundary, state.Fills)
 		}
@@ -52,10 +52,10 @@ func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 
 func TestAReadoutWhoseEndWasOutvotedLeavesNothingToBuild(t *testing.T) {
 	for outvoted := range 2 {
-		fill := api.Fill{Number: 2, Period: api.Period{Start: time.Now(), Block: time.Second}}
+		fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
 		f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: pastTheEnd{}}, State{})
-		f.Obey(api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}})
-		f.Obey(api.Orders{Version: 2, Fill: &fill, Late: []api.LateFill{{OpenFill: api.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
+		f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+		f.Obey(model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
 		if state, _ := f.State(); len(state.Fills) != outvoted {
 			t.Errorf("readout %d was outvoted, and readout 0 holds %+v", outvoted, state.Fills)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // writeHangsAfter is how long a write of the state may take before the disk counts as hung.
@@ -14,7 +14,7 @@ const writeHangsAfter = 5 * time.Second
 // State is what a readout keeps on disk, so that it can go on with control down.
 // It is never changed in place.
 type State struct {
-	Orders api.Orders `json:"orders"`
+	Orders model.Orders `json:"orders"`
 	// Fills lists the fills that the readout holds, oldest first. Those that have already ended in the ledger come
 	// before those of Orders.Open.
 	Fills []Fill `json:"runs"`
@@ -23,7 +23,7 @@ type State struct {
 // Fill is a fill that a readout takes.
 type Fill struct {
 	// Fill's StopBlock is the block at whose start the fill is to end here, or 0.
-	api.Fill
+	model.Fill
 	// End is set once the fill has ended here. No ID from it on is served.
 	End    *uint64 `json:"end,omitempty"`
 	Dating Dating  `json:"dating,omitzero"`
@@ -59,7 +59,7 @@ func (f *Follower) Saved(state State, err error) {
 }
 
 // adopt takes orders, from control or a dispatcher, if they are newer than those known.
-func (f *Follower) adopt(orders *api.Orders) {
+func (f *Follower) adopt(orders *model.Orders) {
 	if orders == nil || !orders.Epoch().After(f.state.Orders.Epoch()) {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -118,7 +118,7 @@ func (f *Follower) toldOf(id wire.FillID) *toldOfFill {
 
 // noteTold records that a caller is told of a fill's progress, and returns the changes that other dispatchers have missed.
 func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) (missed []wire.Missed) {
-	at := slices.IndexFunc(f.state.Orders.Open, func(o api.OpenFill) bool { return o.Number == about.Number })
+	at := slices.IndexFunc(f.state.Orders.Open, func(o model.OpenFill) bool { return o.Number == about.Number })
 	if at < 0 {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -25,11 +25,11 @@ func (b *restarted) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 
 // afterRestart starts a readout at 1.5 s, and gives it a mask that was due at an ID. ask moves its marks on and makes a call.
 func afterRestart(due uint64) (ask func(nextID uint64, about wire.FillCall) []wire.Missed) {
-	fill, b := api.Fill{Number: 1, Period: api.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
+	fill, b := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
 	now := fill.Start.Add(1500 * time.Millisecond)
-	saved := api.Orders{Version: 1, Fill: &fill, Open: []api.OpenFill{{Fill: fill}}}
+	saved := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}
 	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: saved, Fills: []Fill{{Fill: fill}}})
-	f.Obey(api.Orders{Version: 2, Fill: &fill, Open: []api.OpenFill{{Fill: fill, Schedule: api.Schedule{Masks: []api.MaskChange{{FromID: due, Boards: parcel.SetOf(1)}}}}}})
+	f.Obey(model.Orders{Version: 2, Fill: &fill, Open: []model.OpenFill{{Fill: fill, Schedule: model.Schedule{Masks: []model.MaskChange{{FromID: due, Boards: parcel.SetOf(1)}}}}}})
 	return func(nextID uint64, about wire.FillCall) []wire.Missed {
 		b.nextID, about.FillID = nextID, wire.FillIDOf(&fill)
 		return f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}}).Fills[0].Missed

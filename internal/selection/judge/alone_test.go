@@ -11,7 +11,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -110,7 +110,7 @@ func TestADeathOnPartOfAnEventCountsAgainstNoAlgorithm(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1})
 	b := r.load(toy{Fault: menutest.Exit})
 	b.Full, b.Partly = false, true
-	if got := r.judge(t.Context(), b)[0]; got.Reason.Final() || r.deaths() != 1 || r.counted(api.AlgorithmStops)+r.counted(api.AlgorithmFatal) > 0 {
+	if got := r.judge(t.Context(), b)[0]; got.Reason.Final() || r.deaths() != 1 || r.counted(model.AlgorithmStops)+r.counted(model.AlgorithmFatal) > 0 {
 		t.Errorf("the event is %+v, and the counts %v", got, r.config.Metrics.Snapshot().Counters)
 	}
 }
@@ -120,11 +120,11 @@ func TestStageOneTriesSomeOfItsSuspectsAloneIfTheyKeepComing(t *testing.T) {
 	b := r.load(toy{}, toy{Fault: menutest.Exit})
 	b.Full = false
 	r.judge(t.Context(), b)
-	if eventually(t, "a probe is wanted", r.probes.wanted.Load); r.counted(api.AlgorithmStops) != 1 || r.counted(api.AlgorithmFatal) != 0 {
+	if eventually(t, "a probe is wanted", r.probes.wanted.Load); r.counted(model.AlgorithmStops) != 1 || r.counted(model.AlgorithmFatal) != 0 {
 		t.Errorf("after one suspect the counts are %v", r.config.Metrics.Snapshot().Counters)
 	}
 	r.judge(t.Context(), b)
-	if eventually(t, "a trial", func() bool { return r.counted(api.AlgorithmTrials) == 1 }); r.counted(api.AlgorithmFatal) != 1 {
+	if eventually(t, "a trial", func() bool { return r.counted(model.AlgorithmTrials) == 1 }); r.counted(model.AlgorithmFatal) != 1 {
 		t.Errorf("after two the counts are %v", r.config.Metrics.Snapshot().Counters)
 	}
 }
@@ -147,7 +147,7 @@ func TestAFailureOnAnIncompleteEventCountsAgainstNoAlgorithm(t *testing.T) {
 			b.Full, b.Setting.Masked, r.config.Arena.Offsets(0, b.Boards)[0] = false, masked, event.Absent
 			r.judge(t.Context(), b)
 		}
-		if r.deaths() != 1 || r.counted(api.AlgorithmStops) != want || r.counted(api.AlgorithmPanics[0]) != want {
+		if r.deaths() != 1 || r.counted(model.AlgorithmStops) != want || r.counted(model.AlgorithmPanics[0]) != want {
 			t.Errorf("with %d boards masked the counts are %v", masked.Len(), r.config.Metrics.Snapshot().Counters)
 		}
 	}

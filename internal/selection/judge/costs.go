@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -124,11 +124,11 @@ func (c *costs) report(metrics *telemetry.Set, gap time.Duration) {
 		}
 	}
 	delete(owners, "")
-	metrics.AddTally(api.TallyJudgingNs, map[int]int64{0: c.total})
-	for family, ns := range map[string]map[string]int64{api.TallyAlgorithmNs: algorithms, api.TallyLineNs: lines, api.TallyOwnerNs: owners} {
+	metrics.AddTally(model.TallyJudgingNs, map[int]int64{0: c.total})
+	for family, ns := range map[string]map[string]int64{model.TallyAlgorithmNs: algorithms, model.TallyLineNs: lines, model.TallyOwnerNs: owners} {
 		maps.DeleteFunc(ns, func(_ string, ns int64) bool { return ns == 0 })
 		dearest := slices.SortedFunc(maps.Keys(ns), func(a, b string) int { return cmp.Compare(ns[b], ns[a]) })
-		for _, name := range dearest[:min(len(dearest), api.MostCosts)] {
+		for _, name := range dearest[:min(len(dearest), model.MostCosts)] {
 			metrics.AddTally(telemetry.Labelled(family, name), map[int]int64{0: ns[name]})
 		}
 	}

@@ -1,7 +1,7 @@
 package judge
 
 import (
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -16,7 +16,7 @@ type measures struct {
 func newMeasures(set *telemetry.Set) measures {
 	return measures{
 		set, [2]*telemetry.Histogram{set.Histogram("stage1_ns"), set.Histogram("stage2_ns")},
-		[2]*telemetry.Counter{set.Counter(api.JudgedEvents[0]), set.Counter(api.JudgedEvents[1])},
+		[2]*telemetry.Counter{set.Counter(model.JudgedEvents[0]), set.Counter(model.JudgedEvents[1])},
 	}
 }
 
@@ -40,9 +40,9 @@ func (m *measures) record(r *result, b *Batch) {
 		switch {
 		case int(f.stage) < first && !b.alone:
 		case f.kind == menu.Panicked:
-			m.count(api.AlgorithmPanics[f.stage], b.Menu, int(f.algorithm))
+			m.count(model.AlgorithmPanics[f.stage], b.Menu, int(f.algorithm))
 		case f.kind == menu.Exhausted:
-			m.count(api.AlgorithmExhausted, b.Menu, int(f.algorithm))
+			m.count(model.AlgorithmExhausted, b.Menu, int(f.algorithm))
 		}
 	}
 	for _, p := range r.points.all() {
@@ -58,19 +58,19 @@ func (m *measures) recordDeath(r *result, b *Batch) {
 	}
 	algorithm := b.Menu.AlgorithmOf(int(r.culprit))
 	if b.alone {
-		m.count(api.AlgorithmFatal, b.Menu, algorithm)
+		m.count(model.AlgorithmFatal, b.Menu, algorithm)
 		return
 	}
-	if m.count(api.AlgorithmStops, b.Menu, algorithm); r.death == crashed {
-		m.count(api.AlgorithmCrashes[b.countedStage()], b.Menu, algorithm)
+	if m.count(model.AlgorithmStops, b.Menu, algorithm); r.death == crashed {
+		m.count(model.AlgorithmCrashes[b.countedStage()], b.Menu, algorithm)
 	}
 }
 
 // recordTrial counts an event that has been judged alone, with whatever outcome.
 func (m *measures) recordTrial(under *menu.Menu) {
-	m.Counter(telemetry.Labelled(api.AlgorithmTrials, under.Version)).Add(1)
+	m.Counter(telemetry.Labelled(model.AlgorithmTrials, under.Version)).Add(1)
 }
 
 func (m *measures) count(family string, of *menu.Menu, algorithm int) {
-	m.Counter(telemetry.Labelled(family, api.AlgorithmLabel(of.Version, of.Algorithms[algorithm].Name))).Add(1)
+	m.Counter(telemetry.Labelled(family, model.AlgorithmLabel(of.Version, of.Algorithms[algorithm].Name))).Add(1)
 }

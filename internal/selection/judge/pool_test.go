@@ -16,7 +16,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -328,9 +328,9 @@ func TestStageOneSetsSlowEventsAside(t *testing.T) {
 	b.Full = false
 	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{Reason: parcel.Suspect}, {Reason: parcel.Stage1}})
 	count := func(family string) int64 {
-		return r.config.Metrics.Counter(telemetry.Labelled(family, api.AlgorithmLabel(r.menu.Version, "toy_particles"))).Value()
+		return r.config.Metrics.Counter(telemetry.Labelled(family, model.AlgorithmLabel(r.menu.Version, "toy_particles"))).Value()
 	}
-	if count(api.AlgorithmStops) != 1 || count(api.AlgorithmFatal) != 0 {
+	if count(model.AlgorithmStops) != 1 || count(model.AlgorithmFatal) != 0 {
 		t.Errorf("counted %v", r.config.Metrics.Snapshot().Counters)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -141,7 +141,7 @@ func (p *Pool) look(a assignment) (ran bool) {
 		for _, w := range p.queue.children() { // whatever stopped one has probably stopped them all
 			if stateOf(w.process.Pid) == stopped {
 				w.kill(frozen)
-				p.measures.Counter(api.FrozenChildren).Add(1)
+				p.measures.Counter(model.FrozenChildren).Add(1)
 			}
 		}
 	case running == readingMenu: // reading a menu always ends, and a new child would have to do it again

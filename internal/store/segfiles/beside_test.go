@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -23,7 +23,7 @@ func TestACopyBesideTheBufferTakesNoneOfItsRoom(t *testing.T) {
 	if want := int64(1<<20-bufferBytes) / 2; empty.BesideBytes != want {
 		t.Fatalf("it offers %d bytes beside the buffer, want %d", empty.BesideBytes, want)
 	}
-	d, err := s.Create(segment.Buffer, 1, CopyPurpose(api.CopyOrder{Beside: true}, false))
+	d, err := s.Create(segment.Buffer, 1, CopyPurpose(model.CopyOrder{Beside: true}, false))
 	if err != nil {
 		t.Fatal(err)
 	}

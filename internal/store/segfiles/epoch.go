@@ -1,6 +1,6 @@
 package segfiles
 
-// The store's epoch (api.StoreOrders.Epoch) is kept in the name of an empty file. A buffer segment has in its header
+// The store's epoch (nodeapi.StoreOrders.Epoch) is kept in the name of an empty file. A buffer segment has in its header
 // the epoch in which its first byte came, and its copies have the same.
 
 import (

@@ -27,7 +27,7 @@ import (
 	"sync/atomic"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -48,7 +48,7 @@ func sealedAt(file string) (segment.ID, bool) {
 type Observer interface {
 	// Found announces a segment that was on disk at the start, and Sealed a new one.
 	Found(id segment.ID)
-	Sealed(id segment.ID, parts []api.Part)
+	Sealed(id segment.ID, parts []model.Part)
 	// Damaged announces damage to a segment. It returns true if the ledger may never have accepted that segment.
 	Damaged(id segment.ID) (unclaimed bool)
 	Deleted(id segment.ID)
@@ -221,7 +221,7 @@ func (s *Files) damaged(id segment.ID) {
 }
 
 // MarkIntact announces afresh a sealed segment that has passed Verify.
-func (s *Files) MarkIntact(id segment.ID, parts []api.Part) {
+func (s *Files) MarkIntact(id segment.ID, parts []model.Part) {
 	defer s.lock(id)()
 	if s.Has(id) {
 		s.Observer.Sealed(id, parts)

@@ -16,7 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -29,13 +29,13 @@ type news struct {
 	losses  int
 }
 
-func (*news) Found(segment.ID)              {}
-func (*news) Sealed(segment.ID, []api.Part) {}
-func (*news) Deleted(segment.ID)            {}
-func (n *news) Damaged(id segment.ID) bool  { n.damaged = append(n.damaged, id); return false }
-func (n *news) LostParcels()                { n.losses++ }
-func (n *news) Opened(file string)          { n.open[file] = true }
-func (n *news) Closed(file string)          { delete(n.open, file) }
+func (*news) Found(segment.ID)                {}
+func (*news) Sealed(segment.ID, []model.Part) {}
+func (*news) Deleted(segment.ID)              {}
+func (n *news) Damaged(id segment.ID) bool    { n.damaged = append(n.damaged, id); return false }
+func (n *news) LostParcels()                  { n.losses++ }
+func (n *news) Opened(file string)            { n.open[file] = true }
+func (n *news) Closed(file string)            { delete(n.open, file) }
 
 func open(t *testing.T, fs disk.FS, bufferBytes int64) *Files {
 	t.Helper()

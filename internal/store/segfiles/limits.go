@@ -1,12 +1,12 @@
 package segfiles
 
-import "valmont.example/kestrel/internal/proto/api"
+import "valmont.example/kestrel/internal/proto/model"
 
 // These limits say how far, in percent, each kind of write may fill the buffer. Only stage two frees room, and it needs
 // room itself, for second copies and for the verdicts that complete a block. So parking must stop first. Results and
 // archives are outside the buffer, and are bounded only by the disk.
 const (
-	offeredPercent = api.ParkingStopsAtPercent // what writers are told; the gap to the next covers their writes in flight
+	offeredPercent = model.ParkingStopsAtPercent // what writers are told; the gap to the next covers their writes in flight
 	parkingPercent = 96
 	copyingPercent = 98
 )
@@ -44,12 +44,12 @@ func (b Buffer) Offer() (fill float64, bytes int64) {
 }
 
 // Room is what the ledger is told.
-func (b Buffer) Room() api.Room {
-	return api.Room{BufferBytes: max(b.capacity(), 1), UsedBytes: b.Used, Full: b.left(copyingPercent-1) == 0}
+func (b Buffer) Room() model.Room {
+	return model.Room{BufferBytes: max(b.capacity(), 1), UsedBytes: b.Used, Full: b.left(copyingPercent-1) == 0}
 }
 
 // CopyPurpose is the purpose of a copy that the ledger has ordered, given whether the store has a damaged one.
-func CopyPurpose(order api.CopyOrder, has bool) Purpose {
+func CopyPurpose(order model.CopyOrder, has bool) Purpose {
 	switch {
 	case has:
 		return Replacement

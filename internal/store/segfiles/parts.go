@@ -4,11 +4,11 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // partList is the IDs of a buffer segment's sheets, as the ledger wants them.
-type partList []api.Part
+type partList []model.Part
 
 func (l *partList) add(sheet *parcel.Sheet) {
 	for grade := range parcel.Grades {
@@ -25,11 +25,11 @@ func (l *partList) addGraded(sheet *parcel.Sheet, grade parcel.Grade, set ids.Se
 			return
 		}
 	}
-	*l = append(*l, api.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: grade, IDs: set})
+	*l = append(*l, model.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: grade, IDs: set})
 }
 
 // Parts reads what the ledger needs to know of a sealed segment.
-func Parts(r *segment.Reader) ([]api.Part, error) {
+func Parts(r *segment.Reader) ([]model.Part, error) {
 	if r.ID.Kind != segment.Buffer {
 		return nil, nil
 	}
@@ -38,7 +38,7 @@ func Parts(r *segment.Reader) ([]api.Part, error) {
 }
 
 // PartsOf is what the ledger needs to know of a buffer segment with these sheets.
-func PartsOf(sheets []parcel.Sheet) []api.Part {
+func PartsOf(sheets []parcel.Sheet) []model.Part {
 	var parts partList
 	for i := range sheets {
 		parts.add(&sheets[i])

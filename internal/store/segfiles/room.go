@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -138,7 +138,7 @@ func (s *Files) Spare() int64 {
 }
 
 // Room is what the ledger is told.
-func (s *Files) Room() api.Room {
+func (s *Files) Room() model.Room {
 	r := &s.room
 	r.mu.Lock()
 	defer r.mu.Unlock()

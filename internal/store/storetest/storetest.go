@@ -11,7 +11,8 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/segfiles"
@@ -64,8 +65,8 @@ func Start(t testing.TB, n int, adjust ...func(*store.Config)) *Cluster {
 
 type noLedger struct{}
 
-func (noLedger) StoreSync(context.Context, api.StoreSync) (api.StoreOrders, error) {
-	return api.StoreOrders{}, api.ErrUnavailable
+func (noLedger) StoreSync(context.Context, nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
+	return nodeapi.StoreOrders{}, rpc.ErrUnavailable
 }
 
 // Restart starts store i afresh on its disk, stopping it first if need be.

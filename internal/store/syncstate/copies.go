@@ -4,30 +4,31 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // copies holds the ledger's orders to copy segments.
 type copies struct {
-	queue  []api.CopyOrder // from the last reply, most urgent first
+	queue  []model.CopyOrder // from the last reply, most urgent first
 	busy   map[segment.ID]bool
-	failed []api.CopyFailure // until a call that carries them is answered
+	failed []nodeapi.CopyFailure // until a call that carries them is answered
 }
 
 // orderCopies replaces the queue, since the ledger repeats every order that stands.
-func (a *State) orderCopies(sent api.StoreSync, orders []api.CopyOrder) {
+func (a *State) orderCopies(sent nodeapi.StoreSync, orders []model.CopyOrder) {
 	c := &a.copies
 	c.failed = slices.Delete(c.failed, 0, len(sent.Failed))
-	c.queue = slices.DeleteFunc(slices.Clone(orders), func(o api.CopyOrder) bool {
+	c.queue = slices.DeleteFunc(slices.Clone(orders), func(o model.CopyOrder) bool {
 		// The ledger repeats an order whose outcome it has not heard yet.
 		made := a.is(o.Segment, unsettled) && a.segments[o.Segment].sent == 0
 		return made || c.busy[o.Segment] ||
-			slices.ContainsFunc(c.failed, func(f api.CopyFailure) bool { return f.Segment == o.Segment })
+			slices.ContainsFunc(c.failed, func(f nodeapi.CopyFailure) bool { return f.Segment == o.Segment })
 	})
 }
 
 // NextCopy hands out the most urgent copy order. It must be answered with CopyEnded.
-func (a *State) NextCopy() (api.CopyOrder, bool) {
+func (a *State) NextCopy() (model.CopyOrder, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := &a.copies
@@ -41,11 +42,11 @@ func (a *State) NextCopy() (api.CopyOrder, bool) {
 			return order, true
 		}
 	}
-	return api.CopyOrder{}, false
+	return model.CopyOrder{}, false
 }
 
 // CopyEnded records the end of a copy. If the copy was made, call it after Sealed with a nil failure.
-func (a *State) CopyEnded(id segment.ID, failure *api.CopyFailure) {
+func (a *State) CopyEnded(id segment.ID, failure *nodeapi.CopyFailure) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.copies.busy, id)

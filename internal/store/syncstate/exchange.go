@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // maxOfferedRanges keeps a request to a few megabytes of JSON.
@@ -28,7 +28,7 @@ type round struct {
 }
 
 // Request builds the sync state's part of the next call.
-func (a *State) Request() api.StoreSync {
+func (a *State) Request() nodeapi.StoreSync {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.seq++
@@ -38,10 +38,10 @@ func (a *State) Request() api.StoreSync {
 	if a.losses > a.lossesTold {
 		losses = a.losses
 	}
-	return api.StoreSync{
+	return nodeapi.StoreSync{
 		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
 		Damaged: a.next(damaged), Deleted: a.next(deleted), Losses: losses,
-		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), api.MaxOffers)]),
+		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), nodeapi.MaxOffers)]),
 		Offered: a.round.finished, Scrubbed: a.scrubbed, Refusing: a.retired,
 	}
 }
@@ -49,19 +49,19 @@ func (a *State) Request() api.StoreSync {
 // next returns the segments in a state that are next in turn to be sent, and marks them as sent.
 func (a *State) next(s state) []segment.ID {
 	list := a.inState(s)
-	list = list[:min(len(list), api.MaxOffers)]
+	list = list[:min(len(list), nodeapi.MaxOffers)]
 	for _, id := range list {
 		a.active[id].sent = a.seq
 	}
 	return list
 }
 
-func (a *State) offers() []api.Offer {
-	var offers []api.Offer
+func (a *State) offers() []nodeapi.Offer {
+	var offers []nodeapi.Offer
 	ranges := 0
 	for _, id := range a.inState(unsettled) {
 		e := a.active[id]
-		if len(offers) == api.MaxOffers || ranges >= maxOfferedRanges {
+		if len(offers) == nodeapi.MaxOffers || ranges >= maxOfferedRanges {
 			a.news = a.news || e.sent == 0
 			break
 		}
@@ -69,18 +69,18 @@ func (a *State) offers() []api.Offer {
 			ranges += len(p.IDs)
 		}
 		e.sent = a.seq
-		offers = append(offers, api.Offer{Segment: id, Parts: e.parts, Described: e.described})
+		offers = append(offers, nodeapi.Offer{Segment: id, Parts: e.parts, Described: e.described})
 	}
 	return offers
 }
 
-func (a *State) page() *api.InventoryPage {
+func (a *State) page() *nodeapi.InventoryPage {
 	inv := &a.inventory
 	if !inv.due {
 		return nil
 	}
-	size := min(len(inv.rest), api.MaxInventoryPage)
-	page := &api.InventoryPage{Number: inv.number, Page: inv.page, Last: size == len(inv.rest)}
+	size := min(len(inv.rest), nodeapi.MaxInventoryPage)
+	page := &nodeapi.InventoryPage{Number: inv.number, Page: inv.page, Last: size == len(inv.rest)}
 	for _, id := range inv.rest[:size] {
 		if a.present(id) {
 			page.Segments = append(page.Segments, id)
@@ -95,7 +95,7 @@ func (a *State) present(id segment.ID) bool {
 }
 
 // Apply takes the reply to the last request.
-func (a *State) Apply(sent api.StoreSync, orders api.StoreOrders) {
+func (a *State) Apply(sent nodeapi.StoreSync, orders nodeapi.StoreOrders) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if orders.Held {
@@ -143,7 +143,7 @@ func (a *State) Apply(sent api.StoreSync, orders api.StoreOrders) {
 }
 
 // answered records that the ledger has seen a request.
-func (a *State) answered(sent api.StoreSync) {
+func (a *State) answered(sent nodeapi.StoreSync) {
 	a.lossesTold = max(a.lossesTold, sent.Losses)
 	for _, offer := range sent.Offers {
 		delete(a.round.unsent, offer.Segment)
@@ -153,7 +153,7 @@ func (a *State) answered(sent api.StoreSync) {
 	}
 }
 
-func (a *State) turnPage(page *api.InventoryPage, settled map[segment.ID]bool) {
+func (a *State) turnPage(page *nodeapi.InventoryPage, settled map[segment.ID]bool) {
 	for _, id := range page.Segments {
 		switch {
 		case settled[id] || !a.is(id, listed, accepted):
@@ -164,13 +164,13 @@ func (a *State) turnPage(page *api.InventoryPage, settled map[segment.ID]bool) {
 		}
 	}
 	inv := &a.inventory
-	inv.rest = inv.rest[min(len(inv.rest), api.MaxInventoryPage):]
+	inv.rest = inv.rest[min(len(inv.rest), nodeapi.MaxInventoryPage):]
 	inv.page, inv.due = inv.page+1, !page.Last
 	a.news = a.news || inv.due
 }
 
 // begin starts an inventory, a round or a scrub, if the orders have a new number for it.
-func (a *State) begin(orders api.StoreOrders) {
+func (a *State) begin(orders nodeapi.StoreOrders) {
 	if n := orders.Inventory; n != 0 && n != a.inventory.number {
 		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), segment.ID.Compare), due: true}
 		a.news = true

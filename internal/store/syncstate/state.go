@@ -1,4 +1,4 @@
-// Package syncstate is a store's side of api.StoreSync: what the store has told the ledger, and what the ledger has
+// Package syncstate is a store's side of nodeapi.StoreSync: what the store has told the ledger, and what the ledger has
 // asked of it. Its invariant is that a round is reported as finished only when every parcel that was acknowledged
 // before it began has been offered to the ledger, or reported lost.
 //
@@ -12,7 +12,7 @@ import (
 	"sync"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 type state uint8
@@ -29,10 +29,10 @@ const (
 
 type entry struct {
 	state     state
-	parts     []api.Part // while unsettled
-	described bool       // the ledger has asked for its parts, although it is not a buffer segment
-	changed   uint64     // the last request built before its state was set
-	sent      uint64     // the last request that carried it in this state
+	parts     []model.Part // while unsettled
+	described bool         // the ledger has asked for its parts, although it is not a buffer segment
+	changed   uint64       // the last request built before its state was set
+	sent      uint64       // the last request that carried it in this state
 }
 
 // State is safe for concurrent use.
@@ -62,7 +62,7 @@ func New() *State {
 	return &State{segments: make(map[segment.ID]*entry), active: make(map[segment.ID]*entry), open: make(map[string]bool)}
 }
 
-func (a *State) set(id segment.ID, s state, parts []api.Part) {
+func (a *State) set(id segment.ID, s state, parts []model.Part) {
 	e := &entry{state: s, parts: parts, changed: a.seq}
 	a.segments[id] = e
 	if s == listed || s == accepted {
@@ -87,7 +87,7 @@ func (a *State) Found(id segment.ID) {
 
 // Sealed notes a segment that was just sealed, copied, mended or verified. That
 // overrides an earlier order to delete it, which the ledger will repeat if it stands.
-func (a *State) Sealed(id segment.ID, parts []api.Part) {
+func (a *State) Sealed(id segment.ID, parts []model.Part) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.set(id, unsettled, parts)
@@ -128,7 +128,7 @@ func (a *State) Deleted(id segment.ID) {
 }
 
 // Described gives the parts of a segment that ToDescribe named.
-func (a *State) Described(id segment.ID, parts []api.Part) {
+func (a *State) Described(id segment.ID, parts []model.Part) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.is(id, undescribed) {
@@ -144,7 +144,7 @@ func (a *State) Retired() bool {
 	return a.retired
 }
 
-// Fences counts the rounds that have begun with api.StoreOrders.Fence.
+// Fences counts the rounds that have begun with nodeapi.StoreOrders.Fence.
 func (a *State) Fences() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -212,7 +212,7 @@ func (a *State) Scrubbed(number uint64) {
 	a.scrubbed, a.news = number, true
 }
 
-// News reports whether the next request should go sooner than api.SyncPeriod.
+// News reports whether the next request should go sooner than nodeapi.SyncPeriod.
 func (a *State) News() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Decisions lists those on every ID of a block.
-func Decisions(ctx context.Context, r *archive.Reader, b api.Block) (all []archive.Decision, err error) {
+func Decisions(ctx context.Context, r *archive.Reader, b model.Block) (all []archive.Decision, err error) {
 	encoded, err := r.Fetch(ctx, b, b.Range())
 	if err != nil {
 		return nil, err

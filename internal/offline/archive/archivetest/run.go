@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/internal/site/profile"
@@ -33,7 +33,7 @@ type Run struct {
 
 // Block is one block's range and contents.
 type Block struct {
-	Cut api.BlockCut
+	Cut model.BlockCut
 	parcel.Parcel
 	Second *parcel.Parcel // its other share, after Split
 }
@@ -75,7 +75,7 @@ func TakeUnder(sc scenario.Scenario, menus []*menu.Menu, level func(block int) i
 	defer taking.Wait()
 	for b := range run.Blocks {
 		m, startNs := menus[min(b/2, len(menus)-1)], int64(b)*int64(sc.Block)
-		cut := api.BlockCut{
+		cut := model.BlockCut{
 			Block: uint64(b), First: t.schedule.IDAt(startNs), End: t.schedule.IDAt(startNs + int64(sc.Block)),
 			Menu: m.Version, Level: level(b),
 		}
@@ -90,7 +90,7 @@ type taker struct {
 	boards   int
 }
 
-func (t *taker) block(cut api.BlockCut, m *menu.Menu) Block {
+func (t *taker) block(cut model.BlockCut, m *menu.Menu) Block {
 	b := Block{Cut: cut}
 	b.Sheet = parcel.Sheet{Fill: Number, Block: cut.Block, Setting: parcel.Setting{Menu: cut.Menu, Level: cut.Level}}
 	evaluator := menu.NewEvaluator(m, t.boards)

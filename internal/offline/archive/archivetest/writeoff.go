@@ -7,18 +7,18 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // WriteOff closes a block without the later half of its results, as when their stores are written off.
 // It returns the whole block, which Set brings back.
-func (c *Cluster) WriteOff(t testing.TB, block int) (whole api.Block) {
+func (c *Cluster) WriteOff(t testing.TB, block int) (whole model.Block) {
 	whole = c.Block(block)
 	contents, lacking := c.run.Blocks[block], ids.Range{First: (whole.First + whole.End) / 2, End: whole.End}
 	contents.Events = slices.Clone(contents.Events)
 	contents.Replace(parcel.Verdict{Range: lacking, Outcome: parcel.Outcome{Reason: parcel.DeadTime}})
 	damaged := whole
-	damaged.State, damaged.Gone, damaged.Counts = api.Damaged, ids.Of(lacking), contents.Sheet.Counts()
+	damaged.State, damaged.Gone, damaged.Counts = model.Damaged, ids.Of(lacking), contents.Sheet.Counts()
 	damaged.Archive = new(c.Put(t, segment.Archive, contents.Parcel))
 	c.Set(damaged)
 	return whole

@@ -1,0 +1,162 @@
+package model
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// BlockState says whether a block is finished.
+type BlockState string
+
+// The states of a block.
+const (
+	Open     BlockState = "open"
+	Complete BlockState = "complete" // every ID has a decision, archived on two racks
+	Damaged  BlockState = "damaged"  // finished, but with dead time or destroyed data
+)
+
+// Block is the ledger's record of one block whose beam time is over.
+type Block struct {
+	BlockCut
+	Run ids.Run `json:"run"`
+	// Fill and FillBlock are the run and block numbers that the block's archive carries. See [RunInfo].
+	Fill      ids.Fill      `json:"fill"`
+	FillBlock uint64        `json:"fill_block"`
+	State     BlockState    `json:"state"`
+	Counts    parcel.Counts `json:"counts"`          // zero while it is open
+	Closed    time.Time     `json:"closed,omitzero"` // when it stopped being open
+	// Shares is set only if a closed block's verdicts have more than one menu or level.
+	// Once it is closed, its own Menu and Level are those of its first or only share.
+	Shares []Share `json:"shares,omitempty"`
+	// Archive holds all the block's verdicts and events. It is nil while the block
+	// is open, and if it is empty. It has no Stores if every copy was destroyed.
+	Archive *Source `json:"archive,omitempty"`
+	// Sources are, for an open block, its committed result segments, and the buffer segments that won IDs in it and
+	// await stage two. No ID counts in two of them. A source may be deleted at any time once it is replaced, and the
+	// reader must then ask again.
+	Sources []Source `json:"sources,omitempty"`
+	// Gone is the IDs whose verdicts were destroyed with all their copies.
+	Gone ids.Set `json:"gone,omitempty"`
+	// Reopenable means that some IDs were closed with no verdict, and a result that turns up would win them.
+	Reopenable bool `json:"reopenable,omitempty"`
+	// Freed is set once the events have left the stores. Archive then holds the verdicts alone.
+	Freed *Freed `json:"freed,omitempty"`
+}
+
+// RunInfo is a run and how far it has got. A run is a range of a fill's blocks. Its own
+// block numbers and beam times count from its Start, and IDs go on through the fill.
+type RunInfo struct {
+	Run
+	// Fill is the number of the fill's first run. Fragments, sheets and prescales' hashes use it.
+	Fill ids.Fill `json:"fill"`
+	// OffsetNs is the fill's beam time at the run's Start.
+	OffsetNs int64 `json:"offset_ns"`
+	// Late marks a run that control opened for IDs that turned up after their fill had finished.
+	Late bool `json:"late,omitempty"`
+
+	StartedBy string    `json:"started_by"`
+	IDs       ids.Range `json:"ids"`      // of the blocks so far
+	Blocks    uint64    `json:"blocks"`   // whose beam time is over
+	Complete  uint64    `json:"complete"` // how many of those are complete
+	Damaged   uint64    `json:"damaged"`
+	// Drained means that the run has ended and none of its blocks is open.
+	Drained    bool         `json:"drained"`
+	LastClosed time.Time    `json:"last_closed,omitzero"`
+	Totals     Totals       `json:"totals"`            // over the blocks that are not open
+	Absent     []int        `json:"absent,omitempty"`  // readouts that some of the run was built without
+	Lacking    []int        `json:"lacking,omitempty"` // readouts that said they had nothing of some of its events
+	Masks      []MaskChange `json:"masks,omitempty"`
+	// Moves are those that apply to its undecided events.
+	Moves []Move `json:"moves,omitempty"`
+	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
+	Step time.Duration `json:"-"`
+}
+
+// Began is the run's start by the leader's clock as it is now set.
+func (r *RunInfo) Began() time.Time { return r.Start.Add(r.Step) }
+
+// Totals are counts over blocks whose menus may differ, so streams go by name.
+type Totals struct {
+	Rejected     uint64            `json:"rejected"`
+	Saved        uint64            `json:"saved"`
+	DeadTime     uint64            `json:"dead_time"`
+	Stage1Passed uint64            `json:"stage1_passed"`
+	Incomplete   uint64            `json:"incomplete"`
+	Debug        uint64            `json:"debug"`
+	Late         uint64            `json:"late"`
+	PartlyBuilt  uint64            `json:"partly_built"`
+	Unexamined   map[string]uint64 `json:"unexamined,omitempty"`
+	Quarantined  map[string]uint64 `json:"quarantined,omitempty"`
+	Streams      map[string]uint64 `json:"streams,omitempty"`
+	Prescaled    map[string]uint64 `json:"prescaled,omitempty"`
+}
+
+// Add counts a block in. streams are the names of its menu's streams, by bit.
+func (t *Totals) Add(c parcel.Counts, streams []string) {
+	t.Merge(Totals{
+		Rejected: c.Rejected, Saved: c.Saved, DeadTime: c.DeadTime, Stage1Passed: c.Stage1Passed,
+		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late, PartlyBuilt: c.PartlyBuilt,
+		Unexamined: byName(c.Unexamined, streams), Quarantined: byName(c.Quarantined, streams),
+		Streams: byName(c.Streams, streams), Prescaled: byName(c.Prescaled, streams),
+	})
+}
+
+// Merge adds the totals of other blocks.
+func (t *Totals) Merge(o Totals) {
+	t.Rejected += o.Rejected
+	t.Saved += o.Saved
+	t.DeadTime += o.DeadTime
+	t.Stage1Passed += o.Stage1Passed
+	t.Incomplete += o.Incomplete
+	t.Debug += o.Debug
+	t.Late += o.Late
+	t.PartlyBuilt += o.PartlyBuilt
+	t.Unexamined, t.Quarantined = sumByName(t.Unexamined, o.Unexamined), sumByName(t.Quarantined, o.Quarantined)
+	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
+}
+
+// byName names the counts that are not zero.
+func byName(byBit []uint64, names []string) map[string]uint64 {
+	named := map[string]uint64{}
+	for bit, n := range byBit[:min(len(byBit), len(names))] {
+		if n != 0 {
+			named[names[bit]] += n
+		}
+	}
+	return named
+}
+
+func sumByName(sums, more map[string]uint64) map[string]uint64 {
+	for name, n := range more {
+		if sums == nil {
+			sums = map[string]uint64{}
+		}
+		sums[name] += n
+	}
+	return sums
+}
+
+// BlockCut is what the readout fixed when a block opened and closed.
+type BlockCut struct {
+	Block uint64 `json:"block"`
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"` // the next block's First; equal to First if the block is empty
+	Menu  string `json:"menu"`
+	Level int    `json:"prescale_level"`
+}
+
+// Range is the block's IDs.
+func (c BlockCut) Range() ids.Range { return ids.Range{First: c.First, End: c.End} }
+
+// Freed says where a block's events are, now that the stores keep only its decisions.
+type Freed struct {
+	URL     string     `json:"url"`     // of the run's folder; it holds no secret
+	Segment segment.ID `json:"segment"` // the archive as it was, which is a file there
+	SHA256  string     `json:"sha256"`
+}
+
+// Final reports whether a block has an archive that no later result can change.
+func (b Block) Final() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.Reopenable }

@@ -1,0 +1,51 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Resource is a kind of thing that a site can be short of.
+type Resource string
+
+// The resources that the dispatcher measures.
+const (
+	// FarmResource is the builders' capacity to fetch and judge events.
+	FarmResource Resource = "farm"
+	// ReadoutResource is the port and the processor of the slowest readout machine.
+	ReadoutResource Resource = "readout"
+	// StoresResource is the speed at which the stores take writes.
+	StoresResource Resource = "stores"
+	// BufferResource is the room in the racks that a write needs.
+	BufferResource Resource = "buffer"
+	// SpillResource is the room on the fullest readout disk.
+	SpillResource Resource = "spill"
+)
+
+// Load is how near one resource is to its limit.
+type Load struct {
+	Resource Resource `json:"resource"`
+	// Nodes names the nodes that set the limit. It is empty if a whole role does.
+	Nodes []string `json:"nodes"`
+	// Load is the share of the resource that the beam needs with nothing shed, from 0 to 1.
+	Load float64 `json:"load"`
+}
+
+// LoadsExceededBy summarises samples of loads. For each resource it returns the sample that the given share of its
+// samples exceed, so 0.5 gives the median. The scarcest resource comes first.
+func LoadsExceededBy(share float64, samples []Load) []Load {
+	byResource := map[Resource][]Load{}
+	for _, sample := range samples {
+		byResource[sample.Resource] = append(byResource[sample.Resource], sample)
+	}
+	highestFirst := func(a, b Load) int { return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(a.Resource, b.Resource)) }
+	loads := []Load{}
+	for _, all := range byResource {
+		slices.SortStableFunc(all, highestFirst)
+		load := all[int(share*float64(len(all)))]
+		load.Nodes = append([]string{}, load.Nodes...)
+		loads = append(loads, load)
+	}
+	slices.SortFunc(loads, highestFirst)
+	return loads
+}

@@ -1,0 +1,55 @@
+package model
+
+import (
+	"slices"
+	"time"
+)
+
+// MenuRefused is a family of gauges, by version, of the menus that a farm node cannot run.
+const MenuRefused = "menu_refused"
+
+// Menu is a stored menu. Menus are kept forever.
+type Menu struct {
+	Version string    `json:"version"`
+	Name    string    `json:"name"`
+	Text    []byte    `json:"text,omitempty"`
+	Streams []string  `json:"streams"` // by bit
+	Levels  int       `json:"levels"`  // prescale levels, level 0 included
+	Added   time.Time `json:"added"`
+	AddedBy string    `json:"added_by"`
+	InForce bool      `json:"in_force"`
+	// Algorithms has the version of each that the menu uses. Menus that the first three releases stored lack it.
+	Algorithms map[string]int `json:"algorithms,omitempty"`
+	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
+	Off     []string `json:"off,omitempty"`
+	Failing []string `json:"failing,omitempty"`
+}
+
+// MenuBudget bounds the texts of menus that travel in one message. Offer it the newest first. It admits two, which
+// cover a change of menu, and more while they are small. A node that needs another asks for that by its version.
+type MenuBudget struct{ menus, bytes int }
+
+// Admits reports whether a text may travel too.
+func (b *MenuBudget) Admits(text []byte) bool {
+	const always, mostBytes = 2, 1 << 20
+	b.menus, b.bytes = b.menus+1, b.bytes+len(text)
+	return b.menus <= always || b.bytes <= mostBytes
+}
+
+// NamedMenus lists the versions that the orders name, each once: the one in force, and then those of the fills, the newest first.
+func (o *Orders) NamedMenus() (versions []string) {
+	var changes []MenuChange
+	for _, late := range o.Late {
+		changes = append(changes, late.Menus...)
+	}
+	for _, open := range o.Open {
+		changes = append(changes, open.Menus...)
+	}
+	listed := map[string]bool{"": true}
+	for _, change := range slices.Backward(append(changes, MenuChange{Menu: o.Menu})) {
+		if !listed[change.Menu] {
+			versions, listed[change.Menu] = append(versions, change.Menu), true
+		}
+	}
+	return versions
+}

@@ -1,0 +1,229 @@
+package model
+
+import (
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// Status is all that a control room shows. Figures from the ledger are exact.
+// Those from heartbeats lag a little.
+type Status struct {
+	Time   time.Time `json:"time"` // when the leader made it
+	Leader string    `json:"leader"`
+	Alarms []Alarm   `json:"alarms"` // most severe first
+
+	Run      *RunInfo   `json:"run,omitempty"` // the newest
+	Menu     string     `json:"menu"`
+	MenuName string     `json:"menu_name"`
+	Masked   parcel.Set `json:"masked_boards"`
+	Level    int        `json:"prescale_level"`
+	MaxLevel int        `json:"max_prescale_level"`
+	// EarlyPrescales means that the prescales act before their lines run, and that events are built in two steps.
+	EarlyPrescales bool `json:"early_prescales"`
+
+	Rates    Rates    `json:"rates"`
+	LiveTime LiveTime `json:"live_time"`
+	// These are the newest run's losses. They are the nodes' counts until their blocks close, and then the ledger's.
+	DeadTimeEvents   uint64            `json:"dead_time_events"`
+	IncompleteEvents uint64            `json:"incomplete_events"`
+	PrescaledEvents  map[string]uint64 `json:"prescaled_events,omitempty"` // by stream, as is UnexaminedEvents
+	UnexaminedEvents map[string]uint64 `json:"unexamined_events,omitempty"`
+
+	// OverflowEvents estimates the further events that a silent readout's full ring has cost, until it returns and they are counted.
+	OverflowEvents uint64 `json:"overflow_events,omitempty"`
+
+	// Loads has every resource, with the scarcest first, and Bottleneck is that first one. Both are empty while no beam
+	// is dispatched.
+	Loads      []Load `json:"loads,omitempty"`
+	Bottleneck *Load  `json:"bottleneck"`
+	// WaitsFor names the readouts without which a run that is stopping cannot end.
+	WaitsFor []string `json:"waits_for,omitempty"`
+	// StageSeconds is the median time to judge an event in stages one and two, over the last few seconds, or 0 if there was none.
+	StageSeconds [2]float64 `json:"stage_seconds"`
+	// DimuonMeV is the masses of the muon pairs in the events that have been saved since the newest run began.
+	DimuonMeV telemetry.Distribution `json:"dimuon_mass_mev"`
+
+	Space     Space     `json:"space"`
+	Residence Residence `json:"residence_ms"`
+	Buffer    Buffer    `json:"buffer"`
+	Backlog   Backlog   `json:"backlog"`
+	Storage   Storage   `json:"storage"`
+
+	Costs Costs `json:"costs"`
+
+	Nodes []NodeStatus `json:"nodes"` // by role, then index
+	// Metrics is the merge of the last heartbeat of every node, and counts from each process's start. Its histograms
+	// include residence_us, stage1_ns, stage2_ns and dimuon_mass_mev.
+	Metrics telemetry.Snapshot `json:"metrics"`
+}
+
+// Losses returns the newest run's losses.
+func (s Status) Losses() Losses {
+	return Losses{s.DeadTimeEvents, s.IncompleteEvents, s.PrescaledEvents, s.UnexaminedEvents}
+}
+
+// LiveTime is the share of events, from 0 to 1, that are neither dead time nor incomplete.
+type LiveTime struct {
+	Now float64 `json:"now"` // over the last few seconds
+	Run float64 `json:"run"` // over the newest run
+}
+
+// Rates are per second, averaged over the last few seconds. A node that has stopped reporting adds nothing to them.
+type Rates struct {
+	// Known is false while no readout reports, and for a moment under a new leader.
+	Known      bool    `json:"known"`
+	Input      float64 `json:"input"` // events
+	InputBytes float64 `json:"input_bytes"`
+	Built      float64 `json:"built"`
+	Parked     float64 `json:"parked"`
+	StageTwo   float64 `json:"stage2"`
+	Saved      float64 `json:"saved"` // as stage two decides them
+	DeadTime   float64 `json:"dead_time"`
+	Incomplete float64 `json:"incomplete"`
+	Debug      float64 `json:"debug"` // on which an algorithm fails
+	Spilled    float64 `json:"spilled"`
+	Unjudged   float64 `json:"unjudged"` // parked before stage one had judged them
+
+	Streams    map[string]float64 `json:"streams,omitempty"` // saved
+	Prescaled  map[string]float64 `json:"prescaled,omitempty"`
+	Unexamined map[string]float64 `json:"unexamined,omitempty"`
+	Boards     map[string]float64 `json:"incomplete_by_board,omitempty"`
+}
+
+// Space is the disks of the present stores that answer.
+type Space struct {
+	Bytes     int64   `json:"bytes"`
+	FreeBytes int64   `json:"free_bytes"`
+	FirstFull string  `json:"first_full,omitempty"` // the store that will be full first, at this pace
+	FullInS   float64 `json:"full_in_s,omitempty"`
+}
+
+// Residence is the time from a collision to the freeing of its readout memory.
+type Residence struct {
+	P50    float64 `json:"p50"` // over the last few seconds
+	P99    float64 `json:"p99"`
+	Max    float64 `json:"max"`    // since the newest run began
+	Oldest float64 `json:"oldest"` // the age of the oldest event held now
+	Limit  float64 `json:"limit"`  // what the readout's memory allows
+}
+
+// ParkingStopsAtPercent is the fill of its buffer at which a store takes no more events.
+const ParkingStopsAtPercent = 94
+
+// Buffer is the room for parked events on the stores that take writes.
+type Buffer struct {
+	Bytes     int64   `json:"bytes"`
+	UsedBytes int64   `json:"used_bytes"`
+	Fill      float64 `json:"fill"` // from 0 to 1, of the racks that a write needs
+	FillPerS  float64 `json:"fill_per_s"`
+	FullInS   float64 `json:"full_in_s,omitempty"`  // until parking stops, at this pace, if it is filling
+	EmptyInS  float64 `json:"empty_in_s,omitempty"` // if it is draining
+}
+
+// Backlog is the work that is not finished, over all runs.
+type Backlog struct {
+	Held        bool    `json:"stage2_held"`
+	Offers      int     `json:"offers"`   // buffer segments that have not won or lost yet
+	Segments    int     `json:"segments"` // buffer segments that await stage two
+	Suspects    int     `json:"suspects"` // results whose suspect events await a node
+	Leases      int     `json:"leases"`
+	OpenBlocks  uint64  `json:"open_blocks"`
+	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
+	// Awaited names silent or stalled stores that may have the only result on events which a readout
+	// no longer has. Their blocks stay open until these return, or are recorded absent.
+	Awaited []string `json:"awaited_stores,omitempty"`
+	// Stalled is the farm nodes whose leases have lately been taken back, and at which step.
+	Stalled map[string]Step `json:"stalled,omitempty"`
+	// RefusedMenus is the menus whose tasks have lately been kept from a node that cannot run them.
+	RefusedMenus []string `json:"refused_menus,omitempty"`
+}
+
+// Step is what a stage-two task is doing.
+type Step string
+
+// The steps.
+const (
+	Reading    Step = "reading"
+	Judging    Step = "judging"
+	Writing    Step = "writing"
+	Committing Step = "committing"
+)
+
+// Storage is the health of what the stores hold.
+type Storage struct {
+	Segments        int `json:"segments"`
+	UnderReplicated int `json:"under_replicated"` // not intact on two racks of live stores that take writes
+	Unreachable     int `json:"unreachable"`      // of those, with no intact copy on any live store
+	Gone            int `json:"gone"`             // with every copy destroyed
+	GoneBlocks      int `json:"gone_blocks"`      // of those, the archives of closed blocks
+	// GoneFreed counts the destroyed archives of freed blocks, which are not in Gone. Their destination still has all that they held.
+	GoneFreed int `json:"gone_freed,omitempty"`
+	// Unchecked counts the older archives that control has yet to look at after a store's silence or inventory. Until
+	// it has, the counts above may be too low.
+	Unchecked int `json:"unchecked"`
+	// Chores counts copies, deletions and inventories that live stores still owe.
+	Chores int `json:"chores"`
+	// ScrubAsked is the last scrub asked for, and Scrubbed the last that every
+	// live store has finished.
+	ScrubAsked uint64 `json:"scrub_asked"`
+	Scrubbed   uint64 `json:"scrubbed"`
+}
+
+// Loss says in words what is gone.
+func (s Storage) Loss() string {
+	if s.GoneBlocks == 0 {
+		return fmt.Sprintf("%d segments have no readable copy left, or only part of one", s.Gone)
+	}
+	return fmt.Sprintf("%d segments have no readable copy left, and with them all that %d closed blocks had decided and saved", s.Gone, s.GoneBlocks)
+}
+
+// FreedLoss says in words what only a destination has.
+func (s Storage) FreedLoss() string {
+	return fmt.Sprintf("%d freed blocks have no copy of their decisions on the stores, and only their destination has them now", s.GoneFreed)
+}
+
+// Sound reports whether the given scrub, and all repair, are finished.
+func (s Storage) Sound(scrub uint64) bool {
+	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Unchecked == 0 && s.Chores == 0
+}
+
+// SilentAfter is how long a node may go unheard before control takes it for down.
+const SilentAfter = 5 * time.Second
+
+// NodeStatus is one node.
+type NodeStatus struct {
+	Name     string    `json:"name"`
+	Role     site.Role `json:"role"`
+	Host     string    `json:"host"`
+	Rack     int       `json:"rack"`
+	Standing Standing  `json:"standing"`
+	Version  string    `json:"version,omitempty"` // of its program, with a hash of the executable
+	Dir      string    `json:"dir,omitempty"`     // where its machine keeps the nodes' folders
+	Alive    bool      `json:"alive"`
+	Ready    bool      `json:"ready"`
+	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
+	Segments int       `json:"segments,omitempty"` // that a store holds for the ledger
+	// Obstacle is why the node is not ready, if it knows.
+	Obstacle *Obstacle `json:"obstacle,omitempty"`
+	// FirstBoard and Boards are those that a readout serves.
+	FirstBoard int `json:"first_board,omitempty"`
+	Boards     int `json:"boards,omitempty"`
+	// Metrics has a few gauges and counters by name, and the counters' rates as NAME_per_s.
+	Metrics map[string]float64 `json:"metrics,omitempty"`
+}
+
+// Obstacle says why a node is not ready.
+type Obstacle struct {
+	Cause string `json:"cause"`
+	// Lasting means that waiting will not help, so a run's start fails at once.
+	Lasting bool `json:"lasting,omitempty"`
+}
+
+// AllClear reports whether a scrub has finished, and any one rack could now be lost.
+func (s Storage) AllClear(scrub uint64) bool {
+	return s.Scrubbed >= scrub && s.UnderReplicated+s.Unchecked == 0
+}

@@ -1,0 +1,34 @@
+package nodeapi
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+)
+
+// BlockReport gives consecutive blocks whose beam time is over. The ledger skips
+// those that it has, and ignores any after a gap, so an empty report asks where
+// to go on from.
+type BlockReport struct {
+	Fill   ids.Fill         `json:"run"`
+	Blocks []model.BlockCut `json:"blocks"`
+	Ended  bool             `json:"ended"` // the fill ends once the ledger has Total blocks
+	Total  uint64           `json:"total"`
+	Front  model.Front      `json:"front,omitzero"`
+	// Late is repeated in every report until the orders show where the late changes really began.
+	Late model.Late `json:"late,omitzero"`
+	// Skipped is the readouts that events are being built without.
+	Skipped []int `json:"skipped,omitempty"`
+	// Outvoted comes with the end. It is the readouts whose own ends were outvoted.
+	Outvoted []int `json:"outvoted,omitempty"`
+}
+
+// MaxBlockCuts is how many new blocks the ledger takes from one report.
+const MaxBlockCuts = 2048
+
+// ReportBlocks returns the first block that the ledger lacks.
+func (c *Client) ReportBlocks(ctx context.Context, report BlockReport) (next uint64, err error) {
+	return rpc.Do(ctx, c.conn, CallReportBlocks, report, 0)
+}

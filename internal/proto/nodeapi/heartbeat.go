@@ -1,0 +1,63 @@
+package nodeapi
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// Heartbeat says that a node is alive. It also makes a farm node that is not in
+// the site file a member; a store joins by its first StoreSync.
+type Heartbeat struct {
+	Node    site.Node          `json:"node"`
+	Boot    uint64             `json:"boot"`    // differs for each start of the process
+	Program string             `json:"program"` // its version, and a hash of its executable
+	Ready   bool               `json:"ready"`   // a run may start
+	Metrics telemetry.Snapshot `json:"metrics"`
+	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// Knows is the epoch of the newest orders that a readout or farm node has had, from anyone.
+	Knows model.Epoch `json:"knows,omitzero"`
+	// Obstacle is why the node is not ready, if it knows.
+	Obstacle *model.Obstacle `json:"obstacle,omitempty"`
+	// ClockNs is the node's clock, since 1970.
+	ClockNs int64 `json:"clock_ns,omitempty"`
+	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
+	Leftovers []ids.Fill `json:"leftovers,omitempty"`
+	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
+	FillsEnded ids.Fill `json:"fills_ended,omitempty"`
+	// Lacked is the IDs, by fill, for which a readout has answered that it has nothing. It may have a few more.
+	Lacked map[ids.Fill]ids.Set `json:"lacked,omitempty"`
+	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
+	WroteTo []int `json:"wrote_to,omitempty"`
+	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
+	Revocations *model.Revocations `json:"revocations,omitempty"`
+	// Heeds is the RevokedAt of the leader's list that the node last had confirmed.
+	Heeds    int64 `json:"heeds,omitempty"`
+	Protocol int   `json:"protocol,omitempty"`
+	// Layout is the cabling in the node's site file.
+	Layout Layout `json:"layout,omitzero"`
+	// Ledger is the ID of the ledger that a store's disk belongs to, if any.
+	Ledger string `json:"ledger,omitempty"`
+	// Dir is where the node's machine keeps the nodes' folders.
+	Dir string `json:"dir,omitempty"`
+	// Spare means that the node is not at the address that its site file gives it.
+	Spare bool `json:"spare,omitempty"`
+	// Fed means that a feeder is connected to the readout over TCP.
+	Fed bool `json:"fed,omitempty"`
+	// Refused means that control has told this process that another is running in its place.
+	Refused bool `json:"refused,omitempty"`
+	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.
+	Loads []model.Load `json:"loads,omitempty"`
+	// TurnedAway names the nodes whose heartbeats came to this control node since its last one, although it does not lead.
+	TurnedAway []string `json:"turned_away,omitempty"`
+}
+
+// Heartbeat returns the orders, or nil if their Version is still beat.Seen.
+func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*model.Orders, error) {
+	beat.Protocol = Protocol
+	return rpc.Do(ctx, c.conn, CallHeartbeat, beat, 0)
+}

@@ -1,0 +1,27 @@
+package nodeapi
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Protocol numbers the messages between nodes. Nodes whose numbers differ cannot work together. The first three
+// releases send none.
+const Protocol = 4
+
+// Layout is a digest of a site file's cabling.
+type Layout struct {
+	Readouts int    `json:"readouts"`
+	Boards   int    `json:"boards"`
+	Cabling  uint64 `json:"cabling"` // a hash of Detector.Cabling
+}
+
+// LayoutOf is the layout that a site has today.
+func LayoutOf(s *site.Site) Layout {
+	d := model.DetectorOf(s)
+	return Layout{Readouts: len(d.Cabling), Boards: d.Boards, Cabling: xxh3.HashString(fmt.Sprint(d.Cabling))}
+}

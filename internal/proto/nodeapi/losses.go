@@ -1,0 +1,69 @@
+package nodeapi
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// BlockLoss is a node's report of events that one block of a fill has lost. It is sent once, in the tallies of a
+// heartbeat, so control may miss it but never counts it twice.
+type BlockLoss struct {
+	Block uint64
+	// Dead is given as IDs, since a dispatcher that takes over names its predecessor's dead time again.
+	Dead       ids.Set
+	Incomplete uint64
+	// Prescaled and Unexamined are by stream.
+	Prescaled, Unexamined map[string]uint64
+}
+
+// A loss's tally is named lossFamily/FILL/BLOCK/CAUSE, with /STREAM after the causes that have one.
+// The tally of dead time has each range's length under its first ID, and the others have one count under 0.
+const lossFamily = "loss"
+
+// Report adds the loss to a node's next heartbeat.
+func (l BlockLoss) Report(metrics *telemetry.Set, fill ids.Fill) {
+	add := func(cause string, index, events uint64) {
+		if events > 0 {
+			metrics.AddTally(telemetry.Labelled(lossFamily, fmt.Sprintf("%d/%d/%s", fill, l.Block, cause)), map[int]int64{int(index): int64(events)})
+		}
+	}
+	for _, r := range l.Dead {
+		add("dead", r.First, r.Len())
+	}
+	add("incomplete", 0, l.Incomplete)
+	for stream, events := range l.Prescaled {
+		add("prescaled/"+stream, 0, events)
+	}
+	for stream, events := range l.Unexamined {
+		add("unexamined/"+stream, 0, events)
+	}
+}
+
+// Losses yields what the node has reported with BlockLoss.Report, each with its fill.
+func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
+	for label, tally := range telemetry.Family(h.Metrics.Tallies, lossFamily) {
+		parts := append(strings.SplitN(label, "/", 4), "", "", "")
+		fill, badFill := strconv.ParseUint(parts[0], 10, 32)
+		block, badBlock := strconv.ParseUint(parts[1], 10, 64)
+		loss := BlockLoss{Block: block}
+		for index, count := range tally.All {
+			switch events := uint64(max(count, 0)); parts[2] {
+			case "dead":
+				loss.Dead.Add(ids.Range{First: uint64(index), End: uint64(index) + events})
+			case "incomplete":
+				loss.Incomplete = events
+			case "prescaled":
+				loss.Prescaled = map[string]uint64{parts[3]: events}
+			case "unexamined":
+				loss.Unexamined = map[string]uint64{parts[3]: events}
+			}
+		}
+		if badFill == nil && badBlock == nil && !yield(ids.Fill(fill), loss) {
+			return
+		}
+	}
+}

@@ -1,0 +1,21 @@
+package nodeapi
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+// MenuAnswers says which menus a farm node can run.
+type MenuAnswers struct {
+	Node    string `json:"node,omitempty"`
+	Program string `json:"program"` // as in its heartbeats
+	// Refusals has an entry for each version that the node has tried: why it cannot run that menu, or "" if it can.
+	Refusals map[string]string `json:"refusals,omitempty"`
+}
+
+// TryMenus waits up to MenuWait for menus that control wants the node to try, and returns their versions.
+func (c *Client) TryMenus(ctx context.Context, answers MenuAnswers) ([]string, error) {
+	return rpc.Do(ctx, c.conn, CallTryMenus, answers, userapi.MenuWait)
+}

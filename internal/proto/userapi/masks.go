@@ -1,0 +1,52 @@
+package userapi
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+)
+
+// MaskBoards names boards to take out of the detector, or to put back.
+type MaskBoards struct {
+	Boards []int `json:"boards"`
+	Masked bool  `json:"masked"`
+}
+
+// MaskBoards changes the mask, from an ID that the beam is about to reach. It holds in later runs too.
+func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (model.Mask, error) {
+	return rpc.Command(ctx, c.conn, CallMaskBoards, request, 0)
+}
+
+// BoardsNamed lists the boards that an operator names, each name being a number, a range or a readout.
+func BoardsNamed(s *site.Site, names ...string) (boards []int, err error) {
+	for _, name := range names {
+		first, last, ok := BoardRange(name)
+		if n, listed := s.Find(name); listed && n.Boards > 0 {
+			first, last = n.FirstBoard, n.FirstBoard+n.Boards-1
+		} else if !ok {
+			return nil, rpc.ErrInvalid.With("%q is not a board, such as 200, a range, such as 120-179, or a readout of this site", name)
+		}
+		for board := first; board <= last; board++ {
+			boards = append(boards, board)
+		}
+	}
+	return boards, nil
+}
+
+// BoardRange reads a board's number, or a range of them.
+func BoardRange(text string) (first, last int, ok bool) {
+	from, to, isRange := strings.Cut(text, "-")
+	if !isRange {
+		to = from
+	}
+	first, err := strconv.Atoi(from)
+	if err == nil {
+		last, err = strconv.Atoi(to)
+	}
+	return first, last, err == nil && first <= last && last <= parcel.MaxMember
+}

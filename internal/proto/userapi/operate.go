@@ -1,0 +1,107 @@
+package userapi
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site/profile"
+)
+
+// StartRun asks for a new run.
+type StartRun struct {
+	// Token makes a repeated request return the run that the first one started.
+	// The client draws one if it is empty; set it to retry across calls.
+	Token    string          `json:"token"`
+	Menu     string          `json:"menu,omitempty"` // a stored version to put in force; empty: the one in force
+	External bool            `json:"external,omitempty"`
+	Rate     float64         `json:"rate,omitempty"`     // 0: the site's
+	Block    time.Duration   `json:"block_ns,omitempty"` // 0: the site's
+	Beam     []profile.Phase `json:"beam,omitempty"`     // none: constant until stopped
+	// DefaultMenu lets a run with outside feeders start under a menu that nobody chose, which is the toy detector's.
+	DefaultMenu bool `json:"default_menu,omitempty"`
+	// Partial starts without all farm nodes and stores, as long as one farm node
+	// and stores in two racks are ready.
+	Partial bool `json:"partial,omitempty"`
+	// Next begins a further run of the current fill, at its next block boundary. It needs a Token, and no other field may
+	// be set.
+	Next bool `json:"next,omitempty"`
+	// Faults are for the synthetic detector.
+	Faults []profile.BoardFault `json:"board_faults,omitempty"`
+	// Detector and Scenario are filled in by control.
+	Detector model.Detector `json:"-"`
+	Scenario string         `json:"-"`
+}
+
+// StartRun starts a run. It returns ErrNotReady, naming the missing nodes, until
+// all are ready, and ErrConflict while the last run has not ended. A run that
+// has ended may still be draining.
+func (c *Client) StartRun(ctx context.Context, request StartRun) (model.Run, error) {
+	if request.Token == "" {
+		request.Token = rand.Text()
+	}
+	return rpc.Do(ctx, c.conn, CallStartRun, request, MenuWait)
+}
+
+// NextRun begins a further run of the fill that is being taken, at its next block boundary.
+func (c *Client) NextRun(ctx context.Context) (model.Run, error) {
+	return rpc.Command(ctx, c.conn, CallStartRun, StartRun{Token: rand.Text(), Next: true}, MenuWait)
+}
+
+// StopRun names the run to stop.
+type StopRun struct {
+	Run ids.Run `json:"run"` // 0: the newest
+}
+
+// StopRun asks a run to end at a block boundary. Runs tells when it has.
+func (c *Client) StopRun(ctx context.Context, run ids.Run) (model.Run, error) {
+	return rpc.Command(ctx, c.conn, CallStopRun, StopRun{run}, 0)
+}
+
+// Hold holds or resumes stage two.
+type Hold struct {
+	Held bool `json:"held"`
+}
+
+// HoldStageTwo stops, or resumes, the leasing of judge tasks. Archive tasks and
+// repair go on. The hold outlives leaders and restarts.
+func (c *Client) HoldStageTwo(ctx context.Context, held bool) error {
+	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, Hold{held}, 0)
+	return err
+}
+
+// SetStanding changes a node's standing.
+type SetStanding struct {
+	Node     string         `json:"node"`
+	Standing model.Standing `json:"standing"`
+	// LoseData records a store as absent even if it may hold a last copy.
+	LoseData bool `json:"lose_data,omitempty"`
+}
+
+// SetStanding records a node, named like "store-2", as present, absent or retired.
+func (c *Client) SetStanding(ctx context.Context, node string, standing model.Standing) error {
+	return c.ChangeStanding(ctx, SetStanding{Node: node, Standing: standing})
+}
+
+// ChangeStanding is SetStanding for a caller that may accept a loss.
+func (c *Client) ChangeStanding(ctx context.Context, request SetStanding) error {
+	_, err := rpc.Command(ctx, c.conn, CallSetStanding, request, 0)
+	return err
+}
+
+// Scrub asks every store to read and verify all that it holds. It returns a
+// number for Storage.Sound, which tells when that and all repair are finished.
+func (c *Client) Scrub(ctx context.Context) (uint64, error) {
+	return rpc.Do(rpc.AsOneCommand(ctx), c.conn, CallScrub, rpc.None{}, 0)
+}
+
+// RefuseStart returns the error with which a run's start is refused because of a node's obstacle.
+func RefuseStart(node string, o *model.Obstacle) *rpc.Error {
+	if o.Lasting {
+		return rpc.ErrInvalid.With("%s cannot take a run: %s", node, o.Cause)
+	}
+	return rpc.ErrNotReady.With("%s is not ready: %s", node, o.Cause)
+}

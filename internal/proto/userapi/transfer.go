@@ -1,0 +1,28 @@
+package userapi
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+)
+
+// Limits of Free.
+const (
+	MaxFreeBlocks = 256
+	MaxURLBytes   = 1024
+)
+
+// Free is an operator's statement that the archives of some final blocks are synced outside the site, and have been
+// read back from there.
+type Free struct {
+	Run    ids.Run                `json:"run"`
+	Blocks map[uint64]model.Freed `json:"blocks"`
+}
+
+// Free has the stores give up the blocks' events, and returns for how many blocks that is
+// still to do. Repeat it until there are none. A block that was freed before is pointed to its new place.
+func (c *Client) Free(ctx context.Context, request Free) (waiting int, _ error) {
+	return rpc.Do(ctx, c.conn, CallFree, request, 0)
+}
