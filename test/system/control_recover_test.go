@@ -1,0 +1,75 @@
+package system
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/test/system/rig"
+)
+
+// readBack is what users get of a run: its blocks and decisions, and a hash of each file of its export.
+func readBack(m *rig.Machines, run int, folder string) map[string]string {
+	m.Do(fmt.Sprintf("export --run %d --format raw --out %s", run, folder))
+	got := map[string]string{}
+	for _, command := range []string{"blocks", "decisions --all"} {
+		got[command] = m.Do(fmt.Sprintf("%s --run %d --json", command, run))
+	}
+	files, _ := filepath.Glob(m.Path(folder + "/*.raw"))
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		if err != nil {
+			m.Fatal(err)
+		}
+		got[filepath.Base(file)] = fmt.Sprintf("%x", sha256.Sum256(data))
+	}
+	return got
+}
+
+func TestAFedRunOutlivesControlsDisksAndARack(t *testing.T) {
+	rig.AlsoOnDisk(t)
+	t.Parallel()
+	m := rig.StartMachines(t, rig.Small, true)
+	m.Kill("control-0")
+	if err := os.CopyFS(m.Path("backup"), os.DirFS(m.Path("data/control-0"))); err != nil {
+		t.Fatal(err)
+	}
+	m.StartNode("control-0", "")
+	m.Eventually("saved events", func() bool { return m.Runs()[0].Totals.Saved > 10 })
+	m.Do("run stop --drain")
+	m.Do("scrub")
+	before := readBack(m, 1, "before")
+	if len(before) < 3 || !strings.Contains(before["decisions --all"], `"saved"`) {
+		t.Fatalf("the run reads as %v", before)
+	}
+	archives := slices.DeleteFunc(m.Segments(), func(file string) bool { return !strings.Contains(file, "store-1/archive") })
+
+	for _, backup := range []string{"backup", ""} {
+		m.ReplaceDisk("control-0", backup)
+		m.ReplaceDisk("store-0", "")
+		m.Eventually("the alarm", func() bool {
+			return slices.ContainsFunc(rig.RowsOf[model.Status](m, "status")[0].Alarms, func(a model.Alarm) bool { return a.Name == "ledger_stale" })
+		})
+		if refusal := m.Run("run start --boards --site site.yaml", 1); !strings.Contains(refusal, "kestrel recover") {
+			t.Errorf("a start is refused with %q", refusal)
+		}
+		m.Do("recover")
+		if after := readBack(m, 1, "after"+backup); !maps.Equal(after, before) {
+			t.Fatalf("before: %v\nafter:  %v", before, after)
+		}
+		m.Do("scrub")
+	}
+	if left := m.Segments(); slices.ContainsFunc(archives, func(file string) bool { return !slices.Contains(left, file) }) {
+		t.Errorf("of %v, only %v are left", archives, left)
+	}
+	m.Do("audit --run 1")
+	m.Do("recover")
+	m.Do("run start --boards --wait 2m")
+	m.AwaitBlocks(2, 1)
+}

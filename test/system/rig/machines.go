@@ -1,0 +1,122 @@
+package rig
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// Machines is a site whose nodes are started, and killed, one by one.
+type Machines struct {
+	Scratch
+	Net      string              // the first three parts of every address, such as "127.8.9."
+	Programs map[string]*Program // by the node's name
+}
+
+// StartMachines starts three readouts, of which readout-1 is the first in line to dispatch, and the fewest other nodes.
+// It returns once run 1 has a block. If fed, the boards are on machines of their own, and know of a spare readout.
+func StartMachines(t *testing.T, scenario string, fed bool) *Machines {
+	m := &Machines{Scratch: New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*Program{}}
+	m.Write("scenario.yaml", scenario)
+	m.Write("site.yaml", strings.ReplaceAll(`
+dir: data
+readout: [N1, {hosts: N2, dispatcher: true}, N3]
+farm: [{hosts: N4, workers: 1}]
+store: [N5, N6]
+control: [N7]
+scenario: scenario.yaml
+`, "N", m.Net)+map[bool]string{true: "board_program: []"}[fed])
+	m.Run("site init site.yaml", 0)
+	t.Cleanup(func() {
+		for _, p := range m.Programs {
+			_ = p.Wait() // the test's context has ended them
+		}
+	})
+	for _, name := range []string{"control-0", "store-0", "store-1", "farm-0", "readout-0", "readout-1", "readout-2"} {
+		m.StartNode(name, "")
+	}
+	if fed {
+		for i := range 3 {
+			m.StartNode(fmt.Sprint("detector-", i), "--tcp 1 --spare "+m.Net+"9")
+		}
+		for i := range 3 { // boards have nothing of the time before they were on
+			m.Await(m.Programs[fmt.Sprint("detector-", i)], "connected")
+		}
+	}
+	m.Do("run start --wait 2m" + map[bool]string{true: " --boards"}[fed])
+	m.Eventually("a block", func() bool { return m.Runs()[0].Blocks > 0 })
+	return m
+}
+
+// StartNode starts a node such as "store-1".
+func (m *Machines) StartNode(name, flags string) {
+	m.Programs[name] = m.Start(strings.Replace(name, "-", " --site site.yaml --index ", 1) + " " + flags)
+}
+
+// Kill kills a node, and waits until it has gone.
+func (m *Machines) Kill(name string) {
+	m.Signal(m.Programs[name], syscall.SIGKILL)
+	m.Finish(m.Programs[name], -1)
+	delete(m.Programs, name)
+}
+
+// ReplaceDisk restarts a node on a copy of the folder backup or, if that is empty, on an empty disk.
+func (m *Machines) ReplaceDisk(name, backup string) {
+	m.Kill(name)
+	err := os.RemoveAll(m.Path("data/" + name))
+	if err == nil && backup != "" {
+		err = os.CopyFS(m.Path("data/"+name), os.DirFS(m.Path(backup)))
+	}
+	if err != nil {
+		m.Fatal(err)
+	}
+	m.StartNode(name, "")
+}
+
+// Segments lists the files of results and archives on all the stores.
+func (m *Machines) Segments() []string {
+	files, err := filepath.Glob(m.Path("data/store-*/[ar]*/*.seg"))
+	if err != nil {
+		m.Fatal(err)
+	}
+	return files
+}
+
+// Do runs a command against the site, and returns its output. The command must succeed.
+func (m *Machines) Do(command string) string {
+	m.Helper()
+	return m.Run(command+" --site site.yaml", 0)
+}
+
+// RowsOf runs a command with --json, and decodes its rows.
+func RowsOf[Row any](m *Machines, command string) []Row {
+	m.Helper()
+	return rowsIn[Row](m.Do(command + " --json"))
+}
+
+// Runs lists the site's runs, the oldest first.
+func (m *Machines) Runs() []model.RunInfo { return RowsOf[model.RunInfo](m, "run list") }
+
+// AwaitAlarm waits until an alarm names this node and no other party.
+func (m *Machines) AwaitAlarm(name, node string) {
+	m.Helper()
+	m.Eventually(name+" for "+node, func() bool {
+		return slices.ContainsFunc(RowsOf[model.Status](m, "status")[0].Alarms, func(a model.Alarm) bool {
+			return a.Name == name && slices.Equal(a.Parties, model.Parties(model.PartyNode, node))
+		})
+	})
+}
+
+// AwaitBlocks waits until a run has so many more complete blocks.
+func (m *Machines) AwaitBlocks(run int, more uint64) {
+	m.Helper()
+	before := m.Runs()[run-1].Blocks
+	m.Eventually("more blocks", func() bool { return m.Runs()[run-1].Complete >= before+more })
+}
