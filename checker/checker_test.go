@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"log/slog"
@@ -39,7 +40,8 @@ func TestSchedules(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real clusters")
 	}
-	binary := filepath.Join(t.TempDir(), "kestrel")
+	// CI runs each drill by itself, and names a folder in which the first build serves them all.
+	binary := filepath.Join(cmp.Or(os.Getenv("KESTREL_TEST_PROGRAMS"), t.TempDir()), "kestrel")
 	build := exec.Command("go", "build", "-o", binary, "./cmd/kestrel")
 	build.Dir, build.Env = "..", append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(runtime.GOMAXPROCS(0)))
 	if out, err := build.CombinedOutput(); err != nil {
@@ -57,6 +59,9 @@ func TestSchedules(t *testing.T) {
 }
 
 func takeRun(t *testing.T, binary string, seed uint64) {
+	if os.Getenv("KESTREL_TEST_LIST") != "" { // CI is finding the sites, to give each one cores of its own
+		t.Skipf("%s starts a site", t.Name())
+	}
 	dir, err := os.MkdirTemp("", "kestrel-checker-")
 	if err != nil {
 		t.Fatal(err)

@@ -22,9 +22,9 @@ def note_peaks(parent: int, peaks: dict[str, int]) -> None:
             for child in children.read_text().split():
                 command = Path(f"/proc/{child}/cmdline").read_text().split("\0")
                 status = dict(line.split(":", 1) for line in Path(f"/proc/{child}/status").read_text().splitlines())
-                for role in peaks:
+                for role, peak in peaks.items():
                     if any(word == role or word.startswith(role + "-") for word in command):
-                        peaks[role] = max(peaks[role], int(status.get("VmHWM", "0").split()[0]) >> 10)
+                        peaks[role] = max(peak, int(status.get("VmHWM", "0").split()[0]) >> 10)
     except (FileNotFoundError, ProcessLookupError):
         pass  # the fill is ending
 

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The queue and the tests that start sites know each other only through two environment variables.
+const (
+	// If listVariable is set, a test skips itself where it would start a site, and says so.
+	// That is how the queue finds the subtests, which `go test -list` does not show.
+	listVariable = "KESTREL_TEST_LIST"
+	// programsVariable names a folder in which tests keep the programs that they build, so that each is built once.
+	programsVariable = "KESTREL_TEST_PROGRAMS"
+)
+
+var listedTest = regexp.MustCompile(`(?m)^(?:Test|Fuzz|Example)\S*$`)
+
+// list asks a test binary which tests it has, and returns the jobs that run those of the step.
+func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs []job) {
+	whole := job{step: st.name, name: p.dir, dir: p.dir, cores: st.cores, inMemory: st.packages.startsSites() && !st.onDisk}
+	whole.command = slices.Concat([]string{binary, "-test.v", "-test.paniconexit0"}, strings.Fields(st.variant.testFlags), st.flags)
+	ask := func(j job) result {
+		j.name, j.cores = "listing the tests of "+p.dir, 0
+		r := s.execute(ctx, j, nil)
+		if r.err != nil {
+			s.report.add(r)
+		}
+		return r
+	}
+
+	tests := slices.DeleteFunc(listedTest.FindAllString(ask(whole.with("-test.list=.")).output, -1), func(test string) bool {
+		return !regexp.MustCompile(st.run).MatchString(test) || st.skip != "" && regexp.MustCompile(st.skip).MatchString(test)
+	})
+	if len(tests) == 0 {
+		return nil
+	}
+	whole = whole.with("-test.timeout=" + testTimeout.String())
+	all := whole.with("-test.run=^(" + strings.Join(tests, "|") + ")$")
+	all.tests = tests
+	if !st.packages.startsSites() {
+		return []job{all}
+	}
+
+	all.env = []string{listVariable + "=1"}
+	for _, part := range divide(tests, ask(all).output) {
+		if st.onDisk && !part.onDisk {
+			continue
+		}
+		j := whole.with("-test.run="+exactly(part.test), "-test.parallel=1")
+		j.name, j.tests, j.cores = p.dir+" "+part.test, []string{part.test}, max(st.cores, part.cores)
+		// A local site has as many workers as the machine has cores. It stays that large on its share of them.
+		j.env = []string{fmt.Sprint("GOMAXPROCS=", len(s.cores))}
+		jobs = append(jobs, j)
+	}
+	return jobs
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestEveryJobRunsOnceOnCoresOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var jobs []job
+		for i, cores := range []int{4, 2, 8, 1, 3, 3, 2, 6, 1, 1} {
+			jobs = append(jobs, job{name: strings.Repeat("x", i), cores: cores})
+		}
+		var mu sync.Mutex
+		held, ran, most := map[int]bool{}, map[string]int{}, 0
+		schedule(t.Context(), jobs, []int{1, 3, 5, 7, 8, 9}, func(j job, cores []int) {
+			mu.Lock()
+			if ran[j.name]++; ran[j.name] > 1 || len(cores) != min(j.cores, 6) {
+				t.Errorf("run %d of a job that wants %d cores got %v", ran[j.name], j.cores, cores)
+			}
+			most = max(most, len(held))
+			for _, core := range cores {
+				if held[core] {
+					t.Errorf("two jobs have core %d", core)
+				}
+				held[core] = true
+			}
+			mu.Unlock()
+			time.Sleep(time.Duration(1+len(j.name)%3) * time.Second)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, core := range cores {
+				delete(held, core)
+			}
+		})
+		if len(ran) != len(jobs) || len(held) > 0 || most == 0 {
+			t.Errorf("%d jobs ran, beside at most %d busy cores, and %v are still held", len(ran), most, held)
+		}
+	})
+}
+
+func TestPartsCoverEveryTest(t *testing.T) {
+	const listing = `
+    queue.go:1: TestSplit needs 8 cores
+    queue.go:2: TestSplit/a starts a site
+    queue.go:2: TestSplit/b/c also runs on a disk
+    queue.go:2: TestSplit/b/c starts a site
+    queue.go:2: TestOwnSite/inner starts a site
+    queue.go:2: TestOwnSite starts a site
+--- PASS: TestSplit (0.00s)
+    --- SKIP: TestSplit/a (0.00s)
+    --- SKIP: TestSplit/b/c (0.00s)
+    --- PASS: TestSplit/no_site (0.00s)
+--- SKIP: TestOwnSite (0.00s)
+    --- SKIP: TestOwnSite/inner (0.00s)
+--- PASS: TestSplitNot (0.00s)
+    --- PASS: TestSplitNot/a (0.00s)
+`
+	want := []part{{"TestSplit/a", 8, false}, {"TestSplit/b/c", 8, true}, {"TestSplit/no_site", 8, false}, {test: "TestOwnSite"}, {test: "TestSplitNot"}, {test: "TestUnseen"}}
+	if got := divide([]string{"TestSplit", "TestOwnSite", "TestSplitNot", "TestUnseen"}, listing); !slices.Equal(got, want) {
+		t.Errorf("the parts are %v, want %v", got, want)
+	}
+}
+
+func TestPackagesOfOneNameAreBuiltApart(t *testing.T) {
+	a, b, c, other := pkg{".", "a/x", "m/a/x"}, pkg{".", "b/x", "m/b/x"}, pkg{".", "c", "m/c"}, pkg{"other", "other/y", "n/y"}
+	if got, want := batches([]pkg{a, b, c, other}), [][]pkg{{a, c}, {b}, {other}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("the batches are %v, want %v", got, want)
+	}
+}
+
+// repository has one test of each way to end, and a site that checks what the queue gave it.
+var repository = map[string]string{
+	"go.mod":           "module example.org/m\ngo 1.26",
+	"broken/a_test.go": "package a\nvar _ int = ``",
+	"silent/a_test.go": `package a
+import ("flag"; "testing")
+func TestMain(m *testing.M) { flag.Parse(); flag.Set("test.run", "nothing"); m.Run() }
+func TestNeverRun(t *testing.T) {}`,
+	"unit/a_test.go": `package a
+import "testing"
+func TestBad(t *testing.T) { t.Error("the evidence") }
+func TestGood(t *testing.T) {}
+func TestSkipped(t *testing.T) { t.Skip() }`,
+	"test/system/a_test.go": `package a
+import ("os"; "runtime"; "testing")
+func TestSites(t *testing.T) {
+	for _, name := range []string{"one", "one (more)"} {
+		t.Run(name, func(t *testing.T) {
+			if os.Getenv("KESTREL_TEST_LIST") != "" { t.Skipf("%s starts a site", t.Name()) }
+			if runtime.NumCPU() != 1 { t.Error("not pinned") }
+		})
+	}
+}`,
+}
+
+func TestOneRunShowsEveryFailure(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for name, text := range repository {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := output(t.Context(), "sh", "-ec", "git init; git add ."); err != nil {
+		t.Fatal(err)
+	}
+	m, err := newMachine("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.close()
+	var out bytes.Buffer
+	s := &session{machine: m, wanted: regexp.MustCompile(""), report: newReport(&out)}
+	chosen := []step{{name: "packages", cores: 1, packages: unit}, {name: "system", cores: 1, packages: system}, {name: "checker", cores: 1, packages: checker}}
+	if err := s.prepare(t.Context(), chosen); err != nil {
+		t.Fatal(err)
+	}
+	s.runQueue(t.Context(), chosen)
+	if s.report.close() {
+		t.Error("the run passed")
+	}
+	for _, want := range []string{
+		"FAIL build: broken", "the evidence\n--- FAIL: TestBad", "these tests gave no verdict: TestNeverRun", "FAIL checker: ",
+		"skipped in every step: unit TestSkipped", "system: test/system TestSites/one_(more) (", "\n3 passed, 4 failed\n",
+	} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("the report lacks %q:\n%s", want, &out)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A step is one kind of check. It is either a script, or the tests of some packages.
+type step struct {
+	name string
+	// cores is how many cores each of the step's jobs has to itself. If it is 0, the step does not depend on the
+	// clock, and its jobs share all cores in the first phase.
+	cores int
+
+	script  []string
+	prepare []string // a command that builds, in the first phase, what the script needs
+
+	packages kind
+	variant  variant
+	// Only the tests whose names match run, and do not match skip, belong to the step. Empty patterns have no effect.
+	run, skip string
+	flags     []string // for the test binaries
+	onDisk    bool     // the step runs the tests that ask for a real disk, and keeps their sites there
+}
+
+// steps is the whole of CI, in the order of the queue. The steps with the longest jobs come first, so that no long job
+// is left to run alone at the end. journal/ci-queue.md has the measurements behind the numbers of cores.
+var steps = []step{
+	{name: "static", script: []string{".ci/static"}},
+	{name: "simulation", packages: simulated, skip: "^TestPlantedBugsAreCaught$"},
+	{name: "planted", packages: simulated, run: "^TestPlantedBugsAreCaught$", flags: []string{"-plant"}},
+	{name: "race-simulation", packages: simulated, variant: race},
+
+	{name: "same-bits", cores: 8, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
+	{name: "checker", cores: 8, packages: checker},
+	{name: "race-packages", cores: 4, packages: unit, variant: race},
+	{name: "packages", cores: 4, packages: unit},
+	{name: "race-system", cores: 4, packages: system, variant: race},
+	{name: "system", cores: 4, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
+	{name: "disk", cores: 4, packages: system, onDisk: true},
+	{name: "crew", cores: 4, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
+}
+
+// chooseSteps returns the named steps, or all steps if there are no names.
+func chooseSteps(names []string) ([]step, error) {
+	var all []string
+	for _, s := range steps {
+		all = append(all, s.name)
+	}
+	for _, name := range names {
+		if !slices.Contains(all, name) {
+			return nil, fmt.Errorf("there is no step %q; the steps are %s", name, strings.Join(all, ", "))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return len(names) > 0 && !slices.Contains(names, s.name) }), nil
+}
+
+// A kind says how a package's tests are run.
+type kind int
+
+const (
+	unit      kind = iota + 1 // the whole package is one job
+	simulated                 // the same, but its tests never read the real clock
+	system                    // each site is a job
+	checker                   // the same, with larger sites
+)
+
+// kindOf classifies the package in a folder. A new package is a unit, and so gets cores of its own.
+func kindOf(dir string) kind {
+	switch {
+	case strings.HasPrefix(dir+"/", "internal/harness/sim/"):
+		return simulated
+	case strings.HasPrefix(dir+"/", "test/system/"):
+		return system
+	case dir == "checker":
+		return checker
+	}
+	return unit
+}
+
+func (k kind) startsSites() bool { return k == system || k == checker }
+
+// A variant is a way to build and run test binaries. The zero value is that of a plain `go test`.
+type variant struct{ buildFlags, testFlags string }
+
+var race = variant{buildFlags: "-race", testFlags: "-test.short"}
