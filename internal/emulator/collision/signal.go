@@ -21,6 +21,8 @@ type signals struct {
 	weights []float64
 }
 
+const ignoreWeightsAdvice = "or set `ignore_weights: true` to show all equally often, with spectra that are not the generator's"
+
 func readSignals(sc scenario.Scenario) (s signals, err error) {
 	for _, path := range sc.Signal {
 		first := len(s.visible)
@@ -30,6 +32,8 @@ func readSignals(sc scenario.Scenario) (s signals, err error) {
 			}
 			if sc.IgnoreWeights {
 				c.Weight = 1
+			} else if c.WeightErr != nil {
+				return fmt.Errorf("%w; %s", c.WeightErr, ignoreWeightsAdvice)
 			}
 			s.visible, s.weights = append(s.visible, visible(c.Particles)), append(s.weights, c.Weight)
 			return nil
@@ -38,7 +42,7 @@ func readSignals(sc scenario.Scenario) (s signals, err error) {
 			return s, fmt.Errorf("signal: %w", err)
 		}
 		if err := normalise(s.weights[first:]); err != nil {
-			return s, fmt.Errorf("signal: %s: %w; or set `ignore_weights: true` to show all equally often, with spectra that are not the generator's", path, err)
+			return s, fmt.Errorf("signal: %s: %w; %s", path, err, ignoreWeightsAdvice)
 		}
 	}
 	return s, nil

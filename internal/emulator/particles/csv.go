@@ -19,7 +19,42 @@ const muonPDG = 13
 
 // csvHeader finds the header by its first particle's momentum, and with that
 // the delimiter. Titles and notes may come before it.
-var csvHeader = regexp.MustCompile(`(?im)^(?:.*[,;\t|])?[ "]*p[xt]1?[ "]*([,;\t|])`)
+var csvHeader = regexp.MustCompile(`(?im)^(?:.*[,;\t|])?[` + commentMarks + ` "]*p[xt]1?[ "]*([,;\t|]).*`)
+
+// commentMarks begin a note. They may also begin the header, as they do in files from numpy.savetxt.
+const commentMarks = "#%"
+
+// findHeader returns the offset of the header's line, and the delimiter. It passes over notes that only mention
+// columns, such as "# px, py and pz are in GeV".
+func findHeader(text []byte) (offset int, delimiter rune, err error) {
+	err = errors.New("this is not HepMC or LHE text, nor a CSV file whose header has px1, py1, pz1 and Q1 between commas, semicolons or tabs")
+	for {
+		rest := text[offset:]
+		at := csvHeader.FindSubmatchIndex(rest)
+		if at == nil {
+			return 0, 0, err
+		}
+		delimiter = rune(rest[at[2]])
+		row := tidy(strings.Split(string(rest[at[0]:at[1]]), string(delimiter)))
+		if _, err = newTable(row); err == nil || !isNote(row) {
+			return offset + at[0], delimiter, nil
+		}
+		offset += at[1]
+	}
+}
+
+func isNote(row []string) bool { return strings.IndexAny(row[0], commentMarks) == 0 }
+
+// tidy puts a row's cells in lower case, and drops spaces around them and empty cells at the end.
+func tidy(row []string) []string {
+	for i := range row {
+		row[i] = strings.ToLower(strings.TrimSpace(row[i]))
+	}
+	for len(row) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	return row
+}
 
 // table reads a CSV file that has one collision in each row. Particle N is in
 // the columns whose names end in N.
@@ -32,13 +67,13 @@ type table struct {
 }
 
 func readCSV(text []byte, each func(Collision) error) error {
-	at := csvHeader.FindSubmatchIndex(text)
-	if at == nil {
-		return errors.New("this is not HepMC or LHE text, nor a CSV file whose header has px1, py1, pz1 and Q1 between commas, semicolons or tabs")
+	header, delimiter, err := findHeader(text)
+	if err != nil {
+		return err
 	}
-	skipped := bytes.Count(text[:at[0]], []byte("\n"))
-	reader := csv.NewReader(bytes.NewReader(text[at[0]:]))
-	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = rune(text[at[2]]), -1, true
+	skipped := bytes.Count(text[:header], []byte("\n"))
+	reader := csv.NewReader(bytes.NewReader(text[header:]))
+	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = delimiter, -1, true
 	reader.TrimLeadingSpace = reader.Comma != '\t'
 	var t table
 	for {
@@ -50,24 +85,23 @@ func readCSV(text []byte, each func(Collision) error) error {
 			return err
 		}
 		line, _ := reader.FieldPos(0)
-		if err := t.add(row, each); err != nil {
+		if err := t.add(tidy(row), each); err != nil {
 			return fmt.Errorf("line %d: %w", skipped+line, err)
 		}
 	}
 }
 
 func (t *table) add(row []string, each func(Collision) error) error {
-	for i := range row {
-		row[i] = strings.ToLower(strings.TrimSpace(row[i]))
-	}
-	for len(row) > 0 && row[len(row)-1] == "" {
-		row = row[:len(row)-1]
+	if t.names == nil || slices.ContainsFunc(row, func(cell string) bool { return strings.HasPrefix(cell, "p") }) {
+		// A header can come again where files were joined, perhaps with its columns in another order.
+		if next, err := newTable(row); err == nil || t.names == nil {
+			*t = next
+			return err
+		}
 	}
 	switch {
-	case t.names == nil:
-		return t.setHeader(row)
-	case len(row) == 0 || strings.HasPrefix(row[0], "#") || slices.Equal(row, t.names):
-		return nil // empty, a note, or the header again where files were joined
+	case len(row) == 0 || isNote(row):
+		return nil
 	case len(row) > len(t.names):
 		return fmt.Errorf("the row has %d fields and the header %d: is a comma both delimiter and decimal mark?", len(row), len(t.names))
 	}
@@ -80,28 +114,26 @@ func (t *table) add(row []string, each func(Collision) error) error {
 		}
 	}
 	if !t.has("", "weight") {
-		return each(Collision{particles, 1})
+		return each(Collision{Particles: particles, Weight: 1})
 	}
 	weight, err := t.number("weight")
 	if err != nil {
 		return err
 	}
-	return each(Collision{particles, weight})
+	return each(Collision{Particles: particles, Weight: weight})
 }
 
 var momentumColumn = regexp.MustCompile(`^(?:px|py|pz|pt|eta|phi|q|pid)(\d*)$`)
 
-func (t *table) setHeader(names []string) error {
-	t.names = names
-	for i, name := range names {
+func newTable(header []string) (t table, err error) {
+	for _, cell := range header {
+		name := strings.TrimRight(strings.TrimLeft(cell, commentMarks+` "`), `"`)
 		match := momentumColumn.FindStringSubmatch(name)
-		if match == nil {
-			continue
+		if (match != nil || name == "weight") && slices.Contains(t.names, name) {
+			return t, fmt.Errorf("the header names %s twice", name)
 		}
-		if slices.Contains(names[:i], name) {
-			return fmt.Errorf("the header names %s twice", name)
-		}
-		if !slices.Contains(t.suffixes, match[1]) {
+		t.names = append(t.names, name)
+		if match != nil && !slices.Contains(t.suffixes, match[1]) {
 			t.suffixes = append(t.suffixes, match[1])
 		}
 	}
@@ -111,16 +143,16 @@ func (t *table) setHeader(names []string) error {
 	slices.Sort(t.suffixes)
 	for _, n := range t.suffixes {
 		if !t.has(n, "px", "py", "pz") && !t.has(n, "pt", "eta", "phi") {
-			return fmt.Errorf("the header needs px%[1]s, py%[1]s and pz%[1]s, or pt%[1]s, eta%[1]s and phi%[1]s", n)
+			return t, fmt.Errorf("the header needs px%[1]s, py%[1]s and pz%[1]s, or pt%[1]s, eta%[1]s and phi%[1]s", n)
 		}
 		if !t.has(n, "q") && !t.has(n, "pid") {
-			return fmt.Errorf("the header needs Q%[1]s or PID%[1]s", n)
+			return t, fmt.Errorf("the header needs Q%[1]s or PID%[1]s", n)
 		}
 	}
 	if len(t.suffixes) == 0 {
-		return errors.New("the header has no momentum column: check its quotes")
+		return t, errors.New("the header has no momentum column: check its quotes")
 	}
-	return nil
+	return t, nil
 }
 
 func (t *table) has(suffix string, names ...string) bool {

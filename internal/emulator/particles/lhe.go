@@ -12,10 +12,15 @@ import (
 
 var lheEvent = regexp.MustCompile(`<!--(?s:.*?)-->|<event(?:\s[^>]*)?>`)
 
-// readLHE reads the events' numbers and nothing else. A file is seldom valid XML:
+// readLHE reads the events and the declarations of new particles. A file is seldom valid XML:
 // generators copy their input cards into its header and comments as they are.
 func readLHE(text []byte, each func(Collision) error) error {
 	at := max(bytes.Index(text, []byte("</header>")), 0)
+	headerEnd := at + max(bytes.Index(text[at:], []byte("</init>")), 0) // version 1 has its cards in a comment before <init>
+	declared, err := readQuantumNumbers(text[:headerEnd])
+	if err != nil {
+		return err
+	}
 	for number := 1; ; {
 		tag := lheEvent.FindIndex(text[at:])
 		if tag == nil {
@@ -32,7 +37,7 @@ func readLHE(text []byte, each func(Collision) error) error {
 		if !closed {
 			return fmt.Errorf("there is no </event> and no </LesHouchesEvents> after collision %d: %w", number, io.ErrUnexpectedEOF)
 		}
-		c, line, err := parseLHEEvent(string(body))
+		c, line, err := parseLHEEvent(string(body), declared)
 		if err != nil {
 			return fmt.Errorf("line %d, in collision %d: %w", 1+bytes.Count(text[:at], []byte("\n"))+line, number, err)
 		}
@@ -45,7 +50,7 @@ func readLHE(text []byte, each func(Collision) error) error {
 
 // parseLHEEvent reads `NUP IDPRUP XWGTUP ...` and then NUP particles, each
 // `IDUP ISTUP mothers colours px py pz E m lifetime spin`. line counts from 0.
-func parseLHEEvent(body string) (c Collision, line int, err error) {
+func parseLHEEvent(body string, declared map[int]*quantumNumbers) (c Collision, line int, err error) {
 	const headFields, particleFields = 6, 13
 	left := -1 // particles
 	for line, text := range strings.Split(body, "\n") {
@@ -67,7 +72,7 @@ func parseLHEEvent(body string) (c Collision, line int, err error) {
 				return c, line, err
 			}
 			if left--; p[1] == finalState {
-				c.Particles = append(c.Particles, Particle{int(p[0]), p[6], p[7], p[8]})
+				c.Particles = append(c.Particles, Particle{int(p[0]), p[6], p[7], p[8], declared[int(p[0])]})
 			}
 		case strings.Contains(text, "<event"):
 			return c, line, errors.New("the next <event> comes before </event>")

@@ -20,6 +20,8 @@ import (
 type Particle struct {
 	PDG        int // the Particle Data Group's code
 	Px, Py, Pz float64
+	// declared is what the file says of this kind of particle, if anything. It outranks what the code's digits suggest.
+	declared *quantumNumbers
 }
 
 // Collision is one entry of a file.
@@ -27,6 +29,9 @@ type Collision struct {
 	Particles []Particle
 	// Weight is the generator's nominal weight, or 1 if the file gives none.
 	Weight float64
+	// WeightErr is set if the file has several weights and does not show which one is nominal. It is left to the
+	// caller, because the particles can still be used without their weights.
+	WeightErr error
 }
 
 const (
@@ -75,6 +80,10 @@ func Read(r io.Reader, each func(Collision) error) error {
 		for _, p := range c.Particles {
 			if !(max(math.Abs(p.Px), math.Abs(p.Py), math.Abs(p.Pz)) < maxMomentum) {
 				return fmt.Errorf("collision %d has the impossible momentum (%g, %g, %g) GeV", count, p.Px, p.Py, p.Pz)
+			}
+			if !p.known() {
+				return fmt.Errorf("collision %d has a final particle with the unknown code %d: declare the particle in a QNUMBERS block of an LHE file, "+
+					"or give it a standard code, such as 52 for dark matter", count, p.PDG)
 			}
 		}
 		return each(c)

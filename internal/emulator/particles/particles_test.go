@@ -16,7 +16,7 @@ import (
 
 var (
 	formats = []string{"csv", "hepmc2", "hepmc3", "lhe"}
-	pair    = []Particle{{-13, 45.5, 0.25, 10}, {13, -45.5, -0.25, -10}}
+	pair    = []Particle{{PDG: -13, Px: 45.5, Py: 0.25, Pz: 10}, {PDG: 13, Px: -45.5, Py: -0.25, Pz: -10}}
 )
 
 func must[T any](value T, err error) T {
@@ -223,4 +223,76 @@ func TestHepMC2UnitsAndWeightNames(t *testing.T) {
 	wantPair(t, "no units", strings.Replace(text, "U GEV MM\n", "", 1))
 	wantPair(t, "MeV", strings.NewReplacer("GEV", "MEV", "45.5", "45500", "0.25", "250", "10 46.6", "10000 46600").Replace(text))
 	wantPair(t, "a name with a space", strings.Replace(text, "U GEV", "N 1 \"muR=1 muF=2\"\nU GEV", 1))
+}
+
+func weightsOf(text string) (weights []float64, err error) {
+	err = Read(strings.NewReader(text), func(c Collision) error {
+		weights = append(weights, c.Weight)
+		return c.WeightErr
+	})
+	return weights, err
+}
+
+func TestTheNominalWeightIsFoundByName(t *testing.T) {
+	hepMC2 := func(names string) string {
+		return strings.Replace(fixture("hepmc2"), "0 1 1.0\n", "0 2 19 2.5\nN 2 "+names+"\n", 1)
+	}
+	hepMC3 := func(names string) string {
+		return strings.Replace(fixture("hepmc3"), "E 1 1 3\n", "W "+names+"\nE 1 1 3\nW 19 2.5\n", 1)
+	}
+	for text, want := range map[string][]float64{
+		hepMC2(`"20.0_coupling" "Weight_MERGING=0.000"`):    {2.5},
+		hepMC2(`"MUR=2 MUF=1" "Weight"`):                    {2.5},
+		hepMC2(`"Default" "muR=2"`):                         {19},
+		hepMC3(`muR=2 muF=1\|nominal`):                      {2.5},
+		hepMC3(`first\|second`):                             {19},
+		hepMC3(`muR=2\|Default`) + hepMC3(`Default\|muR=2`): {2.5, 19},
+	} {
+		if got, err := weightsOf(text); err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %v, %v, want %v from\n%s", got, err, want, text)
+		}
+	}
+	if _, err := weightsOf(hepMC2(`"a" "b"`)); err == nil || !strings.Contains(err.Error(), "nominal") {
+		t.Errorf("two weights in alphabetical order, neither of them nominal, gave %v", err)
+	}
+}
+
+func TestACSVHeaderMayBeAComment(t *testing.T) {
+	for text, want := range map[string][]float64{
+		"# weight,px1,py1,pz1,Q1\n9,1,2,3,1\n":                                     {9},
+		"# px1,py1,pz1,Q1,weight\n1,2,3,1,9\n":                                     {9},
+		"%\"weight\";px1;py1;pz1;Q1\n9;1;2;3;1\n":                                  {9},
+		"# px, py and pz are in GeV\nweight;px1;py1;pz1;Q1\n9;1;2;3;1\n":           {9},
+		"# weight,px1,py1,pz1,Q1\n9,1,2,3,1\n# px1,weight,py1,pz1,Q1\n1,7,2,3,1\n": {9, 7},
+	} {
+		if got, err := weightsOf(text); err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %v, %v, want %v from\n%s", got, err, want, text)
+		}
+	}
+}
+
+func TestAnLHEFileDeclaresItsNewParticles(t *testing.T) {
+	file := func(card, code string) string {
+		return strings.NewReplacer("<init>", "<header><slha>\n"+card+"</slha></header>\n<init>", "\n13 1", "\n"+code+" 1").Replace(fixture("lhe"))
+	}
+	for _, c := range []struct {
+		card, code string
+		charge     int
+		invisible  bool
+	}{
+		{"Block QNUMBERS 9000005 # ax\n 1 0 # 3 times the charge\n 2 1\n 3 1\n 4 0\n", "9000005", 0, true},
+		{"BLOCK QNUMBERS 9000005\n 1 -3\n 2 2\n 3 1\n 4 1\nBlock MASS\n 1 0\n", "-9000005", 1, false},
+		{"Block QNUMBERS 52\n 1 0\n 2 1\n 3 8\n 4 0\n", "52", 0, false},
+		{"", "4900111", 0, true},
+	} {
+		got, err := readAll(file(c.card, c.code))
+		if err != nil || got[1].ChargeSign() != c.charge || got[1].Invisible() != c.invisible {
+			t.Errorf("%+v: got %v, %v", c, got, err)
+		}
+	}
+	for _, code := range []string{"9000005", "80000001", "5000521", "0", "101"} {
+		if _, err := readAll(file("", code)); err == nil || !strings.Contains(err.Error(), "code "+code) {
+			t.Errorf("the undeclared code %s gave %v", code, err)
+		}
+	}
 }
