@@ -63,7 +63,11 @@ func rootWriter(path string, columns []column) (w tableWriter, err error) {
 		*field[int64](tree, "zipBytes") = *field[int64](tree, "totBytes")
 		err = errors.Join(err, file.Put(treeName, tree)) // tree.Close would add an empty basket to each branch
 		for _, n := range notes {
-			err = errors.Join(err, file.Put(n.name, rbase.NewObjString(n.text)))
+			if n.name == blockNote || n.name == blocksNote {
+				err = errors.Join(err, writeBlockTree(file, n))
+			} else {
+				err = errors.Join(err, file.Put(n.name, rbase.NewObjString(n.text)))
+			}
 		}
 		return errors.Join(err, file.Close())
 	}
@@ -158,7 +162,8 @@ func (b *branch) noteLargest() {
 	}
 }
 
-// readROOTFile returns the names of a file's columns, and a note's text, which is empty if there is no such note.
+// readROOTFile returns the names of a file's columns, and the text of the note that describes its blocks. The text is
+// empty if there is no such note.
 func readROOTFile(opened *os.File, note string) (columns []string, text string, err error) {
 	file, err := riofs.NewReader(keptOpen{opened})
 	if err != nil {
@@ -172,7 +177,11 @@ func readROOTFile(opened *os.File, note string) (columns []string, text string, 
 	for _, branch := range tree.Branches() {
 		columns = append(columns, branch.Name())
 	}
-	if found, err := riofs.Get[*rbase.ObjString](file, note); err == nil {
+	if blocks, err := riofs.Get[rtree.Tree](file, blockTreeName); err == nil {
+		text, err = readBlockTree(blocks, note)
+		return columns, text, err
+	}
+	if found, err := riofs.Get[*rbase.ObjString](file, note); err == nil { // as Kestrel's first four versions stored it
 		text = found.String()
 	}
 	return columns, text, nil
