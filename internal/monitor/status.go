@@ -103,12 +103,13 @@ func (o *observation) addRates(streams []string) {
 	for _, name := range streams {
 		r.Streams[name] += 0
 	}
-	// Every readout sees every event, so for their counts of events the highest stands for all.
+	var inputs []float64
 	for _, p := range o.live(site.Readout) {
 		r.Known = r.Known || p.measured
-		r.Input = max(r.Input, p.rate("events_in")+p.rate("overflow_events"))
-		r.Spilled = max(r.Spilled, p.rate("spilled_events"))
+		inputs = append(inputs, p.rate("events_in")+p.rate("overflow_events"))
+		r.Spilled = max(r.Spilled, p.rate("spilled_events")) // readouts spill their parts of mostly the same events
 	}
+	r.Input = inputRate(inputs)
 	o.Rates = r
 }
 
