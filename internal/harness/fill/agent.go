@@ -93,6 +93,7 @@ func (a *agent) begin(ctx context.Context, run model.Run) {
 	if time.Now().Before(run.Start) {
 		a.before, _ = a.readMetrics() // the same error comes again at the end
 	}
+	a.seen.Joined = max(time.Since(run.Start), 0)
 	a.seen.TCP, a.cpuZero = readTCPCounts(), a.cpu().plus(-1, a.seen.CPU)
 	a.save()
 	injector := fault.Injector{

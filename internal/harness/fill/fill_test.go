@@ -147,3 +147,27 @@ func TestSearchReportsOnlyARateThatAlwaysPassed(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFaultThatHitNothingFailsTheFill(t *testing.T) {
+	farmNode := []site.Node{{Role: site.Farm, Host: "b"}}
+	for name, c := range map[string]struct {
+		fault  fault.Fault
+		other  *measurements // of the farm node's machine; nil if the machine is lost
+		passes bool
+	}{
+		"no machine found the dispatcher": {fault.Fault{Step: scenario.Step{Do: scenario.Kill, Leader: true}, Nodes: farmNode}, &measurements{}, false},
+		"no machine applied it":           {fault.Fault{Step: scenario.Step{Do: scenario.Kill}, Nodes: farmNode}, &measurements{}, false},
+		"all its nodes were down":         {fault.Fault{Step: scenario.Step{Do: scenario.Kill}}, &measurements{}, false},
+		"its machine was lost":            {fault.Fault{Step: scenario.Step{Do: scenario.Kill}, Nodes: farmNode}, nil, true},
+		"its machine joined later":        {fault.Fault{Step: scenario.Step{Do: scenario.Kill}, Nodes: farmNode}, &measurements{Joined: 10 * time.Second}, true},
+	} {
+		e := goodFill(t)
+		e.hosts, e.plan = append(e.hosts, "b"), fault.Plan{c.fault}
+		if c.other != nil {
+			e.seen["b"] = *c.other
+		}
+		if got := e.violations(e.report()); (len(got) == 0) != c.passes {
+			t.Errorf("%s: the violations are %q", name, got)
+		}
+	}
+}

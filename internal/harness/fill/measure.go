@@ -53,6 +53,9 @@ func (a *agent) cpu() cpuSeconds {
 
 // measurements is what one machine saw of a run.
 type measurements struct {
+	// Joined is how long after the run's start the machine last joined the run. It is 0 if the machine was there throughout.
+	Joined time.Duration `json:"joined,omitempty"`
+
 	Faults  []fault.Applied `json:"faults,omitempty"`
 	CPU     cpuSeconds      `json:"cpu"`      // from the start to the end of the drain
 	BeamCPU cpuSeconds      `json:"beam_cpu"` // to the end of the beam; nil until then

@@ -218,7 +218,8 @@ func (e evidence) faults() []fault.Applied {
 	return faults
 }
 
-// skipped explains why no machine applied a fault. If there is no known reason, the entry has an error.
+// skipped explains why no machine has a record of a fault. A rehearsal shows nothing about a fault that hit nothing,
+// so the entry has an error, which fails the fill. The exception is a fault whose machine itself went down.
 func (e evidence) skipped(f fault.Fault) fault.Applied {
 	entry := fault.Applied{Number: f.Number, TimeS: f.At.Seconds(), Action: f.Do, Nodes: []string{}}
 	switch {
@@ -227,11 +228,23 @@ func (e evidence) skipped(f fault.Fault) fault.Applied {
 			entry.UndoneS = (f.At + f.For).Seconds()
 		}
 	case f.Do.HitsNodes() && len(f.Nodes) == 0:
-		entry.Detail = "no such node was running"
-	case len(e.hosts) > 1:
-		entry.Detail = "its machine was away, or lost the record"
+		entry.Error = "it hit no node, because earlier steps had stopped all that it could hit"
+	case e.machineWentDown(f):
+		entry.Detail = "its machine went down, and was off at the time or has lost the record"
+	case f.Leader:
+		entry.Error = "it hit no node, because no machine learnt in time that its node was the leader"
 	default:
 		entry.Error = "it never took effect"
 	}
 	return entry
+}
+
+// machineWentDown reports whether a machine that could have applied the fault was lost, or joined the run only after
+// the fault's time.
+func (e evidence) machineWentDown(f fault.Fault) bool {
+	return len(e.hosts) > 1 && slices.ContainsFunc(e.hosts, func(host string) bool {
+		seen, answered := e.seen[host]
+		couldApply := !f.Do.HitsNodes() || slices.ContainsFunc(f.Nodes, func(n site.Node) bool { return n.Host == host })
+		return couldApply && (!answered || seen.Joined > f.At)
+	})
 }

@@ -23,6 +23,10 @@ import (
 // early keeps the fault on time, and all machines get the same answer.
 const leaderNotice = 500 * time.Millisecond
 
+// firstLeaderNotice is how long before a fault control is first asked, with time to answer. On a large site, control
+// cannot answer all machines within leaderNotice, and a machine with no newer answer goes by this one.
+const firstLeaderNotice = 5 * time.Second
+
 // Applied is a fault as it really happened. Times count from the run's start.
 type Applied struct {
 	Number  int             `json:"number"` // its place in the plan
@@ -79,6 +83,11 @@ func (in *Injector) run(ctx context.Context, f Fault, start time.Time) {
 		}
 		copies, copyErr = in.snapshots(f)
 		defer discard(copies)
+	}
+	if f.Leader && SleepUntil(ctx, at.Add(-firstLeaderNotice)) {
+		asking, cancel := context.WithDeadline(ctx, at.Add(-leaderNotice))
+		in.Leader(asking, site.Role(f.Role))
+		cancel()
 	}
 	if f.Leader && SleepUntil(ctx, at.Add(-leaderNotice)) {
 		asking, cancel := context.WithTimeout(ctx, leaderNotice*4/5)
@@ -187,6 +196,9 @@ func (in *Injector) corrupt(f Fault) (detail string, err error) {
 	for _, n := range f.Nodes {
 		files, nodeErr := corrupt(in.Site.NodeDir(n), n.Role, random)
 		total, err = total+files, errors.Join(err, nodeErr)
+	}
+	if total == 0 && err == nil {
+		err = errors.New("it damaged nothing, because its nodes had no data files")
 	}
 	return fmt.Sprintf("%d files", total), err
 }
