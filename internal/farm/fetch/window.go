@@ -100,6 +100,14 @@ func (w *window) limit() int {
 // pieceBytes is the most that one grant should ask for, so that a few are always under way.
 func (w *window) pieceBytes() int { return min(w.limit()/piecesInWindow, mostPieceBytes) }
 
+// SettledPieceBytes is the largest piece that a builder asks for once its window has grown to fill a port that loses
+// no packets. It leaves out the round trip, which is short beside queueTime on a site's own network.
+func SettledPieceBytes(mtu int, portBytesPerS float64) int {
+	const headerBytes = 1500 - ethernetSegment
+	w := window{segment: mtu - headerBytes, needed: int(min(portBytesPerS*queueTime.Seconds(), mostBytes))}
+	return w.pieceBytes()
+}
+
 // take reserves room. An empty window takes anything, so that one huge event cannot block it.
 func (w *window) take(bytes int) bool {
 	if w.taken > 0 && w.taken+bytes > w.limit() {

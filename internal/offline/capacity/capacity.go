@@ -38,6 +38,8 @@ type Needs struct {
 	Lag, Fill time.Duration
 	// Load is the most that may be used of any core, link or disk, from 0 to 1.
 	Load float64
+	// MTU is the largest packet between readouts and the farm, in bytes.
+	MTU int
 
 	Readout, Farm, Store Machine
 }
@@ -46,7 +48,7 @@ type Needs struct {
 type Machine struct {
 	Cores     int
 	LinkGbitS float64 // each way, as TCP gets it
-	DiskMBS   float64 // synced writes; a farm node needs none
+	DiskMBS   float64 // synced writes, and reads are taken to cost as much; a farm node needs none
 }
 
 // DefaultNeeds is for the reference algorithms on ordinary servers.
@@ -54,7 +56,7 @@ func DefaultNeeds() Needs {
 	server := Machine{Cores: 32, LinkGbitS: 25, DiskMBS: 1500}
 	return Needs{
 		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond, PackingSaves: 0.3,
-		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, Readout: server, Farm: server, Store: server,
+		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, MTU: 1500, Readout: server, Farm: server, Store: server,
 	}
 }
 
@@ -67,6 +69,8 @@ func (n Needs) check() error {
 	switch {
 	case !(n.Load > 0 && n.Load <= 1):
 		return fmt.Errorf("the load is %v, and must be above 0 and at most 1", n.Load)
+	case n.MTU < 576 || n.MTU > 65536:
+		return fmt.Errorf("the MTU is %d, and must be from 576 to 65536", n.MTU)
 	case n.Stage1 < 0 || n.Stage2 < 0:
 		return errors.New("a stage cannot take less than no time")
 	case n.Fill <= 0 || n.Lag < 0 || n.Lag > n.Fill:
@@ -91,6 +95,8 @@ type Plan struct {
 	Readout Role    `json:"readout"`
 	Farm    Role    `json:"farm"`
 	Store   Role    `json:"store"`
+	// StoreRackLost is the stores that are left after a rack's loss, while they repair it.
+	StoreRackLost Role `json:"store_rack_lost"`
 	// CeilingRate is where the first core, link or disk is used up, and Bottleneck says which.
 	CeilingRate float64    `json:"ceiling_rate"`
 	Bottleneck  Bottleneck `json:"bottleneck"`
@@ -98,6 +104,8 @@ type Plan struct {
 	SliceEvents uint64  `json:"slice_events"`
 	SliceBytes  float64 `json:"slice_bytes"`
 	SlicesPerS  float64 `json:"slices_per_s"`
+	// PiecesPerS counts the messages in which all readouts together send their parts of the slices.
+	PiecesPerS float64 `json:"pieces_per_s"`
 
 	// ReadoutMemoryBytes is the memory of the busiest readout, and BufferBytes is the buffer of each store.
 	ReadoutMemoryBytes float64 `json:"readout_memory_bytes"`

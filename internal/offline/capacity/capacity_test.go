@@ -33,7 +33,7 @@ func TestThePlanAgreesWithRealFills(t *testing.T) {
 	p := plan(t, func(n *Needs) {
 		small := Machine{Cores: 1, LinkGbitS: 1.55, DiskMBS: 250}
 		n.Given, n.Lag, n.Readout, n.Farm, n.Store = true, 0, small, small, small
-		n.PackingSaves = 0 // those readouts did not pack
+		n.PackingSaves, n.MTU = 0, 60_000 // those readouts did not pack, and their network was a tunnel
 		n.Scenario.Rate, n.Scenario.Cluster = 75_000, scenario.Cluster{Readout: 60, Farm: 60, Store: 6, Control: 3, Racks: 3}
 	})
 	near(t, "the ceiling", p.CeilingRate, 90_000, 0.05)
@@ -119,5 +119,35 @@ func TestTheShareOfTheFarmThatCanGoIsRoundedDown(t *testing.T) {
 	p := plan(t, func(*Needs) {})
 	if p.FarmMayLose = 0.996; !strings.Contains(p.String(), "99% with no protected") {
 		t.Error(p)
+	}
+}
+
+func TestTheChosenStoresServeStageTwoAndRepairWithARackLost(t *testing.T) {
+	const rate, diskBytesPerS = 30e6, 1500e6
+	p := plan(t, func(n *Needs) { n.Scenario.Rate = rate })
+	parkedBytesPerS, left := p.BufferBytesPerS/2, float64(p.Store.Nodes)*2/3
+	// Each parked byte is written twice and read once.
+	if share := 3 * parkedBytesPerS / left / diskBytesPerS; share+repairShare > 0.7 || share+repairShare < 0.68 {
+		t.Errorf("with a rack of three lost, the disks of %d stores need %.0f%% before any repair", p.Store.Nodes, 100*share)
+	}
+	given := plan(t, func(n *Needs) { n.Given, n.Scenario.Rate, n.Scenario.Cluster.Store = true, rate, 345 })
+	if !strings.Contains(given.String(), "with a rack lost, each store needs 114% of its disk") {
+		t.Error(given)
+	}
+}
+
+// The wanted figures are arithmetic on the mean pieces of real fills: 107 KB at an MTU of 1,500, and no splitting on loopback.
+func TestPiecesAreCountedAtTheNetworksMTU(t *testing.T) {
+	at := func(mtu int, linkGbitS float64) Plan {
+		return plan(t, func(n *Needs) {
+			n.Given, n.Scenario.Rate, n.Scenario.Cluster.Readout, n.PackingSaves = true, 30e6, 480, 0
+			n.MTU, n.Farm.LinkGbitS = mtu, linkGbitS
+		})
+	}
+	near(t, "the pieces on loopback", at(65536, 25).PiecesPerS, 14.7e6, 0.02)
+	near(t, "the pieces on a port of 25 Gbit/s", at(1500, 25).PiecesPerS, 16.2e6, 0.05)
+	near(t, "the pieces of 107 KB", at(1500, 6.85).PiecesPerS, 37e6, 0.05)
+	if small, large := at(1500, 6.85).Readout.Cores, at(65536, 6.85).Readout.Cores; small < 1.5*large {
+		t.Errorf("readouts need %.0f cores for small pieces, and %.0f for large ones", small, large)
 	}
 }

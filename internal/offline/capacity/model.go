@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -35,6 +36,8 @@ const (
 	testedSegments   = 1_700_000
 	// packedBytesPerS is about what one readout packs in the quarter of its time that it gives to that.
 	packedBytesPerS = 0.6e9
+	// repairShare is the share of each disk's speed that a plan leaves for repair after a rack's loss.
+	repairShare = 0.1
 	// mostNodes ends the search for a number of farm nodes or stores.
 	mostNodes = 50_000
 	// bytesPerGbit converts a link's speed.
@@ -81,6 +84,7 @@ func Make(n Needs) (Plan, error) {
 	p := Plan{
 		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Basis: n.Basis, Warnings: []string{},
 		Readout: m.readouts(nodes.Readout), Farm: m.farm(nodes.Readout, nodes.Farm), Store: m.stores(nodes.Store),
+		StoreRackLost: m.storesRackLost(nodes.Store), PiecesPerS: m.piecesPerS(nodes.Readout),
 	}
 	p.CeilingRate, p.Bottleneck = m.ceiling(nodes)
 	p.SliceBytes, p.SlicesPerS = float64(p.SliceEvents)*m.bytes/m.rate, m.rate/float64(p.SliceEvents)
@@ -113,7 +117,7 @@ func (m sizing) chooseNodes() scenario.Cluster {
 	c := m.Scenario.Cluster
 	c.Readout = fewest(m.Scenario.Detector.Boards, m.readouts)
 	c.Farm = max(2, fewest(mostNodes, func(nodes int) Role { return m.farm(c.Readout, nodes) }))
-	c.Store = c.Racks * fewest(mostNodes/c.Racks, func(each int) Role { return m.stores(each * max(c.Racks-1, 2)) })
+	c.Store = c.Racks * fewest(mostNodes/c.Racks, func(each int) Role { return m.storesRackLost(each * c.Racks) })
 	return c
 }
 
@@ -125,8 +129,8 @@ func (m sizing) sliceEvents(readouts int) uint64 {
 	return min(full, uint64(math.Ceil(gathered)))
 }
 
-// busiestReadoutBytes shares the boards out as a site does.
-func (m sizing) busiestReadoutBytes(readouts int) (most float64) {
+// readoutBytes returns each readout's bytes a second. It shares the boards out as a site does.
+func (m sizing) readoutBytes(readouts int) (bytes []float64) {
 	nodes, next := make([]site.Node, readouts), 0
 	if m.Given && m.Cabling != nil {
 		for i, boards := range m.Cabling {
@@ -136,9 +140,26 @@ func (m sizing) busiestReadoutBytes(readouts int) (most float64) {
 		sitefile.AssignBoards(nodes, m.BoardBytes)
 	}
 	for _, n := range nodes {
-		most = max(most, sum(m.BoardBytes[n.FirstBoard:][:n.Boards])*m.rate)
+		bytes = append(bytes, sum(m.BoardBytes[n.FirstBoard:][:n.Boards])*m.rate)
 	}
-	return most
+	return bytes
+}
+
+// piecesOf returns the pieces a second of a readout that has the given bytes a second. A builder asks for a readout's
+// part of a slice in several pieces if the part is large beside the builder's window.
+func (m sizing) piecesOf(bytesPerS float64, readouts int) float64 {
+	slicesPerS := m.rate / float64(m.sliceEvents(readouts))
+	pieceBytes := float64(fetch.SettledPieceBytes(m.MTU, m.Farm.LinkGbitS*bytesPerGbit))
+	sentBytesPerS := bytesPerS - m.PackingSaves*min(bytesPerS, packedBytesPerS)
+	return slicesPerS * math.Ceil(sentBytesPerS/slicesPerS/pieceBytes)
+}
+
+// piecesPerS counts the pieces of all readouts together.
+func (m model) piecesPerS(readouts int) (pieces float64) {
+	for _, bytesPerS := range m.readoutBytes(readouts) {
+		pieces += m.piecesOf(bytesPerS, readouts)
+	}
+	return pieces
 }
 
 func sum(values []float64) (total float64) {
@@ -149,23 +170,22 @@ func sum(values []float64) (total float64) {
 }
 
 // carried is the fragments' bytes a second that fill links of this speed in all, when so many readouts pack them.
-func (m sizing) carried(gbitS float64, readouts int) float64 {
+func (m model) carried(gbitS float64, readouts int) float64 {
 	link := gbitS * bytesPerGbit
 	return min(link/(1-m.PackingSaves), link+m.PackingSaves*packedBytesPerS*float64(readouts))
 }
 
 func (m sizing) readouts(nodes int) Role {
-	slices, bytes := m.rate/float64(m.sliceEvents(nodes)), m.busiestReadoutBytes(nodes)
+	bytes := slices.Max(m.readoutBytes(nodes))
 	return Role{
-		Nodes: nodes, Cores: readoutCost.cores(m.bytes, slices*float64(nodes), float64(nodes)),
-		CPUShare:  readoutCost.cores(bytes, slices, 1) / float64(m.Readout.Cores),
+		Nodes: nodes, Cores: readoutCost.cores(m.bytes, m.piecesPerS(nodes), float64(nodes)),
+		CPUShare:  readoutCost.cores(bytes, m.piecesOf(bytes, nodes), 1) / float64(m.Readout.Cores),
 		LinkShare: bytes / m.carried(m.Readout.LinkGbitS, 1),
 	}
 }
 
-func (m sizing) farm(readouts, nodes int) Role {
-	messages := m.rate / float64(m.sliceEvents(readouts)) * float64(readouts)
-	cores := farmCost.cores(m.bytes, messages, float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
+func (m model) farm(readouts, nodes int) Role {
+	cores := farmCost.cores(m.bytes, m.piecesPerS(readouts), float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
 	links := float64(nodes) * m.Farm.LinkGbitS
 	return Role{
 		Nodes: nodes, Cores: cores, CPUShare: cores / float64(nodes*m.Farm.Cores),
@@ -173,19 +193,34 @@ func (m sizing) farm(readouts, nodes int) Role {
 	}
 }
 
+// stores counts two writes and one read of each parked byte. Stage two's reads come from the disk, since a backlog is
+// far larger than a store's memory. The disks are sized to let stage two keep pace, so only the farm sets the lag.
 func (m sizing) stores(nodes int) Role {
-	bytes := 2 * m.parkedBytes / float64(nodes)
-	cores := storeCost.cores(bytes, 0, 1)
+	read := m.parkedBytes / float64(nodes)
+	written := 2 * read
+	cores := storeCost.cores(written, 0, 1) // the fitted cost of a written byte includes reading it
 	return Role{
 		Nodes: nodes, Cores: cores * float64(nodes), CPUShare: cores / float64(m.Store.Cores),
-		LinkShare: bytes / (m.Store.LinkGbitS * bytesPerGbit), DiskShare: bytes / (m.Store.DiskMBS * 1e6),
+		LinkShare: written / (m.Store.LinkGbitS * bytesPerGbit), DiskShare: (written + read) / (m.Store.DiskMBS * 1e6),
 	}
+}
+
+// storesRackLost is the load on the stores that outlive the largest rack, with a share of each disk set aside for
+// repair. A site of two racks cannot write at all without both, so its stores are given as they are.
+func (m sizing) storesRackLost(nodes int) Role {
+	racks := min(m.Scenario.Cluster.Racks, nodes)
+	if racks <= 2 {
+		return m.stores(nodes)
+	}
+	left := m.stores(nodes - (nodes+racks-1)/racks)
+	left.DiskShare += min(repairShare, m.Load/2)
+	return left
 }
 
 // addOutage follows the busiest readout. Its memory overflows once the spill is
 // full, or sooner if its disk is slower than its boards.
 func (m sizing) addOutage(p *Plan) {
-	sc, bytes, disk := m.Scenario, m.busiestReadoutBytes(p.Readout.Nodes), m.Readout.DiskMBS*1e6
+	sc, bytes, disk := m.Scenario, slices.Max(m.readoutBytes(p.Readout.Nodes)), m.Readout.DiskMBS*1e6
 	memoryS := sc.ReadoutBuffer.Seconds()
 	p.ReadoutMemoryBytes = bytes * memoryS
 	p.SpillAfterS = timing.For(p.Readout.Nodes, sc.ReadoutBuffer).Live.Seconds()
@@ -209,8 +244,9 @@ func (m sizing) addFarmLoss(p *Plan) {
 		return
 	}
 	kept := m.Scenario.Menu.Stage1Pass * (1 - m.Scenario.Menu.LowPriority)
-	messages := (1 + startBytes) * p.SlicesPerS * float64(p.Readout.Nodes)
-	bytes := m.bytes * min(1, startBytes+kept)
+	fetched := min(1, startBytes+kept)
+	messages := max((1+startBytes)*p.SlicesPerS*float64(p.Readout.Nodes), fetched*p.PiecesPerS)
+	bytes := m.bytes * fetched
 	cores := farmCost.cores(bytes, messages, 0) + m.rate*m.stage1S*(protectedWork+kept)
 	link := max(bytes, 2*kept*m.bytes) / (m.Farm.LinkGbitS * bytesPerGbit)
 	p.FarmMayLose = max(p.FarmSpare, spare(max(cores/float64(m.Farm.Cores), link)))
@@ -234,7 +270,8 @@ func (m sizing) addBacklog(p *Plan) {
 	p.ShedAfterS = dispatch.ShedAbove * p.FullAfterS
 	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
 	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)
-	p.DrainS = lagS * max(judging, reading, p.Store.busiest()/2)
+	serving := max(p.Store.CPUShare/2, p.Store.LinkShare/2, p.Store.DiskShare/3) // the reads, without the beam's two writes
+	p.DrainS = lagS * max(judging, reading, serving)
 }
 
 func (m sizing) warn(p *Plan) {
@@ -245,6 +282,9 @@ func (m sizing) warn(p *Plan) {
 	}
 	for _, d := range demands(p.Readout, p.Farm, p.Store) {
 		warn(d.share > m.Load, "the busiest %s needs %.0f%% of its %s", nodeNouns[d.Resource], 100*d.share, d.Part)
+	}
+	for _, d := range demands(Role{}, Role{}, p.StoreRackLost) {
+		warn(d.share > m.Load, "with a rack lost, each store needs %.0f%% of its %s", 100*d.share, d.Part)
 	}
 	warn(m.parkedBytes > 0 && p.ShedAfterS < m.Lag.Seconds(), "prescales rise before stage two is %v behind", m.Lag)
 	warn(p.ReadoutMemoryBytes/m.Scenario.ReadoutBuffer.Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")

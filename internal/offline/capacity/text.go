@@ -30,7 +30,13 @@ func (p Plan) String() string {
 		line([]string{"readout", "farm", "store"}[i], "%s, with %.1f cores in use; the busiest has CPU %.0f%%, link %.0f%%, disk %.0f%%",
 			count(float64(r.Nodes)), r.Cores, 100*r.CPUShare, 100*r.LinkShare, 100*r.DiskShare)
 	}
-	line("slices", "%s a second, of %s events (%s)", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes))
+	if left := p.StoreRackLost; left.Nodes == p.Store.Nodes {
+		line("rack loss", "nothing can be parked or saved until the rack is back; to go on, a site needs three racks of stores")
+	} else {
+		line("rack loss", "%s stores go on, each with CPU %.0f%%, link %.0f%%, and disk %.0f%% including repair",
+			count(float64(left.Nodes)), 100*left.CPUShare, 100*left.LinkShare, 100*left.DiskShare)
+	}
+	line("slices", "%s a second, of %s events (%s), sent in %s pieces a second", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes), count(p.PiecesPerS))
 	line("memory", "%s on the busiest readout", size(p.ReadoutMemoryBytes))
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
 	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", math.Floor(100*p.FarmSpare), math.Floor(100*p.FarmMayLose))
