@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/api"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -15,7 +16,7 @@ func TestTheInputRateIsRightThoughHeartbeatsArriveUnevenly(t *testing.T) {
 	const perS = 200_000
 	for _, stopped := range []int{0, 300} {
 		random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
-		o := &observation{Status: &api.Status{}}
+		o := &observation{Status: &model.Status{}}
 		for i := range 480 {
 			after := func(seconds int64) heard {
 				delay, events := time.Duration(random.Int64N(int64(500*time.Millisecond))), seconds*perS
@@ -23,10 +24,10 @@ func TestTheInputRateIsRightThoughHeartbeatsArriveUnevenly(t *testing.T) {
 					events = 0
 				}
 				metrics := telemetry.Snapshot{Counters: map[string]int64{"events_in": events}}
-				return heard{&api.Heartbeat{Metrics: metrics}, start.Add(time.Duration(seconds)*time.Second + delay)}
+				return heard{&nodeapi.Heartbeat{Metrics: metrics}, start.Add(time.Duration(seconds)*time.Second + delay)}
 			}
 			o.pulses = append(o.pulses, pulse{base: after(0), last: after(2), measured: true})
-			o.Nodes = append(o.Nodes, api.NodeStatus{Role: site.Readout, Alive: true})
+			o.Nodes = append(o.Nodes, model.NodeStatus{Role: site.Readout, Alive: true})
 		}
 		o.addRates(nil)
 		if math.Abs(o.Rates.Input/perS-1) > 0.02 {

@@ -155,7 +155,7 @@ func (m sizing) piecesOf(bytesPerS float64, readouts int) float64 {
 }
 
 // piecesPerS counts the pieces of all readouts together.
-func (m model) piecesPerS(readouts int) (pieces float64) {
+func (m sizing) piecesPerS(readouts int) (pieces float64) {
 	for _, bytesPerS := range m.readoutBytes(readouts) {
 		pieces += m.piecesOf(bytesPerS, readouts)
 	}
@@ -170,7 +170,7 @@ func sum(values []float64) (total float64) {
 }
 
 // carried is the fragments' bytes a second that fill links of this speed in all, when so many readouts pack them.
-func (m model) carried(gbitS float64, readouts int) float64 {
+func (m sizing) carried(gbitS float64, readouts int) float64 {
 	link := gbitS * bytesPerGbit
 	return min(link/(1-m.PackingSaves), link+m.PackingSaves*packedBytesPerS*float64(readouts))
 }
@@ -184,7 +184,7 @@ func (m sizing) readouts(nodes int) Role {
 	}
 }
 
-func (m model) farm(readouts, nodes int) Role {
+func (m sizing) farm(readouts, nodes int) Role {
 	cores := farmCost.cores(m.bytes, m.piecesPerS(readouts), float64(nodes)) + m.rate*(m.stage1S+m.keepUp*m.stage2S)
 	links := float64(nodes) * m.Farm.LinkGbitS
 	return Role{
