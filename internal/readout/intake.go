@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
@@ -88,7 +89,7 @@ func (in *intake) serve(ctx context.Context) error {
 }
 
 func (in *intake) heed(regard wire.Regard, recent bool) {
-	in.boards.Heed(feed.Regard{Hurried: regard.Hurried && recent, Outvoted: regard.Outvoted, Reached: recent})
+	in.boards.Heed(merge.RegardOf(regard, recent))
 }
 
 // amend says in a heartbeat whether there is a feeder and which events were lacked, and marks it as not ready, with the reason, if the boards could

@@ -34,12 +34,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
-		for _, open := range r.duty.state.Load().Orders.Open {
-			if open.Number == fill {
-				return open.Masks
-			}
-		}
-		return nil
+		return r.duty.state.Load().MasksOf(fill)
 	}
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {

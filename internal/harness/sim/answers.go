@@ -64,7 +64,7 @@ func (c *checker) kept(p *parcel.Parcel, id uint64, v parcel.Verdict) {
 	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
 	if len(copies) != 1 {
 		c.w.failf("not whole: saved event %d of run %d is in its segment %d times", id, p.Sheet.Fill, len(copies))
-	} else if e, _ := event.Parse(copies[0].Data, uint32(p.Sheet.Fill), id, len(c.w.readouts)); !parcel.SetOf(e.Missing()...).Minus(p.Sheet.Masked).Empty() {
+	} else if e, _ := event.Parse(copies[0].Data, uint32(p.Sheet.Fill), id, len(c.w.cards)); !parcel.SetOf(e.Missing()...).Minus(p.Sheet.Masked).Empty() {
 		c.w.failf("not whole: saved event %d of run %d lacks a fragment", id, p.Sheet.Fill)
 	}
 }

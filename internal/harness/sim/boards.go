@@ -5,33 +5,42 @@ import (
 	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// boards feeds one fill to the product's buffer in one readout process, through a ring.
+// mostSpillSyncs is more than a fill has marks.
+const mostSpillSyncs = 256
+
+// boards is one fill in one readout process. It has the product's buffer and the feeders' connections, and shows the
+// checker what the product's feed has done with them.
 type boards struct {
 	*readoutNode
 	fill     model.Fill
 	buffer   *buffer.Buffer
-	schedule beam.Schedule
-	ring     *ring.Reader
-	missedNs int64 // what came before this is lost
+	inbox    *ring.Reader // for packets that come over TCP
+	feeders  []*feeder    // by board
 	openedAt time.Duration
-	lag      time.Duration // of a feeder's marks behind the clock
-	// For the checker: the events that the buffer must have, unless they are excused since a process had no room for them or freed them.
+	headNs   int64 // where the feed last asked whether to stop
+	hurried  bool  // the dispatcher has told the feed not to wait for late feeders
+	ended    bool  // the checker has been told
+
+	// The buffer must have the events that are taken, unless they are excused because an earlier process freed them.
 	taken, excused ids.Set
 	doubtful       ids.Set // a failed disk may have only seemed to spill these
+	seenBelow      uint64  // the head's ID when it was last observed
+	// A readout with two feeders took the events of takenMasked while one board was masked and it knew of no unmask.
+	// It took those of takenUnmasked after it had heard of one.
+	takenMasked, takenUnmasked ids.Set
 }
 
 func (r *readoutNode) openFill(fill model.Fill) *boards {
@@ -41,165 +50,199 @@ func (r *readoutNode) openFill(fill model.Fill) *boards {
 	if r.readoutDisks[fill.Number] == nil {
 		r.readoutDisks[fill.Number] = disktest.New()
 	}
-	b := &boards{readoutNode: r, openedAt: r.now, fill: fill, schedule: beam.NewSchedule(fill.Rate, fill.Beam)}
+	b := &boards{readoutNode: r, openedAt: r.now, fill: fill}
 	if fill.External {
-		b.lag = r.between(0, 250*time.Millisecond)
 		r.seen["fed beam"]++
 	}
-	b.ring = ring.NewReader(ring.OnHeap(int(r.memoryEvents)*fragmentBytes), new(atomic.Bool))
 	// Each sync of the spill takes a whole block of the disk, for as little as one mark's events.
 	syncs := min(r.spillEvents, r.spillEvents/r.memoryEvents*uint64(readoutBuffer/r.markEvery))
 	metrics := telemetry.NewSet()
 	var err error
 	if b.buffer, err = buffer.Open(buffer.Config{
-		Disk: r.mount(r.readoutDisks[fill.Number]), Fill: fill.Number, Start: fill.Start, Block: fill.Block,
+		Disk: r.mount(r.readoutDisks[fill.Number]), Fill: fill.Number, Start: fill.StartOn(r.wallClock()), Block: fill.Block,
 		Depth: readoutBuffer, SpillBytes: int64(min(syncs, mostSpillSyncs)) * disk.BlockBytes, Metrics: metrics, Clock: r.process,
 	}); err != nil {
 		panic(err)
 	}
-	if resumed, _ := b.buffer.Resumed(); !r.feedersResend {
+	if r.feedersResend {
+		b.inbox = ring.NewReader(ring.OnHeap(int(r.memoryEvents)*fragmentBytes*r.node.Boards), new(atomic.Bool))
+	} else {
 		b.resume(r.rings[fill.Number])
-	} else if resumed {
+	}
+	if resumed, _ := b.buffer.Resumed(); resumed && r.feedersResend {
 		r.seen["events sent again"]++
 	}
 	if r.rings == nil {
 		r.rings = map[ids.Fill]*boards{}
 	}
 	r.rings[fill.Number] = b
+	for _, c := range r.cardsOf(r.machine) {
+		b.feeders = append(b.feeders, &feeder{boards: b, driver: c.driverOf(fill)})
+	}
 	spilled := metrics.Counter("spilled_events")
 	r.every(r.markEvery, func() bool {
 		if spilled.Value() > 0 {
 			r.seen["spill"] = 1
 		}
-		open := slices.Contains(r.fills, b)
-		if open {
-			b.generate()
+		if !slices.Contains(r.fills, b) {
+			return false
 		}
-		return open
+		for _, f := range b.feeders {
+			f.step()
+		}
+		b.observe()
+		return true
 	})
 	return b
 }
 
-// resume takes over what the last process had spilled and, if the machine has had power since, its ring.
+// resume works out which events must have survived the last process: those that it had spilled and, if the machine has
+// had power since, those in its rings.
 func (b *boards) resume(last *boards) {
-	if b.missedNs = b.nowNs() - int64(b.now-b.ringSince); last == nil {
+	if last == nil {
 		return
 	}
 	oldest, _, _ := last.buffer.Oldest()
 	b.taken, b.excused = last.taken.Within(ids.Range{End: oldest}), last.excused
 	b.excused.AddSet(last.buffer.Released())
 	b.excused.AddSet(last.buffer.Refusal(segment.Everything).Gone)
-	if last.openedAt >= b.ringSince {
-		b.missedNs = max(last.missedNs, b.schedule.TimeOf(oldest))
-		if b.seen["ring read again"]++; b.badDiskUntil > 0 {
-			b.doubtful = last.taken.Minus(b.taken)
-		}
-		b.doubtful.AddSet(last.doubtful)
-	} else {
+	if last.openedAt < b.ringSince {
 		b.excused.AddSet(last.doubtful)
+		return
 	}
+	b.seen["ring read again"]++
+	if b.badDiskUntil > 0 {
+		b.doubtful = last.taken.Minus(b.taken)
+	}
+	b.doubtful.AddSet(last.doubtful)
 }
 
-// mostSpillSyncs is more than a run has marks.
-const mostSpillSyncs = 256
-
-func (b *boards) nowNs() int64 { return int64(b.wallClock().Sub(b.fill.Start) - b.lag) }
-
-func (b *boards) generate() {
+// observe follows every call that can move the buffer's head.
+func (b *boards) observe() {
 	head, _ := b.buffer.Head()
+	if b.ended {
+		return
+	}
+	// A fill that ends without its feeders goes on to the mark of an earlier process, and takes no event on the way.
+	if head.NextID > b.seenBelow && (!head.Ended || head.BeamNs <= b.headNs) {
+		b.noteTaken(ids.Range{First: b.seenBelow, End: head.NextID})
+		b.seenBelow = head.NextID
+	}
+	if head.Ended {
+		b.ended = true
+		b.noteEnd(head)
+	}
+}
+
+// noteTaken records the events that the head has passed, and that every feeder had delivered.
+func (b *boards) noteTaken(passed ids.Range) {
+	events, state := ids.Of(passed), b.state.Load()
+	for _, f := range b.feeders {
+		events = events.Intersect(f.delivered())
+	}
+	if len(events) == 0 {
+		return
+	}
+	if masks := b.MasksOf(b.fill.Number); len(b.feeders) > 1 && len(masks) > 0 {
+		if !masks[len(masks)-1].Boards.Empty() {
+			b.takenMasked.AddSet(events)
+			return
+		}
+		b.takenUnmasked.AddSet(events)
+	}
+	b.taken.AddSet(events)
+	if slices.ContainsFunc(state.Fills, func(f follower.Fill) bool { return f.Number == b.fill.Number }) { // or it is being closed
+		b.entered[b.fill.Number] = events.Span().End
+	}
+}
+
+// noteEnd tells the checker where this process has ended the fill.
+func (b *boards) noteEnd(end buffer.Head) {
+	number, blockNs := b.fill.Number, int64(b.fill.Block)
+	block := uint64(b.headNs / blockNs)
+	b.logf("ends run %d at %+v", number, end)
+	_, endedBefore := b.buffer.Resumed()
 	switch {
-	case !b.mayMark(head) || b.nowNs() < 0 || head.Ended:
-	case b.isDark(b.fill.Number):
-		if b.fill.StopBlock != 0 {
-			b.buffer.End()
-		}
+	case endedBefore || b.isDark(number):
+	case b.state.Load().Orders.Epoch().Over(number): // the end of a leftover says nothing about the fill's
+	case b.headNs%blockNs != 0 || block < b.fill.StopBlock:
+		b.checker.endedWithoutFeeders(b.machine, b.fill, block)
 	default:
-		if !head.Started {
-			b.mark(0, nil, nil)
+		if end.BeamNs%blockNs != 0 { // an earlier process had marked this far
+			b.checker.stops[number] = uint64(end.BeamNs / blockNs)
 		}
-		for head.BeamNs < b.nowNs() && !head.Ended && b.failure == nil && b.mayMark(head) && b.advance(head) {
-			head, _ = b.buffer.Head()
-		}
+		b.checker.ended(b.fill, block)
 	}
 }
 
-// mayMark asks the readout where the run stops, and reports whether a mark may follow the head.
-func (b *boards) mayMark(head buffer.Head) bool {
-	stopBlock, mayMark := b.duty.StopOf(b.wallClock(), b.fill.Number, head.BeamNs)
-	b.fill.StopBlock = max(b.fill.StopBlock, stopBlock)
-	return mayMark
-}
-
-// advance ends the run at its stop, or moves the mark towards the present, but not past a block boundary.
-// It returns false if it has to wait for room.
-func (b *boards) advance(head buffer.Head) bool {
-	block := head.BeamNs / int64(b.fill.Block)
-	if stop := b.fill.StopBlock; stop != 0 && uint64(block) >= stop && head.BeamNs%int64(b.fill.Block) == 0 {
-		b.buffer.End()
-		b.logf("ends run %d at block %d", b.fill.Number, block)
-		if b.state.Load().Orders.Epoch().Over(b.fill.Number) { // the end of a leftover says nothing about the fill's
-			return true
-		}
-		if end, _ := b.buffer.Head(); end.BeamNs%int64(b.fill.Block) != 0 { // an earlier process had marked this far
-			b.checker.stops[b.fill.Number] = uint64(end.BeamNs / int64(b.fill.Block))
-		}
-		b.checker.ended(b.fill, uint64(block))
-		return true
+// endedWithoutFeeders is called when a readout ends a fill inside a block, because its feeders did not reach the stop.
+func (c *checker) endedWithoutFeeders(m *machine, fill model.Fill, block uint64) {
+	if asked, known := c.stopAsked[fill.Number]; !known || !m.troubledSince(asked) {
+		c.w.failf("early stop: %s ends run %d in block %d, though its feeders are sound", m.node.Name(), fill.Number, block)
 	}
-	toNs := min(b.nowNs(), (block+1)*int64(b.fill.Block))
-	if head.BeamNs < b.missedNs {
-		b.mark(min(toNs, b.missedNs), nil, nil)
-		return true
-	}
-	toNs = min(toNs, head.BeamNs+int64(b.markEvery))
-	events := ids.Range{First: head.NextID, End: b.schedule.IDAt(toNs)}
-	if events.Empty() {
-		b.mark(toNs, nil, nil)
-	} else if packet := b.packet(events, head.BeamNs); packet == nil && b.feedersResend && b.buffer.Spill() {
-		return false
-	} else if packet == nil {
-		b.seen["overflow"]++
-		b.excused.Add(events)
-		b.mark(toNs, nil, ids.Of(events))
-	} else {
-		b.taken.Add(events)
-		if slices.ContainsFunc(b.state.Load().Fills, func(f follower.Fill) bool { return f.Number == b.fill.Number }) { // or it is being closed
-			b.entered[b.fill.Number] = events.End
-		}
-		b.mark(toNs, []*eventindex.Batch{packet}, nil)
-		packet.Unpin()
-	}
-	return true
-}
-
-// packet writes events to the ring, if it has room.
-func (b *boards) packet(events ids.Range, atNs int64) *eventindex.Batch {
-	room, lease := b.ring.Reserve(int(events.Len()) * fragmentBytes)
-	if lease == nil {
-		return nil
-	}
-	lease.Reserved = b.feedersResend
-	part := eventindex.Part{Offsets: make([]uint32, 1, events.Len()+1), Data: room[:0], Lease: lease}
-	for id := events.First; id < events.End; id++ {
-		part.Data = appendFragment(part.Data, b.node.Index, b.fill.Number, id)
-		part.Offsets = append(part.Offsets, uint32(len(part.Data)))
-	}
-	return &eventindex.Batch{Range: events, FirstNs: atNs, LastNs: atNs, Parts: []eventindex.Part{part}}
-}
-
-func (b *boards) mark(beamNs int64, packets []*eventindex.Batch, overflow ids.Set) {
-	if err := b.buffer.Mark(beamNs, b.schedule.IDAt(beamNs), packets, overflow); err != nil {
-		b.failf("%s: %v", b.node.Name(), err)
+	c.w.seen["fill ended without its feeder"]++
+	if first, known := c.firstStops[fill.Number]; !known || block < first {
+		c.firstStops[fill.Number] = block
 	}
 }
 
-// checkLosses fails if the answer to a grant lacks an event that the buffer was given.
+// checkLosses fails if the answer to a grant lacks an event that the buffer was given. It also records the events of
+// which the feed has dropped a masked board's fragment.
 func (b *boards) checkLosses(g *wire.Grant, index []uint32) {
+	if g.Fill != b.fill.Number {
+		return
+	}
 	for _, events := range g.Events {
 		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
-			if g.Fill == b.fill.Number && wire.RecordBytes(index[0]) == 0 && b.taken.Has(id) && !b.excused.Has(id) {
+			bytes := int(wire.RecordBytes(index[0]))
+			if bytes == 0 && b.taken.Has(id) && !b.excused.Has(id) {
 				b.failf("%s has dropped event %d without its release", b.node.Name(), id)
+			}
+			if bytes == fragmentBytes && !b.excused.Has(id) {
+				b.noteDropped(id)
 			}
 		}
 	}
+}
+
+// maskDrop says when a feed dropped a sound feeder's fragment of an event, if it did.
+type maskDrop uint8
+
+const (
+	notDropped maskDrop = iota
+	droppedWhileMasked
+	droppedAfterHearingOfUnmask
+)
+
+// noteDropped is called with an event of which the readout has only one board's fragment.
+func (b *boards) noteDropped(id uint64) {
+	switch {
+	case slices.ContainsFunc(b.feeders, func(f *feeder) bool { return f.driver.interrupted }):
+	case b.takenMasked.Has(id):
+		b.seen["masked feeder's packet dropped"]++
+		b.checker.event(b.fill.Number, id).dropped = droppedWhileMasked
+	case b.takenUnmasked.Has(id) && !b.hurried:
+		b.checker.event(b.fill.Number, id).dropped = droppedAfterHearingOfUnmask
+	}
+}
+
+// lateUnmask counts a known bug, which TestALateUnmaskDoesNotReachDroppedPackets shows: an unmask that is held up on its way
+// to the readout can reach back to packets that the feed has dropped meanwhile.
+const lateUnmask = "late unmask reached dropped packets"
+
+// checkUnmask fails if an event was built with a board unmasked, although the feed had dropped its fragment as masked.
+func (c *checker) checkUnmask(s *parcel.Sheet) {
+	extra := len(c.w.readouts)
+	if s.Masked.Has(extra) || s.Masked.Has(extra-1) {
+		return
+	}
+	c.eachEvent(s, func(id uint64, v parcel.Verdict, e *history) {
+		switch {
+		case slices.Contains(v.Boards, uint16(extra)) == slices.Contains(v.Boards, uint16(extra-1)):
+		case e.dropped == droppedWhileMasked:
+			c.w.seen[lateUnmask]++
+		case e.dropped == droppedAfterHearingOfUnmask:
+			c.w.failf("needless loss: the feed dropped a fragment of event %d of fill %d, whose board was unmasked", id, s.Fill)
+		}
+	})
 }

@@ -106,6 +106,7 @@ type history struct {
 	// order waits behind the operator's others, so the shifter's commands can bring it forward.
 	lacksAbsent bool
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
+	dropped     maskDrop
 	yields
 }
 
@@ -149,6 +150,7 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 	c.menus[at] = s.Menu
 	c.masked(s)
+	c.checkUnmask(s)
 	c.stamped(s, session)
 	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Fill)

@@ -39,8 +39,9 @@ type machine struct {
 	stateFile    []byte
 	readoutDisks map[ids.Fill]*disktest.Memory // by run
 	// A readout's ring outlasts its process, but not its power. It has what each run's last buffer had not freed.
-	rings     map[ids.Fill]*boards
-	ringSince time.Duration
+	rings              map[ids.Fill]*boards
+	ringSince          time.Duration
+	feederTroubleUntil time.Duration // one of the readout's feeders is away or late
 	// entered is, by fill, the end of the IDs that the readout's present process has taken.
 	entered     map[ids.Fill]uint64
 	storeDisk   storeDisk

@@ -153,9 +153,11 @@ func maskBoard(w *world, lasts time.Duration) {
 	w.after(lasts, func() { m.orderMask(false) })
 }
 
-func (m *machine) orderMask(masked bool) {
-	m.operator.command(fmt.Sprintf("board of %s: masked %v", m.node.Name(), masked), func(l *ledger.Ledger, now time.Time) error {
-		if err := m.maskCommand("sim", m.node.Index, masked)(l, now); !errors.Is(err, rpc.ErrConflict) { // it may be the last board
+func (m *machine) orderMask(masked bool) { m.orderMaskOf(m.node.Index, masked) }
+
+func (w *world) orderMaskOf(board int, masked bool) {
+	w.operator.command(fmt.Sprintf("board %d: masked %v", board, masked), func(l *ledger.Ledger, now time.Time) error {
+		if err := w.maskCommand("sim", board, masked)(l, now); !errors.Is(err, rpc.ErrConflict) { // it may be the last board
 			return err
 		}
 		return nil

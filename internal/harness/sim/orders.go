@@ -79,6 +79,6 @@ func (m *machine) outOfReachSince(then time.Time) bool {
 
 // troubledSince reports whether a machine has been down, paused, slowed or cut off since then.
 func (m *machine) troubledSince(then time.Time) bool {
-	until := max(m.downUntil, m.slowLinkUntil, slices.Max(m.cutUntil))
+	until := max(m.downUntil, m.feederTroubleUntil, m.slowLinkUntil, slices.Max(m.cutUntil))
 	return m.running == nil || epoch.Add(max(until, m.running.pausedUntil)).After(then.Add(-time.Second))
 }

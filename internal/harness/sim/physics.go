@@ -11,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// Each readout has one board, and a hash stands in for the algorithms.
+// A hash stands in for the algorithms.
 
 var menus = []model.Menu{
 	{Version: "a", Streams: []string{"protected", "low"}, Levels: 4},

@@ -13,11 +13,13 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// readoutNode puts a follower.Follower on the simulated clock, disk and network.
+// readoutNode puts a follower.Follower and a merge.Feed on the simulated clock, disk and network.
 type readoutNode struct {
 	*process
 	duty     *follower.Follower
@@ -27,6 +29,16 @@ type readoutNode struct {
 	releases follower.Releases
 	buffers  watchedBuffers
 	fills    []*boards // of state.Fills
+
+	feed        *merge.Feed
+	connections uint64        // that feeders have made
+	ticked      time.Duration // for how long the process has run, pauses aside
+	timers      []feedTimer
+}
+
+type feedTimer struct {
+	due time.Duration // by readoutNode.ticked
+	do  func()
 }
 
 func startReadout(p *process) {
@@ -36,13 +48,57 @@ func startReadout(p *process) {
 	r.duty = follower.New(p.wallClock(), follower.Config{
 		Self: p.node, Calls: timing.CallsFor(len(p.readouts), readoutBuffer), Buffer: readoutBuffer, Buffers: r.buffers,
 	}, *r.state.Load())
+	r.feed = merge.New(merge.Config{FirstBoard: p.node.FirstBoard, Boards: p.node.Boards, Readout: r, Metrics: telemetry.NewSet()})
 	p.readout = r
 	startHost(p)
 	p.host.duty.Adopt(p.wallClock(), &r.state.Load().Orders)
 	r.soon(r.takeFills)
-	r.every(follower.StepEvery, func() bool { r.duty.Step(r.wallClock()); r.follow(); return true })
+	r.every(follower.StepEvery, func() bool { r.duty.Step(r.wallClock()); r.follow(); r.tickFeed(follower.StepEvery); return true })
 	r.heartbeat(0, func(orders *model.Orders) { r.duty.Obey(*orders); r.follow(); p.host.obey(orders) })
 }
+
+// tickFeed gives the feed the dispatcher's view of this readout, and the time that has passed.
+func (r *readoutNode) tickFeed(elapsed time.Duration) {
+	if len(r.fills) == 0 {
+		return
+	}
+	regard, recent := r.duty.Regard(r.wallClock())
+	r.feed.Heed(merge.RegardOf(regard, recent))
+	r.ticked += elapsed
+	r.timers = slices.DeleteFunc(r.timers, func(t feedTimer) bool {
+		if r.ticked > t.due {
+			t.do()
+		}
+		return r.ticked > t.due
+	})
+	r.feed.Tick(elapsed)
+	for _, b := range r.fills {
+		b.hurried = b.hurried || regard.Hurried
+		b.observe()
+	}
+}
+
+// afterRunning does something once the process has run for so long, pauses aside.
+func (r *readoutNode) afterRunning(wait time.Duration, do func()) {
+	r.timers = append(r.timers, feedTimer{r.ticked + wait, do})
+}
+
+// StopOf is part of merge.Readout.
+func (r *readoutNode) StopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
+	stopBlock, mayMark = r.duty.StopOf(r.wallClock(), fill, headNs)
+	for _, b := range r.fills {
+		if head, _ := b.buffer.Head(); b.fill.Number == fill && !head.Ended {
+			b.headNs, b.fill.StopBlock = headNs, max(b.fill.StopBlock, stopBlock)
+		}
+	}
+	return stopBlock, mayMark
+}
+
+// MasksOf is part of merge.Readout.
+func (r *readoutNode) MasksOf(fill ids.Fill) []model.MaskChange { return r.state.Load().MasksOf(fill) }
+
+// Announce is part of merge.Readout. The simulated feeders look for news at each of their steps.
+func (r *readoutNode) Announce() {}
 
 func (r *readoutNode) answerCall(call *wire.Call) wire.Status {
 	defer r.follow()
@@ -107,6 +163,12 @@ func (r *readoutNode) takeFills() {
 		}
 		was[i].fill.StopBlock, r.fills = run.StopBlock, append(r.fills, was[i])
 	}
+	var orders []model.Fill
+	var buffers []*buffer.Buffer
+	for _, b := range r.fills {
+		orders, buffers = append(orders, b.fill), append(buffers, b.buffer)
+	}
+	r.feed.Take(orders, buffers)
 	for _, b := range was {
 		if !slices.Contains(r.fills, b) {
 			r.spawn(func() { _ = b.buffer.Close() }) // its journal is of no more use

@@ -26,7 +26,7 @@ var shifterCommands = []fault{
 	{"command: menu switch", func(w *world, _ time.Duration) { w.orderMenu(pick(w, menus...).Version) }},
 	{"command: stage2 move", func(w *world, _ time.Duration) { w.orderMove(ids.Run(w.random.IntN(3)), pick(w, menus...).Version) }},
 	{"command: board mask and unmask", func(w *world, lasts time.Duration) {
-		board := pick(w, w.readouts...).node.Index
+		board := pick(w, w.cards...).board
 		w.orderBoard(board, true)
 		w.after(lasts, func() { w.orderBoard(board, false) })
 	}},
@@ -156,7 +156,7 @@ func (w *world) maskCommand(who string, board int, masked bool) command {
 			return err
 		}
 		before := l.HistoryLen()
-		_, err := l.MaskBoards(who, userapi.MaskBoards{Boards: []int{board}, Masked: masked}, len(w.readouts), now)
+		_, err := l.MaskBoards(who, userapi.MaskBoards{Boards: []int{board}, Masked: masked}, len(w.cards), now)
 		if l.HistoryLen() > before {
 			w.checker.maskOrdered(l.Orders())
 		}

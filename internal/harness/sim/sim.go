@@ -51,7 +51,9 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 func playDrawn(seed uint64, v variant, trace io.Writer) (Outcome, error) {
 	return play(seed, trace, func(w *world) {
 		w.variant, w.noAftermath = v, v != variant{}
+		w.extraBoard = w.fed && w.readoutCount > 1 && seed%2 == 0
 		w.build()
+		w.drawFeederFaults()
 		w.drawFaults()
 		w.drawCommands()
 	})
@@ -95,6 +97,7 @@ type shape struct {
 	timing                              timing.Timing
 	feedersResend                       bool // they keep what is not released, and wait for room; or else boards write a ring
 	fed                                 bool // the beam comes from feeders, whose marks lag the clock; or else from the synthetic detector
+	extraBoard                          bool // the last readout has a second board, with a feeder of its own
 	volumeBlocks                        int  // so few that the ledger files during the faults; or 0, its default
 }
 
@@ -118,6 +121,7 @@ type world struct {
 
 	machines                         []*machine
 	readouts, farm, stores, controls []*machine
+	cards                            []*card    // by board
 	processes                        []*process // all that ever ran
 	quorum                           quorum
 	operator                         *operator
@@ -163,6 +167,7 @@ func (w *world) build() {
 	w.memoryEvents = uint64(w.rate*readoutBuffer.Seconds()) + 2
 	w.spillEvents = pick[uint64](w, 1, 1, 100) * w.memoryEvents
 	w.readouts = w.addMachines(site.Readout, w.readoutCount, startReadout)
+	w.addCards()
 	w.farm = w.addMachines(site.Farm, w.farmCount, startFarm)
 	w.stores = w.addMachines(site.Store, w.storeCount, startStore)
 	w.controls = w.addMachines(site.Control, 3, func(*process) {})

@@ -33,6 +33,7 @@ var rarePaths = []string{
 	"loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
+	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
 }
 
 func TestMain(m *testing.M) {

@@ -112,5 +112,5 @@ func (c *checker) mayEndApart(fill ids.Fill) bool {
 		}
 	}
 	cut := slices.ContainsFunc(c.w.machines, func(m *machine) bool { return m.slowLinkUntil > 0 || slices.Max(m.cutUntil) > 0 })
-	return c.w.seen["stop after a readout was skipped"]+len(c.masks[fill]) > 0 || len(halted) > 1 || len(halted) == len(c.w.readouts) || len(halted) == 1 && cut
+	return c.w.seen["stop after a readout was skipped"]+c.w.seen["fill ended without its feeder"]+len(c.masks[fill]) > 0 || len(halted) > 1 || len(halted) == len(c.w.readouts) || len(halted) == 1 && cut
 }

@@ -3,6 +3,8 @@ package feed
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // The wall clock has been set forward since the run began, so by its start all marks look ten minutes old.
@@ -17,7 +19,7 @@ func TestStraysAreFreedAfterAStepOfTheClock(t *testing.T) {
 		}
 		for ; id < 40; id++ {
 			time.Sleep(tickPeriod)
-			p.server.Heed(Regard{Reached: true})
+			p.server.Heed(merge.Regard{Reached: true})
 			d.write(p.packet(4*id, 4*id+4, 4, 5))
 			d.mark(int64(time.Since(began)), 4*id+4)
 		}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // directDriver gives a session its marks with no connection in between.
@@ -30,9 +30,10 @@ func (p *piped) drive(firstBoard, boards uint16, ringBytes int) *directDriver {
 	d.session = &session{
 		mu:     make(waitingLock, 1),
 		Server: p.server, ctx: p.Context(), hello: board.Hello{FirstBoard: firstBoard, Boards: boards, Lanes: 1},
-		ring: &sharedRing{window: window{Reader: ring.NewReader(d.ring, new(atomic.Bool))}},
+		ring: &sharedRing{Window: p.server.feed.NewWindow(d.ring)},
 	}
 	d.session.protocol = version2{d.session}
+	d.session.connect()
 	_, err := d.session.news()
 	must(p, err)
 	return d
@@ -40,7 +41,7 @@ func (p *piped) drive(firstBoard, boards uint16, ringBytes int) *directDriver {
 
 func (d *directDriver) mark(beamNs int64, id uint64) {
 	d.Helper()
-	must(d, d.session.takeMark(3, mark{beamNs: beamNs, id: id}))
+	must(d, d.session.takeMark(3, merge.Mark{BeamNs: beamNs, ID: id}))
 }
 
 // sized is a packet of events from first on, which have so many bytes of zeros each.
@@ -109,7 +110,7 @@ func TestARingThatIsFullOfStraysIsFreedAndIsNoOverload(t *testing.T) {
 		}
 		for ; id < 40; id++ {
 			time.Sleep(tickPeriod)
-			p.server.Heed(Regard{Reached: true})
+			p.server.Heed(merge.Regard{Reached: true})
 			d.write(p.packet(4*id, 4*id+4, 4, 5))
 			d.mark(int64(time.Since(p.fill.Start)), 4*id+4)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 var le = binary.LittleEndian
@@ -101,7 +102,7 @@ func (d *decoder) readPacket(bytes int) (p board.Packet, err error) {
 func isMark(kind uint32) bool { return kind == board.KindMark || kind == board.KindEnd }
 
 // readMark reads a message that must be a mark with a body of want bytes, and returns what follows its ID.
-func (d *decoder) readMark(kind uint32, bodyBytes, want int) (m mark, rest []byte, err error) {
+func (d *decoder) readMark(kind uint32, bodyBytes, want int) (m merge.Mark, rest []byte, err error) {
 	switch {
 	case !isMark(kind):
 		return m, nil, board.Refuse(board.CodeMalformed, "a feeder cannot send message kind %d here", kind)
@@ -112,8 +113,8 @@ func (d *decoder) readMark(kind uint32, bodyBytes, want int) (m mark, rest []byt
 	if err != nil {
 		return m, nil, err
 	}
-	m = mark{beamNs: int64(le.Uint64(body)), id: le.Uint64(body[8:]), end: kind == board.KindEnd}
-	return m, body[16:], checkRange(m.id, m.beamNs)
+	m = merge.Mark{BeamNs: int64(le.Uint64(body)), ID: le.Uint64(body[8:]), End: kind == board.KindEnd}
+	return m, body[16:], checkRange(m.ID, m.BeamNs)
 }
 
 func checkRange(id uint64, beamNs int64) error {

@@ -17,7 +17,6 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
-	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // driver has a ring, which outlives its connections.
@@ -225,14 +224,6 @@ func TestARunsPacketsWaitInTheRingForItsMarksWhenTheNextIsAnnounced(t *testing.T
 	d.send(mark2(4, 0, 0), mark2(3, 0, 0), mark2(3, 1000, 3), mark2(4, 500, 2))
 	d.await(board.Status{NextBlock: 1, TakenNs: 500, TakenID: 2})
 	f.want(0, 3, "45,45,45", 0, 3)
-}
-
-func TestWhatComesAfterTheEndIsIgnoredAfterARestartToo(t *testing.T) {
-	ended := eventindex.Head{Started: true, Ended: true, BeamNs: 1000, NextID: 5}
-	c := checker{marks: eventindex.Marks{Block: 1000, Head: ended, Boundaries: []uint64{0, 5}}, resumed: ended}
-	if fresh, err := c.events(5, 7, 0); fresh || err != nil || c.mark(mark{beamNs: 1000, id: 5}) != nil || c.mark(mark{beamNs: 1500, id: 7}) != nil {
-		t.Errorf("events gave %v, %v, or a mark was refused", fresh, err)
-	}
 }
 
 func TestADriverThatConnectsAgainWithMarksUnreadLosesNothing(t *testing.T) {

@@ -3,6 +3,8 @@ package feed
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 func TestAMarkWithTooLateATimeCostsOnlyItself(t *testing.T) {
@@ -10,7 +12,7 @@ func TestAMarkWithTooLateATimeCostsOnlyItself(t *testing.T) {
 	for name, send := range map[string]func(p *piped){
 		"version 1": func(p *piped) {
 			c := p.connect(hello, markAt(0, 0), whole(0), markAt(wrongNs, 1))
-			p.runFor(2 * doubtPeriod)
+			p.runFor(2 * merge.DoubtPeriod)
 			c.send(whole(1), markAt(20, 2))
 		},
 		"ring": func(p *piped) {

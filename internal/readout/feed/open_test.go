@@ -5,6 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 func TestAStopWaitsForAFeederThatIsNotConnected(t *testing.T) {
@@ -15,7 +16,7 @@ func TestAStopWaitsForAFeederThatIsNotConnected(t *testing.T) {
 	c.awaitRefusal(board.CodeMalformed, "kind 1")
 	f.stopAt(7)
 	f.server.tick(0)
-	f.server.tick(2 * absentPatience)
+	f.server.tick(2 * merge.AbsentPatience)
 	head, _ := f.Head()
 	openbug.Expect(t, head.Ended, "the run ends before its stop, and what the feeder still holds is in no run")
 }
@@ -25,10 +26,10 @@ func TestEventsAreTakenOnceACounterThatJumpedAheadIsCorrected(t *testing.T) {
 	var taken bool
 	withPiped(t, func(p *piped) {
 		p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(jump, jump+1, 4, 5), mark2(3, 10, jump+1), mark2(3, 20, jump+1))
-		p.runFor(2 * doubtPeriod)
+		p.runFor(2 * merge.DoubtPeriod)
 		p.wantHead(jump + 1)
 		p.connect(hello2(0, 0, 0, 1), append(p.packet(1, 3, 4, 5), mark2(3, 30, 3)...))
-		p.runFor(2 * doubtPeriod)
+		p.runFor(2 * merge.DoubtPeriod)
 		taken = p.boardsIn(1, 3) == wholeEvents(2)
 	})
 	openbug.Expect(t, !taken, "nothing is taken until the counter has passed its wrong value")

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 func (f *fed) wantGivenUp(want ids.Set) {
@@ -49,7 +50,7 @@ func TestWhatCameAndFoundNoRoomIsDeadTime(t *testing.T) {
 		for _, outvoted := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				withPiped(t, func(p *piped) {
-					p.server.Heed(Regard{Outvoted: outvoted})
+					p.server.Heed(merge.Regard{Outvoted: outvoted})
 					send(p)
 					p.runFor(time.Second)
 					p.wantHead(2 * fit)
@@ -67,22 +68,22 @@ func TestWhatCameAndFoundNoRoomIsDeadTime(t *testing.T) {
 func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
 	skipped := ids.Of(ids.Range{First: 2, End: 4})
 	for name, c := range map[string]struct {
-		regard       Regard
+		regard       merge.Regard
 		fill         float64
 		paused, back time.Duration
-		meanwhile    *Regard // is heeded in place of the pause
+		meanwhile    *merge.Regard // is heeded in place of the pause
 		want         ids.Set
 	}{
-		"nothing takes its events":   {regard: Regard{Reached: true}, fill: 0.9, want: skipped},
-		"long after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: 2 * time.Second, want: skipped},
-		"in a pause":                 {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second},
-		"just after a pause":         {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, back: time.Second / 2},
-		"in a change of dispatcher":  {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &Regard{}, want: skipped},
-		"hurried for a moment":       {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &Regard{Reached: true, Hurried: true}, back: time.Second / 2, want: skipped},
-		"just after a cut":           {regard: Regard{Reached: true}, fill: 0.9, paused: time.Second, meanwhile: &Regard{}, back: time.Second / 2},
+		"nothing takes its events":   {regard: merge.Regard{Reached: true}, fill: 0.9, want: skipped},
+		"long after a pause":         {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second, back: 2 * time.Second, want: skipped},
+		"in a pause":                 {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second},
+		"just after a pause":         {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second, back: time.Second / 2},
+		"in a change of dispatcher":  {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &merge.Regard{}, want: skipped},
+		"hurried for a moment":       {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second / 5, meanwhile: &merge.Regard{Reached: true, Hurried: true}, back: time.Second / 2, want: skipped},
+		"just after a cut":           {regard: merge.Regard{Reached: true}, fill: 0.9, paused: time.Second, meanwhile: &merge.Regard{}, back: time.Second / 2},
 		"cut off":                    {fill: 0.9},
-		"skipped":                    {regard: Regard{Reached: true, Hurried: true}, fill: 0.9},
-		"its driver skips with room": {regard: Regard{Reached: true}, fill: 0.1},
+		"skipped":                    {regard: merge.Regard{Reached: true, Hurried: true}, fill: 0.9},
+		"its driver skips with room": {regard: merge.Regard{Reached: true}, fill: 0.1},
 	} {
 		// Board 5 has the ring that overflows. Board 4 shares it, or has a ring with room.
 		for _, boards := range [][]uint16{{4, 5}, {5}} {
@@ -99,7 +100,7 @@ func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
 					}
 					d.write(p.packet(0, 1, boards...), p.sized(1, int(c.fill*(1<<16))))
 					d.mark(5, 2)
-					heedFor := func(d time.Duration, regard *Regard) {
+					heedFor := func(d time.Duration, regard *merge.Regard) {
 						for range d / tickPeriod {
 							if time.Sleep(tickPeriod); regard != nil {
 								p.server.Heed(*regard)

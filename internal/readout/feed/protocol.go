@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // helloBytes is all of a hello of version 1, and the start of any other.
@@ -23,10 +24,10 @@ type protocol interface {
 	begins(kind uint32, bodyBytes int) (bool, error)
 	// take reads the message that has this header, and acts on it.
 	take(kind uint32, bodyBytes int) error
-	// cover is called with each mark just before the fill takes it.
-	cover(st *stream, from eventindex.Head, m mark) error
-	// offer chooses the fills that the feeder is to feed, or refuses the feeder.
-	offer(fills []*fill) ([]*fill, error)
+	// cover is called with each mark just before the run takes it.
+	cover(st *stream, from eventindex.Head, m merge.Mark) error
+	// offer chooses the runs that the feeder is to feed, or refuses the feeder.
+	offer(fills []*merge.Fill) ([]*merge.Fill, error)
 	welcome(st *stream) []byte
 	// status is the message, if any, that brings the feeder up to date.
 	status(st *stream, now board.Status) []byte
@@ -53,9 +54,9 @@ func (f *session) readHello(start []byte, r io.Reader, withRing bool) error {
 
 func (f *session) welcomeOf(st *stream, version uint32, settings []byte) []byte {
 	return board.Encode(board.KindWelcome, board.Welcome{
-		Magic: [4]byte([]byte(board.Magic)), Version: version, Fill: st.fill.Number,
+		Magic: [4]byte([]byte(board.Magic)), Version: version, Fill: st.Fill.Order.Number,
 		FirstBoard: f.hello.FirstBoard, Boards: f.hello.Boards,
-		StartUnixNs: st.fill.Start.UnixNano(), BlockNs: int64(st.fill.Block),
+		StartUnixNs: st.Fill.Order.Start.UnixNano(), BlockNs: int64(st.Fill.Order.Block),
 	}, st.told, settings)
 }
 
@@ -93,16 +94,16 @@ func (v version2) take(kind uint32, bodyBytes int) error {
 	return v.takeMark(le.Uint64(rest), m)
 }
 
-func (version2) cover(st *stream, _ eventindex.Head, m mark) error {
-	return st.shelf.cover(st.fill.reached(st.lane), m.id, covered{st, m})
+func (version2) cover(st *stream, _ eventindex.Head, m merge.Mark) error {
+	return st.shelf.cover(st.Reached(), m.ID, covered{st, m})
 }
 
-func (version2) offer(fills []*fill) ([]*fill, error) {
-	return slices.DeleteFunc(fills, func(r *fill) bool { return !r.isConfirmed() }), nil
+func (version2) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
+	return slices.DeleteFunc(fills, func(r *merge.Fill) bool { return !r.Confirmed() }), nil
 }
 
 func (v version2) welcome(st *stream) []byte {
-	settings, _ := json.Marshal(st.fill.Fill) // it came as JSON
+	settings, _ := json.Marshal(st.Fill.Order) // it came as JSON
 	return v.welcomeOf(st, board.Version, settings)
 }
 
@@ -111,5 +112,5 @@ func (version2) status(st *stream, now board.Status) []byte {
 		return nil
 	}
 	st.told = now
-	return board.Encode(board.KindStatus, now, uint64(st.fill.Number))
+	return board.Encode(board.KindStatus, now, uint64(st.Fill.Order.Number))
 }

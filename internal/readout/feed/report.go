@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/rawio"
 )
@@ -19,7 +20,7 @@ const statusPeriod = 100 * time.Millisecond
 func (f *session) report(out []byte) {
 	conn := rawio.Writer(f.conn)
 	for last := false; ; {
-		_, changed := f.current()
+		changed := f.nextNews()
 		more, err := f.news()
 		if out = append(out, more...); len(out) > 0 {
 			if _, failed := conn.Write(out); failed != nil && err == nil {
@@ -53,25 +54,27 @@ func acknowledgePromptly(conn net.Conn) {
 // news returns the messages that are due to the feeder: each status that has changed, and a welcome to each fill that is
 // new to it.
 func (f *session) news() (out []byte, err error) {
-	fills, _ := f.current()
+	fills := f.feed.Fills()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
-		now := st.fill.status()
+		now := st.Fill.Status()
 		out = append(out, f.protocol.status(st, now)...)
 		if now.Ended != 0 {
 			st.shelf.clear()
 		}
+		if now.Ended == board.Over {
+			f.feeder.Forget(st.Stream)
+		}
 		return now.Ended == board.Over
 	})
-	fills, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(fills), func(r *fill) bool { return r.External == (f.hello.Flags&board.Synthetic != 0) }))
+	fills, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(fills), func(r *merge.Fill) bool { return r.Order.External == (f.hello.Flags&board.Synthetic != 0) }))
 	for _, r := range fills {
-		if f.ctx.Err() != nil || slices.ContainsFunc(f.streams, func(st *stream) bool { return st.fill == r }) {
+		if f.ctx.Err() != nil || slices.ContainsFunc(f.streams, func(st *stream) bool { return st.Fill == r }) {
 			continue
 		}
 		st := f.newStream(r)
 		f.streams, out = append(f.streams, st), append(out, f.protocol.welcome(st)...)
-		f.readRing(st, 0, 0) // free what is left of earlier fills in the ring
 	}
 	return append(out, f.notice()...), err
 }

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 func wholeEvents(events int) string { return strings.Repeat(",45", events)[1:] }
@@ -47,7 +48,7 @@ func TestAWrongMarkOnLanesCostsNothing(t *testing.T) {
 		first := p.connect(hello2(0, 0, 0, 2), p.packet(0, 2, 4, 5), mark2(3, 10, 32770))
 		second.send(mark2(3, 10, 32770), p.packet(2, 4, 4, 5), mark2(3, 20, 4))
 		first.send(mark2(3, 20, 4))
-		p.runFor(2 * doubtPeriod)
+		p.runFor(2 * merge.DoubtPeriod)
 		p.wantHead(4)
 		p.want(0, 4, wholeEvents(4), 0)
 	})
@@ -77,7 +78,7 @@ func TestAFeederWhoseCounterStandsStillCostsOnlyItsBoardsUntilItCatchesUp(t *tes
 	withPiped(t, func(p *piped) {
 		live := p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4), mark2(3, 10, 2), p.packet(2, 4, 4), mark2(3, 20, 4))
 		stuck := p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 5), mark2(3, 10, 2), mark2(3, 20, 2), mark2(3, 30, 2))
-		p.server.Heed(Regard{Hurried: true, Reached: true})
+		p.server.Heed(merge.Regard{Hurried: true, Reached: true})
 		p.runFor(p.Depth() / 2)
 		if p.wantHead(4); p.metrics.Gauge("unfed_boards").Value() != 1 || p.metrics.Counter("feeder_mistakes").Value() != 1 {
 			t.Error("the board is not named, or its feeder is not told")
@@ -166,12 +167,12 @@ func TestARestartedReadoutWelcomesNobodyToARunUntilItMayTakeMarks(t *testing.T) 
 		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, StopOf: func(ids.Fill, int64) (uint64, bool) { return 0, informed.Load() }})
 		p.stopAt(0)
 		p.connect(hello2(0, 0, 0, 1))
-		fills, _ := p.server.current()
-		if p.runFor(time.Second); len(fills[0].feeders) > 0 {
+		fill := p.server.feed.Fills()[0]
+		if p.runFor(time.Second); fill.Fed() {
 			t.Error("a feeder was welcomed to a run that only the disk names")
 		}
 		informed.Store(true)
-		if p.runFor(tickPeriod); len(fills[0].feeders) == 0 {
+		if p.runFor(tickPeriod); !fill.Fed() {
 			t.Error("the feeder was not welcomed")
 		}
 	})

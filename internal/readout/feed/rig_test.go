@@ -43,6 +43,7 @@ type fed struct {
 	metrics   *telemetry.Set
 	addr, dir string
 	kill      func()
+	stopOf    func(ids.Fill, int64) (uint64, bool) // of the next restart
 }
 
 func startFed(t testing.TB) *fed {
@@ -62,7 +63,7 @@ func (f *fed) open(fill model.Fill) *buffer.Buffer {
 func (f *fed) restart() {
 	f.kill()
 	f.metrics = telemetry.NewSet()
-	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics})
+	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics, StopOf: f.stopOf})
 	f.stopAt(0)
 	remote, err := link.Listen("127.0.0.1:0", boardKey)
 	must(f, err)

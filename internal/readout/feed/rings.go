@@ -15,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // ListenForRings opens the socket in a readout's folder. Whoever may write to it may feed the readout.
@@ -42,7 +43,7 @@ type fileID struct{ device, inode uint64 }
 
 // sharedRing is a feeder's ring. All connections that bring the same ring share one reader.
 type sharedRing struct {
-	window
+	*merge.Window
 	id       fileID
 	sessions int // guarded by the server's lock
 
@@ -110,7 +111,7 @@ func (s *Server) attach(file *os.File) (*sharedRing, error) {
 		if err != nil {
 			return nil, board.Refuse(board.CodeMalformed, "%v", err)
 		}
-		at, s.rings = len(s.rings), append(s.rings, &sharedRing{id: id, window: window{Reader: ring.NewReader(memory, &s.frozen)}})
+		at, s.rings = len(s.rings), append(s.rings, &sharedRing{id: id, Window: s.feed.NewWindow(memory)})
 	}
 	r := s.rings[at]
 	r.sessions++
@@ -132,6 +133,6 @@ func (s *Server) sweepRings() {
 		if owner := r.owner.Load(); r.Ring().Shrunk() && owner != nil {
 			owner.cancel(ring.ErrShrunk)
 		}
-		return r.sessions == 0 && r.closeIfIdle()
+		return r.sessions == 0 && r.CloseIfIdle()
 	})
 }

@@ -1,9 +1,6 @@
-// Package feed takes the boards' fragments into a readout's buffers, from rings in shared memory and over TCP. Its
-// invariant is that an event enters the buffer only with the mark that covers it, and that marks never go back. A bad
-// packet, mark or ring costs only its own events.
-//
-// A *mark* says which IDs precede a beam time. A *lane* is one feeder's share of the boards' events. The *inbox* is the
-// readout's own ring, into which packets from TCP are read.
+// Package feed takes the boards' fragments into a readout's buffers, from rings in shared memory and over TCP. It is the
+// shell around package merge, which makes the decisions and defines the terms. This package has the sockets, the
+// encoding of messages, the memory and files that hold packets, and the clock.
 package feed
 
 import (
@@ -18,12 +15,13 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
-	tickPeriod = 50 * time.Millisecond
+	tickPeriod = merge.TickEvery
 	// refusalStands is how long a refusal is reported. It is longer than a feeder waits before it connects again.
 	refusalStands = 2 * time.Second
 )
@@ -46,21 +44,17 @@ type Config struct {
 // Server speaks the board protocol, for all the fills that a readout takes.
 type Server struct {
 	Config
-	began time.Time
-	clock clock
-	// frozen stops the rings from being freed, so that their contents remain for the next process.
-	frozen   atomic.Bool
+	feed     *merge.Feed
+	clock    clock
 	accepted atomic.Uint64
 	remote   atomic.Int64 // the feeders that are connected over TCP
 	shelved  atomic.Int64 // the bytes on their shelves
 	arriving atomic.Int64 // the packets that have room in the inbox, and are not in a lane yet
-	refusals refusals
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
 	populated chan struct{}
 
 	mu      sync.Mutex
-	fills   []*fill // oldest first
 	changed chan struct{}
 	rings   []*sharedRing
 	// attached lists the feeders of version 2 that could take a fill.
@@ -72,7 +66,8 @@ type Server struct {
 
 // NewServer returns a server with no run.
 func NewServer(c Config) *Server {
-	s := &Server{Config: c, began: time.Now(), changed: make(chan struct{}), populated: make(chan struct{})}
+	s := &Server{Config: c, changed: make(chan struct{}), populated: make(chan struct{})}
+	s.feed = merge.New(merge.Config{FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics})
 	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
 		memory, err := ring.Private(c.MemoryBytes)
@@ -124,67 +119,46 @@ func (s *Server) unfit(refusal error) error {
 	return refusal
 }
 
-// Take makes these the fills that feeders write to, oldest first, each with its
-// buffer. When it returns, nothing writes to any other. A fill ends at its StopBlock, if
-// set. An external run never goes back: if it is past that block, it ends at the next.
-func (s *Server) Take(orders []model.Fill, buffers []*buffer.Buffer) {
-	was, _ := s.current()
-	var fills []*fill
-	for i, o := range orders {
-		r := s.newFill(o, buffers[i])
-		if s.MasksOf != nil {
-			r.heedMasks = func(m *merger) { m.mask(s.MasksOf(o.Number), s.FirstBoard) }
-		}
-		if at := slices.IndexFunc(was, func(r *fill) bool { return r.buffer == buffers[i] }); at >= 0 {
-			r = was[at]
-		}
-		r.mu.Lock()
-		r.stopBlock = max(r.stopBlock, o.StopBlock)
-		r.mu.Unlock()
-		fills = append(fills, r)
-	}
-	for _, r := range was {
-		if !slices.Contains(fills, r) {
-			r.mu.Lock()
-			r.close()
-			if slices.ContainsFunc(orders, func(o model.Fill) bool { return o.Number == r.Number && o.Start.Equal(r.Start) }) {
-				r.refuseFeeders()
-			} else {
-				r.over = !s.frozen.Load()
-			}
-			r.mu.Unlock()
-		}
-	}
-	s.mu.Lock()
-	s.fills = fills
-	s.mu.Unlock()
-	s.announce()
-}
+// Take makes these the fills that feeders write to. See [merge.Feed.Take].
+func (s *Server) Take(orders []model.Fill, buffers []*buffer.Buffer) { s.feed.Take(orders, buffers) }
 
-func (s *Server) newFill(o model.Fill, h *buffer.Buffer) *fill {
-	head, _ := h.Head()
-	resumed, _ := h.Resumed()
-	r := &fill{Fill: o, buffer: h, onEnd: s.announce, stopOf: s.StopOf, feeders: map[*lane]*session{}, moved: max(time.Until(o.Start), 0)}
-	r.merger = merger{boards: s.Boards, patience: h.Depth() / 2, restarted: resumed || s.began.After(o.Start), head: head}
-	return r
-}
+// Heed takes the dispatcher's view of this readout. See [merge.Feed.Heed].
+func (s *Server) Heed(regard merge.Regard) { s.feed.Heed(regard) }
 
-// Freeze stops all freeing of the rings, whatever the buffers give back from now on. A readout calls it before it
-// closes the buffers of runs that are not over.
-func (s *Server) Freeze() { s.frozen.Store(true) }
+// Freeze leaves the rings' contents for the next process. See [merge.Feed.Freeze].
+func (s *Server) Freeze() { s.feed.Freeze() }
 
-// current returns the runs, and a channel that closes when feeders have news to hear.
-func (s *Server) current() ([]*fill, <-chan struct{}) {
+// nextNews returns a channel that closes when feeders have news to hear.
+func (s *Server) nextNews() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.fills, s.changed
+	return s.changed
 }
 
-func (s *Server) announce() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	close(s.changed)
-	s.changed = make(chan struct{})
+// surroundings is the server as a merge.Readout.
+type surroundings struct{ server *Server }
+
+func (surroundings) Now() time.Time { return time.Now() }
+
+func (s surroundings) StopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
+	if s.server.StopOf == nil {
+		return 0, true
+	}
+	return s.server.StopOf(fill, headNs)
+}
+
+func (s surroundings) MasksOf(fill ids.Fill) []model.MaskChange {
+	if s.server.MasksOf == nil {
+		return nil
+	}
+	return s.server.MasksOf(fill)
+}
+
+func (s surroundings) Announce() {
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	close(s.server.changed)
+	s.server.changed = make(chan struct{})
 }
 
 // Serve takes feeders until ctx ends, and then closes the listeners. A TCP listener must admit only peers that have
@@ -215,20 +189,12 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 func (s *Server) tick(elapsed time.Duration) {
 	s.clock.tick(elapsed)
 	s.sweepRings()
-	var longest time.Duration
-	var boards int
-	fills, _ := s.current()
-	for _, r := range fills {
-		still, silent := r.tick(elapsed)
-		longest, boards = max(longest, still), max(boards, silent)
-	}
-	s.Metrics.Gauge("unmarked_s").Set(longest.Seconds())
-	s.Metrics.Gauge("unfed_boards").Set(float64(boards))
+	s.feed.Tick(elapsed)
 }
 
 // reserve finds room in the inbox for a lane, and returns no lease if there is none. It waits while room can come,
 // because a feeder that is catching up can send faster than any disk writes, and keeps the rest itself meanwhile.
-func (s *Server) reserve(ctx context.Context, of *fill, l *lane, n int) ([]byte, *ring.Lease, error) {
+func (s *Server) reserve(ctx context.Context, st *merge.Stream, n int) ([]byte, *ring.Lease, error) {
 	inbox, err := s.inbox()
 	if err != nil {
 		return nil, nil, err
@@ -239,11 +205,11 @@ func (s *Server) reserve(ctx context.Context, of *fill, l *lane, n int) ([]byte,
 		if room, lease := inbox.Reserve(n); lease != nil {
 			return room, lease, nil
 		}
-		fills, _ := s.current()
-		spilling := func() bool { return slices.ContainsFunc(fills, func(r *fill) bool { return r.buffer.Spill() }) }
+		fills := s.feed.Fills()
+		spilling := func() bool { return slices.ContainsFunc(fills, func(r *merge.Fill) bool { return r.Buffer.Spill() }) }
 		switch {
-		case inbox.Head() < lapEnd && slices.ContainsFunc(fills, func(r *fill) bool { return r.makeWay(l) }):
-		case spilling() || of.cramp(l) || spilling() || arriving: // packets may have passed from the lane to the buffer meanwhile
+		case inbox.Head() < lapEnd && slices.ContainsFunc(fills, func(r *merge.Fill) bool { return r.MakeWay(st) }):
+		case spilling() || st.FoundNoRoom() || spilling() || arriving: // packets may have passed from the lane to the buffer meanwhile
 			if waited = true; !pace.Sleep(ctx, time.Millisecond) {
 				return nil, nil, ctx.Err()
 			}

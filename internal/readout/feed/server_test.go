@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
@@ -114,9 +115,9 @@ func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
 		f := startFed(t)
 		c := f.dial(hello, markAt(0, 0), whole(0), markAt(10, 1))
 		c.await(board.Status{NextBlock: 1, TakenNs: 10, TakenID: 1})
-		patience := silentPatience
+		patience := merge.SilentPatience
 		if !connected {
-			patience = absentPatience
+			patience = merge.AbsentPatience
 			c.send(hello)
 			c.awaitRefusal(board.CodeMalformed, "kind 1")
 		}

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/rawio"
 )
 
@@ -39,7 +41,8 @@ type session struct {
 
 	// mu is held while a message is taken, and while the ring is read.
 	mu      waitingLock
-	streams []*stream // of the runs that the feeder has been welcomed to
+	feeder  *merge.Feeder // nil until the hello has been accepted
+	streams []*stream     // of the runs that the feeder has been welcomed to
 }
 
 // waitingLock is a lock whose holder may sleep, as one does that waits for room in the inbox. Under synctest, time
@@ -70,6 +73,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 			s.remote.Add(1)
 			defer s.remote.Add(-1)
 		}
+		f.connect()
 		// A feeder need not wait for its welcome.
 		var first []byte
 		if first, err = f.news(); err == nil {
@@ -84,6 +88,24 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	f.leave()
 	f.farewell(context.Cause(f.ctx))
 }
+
+// connect introduces the feeder to the state machine.
+func (f *session) connect() {
+	var window *merge.Window
+	if f.ring != nil {
+		window = f.ring.Window
+	}
+	f.feeder = f.feed.Connect(f, f.serial, f.hello, window)
+}
+
+// Peer is part of merge.Link.
+func (f *session) Peer() string { return fmt.Sprint(f.conn.RemoteAddr()) }
+
+// Disconnect is part of merge.Link.
+func (f *session) Disconnect(why error) { f.cancel(why) }
+
+// Err is part of merge.Link.
+func (f *session) Err() error { return f.ctx.Err() }
 
 // limit makes a read or write deadline of the connection expire after d, by the server's clock.
 func (f *session) limit(d time.Duration, setDeadline func(time.Time) error) (stop func()) {
@@ -152,10 +174,9 @@ func (f *session) takeAll() error {
 		if err == nil {
 			err = f.protocol.take(kind, bodyBytes)
 		}
-		if err != nil && !f.refusals.repeated(f.hello, err) {
+		if !f.feeder.Excuses(err) {
 			return err
 		}
-		f.passOver(err)
 	}
 }
 
@@ -163,10 +184,11 @@ func (f *session) takeAll() error {
 func (f *session) leave() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.feeder != nil {
+		f.feeder.Leave()
+	}
 	for _, st := range f.streams {
-		_ = st.checker.breakOff() // the connection is ending anyway
 		st.shelf.clear()
-		st.fill.leave(st.lane, f)
 	}
 	if f.streams = nil; f.ring != nil {
 		f.detach(f.ring)

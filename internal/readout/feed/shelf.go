@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // shelf keeps on disk the packets of one connection for which memory has no room until their marks come. They cannot be
@@ -63,7 +64,7 @@ func (s *shelf) write(data []byte) (err error) {
 // stray if one of those follows it, and is dropped. A repeat shows no such thing.
 func (s *shelf) cover(reached, id uint64, to packer) error {
 	due := func(p shelved) bool { return p.First < id && p.End > reached }
-	for len(s.packets) > 0 && (s.packets[0].First < id || slices.ContainsFunc(s.packets[:min(len(s.packets), windowPackets)], due)) {
+	for len(s.packets) > 0 && (s.packets[0].First < id || slices.ContainsFunc(s.packets[:min(len(s.packets), merge.WindowPackets)], due)) {
 		p := s.packets[0]
 		if p.First < id {
 			reached = max(reached, p.End)

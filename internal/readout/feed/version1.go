@@ -7,7 +7,9 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // version1 adapts the first protocol. There one connection serves all of a readout's boards
@@ -15,8 +17,8 @@ import (
 type version1 struct {
 	*session
 	// These are guarded by the session's lock.
-	fill     *fill // nil until the welcome
-	finished bool  // the readout has done with the fill
+	fill     *merge.Fill // nil until the welcome
+	finished bool        // the readout has done with the run
 	sorter   sorter
 }
 
@@ -57,7 +59,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 		if err != nil {
 			return err
 		}
-		return v.takeMark(uint64(v.fill.Number), m)
+		return v.takeMark(uint64(v.fill.Order.Number), m)
 	}
 	if err := checkFragmentBytes(bodyBytes); err != nil {
 		return err
@@ -76,25 +78,22 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	st := v.streamOf(uint64(v.fill.Number))
-	if st == nil {
-		return nil
-	}
-	if fresh, err := st.checker.events(id, id+1, statedNs(body[version1IDBytes:])); !fresh {
+	head := board.PacketHead{Range: ids.One(id), Fill: v.fill.Order.Number, StartUnixNs: v.fill.Order.Start.UnixNano(), LastNs: statedNs(body[version1IDBytes:])}
+	if st, err := v.check(&head); st == nil {
 		return err
 	}
 	return v.sorter.fragment(id, body[version1IDBytes:], bytes)
 }
 
-func (v *version1) cover(st *stream, from eventindex.Head, m mark) error {
+func (v *version1) cover(st *stream, from eventindex.Head, m merge.Mark) error {
 	if !from.Started {
 		return nil
 	}
 	return v.sorter.cover(from, m, covered{st, m})
 }
 
-// offer gives the connection the oldest fill that has not ended, or else the newest, and then no other.
-func (v *version1) offer(fills []*fill) ([]*fill, error) {
+// offer gives the connection the oldest run that has not ended, or else the newest, and then no other.
+func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 	switch {
 	case v.finished:
 		return nil, board.Refuse(board.CodeNoRun, "this readout has finished with the run")
@@ -104,14 +103,14 @@ func (v *version1) offer(fills []*fill) ([]*fill, error) {
 		return nil, board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")
 	}
 	v.fill = fills[len(fills)-1]
-	if at := slices.IndexFunc(fills, func(r *fill) bool { return !r.isClosed() }); at >= 0 {
+	if at := slices.IndexFunc(fills, func(r *merge.Fill) bool { return !r.Closed() }); at >= 0 {
 		v.fill = fills[at]
 	}
-	return []*fill{v.fill}, nil
+	return []*merge.Fill{v.fill}, nil
 }
 
 func (v *version1) welcome(st *stream) []byte {
-	v.sorter.gap = st.afterGap
+	v.sorter.gap = st.AfterGap
 	return v.welcomeOf(st, 1, nil)
 }
 

@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 // The limits of version 1.
@@ -41,8 +42,8 @@ type piece struct {
 type packer interface {
 	// pack is given each packet without its data, and a function that writes the data.
 	pack(p board.Packet, write func(data []byte) error) error
-	// oversize is told of each event that is left empty for its size.
-	oversize(id uint64, bytes int)
+	// Oversize is told of each event that is left empty for its size.
+	Oversize(id uint64, bytes int)
 }
 
 // fragment keeps a copy of data until a mark covers its event. bytes is the full size of the message's fragments, of
@@ -57,12 +58,12 @@ func (s *sorter) fragment(id uint64, data []byte, bytes int) error {
 }
 
 // cover packs the events between two marks. If it refuses them, it has packed none.
-func (s *sorter) cover(from eventindex.Head, m mark, to packer) error {
+func (s *sorter) cover(from eventindex.Head, m merge.Mark, to packer) error {
 	slices.SortFunc(s.pending, func(a, b piece) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
-	count, _ := slices.BinarySearchFunc(s.pending, m.id, func(p piece, id uint64) int { return cmp.Compare(p.id, id) })
+	count, _ := slices.BinarySearchFunc(s.pending, m.ID, func(p piece, id uint64) int { return cmp.Compare(p.id, id) })
 	covered, early := s.pending[:count], s.pending[count:]
 
-	r := ids.Range{First: from.NextID, End: m.id}
+	r := ids.Range{First: from.NextID, End: m.ID}
 	if s.gap {
 		if r.First = r.End; count > 0 {
 			r.First = covered[0].id
@@ -71,12 +72,12 @@ func (s *sorter) cover(from eventindex.Head, m mark, to packer) error {
 	if r.Len() > maxMarkEvents {
 		return board.Refuse(board.CodeLimit, "one mark covers the %d events %v: the limit is %d", r.Len(), r, maxMarkEvents)
 	}
-	if m.end && len(early) > 0 {
-		return board.Refuse(board.CodeOrder, "the run cannot end before ID %d: event %d has a fragment", m.id, early[0].id)
+	if m.End && len(early) > 0 {
+		return board.Refuse(board.CodeOrder, "the run cannot end before ID %d: event %d has a fragment", m.ID, early[0].id)
 	}
 	covered = withoutOversize(covered, to)
 	for beamNs := from.BeamNs; !r.Empty(); {
-		head, pieces := s.cut(r, covered, beamNs, m.beamNs)
+		head, pieces := s.cut(r, covered, beamNs, m.BeamNs)
 		err := to.pack(board.Packet{PacketHead: head, Offsets: append([]uint32{0}, s.ends...)}, func(data []byte) error {
 			for _, p := range pieces {
 				data = data[copy(data, s.bytes[p.from:p.to]):]
@@ -104,7 +105,7 @@ func withoutOversize(pieces []piece, to packer) []piece {
 			bytes += int(pieces[n].to-pieces[n].from) + pieces[n].unkept
 		}
 		if bytes > event.MaxEventBytes {
-			to.oversize(pieces[0].id, bytes)
+			to.Oversize(pieces[0].id, bytes)
 		} else {
 			kept = append(kept, pieces[:n]...)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -93,7 +94,7 @@ func TestAFeedersLimitsPassWhileTheReadoutRuns(t *testing.T) {
 		}
 
 		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), mark2(3, 10, 2))
-		p.runFor(doubtPeriod)
+		p.runFor(merge.DoubtPeriod)
 		p.wantHead(0)
 		p.runFor(tickPeriod)
 		p.wantHead(2)
@@ -122,7 +123,7 @@ func withLateLane(t *testing.T, test func(p *piped, live, late *feeder)) {
 
 func TestALateLaneIsWaitedForWhileThatLosesNothing(t *testing.T) {
 	withLateLane(t, func(p *piped, _, late *feeder) {
-		p.runFor(silentPatience - tickPeriod)
+		p.runFor(merge.SilentPatience - tickPeriod)
 		late.send(p.packet(0, 2, 5), mark2(3, 10, 2))
 		p.wantHead(2)
 		p.want(0, 2, "45,45", 0)
@@ -134,16 +135,16 @@ func TestALateLaneIsWaitedForNoLonger(t *testing.T) {
 		press func(p *piped, live *feeder)
 		wait  time.Duration
 	}{
-		"the other readouts are pressed": {func(p *piped, _ *feeder) { p.server.Heed(Regard{Hurried: true, Reached: true}) }, time.Second},
+		"the other readouts are pressed": {func(p *piped, _ *feeder) { p.server.Heed(merge.Regard{Hurried: true, Reached: true}) }, time.Second},
 		"the other lane has half of the memory": {func(p *piped, live *feeder) {
 			live.send(p.packet(2, 802, 4))
 		}, time.Second},
-		"the beam is a trickle": {func(*piped, *feeder) {}, silentPatience},
+		"the beam is a trickle": {func(*piped, *feeder) {}, merge.SilentPatience},
 		"the run is stopped, and no feeder is left": {func(p *piped, live *feeder) {
 			p.stopAt(1)
 			p.connect(hello2(5, 1, 0, 1), hello)
 			must(p, live.conn.Close())
-		}, absentPatience},
+		}, merge.AbsentPatience},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withLateLane(t, func(p *piped, live, _ *feeder) {
@@ -162,9 +163,9 @@ func TestAStopWaitsForAFeederThatConnectsAgainAfterASilence(t *testing.T) {
 	withPiped(t, func(p *piped) {
 		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 1, 4, 5), mark2(3, 10, 1))
 		p.stopAt(1)
-		p.runFor(2 * absentPatience)
+		p.runFor(2 * merge.AbsentPatience)
 		must(t, c.conn.Close())
-		p.runFor(absentPatience / 2)
+		p.runFor(merge.AbsentPatience / 2)
 		p.connect(hello2(0, 0, 0, 1), p.packet(1, 2, 4, 5), mark2(3, 20, 2))
 		p.wantHead(2)
 	})

@@ -36,6 +36,16 @@ func (s *State) fill(number ids.Fill) *Fill {
 	return nil
 }
 
+// MasksOf returns an open fill's changes of mask, oldest first.
+func (s *State) MasksOf(fill ids.Fill) []model.MaskChange {
+	for _, open := range s.Orders.Open {
+		if open.Number == fill {
+			return open.Masks
+		}
+	}
+	return nil
+}
+
 // State is what must be written to disk, and a number that rises when it changes.
 func (f *Follower) State() (state State, edit uint64) { return f.state, f.edits }
 

@@ -1,4 +1,4 @@
-package feed
+package merge
 
 import (
 	"slices"
@@ -26,6 +26,7 @@ type mark struct {
 // It outlives the feeder's connections.
 type lane struct {
 	board.Hello
+	feeder  *Feeder             // nil while none is connected
 	packets []*eventindex.Batch // each of one part, pinned
 	held    int64               // the bytes of the inbox that they take
 	dropped ids.Set             // the events that it sent, and that found no room

@@ -1,10 +1,11 @@
-package feed
+package merge
 
 import (
 	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // crowdedAbove is the share of a ring above which the spill is evidently not keeping up.
@@ -20,15 +21,19 @@ type Regard struct {
 	Reached bool
 }
 
+// RegardOf converts the view that came with a dispatcher's last call, given whether that call was recent.
+func RegardOf(last wire.Regard, recent bool) Regard {
+	return Regard{Hurried: last.Hurried && recent, Outvoted: last.Outvoted, Reached: recent}
+}
+
 // Heed takes the dispatcher's view of this readout. It must be called several times in each quarter of the buffer time.
-func (s *Server) Heed(regard Regard) {
-	fills, _ := s.current()
-	for _, r := range fills {
-		r.heed(time.Now(), regard)
+func (feed *Feed) Heed(regard Regard) {
+	for _, f := range feed.Fills() {
+		f.heed(feed.config.Readout.Now(), regard)
 	}
 }
 
-// standing is what a run knows of the dispatcher's view. Its times are by the wall clock, so that a pause of the
+// standing is what a fill knows of the dispatcher's view. Its times are by the wall clock, so that a pause of the
 // process shows as a gap.
 type standing struct {
 	Regard
@@ -42,33 +47,34 @@ func (s *standing) offered(now time.Time, depth time.Duration) bool {
 	return now.Sub(s.offeredSince) >= depth/2 && now.Sub(s.offeredUntil) <= depth/4
 }
 
-func (r *fill) heed(now time.Time, regard Regard) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s, depth := &r.standing, r.buffer.Depth()
+func (f *Fill) heed(now time.Time, regard Regard) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s, depth := &f.standing, f.Buffer.Depth()
 	if now.Sub(s.offeredUntil) > depth/4 {
 		s.offeredSince = now
 	}
 	if regard.Reached && !regard.Hurried {
 		s.offeredUntil = now
 	}
-	for l, f := range r.feeders {
-		l.noisy = l.noisy || l.masked && f.ring != nil && f.ring.crowded()
-		if s.offered(now, depth) && f.ring != nil && f.ring.crowded() {
+	for _, l := range f.merger.lanes {
+		crowded := l.feeder != nil && l.feeder.ring != nil && l.feeder.ring.crowded()
+		l.noisy = l.noisy || l.masked && crowded
+		if crowded && s.offered(now, depth) {
 			l.overrunUntil = now.Add(depth / 4)
 		}
 	}
-	if s.Regard = regard; regard.Hurried && !r.closed {
-		r.advance(true)
+	if s.Regard = regard; regard.Hurried && !f.closed {
+		f.advance(true)
 	}
 }
 
 // giveUp makes dead time of a step's events that are too large, or that found no room in even one ring. The exception
 // is a ring that overflowed while the readout was away. That costs only the ring's own boards, and the events are built
 // without them.
-func (r *fill) giveUp(s step) {
+func (f *Fill) giveUp(s step) {
 	for _, k := range s.skips {
-		if now := time.Now(); now.Before(k.lane.overrunUntil) && r.standing.offered(now, r.buffer.Depth()) {
+		if now := f.readout().Now(); now.Before(k.lane.overrunUntil) && f.standing.offered(now, f.Buffer.Depth()) {
 			s.dropped.Add(k.Range)
 		}
 	}
@@ -76,18 +82,20 @@ func (r *fill) giveUp(s step) {
 		for id := b.First; id < b.End && b.Bytes() > event.MaxEventBytes; id++ {
 			if bytes := b.BytesBefore(id+1) - b.BytesBefore(id); bytes > event.MaxEventBytes {
 				s.dropped.Add(ids.One(id))
-				r.tooLarge(id, bytes)
+				f.tooLarge(id, bytes)
 			}
 		}
 	}
-	if len(s.dropped) > 0 && !r.standing.Outvoted {
-		r.buffer.Drop(s.dropped)
+	if len(s.dropped) > 0 && !f.standing.Outvoted {
+		f.Buffer.Drop(s.dropped)
 	}
 }
 
 // tooLarge tells the feeders of an event that their parts together make too large.
-func (r *fill) tooLarge(id uint64, bytes int) {
-	for _, f := range r.feeders {
-		f.tooLarge(id, bytes)
+func (f *Fill) tooLarge(id uint64, bytes int) {
+	for _, l := range f.merger.lanes {
+		if l.feeder != nil {
+			l.feeder.tooLarge(id, bytes)
+		}
 	}
 }

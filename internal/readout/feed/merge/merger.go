@@ -1,4 +1,4 @@
-package feed
+package merge
 
 import (
 	"cmp"
@@ -7,12 +7,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
-
-// noisyAbove is the share of its ring that a masked lane may fill with packets that the merger has yet to pass.
-const noisyAbove = 0.125
 
 // step moves the head to a mark. IDs that are neither in a batch nor overflow are lost.
 type step struct {
@@ -36,7 +32,7 @@ type skip struct {
 type merger struct {
 	boards int
 	// patience is how long one lane's mark waits for the other lanes' marks, even if waiting loses events. While
-	// waiting loses nothing it goes on, but only up to silentPatience, so that blocks end even at a low rate.
+	// waiting loses nothing it goes on, but only up to SilentPatience, so that blocks end even at a low rate.
 	patience time.Duration
 	// restarted means that the run began before this process.
 	restarted bool
@@ -49,40 +45,6 @@ type merger struct {
 	short bool
 	// unfedMasked means that some lane is needed, and that every board which lacks a lane is masked.
 	unfedMasked bool
-}
-
-// mask notes which lanes are masked, given the fill's changes of mask and the readout's first board.
-func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
-	from := -1
-	for i, c := range changes {
-		if c.Begins() <= m.head.NextID && c.GivenNs <= m.head.BeamNs {
-			from = i
-		}
-	}
-	needed := func(first, count int) (boards int) {
-		if from < 0 {
-			return count
-		}
-		for b := first; b < first+count; b++ {
-			if slices.ContainsFunc(changes[from:], func(c model.MaskChange) bool { return !c.Boards.Has(b) }) {
-				boards++
-			}
-		}
-		return boards
-	}
-	all, fed, lanes := needed(firstBoard, m.boards), 0, uint16(0)
-	for i, l := range m.lanes {
-		if i > 0 && m.lanes[i-1].FirstBoard != l.FirstBoard {
-			lanes = 0
-		}
-		own := needed(int(l.FirstBoard), int(l.Boards))
-		if lanes++; lanes == l.Lanes {
-			fed += own
-		}
-		l.masked = own == 0 && all > 0
-		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
-	}
-	m.unfedMasked = all > 0 && all < m.boards && fed == all
 }
 
 // join returns the lane for a new connection. It also removes and returns the lanes that share boards with it but
@@ -160,7 +122,7 @@ func (m *merger) mark(l *lane, k mark) {
 func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) {
 	patience := m.patience
 	if !pressed {
-		patience = max(patience, silentPatience)
+		patience = max(patience, SilentPatience)
 	}
 	for {
 		next, ok := m.next(now-patience, pressed)

@@ -1,4 +1,4 @@
-package feed
+package merge
 
 import (
 	"valmont.example/kestrel/internal/format/board"

@@ -1,7 +1,8 @@
-package feed
+package merge
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -11,15 +12,15 @@ import (
 	"valmont.example/kestrel/internal/format/ring"
 )
 
-// windowPackets is how many packets are read ahead of the marks.
-const windowPackets = 64
+// WindowPackets is how many packets are read ahead of the marks.
+const WindowPackets = 64
 
-// window is the packets that have been read from a ring, and wait for the marks that cover them.
+// Window is the packets that have been read from a ring, and wait for the marks that cover them.
 //
 // Nothing in a ring may hold up a mark. A packet with a damaged head may claim a run or IDs that no mark will cover, so
 // each mark picks its packets from the window in any order. A packet that stays behind is a stray. It is freed once
 // more packets have overtaken it than are waiting with it, or once the marks have found no packet for a long time.
-type window struct {
+type Window struct {
 	*ring.Reader
 
 	mu      sync.Mutex
@@ -32,6 +33,11 @@ type window struct {
 	condemned bool
 }
 
+// NewWindow begins to read a feeder's ring at its tail. All connections that bring the ring must share the Window.
+func (feed *Feed) NewWindow(memory *ring.Ring) *Window {
+	return &Window{Reader: ring.NewReader(memory, &feed.frozen)}
+}
+
 type ringPacket struct {
 	board.Packet
 	lease     *ring.Lease
@@ -39,7 +45,7 @@ type ringPacket struct {
 }
 
 // next takes out the earliest packet that a mark covers. Its lease is nil if there is none.
-func (w *window) next(covered func(*board.PacketHead) bool, passOver func(error)) (earliest ringPacket) {
+func (w *Window) next(covered func(*board.PacketHead) bool, passOver func(error)) (earliest ringPacket) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for {
@@ -66,15 +72,15 @@ func inFillOrder(a, b *ringPacket) int {
 	return cmp.Or(cmp.Compare(a.StartUnixNs, b.StartUnixNs), cmp.Compare(a.First, b.First))
 }
 
-func (w *window) fill(passOver func(error)) {
-	for len(w.waiting) < windowPackets {
+func (w *Window) fill(passOver func(error)) {
+	for len(w.waiting) < WindowPackets {
 		p, lease, damage := w.Next()
 		if passOver(damage); lease == nil {
 			return
 		}
 		jumps := p.First != w.readTo
 		if w.readTo = p.End; jumps {
-			if err := checkLabel(&p); err != nil {
+			if err := CheckLabel(&p); err != nil {
 				passOver(err)
 				lease.Unpin()
 				continue
@@ -84,16 +90,16 @@ func (w *window) fill(passOver func(error)) {
 	}
 }
 
-// checkLabel refuses a packet whose first and last fragments are both intact but carry other IDs than the packet
+// CheckLabel refuses a packet whose first and last fragments are both intact but carry other IDs than the packet
 // claims. Such a packet would displace the true packet with those IDs.
-func checkLabel(p *board.Packet) error {
-	length := func(at int) int { return int(le.Uint32(p.Data[at+4:])) }
+func CheckLabel(p *board.Packet) error {
+	length := func(at int) int { return int(binary.LittleEndian.Uint32(p.Data[at+4:])) }
 	misfiled := func(from, to int) bool {
 		if to-from < event.MinFragmentBytes || to > len(p.Data) {
 			return false
 		}
 		after, _ := slices.BinarySearch(p.Offsets, uint32(from)+1)
-		id, of := le.Uint64(p.Data[to-event.TailBytes:]), int(le.Uint16(p.Data[from+2:]))
+		id, of := binary.LittleEndian.Uint64(p.Data[to-event.TailBytes:]), int(binary.LittleEndian.Uint16(p.Data[from+2:]))
 		return id != p.First+uint64(after-1) && event.Index(p.Data, from, to, uint32(p.Fill), id, of, make([]uint32, 1))
 	}
 	var wrong bool
@@ -114,7 +120,7 @@ func checkLabel(p *board.Packet) error {
 }
 
 // taken notes that the packet with this lease had new events.
-func (w *window) taken(lease *ring.Lease, passOver func(error)) {
+func (w *Window) taken(lease *ring.Lease, passOver func(error)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.starvedAt = time.Time{}
@@ -127,22 +133,22 @@ func (w *window) taken(lease *ring.Lease, passOver func(error)) {
 	}
 }
 
-// starve records a mark whose packets are missing. marked is the wall-clock time that the mark stands for. Packets that
-// were already in the ring patience before that time cannot belong to later events.
-func (w *window) starve(marked time.Time, patience time.Duration) {
+// starve records a mark whose packets are missing, and which lags the clock by so much. Packets that were already in
+// the ring patience before the mark's own time cannot belong to later events.
+func (w *Window) starve(now time.Time, lag, patience time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch now := time.Now(); {
+	switch {
 	case len(w.waiting) == 0:
 		w.starvedAt = time.Time{}
 	case w.starvedAt.IsZero():
 		w.starvedAt, w.starvedHead = now, w.Head()
-	case min(now.Sub(w.starvedAt), marked.Sub(w.starvedAt)) >= patience:
+	case now.Sub(w.starvedAt)-max(lag, 0) >= patience:
 		w.starvedAt, w.condemned = time.Time{}, true
 	}
 }
 
-func (w *window) freeStrays(stray func(ringPacket) bool, passOver func(error)) (found bool) {
+func (w *Window) freeStrays(stray func(ringPacket) bool, passOver func(error)) (found bool) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(p ringPacket) bool {
 		if !stray(p) {
 			return false
@@ -156,15 +162,15 @@ func (w *window) freeStrays(stray func(ringPacket) bool, passOver func(error)) (
 }
 
 // crowded reports whether events that the site has yet to take have nearly filled the ring.
-func (w *window) crowded() bool {
+func (w *Window) crowded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.Fill() > crowdedAbove && (len(w.waiting) == 0 || w.waiting[0].lease.At() != w.Tail())
 }
 
-// closeIfIdle unmaps the ring, unless a buffer has events in it. The waiting packets stay in it for its next reader.
-func (w *window) closeIfIdle() bool {
+// CloseIfIdle unmaps the ring, unless a buffer has events in it. The waiting packets stay in it for its next reader.
+func (w *Window) CloseIfIdle() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.CloseIfIdle(len(w.waiting))
+	return w.Reader.CloseIfIdle(len(w.waiting))
 }

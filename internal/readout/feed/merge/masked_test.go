@@ -1,4 +1,4 @@
-package feed
+package merge
 
 import (
 	"sync/atomic"
@@ -56,9 +56,7 @@ func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
 	}{{2, false, 1}, {64, false, 2}, {2, true, 2}} {
 		m, share, parts := &merger{boards: 2, cutOff: c.cutOff}, c.share, c.parts
 		for b, share := range []uint64{64, share} {
-			memory, err := ring.Private(1 << 20)
-			must(t, err)
-			t.Cleanup(func() { _ = memory.Close() })
+			memory := ring.OnHeap(1 << 20)
 			data, lease := ring.NewReader(memory, new(atomic.Bool)).Reserve(int(memory.Size() / share))
 			l, _ := m.join(board.Hello{FirstBoard: uint16(4 + b), Boards: 1, Lanes: 1})
 			l.add(&eventindex.Batch{Range: ids.One(0), Parts: []eventindex.Part{{Offsets: []uint32{0, uint32(len(data))}, Data: data, Lease: lease}}})

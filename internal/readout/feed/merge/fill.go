@@ -1,0 +1,173 @@
+package merge
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/readout/buffer"
+)
+
+// Fill carries one fill's data from its feeders to its buffer. It is safe for concurrent use.
+type Fill struct {
+	// Order and Buffer never change.
+	Order  model.Fill
+	Buffer *buffer.Buffer
+	feed   *Feed
+
+	mu       sync.Mutex
+	merger   merger
+	standing standing
+	stop     stop
+	// These two times are sums of ticks.
+	now   time.Duration // how long the process has had this fill
+	moved time.Duration // when the head last moved
+
+	confirmed bool // the fill has been allowed to take a mark
+	closed    bool // the fill takes no more packets or marks
+	over      bool // the fill is closed, and no feeder will be asked to send any of it again
+}
+
+func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
+	head, _ := buf.Head()
+	resumed, _ := buf.Resumed()
+	return &Fill{
+		Order: order, Buffer: buf, feed: feed, moved: max(order.Start.Sub(feed.config.Readout.Now()), 0),
+		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.began.After(order.Start), head: head},
+	}
+}
+
+func (f *Fill) readout() Readout { return f.feed.config.Readout }
+
+// take queues a lane's mark, and moves the head as far as that allows.
+func (f *Fill) take(l *lane, m mark) {
+	m.arrived, m.backlog = f.now, f.Buffer.Lag(m.beamNs) > f.Buffer.Depth()/8
+	f.merger.mark(l, m)
+	f.advance(f.pressed())
+}
+
+// pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
+// board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
+// sending a backlog itself.
+func (f *Fill) pressed() bool {
+	return f.standing.Hurried || slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
+		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+	})
+}
+
+// advance gives the buffer every mark that the lanes have reached, and closes the fill if it has ended.
+func (f *Fill) advance(pressed bool) {
+	if !f.heedStop() || !pressed && slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.awaitedUntil > f.now }) {
+		return
+	}
+	f.merger.cutOff = !f.standing.Reached
+	f.merger.mask(f.readout().MasksOf(f.Order.Number), f.feed.config.FirstBoard)
+	f.merger.advance(f.now, pressed, func(s step) bool {
+		f.moved = f.now
+		f.giveUp(s)
+		// The marks have been checked, so the buffer refuses one only once it has ended.
+		_ = f.Buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
+		return f.heedStop()
+	})
+	if f.merger.ended() {
+		f.Buffer.End()
+	}
+	if head, _ := f.Buffer.Head(); head.Ended && !f.closed {
+		f.close()
+		f.readout().Announce()
+	}
+}
+
+func (f *Fill) close() {
+	f.closed = true
+	for _, l := range f.merger.lanes {
+		l.dropBelow(board.MaxID)
+		l.marks = nil
+	}
+}
+
+// retire closes a fill whose buffer the readout has given up. If the readout takes the fill afresh with a new buffer,
+// the feeders are disconnected, so that they connect to that one.
+func (f *Fill) retire(takenAfresh bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.close()
+	if !takenAfresh {
+		f.over = !f.feed.frozen.Load()
+		return
+	}
+	for _, l := range f.merger.lanes {
+		if l.feeder != nil {
+			l.feeder.link.Disconnect(board.Refuse(board.CodeOrder, "the marks ran ahead of the other readouts', so this one takes the run afresh"))
+		}
+	}
+}
+
+// tick stops waiting for late feeders, and completes a stop that the feeders will never reach. It returns how long the
+// head has stood still, and the number of boards that are not waited for.
+func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return 0, 0
+	}
+	f.now += elapsed
+	f.tickStop(elapsed)
+	f.advance(f.abandoned() || f.pressed()) // what the other lanes have sent is part of the fill
+	if f.abandoned() {
+		f.Buffer.End()
+		f.advance(true)
+	}
+	for _, l := range f.merger.lanes {
+		if l.feeder != nil && l.stuck && !l.told {
+			l.told = true
+			l.feeder.passOver(board.Refuse(board.CodeOrder, "the marks stand still at ID %d while other boards have events, so the run goes on without these", l.last.id))
+		}
+	}
+	return f.now - f.moved, f.merger.silentBoards()
+}
+
+// Status is what feeders are told of the fill.
+func (f *Fill) Status() board.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	head, _ := f.Buffer.Head()
+	st := board.Status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: f.stop.block}
+	if f.over {
+		st.Ended = board.Over
+	} else if head.Ended {
+		st.Ended = board.Ended
+	}
+	if head.Started {
+		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(f.Order.Block))+1, f.Buffer.FirstUnreleased()
+	}
+	return st
+}
+
+// Confirmed reports whether feeders may be welcomed. A restarted readout first listens for newer orders, since its
+// disk may name a fill that is long over, and a feeder could take that for the next.
+func (f *Fill) Confirmed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.confirmed || !f.closed && f.heedStop()
+}
+
+// Closed reports whether the fill takes no more packets or marks.
+func (f *Fill) Closed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.closed
+}
+
+// Fed reports whether any feeder has joined the fill and is still connected.
+func (f *Fill) Fed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.hasFeeder()
+}
+
+func (f *Fill) hasFeeder() bool {
+	return slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.feeder != nil })
+}
