@@ -20,6 +20,7 @@ type verdict struct {
 	misfit   error // how it differs from what control believes, if it does; no run then counts on it
 	refused  bool  // it gets no orders
 	stranger bool  // it is not the member of its name, and says nothing of that one's health
+	standby  bool  // it is a spare that waits for its readout to fail, which is no fault
 	renumber *int  // the number under which it is to start again
 }
 
@@ -44,6 +45,10 @@ func (l *leader) admit(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time
 		}
 	}
 	err := l.checkMove(lg, beat, now)
+	if errors.Is(err, rpc.ErrConflict) && isNewSpare(lg, beat) {
+		unfit := l.checkLayout(beat) // the crew should hear of that before the spare is needed
+		return verdict{misfit: cmp.Or(unfit, err), refused: true, stranger: true, standby: unfit == nil}
+	}
 	if err == nil {
 		err = lg.Join(node, now)
 	}
@@ -97,7 +102,7 @@ func (l *leader) checkMove(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.
 	}
 	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
 	silent := now.Sub(cmp.Or(holder.at, l.roster.began)) >= l.roster.lateAfter
-	newSpare := beat.Spare && !lg.Replaced(beat.Node)
+	newSpare := isNewSpare(lg, beat)
 	switch since, waiting := l.roster.misfitSince(beat); {
 	case silent && (newSpare || !beat.Refused), beat.Fed && (silent || holder.Heartbeat != nil && !holder.Fed && !newSpare),
 		l.roster.mayHaveCables(lg, holder, beat, now):
@@ -111,19 +116,25 @@ func (l *leader) checkMove(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.
 	return rpc.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", at.Name(), beat.Node.DataAddr(), at.DataAddr())
 }
 
+// isNewSpare reports whether a heartbeat comes from a spare, at an address that its readout has not moved away from.
+func isNewSpare(lg *ledger.Ledger, beat *nodeapi.Heartbeat) bool {
+	return beat.Spare && !lg.Replaced(beat.Node)
+}
+
 // misfit is a node that has lately been found not to be what control believes.
 type misfit struct {
 	monitor.Misfit
 	boot      uint64
 	passing   bool      // it is about to move
+	standby   bool      // it is a spare that stands by
 	since, at time.Time // when this process was first and last found so
 }
 
-// noteFit records how a node differs from what control believes. cause is nil if it does not.
-func (r *roster) noteFit(beat *nodeapi.Heartbeat, cause error, now time.Time) {
+// noteFit records how a node differs from what control believes, if it does.
+func (r *roster) noteFit(beat *nodeapi.Heartbeat, v verdict, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	address := beat.Node.DataAddr()
+	address, cause := beat.Node.DataAddr(), v.misfit
 	m, known := r.misfits[address]
 	if cause == nil {
 		delete(r.misfits, address)
@@ -132,7 +143,7 @@ func (r *roster) noteFit(beat *nodeapi.Heartbeat, cause error, now time.Time) {
 		m.boot, m.since = beat.Boot, now
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
-	m.passing = errors.Is(cause, rpc.ErrNotReady)
+	m.passing, m.standby = errors.Is(cause, rpc.ErrNotReady), v.standby
 	r.misfits[address] = m
 }
 
@@ -144,17 +155,20 @@ func (r *roster) misfitSince(beat *nodeapi.Heartbeat) (_ time.Time, found bool) 
 	return m.since, found && m.boot == beat.Boot
 }
 
-// recentMisfits lists those that still call.
-func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit) {
+// recentMisfits lists those that still call. The spares that stand by are listed apart, as addresses by readout.
+func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit, spares map[string][]string) {
+	spares = map[string][]string{}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > model.SilentAfter })
 	for _, address := range slices.Sorted(maps.Keys(r.misfits)) {
-		if m := r.misfits[address]; !m.passing {
+		if m := r.misfits[address]; m.standby {
+			spares[m.Name] = append(spares[m.Name], address)
+		} else if !m.passing {
 			list = append(list, m.Misfit)
 		}
 	}
-	return list
+	return list, spares
 }
 
 // checkCabling refuses a run of real boards if the site file states no cabling, and its default differs from what the

@@ -60,7 +60,7 @@ func (d *door) knock(duration time.Duration, beats ...*nodeapi.Heartbeat) string
 		for _, beat := range beats {
 			d.now, beat.Protocol = d.now.Add(100*time.Millisecond), nodeapi.Protocol
 			v := d.admit(d.lg, beat, d.now)
-			if d.roster.noteFit(beat, v.misfit, d.now); !v.stranger {
+			if d.roster.noteFit(beat, v, d.now); !v.stranger {
 				d.roster.hear(*beat, d.now)
 			}
 			beat.Refused = errors.Is(v.misfit, rpc.ErrConflict) || beat.Refused && v.refused
@@ -84,7 +84,7 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 	want("once its machine is dead", spare, spare)
 	old.Boot++
 	want("once that has booted again", spare, old, spare)
-	if named := d.roster.recentMisfits(d.now); len(named) != 1 {
+	if named, _ := d.roster.recentMisfits(d.now); len(named) != 1 {
 		t.Errorf("the alarm names %v", named)
 	}
 	want("while the spare is silent", spare, old)
@@ -163,5 +163,20 @@ func TestAFarmNodeIsKnownByItsAddress(t *testing.T) {
 		if v := d.admit(d.lg, beat, d.now); v.renumber == nil || *v.renumber != want {
 			t.Errorf("farm-0 at %s: %+v", beat.Node.Host, v)
 		}
+	}
+}
+
+func TestASpareThatStandsByIsAFaultOnlyIfItCouldNotTakeOver(t *testing.T) {
+	d := newDoor(t)
+	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Layout: d.layout}
+	spare.Node.Host = "spare"
+	d.knock(10*time.Second, old, spare)
+	if misfits, spares := d.roster.recentMisfits(d.now); len(misfits) > 0 || !slices.Equal(spares["readout-0"], []string{spare.Node.DataAddr()}) {
+		t.Errorf("the misfits are %v, and the spares %v", misfits, spares)
+	}
+	spare.Layout.Cabling++
+	d.knock(time.Second, old, spare)
+	if misfits, spares := d.roster.recentMisfits(d.now); len(misfits) != 1 || len(spares) > 0 {
+		t.Errorf("with other cabling, the misfits are %v, and the spares %v", misfits, spares)
 	}
 }

@@ -20,7 +20,7 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 		lg.NoteLacking(&beat, now)
 		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
-	if l.roster.noteFit(&beat, v.misfit, time.Now()); v.misfit != nil {
+	if l.roster.noteFit(&beat, v, time.Now()); v.misfit != nil {
 		beat.Ready, beat.Obstacle = false, &model.Obstacle{Cause: v.misfit.Error(), Lasting: true}
 	}
 	if !v.stranger {

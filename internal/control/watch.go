@@ -35,10 +35,11 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 		s.LateRun = lg.LateRun(now)
 		s.Unchecked, s.UncheckedAction = lg.Unchecked()
 	})
+	var spares map[string][]string
+	s.Misfits, spares = l.roster.recentMisfits(time.Now())
 	for _, m := range members {
-		s.Members = append(s.Members, monitor.Member{Node: m.Node, Standing: m.Standing, Segments: m.Segments})
+		s.Members = append(s.Members, monitor.Member{Node: m.Node, Standing: m.Standing, Segments: m.Segments, Spares: spares[m.Node.Name()]})
 	}
-	s.Misfits = l.roster.recentMisfits(time.Now())
 	s.Failing = l.algorithms.nowFailing()
 	s.MenuWarning, _ = l.algorithms.warning.Load().(string)
 	return s

@@ -45,7 +45,7 @@ func Run(ctx context.Context, env node.Env) error {
 	dispatcher := host.NewServer(env, nil)
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error {
-		wire.Serve(ctx, peers, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons})
+		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons})
 		return nil
 	})
 	group.Go(func() error { fetcher.Run(ctx); return nil })

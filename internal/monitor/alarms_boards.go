@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/site"
 )
 
 // sickShare is the share of events that a board must spoil to be named. Stray bad
@@ -22,7 +21,7 @@ func boardAlarms(o *observation) {
 	} {
 		var boards []int
 		var worst float64
-		for label, perS := range o.rates(site.Farm, fault.name) {
+		for label, perS := range o.boardRates(fault.name) {
 			if board, err := strconv.Atoi(label); err == nil && perS >= min(max(sickShare*o.Rates.Built, leastIncompletePerS), o.Rates.Built/2) {
 				boards, worst = append(boards, board), max(worst, perS)
 			}

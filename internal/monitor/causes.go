@@ -78,6 +78,16 @@ func (o *observation) faultyFarm() []model.Party {
 	return nodeParties(late)
 }
 
+// stallingStageTwo names the parties that keep stage two from working now. A fault that has ended, such as a hold, may
+// be the cause of a backlog, but never of a stall.
+func (o *observation) stallingStageTwo() []model.Party {
+	var holders []model.Party
+	if o.Storage.Unreachable > 0 || len(o.Backlog.Awaited) > 0 {
+		holders = first(nodeParties(o.Backlog.Awaited), nodeParties(o.nodes(site.Store, o.late)))
+	}
+	return first(o.faultyStores(), holders, o.faultyFarm(), model.Parties(model.PartyRole, site.Farm))
+}
+
 // causes remembers which parties have lately held events up.
 type causes struct {
 	building, stageTwo suspects // for each of the two places where events wait

@@ -112,11 +112,15 @@ func incompleteAlarm(o *observation) {
 		margin = 4 // so that a share near the limit gives one alarm and not many
 	}
 	if part > 0.5 || part*margin >= incompleteWarning && perS*margin >= leastIncompletePerS {
+		action := "Mend the source, or take its boards out with `kestrel board mask`."
+		if o.spoilers.suspected != nil {
+			action = "Only part of the farm finds them so. Take the farm nodes at fault out with `kestrel node retire`."
+		}
 		o.raise(model.Alarm{
 			Name: string(account.Incomplete), Severity: criticalIf(part >= incompleteCritical), Losing: true, Size: part, EventsPerS: perS,
-			Parties: o.lackingFragments(),
+			Parties: first(nodeParties(o.spoilers.proven), o.lackingFragments()),
 			Message: view.Percent(part) + " of events are incomplete",
-			Action:  "Mend the source, or take its boards out with `kestrel board mask`. Events that the menu selects are kept in quarantine.",
+			Action:  action + " Events that the menu selects are kept in quarantine.",
 		})
 	}
 }

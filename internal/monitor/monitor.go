@@ -104,7 +104,9 @@ func (m *Monitor) look(s Snapshot) {
 
 	o := &observation{Status: &status, ledger: s, pulses: m.roster.pulses(s.Members, status.Time), waking: status.Time.Before(m.waking)}
 	o.causes, o.logbook, o.account = &m.causes, m.logbook, &m.account
-	m.describe(o)
+	if m.describe(o); len(o.spoilers.proven) > 0 {
+		m.run.Lacked = nil // it would blame sound boards
+	}
 	o.overflows = m.overflows.follow(o, m.config.Site)
 	lost := m.countLosses(o, reports)
 	m.buffer.forecast(o)

@@ -18,12 +18,12 @@ import (
 var rules = []func(*observation){
 	storageAlarms, silenceAlarms, taskAlarms,
 	failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm,
-	boardAlarms,
+	boardAlarms, spoilerAlarm,
 	clockAlarm,
 	stuckBoardAlarm,
 	feederAlarms,
 	feedingAlarms,
-	staleLedger, foreignStores, mismatchAlarm,
+	staleLedger, foreignStores, mismatchAlarm, outdatedFileAlarm,
 	diskAlarms, quorumAlarms, nameAlarms, certificateAlarms,
 	misreadMenuAlarm,
 	heldUpAlarms, successionAlarms, cablingAlarm,
@@ -50,6 +50,7 @@ type observation struct {
 	barrenOne, barrenTwo int64 // as linerates.Meter.Barren gives them
 	stuckBoards          []int
 	lacked               map[string]int64 // by board: the events of this run that have lacked it
+	spoilers             spoilers
 	overflows            []overflow
 	justDropped          bool          // prescales have cost events since the last look
 	stageTwoIdle         time.Duration // how long stage two has had work and done none
@@ -88,13 +89,18 @@ func (o *observation) sum(role site.Role, counter string) (perS float64) {
 func (o *observation) rates(role site.Role, family string) map[string]float64 {
 	sums := map[string]float64{}
 	for _, p := range o.live(role) {
-		for label := range telemetry.Family(p.last.Metrics.Counters, family) {
-			if perS := p.rate(telemetry.Labelled(family, label)); perS > 0 {
-				sums[label] += perS
-			}
-		}
+		p.addRates(sums, family)
 	}
 	return sums
+}
+
+// addRates adds to sums, by label, how fast the node's counters of one family rise.
+func (p pulse) addRates(sums map[string]float64, family string) {
+	for label := range telemetry.Family(p.last.Metrics.Counters, family) {
+		if perS := p.rate(telemetry.Labelled(family, label)); perS > 0 {
+			sums[label] += perS
+		}
+	}
 }
 
 // gauge is the value of a gauge in the node's last heartbeat.

@@ -37,6 +37,7 @@ type pulse struct {
 	measured bool
 	restarts []time.Time // the recent ones
 	skew     skew
+	streak   streak
 }
 
 type heard struct {
@@ -74,6 +75,7 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.S
 	case now.Sub(p.recent.at) >= rateWindow:
 		p.base, p.recent = p.recent, news
 	}
+	p.streak.hear(before, beat.Metrics, p.last.at, now)
 	p.last = news
 	p.skew.hear(beat, now)
 	r.nodes[name] = p

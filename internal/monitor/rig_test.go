@@ -45,9 +45,10 @@ type rig struct {
 
 type rigNode struct {
 	*telemetry.Set
-	down  bool
-	boot  uint64
-	loads []model.Load
+	down        bool
+	boot        uint64
+	loads       []model.Load
+	readoutsSum uint64
 }
 
 func newRig(t *testing.T) *rig {
@@ -106,7 +107,7 @@ func (r *rig) pass(seconds int, each func()) {
 				node.Counter("events_built").Add(beamRate)
 			}
 			if !node.down {
-				r.Hear(nodeapi.Heartbeat{Node: n, Boot: node.boot, Ready: true, Metrics: node.Report(), Loads: node.loads, ClockNs: r.now.UnixNano()}, r.now)
+				r.Hear(nodeapi.Heartbeat{Node: n, Boot: node.boot, Ready: true, Metrics: node.Report(), Loads: node.loads, ReadoutsSum: node.readoutsSum, ClockNs: r.now.UnixNano()}, r.now)
 			}
 		}
 		r.lookNow()

@@ -34,7 +34,8 @@ type Snapshot struct {
 type Member struct {
 	Node     site.Node
 	Standing model.Standing
-	Segments int // how many it holds, if it is a store
+	Segments int      // how many it holds, if it is a store
+	Spares   []string // the addresses of the spares that stand by, if it is a readout
 }
 
 // Misfit is a running node that is not what control takes it for.

@@ -29,6 +29,7 @@ func (m *Monitor) describe(o *observation) {
 	}
 	o.mergeMetrics()
 	o.Residence.Max, o.DimuonMeV = float64(m.run.WorstResidenceUs)/usPerMs, m.run.DimuonMeV
+	o.spoilers = o.findSpoilers()
 	o.addRates(o.ledger.InForce.Streams)
 	// A new leader's first sums lack the nodes that it has yet to hear.
 	if o.Time.Sub(m.roster.began) > 2*o.lateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }) {
@@ -46,6 +47,7 @@ func describeNode(m Member, p pulse, now, began time.Time) model.NodeStatus {
 	node := model.NodeStatus{
 		Name: m.Node.Name(), Role: m.Node.Role, Host: m.Node.Host, Rack: m.Node.Rack, Standing: m.Standing,
 		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
+		Spares: m.Spares,
 	}
 	if p.last.Heartbeat != nil {
 		node.SilentS, node.Version = max(min(now.Sub(p.last.at).Seconds(), node.SilentS), 0), p.last.Program
@@ -98,7 +100,7 @@ func (o *observation) addRates(streams []string) {
 		StageTwo: o.sum(site.Farm, "stage2_events"), Saved: o.sum(site.Farm, "events_saved"),
 		Unjudged: o.sum(site.Farm, "events_unjudged"), Incomplete: o.sum(site.Farm, "events_incomplete"), Debug: max(o.sum(site.Farm, "events_failed"), o.sum(site.Farm, "events_debug")),
 		Streams: o.rates(site.Farm, "stream_saved"), Prescaled: o.rates(site.Farm, "stream_prescaled"),
-		Unexamined: o.rates(site.Farm, "stream_unexamined"), Boards: o.rates(site.Farm, "board_incomplete"),
+		Unexamined: o.rates(site.Farm, "stream_unexamined"), Boards: o.boardRates("board_incomplete"),
 	}
 	for _, name := range streams {
 		r.Streams[name] += 0

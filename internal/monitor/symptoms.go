@@ -100,7 +100,7 @@ func backlogAlarms(o *observation) {
 	o.raiseIf(o.Backlog.Held, model.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s segments waiting", view.Span(o.stageTwoIdle.Seconds()), view.Count(o.Backlog.Segments)),
-		"Bring back the nodes that are down. If none is, read a farm node's log.", cause...)
+		"Bring back the nodes that are down. If none is, read a farm node's log.", o.stallingStageTwo()...)
 	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, model.Warning, "block_stalled",
 		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
 		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)

@@ -369,12 +369,12 @@ func recordJoined(s *site.Site, n site.Node) error {
 	return nil
 }
 
-// RenumberedError stops a store that started on an empty disk, at an address that control knows under another number,
-// or that gives way to a neighbour.
+// RenumberedError stops a farm node, or a store with an empty disk, at an address that control knows under another
+// number. It also stops a store that gives way to a neighbour.
 type RenumberedError struct{ Index int }
 
 func (e RenumberedError) Error() string {
-	return fmt.Sprintf("this address is store-%d's", e.Index)
+	return fmt.Sprintf("the node at this address must run under the index %d", e.Index)
 }
 
 // Renumber gives a stopped store's folder the number that control knows it by, with any parcels that it has taken.

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -28,6 +29,7 @@ func HeartbeatPeriod(nodes int) time.Duration {
 func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(model.Orders), amend ...func(*nodeapi.Heartbeat)) {
 	period := HeartbeatPeriod(len(e.Site.Nodes))
 	layout, revoked := nodeapi.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
+	readoutsSum := nodeapi.SumOfReadouts(e.Site.Of(site.Readout))
 	_, listed := e.Site.At(e.Node)
 	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
 	var seen uint64
@@ -36,7 +38,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 	for {
 		beat := nodeapi.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
-			Layout: layout, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
+			Layout: layout, ReadoutsSum: readoutsSum, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
 		}
 		sent := time.Now()
 		beat.ClockNs = sent.UnixNano()
@@ -53,12 +55,13 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 				err, seen = errOtherRelease, 0
 			}
 		}
-		e.logReply(failed, err)
+		e.logReply(failed, err, listed)
 		failed, refused = err, errors.Is(err, rpc.ErrConflict) || refused && err != nil
 		if err == nil && orders != nil && orders.Renumber != nil {
 			e.Renumber(*orders.Renumber)
 		} else if err == nil && orders != nil {
 			if revoked.own = e.followRevoked(revoked.own, orders.Revocations); orders.Version != 0 {
+				e.peers.learn(orders.ReadoutAddrs)
 				if seen = orders.Version; onOrders != nil {
 					onOrders(*orders)
 				}
@@ -75,9 +78,11 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 }
 
 // logReply logs the outcome of a heartbeat, if it is of another kind than the last.
-func (e Env) logReply(last, err error) {
+func (e Env) logReply(last, err error, listed bool) {
 	refusal := func(err error) bool { return err != nil && !errors.Is(err, rpc.ErrUnavailable) }
 	switch {
+	case errors.Is(err, rpc.ErrConflict) && !refusal(last) && e.Node.Role == site.Readout && !listed:
+		e.Log.Info("this spare is not in use", "reason", err)
 	case refusal(err) && !refusal(last):
 		e.Log.Error("control and this node do not fit together", "err", err)
 	case err != nil && last == nil:

@@ -40,6 +40,8 @@ type Env struct {
 	// Renumber stops the node, so that it starts again under the number that control knows it by.
 	Renumber func(index int)
 
+	peers *peers
+
 	revoked *model.Revocations // as it was on the disk
 	close   func() error
 }
@@ -73,6 +75,7 @@ func Start(s *site.Site, n site.Node) (_ Env, err error) {
 		Log:      newLogger(os.Getenv("KESTREL_LOG")).With("node", n.Name()),
 		Control:  nodeapi.NewClient(s, creds, n),
 		Renumber: func(int) {},
+		peers:    newPeers(s),
 		Boot:     uint64(time.Now().UnixMicro()),
 	}
 	e.FormerDir = formerDir(s, n)

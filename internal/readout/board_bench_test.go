@@ -98,12 +98,11 @@ func playBuilders(load boardLoad) error {
 	var released ids.Set
 	var release wire.Release
 	build := func() error {
-		conn, err := link.Dial(context.Background(), site.Node{}, load.Readout.DataAddr(), benchKey)
+		conn, err := wire.Dial(context.Background(), site.Node{}, load.Readout.DataAddr(), benchKey, wire.Hello{Purpose: wire.ForGrants, To: load.Readout.Name()})
 		if err != nil {
 			return err
 		}
 		in, data := wire.NewReader(conn), []byte(nil)
-		_, err = conn.Write(wire.JSON(wire.KindHello, wire.Hello{Version: wire.Version, Purpose: wire.ForGrants}))
 		var piece wire.Piece
 		for end := next.Add(boardSlice); end-boardSlice < load.events() && err == nil; end = next.Add(boardSlice) {
 			slice := ids.Range{First: end - boardSlice, End: min(end, load.events())}
@@ -169,7 +168,7 @@ func serveOneBoard(b *testing.B, tenths, lanes int) {
 	grants, err := link.Listen(env.Node.DataAddr(), benchKey)
 	must(err)
 	defer func() { must(grants.Close()) }()
-	go wire.Serve(ctx, grants, env.Log, map[wire.Purpose]wire.Handler{wire.ForGrants: r.serveGrants})
+	go wire.Serve(ctx, grants, env.Node, env.Log, map[wire.Purpose]wire.Handler{wire.ForGrants: r.serveGrants})
 	serving.Go(func() error { return r.intake.serve(ctx) })
 	start := func(part string) *exec.Cmd {
 		self, err := os.Executable()

@@ -61,7 +61,7 @@ func Run(ctx context.Context, env node.Env) error {
 		return nil
 	})
 	group.Go(func() error {
-		wire.Serve(ctx, peers, env.Log, map[wire.Purpose]wire.Handler{
+		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
 			wire.ForGrants: r.serveGrants, wire.ForCalls: r.duty.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
 		})
 		return nil

@@ -58,15 +58,16 @@ func (od *orders) reissue() {
 func (od *orders) revise() {
 	od.withheld = od.withholdsFrom()
 	orders := &model.Orders{
-		Protocol:    nodeapi.Protocol,
-		Menu:        od.head.Menu,
-		Masked:      od.head.Masked,
-		Hosts:       od.hosts(),
-		Succession:  od.members.succession(),
-		Moved:       od.head.Moved,
-		Revocations: od.head.Revocations,
-		Absent:      od.members.indexes(site.Readout, false),
-		Retired:     od.members.indexes(site.Farm, false),
+		Protocol:     nodeapi.Protocol,
+		Menu:         od.head.Menu,
+		Masked:       od.head.Masked,
+		Hosts:        od.hosts(),
+		Succession:   od.members.succession(),
+		ReadoutAddrs: od.readoutAddrs(),
+		Moved:        od.head.Moved,
+		Revocations:  od.head.Revocations,
+		Absent:       od.members.indexes(site.Readout, false),
+		Retired:      od.members.indexes(site.Farm, false),
 	}
 	orders.Late, orders.Lost = od.late()
 	if od.commits.current() || !od.commits.New {
@@ -101,4 +102,15 @@ func (od *orders) revise() {
 		orders.Menus[version] = model.MenuText{Text: text}
 	}
 	od.current = orders
+}
+
+// readoutAddrs lists the readouts' addresses in this leader's site file, by index.
+func (od *orders) readoutAddrs() (addrs []string) {
+	for {
+		m := od.members.byName[site.Node{Role: site.Readout, Index: len(addrs)}.Name()]
+		if m == nil {
+			return addrs
+		}
+		addrs = append(addrs, m.Node.DataAddr())
+	}
 }

@@ -51,6 +51,10 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 				http.Error(w, "this port is for control members", http.StatusForbidden)
 				return
 			}
+			if meant, own := r.Header.Get(addresseeHeader), m.config.Node.Name(); meant != "" && meant != own {
+				http.Error(w, "this is "+own+", and not "+meant, http.StatusMisdirectedRequest)
+				return
+			}
 			mux.ServeHTTP(w, r)
 		}),
 		ReadHeaderTimeout: time.Minute,

@@ -26,6 +26,10 @@ const (
 	copyIdle = 10 * time.Second
 )
 
+// addresseeHeader names the member that a request is meant for. Without it, a stale host name could let one member's
+// log be counted as another's. etcd's own requests name their member in their own way.
+const addresseeHeader = "Kestrel-To"
+
 func newPeerClient(c Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -178,6 +182,7 @@ func (m *Member) request(ctx context.Context, method string, to site.Node, path 
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set(addresseeHeader, to.Name())
 	response, err := m.client.Do(request)
 	if err != nil {
 		return nil, err

@@ -132,3 +132,14 @@ func TestAFollowerShrinksOnlyWhileAllOthersServe(t *testing.T) {
 		t.Error("the only follower stopped to shrink")
 	}
 }
+
+func TestAMemberRefusesARequestThatIsMeantForAnother(t *testing.T) {
+	m := startTrio(t, func(*Member) {}).next().leader
+	misplaced := m.members[1]
+	if !m.agrees(t.Context(), "GET", misplaced, reportPath) {
+		t.Fatal("a member gives no report")
+	}
+	if misplaced.Index = 2; m.agrees(t.Context(), "GET", misplaced, reportPath) {
+		t.Error("control-1 gave its report as that of control-2")
+	}
+}

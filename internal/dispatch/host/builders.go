@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -54,6 +55,9 @@ func (s *Server) tell(ctx context.Context, take func(*Node, time.Time)) {
 // itself later.
 func (s *Server) summon(ctx context.Context, farmNode site.Node) {
 	conn, hangUp, err := s.connect(ctx, farmNode, wire.ForSummons)
+	if wrong, is := errors.AsType[wire.WrongPeerError](err); is && wrong.Found.Role == site.Farm {
+		conn, hangUp, err = s.connect(ctx, wrong.Found, wire.ForSummons) // control has given it another number than the site file does
+	}
 	if err != nil {
 		return
 	}

@@ -117,7 +117,7 @@ func (c *caller) dropLifeline() {
 func (s *Server) connect(ctx context.Context, to site.Node, purpose wire.Purpose) (conn *link.Socket, hangUp context.CancelFunc, err error) {
 	ctx, hangUp = context.WithCancel(ctx)
 	defer time.AfterFunc(AnswerWithin, hangUp).Stop()
-	if conn, err = wire.Dial(ctx, s.Node, to, s.Credentials.DataKey, wire.Hello{Purpose: purpose}); err != nil {
+	if conn, err = s.Dial(ctx, to, wire.Hello{Purpose: purpose}); err != nil {
 		hangUp()
 	}
 	return conn, hangUp, err

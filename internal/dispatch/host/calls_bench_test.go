@@ -32,11 +32,6 @@ func TestModelReadouts(t *testing.T) {
 	if err != nil {
 		t.Skip("BenchmarkCalls starts it")
 	}
-	listener, err := link.Listen("127.0.0.1:0", benchKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	fmt.Println(listener.Addr().(*net.TCPAddr).Port)
 	m := modelBuffers{beam: dispatchtest.Beam{Rate: 200_000, Length: time.Hour}, start: time.Unix(0, startNs)}
 	answer := func(_ context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 		for {
@@ -58,7 +53,19 @@ func TestModelReadouts(t *testing.T) {
 			}
 		}
 	}
-	wire.Serve(t.Context(), listener, slog.Default(), map[wire.Purpose]wire.Handler{wire.ForCalls: answer})
+	var ports []int
+	for i := range dispatchtest.Readouts {
+		listener, err := link.Listen("127.0.0.1:0", benchKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+		go wire.Serve(t.Context(), listener, site.Node{Role: site.Readout, Index: i}, slog.Default(), map[wire.Purpose]wire.Handler{wire.ForCalls: answer})
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(ports); err != nil {
+		t.Fatal(err)
+	}
+	<-t.Context().Done()
 }
 
 // BenchmarkCalls measures the processor time that a dispatcher spends on following 480 readouts under beam, with no builders.
@@ -67,14 +74,14 @@ func BenchmarkCalls(b *testing.B) {
 	readouts := exec.CommandContext(b.Context(), os.Args[0], "-test.run=TestModelReadouts")
 	readouts.Env, readouts.SysProcAttr = append(os.Environ(), fmt.Sprint("MODEL_READOUTS_START_NS=", start.UnixNano())), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, _ := readouts.StdoutPipe() // fails only if it is asked for twice
-	var port int
-	if err := readouts.Start(); err != nil || json.NewDecoder(out).Decode(&port) != nil {
+	var ports []int
+	if err := readouts.Start(); err != nil || json.NewDecoder(out).Decode(&ports) != nil {
 		b.Fatal("the model readouts did not start", err)
 	}
 	self := site.Node{Role: site.Farm, Host: "127.0.0.1"}
 	s := &site.Site{Config: site.Config{ReadoutBuffer: 2 * time.Second, FragmentBytes: slices.Repeat([]float64{250}, dispatchtest.Readouts)}}
 	for i := range dispatchtest.Readouts {
-		s.Nodes = append(s.Nodes, site.Node{Role: site.Readout, Index: i, Host: self.Host, Port: port, FirstBoard: i, Boards: 1})
+		s.Nodes = append(s.Nodes, site.Node{Role: site.Readout, Index: i, Host: self.Host, Port: ports[i], FirstBoard: i, Boards: 1})
 	}
 	server := NewServer(node.Env{Site: s, Node: self, Credentials: &credentials.Set{DataKey: benchKey}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)}, nil)
 	server.Control = nodeapi.NewClient(s, server.Credentials, self)

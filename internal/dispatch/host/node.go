@@ -88,6 +88,10 @@ func (n *Node) Adopt(now time.Time, orders *model.Orders) {
 		return
 	}
 	n.orders = *orders
+	// This node's site file may be out of date, and a mask would then leave out the wrong readout.
+	if open := orders.Open; len(open) > 0 && len(open[0].Detector.Cabling) == len(n.Readouts) {
+		n.Readouts = open[0].Detector.Cable(n.Readouts)
+	}
 	if n.takePlace(now); n.lead != nil {
 		n.lead.track(now)
 		n.out.CallAll = true

@@ -38,7 +38,7 @@ type assigned struct {
 
 func (l *socketLink) Join(builder int) {
 	from := site.Node{Role: site.Farm, Index: builder, Host: l.to.Host}
-	conn, err := wire.Dial(l.Context(), from, l.to, benchKey, wire.Hello{Purpose: wire.ForSlices, SliceBytes: dispatchtest.SliceBytes})
+	conn, err := wire.Dial(l.Context(), from, l.to.DataAddr(), benchKey, wire.Hello{To: l.to.Name(), Purpose: wire.ForSlices, SliceBytes: dispatchtest.SliceBytes})
 	if err != nil {
 		l.Fatal(err)
 	}
@@ -97,7 +97,7 @@ func listeningDispatcher(b *testing.B, buffers *modelBuffers) (*Server, site.Nod
 	d.Obey(model.Orders{Version: 1, Fill: &fill.Fill, Open: []model.OpenFill{fill}})
 	d.act(func(n *Node, now time.Time) { n.Step(now) })
 	go d.hear(b.Context())
-	go wire.Serve(b.Context(), listener, slog.Default(), map[wire.Purpose]wire.Handler{wire.ForSlices: d.ServeBuilder})
+	go wire.Serve(b.Context(), listener, s.Nodes[0], slog.Default(), map[wire.Purpose]wire.Handler{wire.ForSlices: d.ServeBuilder})
 	return d, s.Nodes[0]
 }
 

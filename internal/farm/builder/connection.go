@@ -47,7 +47,7 @@ func (b *Builder) after(failed site.Node) site.Node {
 
 // workFor dials a node, works for it if it dispatches, and returns the node to try next.
 func (b *Builder) workFor(ctx context.Context, host site.Node, attempts *sync.WaitGroup) site.Node {
-	conn, err := wire.Dial(ctx, b.Node, host, b.Credentials.DataKey, b.hello())
+	conn, err := b.Dial(ctx, host, b.hello())
 	if err != nil {
 		return b.after(host)
 	}

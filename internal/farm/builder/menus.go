@@ -34,7 +34,7 @@ func (b *Builder) fetchMenu(ctx context.Context, version string) ([]byte, error)
 func (b *Builder) askForMenu(ctx context.Context, readout site.Node, version string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, menuTimeout)
 	defer cancel() // which closes the connection
-	conn, err := wire.Dial(ctx, b.Node, readout, b.Credentials.DataKey, wire.Hello{Purpose: wire.ForMenus})
+	conn, err := b.Dial(ctx, readout, wire.Hello{Purpose: wire.ForMenus})
 	if err == nil {
 		err = wire.Send(conn, wire.JSON(wire.KindMenu, version), menuTimeout)
 	}

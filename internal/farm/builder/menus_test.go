@@ -24,7 +24,7 @@ func TestAMenuThatASetupOnlyNamesIsFetchedFromAReadout(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go wire.Serve(t.Context(), listener, slog.Default(), map[wire.Purpose]wire.Handler{
+	go wire.Serve(t.Context(), listener, site.Node{Role: site.Readout}, slog.Default(), map[wire.Purpose]wire.Handler{
 		wire.ForMenus: func(_ context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 			if version, err := wire.ReadJSON[string](in, wire.KindMenu); version != m.Version {
 				return err

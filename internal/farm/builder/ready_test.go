@@ -46,7 +46,7 @@ func TestAnOldConnectionThatEndsLateLeavesTheBuilderReady(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := wire.Send(conn, wire.JSON(wire.KindSetup, wire.Setup{Skipped: []int{0}}), time.Minute); err != nil {
+		if err := wire.Send(conn, append(wire.JSON(wire.KindGreeting, host), wire.JSON(wire.KindSetup, wire.Setup{Skipped: []int{0}})...), time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		for in, kind := wire.NewReader(conn), wire.KindHello; kind != wire.KindReport; {

@@ -36,11 +36,7 @@ func cabled(readouts []site.Node, cabling []int) ([]site.Node, error) {
 	if len(cabling) != len(readouts) {
 		return nil, fmt.Errorf("the run has %d readouts and the site file %d: put the file back until the run is built", len(cabling), len(readouts))
 	}
-	readouts, first := slices.Clone(readouts), 0
-	for i, boards := range cabling {
-		readouts[i].FirstBoard, readouts[i].Boards, first = first, boards, first+boards
-	}
-	return readouts, nil
+	return model.Detector{Cabling: cabling}.Cable(readouts), nil
 }
 
 // prepare reads a setup and its menus, and lists those that this node cannot run.

@@ -35,6 +35,7 @@ func play(l net.Listener, answers []answer) {
 	defer func() { _ = conn.Close() }()
 	in := wire.NewReader(conn)
 	_, _ = in.Expect(wire.KindHello)
+	_, _ = conn.Write(wire.JSON(wire.KindGreeting, site.Node{Role: site.Readout}))
 	_, _ = in.Expect(wire.KindGrant) // for no events, to exercise the link
 	_, err = conn.Write((&wire.Piece{Answer: wire.NotYet}).Append(nil))
 	for ; err == nil; answers = answers[1:] {

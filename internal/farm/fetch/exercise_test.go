@@ -34,6 +34,7 @@ func TestAReadoutThatFailsTheExerciseIsNotAskedAgain(t *testing.T) {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() { // it hangs up on every grant
 			in := wire.NewReader(conn)
 			_, _ = in.Expect(wire.KindHello)
+			_, _ = conn.Write(wire.JSON(wire.KindGreeting, site.Node{Role: site.Readout}))
 			_, _ = in.Expect(wire.KindGrant)
 			_ = conn.Close()
 		}

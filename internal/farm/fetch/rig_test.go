@@ -142,6 +142,7 @@ func (r *rig) serve(readout int, conn net.Conn) {
 	defer func() { _ = conn.Close() }()
 	in := wire.NewReader(conn)
 	_, err := in.Expect(wire.KindHello)
+	_, _ = conn.Write(wire.JSON(wire.KindGreeting, site.Node{Role: site.Readout, Index: readout}))
 	for r.hellos.Add(1); err == nil; {
 		e := exchange{readout: readout}
 		var body []byte

@@ -132,7 +132,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	defer hangUp()
 	f.dialing <- struct{}{}
 	address := f.Address(s.Index)
-	conn, err := wire.Dial(ctx, f.env.Node, address, f.env.Credentials.DataKey, wire.Hello{Purpose: wire.ForGrants})
+	conn, err := f.env.Dial(ctx, address, wire.Hello{Purpose: wire.ForGrants})
 	<-f.dialing
 	if err != nil {
 		return false

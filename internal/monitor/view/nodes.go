@@ -36,14 +36,21 @@ const namesShown = 6
 func roles(nodes []model.NodeStatus) (list []Map) {
 	for _, role := range site.Roles {
 		racks, all, versions := map[int][]Cell{}, []Cell{}, map[string]int{}
+		var covered []string
 		for _, n := range nodes {
 			if n.Role == role {
 				cell := NodeOf(n)
 				racks[n.Rack], all = append(racks[n.Rack], cell), append(all, cell)
 				versions[n.Version]++
+				if len(n.Spares) > 0 {
+					covered = append(covered, n.Name)
+				}
 			}
 		}
 		m := Map{Name: string(role), Summary: summary(all, slices.Clone, "silent", "absent", "full", "unready", "waiting", "retired"), Groups: []Group{}}
+		if len(covered) > 0 {
+			m.Summary += "; a spare stands by for " + firstOf(covered, namesShown)
+		}
 		delete(versions, "")
 		for _, version := range slices.Sorted(maps.Keys(versions)) {
 			m.Summary += fmt.Sprintf("; %s on %s", Count(versions[version]), version)
@@ -96,6 +103,9 @@ func NodeOf(n model.NodeStatus) Cell {
 		if value, ok := n.Metrics[m.name]; ok && (value > 0 || !m.ifAny) {
 			cell.Detail += ", " + fmt.Sprintf(m.format, m.write(value))
 		}
+	}
+	if len(n.Spares) > 0 {
+		cell.Detail += ", spare at " + SomeOf(n.Spares)
 	}
 	if n.Version != "" {
 		cell.Detail += ", version " + n.Version

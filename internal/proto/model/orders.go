@@ -33,6 +33,8 @@ type Orders struct {
 	Hosts []site.Node `json:"hosts,omitempty"`
 	// Succession is the order in which the readouts take over as dispatcher.
 	Succession []int `json:"succession,omitempty"`
+	// ReadoutAddrs is the address of each readout in control's site file, for a node whose own file is out of date.
+	ReadoutAddrs []string `json:"readout_addrs,omitempty"`
 	// Moved is the readouts that run on spare machines.
 	Moved []site.Node `json:"moved,omitempty"`
 	// Stores take writes. A silent store stays listed, since writers notice

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -49,6 +50,15 @@ type Detector struct {
 	Boards int `json:"boards"`
 	// Cabling is how many boards each readout serves. Readout 0 has the first ones, and so on.
 	Cabling []int `json:"cabling"`
+}
+
+// Cable returns a copy of the readouts with this detector's boards. There must be as many as Cabling lists.
+func (d Detector) Cable(readouts []site.Node) []site.Node {
+	readouts, first := slices.Clone(readouts), 0
+	for i, boards := range d.Cabling {
+		readouts[i].FirstBoard, readouts[i].Boards, first = first, boards, first+boards
+	}
+	return readouts
 }
 
 // DetectorOf is the detector that a site has today.

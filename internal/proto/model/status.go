@@ -212,6 +212,8 @@ type NodeStatus struct {
 	// FirstBoard and Boards are those that a readout serves.
 	FirstBoard int `json:"first_board,omitempty"`
 	Boards     int `json:"boards,omitempty"`
+	// Spares has the addresses of the spares that stand by for a readout.
+	Spares []string `json:"spares,omitempty"`
 	// Metrics has a few gauges and counters by name, and the counters' rates as NAME_per_s.
 	Metrics map[string]float64 `json:"metrics,omitempty"`
 }

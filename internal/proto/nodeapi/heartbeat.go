@@ -40,6 +40,8 @@ type Heartbeat struct {
 	Protocol int   `json:"protocol,omitempty"`
 	// Layout is the cabling in the node's site file.
 	Layout Layout `json:"layout,omitzero"`
+	// ReadoutsSum is SumOfReadouts for the readouts in the node's site file.
+	ReadoutsSum uint64 `json:"readouts_sum,omitempty"`
 	// Ledger is the ID of the ledger that a store's disk belongs to, if any.
 	Ledger string `json:"ledger,omitempty"`
 	// Dir is where the node's machine keeps the nodes' folders.

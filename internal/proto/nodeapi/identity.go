@@ -25,3 +25,12 @@ func LayoutOf(s *site.Site) Layout {
 	d := model.DetectorOf(s)
 	return Layout{Readouts: len(d.Cabling), Boards: d.Boards, Cabling: xxh3.HashString(fmt.Sprint(d.Cabling))}
 }
+
+// SumOfReadouts is a hash of the readouts' addresses and boards, in order.
+func SumOfReadouts(readouts []site.Node) uint64 {
+	var text []byte
+	for _, n := range readouts {
+		text = fmt.Appendln(text, n.DataAddr(), n.Boards)
+	}
+	return xxh3.Hash(text)
+}

@@ -56,6 +56,7 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 	c := &Client{members: s.Of(site.Control), tries: newTries()}
 	c.answered.Store(new(time.Now()))
 	var protocols []string
+	dial := link.DialTLS
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			// The transport lets a dial outlive the request that began it.
@@ -63,7 +64,7 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 			defer cancel()
 			config := creds.ClientTLS()
 			config.NextProtos = protocols
-			conn, err := link.DialTLS(ctx, from, addr, config)
+			conn, err := dial(ctx, from, addr, config)
 			if err == nil {
 				discardOnClose(conn)
 			}
@@ -77,6 +78,8 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 		// leader would get a new handshake for every late answer, and on a large site it would never catch up.
 		protocols, transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = []string{NodeProtocol}, true, 1
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
+		// That one connection must not wait out TCP's backoff after a cut, or control would take the node for silent.
+		dial = link.DialTLSWithoutBackoff
 	} else if u, err := user.Current(); err == nil {
 		c.user = url.PathEscape(u.Username)
 	}

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -13,20 +16,46 @@ import (
 // dialTimeout is short, so that a link comes back soon after a silent cut.
 const dialTimeout = 1500 * time.Millisecond
 
-// Dial opens a connection to a readout and says hello. It is closed when ctx ends.
-func Dial(ctx context.Context, from, to site.Node, key []byte, hello Hello) (*link.Socket, error) {
+// WrongPeerError means that the node at an address is not the one that the caller meant.
+type WrongPeerError struct {
+	Meant string
+	Found site.Node
+}
+
+func (e WrongPeerError) Error() string { return e.Found.Name() + " answered in place of " + e.Meant }
+
+// Dial opens a connection to the node that hello.To names, and fails with a [WrongPeerError] if another node has that
+// address. The connection is closed when ctx ends.
+func Dial(ctx context.Context, from site.Node, addr string, key []byte, hello Hello) (*link.Socket, error) {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := link.Dial(dialling, from, to.DataAddr(), key)
+	hello.Version, hello.From = Version, from.Name()
+	conn, err := link.Dial(dialling, from, addr, key)
 	if err != nil {
 		return nil, err
 	}
-	hello.Version, hello.From = Version, from.Name()
-	if err := Send(conn, JSON(KindHello, hello), dialTimeout); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	var found site.Node
+	if err := link.Introduce(dialling, conn, func() (err error) { found, err = greet(conn, hello); return err }); err != nil {
+		return nil, err
+	}
+	if found.Name() != hello.To {
+		return nil, errors.Join(WrongPeerError{hello.To, found}, conn.Close())
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	return link.NewSocket(conn), nil
+}
+
+// greet says hello, and returns the node that answers. It reads no byte past the greeting, since the caller has its own Reader.
+func greet(conn net.Conn, hello Hello) (found site.Node, _ error) {
+	if _, err := conn.Write(JSON(KindHello, hello)); err != nil {
+		return found, err
+	}
+	head := make([]byte, headBytes)
+	if _, err := io.ReadFull(conn, head); err != nil {
+		return found, err
+	}
+	rest := io.LimitReader(conn, int64(binary.LittleEndian.Uint32(head))+sumBytes)
+	return ReadJSON[site.Node](NewReader(io.MultiReader(bytes.NewReader(head), rest)), KindGreeting)
 }
 
 // Send writes frames, or fails if the peer does not take them in time.

@@ -25,7 +25,7 @@ import (
 )
 
 // Version is the protocol's version. Both ends must have the same.
-const Version = 4
+const Version = 5
 
 // MaxFrameBytes bounds a frame's body.
 const MaxFrameBytes = 16 << 20
@@ -51,6 +51,7 @@ const (
 	KindOrders                    // builder to a dispatcher that has older ones
 	KindSummons                   // a new dispatcher gives a farm node its site.Node
 	KindMenu                      // a farm node names a version, and a readout answers with its text, or with none
+	KindGreeting                  // the answer to a hello: the site.Node that has been reached
 )
 
 // Purpose says what a connection is for.
@@ -70,6 +71,8 @@ type Hello struct {
 	Version int     `json:"version"`
 	Purpose Purpose `json:"purpose"`
 	From    string  `json:"from"`
+	// To is the name of the node that the caller means. Any other node closes the connection after its greeting.
+	To string `json:"to"`
 	// SliceBytes is the largest slice that a builder wants.
 	SliceBytes int `json:"slice_bytes,omitempty"`
 }

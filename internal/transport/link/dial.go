@@ -44,15 +44,24 @@ func dial(ctx context.Context, from site.Node, addr string, key []byte, setUp tu
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := dialTCP(ctx, from, addr, setUp)
+	conn, err := dialTCP(ctx, from, addr, net.Dialer{Control: setUp})
 	if err != nil {
 		return nil, err
 	}
 	checkKernel(conn)
-	if err := prove(ctx, conn, func() error { return call(conn, key, newHello()) }); err != nil {
-		return nil, handshakeError{fmt.Errorf("link to %s: %w", addr, err)}
+	if err := Introduce(ctx, conn, func() error { return call(conn, key, newHello()) }); err != nil {
+		return nil, fmt.Errorf("link to %s: %w", addr, err)
 	}
 	return conn, nil
+}
+
+// Introduce runs one of the exchanges with which a caller opens a data link. It closes conn if the exchange fails, or if
+// ctx ends first.
+func Introduce(ctx context.Context, conn net.Conn, exchange func() error) error {
+	if err := prove(ctx, conn, exchange); err != nil {
+		return handshakeError{err}
+	}
+	return nil
 }
 
 // handshakeError is the failure of a link whose TCP connection had been made.
@@ -70,10 +79,15 @@ func MachineAnswered(err error) bool {
 func DialTLS(ctx context.Context, from site.Node, addr string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := dialTCP(ctx, from, addr, tune)
+	conn, err := dialTCP(ctx, from, addr, net.Dialer{Control: tune})
 	if err != nil {
 		return nil, err
 	}
+	return secure(ctx, conn, addr, config)
+}
+
+// secure runs the caller's side of a TLS handshake.
+func secure(ctx context.Context, conn net.Conn, addr string, config *tls.Config) (net.Conn, error) {
 	secured := tls.Client(conn, config)
 	if err := prove(ctx, conn, secured.Handshake); err != nil {
 		return nil, fmt.Errorf("TLS to %s: %w", addr, err)
@@ -82,8 +96,7 @@ func DialTLS(ctx context.Context, from site.Node, addr string, config *tls.Confi
 }
 
 // dialTCP opens a bare connection. With the zero Node, as for a user, the kernel chooses the source address.
-func dialTCP(ctx context.Context, from site.Node, addr string, setUp tuner) (*net.TCPConn, error) {
-	dialer := net.Dialer{Control: setUp}
+func dialTCP(ctx context.Context, from site.Node, addr string, dialer net.Dialer) (*net.TCPConn, error) {
 	if from.Host != "" {
 		local, err := Resolve(ctx, from.Host)
 		if err != nil {

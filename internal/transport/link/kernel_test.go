@@ -15,7 +15,7 @@ func TestAnUnprivilegedNodeGetsAControllerThatDoesNotPace(t *testing.T) {
 	addr := greet(t, l)
 	runtime.LockOSThread() // never unlocked, so the thread ends with the test
 	must(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]))
-	conn, err := dialTCP(t.Context(), caller, addr, tune)
+	conn, err := dialTCP(t.Context(), caller, addr, net.Dialer{Control: tune})
 	must(t, err)
 	defer func() { _ = conn.Close() }()
 	if k := probeKernel(conn); k.congestion != "cubic" && k.congestion != "reno" || k.infoBytes == 0 || k.firstWindow == 0 {

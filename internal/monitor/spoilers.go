@@ -1,0 +1,99 @@
+package monitor
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// This file tells a faulty farm node from a faulty board. Both make events incomplete, and in both cases the farm node
+// counts the missing fragments against boards. But a faulty board spoils events on every farm node alike. If only
+// some nodes' events are incomplete while the others build the same beam whole, those nodes are *spoilers*.
+
+const (
+	// spoilingShare is the share of a node's events that must be incomplete in each heartbeat of a streak.
+	spoilingShare = 0.1
+	// spoilerContrast is how many times rarer incomplete events must be on the rest of the farm.
+	spoilerContrast = 20
+	// spoilerBeats is the length of streak at which a node is named. A board's short burst can hit one node alone.
+	spoilerBeats = 3
+)
+
+// streak follows a farm node's successive heartbeats that report incomplete events.
+type streak struct {
+	beats int
+	since time.Time // when the first of them came
+	// wholeAfter is a time after which the node is known to have built whole events.
+	wholeAfter time.Time
+}
+
+// hear takes the node's counters at its previous heartbeat and at its new one.
+func (s *streak) hear(before, now telemetry.Snapshot, beforeAt, at time.Time) {
+	rise := func(counter string) float64 { return float64(now.Counters[counter] - before.Counters[counter]) }
+	switch built := rise("events_built"); {
+	case built > 0 && rise("events_incomplete") >= spoilingShare*built:
+		if s.beats++; s.beats == 1 {
+			s.since = at
+		}
+	case built > 0:
+		*s = streak{wholeAfter: beforeAt}
+	case s.beats < spoilerBeats:
+		s.beats = 0
+	}
+}
+
+// spoilers is the farm nodes that alone find events incomplete.
+type spoilers struct {
+	// suspected has all of them. What they count against the boards is ignored.
+	suspected map[string]bool
+	// proven names those whose streak is long, and during whose streak another node has built whole events.
+	proven []string
+}
+
+func (o *observation) findSpoilers() (found spoilers) {
+	var suspects, others struct{ nodes, built, incomplete float64 }
+	var wholeAfter time.Time
+	for _, p := range o.live(site.Farm) {
+		group := &others
+		if p.streak.beats > 0 {
+			group = &suspects
+		} else if p.streak.wholeAfter.After(wholeAfter) {
+			wholeAfter = p.streak.wholeAfter
+		}
+		if built := p.rate("events_built"); built > 0 {
+			group.nodes, group.built, group.incomplete = group.nodes+1, group.built+built, group.incomplete+p.rate("events_incomplete")
+		}
+	}
+	if suspects.nodes == 0 || others.nodes == 0 || spoilerContrast*share(others.incomplete, others.built) > share(suspects.incomplete, suspects.built) {
+		return found
+	}
+	found.suspected = map[string]bool{}
+	for n, p := range o.live(site.Farm) {
+		found.suspected[n.Name] = p.streak.beats > 0
+		if p.streak.beats >= spoilerBeats && p.rate("events_incomplete") > 0 && !wholeAfter.Before(p.streak.since) {
+			found.proven = append(found.proven, n.Name)
+		}
+	}
+	return found
+}
+
+// boardRates is rates for a family of the farm's counters that is labelled by board. It leaves the spoilers out.
+func (o *observation) boardRates(family string) map[string]float64 {
+	sums := map[string]float64{}
+	for n, p := range o.live(site.Farm) {
+		if !o.spoilers.suspected[n.Name] {
+			p.addRates(sums, family)
+		}
+	}
+	return sums
+}
+
+func spoilerAlarm(o *observation) {
+	o.blame(o.spoilers.proven, model.Alarm{
+		Name: "farm_spoils_events", Severity: model.Critical, Losing: true, EventsPerS: o.Rates.Incomplete,
+		Message: "The rest of the farm builds whole events, but those of these nodes are incomplete",
+		Action:  "Do not mask any board. Take those nodes out with `kestrel node retire`, and then check their program, site file, memory and network.",
+	})
+}

@@ -1,0 +1,82 @@
+package monitor
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// garbling has all three farm nodes build for a second, and the named ones find board 3 damaged in every event.
+func (r *rig) garbling(names ...string) func() {
+	return func() {
+		r.nodes["farm-1"].Counter("events_built").Add(beamRate / 2)
+		r.nodes["farm-2"].Counter("events_built").Add(beamRate / 2)
+		for _, name := range names {
+			for _, counter := range []string{"events_incomplete", "board_incomplete/3", model.BoardGarbled + "/3"} {
+				r.nodes[name].Counter(counter).Add(beamRate / 2)
+			}
+		}
+	}
+}
+
+func TestAFaultThatFollowsAFarmNodeIsNeverBlamedOnTheBoards(t *testing.T) {
+	r := newRig(t)
+	r.pass(5, r.garbling())
+	r.pass(6, r.garbling("farm-2"))
+	r.shows("Data is being lost at farm-2: live time 75%", view.Critical, "farm_spoils_events", "incomplete")
+	r.says(r.last.Alarms[1].Action, "kestrel node retire")
+	for _, a := range r.Alarms() {
+		for _, party := range a.Parties {
+			if party.Kind == model.PartyBoard {
+				t.Errorf("%s has blamed %v", a.Name, party)
+			}
+		}
+	}
+}
+
+func TestABoardsFaultIsNeverBlamedOnTheFarm(t *testing.T) {
+	r := newRig(t)
+	r.pass(5, r.garbling())
+	r.pass(1, r.garbling("farm-2")) // a burst that only one node met
+	r.pass(20, r.garbling())
+	r.recorded(model.BoardGarbled, "board 3")
+	r.pass(6, r.garbling("farm-0", "farm-1", "farm-2"))
+	r.shows("Data is being lost at board 3: live time 25%", view.Critical, model.BoardGarbled, "incomplete")
+	r.pass(1, r.garbling("farm-2")) // which is the last to report the fault's end
+	r.pass(5, r.garbling())
+	if blamed := r.records("farm_spoils_events"); len(blamed) > 0 {
+		t.Errorf("the history has %+v", blamed)
+	}
+}
+
+func TestANodeWithAnOutdatedSiteFileIsNamed(t *testing.T) {
+	r := newRig(t)
+	for _, n := range r.nodes {
+		n.readoutsSum = nodeapi.SumOfReadouts(r.site.Of(site.Readout))
+	}
+	r.pass(1, nil)
+	r.shows(takingData, view.Good)
+	r.nodes["farm-1"].readoutsSum++
+	r.pass(1, nil)
+	r.shows(takingData, view.Warning, "site_file_outdated")
+	r.says(r.last.Alarms[0].Message, "readouts: farm-1")
+
+	// Now it is the leader whose file has a readout elsewhere.
+	r.nodes["farm-1"].readoutsSum--
+	r.ledger.Members[0].Node.Host = "elsewhere"
+	r.nodes["control-0"].readoutsSum = nodeapi.SumOfReadouts([]site.Node{r.ledger.Members[0].Node, r.ledger.Members[1].Node})
+	r.pass(1, nil)
+	r.says(r.last.Alarms[0].Message, "readouts: control-0")
+}
+
+func TestAStallOfStageTwoIsNotBlamedOnAHoldThatHasEnded(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Status.Backlog = model.Backlog{Held: true, Segments: 5}
+	r.pass(5, nil)
+	r.ledger.Status.Backlog.Held, r.ledger.Status.Storage.Unreachable, r.nodes["store-1"].down = false, 5, true
+	r.pass(10, nil)
+	r.recorded("stage2_stalled", "(at fault: store-1)")
+}
