@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,12 +24,15 @@ func init() { commands = append(commands, newStatusCommand) }
 const watchPatience = 4 * time.Second
 
 func newStatusCommand(o *options) *cobra.Command {
-	var watch, nodes bool
+	var watch, nodes, fills bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show rates, margins, alarms and nodes, as the control room does",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			if fills {
+				return printFills(o, cmd, c.Control)
+			}
 			show := func(s model.Status) error { return printStatus(o, cmd, c, s) }
 			if nodes {
 				show = func(s model.Status) error { return printNodes(o, cmd, s.Nodes) }
@@ -44,7 +49,39 @@ func newStatusCommand(o *options) *cobra.Command {
 	}
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second, until interrupted")
 	cmd.Flags().BoolVar(&nodes, "nodes", false, "list every node instead")
+	cmd.Flags().BoolVar(&fills, "fills", false, "list the recorded share of every fill instead, with its losses by cause")
+	cmd.MarkFlagsMutuallyExclusive("fills", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("fills", "watch")
 	return cmd
+}
+
+// printFills lists all fills, oldest first. The status has the last few, and the list of runs gives the others.
+func printFills(o *options, cmd *cobra.Command, control *userapi.Client) error {
+	runs, err := control.Runs(cmd.Context())
+	if err != nil {
+		return err
+	}
+	past, err := control.Past(cmd.Context(), time.Second)
+	if err != nil {
+		return err
+	}
+	status, err := control.Status(cmd.Context())
+	if err != nil {
+		return err
+	}
+	fills := status.Fills
+	for _, f := range model.RecordsOfFills(runs, past.Losses) {
+		if len(fills) == 0 || f.Fill < fills[len(fills)-1].Fill {
+			fills = append(fills, f)
+		}
+	}
+	slices.Reverse(fills)
+	return printRows(o, cmd, fills, strings.Join(view.FillHeadings, "\t"), func(f model.FillRecord) (cells []any) {
+		for _, cell := range view.FillOf(f).Cells() {
+			cells = append(cells, view.Printable(cell))
+		}
+		return cells
+	})
 }
 
 func printStatus(o *options, cmd *cobra.Command, c *connection, s model.Status) error {

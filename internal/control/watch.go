@@ -30,6 +30,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 		if newest := s.Status.Run; newest != nil {
 			s.Runs = append(lg.RunsBefore(newest.Number, runs), *newest)
 		}
+		s.FillRuns = lg.RunsOfLastFills(monitor.FillsShown)
 		s.InForce, _ = lg.Menu("") // zero if there is none
 		s.Trouble, s.Stale, s.Foreign = monitor.Trouble(lg.Trouble()), lg.Stale(), lg.Foreign()
 		s.LateRun = lg.LateRun(now)

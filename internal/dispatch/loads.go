@@ -8,6 +8,9 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
+// mostNeed bounds a load, which is infinite for a resource that delivers nothing.
+const mostNeed = 100
+
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
 func (d *Dispatcher) Loads() []model.Load {
 	c, beam := &d.capacity, wholeEvent.times(d.rate)
@@ -41,7 +44,8 @@ func (d *Dispatcher) Loads() []model.Load {
 	}
 	slices.SortStableFunc(loads, func(a, b model.Load) int { return cmp.Compare(b.Load, a.Load) })
 	for i := range loads {
-		loads[i].Load = min(loads[i].Load, 1)
+		need := min(loads[i].Load, mostNeed)
+		loads[i].Load, loads[i].Overload = min(need, 1), max(need-1, 0)
 	}
 	return loads
 }

@@ -56,7 +56,7 @@ func storageAlarms(o *observation) {
 		return raised
 	}
 	o.raiseIf(o.Storage.Unreachable > 0 && credible("data_unreachable"), model.Critical, "data_unreachable",
-		fmt.Sprintf("%d segments have no intact copy on a store that answers", o.Storage.Unreachable),
+		view.Counted(o.Storage.Unreachable, "segment has", "segments have")+" no intact copy on a store that answers",
 		"Bring the silent stores back. Only if their disks are destroyed, write them off with `kestrel node absent`.", silentStores...)
 	message := "The only result on some events may be on a store that is silent or full, and their blocks wait for it: " + someOf(o.Backlog.Awaited)
 	action := "Bring those stores back, with room on their disks. Only if their disks are destroyed, write them off with `kestrel node absent`."
@@ -65,7 +65,7 @@ func storageAlarms(o *observation) {
 	}
 	o.raiseIf(len(o.Backlog.Awaited) > 0 && credible("store_awaited"), model.Critical, "store_awaited", message, action, model.Parties(model.PartyNode, o.Backlog.Awaited...)...)
 	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), model.Warning, "under_replicated",
-		fmt.Sprintf("%d segments are not on two racks", o.Storage.UnderReplicated),
+		view.Counted(o.Storage.UnderReplicated, "segment is", "segments are")+" not on two racks",
 		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
 }
 

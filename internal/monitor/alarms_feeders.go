@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -27,7 +28,7 @@ func feederAlarms(o *observation) {
 	}
 	message := "No marks come from the feeder of " + someOf(names)
 	if boards > 0 {
-		message = fmt.Sprintf("%.0f boards are not fed to %s", boards, someOf(names))
+		message = view.Counted(int(boards), "board is", "boards are") + " not fed to " + someOf(names)
 	}
 	o.raise(model.Alarm{
 		Name: "feeder_stalled", Severity: model.Critical, Losing: true, Parties: model.Parties(model.PartyFeeder, names...),

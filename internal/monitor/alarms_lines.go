@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-const lineHot = "line_hot"
+const lineHot, boardsMasked = "line_hot", "boards_masked"
 
 // lineAlarms names the lines that are hot or dead, and the masks and menus that keep lines from selecting.
 func lineAlarms(o *observation) {
@@ -80,7 +80,7 @@ func (o *observation) barren() string {
 func (o *observation) maskAlarm(dead []string, losing bool, barren string) {
 	boards := slices.Collect(o.Masked.All())
 	alarm := model.Alarm{
-		Name: "boards_masked", Severity: model.Warning, Size: float64(len(dead)), Parties: boardParties(boards), Losing: losing || barren != "",
+		Name: boardsMasked, Severity: model.Warning, Size: float64(len(dead)), Parties: boardParties(boards), Losing: losing || barren != "",
 		Message: "Events are saved without the masked " + view.Boards(boards),
 		Action:  "Lines that need those boards select less, or nothing. Once they are repaired, use `kestrel board unmask`.",
 	}

@@ -66,13 +66,13 @@ func headroomAlarm(o *observation) {
 	if b.Resource == model.BufferResource {
 		parties = o.holdingUpStageTwo
 	}
-	message := fmt.Sprintf("The beam needs %s of %s", view.Percent(b.Load), view.Resource(*b))
+	message := fmt.Sprintf("The beam needs %s of %s", view.Percent(b.Need()), view.Resource(*b))
 	if b.Resource == model.FarmResource {
 		message += view.Dearest(o.Costs)
 	}
 	o.raise(model.Alarm{
-		Name: "headroom_low", Severity: model.Warning, Size: b.Load, Parties: parties,
+		Name: "headroom_low", Severity: model.Warning, Size: b.Need(), Parties: parties,
 		Message: message,
-		Action:  "Beyond that, events are parked or spilled, and then shed. " + relieveBuilding,
+		Action:  o.relief(parties) + " Beyond 100%, events are parked or spilled, and then shed.",
 	})
 }

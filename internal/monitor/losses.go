@@ -26,8 +26,8 @@ const (
 	eventsLost = "events_lost"
 )
 
-// countLosses updates the account, and puts the newest run's losses and live time in the status. It returns the new
-// losses, by the alarm that they belong to.
+// countLosses updates the account, and puts the fills' records and the newest run's losses in the status. It returns the
+// new losses, by the alarm that they belong to.
 func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs []logbook.Cost) {
 	o.LiveTime = model.LiveTime{Now: 1, Run: 1}
 	if o.Run == nil {
@@ -40,35 +40,55 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 		m.logbook.Keep(accountRecord, m.account)
 	}
 	for cause, c := range changes {
-		reported := logbook.Cost{Alarm: string(cause), Lost: int64(c.Reported), From: c.From}
-		correction := logbook.Cost{Alarm: string(cause), Lost: c.Events - reported.Lost, Run: o.ledger.Runs[0].Start}
-		for _, cost := range []logbook.Cost{reported, correction} {
-			if cause == account.Unexamined {
-				cost.Alarm, cost.Lost, cost.Unexamined = string(account.Prescaled), 0, cost.Lost
-			}
-			costs = append(costs, cost)
-		}
+		costs = append(costs, costsOf(cause, c, o.ledger.Runs[0].Start)...)
 	}
 	o.justDropped = changes[account.Prescaled].Reported+changes[account.Unexamined].Reported > 0
 
 	lost := m.account.Runs[len(m.account.Runs)-1].Losses()
 	o.DeadTimeEvents, o.IncompleteEvents, o.PrescaledEvents, o.UnexaminedEvents = lost.DeadTime, lost.Incomplete, lost.Prescaled, lost.Unexamined
+	o.MaskedEvents = lost.Masked
 	o.Rates.DeadTime, o.lacked = m.account.DeadPerS(), m.run.Lacked
 	if _, heard := o.dispatcher(); !heard && o.running() { // it may be cut off from control, and then only the readouts tell of what they give up
 		for _, p := range o.live(site.Readout) {
 			o.Rates.DeadTime = max(o.Rates.DeadTime, p.rate("dead_time_events"))
 		}
 	}
-	events := float64(o.Run.IDs.Len())
-	if o.running() { // the ledger knows only the blocks whose beam time is over
-		events += o.Rates.Input * max(o.Time.Sub(o.Run.Began())-time.Duration(o.Run.Blocks)*o.Run.Block, 0).Seconds()
+	// The ledger knows only the blocks whose beam time is over, so the events since then are estimated.
+	var unmarked uint64
+	if o.Rates.Known {
+		m.run.InputPerS = o.Rates.Input
+	}
+	if o.running() {
+		unmarked = uint64(m.run.InputPerS * max(o.Time.Sub(o.Run.Began())-time.Duration(o.Run.Blocks)*o.Run.Block, 0).Seconds())
+	}
+	if o.Fills = model.RecordsOfFills(o.ledger.FillRuns, m.account.Losses()); len(o.Fills) > 0 {
+		fill := &o.Fills[0]
+		o.overflows, o.OverflowEvents = m.overflows.follow(o, m.config.Site, fill.Unrecorded(), m.run.InputPerS)
+		fill.Extend(unmarked, o.OverflowEvents)
 	}
 	o.LiveTime.Now = (1 - share(o.Rates.DeadTime, o.Rates.Input)) * (1 - o.incompleteShare())
 	if len(o.overflows) > 0 {
 		o.LiveTime.Now = 0
 	}
-	o.LiveTime.Run = 1 - share(float64(lost.DeadTime+lost.Incomplete+o.OverflowEvents), events)
+	o.LiveTime.Run = 1 - share(float64(lost.Unrecorded()+o.OverflowEvents), float64(o.Run.IDs.Len()+unmarked))
 	return costs
+}
+
+// costsOf divides a change of the account into what the nodes have reported and what the ledger has corrected, and
+// assigns both to their alarm. since is the start of the earliest run that the account follows.
+func costsOf(cause account.Cause, c account.Change, since time.Time) []logbook.Cost {
+	of := func(events int64, cost logbook.Cost) logbook.Cost {
+		switch cause {
+		case account.Unexamined:
+			cost.Alarm, cost.Unexamined = string(account.Prescaled), events
+		case account.Masked:
+			cost.Alarm, cost.Masked = boardsMasked, events
+		default:
+			cost.Alarm, cost.Lost = string(cause), events
+		}
+		return cost
+	}
+	return []logbook.Cost{of(int64(c.Reported), logbook.Cost{From: c.From, To: c.To}), of(c.Events-int64(c.Reported), logbook.Cost{Run: since})}
 }
 
 func (o *observation) incompleteShare() float64 { return share(o.Rates.Incomplete, o.Rates.Built) }
@@ -101,7 +121,7 @@ func deadTimeAlarm(o *observation) {
 		o.raise(model.Alarm{
 			Name: string(account.DeadTime), Severity: model.Critical, Losing: true, EventsPerS: perS, Parties: o.holdingUpBuilding,
 			Message: fmt.Sprintf("Dead time takes %s of events, at %s", view.Percent(share(perS, o.Rates.Input)), view.Rate(perS)),
-			Action:  relieveBuilding + " `kestrel blocks` shows the damaged blocks.",
+			Action:  o.relief(o.holdingUpBuilding) + " `kestrel blocks` shows the damaged blocks.",
 		})
 	}
 }
@@ -138,7 +158,6 @@ func prescaledAlarm(o *observation) {
 		Name: string(account.Prescaled), Severity: model.Warning, Losing: perS > 0 || o.justDropped || dropping, Parties: o.holdingUpStageTwo,
 		Size: float64(o.Level), EventsPerS: perS,
 		Message: fmt.Sprintf("Prescales are at level %d of %d", o.Level, o.MaxLevel),
-		Action:  "They fall by themselves once the farm and stage two keep up. Every drop is counted in `kestrel blocks`.",
 	}
 	if o.Level == 0 {
 		alarm.Message = "Prescales were raised a moment ago"
@@ -152,6 +171,7 @@ func prescaledAlarm(o *observation) {
 	if o.EarlyPrescales || len(early) > 0 {
 		alarm.Parties = o.holdingUpBuilding
 	}
+	alarm.Action = o.relief(alarm.Parties) + " Prescales fall by themselves, and `kestrel blocks` counts every drop."
 	o.raise(alarm)
 }
 

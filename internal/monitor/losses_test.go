@@ -111,7 +111,7 @@ func TestPrescalesDropsGrowWhileStageTwoIsHeldAndStayOnRecord(t *testing.T) {
 	}
 	r.pass(10, drop(11, 800))
 	r.pass(6, drop(11, 0))
-	r.shows("Data is being lost at the hold on stage two", view.Warning, "prescaled", "stage2_held")
+	r.shows("Data is being lost because of the hold on stage two", view.Warning, "prescaled", "stage2_held")
 	if streams := view.Of(r.last).Streams; streams[0].Dropped != "8,000" {
 		t.Errorf("the streams are %+v", streams)
 	}

@@ -16,6 +16,8 @@ import (
 // The monitor keeps these records in the logbook.
 const accountRecord, lookedRecord, runRecord, linesRecord, boardsRecord = "account", "looked", "run", "lines", "boards"
 
+const overflowsRecord = "overflows"
+
 // acknowledgedRecord has the tokens of the latest commandsKept acknowledgements.
 const acknowledgedRecord, commandsKept = "acknowledged", 256
 
@@ -24,11 +26,12 @@ const learntEvery = 30 * time.Second
 
 // memory is the monitor's state that is stored for the next leader, besides the logbook's trends and alarms.
 type memory struct {
-	account  account.Account
-	looked   time.Time // when a leader last looked, to within a second
-	run      runFigures
-	lines    linerates.Meter
-	contents contents
+	account   account.Account
+	looked    time.Time // when a leader last looked, to within a second
+	run       runFigures
+	lines     linerates.Meter
+	contents  contents
+	overflows overflows
 
 	acknowledged []string // the tokens of the commands
 
@@ -42,6 +45,8 @@ type runFigures struct {
 	Source           uint32                 `json:"source"` // a hash of the beam's source: real boards, or one synthetic scenario
 	WorstResidenceUs int64                  `json:"worst_residence_us"`
 	DimuonMeV        telemetry.Distribution `json:"dimuon_mass_mev"`
+	// InputPerS is the beam's rate when that was last known.
+	InputPerS float64 `json:"input_per_s,omitempty"`
 	// Lacked is how many events have lacked each board.
 	Lacked          map[string]int64 `json:"lacked,omitempty"`
 	HotAcknowledged bool             `json:"hot_acknowledged,omitempty"`
@@ -66,7 +71,10 @@ func (f *runFigures) hear(before, now telemetry.Snapshot) {
 }
 
 func (m *memory) recall(get func(key string) ([]byte, error)) (err error) {
-	for name, into := range map[string]any{accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual, boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged} {
+	for name, into := range map[string]any{
+		accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual,
+		boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged, overflowsRecord: &m.overflows,
+	} {
 		err = errors.Join(err, logbook.Recall(get, name, into))
 	}
 	return err
@@ -93,5 +101,6 @@ func (m *Monitor) keep(o *observation) {
 		m.looked = o.Time
 		m.logbook.Keep(lookedRecord, m.looked.UTC())
 		m.logbook.Keep(runRecord, m.run)
+		m.logbook.Keep(overflowsRecord, m.overflows)
 	}
 }

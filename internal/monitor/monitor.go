@@ -48,14 +48,13 @@ type Monitor struct {
 	roster  *roster
 	logbook *logbook.Logbook
 	memory
-	waking    time.Time // until then, control is catching up after a time away
-	unmasked  time.Time // when boards were last put back
-	loads     recentLoads
-	buffer    slope
-	stageTwo  progress
-	judging   costs.Meter
-	causes    causes
-	overflows overflows
+	waking   time.Time // until then, control is catching up after a time away
+	unmasked time.Time // when boards were last put back
+	loads    recentLoads
+	buffer   slope
+	stageTwo progress
+	judging  costs.Meter
+	causes   causes
 
 	mu      sync.Mutex
 	inbox   []heard // since the last look
@@ -107,7 +106,6 @@ func (m *Monitor) look(s Snapshot) {
 	if m.describe(o); len(o.spoilers.proven) > 0 {
 		m.run.Lacked = nil // it would blame sound boards
 	}
-	o.overflows = m.overflows.follow(o, m.config.Site)
 	lost := m.countLosses(o, reports)
 	m.buffer.forecast(o)
 	o.stageTwoIdle = m.stageTwo.idle(o)
@@ -174,7 +172,20 @@ func (m *Monitor) followMenu(inForce model.Menu) {
 	if err != nil {
 		outline = &menu.Menu{Version: inForce.Version} // it was checked when put in force
 	}
+	if m.lines.Version() != "" { // and not only a new leader
+		m.retryDeadLines()
+	}
 	m.lines.Follow(outline)
+}
+
+// retryDeadLines takes no line for dead until new events show it again. A new menu may have repaired a line, and so may
+// work on the detector between two fills.
+func (m *Monitor) retryDeadLines() {
+	for _, line := range m.lines.Usual {
+		if line.DeadAt > 0 {
+			line.Stages[line.DeadAt-1].Since, line.DeadAt = 0, 0
+		}
+	}
 }
 
 // followRun resets the figures when a new run begins. If the crew acknowledged hot lines in the last run, their rates
@@ -191,7 +202,13 @@ func (m *Monitor) followRun(run *model.RunInfo) {
 		m.lines.Forget()
 		m.contents = nil
 	}
-	m.run = runFigures{Number: run.Number, Source: source}
+	next := runFigures{Number: run.Number, Source: source}
+	if run.OffsetNs == 0 {
+		m.retryDeadLines()
+	} else { // the fill goes on
+		next.InputPerS = m.run.InputPerS
+	}
+	m.run = next
 }
 
 // save hands the logbook's changes on to Changes.
@@ -223,10 +240,7 @@ func (m *Monitor) Past(span time.Duration, now time.Time) model.Past {
 	defer m.looking.Unlock()
 	past := model.Past{Time: now, Span: span, Alarms: m.logbook.AlarmsSince(now.Add(-span))}
 	past.Points, past.Step = m.logbook.Trends(span, now)
-	past.Losses = map[ids.Run]model.Losses{}
-	for _, r := range m.account.Runs {
-		past.Losses[r.Number] = r.Losses()
-	}
+	past.Losses = m.account.Losses()
 	return past
 }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // slopeWindow is the time over which the buffer's trend is taken. Stage two frees
 // whole segments, so a shorter one would see mostly noise.
 const slopeWindow = 10 * time.Second
+
+// A change of the fill by surge within surgeWindow is no noise, and is shown at once.
+const surge, surgeWindow = 0.05, 2 * time.Second
 
 // slope is the buffer's recent fill levels, from the last one older than slopeWindow to the newest.
 type slope []fillAt
@@ -33,16 +37,27 @@ func (s *slope) forecast(o *observation) {
 	for len(*s) > 2 && now.Sub((*s)[1].at) >= slopeWindow {
 		*s = (*s)[1:]
 	}
-	oldest := (*s)[0]
-	b.FillPerS, b.FullInS, b.EmptyInS = 0, 0, 0
-	if watched := now.Sub(oldest.at); watched >= slopeWindow/3 && o.Backlog.OldestOpenS >= slopeWindow.Seconds()/3 && s.moved() {
+	oldest, recent := (*s)[0], s.before(now.Add(-surgeWindow))
+	b.FillPerS, b.FullInS, b.EmptyInS, b.PrescalesInS = 0, 0, 0, 0
+	if watched := now.Sub(recent.at); math.Abs(b.Fill-recent.fill) >= surge && watched >= surgeWindow/4 {
+		b.FillPerS = (b.Fill - recent.fill) / watched.Seconds()
+	} else if watched := now.Sub(oldest.at); watched >= slopeWindow/3 && o.Backlog.OldestOpenS >= slopeWindow.Seconds()/3 && s.moved() {
 		b.FillPerS = (b.Fill - oldest.fill) / watched.Seconds()
 	}
-	if b.FillPerS > 0 {
-		b.FullInS = max(model.ParkingStopsAtPercent/100.0-b.Fill, 0) / b.FillPerS
-	} else if b.FillPerS < 0 {
+	const stopsAt, prescalesAt = model.ParkingStopsAtPercent / 100.0, model.PrescalesBeginAtPercent / 100.0
+	// Writers stop when their next parcel does not fit, which is a little short of the mark.
+	switch b.Stopped = b.Fill >= stopsAt-0.001 || b.Fill >= stopsAt-0.01 && math.Abs(b.Fill-recent.fill) < 1e-9; {
+	case b.Stopped:
+	case b.FillPerS > 0:
+		b.FullInS, b.PrescalesInS = (stopsAt-b.Fill)/b.FillPerS, max(prescalesAt-b.Fill, 0)/b.FillPerS
+	case b.FillPerS < 0:
 		b.EmptyInS = b.Fill / -b.FillPerS
 	}
+}
+
+// before is the last fill that was recorded up to a time, or else the first of all.
+func (s slope) before(t time.Time) fillAt {
+	return s[max(slices.IndexFunc(s, func(f fillAt) bool { return f.at.After(t) })-1, 0)]
 }
 
 // moved reports whether the last third of the fills lies wholly above or below the first third, and so shows more than a zigzag.

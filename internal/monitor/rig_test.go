@@ -130,6 +130,7 @@ func (r *rig) lookNow() {
 			s.Runs = append(s.Runs, *run)
 		}
 	}
+	s.FillRuns = r.runs
 	s.Status.Time, s.Status.Run = r.now, new(*r.run())
 	r.look(s)
 	maps.Copy(r.stored, r.Changes())

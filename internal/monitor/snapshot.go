@@ -8,13 +8,18 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
+// FillsShown is how many fills a status describes.
+const FillsShown = 3
+
 // Snapshot is a copy of what control knows at one moment. It shares nothing that control will change.
 type Snapshot struct {
 	Status  model.Status // only the parts that come from the ledger
 	Members []Member
 	// Runs has the runs that the monitor asked for, and the newest run, oldest first.
-	Runs    []model.RunInfo
-	InForce model.Menu // zero if no menu is in force
+	Runs []model.RunInfo
+	// FillRuns has all the runs of the last FillsShown fills, oldest first.
+	FillRuns []model.RunInfo
+	InForce  model.Menu // zero if no menu is in force
 	// MenuWarning says where the menu in force may not mean what its author wrote, if anywhere.
 	MenuWarning string
 	Failing     []Failing

@@ -22,8 +22,8 @@ const (
 	stalledAfterS = 30
 	// beamPatience is how long the first collisions of a run take to show in the rates.
 	beamPatience = 3 * time.Second
-
-	relieveBuilding = "Bring back the nodes that are down, add to those that are too slow, or lower the rate."
+	// prescalesSoonS is how long before the buffer's prescales the crew is warned, once it is bufferLeast full.
+	prescalesSoonS, bufferLeast = 600, 0.1
 )
 
 // symptoms raises the alarms that many different faults can cause. It runs after the rules, and uses their alarms to
@@ -62,13 +62,13 @@ func (p *peak) hold(value float64, now time.Time) float64 {
 func readoutBufferAlarms(o *observation) {
 	if spill := o.causes.spillFill.hold(o.Metrics.Gauges["spill_fill"], o.Time); spill > spillCritical {
 		o.raise(model.Alarm{
-			Name: "spill_full", Severity: model.Critical, Size: spill, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+			Name: "spill_full", Severity: model.Critical, Size: spill, Parties: o.holdingUpBuilding, Action: o.relief(o.holdingUpBuilding),
 			Message: fmt.Sprintf("A readout's spill has reached %s of its room; beyond it is dead time", view.Percent(spill)),
 		})
 	}
 	if perS := o.Rates.Spilled; perS > 0 {
 		o.raise(model.Alarm{
-			Name: "spilling", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding, Action: relieveBuilding,
+			Name: "spilling", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding, Action: o.relief(o.holdingUpBuilding),
 			Message: "Events wait too long, and the readouts spill them to disk at " + view.Rate(perS),
 		})
 	}
@@ -86,21 +86,25 @@ func (o *observation) beamDue() bool {
 }
 
 func backlogAlarms(o *observation) {
-	const relief = "Resume stage two if it is held, add farm nodes or stores, or switch to a tighter menu."
 	cause := o.holdingUpStageTwo
+	relief := o.relief(cause)
 	fill := "The buffer is " + view.Percent(o.Buffer.Fill) + " full"
-	if o.Buffer.FullInS > 0 {
-		fill += ", and at this pace parking stops in " + view.Span(o.Buffer.FullInS)
+	if o.Buffer.Stopped {
+		fill += ", and " + view.BufferOutlook(o.Buffer)
+	} else if o.Buffer.FullInS > 0 {
+		fill += ", and at this pace " + view.BufferOutlook(o.Buffer)
 	}
 	if o.Buffer.Fill > bufferCritical {
 		o.raise(model.Alarm{Name: "buffer_full", Severity: model.Critical, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	} else if o.Buffer.Fill > bufferHigh {
 		o.raise(model.Alarm{Name: "buffer_high", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
+	} else if in := o.Buffer.PrescalesInS; in > 0 && in < prescalesSoonS && o.Buffer.Fill > bufferLeast && o.running() {
+		o.raise(model.Alarm{Name: "buffer_filling", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	}
 	o.raiseIf(o.Backlog.Held, model.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
-		fmt.Sprintf("Stage two has judged nothing for %s, with %s segments waiting", view.Span(o.stageTwoIdle.Seconds()), view.Count(o.Backlog.Segments)),
-		"Bring back the nodes that are down. If none is, read a farm node's log.", o.stallingStageTwo()...)
+		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
+		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)
 	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, model.Warning, "block_stalled",
 		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
 		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)

@@ -40,6 +40,9 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
 			Layout: layout, ReadoutsSum: readoutsSum, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
 		}
+		if errors.Is(failed, rpc.ErrUnavailable) {
+			beat.PutOffLosses(e.Metrics)
+		}
 		sent := time.Now()
 		beat.ClockNs = sent.UnixNano()
 		for _, add := range amend {

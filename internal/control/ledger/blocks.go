@@ -195,6 +195,6 @@ func (bl *blocks) addClosed(sum *closedSum, b *block) {
 		return
 	}
 	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
-		sum.Totals.Add(share.Counts, bl.menus.get(share.Menu).Streams)
+		sum.Totals.AddShare(share, bl.menus.get(share.Menu).Streams)
 	}
 }

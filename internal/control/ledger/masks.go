@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -48,7 +50,7 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 		sd.fills.save(f)
 	}
 	mask := sd.mask()
-	sd.history.record(who, action, fmt.Sprintf("boards %v, %s", named, mask.Since()))
+	sd.history.record(who, action, fmt.Sprintf("%s %s, %s", english.PluralWord(named.Len(), "board", ""), named.Ranges(), mask.Since()))
 	sd.orders.revise()
 	return mask, nil
 }

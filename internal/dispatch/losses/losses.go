@@ -20,8 +20,9 @@ type Book struct {
 	// doubtful holds the events of attempts that may have written a result without saying so.
 	doubtful ids.Set
 	// reported holds the events that have been reported as lost, but are not yet recorded.
-	reported   ids.Set
-	incomplete []nodeapi.BlockLoss
+	reported ids.Set
+	// flawed holds the incomplete and masked events that have yet to be reported.
+	flawed []nodeapi.BlockLoss
 }
 
 type slice struct {
@@ -48,13 +49,27 @@ func (b *Book) Finish(r wire.Result, released ids.Set) {
 			b.recorded.Remove(built)
 		}
 		b.recorded.AddSet(r.DeadTime.Minus(released).Minus(b.reported))
-		if events := r.Incomplete.Minus(released).Len(); events > 0 {
-			b.incomplete = append(b.incomplete, nodeapi.BlockLoss{Block: s.block, Incomplete: events})
-		}
+		b.countFlawed(s, r, released)
 	case r.Judging > 0: // the builder had the events, and one store's copy is enough for a claim
 		b.Abandon(r.Attempt)
 	}
 	delete(b.open, r.Attempt)
+}
+
+// countFlawed counts the incomplete and masked events of a durable result, but for those that had a result before.
+func (b *Book) countFlawed(s slice, r wire.Result, released ids.Set) {
+	incomplete, masked := r.Incomplete.Minus(released).Len(), uint64(0)
+	if r.Masked {
+		masked = released.Missing(s.Range).Minus(r.Incomplete).Minus(r.DeadTime).Len()
+	}
+	if incomplete+masked == 0 {
+		return
+	}
+	if n := len(b.flawed); n == 0 || b.flawed[n-1].Block != s.block {
+		b.flawed = append(b.flawed, nodeapi.BlockLoss{Block: s.block})
+	}
+	last := &b.flawed[len(b.flawed)-1]
+	last.Incomplete, last.Masked = last.Incomplete+incomplete, last.Masked+masked
 }
 
 // Abandon ends an attempt whose result will never come. It does nothing after Finish.
@@ -68,7 +83,7 @@ func (b *Book) Abandon(attempt uint64) {
 // Take appends the losses that have become certain since the last call. givenUp is the events that
 // are named as dead time and have no record yet, and blockOf gives an event's block with its IDs.
 func (b *Book) Take(news []nodeapi.BlockLoss, givenUp, released ids.Set, blockOf func(id uint64) (uint64, ids.Range)) []nodeapi.BlockLoss {
-	news, b.incomplete = append(news, b.incomplete...), b.incomplete[:0]
+	news, b.flawed = append(news, b.flawed...), b.flawed[:0]
 	b.recorded, b.reported = b.recorded.Minus(b.doubtful), b.reported.Intersect(givenUp)
 	b.doubtful = b.doubtful.Minus(released)
 	dead := givenUp.Minus(b.reported).Minus(b.doubtful)

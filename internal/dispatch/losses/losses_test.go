@@ -44,3 +44,16 @@ func TestDeadTimeIsReportedOnceNoAttemptCanMakeItWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestMaskedEventsCountOnceAndApartFromOtherLosses(t *testing.T) {
+	var b Book
+	slice := ids.Range{End: 100}
+	for attempt, released := range []ids.Set{nil, ids.Of(slice)} { // the second attempt is a hedge that lost
+		b.Begin(wire.Assign{Attempt: uint64(attempt), Range: slice, Block: 3})
+		b.Finish(wire.Result{Attempt: uint64(attempt), Masked: true, Incomplete: ids.Of(ids.Range{End: 10}), DeadTime: ids.Of(ids.One(99))}, released)
+	}
+	news := b.Take(nil, nil, ids.Of(slice), func(uint64) (uint64, ids.Range) { return 3, slice })
+	if got := news[0]; len(news) != 2 || got.Block != 3 || got.Incomplete != 10 || got.Masked != 89 {
+		t.Errorf("the losses are %+v", news)
+	}
+}

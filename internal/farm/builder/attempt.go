@@ -131,7 +131,7 @@ func (a *Attempt) Next(now time.Duration, err error) wire.Stage {
 	case a.stage == wire.Judging:
 		return a.enter(now, a.judged(took))
 	}
-	a.Result.Ending = wire.Durable
+	a.Result.Ending, a.Result.Masked = wire.Durable, !a.Parcel.Sheet.Masked.Empty()
 	a.Result.Incomplete = a.Parcel.Sheet.Select(func(v *parcel.Verdict) bool { return len(v.Boards) > 0 })
 	a.Result.DeadTime = a.Parcel.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.DeadTime })
 	return a.enter(now, Ended)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 // Set is a set of lines, streams or boards, by number. It never changes, == compares
@@ -109,6 +110,19 @@ func (s Set) combine(o Set, op func(a, b byte) byte) Set {
 }
 
 func (s Set) String() string { return fmt.Sprint(slices.Collect(s.All())) }
+
+// Ranges lists the members for people to read, with neighbours joined, as in "3, 15-29".
+func (s Set) Ranges() string {
+	var parts []string
+	for member := range s.All() {
+		if member == 0 || !s.Has(member-1) {
+			parts = append(parts, fmt.Sprint(member))
+		} else if !s.Has(member + 1) {
+			parts[len(parts)-1] += fmt.Sprint("-", member)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
 
 // MarshalJSON writes the members as a list.
 func (s Set) MarshalJSON() ([]byte, error) { return json.Marshal(slices.AppendSeq([]int{}, s.All())) }

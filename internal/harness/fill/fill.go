@@ -157,7 +157,6 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 	sweeper.Set(janitor.Item{Folder: place.File(s, rollbackFolder)}, true)
 	f.screen.Say("Fill %s: %s, on %s.", s.Scenario.Name, describeBeam(s.Scenario), launch.DescribeCluster(s.Scenario))
 	f.screen.Say("Files: %s", s.Dir)
-	f.screen.Say("Control room: %s", web.URL(s.Of(site.Control)[0]))
 	return nil
 }
 
@@ -180,6 +179,7 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	f.screen.Say("Control room: %s", web.URL(f.Layout.Of(site.Control)[0])) // only now does it answer
 	f.begin(ctx, run)
 	if leading != f.Name() {
 		f.screen.Say("In run %d, which %s leads.", run.Number, leading)

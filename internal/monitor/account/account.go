@@ -24,9 +24,12 @@ type Cause string
 const (
 	DeadTime   Cause = "dead_time"
 	Incomplete Cause = "incomplete"
+	Masked     Cause = "masked"
 	Prescaled  Cause = "prescaled"
 	Unexamined Cause = "unexamined"
 )
+
+var causes = []Cause{DeadTime, Incomplete, Masked, Prescaled, Unexamined}
 
 const (
 	// rateWindow is the time over which the rate of dead time is taken. Dead time is named in bursts.
@@ -55,15 +58,19 @@ type Run struct {
 	// have reported since.
 	Shown   counts `json:"shown,omitempty"`
 	Counted counts `json:"counted,omitempty"`
-	// Unsettled is one more than the last block with a reported loss, in the run's own numbering.
-	Unsettled uint64 `json:"unsettled,omitempty"`
+	// Unsettled is, for each cause, one more than the last block with a reported loss, in the run's own numbering. The
+	// causes settle apart, since a mask may last for the whole run.
+	Unsettled map[Cause]uint64 `json:"unsettled_by_cause,omitempty"`
+	// AllUnsettled is the same for all causes together, as earlier versions stored it.
+	AllUnsettled uint64 `json:"unsettled,omitempty"`
 	// Noted means that the crew has acknowledged the total.
 	Noted bool `json:"noted,omitempty"`
 
-	dead ids.Set // reported since the count was last complete
+	linesOff map[string]uint64 // by the ledger
+	dead     ids.Set           // reported since the count was last complete
 }
 
-// counts is events by cause, and then by stream. Dead time and incomplete events are under the stream "".
+// counts is events by cause, and then by stream. Causes that cost all streams are under the stream "".
 type counts map[Cause]map[string]uint64
 
 func (c counts) add(cause Cause, stream string, events uint64) {
@@ -83,11 +90,12 @@ func (c counts) total(cause Cause) (sum uint64) {
 	return sum
 }
 
-func countsOf(dead, incomplete uint64, prescaled, unexamined map[string]uint64) counts {
+func countsOf(l model.Losses) counts {
 	c := counts{}
-	c.add(DeadTime, "", dead)
-	c.add(Incomplete, "", incomplete)
-	for cause, streams := range map[Cause]map[string]uint64{Prescaled: prescaled, Unexamined: unexamined} {
+	c.add(DeadTime, "", l.DeadTime)
+	c.add(Incomplete, "", l.Incomplete)
+	c.add(Masked, "", l.Masked)
+	for cause, streams := range map[Cause]map[string]uint64{Prescaled: l.Prescaled, Unexamined: l.Unexamined} {
 		for stream, events := range streams {
 			c.add(cause, stream, events)
 		}
@@ -98,8 +106,8 @@ func countsOf(dead, incomplete uint64, prescaled, unexamined map[string]uint64) 
 // Losses is the run's totals.
 func (r *Run) Losses() model.Losses {
 	return model.Losses{
-		DeadTime: r.Shown.total(DeadTime), Incomplete: r.Shown.total(Incomplete),
-		Prescaled: maps.Clone(r.Shown[Prescaled]), Unexamined: maps.Clone(r.Shown[Unexamined]),
+		DeadTime: r.Shown.total(DeadTime), Incomplete: r.Shown.total(Incomplete), Masked: r.Shown.total(Masked),
+		Prescaled: maps.Clone(r.Shown[Prescaled]), Unexamined: maps.Clone(r.Shown[Unexamined]), LinesOff: r.linesOff,
 	}
 }
 
@@ -111,10 +119,10 @@ type Report struct {
 
 // Change is what one update did to the totals of one cause.
 type Change struct {
-	// Reported counts the events that nodes have just reported, and From is the time of the earliest of their
-	// collisions.
+	// Reported counts the events that nodes have just reported, and that the ledger had not counted yet.
 	Reported uint64
-	From     time.Time
+	// From and To bound the beam time of the blocks that the reports have named.
+	From, To time.Time
 	// Events is the change of the total, which includes the ledger's corrections.
 	Events int64
 }
@@ -125,6 +133,15 @@ func (a *Account) Followed() (runs []ids.Run) {
 		runs = append(runs, r.Number)
 	}
 	return runs
+}
+
+// Losses has the totals of each run that is followed.
+func (a *Account) Losses() map[ids.Run]model.Losses {
+	losses := map[ids.Run]model.Losses{}
+	for _, r := range a.Runs {
+		losses[r.Number] = r.Losses()
+	}
+	return losses
 }
 
 // Update takes the nodes' new reports and what the ledger knows of the runs, oldest first. Every
@@ -164,38 +181,25 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 	if r.Counted == nil {
 		r.Counted = counts{}
 	}
+	if r.Unsettled == nil {
+		r.Unsettled = map[Cause]uint64{}
+	}
 	for _, report := range reports {
-		block := report.Block
-		if block < closed || info.Ended && block >= info.Blocks || info.Drained { // the ledger has counted it, or it is past the end
+		if info.Ended && report.Block >= info.Blocks { // it is past the end
 			continue
 		}
-		dead := report.Dead.Minus(r.dead)
-		r.dead.AddSet(dead)
-		r.Unsettled = max(r.Unsettled, block+1)
-		for cause, streams := range countsOf(dead.Len(), report.Incomplete, report.Prescaled, report.Unexamined) {
-			c := changes[cause]
-			for stream, events := range streams {
-				r.Counted.add(cause, stream, events)
-				c.Reported += events
-			}
-			if from := info.Began().Add(time.Duration(block) * length); c.From.IsZero() || from.Before(c.From) {
-				c.From = from
-			}
-			changes[cause] = c
-		}
+		from := info.Began().Add(time.Duration(report.Block) * length)
+		r.take(report, report.Block < closed || info.Drained, from, from.Add(length), changes)
 	}
 
-	// The ledger's unexamined events include those of lines that are switched off, so they only cap what prescales caused.
-	t, settled := info.Totals, info.Drained || r.Unsettled <= closed
-	final := countsOf(t.DeadTime, t.Incomplete, t.Prescaled, nil)
-	if settled {
-		for stream, events := range r.Counted[Unexamined] {
-			final.add(Unexamined, stream, min(events, t.Unexamined[stream]))
+	ledger := info.Totals.Losses()
+	final, shown := countsOf(ledger), counts{}
+	for _, cause := range causes {
+		if info.Drained || max(r.Unsettled[cause], r.AllUnsettled) <= closed {
+			if r.Counted[cause] = final[cause]; cause == DeadTime {
+				r.dead = nil
+			}
 		}
-		r.Counted, r.dead = final, nil
-	}
-	shown := counts{}
-	for _, cause := range []Cause{DeadTime, Incomplete, Prescaled, Unexamined} {
 		for _, c := range []counts{final, r.Counted} {
 			for stream, events := range c[cause] {
 				shown.add(cause, stream, events-min(events, shown[cause][stream]))
@@ -207,7 +211,32 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 			changes[cause] = c
 		}
 	}
-	r.Shown = shown
+	r.Shown, r.linesOff = shown, ledger.LinesOff
+}
+
+// take enters a report on the block with the given beam time. If the ledger has counted that block already, the report
+// only tells when the loss happened.
+func (r *Run) take(report nodeapi.BlockLoss, counted bool, from, to time.Time, changes map[Cause]Change) {
+	dead := report.Dead.Minus(r.dead)
+	r.dead.AddSet(dead)
+	lost := model.Losses{DeadTime: dead.Len(), Incomplete: report.Incomplete, Masked: report.Masked, Prescaled: report.Prescaled, Unexamined: report.Unexamined}
+	for cause, streams := range countsOf(lost) {
+		c := changes[cause]
+		if c.From.IsZero() || from.Before(c.From) {
+			c.From = from
+		}
+		if to.After(c.To) {
+			c.To = to
+		}
+		if !counted {
+			r.Unsettled[cause] = max(r.Unsettled[cause], report.Block+1)
+			for stream, events := range streams {
+				r.Counted.add(cause, stream, events)
+				c.Reported += events
+			}
+		}
+		changes[cause] = c
+	}
 }
 
 // DeadPerS is the events a second that have lately been reported as dead time.

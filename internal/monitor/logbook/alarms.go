@@ -34,30 +34,36 @@ type episode struct {
 
 // Cost is a change in the count of events that are lost in the way that an alarm names.
 type Cost struct {
-	Alarm            string
-	Lost, Unexamined int64
-	// From is the earliest of the lost collisions, if nodes have just reported them.
-	// It is zero if the ledger only corrects a count, which may be hours later.
-	From time.Time
+	Alarm                    string
+	Lost, Unexamined, Masked int64
+	// From and To bound the times of the lost collisions, if nodes have just reported them.
+	// They are zero if the ledger only corrects a count, which may be hours later.
+	From, To time.Time
 	// Run is the start time of the earliest run whose losses this cost may belong to.
 	Run time.Time
 }
 
 func (c Cost) addTo(a *model.Alarm) {
 	a.Lost, a.Unexamined = uint64(max(int64(a.Lost)+c.Lost, 0)), uint64(max(int64(a.Unexamined)+c.Unexamined, 0))
+	a.Masked = uint64(max(int64(a.Masked)+c.Masked, 0))
 }
 
+func (c Cost) empty() bool { return c.Lost == 0 && c.Unexamined == 0 && c.Masked == 0 }
+
 // earlyCost is a reported loss whose alarm has not been raised yet. It is dropped unless the alarm is raised within
-// lead.
+// lead, or the loss is unwatched.
 type earlyCost struct {
 	Cost
-	at time.Time
+	at        time.Time
+	unwatched bool
 }
 
 // charge adds a cost to its alarm. A loss that comes to light late moves the alarm's start back to when it happened.
 func (b *Logbook) charge(c Cost, at time.Time) {
 	switch e := b.episode(c.Alarm); {
-	case c.Lost == 0 && c.Unexamined == 0:
+	case (e == nil || !e.Raised) && b.isUnwatched(c, at):
+		b.early = append(b.early, earlyCost{c, at, true})
+	case c.empty():
 	case e != nil:
 		if c.addTo(&e.Alarm); !c.From.IsZero() && c.From.Before(e.Since) {
 			e.Since = c.From.UTC()
@@ -67,7 +73,7 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 		b.ended.amendLast(func(r model.AlarmRecord) bool { return r.Name == c.Alarm && r.Ended.After(c.Run) }, func(r *model.AlarmRecord) { c.addTo(&r.Alarm) })
 		b.changed = true
 	default:
-		b.early = append(b.early, earlyCost{c, at})
+		b.early = append(b.early, earlyCost{c, at, false})
 	}
 }
 
@@ -75,7 +81,7 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 // rediscovers them.
 func (b *Logbook) Resume(away model.AlarmRecord) {
 	b.ended.add(away)
-	b.opened, b.changed = away.Ended, true
+	b.away, b.opened, b.changed = away, away.Ended, true
 }
 
 // Alarms takes the alarms that are raised now, and the new losses. In each alarm it fills in the start time, the totals
@@ -92,6 +98,11 @@ func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 		}
 		e.Seen = now.UTC()
 	}
+	for _, c := range slices.Clone(b.early) {
+		if c.unwatched && now.Sub(c.at) > lead {
+			b.recordUnwatched(c.Alarm)
+		}
+	}
 	early := b.early
 	b.early = nil
 	for _, c := range early {
@@ -104,7 +115,7 @@ func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 	}
 	for i := range raised {
 		a, e := &raised[i], b.episode(raised[i].Name)
-		a.Since, a.AcknowledgedBy, a.Lost, a.Unexamined = e.Since, e.AcknowledgedBy, e.Lost, e.Unexamined
+		a.Since, a.AcknowledgedBy, a.Lost, a.Unexamined, a.Masked = e.Since, e.AcknowledgedBy, e.Lost, e.Unexamined, e.Masked
 	}
 	if now.Sub(b.opened) < linger {
 		return

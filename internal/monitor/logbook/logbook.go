@@ -44,6 +44,7 @@ type Logbook struct {
 	point  model.TrendPoint // being gathered
 	ended  ring[model.AlarmRecord]
 	early  []earlyCost
+	away   model.AlarmRecord // control's last absence, if this leader has ended one
 }
 
 type head struct {

@@ -51,10 +51,13 @@ func BannerOf(s model.Status) Banner {
 // lasting is what stays in the headline after its alarm has been acknowledged.
 func lasting(s model.Status) (text string) {
 	if lost := s.DeadTimeEvents + s.IncompleteEvents; lost > 0 {
-		text += fmt.Sprintf("; run %d has lost %s events", s.Run.Number, Count(lost))
+		text += fmt.Sprintf("; run %d has lost %s", s.Run.Number, Counted(lost, "event", "events"))
+	}
+	if s.MaskedEvents > 0 && s.Masked.Empty() {
+		text += "; " + Counted(s.MaskedEvents, "event was", "events were") + " taken with boards masked"
 	}
 	if dropped := Total(s.PrescaledEvents); dropped > 0 {
-		text += fmt.Sprintf("; prescales have dropped %s events", Count(dropped))
+		text += fmt.Sprintf("; prescales have dropped %s", Counted(dropped, "event", "events"))
 	} else if len(s.UnexaminedEvents) > 0 {
 		text += "; prescales have left events unexamined"
 	}
@@ -62,7 +65,7 @@ func lasting(s model.Status) (text string) {
 		text += "; " + Boards(slices.Collect(s.Masked.All())) + " masked"
 	}
 	if s.Storage.Gone > 0 {
-		text += fmt.Sprintf("; %s segments were destroyed", Count(s.Storage.Gone))
+		text += "; " + Counted(s.Storage.Gone, "segment was", "segments were") + " destroyed"
 	}
 	return text
 }
@@ -99,6 +102,8 @@ func at(alarms []model.Alarm) string {
 	}
 	if len(parties) == 0 {
 		return ""
+	} else if parties[0].Kind == model.PartyOperator { // which is no place
+		return " because of " + partyList(parties)
 	}
 	return " at " + partyList(parties)
 }
@@ -134,10 +139,13 @@ func Message(a model.Alarm) string {
 		}
 	}
 	if a.Lost > 0 {
-		text += ". In all " + Count(a.Lost) + " events are lost"
+		text += ". In all " + Counted(a.Lost, "event is", "events are") + " lost"
 	}
 	if a.Unexamined > 0 {
-		text += ". In all " + Count(a.Unexamined) + " are unexamined"
+		text += ". In all " + Counted(a.Unexamined, "is", "are") + " unexamined"
+	}
+	if a.Masked > 0 {
+		text += ". In all " + Counted(a.Masked, "event was", "events were") + " judged without the masked boards"
 	}
 	return text
 }

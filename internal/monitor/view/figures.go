@@ -82,7 +82,7 @@ func toneOf(s model.Status, alarms ...string) Tone {
 }
 
 func health(s model.Status) []Figure {
-	lost := fmt.Sprintf("%s in this run: %s dead, %s incomplete", Percent(s.LiveTime.Run), Count(s.DeadTimeEvents), Count(s.IncompleteEvents))
+	lost := fmt.Sprintf("%s%s in this run: %s", aboutUnless(s.Run == nil || s.Run.Drained), Percent(s.LiveTime.Run), unrecorded(s.Losses()))
 	if s.OverflowEvents > 0 {
 		lost += ", and about " + Count(s.OverflowEvents) + " not yet counted"
 	}
@@ -99,11 +99,11 @@ func health(s model.Status) []Figure {
 		}.showing(res.P99/1000, Span, s.Rates.Known && res.P99 > 0),
 		Figure{
 			Key: "buffer", Label: "Buffer", Limit: 1, Tone: toneOf(s, "buffer_full", "buffer_high"),
-			Detail: fmt.Sprintf("of %s, %s", bytes(float64(s.Buffer.Bytes)), bufferOutlook(s.Buffer)),
+			Detail: fmt.Sprintf("of %s, %s", bytes(float64(s.Buffer.Bytes)), BufferOutlook(s.Buffer)),
 		}.showing(s.Buffer.Fill, func(fill float64) string { return fmt.Sprintf("%.1f%%", 100*fill) }, s.Buffer.Bytes > 0),
 		Figure{
 			Key: "backlog", Label: "Oldest open block", Tone: toneOf(s, "block_stalled", "stage2_held", "stage2_stalled", "task_failing"),
-			Detail: fmt.Sprintf("%s open, %s segments to judge", Count(s.Backlog.OpenBlocks), Count(s.Backlog.Segments)),
+			Detail: fmt.Sprintf("%s open, %s to judge", Count(s.Backlog.OpenBlocks), Counted(s.Backlog.Segments, "segment", "segments")),
 		}.showing(s.Backlog.OldestOpenS, Span, true),
 		Figure{
 			Key: "free", Label: "Free on the stores", Limit: float64(s.Space.Bytes), Tone: toneOf(s, "store_full", "store_filling"),
@@ -111,17 +111,20 @@ func health(s model.Status) []Figure {
 		}.showing(float64(s.Space.FreeBytes), bytes, s.Space.Bytes > 0),
 		Figure{
 			Key: "short", Label: "Short of two copies", Tone: toneOf(s, "data_destroyed", "data_unreachable", "under_replicated"),
-			Detail: "of " + Count(s.Storage.Segments) + " segments",
+			Detail: "of " + Counted(s.Storage.Segments, "segment", "segments"),
 		}.showing(float64(s.Storage.UnderReplicated), func(n float64) string { return Count(int(n)) }, true),
 	}
 }
 
-func bufferOutlook(b model.Buffer) string {
+// BufferOutlook says what the buffer is heading for.
+func BufferOutlook(b model.Buffer) string {
 	switch {
+	case b.Stopped:
+		return "parking has stopped"
+	case b.PrescalesInS > 0:
+		return "prescales begin in " + Span(b.PrescalesInS) + ", parking stops in " + Span(b.FullInS)
 	case b.FullInS > 0:
 		return "parking stops in " + Span(b.FullInS)
-	case b.Fill >= model.ParkingStopsAtPercent/100.0:
-		return "parking has stopped"
 	case b.EmptyInS > 0:
 		return "empty in " + Span(b.EmptyInS)
 	}

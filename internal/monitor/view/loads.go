@@ -17,7 +17,7 @@ type Load struct {
 
 var resourceWords = map[model.Resource]string{
 	model.FarmResource: "the farm's time", model.ReadoutResource: "a readout machine's speed", model.StoresResource: "the stores' speed",
-	model.BufferResource: "the buffer's room", model.SpillResource: "a spill's room",
+	model.BufferResource: "the buffer's room before prescales", model.SpillResource: "a spill's room",
 }
 
 // Resource names what a load is of, with its machines.
@@ -32,7 +32,7 @@ func Resource(l model.Load) string {
 // loads returns a bar for each resource, with the scarcest first.
 func loads(s model.Status) (rows []Load) {
 	for i, l := range s.Loads {
-		row := Load{Label: string(l.Resource), Text: wholePercent(l.Load), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
+		row := Load{Label: string(l.Resource), Text: wholePercent(l.Need()), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
 		if i == 0 {
 			row.Tone = toneOf(s, "headroom_low")
 		}
@@ -45,6 +45,11 @@ func headroom(s model.Status) Figure {
 	f, left := Figure{Key: "headroom", Label: "Headroom", Limit: 1, Tone: toneOf(s, "headroom_low", "parking_unjudged")}, 0.0
 	if b := s.Bottleneck; b != nil {
 		f.Detail, left = "of "+Resource(*b), max(1-b.Load, 0)
+		if b.Overload > 0 {
+			f.Detail = "the beam needs about " + wholePercent(b.Need()) + " " + f.Detail
+		} else if s.Level > 0 {
+			f.Detail, left = "while prescales are raised", 0
+		}
 	}
 	return f.showing(left, wholePercent, s.Bottleneck != nil)
 }

@@ -97,7 +97,7 @@ func NodeOf(n model.NodeStatus) Cell {
 		cell.State = "unready"
 	}
 	if n.Role == site.Store {
-		cell.Detail += ", " + Count(n.Segments) + " segments"
+		cell.Detail += ", " + Counted(n.Segments, "segment", "segments")
 	}
 	for _, m := range nodeMetrics {
 		if value, ok := n.Metrics[m.name]; ok && (value > 0 || !m.ifAny) {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -27,6 +28,13 @@ func (v View) Text() string {
 			row("  Acknowledged by " + a.AcknowledgedBy)
 		}
 		row("  " + a.Action)
+	}
+	for i, f := range v.Fills {
+		if i == 0 {
+			row()
+			row(slices.Clone(FillHeadings)...)
+		}
+		row(f.Cells()...)
 	}
 	for _, figures := range [][]Figure{v.Health, v.Flow} {
 		row()

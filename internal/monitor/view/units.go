@@ -16,6 +16,14 @@ import (
 // Count writes a number with commas.
 func Count[N int | uint64](n N) string { return humanize.Comma(int64(n)) }
 
+// Counted writes a number with the words that follow it, in the singular or the plural.
+func Counted[N int | uint64](n N, singular, plural string) string {
+	if n == 1 {
+		return "1 " + singular
+	}
+	return Count(n) + " " + plural
+}
+
 // rounded keeps three significant digits.
 func rounded(x float64) float64 {
 	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
@@ -96,14 +104,26 @@ func ByStream[N float64 | uint64](amounts map[string]N, write func(N) string) st
 	return SomeOf(parts)
 }
 
+// unrecorded lists the losses that cost every stream.
+func unrecorded(l model.Losses) string {
+	text := fmt.Sprintf("%s dead, %s incomplete", Count(l.DeadTime), Count(l.Incomplete))
+	if l.Masked > 0 {
+		text += ", " + Count(l.Masked) + " masked"
+	}
+	return text
+}
+
 // Losses says what a run has lost.
 func Losses(l model.Losses) string {
-	text := fmt.Sprintf("%s dead, %s incomplete", Count(l.DeadTime), Count(l.Incomplete))
+	text := unrecorded(l)
 	if len(l.Prescaled) > 0 {
 		text += "; prescales dropped " + ByStream(l.Prescaled, Count)
 	}
 	if len(l.Unexamined) > 0 {
 		text += "; prescales left unexamined " + ByStream(l.Unexamined, Count)
+	}
+	if len(l.LinesOff) > 0 {
+		text += "; lines that were off left unexamined " + ByStream(l.LinesOff, Count)
 	}
 	return text
 }

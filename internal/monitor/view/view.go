@@ -28,6 +28,8 @@ const (
 type View struct {
 	Banner
 	Run     string        `json:"run"`
+	Fill    string        `json:"fill,omitempty"`
+	Fills   []Fill        `json:"fills,omitempty"`
 	Menu    string        `json:"menu"`
 	Leader  string        `json:"leader"`
 	Alarms  []model.Alarm `json:"alarms,omitempty"`
@@ -64,7 +66,10 @@ func Of(s model.Status) View {
 	v := View{
 		Banner: BannerOf(s), Run: "No run yet", Menu: "No menu in force", Leader: s.Leader,
 		Flow: flow(s), Health: health(s), Loads: loads(s), Streams: streams(s), Boards: boards(s), Roles: roles(s.Nodes),
-		Masses: s.DimuonMeV.Bins(), costs: s.Costs,
+		Masses: s.DimuonMeV.Bins(), costs: s.Costs, Fill: fillLine(s.Fills),
+	}
+	for _, f := range s.Fills {
+		v.Fills = append(v.Fills, FillOf(f))
 	}
 	var missing []string
 	for _, n := range s.Nodes {

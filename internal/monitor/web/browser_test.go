@@ -30,6 +30,8 @@ func TestPageInABrowser(t *testing.T) {
 	b.Await("maps", has("#nodes .cell", 2545), has("#nodes .silent", 50), has("#boards .cell", 480), says("boards", "faulty: 7; masked: 9-10"),
 		"document.getElementById('nodes').offsetHeight < 500", fits)
 	b.Await("loads", says("health", "18%"), says("health", "readout-12"), says("loads", "readout 82%"), says("loads", "farm 40%"), says("headline", "boards 9-10 masked"))
+	b.Await("fills", says("fill", "Fill 6: about 63% recorded"), says("fills", "370 (37%)"), says("fills", markup), says("fills", "estimated"))
+	b.Await("commands", has("#alarms code", 1), "!document.body.innerText.includes('`')")
 	b.Await("dates", `/^\d+ [A-Z][a-z]+ \d\d:/.test(document.querySelector("#log time")?.innerText)`)
 	b.Await("past", says("flow", "20 MHz to 30 MHz"), has("#flow path", 1), says("log", "Lasted 60 min"), says("log", "Run 7"), has("#timeline rect", 3))
 	b.Await("lines", says("line-summary", "4,096 in the menu, 1 hot, 1 dead"), has("#lines .hot:first-child + .dead", 1), says("more-lines", "3,996 more"))

@@ -38,6 +38,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.margins(last.answer)
 		out.alarms(last.answer)
 		out.run(last.answer)
+		out.fills(last.answer.Fills)
 		out.nodes(last.answer)
 		if lines := c.lines.latest(); lines.fresh() && last.answer.Rates.Known {
 			out.lines(lines.answer)
@@ -122,10 +123,10 @@ func (out exporter) costs(c model.Costs) {
 
 func (out exporter) margins(s model.Status) {
 	for _, l := range s.Loads {
-		out.gauge("load_ratio", "Share of each resource that the beam needs with nothing shed.", l.Load, "resource", string(l.Resource))
+		out.gauge("load_ratio", "Share of each resource that the beam needs with nothing shed. It is above 1 under overload.", l.Need(), "resource", string(l.Resource))
 	}
 	if b := s.Bottleneck; b != nil {
-		out.gauge("bottleneck_load_ratio", "Load of the scarcest resource, with the nodes that set its limit.", b.Load, "resource", string(b.Resource), "nodes", view.SomeOf(b.Nodes))
+		out.gauge("bottleneck_load_ratio", "Load of the scarcest resource, with the nodes that set its limit.", b.Need(), "resource", string(b.Resource), "nodes", view.SomeOf(b.Nodes))
 	}
 	out.gauge("masked_boards", "Boards that are out of the detector.", float64(s.Masked.Len()))
 	res := s.Residence
@@ -164,18 +165,38 @@ func (out exporter) run(s model.Status) {
 	}
 	out.gauge("run_number", "The newest run.", float64(s.Run.Number))
 	out.gauge("run_active", "Whether it still takes beam.", flag(!s.Run.Ended))
-	out.gauge("run_live_time_ratio", "Share of its events that are neither dead time nor incomplete.", s.LiveTime.Run)
+	out.gauge("run_live_time_ratio", "Share of its events that are not dead time, incomplete or masked.", s.LiveTime.Run)
 	t, run := s.Run.Totals, strconv.Itoa(int(s.Run.Number))
 	for outcome, n := range map[string]uint64{"rejected": t.Rejected, "saved": t.Saved, "dead_time": t.DeadTime, "incomplete": t.Incomplete, "debug": t.Debug} {
 		out.counter("run_events", "Events in its closed blocks. Incomplete ones are among the rejected, debug among the saved.", float64(n), "run", run, "outcome", outcome)
 	}
 	// These are gauges because they may fall: a whole result beats a provisional loss.
-	for cause, n := range map[string]uint64{"dead_time": s.DeadTimeEvents, "incomplete": s.IncompleteEvents} {
+	for cause, n := range map[string]uint64{"dead_time": s.DeadTimeEvents, "incomplete": s.IncompleteEvents, "masked": s.MaskedEvents} {
 		out.gauge("run_lost_events", "Events that it has lost so far, in open blocks too.", float64(n), "cause", cause)
 	}
 	for cause, streams := range map[string]map[string]uint64{"prescaled": s.PrescaledEvents, "unexamined": s.UnexaminedEvents} {
 		for stream, n := range streams {
 			out.gauge("run_shed_events", "Events that prescales have cost each stream so far, in open blocks too.", float64(n), "cause", cause, "stream", stream)
+		}
+	}
+}
+
+func (out exporter) fills(fills []model.FillRecord) {
+	for i, f := range fills {
+		if i == 0 {
+			out.gauge("fill_number", "The newest fill.", float64(f.Fill))
+		}
+		fill := strconv.Itoa(int(f.Fill))
+		out.gauge("fill_events", "Collisions in each of the last few fills.", float64(f.Events), "fill", fill)
+		out.gauge("fill_recorded_ratio", "Share of a fill's events that are not dead time, incomplete or masked.", f.Recorded, "fill", fill)
+		out.gauge("fill_exact", "Whether a fill's figures are exact. They are estimates until all its blocks have closed.", flag(f.Exact), "fill", fill)
+		for cause, n := range map[string]uint64{"dead_time": f.DeadTime, "incomplete": f.Incomplete, "masked": f.Masked, "uncounted": f.Uncounted} {
+			out.gauge("fill_lost_events", "Events of a fill that were not judged with the whole detector.", float64(n), "fill", fill, "cause", cause)
+		}
+		for cause, streams := range map[string]map[string]uint64{"prescaled": f.Prescaled, "unexamined": f.Unexamined, "unexamined_lines_off": f.LinesOff} {
+			for stream, n := range streams {
+				out.gauge("fill_shed_events", "Events of a fill that one stream has lost.", float64(n), "fill", fill, "cause", cause, "stream", stream)
+			}
 		}
 	}
 }

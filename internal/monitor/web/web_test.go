@@ -43,13 +43,14 @@ func production() model.Status {
 	metrics.Histogram("dimuon_mass_mev").Record(91188, 40)
 	s := model.Status{
 		Leader: "control-1", Run: &model.RunInfo{Run: model.Run{Number: 7}}, Menu: "0123456789abcdef", MenuName: markup,
-		Alarms:   []model.Alarm{{Name: "farm_silent", Severity: model.Warning, Message: markup, Action: "Restart it.", Parties: model.Parties(model.PartyNode, "farm-17")}},
+		Alarms:   []model.Alarm{{Name: "farm_silent", Severity: model.Warning, Message: markup, Action: "Use `kestrel node retire`.", Parties: model.Parties(model.PartyNode, "farm-17")}},
 		Rates:    model.Rates{Known: true, Input: 30e6, Streams: map[string]float64{markup: 1, "muons": 2000}, Boards: map[string]float64{"7": 3}},
 		LiveTime: model.LiveTime{Now: 1, Run: 1}, Masked: parcel.SetOf(9, 10),
 		DimuonMeV: metrics.Histogram("dimuon_mass_mev").Distribution(),
 		Loads:     []model.Load{{Resource: model.ReadoutResource, Nodes: []string{"readout-12"}, Load: 0.82}, {Resource: model.FarmResource, Load: 0.4}},
 	}
 	s.Bottleneck = &s.Loads[0]
+	s.Fills = []model.FillRecord{{Fill: 6, Events: 1000, Recorded: 0.63, Losses: model.Losses{Masked: 370, Prescaled: map[string]uint64{markup: 5}}}}
 	for role, count := range map[site.Role]int{site.Readout: 480, site.Farm: 2000, site.Store: 60, site.Control: 5} {
 		for i := range count {
 			n := model.NodeStatus{
@@ -220,6 +221,11 @@ func TestMetricsFollowPrometheusConventions(t *testing.T) {
 	problems, err := promlint.New(strings.NewReader(exported)).Lint()
 	if err != nil || len(problems) > 0 {
 		t.Fatal(problems, err)
+	}
+	for _, series := range []string{`kestrel_fill_recorded_ratio{fill="6"} 0.63`, `kestrel_fill_lost_events{cause="masked",fill="6"} 370`, `kestrel_fill_exact{fill="6"} 0`} {
+		if !strings.Contains(exported, series) {
+			t.Errorf("%s is not exported", series)
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ type Alarm struct {
 	// from some stream's lines. Both are corrected when their blocks close, even after the alarm has ended.
 	Lost       uint64 `json:"lost,omitempty"`
 	Unexamined uint64 `json:"unexamined,omitempty"`
+	// Masked is likewise the events that were judged without some boards.
+	Masked uint64 `json:"masked,omitempty"`
 
 	Since          time.Time `json:"since,omitzero"`
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`

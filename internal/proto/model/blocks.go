@@ -92,6 +92,12 @@ type Totals struct {
 	Quarantined  map[string]uint64 `json:"quarantined,omitempty"`
 	Streams      map[string]uint64 `json:"streams,omitempty"`
 	Prescaled    map[string]uint64 `json:"prescaled,omitempty"`
+
+	// Masked and Unmasked divide the events that are neither dead time nor incomplete, by whether any board was masked.
+	Masked   uint64 `json:"masked"`
+	Unmasked uint64 `json:"unmasked"`
+	// UnexaminedEarly is the part of Unexamined that was judged under early prescales. Lines that were off caused the rest.
+	UnexaminedEarly map[string]uint64 `json:"unexamined_early,omitempty"`
 }
 
 // Add counts a block in. streams are the names of its menu's streams, by bit.
@@ -114,6 +120,9 @@ func (t *Totals) Merge(o Totals) {
 	t.Debug += o.Debug
 	t.Late += o.Late
 	t.PartlyBuilt += o.PartlyBuilt
+	t.Masked += o.Masked
+	t.Unmasked += o.Unmasked
+	t.UnexaminedEarly = sumByName(t.UnexaminedEarly, o.UnexaminedEarly)
 	t.Unexamined, t.Quarantined = sumByName(t.Unexamined, o.Unexamined), sumByName(t.Quarantined, o.Quarantined)
 	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
 }

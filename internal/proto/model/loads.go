@@ -29,7 +29,13 @@ type Load struct {
 	Nodes []string `json:"nodes"`
 	// Load is the share of the resource that the beam needs with nothing shed, from 0 to 1.
 	Load float64 `json:"load"`
+	// Overload is how much more of the resource the beam needs, beyond a Load of 1. It is 4 for a farm that would have
+	// to be five times as large.
+	Overload float64 `json:"overload,omitempty"`
 }
+
+// Need is the share of the resource that the beam needs, which may be above 1.
+func (l Load) Need() float64 { return l.Load + l.Overload }
 
 // LoadsExceededBy summarises samples of loads. For each resource it returns the sample that the given share of its
 // samples exceed, so 0.5 gives the median. The scarcest resource comes first.
@@ -38,7 +44,9 @@ func LoadsExceededBy(share float64, samples []Load) []Load {
 	for _, sample := range samples {
 		byResource[sample.Resource] = append(byResource[sample.Resource], sample)
 	}
-	highestFirst := func(a, b Load) int { return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(a.Resource, b.Resource)) }
+	highestFirst := func(a, b Load) int {
+		return cmp.Or(cmp.Compare(b.Need(), a.Need()), cmp.Compare(a.Resource, b.Resource))
+	}
 	loads := []Load{}
 	for _, all := range byResource {
 		slices.SortStableFunc(all, highestFirst)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -30,11 +32,14 @@ type Status struct {
 	// These are the newest run's losses. They are the nodes' counts until their blocks close, and then the ledger's.
 	DeadTimeEvents   uint64            `json:"dead_time_events"`
 	IncompleteEvents uint64            `json:"incomplete_events"`
+	MaskedEvents     uint64            `json:"masked_events"`
 	PrescaledEvents  map[string]uint64 `json:"prescaled_events,omitempty"` // by stream, as is UnexaminedEvents
 	UnexaminedEvents map[string]uint64 `json:"unexamined_events,omitempty"`
 
 	// OverflowEvents estimates the further events that a silent readout's full ring has cost, until it returns and they are counted.
 	OverflowEvents uint64 `json:"overflow_events,omitempty"`
+	// Fills says how much of each of the last few fills was recorded, with the newest first.
+	Fills []FillRecord `json:"fills,omitempty"`
 
 	// Loads has every resource, with the scarcest first, and Bottleneck is that first one. Both are empty while no beam
 	// is dispatched.
@@ -63,13 +68,13 @@ type Status struct {
 
 // Losses returns the newest run's losses.
 func (s Status) Losses() Losses {
-	return Losses{s.DeadTimeEvents, s.IncompleteEvents, s.PrescaledEvents, s.UnexaminedEvents}
+	return Losses{DeadTime: s.DeadTimeEvents, Incomplete: s.IncompleteEvents, Masked: s.MaskedEvents, Prescaled: s.PrescaledEvents, Unexamined: s.UnexaminedEvents}
 }
 
 // LiveTime is the share of events, from 0 to 1, that are neither dead time nor incomplete.
 type LiveTime struct {
 	Now float64 `json:"now"` // over the last few seconds
-	Run float64 `json:"run"` // over the newest run
+	Run float64 `json:"run"` // over the newest run; masked events count against it too
 }
 
 // Rates are per second, averaged over the last few seconds. A node that has stopped reporting adds nothing to them.
@@ -111,6 +116,9 @@ type Residence struct {
 	Limit  float64 `json:"limit"`  // what the readout's memory allows
 }
 
+// PrescalesBeginAtPercent is the fill of the buffer above which the dispatcher raises the prescales.
+const PrescalesBeginAtPercent = 60
+
 // ParkingStopsAtPercent is the fill of its buffer at which a store takes no more events.
 const ParkingStopsAtPercent = 94
 
@@ -122,6 +130,10 @@ type Buffer struct {
 	FillPerS  float64 `json:"fill_per_s"`
 	FullInS   float64 `json:"full_in_s,omitempty"`  // until parking stops, at this pace, if it is filling
 	EmptyInS  float64 `json:"empty_in_s,omitempty"` // if it is draining
+	// PrescalesInS is the time until prescales begin, at this pace, if it is filling and is still below that mark.
+	PrescalesInS float64 `json:"prescales_in_s,omitempty"`
+	// Stopped means that it is too full to take more events.
+	Stopped bool `json:"parking_stopped,omitempty"`
 }
 
 // Backlog is the work that is not finished, over all runs.
@@ -176,14 +188,15 @@ type Storage struct {
 // Loss says in words what is gone.
 func (s Storage) Loss() string {
 	if s.GoneBlocks == 0 {
-		return fmt.Sprintf("%d segments have no readable copy left, or only part of one", s.Gone)
+		return english.Plural(s.Gone, "segment has", "segments have") + " no readable copy left, or only part of one"
 	}
-	return fmt.Sprintf("%d segments have no readable copy left, and with them all that %d closed blocks had decided and saved", s.Gone, s.GoneBlocks)
+	return fmt.Sprintf("%s no readable copy left, which loses all that %s had decided and saved",
+		english.Plural(s.Gone, "segment has", "segments have"), english.Plural(s.GoneBlocks, "closed block", ""))
 }
 
 // FreedLoss says in words what only a destination has.
 func (s Storage) FreedLoss() string {
-	return fmt.Sprintf("%d freed blocks have no copy of their decisions on the stores, and only their destination has them now", s.GoneFreed)
+	return english.Plural(s.GoneFreed, "freed block has", "freed blocks have") + " no copy of the decisions on the stores, and only the destination has them now"
 }
 
 // Sound reports whether the given scrub, and all repair, are finished.

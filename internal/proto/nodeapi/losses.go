@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,7 @@ type BlockLoss struct {
 	// Dead is given as IDs, since a dispatcher that takes over names its predecessor's dead time again.
 	Dead       ids.Set
 	Incomplete uint64
+	Masked     uint64
 	// Prescaled and Unexamined are by stream.
 	Prescaled, Unexamined map[string]uint64
 }
@@ -35,6 +37,7 @@ func (l BlockLoss) Report(metrics *telemetry.Set, fill ids.Fill) {
 		add("dead", r.First, r.Len())
 	}
 	add("incomplete", 0, l.Incomplete)
+	add("masked", 0, l.Masked)
 	for stream, events := range l.Prescaled {
 		add("prescaled/"+stream, 0, events)
 	}
@@ -56,6 +59,8 @@ func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
 				loss.Dead.Add(ids.Range{First: uint64(index), End: uint64(index) + events})
 			case "incomplete":
 				loss.Incomplete = events
+			case "masked":
+				loss.Masked = events
 			case "prescaled":
 				loss.Prescaled = map[string]uint64{parts[3]: events}
 			case "unexamined":
@@ -66,4 +71,22 @@ func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
 			return
 		}
 	}
+}
+
+// mostPutOff bounds the tallies of losses that a node keeps for control's return.
+const mostPutOff = 1024
+
+// PutOffLosses moves the heartbeat's losses back to the node's metrics, for a later heartbeat. A node does so while
+// control is away, since a heartbeat that fails takes its tallies with it. If there are too many, the ledger's count
+// must do.
+func (h Heartbeat) PutOffLosses(metrics *telemetry.Set) {
+	if len(h.Metrics.Tallies) > mostPutOff {
+		return
+	}
+	for fill, loss := range h.Losses {
+		loss.Report(metrics, fill)
+	}
+	maps.DeleteFunc(h.Metrics.Tallies, func(name string, _ telemetry.Tally) bool {
+		return strings.HasPrefix(name, telemetry.Labelled(lossFamily, ""))
+	})
 }

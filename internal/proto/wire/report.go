@@ -60,6 +60,8 @@ type Result struct {
 	Released, GivenUp ids.Set
 	// Incomplete and DeadTime are the events that the attempt's parcel records as such.
 	Incomplete, DeadTime ids.Set
+	// Masked means that the parcel's events were judged without some masked boards.
+	Masked bool
 }
 
 // LevelCost describes the work that is left when a prescale level acts early. Both shares are of level 0's work on whole events.
@@ -119,7 +121,7 @@ func (r *Report) Append(dst []byte) []byte {
 		for _, e := range r.Results {
 			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes),
 				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Busy), uint64(e.JudgingCPU),
-				uint64(e.Slowest), uint64(e.Waited), uint64(e.Unjudged))
+				uint64(e.Slowest), uint64(e.Waited), uint64(e.Unjudged), bit(e.Masked))
 			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
 		}
 		return b
@@ -144,7 +146,7 @@ func DecodeReport(body []byte) (Report, error) {
 		r.Results = append(r.Results, Result{
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)),
 			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
-			Slowest: f.count(), Waited: f.duration(), Unjudged: f.count(),
+			Slowest: f.count(), Waited: f.duration(), Unjudged: f.count(), Masked: f.flag(),
 			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(),
 		})
 	}

@@ -1,6 +1,6 @@
 // @ts-check
 // An operator's controls. The server checks the credentials of every request.
-import { byId, field, html, show } from "./dom.js";
+import { byId, field, html, show, withCode } from "./dom.js";
 import { Feed, Refusal, request } from "./feed.js";
 import { dated } from "./history.js";
 
@@ -37,7 +37,7 @@ function confirmed(question) {
 function tell(text, tone, forS) {
   const outcome = byId("outcome");
   outcome.className = tone;
-  show(outcome, [text]);
+  show(outcome, withCode(text));
   clearTimeout(clearing);
   clearing = setTimeout(() => show(outcome, []), 1000 * forS);
 }

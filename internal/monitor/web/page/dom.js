@@ -28,6 +28,13 @@ export function svg(tag, attributes, ...children) {
 }
 
 /**
+ * Sets the parts of a text that stand between backticks as code.
+ * @param {string} text
+ * @returns {Array<Node|string>}
+ */
+export const withCode = (text) => text.split(/`([^`]+)`/).map((part, i) => (i % 2 ? html("code", "", part) : part));
+
+/**
  * @param {string} id
  * @returns {HTMLElement}
  */

@@ -1,6 +1,6 @@
 // @ts-check
 // The timeline and the log of the hours before.
-import { byId, html, show, svg } from "./dom.js";
+import { byId, html, show, svg, withCode } from "./dom.js";
 
 /** @typedef {{kind: string, from: number, to: number, title: string, text: string, tone: string}} Entry */
 /** @typedef {{points: Array<[number, number, number]>, range: string}} Trend */
@@ -23,7 +23,7 @@ export const dated = (unixS) =>
 export function drawHistory(past) {
   show(byId("period"), [`and trends, from ${dated(past.from)} to ${dated(past.to)}`]);
   show(byId("timeline"), lanes.flatMap(([kind, label]) => [html("span", "quiet", label), lane(past, kind)]));
-  show(byId("log"), past.log.map((e) => html("li", e.tone, html("time", "quiet", dated(e.from)), html("b", "", e.title), html("span", "", e.text))));
+  show(byId("log"), past.log.map((e) => html("li", e.tone, html("time", "quiet", dated(e.from)), html("b", "", e.title), html("span", "", ...withCode(e.text)))));
 }
 
 /**

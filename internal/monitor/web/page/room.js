@@ -2,11 +2,11 @@
 // Draws the control room. The wording and the judgement of what is good or bad
 // come from Go's package view, whose types these mirror.
 import { acknowledgeButton, followRun, offerControls } from "./controls.js";
-import { byId, field, html, show } from "./dom.js";
+import { byId, field, html, show, withCode } from "./dom.js";
 import { Feed, Refusal, request } from "./feed.js";
 import { dated, drawHistory } from "./history.js";
 import { spectrum, trend } from "./plots.js";
-import { drawLines, drawLoads, drawMaps, drawNodeList, drawStreams } from "./tables.js";
+import { drawFills, drawLines, drawLoads, drawMaps, drawNodeList, drawStreams } from "./tables.js";
 
 /** @typedef {{key: string, label: string, text: string, detail: string, tone: string, limit?: number}} Figure */
 /** @typedef {{name: string, severity: string, message: string, action: string, since?: string, acknowledged_by?: string}} Alarm */
@@ -17,6 +17,8 @@ import { drawLines, drawLoads, drawMaps, drawNodeList, drawStreams } from "./tab
  * @property {string} [detail]
  * @property {string} tone
  * @property {string} run
+ * @property {string} [fill]
+ * @property {import("./tables.js").Fill[]} [fills]
  * @property {number} running
  * @property {string} [missing]
  * @property {string} menu
@@ -68,7 +70,7 @@ function drawBanner() {
   document.title = `${headline} · Kestrel`;
   byId("banner").className = live?.tone ?? "idle";
   show(byId("headline"), [headline]);
-  show(byId("detail"), [live ? (live.detail ?? "") : whyStale()]);
+  show(byId("detail"), withCode(live ? (live.detail ?? "") : whyStale()));
   show(byId("announce"), [headline.split(/[:,;]/)[0]]); // a screen reader is spared the changing figures
   const others = Object.entries(site?.pages ?? {}).filter(([, url]) => !live && new URL(url).origin !== location.origin);
   show(byId("others"), others.map(([name, url]) => Object.assign(html("a", "", `Try ${name}`), { href: url })));
@@ -79,13 +81,15 @@ function drawBanner() {
  * @param {View} view
  * @returns {void}
  */
-function draw({ run, menu, leader, flow, health, boards, alarms = [], loads = [], streams = [], roles = [], masses = [] }) {
+function draw({ run, menu, leader, flow, health, boards, fill = "", fills = [], alarms = [], loads = [], streams = [], roles = [], masses = [] }) {
   drawBanner();
+  show(byId("fill"), [fill]);
   show(byId("run"), [run]);
   show(byId("menu"), [menu]);
   show(byId("alarms"), alarms.map(alarm));
   show(byId("health"), health.map(figure));
   show(byId("flow"), flow.map(figure));
+  drawFills(fills);
   drawLoads(loads);
   drawStreams(streams);
   drawMaps("boards", [boards]);
@@ -95,7 +99,7 @@ function draw({ run, menu, leader, flow, health, boards, alarms = [], loads = []
   const pairs = masses.reduce((sum, bin) => sum + bin.count, 0);
   show(byId("pairs"), [`${pairs.toLocaleString("en")} pairs saved since this run began`]);
   const who = site?.operator ? `Your acts are recorded under the name ${site.user}.` : "For the controls, run `kestrel room` with an operator's credentials.";
-  show(byId("who"), [`Kestrel control room, live from ${leader}. ${who}`]);
+  show(byId("who"), withCode(`Kestrel control room, live from ${leader}. ${who}`));
 }
 
 /**
@@ -105,7 +109,7 @@ function draw({ run, menu, leader, flow, health, boards, alarms = [], loads = []
 function alarm(a) {
   const since = a.since ? `since ${dated(Date.parse(a.since) / 1000)}` : "";
   const seen = a.acknowledged_by ? `, acknowledged by ${a.acknowledged_by}` : "";
-  const words = html("div", "", html("b", "", a.severity), a.message, html("small", "", since + seen), html("p", "", a.action));
+  const words = html("div", "", html("b", "", a.severity), ...withCode(a.message), html("small", "", since + seen), html("p", "", ...withCode(a.action)));
   const item = html("li", `${a.severity}${seen ? " seen" : ""}`, words, site?.operator && !seen ? acknowledgeButton(a.name) : "");
   item.dataset.key = a.name;
   return item;

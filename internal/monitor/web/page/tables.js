@@ -1,10 +1,14 @@
 // @ts-check
-// The loads, the lines, the streams, and the maps of boards and nodes.
+// The fills, the loads, the lines, the streams, and the maps of boards and nodes.
 import { byId, field, html, show } from "./dom.js";
 
 /** @typedef {{name: string, state: string, passed: string, usual: string, saved: string}} Line */
 /** @typedef {{summary: string, rows: Line[]}} Lines */
 /** @typedef {{name: string, rate: string, saved: string, drop_rate: string, dropped: string, unexamined_rate: string, dropping?: boolean}} Stream */
+/**
+ * @typedef {{name: string, recorded: string, events: string, dead: string, incomplete: string, masked: string,
+ *   prescaled: string, unexamined: string, basis: string, tone: string}} Fill
+ */
 /** @typedef {{label: string, text: string, nodes: string, share: number, tone: string}} Load */
 /** @typedef {{name: string, state: string, detail?: string}} Cell */
 /** @typedef {{name: string, summary: string, groups: Array<{name: string, cells?: Cell[]}>}} CellMap */
@@ -34,6 +38,17 @@ function filtered(rows, filterId) {
  * @returns {HTMLElement}
  */
 const row = (className, first, rest) => html("tr", className, first, ...rest.map((text) => html("td", "", text)));
+
+/**
+ * @param {Fill[]} fills
+ * @returns {void}
+ */
+export function drawFills(fills) {
+  show(byId("fills"), fills.map((f) => {
+    const losses = [f.dead, f.incomplete, f.masked, f.prescaled, f.unexamined].map((text) => html("td", text === "0" ? "" : "warning", text));
+    return html("tr", "", html("td", "", f.name), html("td", `share ${f.tone}`, f.recorded), html("td", "", f.events), ...losses, html("td", "off", f.basis));
+  }));
+}
 
 /**
  * @param {Lines} lines

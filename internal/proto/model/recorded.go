@@ -1,0 +1,84 @@
+package model
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// FillRecord says how much of one fill was recorded, and where the rest went. It adds up the fill's runs, but for
+// late runs, whose IDs came after the fill was stopped.
+type FillRecord struct {
+	Fill  ids.Fill  `json:"fill"`
+	Runs  []ids.Run `json:"runs"`
+	Start time.Time `json:"start"`
+	// Events is the number of collisions so far.
+	Events uint64 `json:"events"`
+	// Recorded is the share of them, from 0 to 1, that were judged with the whole detector. The others are dead time,
+	// incomplete, masked or uncounted. Prescales and lines that are off cost only some streams, and do not lower it.
+	Recorded float64 `json:"recorded"`
+	Losses
+	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet.
+	Uncounted uint64 `json:"uncounted,omitempty"`
+	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
+	Exact bool `json:"exact"`
+}
+
+// RecordsOfFills adds runs up by fill, and returns the newest fill first. The runs must be in order. following has the
+// losses of the runs that may have lost more than their closed blocks show.
+func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillRecord) {
+	for _, r := range runs {
+		if r.Late || r.Start.IsZero() { // a run with no start stands for a number that a recovery skipped
+			continue
+		}
+		if len(fills) == 0 || fills[len(fills)-1].Fill != r.Fill {
+			fills = append(fills, FillRecord{Fill: r.Fill, Start: r.Start, Exact: true})
+		}
+		lost, followed := following[r.Number]
+		if !followed || r.Drained {
+			lost = r.Totals.Losses()
+		}
+		f := &fills[len(fills)-1]
+		f.Runs, f.Losses = append(f.Runs, r.Number), f.Plus(lost)
+		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
+		f.Extend(r.IDs.Len(), 0)
+	}
+	slices.Reverse(fills)
+	return fills
+}
+
+// Extend adds further events and uncounted losses to the fill, and works out its recorded share anew.
+func (f *FillRecord) Extend(events, uncounted uint64) {
+	f.Events, f.Uncounted, f.Recorded = f.Events+events, f.Uncounted+uncounted, 1
+	if lost := f.Unrecorded() + f.Uncounted; lost > 0 {
+		f.Recorded = 1 - float64(lost)/float64(max(f.Events, lost))
+	}
+}
+
+// AddShare counts in the verdicts of a block that have one setting. streams are the names of its menu's streams.
+func (t *Totals) AddShare(s Share, streams []string) {
+	t.Add(s.Counts, streams)
+	if whole := s.Counts.Rejected + s.Counts.Saved - s.Counts.Incomplete; s.Masked.Empty() {
+		t.Unmasked += whole
+	} else {
+		t.Masked += whole
+	}
+	if s.Early {
+		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, byName(s.Counts.Unexamined, streams))
+	}
+}
+
+// bySetting reports whether AddShare has counted every event. Earlier versions stored sums without the settings.
+func (t Totals) bySetting() bool { return t.Unmasked+t.Masked+t.Incomplete == t.Rejected+t.Saved }
+
+// Losses sorts the counted events' losses by cause.
+func (t Totals) Losses() Losses {
+	l := Losses{DeadTime: t.DeadTime, Incomplete: t.Incomplete, Masked: t.Masked, Prescaled: t.Prescaled, Unexamined: t.UnexaminedEarly}
+	for stream, events := range t.Unexamined {
+		if early := t.UnexaminedEarly[stream]; events > early {
+			l.LinesOff = sumByName(l.LinesOff, map[string]uint64{stream: events - early})
+		}
+	}
+	return l
+}
