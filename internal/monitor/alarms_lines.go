@@ -15,7 +15,7 @@ func lineAlarms(o *observation) {
 	if !o.running() {
 		return
 	}
-	var hot, dead model.Alarm
+	hot, dead := model.Alarm{Name: lineHot, Severity: model.Warning}, model.Alarm{Name: "line_dead", Severity: model.Warning}
 	var hotRates, deadNames []string
 	for _, l := range o.lines {
 		party := model.Party{Kind: model.PartyLine, Name: l.Name}
@@ -49,14 +49,14 @@ func lineAlarms(o *observation) {
 		})
 	}
 	if len(deadNames) > 0 {
-		dead.Name, dead.Severity, dead.Size = "line_dead", model.Warning, float64(len(deadNames))
+		dead.Size = float64(len(deadNames))
 		dead.Message = "Dead lines select nothing: " + someOf(deadNames)
 		dead.Action = "Look at the boards that they read, and at the last change of menu with `kestrel menu diff`. If it is meant, use `kestrel menu off LINE`."
 		dead.Parties = first(boardParties(o.stuckBoards), dead.Parties)
 		o.raise(dead)
 	}
 	if len(hotRates) > 0 {
-		hot.Name, hot.Severity, hot.Message = lineHot, model.Warning, "Hot lines pass too many events: "+someOf(hotRates)
+		hot.Message = "Hot lines pass too many events: " + someOf(hotRates)
 		hot.Action = "They fill the buffer. Look for a noisy board, and at the last change of menu. If it is meant, acknowledge this, and the next run takes it as usual."
 		o.raise(hot)
 	}

@@ -58,7 +58,7 @@ func heldUpAlarms(o *observation) {
 }
 
 func successionAlarms(o *observation) {
-	raise := func(gauge string, least float64, severity model.Severity, name, message, action string) {
+	raise := func(name, gauge string, least float64, severity model.Severity, message, action string) {
 		var names []string
 		for n, p := range o.live(site.Readout) {
 			if n.Standing == model.Present && p.gauge(gauge) >= least {
@@ -68,12 +68,12 @@ func successionAlarms(o *observation) {
 		o.raiseIf(len(names) > 0, severity, name, message+someOf(names), action, model.Parties(model.PartyNode, names...)...)
 	}
 	if o.running() {
-		raise("uncalled_s", uncalledAfterS, model.Critical, "readout_unreached", "Running, but not reached by a dispatcher: ",
+		raise("readout_unreached", "uncalled_s", uncalledAfterS, model.Critical, "Running, but not reached by a dispatcher: ",
 			"Events may wait for it, or be built without it. Check the network between the readouts.")
 	}
-	raise("state_unsaved", 1, model.Warning, "readout_disk", "Cannot write its state file: ",
+	raise("readout_disk", "state_unsaved", 1, model.Warning, "Cannot write its state file: ",
 		"Make room on its disk, or replace it. The beam goes on, but a run ends only once some readout can write.")
-	raise("orders_refused", 1, model.Critical, "orders_refused", "Control does not know of a run that these readouts have taken: ",
+	raise("orders_refused", "orders_refused", 1, model.Critical, "Control does not know of a run that these readouts have taken: ",
 		"The ledger is older than the site: run `kestrel recover`. Only if control and the stores were emptied on purpose, empty the readouts' folders too.")
 }
 

@@ -20,7 +20,7 @@ func (s Setting) Describe() string {
 		text += ", early prescales"
 	}
 	if !s.Masked.Empty() {
-		text += fmt.Sprintf(", boards %s masked", s.Masked.Ranges())
+		text += fmt.Sprintf(", boards %v masked", s.Masked)
 	}
 	return text
 }

@@ -1,0 +1,28 @@
+# A link reached the wrong readout, and the boards were blamed
+
+One farm node of three had two readouts in each other's places in its site file. In two runs it rejected 1,134 and 1,153 of 3,443 whole events as `incomplete`.
+The alarms said that boards 0 to 7 were garbled, and advised masking them. No alarm named the farm node.
+
+**Cause.** A builder took the readouts' addresses from its own file, and its hello did not say which readout it meant. The wrong readout's fragments had sound
+checksums and a sound hash, so they counted as that readout's word that its boards had sent rubbish.
+
+**Fix.** There are four parts.
+
+1. A hello names the node that it means. The listener answers with its own name, and serves the link only if the two agree. This covers grants, the dispatcher's calls, slices,
+   summonses and menus, and costs one round trip when a link opens. Control's members name each other in the same way when they compare logs. Stores already refused writes for
+   another store. A read from a store names a segment, which is verified whoever sends it.
+2. The orders carry the readouts' addresses from control's file. A node that fails at its own file's address tries control's, and stays with the one that works.
+3. A dispatcher takes the readouts' boards from the run. It had taken them from its own file, so a mask could have made it leave out a readout that was still needed. This was found by reading, and has a test.
+4. The monitor names nodes whose files are outdated. It also compares the farm nodes with each other, and does not blame a board for events that only some nodes find incomplete.
+
+**Options that were considered and not built.**
+
+- *Refuse the link and do no more.* No event is lost, but the node stays idle and holds up `run start`.
+- *Let control's addresses replace the node's.* The outdated file can be that of control's leader. Every sound link of the farm would then be dropped at an election, until the readouts' heartbeats had corrected it.
+- *Do not wait for the listener's answer.* That saves the round trip, but each caller would count a link as up until its first read failed.
+
+**What remains.** A farm node that spoils under a tenth of its events is not told apart from a board. A feeder that leaves its boards unstated in its hello means "all of this
+readout's", and so names no peer. Its packets name their boards, and a wrong readout reports them as that feeder's mistakes.
+
+**Tests.** `TestAFarmNodeWithAnOutdatedSiteFileCostsNoEventAndIsNamed`, `TestALinkReachesOnlyTheReadoutThatItMeansWhicheverSiteFileIsOutdated`,
+`TestAHostWithOutdatedCablingLeavesNoReadoutOutForAMask`, `TestAFaultThatFollowsAFarmNodeIsNeverBlamedOnTheBoards`, `TestAMemberRefusesARequestThatIsMeantForAnother`.
