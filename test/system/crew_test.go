@@ -92,7 +92,7 @@ func shownFaults() map[string]shownFault {
 		"corrupt_disk": {steps: "do: corrupt_disk, role: store, rack: 1", do: scrub, banner: takingData, tone: view.Warning, alarm: "store_damage", parties: "store-1"},
 		"hold_stage2":  {steps: "do: hold_stage2", banner: takingData, tone: view.Warning, alarm: "stage2_held", parties: "the hold on stage two"},
 		"prescales": {site: "buffer_bytes: 2MiB, menu: {stage1_pass: 0.1, saved: 0.03, low_priority: 0.9}", steps: "do: hold_stage2",
-			banner: `^Data is being lost at the hold on stage two$`, alarm: "prescaled", parties: "the hold on stage two"},
+			banner: `^Data is being lost because of the hold on stage two$`, alarm: "prescaled", parties: "the hold on stage two"},
 		"switch_menu": {steps: "do: switch_menu", banner: takingData, tone: view.Good},
 		"kill rack": {steps: "do: kill, role: farm, rack: 1; do: kill, role: store, rack: 1",
 			banner: takingData, tone: view.Warning, alarm: "store_silent", parties: "store-1", also: "farm-1"},

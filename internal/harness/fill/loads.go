@@ -7,7 +7,7 @@ import "valmont.example/kestrel/internal/proto/model"
 func peakLoads(samples []model.Load) []model.Load {
 	peaks := model.LoadsExceededBy(0.1, samples)
 	for i := range peaks {
-		peaks[i].Load = round(peaks[i].Load)
+		peaks[i].Load, peaks[i].Overload = round(peaks[i].Load), round(peaks[i].Overload)
 	}
 	return peaks
 }
