@@ -267,14 +267,18 @@ func (f shownFault) amiss(s *shifter, parties string) string {
 		return ""
 	}
 	banner, alarms := s.onPage()
-	return unless(f.matches(banner) && strings.Contains(alarms, s.alarm(f.alarm).Action), "the page has the banner %+v, and the alarms %q", banner, alarms)
+	action := strings.ReplaceAll(s.alarm(f.alarm).Action, "`", "") // the page sets commands as code
+	return unless(f.matches(banner) && strings.Contains(alarms, action), "the page has the banner %+v, and the alarms %q", banner, alarms)
 }
 
 // uncleared says what is left of the fault. A loss stays on the banner for the rest of its run.
 func (f shownFault) uncleared(s *shifter) string {
 	calm, lost := shownFault{banner: `^Taking data, live time 100%`, tone: view.Good}, s.status.Losses()
 	if lost.DeadTime+lost.Incomplete > 0 || f.lost {
-		calm.banner += `; run 1 has lost [\d,]+ events`
+		calm.banner += `; run 1 has lost [\d,]+ events?`
+	}
+	if lost.Masked > 0 {
+		calm.banner += `; [\d,]+ events were taken with boards masked`
 	}
 	if len(lost.Prescaled)+len(lost.Unexamined) > 0 {
 		calm.banner += `; prescales have [^;]+`
