@@ -66,6 +66,16 @@ func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*st
 	return isNew
 }
 
+// resumeKeeping finds the results that an earlier leader kept after their blocks had closed, so that they are deleted
+// once an archive replaces them.
+func (dl *deletions) resumeKeeping() {
+	for id, s := range dl.segments.byID {
+		if len(s.IDs) > 0 && !s.Gone && !dl.fills.takesAny(s.Blocks) {
+			dl.keepAWhile(id, func() bool { return dl.recordArchived(s) != proven }, nil)
+		}
+	}
+}
+
 // keepsOn reports whether a store holds a kept segment that has no record.
 func (dl *deletions) keepsOn(st *store) bool {
 	for _, k := range dl.kept {

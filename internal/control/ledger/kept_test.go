@@ -33,6 +33,10 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 	for name, spare := range map[string]func(r *rig, result segment.ID) segment.ID{
 		"a result on record": func(_ *rig, result segment.ID) segment.ID { return result },
 		"a late attempt":     func(r *rig, _ segment.ID) segment.ID { return r.park(span(0, 50), 2, 3) },
+		"a result on record, under a new leader": func(r *rig, result segment.ID) segment.ID {
+			r.elect()
+			return result
+		},
 		"a leftover": func(r *rig, _ segment.ID) segment.ID {
 			id := segment.ID{Kind: segment.Result, Name: 1, Bytes: 1}
 			r.write(id, span(0, 50), 2, 3)

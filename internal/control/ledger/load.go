@@ -128,6 +128,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		}
 	}
 	l.claims.inherit(stored)
+	l.deletions.resumeKeeping()
 	return nil
 }
 
