@@ -77,6 +77,8 @@ type Ledger struct {
 	// These parts serve the calls that need many of the others.
 	*storeSync // a store's report and orders
 	*queries   // users' questions
+
+	contradiction string // see Contradiction
 }
 
 // Open begins a new leader's term from the stored records. Records of an earlier format version must have been through
@@ -95,6 +97,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	l.saveHead()
 	l.orders.revise()
 	l.allClear.beginSweep()
+	l.checkLoaded()
 	return l, nil
 }
 

@@ -112,6 +112,9 @@ func (r *rig) start(token string) model.Fill {
 func (r *rig) flush() {
 	puts, deletes := r.Changes()
 	Batch{puts, deletes}.Apply(r.stored)
+	if _, timed := r.TB.(*testing.B); len(puts)+len(deletes) > 0 && !timed {
+		r.must(r.CheckInvariants())
+	}
 }
 
 // elect replaces the ledger with one built from what was stored.
