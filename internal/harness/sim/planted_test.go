@@ -1,21 +1,7 @@
 package sim
 
-import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strconv"
-	"strings"
-	"testing"
-)
-
-var plant = flag.Bool("plant", false, "build the product with each planted bug, and demand that a schedule fails")
-
-// plantedBug is an edit to the product's source. The right text must occur once in its file.
+// plantedBug is an edit to the product's source. The right text must occur once in its file, inside a function.
+// planting_test.go checks that the simulation catches each one.
 type plantedBug struct{ name, file, right, wrong string }
 
 // An all-clear waits for the sweep in two checks, and either would hide the loss of the other. The check between them stays.
@@ -63,6 +49,12 @@ var plantedBugs = []plantedBug{
 	{"open segments are not salvaged", "store/segfiles/salvage.go", "if len(found.Parcels) > 0 {", "if false {"},
 	{"a damaged copy is taken for a repair", "store/repair.go", "if err := r.Verify(); err != nil {", "if err := error(nil); err != nil {"},
 	{"a result goes to one rack", "storeclient/put.go", "c.store.Rack == byName[name].Rack", "c.store == byName[name]"},
+
+	// These matter only when stores in two racks lose data.
+	{"no block is ever shaken", "control/ledger/olddisks.go", "if !slices.ContainsFunc(ac.members.stores, partner) {", "if _ = partner; true {"},
+	{"no block is ever in doubt", "control/ledger/doubt.go", "if reached <= 0 {", "if true {"},
+	{"a better result that returns is deleted", "control/ledger/claims.go", "case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, forGood):", "case false && slices.ContainsFunc(o.parts, forGood):"},
+	{"a destroyed segment that returns is ignored", "control/ledger/ledger.go", "l.blocks.revive()", ""},
 
 	// These are the losses that the releases had.
 	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id := o.Segment\n", "id := o.Segment\n\to.Parts, o.Described = nil, true\n"},
@@ -129,83 +121,4 @@ var plantedBugs = []plantedBug{
 var plantedWith = map[string]string{
 	"a segment that is in no record is deleted": "a stale ledger goes on",
 	"a mask is ordered before it is mirrored":   "a mask is ordered once the mirrors stall",
-}
-
-func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*plant {
-		t.Skip("give -plant; each bug needs a build")
-	}
-	failedSeed := regexp.MustCompile(`seed (\d+): at .*`)
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			script, _ := readScript(scriptPath(bug.name))
-			tests := "TestSchedules"
-			if script != nil {
-				tests = "TestScripts/^" + strings.TrimSuffix(filepath.Base(scriptPath(bug.name)), ".txt") + "$"
-			}
-			overlay := writeOverlay(t, bug.name, plantedWith[bug.name])
-			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", tests, ".", "-schedules", "20000").CombinedOutput()
-			caught := failedSeed.FindSubmatch(out)
-			if err == nil || caught == nil {
-				t.Fatalf("no schedule failed:\n%s", out)
-			}
-			t.Logf("%s", caught[0])
-			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
-			if err == nil && script != nil {
-				err = script.play(seed, nil)
-			} else if err == nil {
-				_, err = Run(seed, nil)
-			}
-			if err != nil {
-				t.Errorf("the schedule fails without the bug too: %v", err)
-			}
-		})
-	}
-}
-
-// scriptPath is where the script is that must catch a bug. Without one, drawn schedules must.
-func scriptPath(bug string) string {
-	return filepath.Join("testdata", strings.ReplaceAll(bug, " ", "-")+".txt")
-}
-
-func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug.name) })
-	}
-}
-
-// writeOverlay returns a file for the go command's -overlay flag, which leaves the source tree as it is.
-func writeOverlay(t *testing.T, names ...string) string {
-	t.Helper()
-	write := func(name string, text []byte) string {
-		path := filepath.Join(t.TempDir(), name)
-		if err := os.WriteFile(path, text, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
-	planted := map[string]string{}
-	for _, bug := range plantedBugs {
-		if !slices.Contains(names, bug.name) {
-			continue
-		}
-		original, err := filepath.Abs(filepath.Join("../..", bug.file))
-		if err != nil {
-			t.Fatal(err)
-		}
-		source, err := os.ReadFile(original)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if n := strings.Count(string(source), bug.right); n != 1 {
-			t.Fatalf("%s has %q %d times; bring the planted bug up to date", bug.file, bug.right, n)
-		}
-		planted[original] = write("planted.go", []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)))
-	}
-	replace, err := json.Marshal(map[string]any{"Replace": planted})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return write("overlay.json", replace)
 }
