@@ -43,7 +43,10 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 	// Past the readouts' end, an ID of which nothing survives is dead time. So is one that only a late attempt has, and no readout released.
 	forgotten := v.Reason == parcel.DeadTime && !e.inTime && !e.released && c.mayEndShort(s.Fill, id)
 	switch e.yieldTo(v); {
-	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e):
+	case e.exposed && v.Reason == parcel.DeadTime: // unrestored checks that it does not stay so
+		c.w.seen["exposed event shown as dead time"]++
+		e.shownDead = true
+	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e) && !c.mayLackBoards(e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Fill, v.Reason, e.worst)
 	case e.decided && e.outcome != v.Outcome, e.lost == allLost && lossOf(v) < allLost && !e.mayYield():
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Fill, e.outcome.Reason, v.Reason)
@@ -83,9 +86,12 @@ func (c *checker) surveyed(s survey) {
 		if known || b.State != model.Open || len(b.Sources) > 0 { // a range alone is no decision
 			c.blocks[ref] = b
 		}
+		if b.State != before.State {
+			c.w.logf("reader sees block %d of run %d, %v, as %s; gone: %v; reopenable: %v", b.Block, b.Run, b.Range(), b.State, b.Gone, b.Reopenable)
+		}
 		switch {
-		case known && before.State != model.Open && (reflect.DeepEqual(wherever(b), wherever(before)) || !c.reopens(before)):
-			if !reflect.DeepEqual(wherever(b), wherever(before)) {
+		case known && before.State != model.Open && (unchanged(before, b) || !c.reopens(before) && !c.changesWithALoss(before)):
+			if !unchanged(before, b) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
 				c.w.seen["freed block"]++
@@ -102,6 +108,12 @@ func (c *checker) surveyed(s survey) {
 	}
 }
 
+// unchanged reports whether a closed block's record says what it said before. It may only have become final.
+func unchanged(before, now model.Block) bool {
+	before.Reopenable = before.Reopenable && now.Reopenable
+	return reflect.DeepEqual(wherever(before), wherever(now))
+}
+
 // wherever returns a closed block's record without its list of stores, which is the only part that may change. A freed
 // block must name the archive that it replaces.
 func wherever(b model.Block) model.Block {
@@ -115,8 +127,11 @@ func wherever(b model.Block) model.Block {
 
 // closed checks a block that has just stopped being open.
 func (c *checker) closed(b model.Block) {
-	if b.Archive == nil || len(b.Gone) > 0 {
+	if b.Archive == nil || len(b.Gone) > 0 && len(b.Gone.Minus(c.exposedIn(b))) > 0 {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
+		return
+	}
+	if b.Gone.Covers(b.Range()) { // its archive is destroyed, or has no verdict
 		return
 	}
 	if c.shown([]model.Source{*b.Archive}); c.w.failure != nil {
@@ -159,6 +174,9 @@ func (c *checker) untidy(s survey) string {
 			continue
 		}
 		archives[b.Archive.Segment] = true
+		if c.w.disksAway() && len(b.Archive.Stores) == 0 && c.exposedIn(b).Covers(b.Range()) {
+			continue
+		}
 		var racks rackSet
 		var holders []string
 		for _, m := range c.w.stores {
@@ -187,8 +205,8 @@ func (c *checker) untidy(s survey) string {
 		}
 		for id := range m.storeDisk.sealed {
 			// Nor may a segment be deleted that is in no record and cannot be read.
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.beatsAVerdict(id) {
-				return m.node.Name() + " keeps garbage"
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.beatsAVerdict(id) && !c.touchesALoss(id, s) {
+				return fmt.Sprintf("%s keeps garbage: %v", m.node.Name(), id)
 			}
 		}
 	}
@@ -211,9 +229,9 @@ func (c *checker) finish(s survey) {
 			}
 		}
 		for id := range end {
-			if e := c.event(run.Fill, id); !e.decided && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
+			if e := c.event(run.Fill, id); !e.decided && !e.exposed && (e.durable || id >= run.IDs.First) { // a power cut may leave no trace of the first IDs
 				c.w.failf("no decision: run %d has ended with %v, and event %d has none", run.Number, run.IDs, id)
-			} else if e.lost == allLost && e.released && e.worst < allLost {
+			} else if e.lost == allLost && e.released && e.worst < allLost && !e.exposed {
 				c.w.failf("lost after release: event %d of run %d stays dead time, though a better verdict (%d) was released", id, run.Number, e.worst)
 			}
 			c.maskRecorded(run, id)

@@ -41,7 +41,7 @@ type sessionEvent struct {
 }
 
 func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
-	if early := epoch.Add(given).Sub(begins); early > mostSkew {
+	if early := epoch.Add(given).Sub(begins); early > mostSkew && !c.w.beamTimeMayBeLost() {
 		c.w.failf("in the past: %s begins %v before its command", what, early)
 	}
 }
@@ -150,7 +150,7 @@ func (c *checker) expectStop(fill ids.Fill) {
 	}
 	w.after(stopWithin, func() {
 		troubled := func(m *machine) bool { return m.troubledSince(asked) || epoch.Add(m.slowDiskUntil).After(asked) }
-		if _, ended := c.firstStops[fill]; !ended && w.quorum.leader == leader && !w.quorum.tampered && !w.isDark(fill) &&
+		if _, ended := c.firstStops[fill]; !ended && w.quorum.leader == leader && !w.quorum.tampered && !w.isDark(fill) && !w.beamTimeMayBeLost() &&
 			!slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled) {
 			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, stopWithin)
 		}

@@ -39,6 +39,8 @@ type checker struct {
 	told       []model.RunInfo          // the runs, as a reader was last told
 	deferring  []*history               // the events that have been shown as dead time for now
 	stops      map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
+
+	manifestExposed bool // a loss in two racks has taken every copy of a manifest
 }
 
 type blockRef struct {
@@ -108,6 +110,7 @@ type history struct {
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
 	dropped     maskDrop
 	yields
+	exposure
 }
 
 func newChecker(w *world) *checker {
@@ -185,6 +188,10 @@ func (c *checker) synced(name uint64, file []byte, rack int) {
 		}
 		before := p.racks
 		if p.racks |= 1 << rack; p.racks.two() && !before.two() {
+			if fault := c.w.atSecondSync; fault != nil {
+				c.w.atSecondSync = nil
+				fault()
+			}
 			_, ended := c.stops[p.sheet.Fill]
 			c.eachEvent(p.sheet, func(_ uint64, _ parcel.Verdict, e *history) { e.durable, e.inTime = true, e.inTime || !ended })
 		}
@@ -229,6 +236,9 @@ func (c *checker) deleted(id segment.ID) {
 	var left []*segmentHistory
 	for _, m := range c.w.stores {
 		for other := range m.storeDisk.sealed {
+			left = append(left, c.segments[other])
+		}
+		for other := range m.diskAway.sealed { // the order to delete may be older than the loss
 			left = append(left, c.segments[other])
 		}
 	}

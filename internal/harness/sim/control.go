@@ -27,7 +27,8 @@ type quorum struct {
 type leader struct {
 	*process
 	term.Term
-	serving bool // from its first commit on
+	traced  uint64 // the number of the last entry of the history that is in the story
+	serving bool   // from its first commit on
 }
 
 func (w *world) holdElections() {
@@ -64,6 +65,8 @@ func (w *world) elect() {
 		return
 	}
 	p.logf("leads")
+	l.checkInvariants()
+	l.traced = l.Ledger.HistoryLen()
 	p.leader, w.quorum.leader = l, l
 	l.commitIfDue()
 	p.every(ledger.TickPeriod, func() bool {
@@ -82,6 +85,8 @@ func (l *leader) commitIfDue() {
 	}
 	batch, took := l.BeginCommit(), l.between(time.Millisecond, 5*time.Millisecond)
 	if len(batch.Puts)+len(batch.Deletes) > 0 {
+		l.checkInvariants()
+		l.traceHistory()
 		took += l.syncTime()
 	}
 	l.world.after(took, func() {
@@ -95,6 +100,23 @@ func (l *leader) commitIfDue() {
 		}
 		l.soon(func() { l.endCommit(landed) })
 	})
+}
+
+func (l *leader) checkInvariants() {
+	if err := l.Ledger.CheckInvariants(); err != nil {
+		l.failf("%v", err)
+	}
+}
+
+// traceHistory copies the new entries of the ledger's history to the schedule's story.
+func (l *leader) traceHistory() {
+	if l.trace == nil {
+		return
+	}
+	for _, change := range l.Ledger.History(l.traced) {
+		l.logf("history: %s: %s", change.Action, change.Detail)
+	}
+	l.traced = l.Ledger.HistoryLen()
 }
 
 func (l *leader) endCommit(landed bool) {

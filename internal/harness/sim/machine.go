@@ -33,6 +33,8 @@ type machine struct {
 	damaged                      bool            // its segments have been spoilt
 	destroyed, writtenOff        bool
 
+	clockStep time.Duration // by how much its wall clock has been set
+
 	crashIn       int // if not 0, the machine is to fail at that many changes to its disk from now
 	crashAtChange func()
 
@@ -45,6 +47,8 @@ type machine struct {
 	// entered is, by fill, the end of the IDs that the readout's present process has taken.
 	entered     map[ids.Fill]uint64
 	storeDisk   storeDisk
+	snapshot    storeDisk // an earlier state of storeDisk
+	diskAway    storeDisk // the real disk, while the store runs on another or is written off
 	hasStarted  bool
 	lossUnheard bool // it has lost data, and has not since finished a round for the ledger
 }
@@ -113,9 +117,6 @@ func (m *machine) logf(format string, args ...any) {
 		m.world.logf(m.node.Name()+" "+format, args...)
 	}
 }
-
-// wallClock is the machine's own idea of the time.
-func (m *machine) wallClock() time.Time { return epoch.Add(m.now + m.skew) }
 
 // syncTime is how long an fsync that begins now takes.
 func (m *machine) syncTime() time.Duration {

@@ -308,7 +308,8 @@ func (o *operator) review(s survey, err error) {
 		o.left = unfinished
 	}
 	if o.checker.stillDefers() && o.now > o.calmAt {
-		ask(o.process, s.closeDeferred, func(rpc.None, error) {}) // it is given again until the verdicts count
+		closeBlocks := func(l *ledger.Ledger, now time.Time) (rpc.None, error) { return o.checker.closeDeferred(s, l, now) }
+		ask(o.process, closeBlocks, func(rpc.None, error) {}) // it is given again until the verdicts count
 	}
 	switch {
 	case unfinished == "" && o.now > o.calmAt:
@@ -316,6 +317,9 @@ func (o *operator) review(s survey, err error) {
 		if o.finished = o.noAftermath || o.seen["faults after the drain"] > 0; !o.finished {
 			o.drawAftermath()
 		}
+	case o.now > o.calmAt+healWithin && o.beamTimeMayBeLost() && len(o.checker.stops) == 0:
+		o.seen["stop late after the beam time was lost"]++
+		o.finished = true
 	case o.now > o.calmAt+healWithin:
 		o.failf("no progress: %v after the last fault, %s", healWithin, cmp.Or(o.left, unfinished))
 	}
@@ -354,5 +358,5 @@ func (o *operator) unfinished(s survey) string {
 	if slices.ContainsFunc(o.readouts, func(m *machine) bool { return m.running != nil && len(m.running.readout.state.Load().Fills) > 0 }) {
 		return "a readout still holds a fill"
 	}
-	return cmp.Or(o.checker.stranded(), o.checker.untidy(s))
+	return cmp.Or(o.checker.stranded(), o.checker.unrestored(s.byFill().blocks), o.checker.untidy(s))
 }

@@ -47,6 +47,7 @@ func startReadout(p *process) {
 	r.buffers = watchedBuffers{r.bufferOf, p.checker}
 	r.duty = follower.New(p.wallClock(), follower.Config{
 		Self: p.node, Calls: timing.CallsFor(len(p.readouts), readoutBuffer), Buffer: readoutBuffer, Buffers: r.buffers,
+		Boot: p.kernelBoot(),
 	}, *r.state.Load())
 	r.feed = merge.New(merge.Config{FirstBoard: p.node.FirstBoard, Boards: p.node.Boards, Readout: r, Metrics: telemetry.NewSet()})
 	p.readout = r

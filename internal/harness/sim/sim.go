@@ -37,11 +37,32 @@ type Outcome struct {
 	losses losses
 }
 
+// family is a kind of drawn schedule.
+type family string
+
+const (
+	ordinary      family = "ordinary"  // any faults, of which at most one rack's lose data at a time (faults.go)
+	twoRacks      family = "two-racks" // stores in two racks lose data at once (tworacks.go)
+	steppedClocks family = "clocks"    // an ordinary schedule of one fill, in which wall clocks are also set (wallclock.go)
+)
+
+// familyOf gives a seed its family, by the seed's last decimal digit.
+func familyOf(seed uint64) family {
+	switch seed % 10 {
+	case 7:
+		return steppedClocks
+	case 8, 9:
+		return twoRacks
+	default:
+		return ordinary
+	}
+}
+
 // Run plays the schedule of a seed. Its error names the seed and the first
 // promise that was broken. If trace is not nil, the story is written to it.
 func Run(seed uint64, trace io.Writer) (Outcome, error) {
 	outcome, err := playDrawn(seed, variant{}, trace)
-	if err == nil && outcome.comparable() {
+	if err == nil && familyOf(seed) != twoRacks && outcome.comparable() {
 		outcome.Seen["loss compared with a twin"]++
 		err = compareWithTwin(seed, outcome.losses, trace)
 	}
@@ -52,9 +73,21 @@ func playDrawn(seed uint64, v variant, trace io.Writer) (Outcome, error) {
 	return play(seed, trace, func(w *world) {
 		w.variant, w.noAftermath = v, v != variant{}
 		w.extraBoard = w.fed && w.readoutCount > 1 && seed%2 == 0
-		w.build()
-		w.drawFeederFaults()
-		w.drawFaults()
+		switch w.family = familyOf(seed); w.family {
+		case ordinary:
+			w.build()
+			w.drawFeederFaults()
+			w.drawFaults()
+		case twoRacks:
+			w.noAftermath = true
+			w.drawTwoRackSchedule()
+		case steppedClocks:
+			w.runs = 1
+			w.build()
+			w.drawFeederFaults()
+			w.drawFaults()
+			w.drawClockSteps()
+		}
 		w.drawCommands()
 	})
 }
@@ -111,7 +144,8 @@ func (d demands) mild() bool { return d.lossless || d.punctual }
 type world struct {
 	shape
 	clock
-	seed uint64
+	seed   uint64
+	family family
 	variant
 	// random is the source of the next draws. It is a fault's own stream while that fault acts, and otherwise the
 	// stream delays.
@@ -134,13 +168,15 @@ type world struct {
 	restarted rackSet
 	// lossesPaired means that a rack lost data before the ledger had heard of another's loss.
 	lossesPaired bool
+	oldDisks     bool          // in a loss in two racks, some store has restarted on a snapshot of its disk
 	dark         int           // the operator's run whose boards did not come back after a power cut
 	calmAt       time.Duration // when the last fault so far is over
 	// Until diskShortUntil, each store's disk has only diskRoom bytes for its buffer.
 	diskShortUntil time.Duration
 	diskRoom       int64
 
-	atGrant func(*farmNode) // a fault that waits for the next slice to be fetched
+	atGrant      func(*farmNode) // a fault that waits for the next slice to be fetched
+	atSecondSync func()          // a fault that waits for the next parcel to be synced on two racks
 	demands
 	scripted    bool
 	noAftermath bool // no fault is drawn after the drain

@@ -15,13 +15,14 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
-	schedules = flag.Uint64("schedules", 1600, "how many schedules the batch has")
+	schedules = flag.Uint64("schedules", 2400, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
+	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
 // leastEvery is the length of the stretches of a batch, in each of which every rare path must be taken.
-const leastEvery = 400
+const leastEvery = 600
 
 // rarePaths are each drawn in about one schedule of 25 or more, so no stretch lacks one by chance.
 var rarePaths = []string{
@@ -34,6 +35,7 @@ var rarePaths = []string{
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
+	"deferred verdict", "block reopened", "exposed event shown as dead time", "closed block changed by a loss", "disk put back", "clock stepped",
 }
 
 func TestMain(m *testing.M) {
@@ -64,6 +66,9 @@ func TestSchedules(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= count && failed.Load() < *failures; n = next.Add(1) {
 				seed := *firstSeed + n - 1
+				if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
+					continue
+				}
 				outcome, err := Run(seed, nil)
 				if err != nil {
 					failed.Add(1)
@@ -81,11 +86,16 @@ func TestSchedules(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if t.Failed() || count < leastEvery {
+	if failed.Load() >= *failures || count < leastEvery {
 		return
 	}
 	for _, what := range slices.Sorted(maps.Keys(seen)) {
 		t.Logf("%7d of %d schedules: %s", seen[what], count, what)
+	}
+	if len(seen) == 0 {
+		t.Errorf("no seed is of the family %q", *oneFamily)
+	} else if *oneFamily != "" {
+		return
 	}
 	for _, what := range rarePaths {
 		for stretch := range count / leastEvery {

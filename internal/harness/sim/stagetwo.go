@@ -71,7 +71,7 @@ func (r *runner) Commit(_ context.Context, commit nodeapi.Commit) error {
 	err := r.tell(func(l *ledger.Ledger, now time.Time) error { return l.Commit(commit, now) })
 	if r.logf("commits lease %x: %v", commit.Lease, err); errors.Is(err, rpc.ErrLeaseLost) {
 		r.seen["stale commit"]++
-	} else if err != nil && !r.dead {
+	} else if err != nil && !r.dead && !r.anyWrittenOff(commit.Stores) {
 		r.failf("the ledger refuses a task's output: %v", err)
 	}
 	return err

@@ -111,12 +111,15 @@ func (c *checker) stillDefers() bool {
 
 // closeDeferred does what the manual says for lost disks that will not return: it closes the damaged blocks that the
 // history lists.
-func (s survey) closeDeferred(l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
+func (c *checker) closeDeferred(s survey, l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
 	for _, b := range s.blocks {
 		lists := func(c model.Change) bool {
 			return c.Action == "verdicts deferred" && strings.HasPrefix(c.Detail, fmt.Sprintf("run %d, block %d:", b.Run, b.Block))
 		}
 		if b.State == model.Damaged && b.Reopenable && slices.ContainsFunc(l.History(0), lists) {
+			for id := b.First; id < b.End; id++ {
+				c.event(b.Fill, id).closedByOperator = true
+			}
 			err = errors.Join(err, l.CloseBlock("sim", userapi.CloseBlock{Run: b.Run, Block: b.Block}, now))
 		}
 	}
@@ -128,7 +131,7 @@ func (c *checker) beatsAVerdict(id segment.ID) (beats bool) {
 	for _, p := range c.segments[id].content {
 		whole := p.Sheet.Graded(parcel.Firm)
 		c.eachEvent(&p.Sheet, func(event uint64, v parcel.Verdict, e *history) {
-			better := lossOf(v) < e.lost || whole.Has(event) && slices.Contains(e.covered, e.setting.Masked)
+			better := lossOf(v) < e.lost || e.shownDead && lossOf(v) < allLost || whole.Has(event) && slices.Contains(e.covered, e.setting.Masked)
 			beats = beats || id.Kind == segment.Buffer && e.atStart && better
 		})
 	}

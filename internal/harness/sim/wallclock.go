@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"valmont.example/kestrel/internal/readout/follower"
+)
+
+// This file has the machines' clocks, and the fault that sets them. Like time.Now, a machine's clock gives a wall time,
+// which can be stepped, together with a monotonic reading, which cannot.
+
+// steadyClock is the machine's time without any step. The boards keep it, since they run on the collider's clock.
+func (m *machine) steadyClock() time.Time { return epoch.Add(m.now + m.skew) }
+
+// wallClock is what time.Now would return on the machine.
+func (m *machine) wallClock() time.Time {
+	if m.family != steppedClocks {
+		return m.steadyClock()
+	}
+	return clockReading(m.steadyClock().Add(m.clockStep), m.now+m.skew)
+}
+
+// kernelBoot identifies the time since the machine last lost power.
+func (m *machine) kernelBoot() follower.Boot {
+	return follower.Boot{ID: m.darkUntil.String(), At: m.wallClock().Add(m.darkUntil - m.now)}
+}
+
+// timeFields is the layout of a time.Time. TestAStepMovesOnlyTheWallTime fails if a version of Go changes it.
+type timeFields struct {
+	wall      uint64
+	monotonic time.Duration
+	location  *time.Location
+}
+
+// withMonotonic is any time that has a monotonic reading. Only the real clock can make one.
+var withMonotonic = time.Now()
+
+// clockReading makes a time whose wall time and monotonic reading are chosen apart, which package time has no call for.
+func clockReading(wall time.Time, monotonic time.Duration) time.Time {
+	t := withMonotonic.Add(wall.Sub(withMonotonic))
+	fields := (*timeFields)(unsafe.Pointer(&t))
+	fields.monotonic, fields.location = monotonic, nil // which means UTC
+	return t
+}
+
+// drawClockSteps adds a few steps of the clocks to a schedule.
+func (w *world) drawClockSteps() {
+	for range 1 + w.random.IntN(3) {
+		w.plan(fault{"clocks set", stepClocks}, w.between(3*time.Second, w.beam+2*time.Second), w.between(time.Second, 2*longestFault))
+	}
+}
+
+// stepClocks sets the wall clock of one machine, of a role's machines or of all, by up to an hour either way. Some of
+// them then restart, and so must date the fill afresh. Half of the steps are corrected after the given time.
+//
+// Kestrel requires clocks to agree when a fill begins, so nothing happens until every readout has taken events.
+func stepClocks(w *world, lasts time.Duration) {
+	if slices.ContainsFunc(w.readouts, func(m *machine) bool { return len(m.entered) == 0 }) {
+		return
+	}
+	w.seen["clock stepped"]++
+	step := pick(w, 1, -time.Duration(1)) * w.between(300*time.Millisecond, pick(w, 3*time.Second, time.Minute, time.Hour))
+	for _, m := range pick(w, []*machine{w.anyNode()}, w.readouts, w.farm, w.controls, slices.Concat(w.readouts, w.farm, w.stores, w.controls)) {
+		m.stepClock(step)
+		if w.oneIn(2) {
+			w.after(w.between(0, time.Second), func() { m.crash(w.between(0, time.Second/2), false) })
+		}
+	}
+	if w.oneIn(2) {
+		w.after(lasts, func() {
+			for _, m := range w.machines {
+				m.stepClock(-m.clockStep)
+			}
+		})
+	}
+}
+
+// beamTimeMayBeLost reports whether a clock has been set, and every readout's machine has lost power since the fill was
+// ordered. No node may then have the time by which the fill was dated, so commands may act early or late.
+func (w *world) beamTimeMayBeLost() bool {
+	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
+}
+
+func (m *machine) stepClock(step time.Duration) {
+	if step != 0 {
+		m.logf("has its clock set by %v", step)
+		m.clockStep += step
+	}
+}
