@@ -307,7 +307,7 @@ func (o *operator) review(s survey, err error) {
 	if !s.fetching {
 		o.left = unfinished
 	}
-	if o.checker.stillDefers() && o.now > o.calmAt {
+	if o.now > o.calmAt && (o.checker.stillDefers() || o.checker.unrestored(fills.blocks) != "") {
 		closeBlocks := func(l *ledger.Ledger, now time.Time) (rpc.None, error) { return o.checker.closeDeferred(s, l, now) }
 		ask(o.process, closeBlocks, func(rpc.None, error) {}) // it is given again until the verdicts count
 	}
