@@ -18,7 +18,7 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 		siteBoards int
 		first      uint64
 		want       []uint64
-	}{{1, 115, []uint64{112, 113, 114}}, {1, 106, []uint64{104, 104, 105}}, {1, 104, []uint64{104, 104, 104}}, {2, 115, []uint64{115, 115, 115}}} {
+	}{{1, 115, []uint64{112, 113, 114}}, {1, 106, []uint64{104, 104, 105}}, {1, 104, []uint64{104, 104, 104}}, {2, 115, []uint64{112, 113, 114}}, {2, 104, []uint64{104, 104, 104}}} {
 		first, want := c.first, c.want
 		synctest.Test(t, func(t *testing.T) {
 			readout := &boardtest.Readout{TB: t}
@@ -42,4 +42,15 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The feeder has two of the detector's boards, and cannot know whether the other feeders were away too.
+func TestABlockOfAnOutageOfAllFeedersGetsALostID(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.write(100, 104)
+		r.must(r.Mark(45*ms, 115))
+		if r.boundaries[2] == r.boundaries[3] {
+			t.Errorf("the blocks of the outage are empty, and look sound: %v", r.boundaries)
+		}
+	})
 }

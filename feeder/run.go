@@ -44,7 +44,6 @@ type Run struct {
 	unmarked []packet // since the last mark
 	nextID   uint64   // after the newest event or mark
 	takenID  uint64   // the ID at TakenNs
-	alone    bool     // the feeder has all of the detector's boards
 	eventNs  int64    // of the newest event
 	borneNs  int64    // of the newest mark that something has followed
 	dropped  uint64
@@ -101,8 +100,6 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *
 		Number: uint32(w.Fill), Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
 		feeder: f, startUnixNs: w.StartUnixNs, takenID: status.TakenID, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
 	}
-	var site struct{ Detector struct{ Boards int } }
-	r.alone = json.Unmarshal(settings, &site) == nil && site.Detector.Boards == f.Boards
 	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
 	return r
@@ -256,8 +253,8 @@ func (p *Packet) Lay(ends []uint32) (data []byte) { return p.head.Lay(p.message,
 func (r *Run) nextBoundaryNs() int64 { return int64(len(r.boundaries)) * int64(r.Block) }
 
 // Mark says that every event before a beam time has been written, and that the next will have nextID. Nothing is built until a mark
-// covers it. Any block that has begun since the last mark is taken to begin at nextID. A site's only feeder leaves each such block one
-// of the IDs that were lost meanwhile. A program that joins a run late, and knows where the earlier blocks began, should first mark their boundaries.
+// covers it. Each block that has begun since the last mark gets one of the IDs that were lost meanwhile, if any were, so that it is
+// not taken for a gap in the beam. A program that joins a run late, and knows where the earlier blocks began, should first mark their boundaries.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead
 // of the clock, and is no boundary's, is written only if the next follows it. One that precedes the newest event is passed over,
 // and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
@@ -295,10 +292,10 @@ func (r *Run) markOver(beamNs int64, nextID uint64) {
 }
 
 // lostBefore counts the IDs that an outage has cost, given the next. Nobody knows in which blocks they fell, and a block that
-// got none would look sound. One ID alone is rather an event that was left out. It is 0 beside other feeders, since a guess that
-// is too low would win a tie against their true boundaries.
+// got none would look sound. One ID alone is rather an event that was left out. The guessed boundaries yield to those of any
+// readout that has the events.
 func (r *Run) lostBefore(nextID uint64) uint64 {
-	if from := max(r.nextID, r.takenID); r.alone && nextID > from+1 && (r.newest.ns >= 0 || r.TakenNs > 0) {
+	if from := max(r.nextID, r.takenID); nextID > from+1 && (r.newest.ns >= 0 || r.TakenNs > 0) {
 		return nextID - from
 	}
 	return 0

@@ -82,7 +82,6 @@ struct kestrel_feeder {
   struct kestrel_ring *ring;
   int file, link, run_count;
   int64_t seen;
-  bool alone; // it has all of the detector's boards
   struct kestrel_run runs[KESTREL_MAX_RUNS]; // oldest first
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
@@ -182,8 +181,8 @@ static inline bool kestrel_mark_follows(const struct kestrel_run *r, int64_t bea
 static inline void kestrel_write_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_flush(f, r);
   // A block that got none of the IDs which an outage has cost would look sound. One ID alone is rather an event that was left out.
-  // Beside other feeders, a guess that is too low would win a tie against their true boundaries.
-  uint64_t from = r->next_id > r->taken_id ? r->next_id : r->taken_id, lost = f->alone && next_id > from + 1 && (r->marked_ns >= 0 || r->taken_ns > 0) ? next_id - from : 0;
+  // The guessed boundaries yield to those of any readout that has the events.
+  uint64_t from = r->next_id > r->taken_id ? r->next_id : r->taken_id, lost = next_id > from + 1 && (r->marked_ns >= 0 || r->taken_ns > 0) ? next_id - from : 0;
   while ((int64_t)r->blocks * r->block_ns <= beam_ns) {
     if (r->blocks % 4096 == 0) kestrel_check((r->boundaries = realloc(r->boundaries, (r->blocks + 4096) * sizeof *r->boundaries)) != NULL, "memory");
     uint64_t begun = (beam_ns - r->blocks * r->block_ns + r->block_ns - 1) / r->block_ns; // the blocks from this one on that have beam time before the mark
@@ -285,8 +284,8 @@ static inline void kestrel_release(struct kestrel_feeder *f, struct kestrel_run 
 }
 
 // kestrel_mark says that every event before beam_ns has been written, and that the next will have next_id. Nothing is built until a
-// mark covers it. Any block that has begun since the last mark is taken to begin at next_id. A site's only feeder leaves
-// each such block one of the IDs that were lost meanwhile. It returns false for a mark that goes back.
+// mark covers it. Each block that has begun since the last mark gets one of the IDs that were lost meanwhile, if any were,
+// so that it is not taken for a gap in the beam. It returns false for a mark that goes back.
 // A mark whose ID jumps ahead is corrected if the next event or mark goes on from before the jump. One whose time is ahead of
 // the clock, and is neither a boundary's nor the run's end, is written only if the next follows it. One that precedes the newest event is passed over,
 // and so is one that precedes only a mark which nothing has followed. Events that precede such a mark are still written.
@@ -361,17 +360,12 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }
 
-static inline void kestrel_take_settings(struct kestrel_feeder *f, const char *json) {
-  const char *detector = strstr(json, "\"detector\":"), *boards = detector ? strstr(detector, "\"boards\":") : NULL;
-  f->alone = boards && atoi(boards + strlen("\"boards\":")) == f->boards;
-}
-
 static inline bool kestrel_receive(struct kestrel_feeder *f) {
   struct kestrel_header h;
   if (recv(f->link, &h, sizeof h, MSG_WAITALL) != sizeof h) return false;
   char *body = calloc((size_t)h.bytes + sizeof(struct kestrel_welcome) + 1, 1);
   bool whole = body && recv(f->link, body, h.bytes, MSG_WAITALL) == h.bytes;
-  if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body), kestrel_take_settings(f, body + sizeof(struct kestrel_welcome));
+  if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body);
   if (whole && (h.kind == KESTREL_ERROR || h.kind == KESTREL_NOTICE)) fprintf(stderr, "the readout says: %s\n", body + 4);
   for (int i = 0; whole && h.kind == KESTREL_STATUS && i < f->run_count; i++)
     if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) f->runs[i].ended = ((struct kestrel_status *)body)->ended;

@@ -67,10 +67,8 @@ int main(int argc, char **argv) {
   if (argc > 1 && strcmp(argv[1], "outage") == 0) { // an earlier process had reached ID 104 in block 1
     f->run_count = 0;
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 10, .status = {.next_block = 2, .taken_ns = 12, .taken_id = 104}});
-    kestrel_take_settings(f, "{\"run\":1,\"detector\":{\"boards\":1}}");
     if (!kestrel_mark(f, r, 45, 115) || r->boundaries[2] != 112 || r->boundaries[3] != 113 || r->boundaries[4] != 114) return 1;
-    kestrel_take_settings(f, "{\"run\":1,\"detector\":{\"boards\":12}}");
-    return !kestrel_mark(f, r, 55, 130) || r->boundaries[5] != 130;
+    return !kestrel_mark(f, r, 65, 115) || r->boundaries[5] != 115 || r->boundaries[6] != 115; // a gap in the beam
   }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;

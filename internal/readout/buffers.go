@@ -2,6 +2,7 @@ package readout
 
 import (
 	"context"
+	"math"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -33,7 +34,11 @@ func (b Buffers) Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.Fi
 		return p, true
 	}
 	p.Boundaries, p.Released = h.Boundaries(fromBlock), h.Released()
-	p.Boundaries = p.Boundaries[:min(count, len(p.Boundaries))]
+	if len(p.Boundaries) > count {
+		p.Boundaries, p.Holes = p.Boundaries[:count], h.Holes(ids.Range{First: p.Boundaries[0], End: p.Boundaries[count]})
+	} else if len(p.Boundaries) > 0 {
+		p.Holes = h.Holes(ids.Range{First: p.Boundaries[0], End: math.MaxUint64})
+	}
 	p.Load = wire.Load{SpillFill: h.SpillFill(), Void: h.Void(), Recalled: h.Recalled()}
 	p.Load.Oldest, p.Load.Age, p.Load.MemoryFill = h.Oldest()
 	if h.Paced() {

@@ -3,6 +3,7 @@ package marks
 import (
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -70,6 +71,46 @@ func TestAFillEndsWhereTheSoundCountersDo(t *testing.T) {
 			}
 			if last.NextID > c.end && !last.Outvoted {
 				t.Error("the readout that went further is not outvoted")
+			}
+		})
+	}
+}
+
+// withHole says that the readout has no fragment of some IDs.
+func (b *Ballot) withHole(first, count uint64) *Ballot {
+	b.Holes.Add(ids.Range{First: first, End: first + count})
+	return b
+}
+
+func TestFragmentsTellAJumpAtTheEndFromAnotherCountersLag(t *testing.T) {
+	sound := counter(steady).endedAt
+	jumped := func(atNs int64, by uint64, endNs int64) *Ballot {
+		return jumpsAt(atNs, by).endedAt(endNs).withHole(steady(atNs), by)
+	}
+	for name, c := range map[string]struct {
+		ballots []*Ballot
+		end     uint64
+	}{
+		"a small jump":                             {[]*Ballot{sound(950), jumped(940, 1500, 950)}, 9500},
+		"a tiny jump":                              {[]*Ballot{sound(950), sound(950), jumped(940, 4, 950)}, 9500},
+		"a small jump and a later end":             {[]*Ballot{sound(950), jumped(940, 500, 952)}, 9500},
+		"a small jump before a stop":               {[]*Ballot{sound(1000), jumped(940, 4, 1000)}, 10000},
+		"a small jump in an earlier block":         {[]*Ballot{sound(950), jumped(240, 4, 950)}, 9500},
+		"a small jump at a boundary":               {[]*Ballot{sound(950), jumped(300, 4, 950)}, 9500},
+		"a small jump at a stop":                   {[]*Ballot{sound(1000), jumped(1000, 4, 1000)}, 10000},
+		"a jump in the first block":                {[]*Ballot{sound(50), jumped(40, jump, 50)}, 500},
+		"a jump after the others have ended":       {[]*Ballot{sound(910), sound(910), jumped(940, jump, 950)}, 9400},
+		"lost events and a later end":              {[]*Ballot{sound(950), sound(980).withHole(9100, 300)}, 9800},
+		"lost events after the others' end":        {[]*Ballot{sound(910), sound(910), sound(990).withHole(9100, 790)}, 9900},
+		"lost events beside a counter that stands": {[]*Ballot{standsFrom(920).endedAt(950), sound(950).withHole(9010, 100)}, 9500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := Vote{Block: 100}
+			v.Count(c.ballots)
+			for range 2 {
+				if !v.End(c.ballots) || !v.Ended || v.NextID != c.end {
+					t.Fatalf("the fill should end at ID %d: %+v", c.end, v)
+				}
 			}
 		})
 	}

@@ -2,7 +2,6 @@ package marks
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -10,7 +9,7 @@ import (
 type claim struct {
 	first uint64
 	votes int
-	// inStep counts those of them that are not outvoted, and sound is 1 if one of those is not early, and has not jumped.
+	// inStep counts those of them that are not outvoted, and sound is 1 if there is no evidence against one of those.
 	inStep, sound int
 }
 
@@ -20,35 +19,62 @@ type tally struct {
 	awaited int     // live readouts that have yet to mark it
 }
 
+// tally counts the votes for the boundary at the start of a block. The readouts that have witnessed the boundary vote
+// first. Each of the others then votes for the best sound claim that its hole allows, or else for its own mark.
 func (v *Vote) tally(ballots []*Ballot, block uint64) (t tally) {
-	fewest := uint64(math.MaxUint64)
+	v.testimonies = v.testimonies[:0]
 	for _, b := range ballots {
-		if ids, known := v.idsBefore(b, block); known && b.Counts() {
-			fewest = min(fewest, ids)
+		if said, marked := v.testimonyOf(b, block); marked && !b.Mute {
+			v.testimonies = append(v.testimonies, said)
+		} else if b.Live && !b.Mute {
+			t.awaited++
 		}
 	}
-	for _, b := range ballots {
-		first, known := v.boundaryIn(b, block)
-		if b.Mute || !known {
-			if b.Live && !b.Mute {
-				t.awaited++
-			}
-			continue
+	e := v.weigh(v.testimonies)
+	guesses := slices.DeleteFunc(v.testimonies, func(said testimony) bool {
+		if said.hole.Empty() {
+			t.add(said.block.End, said, v.sound(said, e))
 		}
-		at := slices.IndexFunc(t.claims, func(c claim) bool { return c.first == first })
-		if at < 0 {
-			at, t.claims = len(t.claims), append(t.claims, claim{first: first})
-		}
-		c := &t.claims[at]
-		if c.votes++; !b.Outvoted {
-			ids, _ := v.idsBefore(b, block)
-			if c.inStep++; !b.Early && !v.jumped(ids, fewest) {
-				c.sound = 1
-			}
-		}
+		return said.hole.Empty()
+	})
+	t.sort()
+	slices.SortStableFunc(guesses, func(a, b testimony) int { return cmp.Compare(a.block.End, b.block.End) })
+	for _, said := range guesses {
+		t.add(t.choiceOf(said), said, v.sound(said, e))
 	}
-	slices.SortFunc(t.claims, func(a, b claim) int { return cmp.Or(b.support(a), cmp.Compare(a.first, b.first)) })
+	t.sort()
 	return t
+}
+
+// choiceOf returns the ID for which a readout votes whose mark lies in a hole.
+func (t tally) choiceOf(said testimony) uint64 {
+	if !slices.ContainsFunc(t.claims, func(c claim) bool { return c.first == said.block.End }) {
+		for _, c := range t.claims {
+			if c.sound == 1 && said.allows(c.first) {
+				return c.first
+			}
+		}
+	}
+	return said.block.End
+}
+
+func (t *tally) add(first uint64, by testimony, sound bool) {
+	at := slices.IndexFunc(t.claims, func(c claim) bool { return c.first == first })
+	if at < 0 {
+		at, t.claims = len(t.claims), append(t.claims, claim{first: first})
+	}
+	c := &t.claims[at]
+	c.votes++
+	if !by.Outvoted {
+		c.inStep++
+	}
+	if sound {
+		c.sound = 1
+	}
+}
+
+func (t tally) sort() {
+	slices.SortFunc(t.claims, func(a, b claim) int { return cmp.Or(b.support(a), cmp.Compare(a.first, b.first)) })
 }
 
 // support compares two claims by their votes, and then by whether a readout that is above suspicion makes them.

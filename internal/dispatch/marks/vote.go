@@ -3,6 +3,9 @@
 // Invariant: no single wrong mark counts, and no minority leads the rest. Most readouts are heard only now and then, so
 // an ID exists once two that are in step have marked it, and a block begins where two say so. The fill's first ID, a
 // leap, and a boundary that is disputed need the majority. A readout is believed alone only when no other is left to ask.
+//
+// A mark is only a claim, and a fragment is evidence. Fragments decide a tie between a counter that stands still and one
+// that goes on, and a mark among lost events yields to a readout that has those events.
 package marks
 
 import (
@@ -44,6 +47,10 @@ type Vote struct {
 	NextID uint64
 	BeamNs int64
 	Ended  bool
+	// beforeJump is the furthest ID that a readout reached in step, before a jump for which its end was outvoted.
+	beforeJump uint64
+
+	testimonies []testimony // scratch
 }
 
 // Wanted returns the first block whose boundary the readouts are asked for. That is the last decided boundary, which
@@ -89,8 +96,8 @@ func (v *Vote) Count(ballots []*Ballot) {
 func (v *Vote) findOutvoted(ballots []*Ballot) {
 	t := v.tally(ballots, v.Wanted())
 	for _, b := range ballots {
-		if first, known := v.boundaryIn(b, v.Wanted()); known && len(t.claims) > 0 {
-			b.Outvoted = first != t.claims[0].first && t.clear()
+		if said, marked := v.testimonyOf(b, v.Wanted()); marked && len(t.claims) > 0 {
+			b.Outvoted = !said.allows(t.claims[0].first) && t.clear()
 		} else if next := b.BeamNs/int64(v.Block) + 1; next > 0 && next < int64(len(v.Boundaries)) && b.NextID > v.Boundaries[next] {
 			b.Outvoted = true // its marks have stopped at an ID that the others reached only later
 		}
@@ -114,8 +121,8 @@ func (v *Vote) decide(ballots []*Ballot) bool {
 		v.findOutvoted(ballots)
 	}
 	for _, b := range ballots {
-		if ids, known := v.idsBefore(b, v.Wanted()); known && b.Counts() {
-			v.widest = max(v.widest, ids)
+		if said, marked := v.testimonyOf(b, v.Wanted()); marked && b.Counts() {
+			v.widest = max(v.widest, v.largest, b.fragmentsIn(said.block))
 		}
 	}
 	return true
@@ -207,7 +214,7 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 		nextID, _ = endOf(ballots)
 	}
 	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.
-	nextID = max(nextID, v.Boundaries[min(last, v.Wanted())])
+	nextID = max(nextID, v.beforeJump, v.Boundaries[min(last, v.Wanted())])
 	switch {
 	case v.Ended:
 		return nextID == v.NextID

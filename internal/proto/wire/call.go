@@ -157,8 +157,10 @@ type FillProgress struct {
 	// Boundaries is the first IDs of some blocks, from FromBlock on.
 	FromBlock  uint64
 	Boundaries []uint64
-	Released   ids.Set
-	Load       Load
+	// Holes is the marked IDs, in or next to those blocks, of which no fragment is known to have arrived.
+	Holes    ids.Set
+	Released ids.Set
+	Load     Load
 }
 
 // Boundary is the first ID of a block, if Boundaries has it.
@@ -226,7 +228,7 @@ func (s *Status) Append(dst []byte) []byte {
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(b, f.Missed)
 			b = appendNumbers(b, f.NextID, uint64(f.BeamNs), f.Filled, bit(f.Ended), f.FromBlock, uint64(len(f.Boundaries)))
-			b = f.Released.Append(appendNumbers(b, f.Boundaries...))
+			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
 		return b
@@ -268,7 +270,7 @@ func (f *fields) progress(p *FillProgress) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		p.Boundaries = append(p.Boundaries, f.Number())
 	}
-	p.Released = f.set()
+	p.Holes, p.Released = f.set(), f.set()
 	taken, err := binary.Decode(f.Rest, binary.LittleEndian, &p.Load)
 	f.Rest, f.Bad = f.Rest[taken:], f.Bad || err != nil
 }

@@ -186,6 +186,13 @@ func (buf *Buffer) Boundaries(fromBlock uint64) []uint64 {
 	return slices.Clone(buf.index.Boundaries[min(fromBlock, uint64(len(buf.index.Boundaries))):])
 }
 
+// Holes returns the ranges of marked IDs, in or next to r, of which no fragment is known to have arrived.
+func (buf *Buffer) Holes(r ids.Range) ids.Set {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Holes(r)
+}
+
 // Mark declares that the events before beamNs are exactly those below nextID, and takes in the events since the last
 // mark. batches has their records, in order, and need stay pinned only during the call. overflow has the events that
 // found no room. Any other event in the range is lost. There must be a mark at each block boundary, including time 0.
@@ -210,6 +217,7 @@ func (buf *Buffer) Mark(beamNs int64, nextID uint64, batches []*eventindex.Batch
 	if beamNs == buf.index.NextBoundaryNs() {
 		buf.wakeJournal.Ask()
 	}
+	buf.index.NoteHoles(nextID)
 	buf.index.Mark(beamNs, nextID)
 	buf.index.NoteLag(buf.nowNs())
 	buf.announce()

@@ -36,6 +36,7 @@ type Index struct {
 	recalled Marks
 
 	hooks   Hooks
+	holes   ids.Set  // see NoteHoles
 	gone    ids.Set  // released or given up
 	batches []*Batch // sorted and disjoint; each has an unreleased event
 	// Batches spill in order, so all below this ID are spilled. Above it, only some that a restart found are.

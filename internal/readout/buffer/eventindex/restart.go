@@ -13,6 +13,7 @@ func (ix *Index) Rewind() {
 	if missing := ix.Lacking(ids.Range{First: ix.Boundaries[0], End: ix.Head.NextID}).Minus(ix.Released); len(missing) > 0 {
 		ix.rewind(missing[0].First)
 	}
+	ix.holes = ids.Of(ids.Range{First: ix.Boundaries[0], End: ix.Head.NextID}) // the journal does not say which IDs had fragments
 }
 
 // Recalled is the head from which Rewind went back.
