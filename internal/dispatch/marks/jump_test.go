@@ -100,6 +100,7 @@ func TestFragmentsTellAJumpAtTheEndFromAnotherCountersLag(t *testing.T) {
 		"a small jump at a stop":                   {[]*Ballot{sound(1000), jumped(1000, 4, 1000)}, 10000},
 		"a jump in the first block":                {[]*Ballot{sound(50), jumped(40, jump, 50)}, 500},
 		"a jump after the others have ended":       {[]*Ballot{sound(910), sound(910), jumped(940, jump, 950)}, 9400},
+		"guesses at a stop":                        {[]*Ballot{sound(600), away(450, 750), away(450, 850)}, 6000},
 		"lost events and a later end":              {[]*Ballot{sound(950), sound(980).withHole(9100, 300)}, 9800},
 		"lost events after the others' end":        {[]*Ballot{sound(910), sound(910), sound(990).withHole(9100, 790)}, 9900},
 		"lost events beside a counter that stands": {[]*Ballot{standsFrom(920).endedAt(950), sound(950).withHole(9010, 100)}, 9500},

@@ -78,7 +78,8 @@ func (v *Vote) Count(ballots []*Ballot) {
 	if front != nil && v.leapsTo(front.NextID) {
 		front = median(ballots)
 	}
-	if front == nil || v.refuted(front, ballots) {
+	// A mark up to the last boundary says nothing of later IDs. If its ID is higher, it is a guess that has lost the vote.
+	if front == nil || front.BeamNs <= int64(v.Wanted())*int64(v.Block) || v.refuted(front, ballots) {
 		return
 	}
 	// No ID is taken that may lie beyond the next boundary.
@@ -183,9 +184,10 @@ func (b *Ballot) after(o *Ballot) bool {
 }
 
 // endOf returns the end of a fill that has ended on all these readouts. The end is the furthest mark that two of them
-// have, or follows the last event of which any has a fragment, whichever is later.
-func endOf(ballots []*Ballot) (nextID uint64, beamNs int64) {
-	if b := seconded(ballots); b != nil {
+// have, or follows the last event of which any has a fragment, whichever is later. A mark at a boundary may be a guess,
+// and counts only through the vote on that boundary.
+func (v *Vote) endOf(ballots []*Ballot) (nextID uint64, beamNs int64) {
+	if b := seconded(ballots); b != nil && b.BeamNs%int64(v.Block) != 0 {
 		nextID = b.NextID
 	}
 	for _, b := range ballots {
@@ -199,7 +201,7 @@ func endOf(ballots []*Ballot) (nextID uint64, beamNs int64) {
 // End ends the vote, given the ballots of the readouts on which the fill has ended, once the boundaries up to
 // the end are known. It reports false if that end contradicts what the vote has said so far.
 func (v *Vote) End(ballots []*Ballot) (consistent bool) {
-	nextID, beamNs := endOf(ballots)
+	nextID, beamNs := v.endOf(ballots)
 	last := uint64(beamNs / int64(v.Block))
 	for !v.Ended && uint64(len(v.Boundaries)) <= last {
 		if len(ballots) == 0 {
@@ -211,7 +213,7 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 	if !v.Ended { // the last boundary may outvote a readout too
 		v.findOutvoted(ballots)
 		v.outvoteEnds(ballots)
-		nextID, _ = endOf(ballots)
+		nextID, _ = v.endOf(ballots)
 	}
 	// A boundary stands even if one readout alone has marked it, since the ledger may have the block before.
 	nextID = max(nextID, v.beforeJump, v.Boundaries[min(last, v.Wanted())])
