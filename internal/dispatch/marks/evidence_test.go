@@ -13,7 +13,11 @@ func away(fromNs, untilNs int64) *Ballot {
 		}
 		return steady(beamNs)
 	})
-	return guessing.endedAt(600).withHole(steady(fromNs), steady(untilNs-fromNs))
+	b := guessing.endedAt(600)
+	if untilNs > b.BeamNs {
+		b.Filled = steady(fromNs)
+	}
+	return b.withHole(steady(fromNs), steady(untilNs-fromNs))
 }
 
 func TestFragmentsDecideWhereBlocksBegin(t *testing.T) {
