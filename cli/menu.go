@@ -125,6 +125,7 @@ func newMenuCheckCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			var detector judge.Detector
 			if namesSite(cmd) {
 				s, err := o.loadSite()
 				if err == nil {
@@ -133,6 +134,14 @@ func newMenuCheckCommand(o *options) *cobra.Command {
 				if err != nil {
 					return err
 				}
+				detector = judge.Detector{Boards: s.Boards(), Real: !s.Synthetic()}
+			}
+			_, warnings, err := judge.Admit(cmd.Context(), m, detector)
+			if err != nil {
+				return err
+			}
+			for _, warning := range warnings {
+				notice(cmd, "Warning: %s.", warning)
 			}
 			streams, lines := m.StreamNames(m.AllStreams()), m.LineNames(m.AllLines())
 			return o.say(cmd, map[string]any{"version": m.Version, "name": m.Name, "streams": streams, "lines": lines, "levels": m.Levels()},

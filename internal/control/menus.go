@@ -43,7 +43,11 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}
-	if parsed, err = l.withFingerprints(c.ctx, parsed); err != nil { // first, since that notices a model file that has changed
+	fingerprints, err := l.admitMenu(c.ctx, parsed) // first, since that notices a model file that has changed
+	if err != nil {
+		return model.Menu{}, err
+	}
+	if parsed, err = l.withFingerprints(c.ctx, parsed, fingerprints); err != nil {
 		return model.Menu{}, err
 	}
 	if err := l.checkUnchanged(c, parsed); err != nil {
@@ -54,13 +58,32 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	})
 }
 
-func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu) (*menu.Menu, error) {
+// admitMenu returns a menu's fingerprints, or refuses a menu whose algorithms cannot start or cannot be checked.
+func (l *leader) admitMenu(ctx context.Context, m *menu.Menu) (map[string]string, error) {
+	fingerprints, _, err := judge.Admit(ctx, m, judge.Detector{Boards: l.site.Boards(), Real: !l.site.Synthetic()})
+	if err != nil {
+		err = fmt.Errorf("%s refuses menu %s: %w", l.name, m.Name, err)
+	}
+	return fingerprints, refusal(ctx, err)
+}
+
+// readmitMenu holds a stored menu to the same rules, since an earlier version of Kestrel may have stored it.
+func (l *leader) readmitMenu(ctx context.Context, m *menu.Menu) error {
+	if _, err := l.admitMenu(ctx, m); err != nil || l.site.Synthetic() {
+		return err
+	}
+	for _, instance := range m.JudgingInstances() {
+		if !m.StoredFingerprint(instance).Binding() {
+			return rpc.ErrConflict.With("menu %s was stored without a fingerprint for algorithm %s, so a node with another model would go unnoticed; "+
+				"store it afresh under a new version, which any change to a cut or constant gives", m.Version, m.DescribeInstance(instance))
+		}
+	}
+	return nil
+}
+
+func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu, fingerprints map[string]string) (*menu.Menu, error) {
 	if len(m.Algorithms) == 0 {
 		return m, nil
-	}
-	fingerprints, err := judge.Fingerprints(ctx, m)
-	if err != nil {
-		return nil, refusal(ctx, err)
 	}
 	marked, err := l.algorithms.fingerprinted.of(fmt.Sprint(m.Version, fingerprints), m.Text, func() (*menu.Menu, error) { return m.WithFingerprints(program.ID(), fingerprints) })
 	return marked, refusal(ctx, err)
@@ -142,11 +165,11 @@ func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
 		if len(shared) == 0 {
 			continue
 		}
-		own, err := judge.Fingerprints(c.ctx, old)
+		changes, err := judge.Changes(c.ctx, old)
 		if err != nil {
 			return refusal(c.ctx, err)
 		}
-		for _, changed := range old.Changed(own) {
+		for _, changed := range changes {
 			if slices.Contains(shared, changed.Algorithm) {
 				return refusal(c.ctx, changed)
 			}
@@ -170,7 +193,7 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 }
 
 // runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
-// is the menu's own version, unless an earlier release stored it with the old rules for failing algorithms. It is then
+// is the menu's own version, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
 // stored again under the present rules.
 func (l *leader) runnable(c caller, version string) (string, error) {
 	m, err := l.parseStored(version)
@@ -188,6 +211,9 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", rpc.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
 	} else if err != nil {
 		return "", refusal(c.ctx, err)
+	}
+	if err := l.readmitMenu(c.ctx, m); err != nil {
+		return "", err
 	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
 }

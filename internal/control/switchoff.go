@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -145,7 +146,10 @@ func (l *leader) switchLines(c caller, request userapi.SwitchLines) (model.Menu,
 func (l *leader) switchOff(c caller, from *menu.Menu, off parcel.Set, failing string) (model.Menu, error) {
 	to, err := from.WithOff(off)
 	if err == nil && len(to.Fingerprints) == 0 {
-		to, err = l.withFingerprints(c.ctx, to)
+		var fingerprints map[string]string
+		if fingerprints, err = judge.Fingerprints(c.ctx, to); err == nil {
+			to, err = l.withFingerprints(c.ctx, to, fingerprints)
+		}
 	}
 	if err != nil {
 		return model.Menu{}, refusal(c.ctx, err)

@@ -17,16 +17,19 @@ const (
 	mostBriefs    = 256 // in a slot; other algorithms are checked in full
 )
 
-// brief is one algorithm's brief hash, as a slot has it.
+// brief is one instance's brief hash, as a slot has it.
 type brief struct {
-	algorithm int
-	hash      [16]byte
+	instance int
+	hash     [16]byte
 }
 
-func briefKey(algorithm string) string { return algorithm + " brief" }
+func briefKey(name string) string { return name + " brief" }
 
 // briefPlaces shortens a fingerprint's Events.
 func briefPlaces(events string) string {
+	if events == menu.WithBorrowed {
+		events = ""
+	}
 	places := strings.Fields(events)
 	for place := 0; events == "" && place < menu.FixedEvents+briefExamples; place++ {
 		places = append(places, strconv.Itoa(place))
@@ -42,12 +45,13 @@ func briefPlaces(events string) string {
 }
 
 // brief is the brief hash of an algorithm that has just given the whole one, or "" if it has too few examples.
-func (p *printer) brief(ctx context.Context, algorithm int, whole menu.Fingerprint) (string, error) {
+func (p *printer) brief(ctx context.Context, instance int, whole menu.Fingerprint) (string, error) {
 	places := briefPlaces(whole.Events)
-	if p.menu.Algorithms[algorithm].Examples == nil || places == whole.Events {
+	hasExamples := p.menu.Algorithms[p.menu.AlgorithmOf(instance)].Examples != nil || whole.Events != ""
+	if !hasExamples || places == whole.Events {
 		return "", nil
 	}
-	f, err := p.over(ctx, algorithm, places)
+	f, err := p.over(ctx, instance, places)
 	if !f.Binding() {
 		return "", err
 	}
@@ -56,8 +60,8 @@ func (p *printer) brief(ctx context.Context, algorithm int, whole menu.Fingerpri
 
 // briefsIn lists the brief hashes among those that Check has found.
 func briefsIn(m *menu.Menu, own map[string]string) (briefs []brief) {
-	for i := range m.Algorithms {
-		if hash := own[briefKey(m.Algorithms[i].Name)]; len(hash) == len(brief{}.hash) {
+	for _, i := range m.AllInstances() {
+		if hash := own[briefKey(m.FingerprintName(i))]; len(hash) == len(brief{}.hash) {
 			briefs = append(briefs, brief{i, [16]byte([]byte(hash))})
 		}
 	}
@@ -65,9 +69,9 @@ func briefsIn(m *menu.Menu, own map[string]string) (briefs []brief) {
 }
 
 // briefest is the fingerprint that a child is to give in place of the stored one.
-func (s *slot) briefest(algorithm int, stored menu.Fingerprint) menu.Fingerprint {
+func (s *slot) briefest(instance int, stored menu.Fingerprint) menu.Fingerprint {
 	for _, b := range s.briefs[:s.briefCount] {
-		if b.algorithm == algorithm {
+		if b.instance == instance {
 			return menu.Fingerprint{Hash: string(b.hash[:]), Events: briefPlaces(stored.Events)}
 		}
 	}

@@ -97,6 +97,7 @@ type child struct {
 	used       func() time.Duration
 	panics     int
 	passed     map[passedCheck]bool
+	everPassed map[string]bool // by algorithm
 
 	answerMemory []byte // of the last examination
 }
@@ -122,7 +123,7 @@ func runChild(number int) error {
 		return fmt.Errorf("map shared memory: %w", err)
 	}
 	c := &child{shared: sharedIn(memory), number: number, arena: Arena{Bytes: events}, evaluators: map[evaluatorKey]*evaluator{}}
-	c.state, c.used, c.passed = &c.states[number], c.lap, map[passedCheck]bool{}
+	c.state, c.used, c.passed, c.everPassed = &c.states[number], c.lap, map[passedCheck]bool{}, map[string]bool{}
 	c.Enter(noAlgorithm)
 	c.state.settingUp.Store(false) // the child before this one may have died there
 	c.state.checking.Store(false)
@@ -197,7 +198,7 @@ func (c *child) SetUp(instance int, setUp func()) (wanted bool) {
 		setUp()
 		return true
 	}
-	if read := reads(setUp); c.slot.task != fingerprint {
+	if read := reads(setUp); c.slot.task != fingerprint && c.slot.task != trySetUp {
 		c.checkSelf(instance, read)
 	}
 	return !c.slot.abandoned.Load()
@@ -234,6 +235,8 @@ func (c *child) work(s *slot) (reply byte) {
 		switch s.task {
 		case fingerprint:
 			c.fingerprint(ev, e)
+		case trySetUp:
+			c.trySetUp(ev, int(e.id))
 		case readMenu:
 		case examine:
 			ev.Load(c.view(s, i))

@@ -22,6 +22,8 @@ type printer struct {
 	menu  *menu.Menu
 	arena *Arena
 	pool  *Pool
+	// interrupted means that the watchdog, or something outside, has ended a child. The machine may be to blame for that.
+	interrupted bool
 }
 
 func (p *printer) close() (err error) {
@@ -34,10 +36,11 @@ func (p *printer) close() (err error) {
 	return err
 }
 
-// fingerprint takes one algorithm's. If it ends its process, as it may on the fixed events of a detector that is not
-// its own, it is given the events one at a time, so that a death hides only one event's rows.
-func (p *printer) fingerprint(ctx context.Context, algorithm int) (menu.Fingerprint, error) {
-	if f, err := p.over(ctx, algorithm, ""); err != nil || f.Binding() {
+// fingerprint takes one instance's, on its whole sample as [menu.Fingerprint.Events] gives that. If the algorithm ends
+// its process, as it may on the fixed events of a detector that is not its own, it is given the events one at a time,
+// so that a death hides only one event's rows.
+func (p *printer) fingerprint(ctx context.Context, instance int, whole string) (taken, error) {
+	if f, err := p.over(ctx, instance, whole); err != nil || f.Binding() {
 		return f, err
 	}
 	var survived []string
@@ -48,11 +51,13 @@ func (p *printer) fingerprint(ctx context.Context, algorithm int) (menu.Fingerpr
 			if hangs = &fixedHangs; fixedHangs == mostHangs {
 				continue
 			}
+		} else if whole != p.menu.WholeSample(instance) { // the examples are borrowed, and are not wanted
+			break
 		}
-		r, err := p.hash(ctx, algorithm, word)
+		r, err := p.hash(ctx, instance, word)
 		if err != nil {
-			return menu.Fingerprint{}, err
-		} else if room -= len(word) + 1; room < 0 || r.noSuchEvent || r.death != alive && r.culprit == noAlgorithm { // the last is Spec.Examples itself
+			return taken{}, err
+		} else if room -= len(word) + 1; room < 0 || r.sampled.NoSuchEvent || r.death != alive && r.culprit == noAlgorithm { // the last is Spec.Examples itself
 			break
 		}
 		switch r.death {
@@ -64,24 +69,31 @@ func (p *printer) fingerprint(ctx context.Context, algorithm int) (menu.Fingerpr
 		}
 	}
 	if len(survived) == 0 {
-		return menu.Fingerprint{Hash: menu.FatalFingerprint}, nil
+		return allFatal, nil
 	}
-	return p.over(ctx, algorithm, strings.Join(survived, " "))
+	return p.over(ctx, instance, strings.Join(survived, " "))
 }
 
+var allFatal = taken{Fingerprint: menu.Fingerprint{Hash: menu.FatalFingerprint}}
+
 // over takes a fingerprint that has the given Events.
-func (p *printer) over(ctx context.Context, algorithm int, places string) (menu.Fingerprint, error) {
-	r, err := p.hash(ctx, algorithm, places)
-	if err != nil || r.death != alive || r.noSuchEvent {
-		return menu.Fingerprint{Hash: menu.FatalFingerprint}, err
+func (p *printer) over(ctx context.Context, instance int, places string) (taken, error) {
+	r, err := p.hash(ctx, instance, places)
+	if err != nil || r.death != alive || r.sampled.NoSuchEvent {
+		return allFatal, err
 	}
-	return menu.Fingerprint{Hash: formatHash(r.fingerprint), Events: places}, nil
+	return taken{Fingerprint: menu.Fingerprint{Hash: formatHash(r.sampled.Hash), Events: places}, evidence: r.sampled.Evidence}, nil
 }
 
 func formatHash(hash uint64) string { return fmt.Sprintf("%016x", hash) }
 
-// hash has the child do one fingerprint's entry. A death from outside counts only if it happens every time.
-func (p *printer) hash(ctx context.Context, algorithm int, places string) (last result, err error) {
+// hash has the child run an instance on some events of its sample.
+func (p *printer) hash(ctx context.Context, instance int, places string) (result, error) {
+	return p.ask(ctx, Batch{Boards: menu.FixedBoards, fingerprints: true, places: places}, instance)
+}
+
+// ask has the child do a batch's task for one instance. A death from outside counts only if it happens every time.
+func (p *printer) ask(ctx context.Context, b Batch, instance int) (last result, err error) {
 	if p.pool == nil {
 		if p.arena, err = NewArena(1); err != nil { // the child has the events already
 			return last, err
@@ -90,28 +102,19 @@ func (p *printer) hash(ctx context.Context, algorithm int, places string) (last 
 			return last, err
 		}
 	}
-	b := Batch{
-		Menu: p.menu, Boards: menu.FixedBoards, IDs: []uint64{uint64(algorithm)}, fingerprints: true, places: places, alone: true,
-		onResult: func(_ int, r *result) { last = *r },
-	}
+	b.Menu, b.IDs, b.alone = p.menu, []uint64{uint64(instance)}, true
+	b.onResult = func(_ int, r *result) { last = *r }
 	for range maxBlamelessTries {
 		if _, err = p.pool.run(ctx, b, make([]parcel.Outcome, 1)); err != nil || last.death != killed {
 			break
 		}
 	}
+	p.interrupted = p.interrupted || last.death == hung || last.death == killed
 	return last, err
 }
 
 // fingerprint is the child's side of hash.
 func (c *child) fingerprint(ev *evaluator, e *entry) {
-	hash, exist := ev.hash(int(e.id), string(c.slot.places[:c.slot.placesBytes]))
-	e.fingerprint, e.noSuchEvent = hash, !exist
+	e.sampled = ev.Sample(int(e.id), string(c.slot.places[:c.slot.placesBytes]), false)
 	c.Enter(noAlgorithm)
-}
-
-func (ev *evaluator) hash(algorithm int, places string) (hash uint64, exist bool) {
-	if places == "" {
-		return ev.Fingerprint(algorithm), true
-	}
-	return ev.FingerprintOn(algorithm, places)
 }

@@ -75,10 +75,11 @@ type Batch struct {
 	alone        bool       // the child does nothing else, and gets its full time
 	repeated     bool       // the events have been counted before
 	fatal        parcel.Set // instances that fail without running
-	unchecked    parcel.Set // algorithms whose fingerprints the children do not check
+	unchecked    parcel.Set // instances whose fingerprints the children do not check
 	briefs       []brief    // for the children to check themselves by
-	fingerprints bool       // the IDs name algorithms to take the fingerprints of
+	fingerprints bool       // the IDs name instances to take the fingerprints of
 	places       string     // those fingerprints' Events
+	setUpPanic   *string    // unless nil, the one ID names an instance that is only to be set up, and this gets its panic
 	papers       []int64    // unless empty, the number of a question about each of at most ChunkEvents events
 	reader       *worker    // unless nil, the child that is only to read the menu
 	onResult     func(i int, r *result)
@@ -90,6 +91,8 @@ func (b *Batch) task() task {
 		return readMenu
 	case b.fingerprints:
 		return fingerprint
+	case b.setUpPanic != nil:
+		return trySetUp
 	case len(b.papers) > 0:
 		return examine
 	case b.Partly:
@@ -334,6 +337,9 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 		if b.onResult != nil {
 			b.onResult(i, &e.result)
 		}
+	}
+	if b.setUpPanic != nil {
+		*b.setUpPanic = string(s.setUpPanic[:s.setUpPanicBytes])
 	}
 	p.costs.add(&s.costs, b.Menu)
 	if judged > 0 {

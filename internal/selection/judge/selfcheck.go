@@ -36,17 +36,21 @@ type passedCheck struct {
 // checkSelf follows an instance's set-up, and returns only if the algorithm is the menu's. read says that the set-up read something.
 func (c *child) checkSelf(instance int, read bool) {
 	ev := c.evaluators[c.lastUsed]
-	algorithm := ev.menu.AlgorithmOf(instance)
-	stored := menu.FingerprintIn(ev.menu.Fingerprints, ev.menu.Algorithms[algorithm].Name)
-	if !stored.Binding() || parcel.SetOfBytes(c.slot.unchecked[:c.slot.uncheckedBytes]).Has(algorithm) {
+	stored := ev.menu.StoredFingerprint(instance)
+	checked := instance
+	if stored.Hash == "" { // earlier versions of Kestrel stored a fingerprint only under stage one's constants
+		checked = ev.menu.AlgorithmOf(instance)
+		stored = ev.menu.StoredFingerprint(checked)
+	}
+	if !stored.Binding() || parcel.SetOfBytes(c.slot.unchecked[:c.slot.uncheckedBytes]).Has(checked) {
 		return
 	}
-	check := passedCheck{ev.menu.Basis(algorithm), stored}
+	check := passedCheck{ev.menu.Basis(checked), stored}
 	if c.passed[check] && !read {
 		return
 	}
 	cpu := c.cpu
-	c.compare(ev, instance, c.slot.briefest(algorithm, stored))
+	c.compare(ev, checked, c.slot.briefest(checked, stored))
 	c.passed[check] = true
 	ev.RepeatSetUps(instance, func(repeated int, setUp func()) {
 		c.Enter(repeated)
@@ -56,12 +60,12 @@ func (c *child) checkSelf(instance int, read bool) {
 	c.cpu = cpu
 }
 
-// compare exits unless the instance's algorithm gives the stored fingerprint. Setting it up anew after each panic can
-// take long, so that is tried only second.
+// compare exits unless the instance gives the stored fingerprint. Set-ups can take long, so a hasty sample is tried first.
 func (c *child) compare(ev *evaluator, instance int, stored menu.Fingerprint) {
 	algorithm, same := ev.menu.AlgorithmOf(instance), false
 	c.Enter(instance)
 	c.state.checked.Store(int32(algorithm))
+	c.state.passedBefore.Store(c.everPassed[ev.menu.Algorithms[algorithm].Name])
 	c.state.checking.Store(true)
 	c.state.settingUp.Store(false)
 	defer func() { // also if Spec.Examples panics
@@ -71,12 +75,11 @@ func (c *child) compare(ev *evaluator, instance int, stored menu.Fingerprint) {
 		c.Enter(instance)
 		c.state.checking.Store(false)
 	}()
-	gives := func(keepPanicked bool) bool {
-		ev.KeepPanicked = keepPanicked
-		hash, _ := ev.hash(algorithm, stored.Events)
-		return formatHash(hash) == stored.Hash
+	gives := func(hasty bool) bool {
+		return formatHash(ev.Sample(instance, stored.Events, hasty).Hash) == stored.Hash
 	}
 	same = gives(true) || gives(false)
+	c.everPassed[ev.menu.Algorithms[algorithm].Name] = same
 }
 
 // reads calls do, and reports whether the process read anything meanwhile, or mapped a file. If the kernel does not say, it may have.
@@ -111,7 +114,7 @@ func bytesRead() (before, own int) {
 // which can take minutes, unless a child has differed. Check then tells whether only that child's model was out of date.
 func (p *Pool) runChecked(ctx context.Context, b Batch, out []parcel.Outcome) (cpu time.Duration, err error) {
 	for tries := 0; tries <= mostDifferences*p.shared.children; tries++ {
-		unchecked := statefulOf(b.Menu)
+		unchecked := b.Menu.Instances(statefulOf(b.Menu))
 		if b.Full || tries > 0 || !unchecked.Empty() {
 			if err := Check(ctx, b.Menu); ctx.Err() != nil {
 				return cpu, nil
@@ -141,13 +144,13 @@ func statefulOf(m *menu.Menu) (algorithms parcel.Set) {
 	return algorithms
 }
 
-// uncheckable is the algorithms whose fingerprints leave out events that the menu does not name, as in one that was
+// uncheckable is the instances whose fingerprints leave out events that the menu does not name, as in one that was
 // stored before menus named them. A child would die on those events.
-func uncheckable(m *menu.Menu, own map[string]string) (algorithms parcel.Set) {
-	for i, spec := range m.Algorithms {
-		if menu.FingerprintIn(own, spec.Name).Events != menu.FingerprintIn(m.Fingerprints, spec.Name).Events {
-			algorithms = algorithms.Union(parcel.SetOf(i))
+func uncheckable(m *menu.Menu, own map[string]string) (instances parcel.Set) {
+	for _, i := range m.AllInstances() {
+		if menu.FingerprintIn(own, m.FingerprintName(i)).Events != m.StoredFingerprint(i).Events {
+			instances = instances.Union(parcel.SetOf(i))
 		}
 	}
-	return algorithms
+	return instances
 }

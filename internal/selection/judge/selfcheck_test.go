@@ -116,11 +116,11 @@ func TestAJudgingProcessChecksItselfOnAFewOfManyExamples(t *testing.T) {
 	}
 }
 
-func TestACheckSetsUpEachNeededAlgorithmOnlyTwice(t *testing.T) {
+func TestEachAlgorithmOfAChainIsSetUpThreeTimes(t *testing.T) {
 	write := newModel(t)
 	m := stored(t, "{algorithm: link_d}")
 	write("")
-	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Parked || err != nil || marks() != 3+5+7+9 {
+	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Parked || err != nil || marks() != 4*3 {
 		t.Errorf("got %v and %v, after %d set-ups", got, err, marks())
 	}
 }

@@ -37,7 +37,9 @@ type childState struct {
 	// checking means that the child is on a fingerprint's events, and not on its entry.
 	checking atomic.Bool
 	checked  atomic.Int32 // the algorithm whose fingerprint that is
-	_        [100]byte    // a cache line of its own
+	// passedBefore means that the child has already passed a check of that algorithm.
+	passedBefore atomic.Bool
+	_            [96]byte // a cache line of its own
 }
 
 const (
@@ -58,7 +60,8 @@ const (
 	stageOne task = iota
 	screen        // stage one on part of an event
 	bothStages
-	fingerprint // the entry's ID names an algorithm
+	fingerprint // the entry's ID names an instance
+	trySetUp    // so does this one's
 	examine     // answer the question on the entry's paper
 	readMenu    // nothing, once the menu is read
 )
@@ -89,8 +92,10 @@ type slot struct {
 	fatal      [parcel.MaxMember/8 + 1]byte // a set of instances
 
 	uncheckedBytes, placesBytes int
-	unchecked                   [parcel.MaxMember/8 + 1]byte // a set of algorithms
+	unchecked                   [parcel.MaxMember/8 + 1]byte // a set of instances
 	places                      [mostPlacesBytes]byte
+	setUpPanicBytes             int
+	setUpPanic                  [512]byte // the answer to trySetUp
 	briefCount                  int
 	briefs                      [mostBriefs]brief
 
@@ -141,7 +146,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.count, s.task, s.fill, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Fill, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
 	s.alone, s.uncheckedBytes, s.placesBytes = b.alone, copy(s.unchecked[:], b.unchecked), copy(s.places[:], b.places)
-	s.briefCount = copy(s.briefs[:], b.briefs)
+	s.briefCount, s.setUpPanicBytes = copy(s.briefs[:], b.briefs), 0
 	var version [len(s.version)]byte
 	if copy(version[:], b.Menu.Version); version != s.version {
 		s.version, s.textBytes = version, copy(s.text[:], b.Menu.Text)
@@ -194,14 +199,13 @@ type result struct {
 	death   death
 	culprit int32
 
-	stages      int              // how many ran
-	cpu         [2]time.Duration // of each
-	longest     time.Duration    // of either, before any padding
-	fingerprint uint64
-	noSuchEvent bool // to take the fingerprint on
-	panicked    bool // in either stage; set only after both
-	failures    shortList[failure]
-	points      shortList[point]
+	stages   int              // how many ran
+	cpu      [2]time.Duration // of each
+	longest  time.Duration    // of either, before any padding
+	sampled  menu.Sampled     // for a fingerprint
+	panicked bool             // in either stage; set only after both
+	failures shortList[failure]
+	points   shortList[point]
 }
 
 // failure is an algorithm's panic or exhaustion, for the metrics.

@@ -106,8 +106,12 @@ func (p *Pool) serve(w *worker) {
 	p.config.Metrics.Counter("judge_deaths").Add(1)
 	r := result{reason: parcel.Suspect, death: w.deathBy(exit), culprit: int32(max(p.shared.states[w.number].running.Load(), noAlgorithm))}
 	if p.shared.states[w.number].checking.Load() && (r.death == crashed || r.death == hung) {
+		if r.death == hung || p.shared.states[w.number].passedBefore.Load() {
+			w.differences = 0 // neither suggests that the algorithm keeps its first set-up
+		} else {
+			w.differences++
+		}
 		r.death, r.culprit = differed, p.shared.states[w.number].checked.Load()
-		w.differences++
 		forgetFingerprints()
 	} else {
 		w.differences = 0

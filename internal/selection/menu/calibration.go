@@ -120,6 +120,9 @@ func (m *Menu) Fits(boards int) error {
 
 // recalibrated reports whether stage two's own constants affect an algorithm's rows.
 func (m *Menu) recalibrated(algorithm string) bool {
+	if len(m.StageTwoCalibration) == 0 {
+		return false
+	}
 	for _, i := range m.withNeeds(algorithm) {
 		for name := range m.Algorithms[i].Calibration {
 			if _, ok := m.StageTwoCalibration[name]; ok {
@@ -130,13 +133,18 @@ func (m *Menu) recalibrated(algorithm string) bool {
 	return false
 }
 
+// constantIn is a constant as a stage, 1 or 2, has it.
+func (m *Menu) constantIn(stage int, name string) Constant {
+	if c, own := m.StageTwoCalibration[name]; own && stage == 2 {
+		return c
+	}
+	return m.Calibration[name]
+}
+
 func (m *Menu) setup(spec *trigger.Spec, stage, boards int) trigger.Setup {
 	setup := trigger.Setup{Boards: boards, Calibration: map[string]float64{}, ByBoard: map[string][]float64{}}
 	for name := range spec.Calibration {
-		c, own := m.StageTwoCalibration[name]
-		if stage == 1 || !own {
-			c = m.Calibration[name]
-		}
+		c := m.constantIn(stage, name)
 		if setup.Calibration[name] = c.Value; len(c.Boards) > 0 {
 			table := setup.PerBoard(name)
 			for board, value := range c.Boards {

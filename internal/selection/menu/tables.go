@@ -22,19 +22,6 @@ type Supervisor interface {
 	Clock() time.Duration
 }
 
-// Instances numbers the instances of some of the menu's Algorithms. An algorithm's own index stands for its instance
-// under stage one's constants, and that plus len(Algorithms) for a second one, if stage two's constants differ.
-func (m *Menu) Instances(algorithms parcel.Set) parcel.Set {
-	var numbers []int
-	for i := range algorithms.All() {
-		numbers = append(numbers, i, len(m.Algorithms)+i)
-	}
-	return parcel.SetOf(numbers...)
-}
-
-// AlgorithmOf is the index in Algorithms of an instance's algorithm.
-func (m *Menu) AlgorithmOf(instance int) int { return instance % len(m.Algorithms) }
-
 type unsupervised struct{}
 
 func (unsupervised) SetUp(_ int, setUp func()) bool { setUp(); return true }
@@ -54,8 +41,6 @@ type tables struct {
 	BeforeFormula func()
 	// Timed turns on the timing of algorithms and formulas, for [Evaluator.Cost] and [Evaluator.Apportion].
 	Timed bool
-	// KeepPanicked makes a fingerprint go on with an instance that has panicked. That saves set-ups, and may change the hash.
-	KeepPanicked bool
 
 	menu       *Menu
 	boards     int
@@ -68,6 +53,10 @@ type tables struct {
 	keeping    bool // instances that have panicked
 	ran        []*table
 	failures   []Failure
+
+	sampleTables []*tables           // those in which hasty samples have run since the current event was loaded
+	disturbed    parcel.Set          // the algorithms that a sample has set up since RepeatSetUps
+	onSetUp      func(algorithm int) // unless nil, is called before each Spec.New
 }
 
 // stage holds the tables that one stage reads, in the order of the menu's Algorithms. Stage two shares stage one's
@@ -92,6 +81,9 @@ type table struct {
 	charged uint64 // the last costing that counted it
 	good    bool   // neither it nor any that it needs has failed on that event
 }
+
+// discard drops the table's instance, so that the next event gets a new one.
+func (t *table) discard() { t.algorithm = nil }
 
 // given is an algorithm's input. All of it is copied afresh for each run, so that
 // an algorithm which changes it, by sorting a table for example, affects no other.
@@ -170,6 +162,10 @@ func newTables(m *Menu, boards int) tables {
 	return ts
 }
 
+func (ts *tables) tableOf(instance int) *table {
+	return ts.stages[ts.menu.stageOf(instance)-1].tables[ts.menu.AlgorithmOf(instance)]
+}
+
 func (ts *tables) named(stage int, name string) *table {
 	if i, ok := ts.menu.algorithmIndex(name); ok {
 		return ts.stages[stage-1].tables[i]
@@ -182,6 +178,7 @@ func (ts *tables) Load(e *event.Event) {
 	ts.event = e.Watching(&ts.needsWhole)
 	ts.work, ts.needsWhole, ts.unwanted = 0, false, false
 	ts.ran, ts.failures = ts.ran[:0], ts.failures[:0]
+	ts.sampleTables = nil
 	ts.serial++
 	ts.stages[0].formulas.Next()
 	ts.stages[1].formulas.Next()
@@ -191,7 +188,7 @@ func (ts *tables) Load(e *event.Event) {
 // while they read it, since that could leave their scratch memory in a state that no real event could produce.
 func (ts *tables) Distrust() {
 	for _, t := range ts.ran {
-		t.algorithm = nil
+		t.discard()
 	}
 }
 
@@ -260,7 +257,7 @@ func (ts *tables) run(t *table) {
 		if !returned {
 			ts.fail(t, Panicked, recover())
 			if !ts.keeping {
-				t.algorithm = nil // scratch memory left half written could change later decisions
+				t.discard() // scratch memory left half written could change later decisions
 			}
 		}
 	}()
@@ -286,6 +283,9 @@ func (ts *tables) run(t *table) {
 }
 
 func (ts *tables) instanceFor(t *table) trigger.Algorithm {
+	if ts.onSetUp != nil {
+		ts.onSetUp(t.index)
+	}
 	return t.spec.New(ts.menu.setup(t.spec, t.stage, ts.boards))
 }
 

@@ -177,7 +177,7 @@ func TestTrapBreaksOnlyAMenuThatAsksForIt(t *testing.T) {
 func TestFingerprintsNeverChange(t *testing.T) {
 	m, got := referenceMenu(t, 0, false), map[string]uint64{}
 	for i, spec := range m.Algorithms {
-		got[spec.Name] = menu.NewEvaluator(m, menu.FixedBoards).Fingerprint(i)
+		got[spec.Name] = menu.NewEvaluator(m, menu.FixedBoards).Sample(i, "", false).Hash
 	}
 	if want := (map[string]uint64{
 		"cluster_tracks": 0x6a4dc63bcc827576, "clusters": 0x43ca0ed9a724ab85, "dimuons": 0xd4bb9a8af19b6b33,
