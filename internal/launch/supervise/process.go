@@ -8,7 +8,6 @@ package supervise
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -66,33 +65,16 @@ func Start(config Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(config.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil { // one node's disk must not keep the others from starting
-		_, _ = fmt.Fprintf(os.Stderr, "%v, so that log follows here\n", err)
-		log = os.Stderr
-	}
+	log, closeLog := openLog(config.Log)
 	p := &Process{config: config, output: writer, logged: make(chan struct{}), closing: make(chan struct{}), ended: make(chan struct{})}
 	p.changed.L = &p.mu
-	go p.copyLog(log, reader)
+	go func() {
+		defer close(p.logged)
+		copyLog(log, reader)
+		_ = closeLog()
+	}()
 	go p.run()
 	return p, nil
-}
-
-// copyLog copies the process's output to its log. It drops what the disk refuses, since a node must never block on its
-// log.
-func (p *Process) copyLog(log, pipe *os.File) {
-	defer close(p.logged)
-	_, _ = io.Copy(lossy{log}, pipe)
-	if _ = pipe.Close(); log != os.Stderr {
-		_ = log.Close()
-	}
-}
-
-type lossy struct{ io.Writer }
-
-func (w lossy) Write(b []byte) (int, error) {
-	_, _ = w.Writer.Write(b)
-	return len(b), nil
 }
 
 func (p *Process) run() {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/util/logout"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/profiler"
 	"valmont.example/kestrel/internal/util/rawio"
@@ -24,6 +25,8 @@ import (
 const (
 	restartPause = 200 * time.Millisecond // after a child that never became ready
 	startLimit   = time.Minute            // for one that is frozen as it starts
+	// lastWordsWait is how long a dead child's output is read, if a helper that it started holds the pipe open.
+	lastWordsWait = 50 * time.Millisecond
 )
 
 // worker is the parent's side of one child process.
@@ -168,7 +171,7 @@ func childCommand(ctx context.Context, number int, files ...*os.File) *exec.Cmd 
 	// With one goroutine there is nothing to preempt it for.
 	debug := strings.TrimPrefix(os.Getenv("GODEBUG")+",asyncpreemptoff=1", ",")
 	cmd.Env = append(os.Environ(), childVariable+"="+strconv.Itoa(number), "GOMAXPROCS=1", "GODEBUG="+debug)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, files
+	cmd.ExtraFiles = files
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
@@ -176,13 +179,18 @@ func childCommand(ctx context.Context, number int, files ...*os.File) *exec.Cmd 
 // launch starts cmd and gives its end to exited. The parent-death signal is
 // tied to the thread that forks, so that thread is held for the child's life.
 func launch(cmd *exec.Cmd, exited func(error)) (*os.Process, error) {
+	// A child that wrote to the log itself would sleep whenever the log did, and that would count as a hang.
+	printout := logout.NewPrintout()
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = printout, printout, lastWordsWait
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
 		if started <- err; err == nil {
-			exited(cmd.Wait())
+			exit := cmd.Wait()
+			_ = printout.Close() // it never fails
+			exited(exit)
 		}
 	}()
 	err := <-started

@@ -18,7 +18,9 @@ const (
 )
 
 // Stderr is the process's standard error.
-var Stderr io.Writer = &writer{to: os.Stderr}
+var Stderr io.Writer = stderr
+
+var stderr = &writer{to: os.Stderr}
 
 type writer struct {
 	to io.Writer
@@ -29,6 +31,8 @@ type writer struct {
 	// drained is closed when all is written, and nil if it is. After overdue nobody waits for it.
 	drained chan struct{}
 	overdue time.Time
+
+	printouts printoutBudget
 }
 
 // Write takes whole lines, and never fails.
@@ -39,17 +43,32 @@ func (w *writer) Write(lines []byte) (int, error) {
 	} else {
 		w.dropped++
 	}
+	w.startDraining()
+	w.mu.Unlock()
+	w.await()
+	return len(lines), nil
+}
+
+// startDraining must be called with the lock held.
+func (w *writer) startDraining() {
 	if w.drained == nil {
 		w.drained, w.overdue = make(chan struct{}), time.Now().Add(patience)
 		go w.drain()
 	}
+}
+
+// await returns when the log is drained, or overdue.
+func (w *writer) await() {
+	w.mu.Lock()
 	drained, left := w.drained, time.Until(w.overdue)
 	w.mu.Unlock()
+	if drained == nil {
+		return
+	}
 	select {
 	case <-drained:
 	case <-time.After(left):
 	}
-	return len(lines), nil
 }
 
 func (w *writer) drain() {
