@@ -54,9 +54,14 @@ type Spec struct {
 	NeedsWhole bool
 	// Plot, if it has a name, is a histogram that the farm keeps of saved events.
 	Plot Plot
-	// Examples may return extra events for the algorithm's fingerprint, which detects a change that was made without a
-	// new Version. Some events of the synthetic detector are always used, so Examples is for other detectors. Changing
-	// the examples needs a new Version too.
+	// Examples returns events of your detector in which the algorithm finds something. Every node runs the algorithm on
+	// them, and on some events of the synthetic detector, and judges nothing unless it gets the same rows as control
+	// did. That detects a wrong model file, or a change that was made without a new Version. Package recording makes
+	// examples from exported events.
+	//
+	// If Examples is nil, the algorithm is checked on the examples of the algorithms that it needs. A site with its own
+	// boards refuses an algorithm that gives no rows, or only zeros, on all those events. Adding or changing examples
+	// needs a new Version, also for the algorithms that borrow them.
 	Examples func() []event.Event
 	// Drill marks an algorithm that fails on purpose. Only a site with the synthetic detector accepts it.
 	Drill bool

@@ -3,21 +3,30 @@
 package main
 
 import (
+	"embed"
 	"math"
 	"slices"
 
 	"valmont.example/kestrel/cli"
+	"valmont.example/kestrel/recording"
 	"valmont.example/kestrel/trigger"
 )
 
 func main() { cli.Main() }
 
+// examples is a few recorded showers, on which every node must get the same rows before it may judge.
+// slow_fit needs pulses, so it is checked on them too.
+//
+//go:embed examples/*.raw
+var examples embed.FS
+
 func init() {
 	trigger.Register(trigger.Spec{
 		Name: "pulses", Version: 1, Stage: 1,
-		Doc:     "A row for each board that saw something: its highest sample (ADC counts), and its number of samples.",
-		Columns: []string{"board", "peak", "samples"},
-		New:     newPulses,
+		Doc:      "A row for each board that saw something: its highest sample (ADC counts), and its number of samples.",
+		Columns:  []string{"board", "peak", "samples"},
+		Examples: recording.Examples(examples),
+		New:      newPulses,
 	})
 	trigger.Register(trigger.Spec{
 		Name: "slow_fit", Version: 1, Stage: 1,
