@@ -99,6 +99,8 @@ func decisionDetail(d archive.Decision) string {
 		text.add(true, "passed stage one: "+listCell(d.Passed))
 	}
 	text.add(len(d.Failed) > 0, "failed: "+listCell(d.Failed))
+	text.add(d.Disputed, "disputed")
+	text.add(d.TimedOut, "not judged in time")
 	text.add(len(d.Unexamined) > 0, "not examined by "+listCell(d.Unexamined))
 	text.add(d.Partly, "partly built")
 	text.add(!d.Masked.Empty(), "masked boards "+archive.BoardSetText(d.Masked))
@@ -122,12 +124,23 @@ var explanations = map[string]string{
 	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
 }
 
+func explanation(d archive.Decision) string {
+	switch {
+	case d.Reason != parcel.Debug.String():
+	case d.Disputed:
+		return "stage one gave another answer when it was run again, so it is kept in debug"
+	case d.TimedOut:
+		return "an algorithm reached the time limit, so it was not judged by the failed lines, and is kept in debug"
+	}
+	return explanations[d.Reason]
+}
+
 func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run ids.Run, id uint64, all bool) error {
 	d, err := r.Lookup(cmd.Context(), run, id)
 	if err != nil {
 		return err
 	}
-	sentence := fmt.Sprintf("event %d of run %d is %s: %s", id, d.Run, strings.ReplaceAll(string(d.Decision), "_", " "), explanations[d.Reason])
+	sentence := fmt.Sprintf("event %d of run %d is %s: %s", id, d.Run, strings.ReplaceAll(string(d.Decision), "_", " "), explanation(d))
 	if !d.Final() && !all {
 		return errors.New(sentence)
 	}

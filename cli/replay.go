@@ -100,7 +100,12 @@ func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
 		for _, d := range t.Differences {
 			text += fmt.Sprintf("run %d: %v\n", d.Fill, d)
 		}
-		_, err = io.WriteString(cmd.OutOrStdout(), text+fmt.Sprintf("Replayed %d events: %d identical, %d different.\n", t.Events, t.Events-t.Differing, t.Differing))
+		text += fmt.Sprintf("Replayed %d events: %d identical, %d different.\n", t.Events, t.Events-t.Differing-t.NotJudged, t.Differing)
+		if t.NotJudged > 0 {
+			text += fmt.Sprintf("The other %d were not judged by every line, since an algorithm reached the time limit either under beam or here. "+
+				"The lines that judged them both times agree.\n", t.NotJudged)
+		}
+		_, err = io.WriteString(cmd.OutOrStdout(), text)
 	}
 	if err == nil && t.Differing > 0 {
 		err = fmt.Errorf("%d decisions differ on replay", t.Differing)

@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -43,6 +44,9 @@ type Builder struct {
 	contents tally.Contents
 	writer   *storeclient.Writer
 	last     LastSlice
+
+	spotChecker *judge.SpotChecker
+
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
 	menus   atomic.Pointer[map[string]*knownMenu]
 	reading sync.Mutex // held while menus are read, so that none is read twice
@@ -87,6 +91,7 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())
 	}
+	b.spotChecker = judge.NewSpotChecker(workers, func(c judge.Case, o parcel.Outcome) { tally.SpotCheck(env.Metrics, c.Setting, o) })
 	b.writer = stores.NewWriter(timing.SealAfter(len(env.Site.Of(site.Farm))))
 	return b, nil
 }
@@ -147,6 +152,7 @@ func MayTake(orders *model.Orders, farmNode int, fill ids.Fill) bool {
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
+	attempts.Go(func() { b.spotChecker.Run(ctx) })
 	b.findWork(ctx, &attempts)
 	b.writer.Close()
 	attempts.Wait()

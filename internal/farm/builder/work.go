@@ -97,6 +97,10 @@ func (w *work) write(ctx context.Context) error {
 		w.contents.Sample(w.Metrics, time.Now(), w.Job.Data, w.Job.Offsets, w.Boards())
 	}
 	w.Parcel.Sheet.JudgedBy(program.ID())
+	if len(w.Parcel.Events) > 0 {
+		w.Parcel.Sheet.Builder = w.Node.Name()
+	}
+	w.offerSpotChecks()
 	durable := w.writer.Write(w.Parcel)
 	w.freeSlot()
 	select {
@@ -104,6 +108,18 @@ func (w *work) write(ctx context.Context) error {
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// offerSpotChecks offers the spot checker the events that are parked unjudged.
+func (w *work) offerSpotChecks() {
+	if w.Result.Unjudged == 0 {
+		return
+	}
+	for _, e := range w.Parcel.Events {
+		if v, _ := w.Parcel.Sheet.Find(e.ID); v.Reason == parcel.Unjudged {
+			w.spotChecker.Offer(judge.Case{Stored: e, Fill: w.Job.Fill, Menu: w.menu, Setting: w.Parcel.Sheet.Setting, Boards: w.Boards()})
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 		for i := range decided {
 			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Fill]).Len()))
 			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], &decided[i])
+			reportDisputes(r.Metrics, j.sheets[i].Builder, &decided[i])
 		}
 	}
 	r.enter(model.Writing)
@@ -147,7 +148,13 @@ func (j *judging) decide() (decided []parcel.Sheet, err error) {
 		if len(s.Undecided()) > 0 {
 			s.JudgedBy(program.ID())
 		}
-		if s, err = decide(s, func(id uint64) parcel.Verdict { return of(id).Verdict }); err != nil {
+		checked := func(id uint64) parcel.Verdict {
+			parked, _ := s.Find(id)
+			v := of(id).Verdict
+			v.Outcome = crossCheck(j.menus[i], parked.Outcome, v.Outcome, j.task.Suspects)
+			return v
+		}
+		if s, err = decide(s, checked); err != nil {
 			return nil, err
 		}
 		decided = append(decided, s.WithSamples(func(id uint64) int { return of(id).Bytes }))

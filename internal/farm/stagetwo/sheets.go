@@ -100,6 +100,9 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 			out.Add(v)
 		}
 	}
+	if len(out.Undecided()) == 0 {
+		out.Builder = ""
+	}
 	return out, nil
 }
 
@@ -129,6 +132,7 @@ func partOf(task *nodeapi.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet 
 	if s.Fill != task.Fill {
 		return parcel.Sheet{}
 	}
+	s.Builder = ""
 	s.Block = task.Block                                               // the ledger's number, which in a late run is not the boards'
 	return s.Restrict(task.Gone.Missing(stretch).Minus(s.Undecided())) // another result has decided its suspects
 }

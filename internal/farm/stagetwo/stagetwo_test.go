@@ -23,6 +23,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/storetest"
 	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func TestMain(m *testing.M) {
@@ -47,6 +48,7 @@ type node struct {
 	cluster  *storetest.Cluster
 	stores   *storeclient.Client
 	menu     *menu.Menu
+	metrics  *telemetry.Set
 	tasks    map[bool]chan *nodeapi.Task // by Suspects
 	answers  chan any                    // a Commit or a Failure
 	serial   uint64
@@ -91,10 +93,10 @@ func (n *node) Menu(_ context.Context, version string) (model.Menu, error) {
 func start(t *testing.T) *node {
 	t.Parallel()
 	n := &node{t: t, cluster: storetest.Start(t, 3), menu: menutest.Parse(t, menutest.Text), tasks: map[bool]chan *nodeapi.Task{false: make(chan *nodeapi.Task), true: make(chan *nodeapi.Task)}, answers: make(chan any, 8)}
-	n.stores = n.cluster.Client()
+	n.stores, n.metrics = n.cluster.Client(), telemetry.NewSet()
 	ended := make(chan error)
 	go func() {
-		ended <- Run(t.Context(), Config{Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2})
+		ended <- Run(t.Context(), Config{Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2, Metrics: n.metrics})
 	}()
 	t.Cleanup(func() { n.check(<-ended) })
 	return n
@@ -258,7 +260,7 @@ func TestDebugNeedsTwoNodes(t *testing.T) {
 				Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 9, Menu: n.menu.Version}, Inputs: append(suspectsOf(first).Inputs, suspectsOf(second).Inputs...),
 			}))
 			o.expect(1, 2, saved, false, wanted.Bytes(1, 2))
-			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
+			o.expect(1, 3, parcel.Outcome{Reason: parcel.Debug, TimedOut: fault == menutest.Sleep, Passed: menutest.Hard, Failed: menutest.Hard}, false, killer.Bytes(1, 3))
 			if fault == menutest.Sleep && n.progress.Load() < 10 {
 				t.Errorf("waiting out a hang showed progress %d, so the lease would be lost", n.progress.Load())
 			}

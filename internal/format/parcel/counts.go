@@ -7,7 +7,7 @@ type Counts struct {
 	Saved        uint64   `json:"saved,omitempty"`    // Debug included
 	Undecided    uint64   `json:"undecided,omitempty"`
 	DeadTime     uint64   `json:"dead_time,omitempty"`
-	Stage1Passed uint64   `json:"stage1_passed,omitempty"` // before prescales, of whole events that every line could judge
+	Stage1Passed uint64   `json:"stage1_passed,omitempty"` // before prescales, of whole events on which no algorithm failed
 	Incomplete   uint64   `json:"incomplete,omitempty"`
 	Debug        uint64   `json:"debug,omitempty"`
 	Late         uint64   `json:"late,omitempty"`
@@ -78,7 +78,7 @@ func (c *Counts) count(v *Verdict) {
 	if v.Partly {
 		c.PartlyBuilt += n
 	}
-	if !v.Passed.Empty() && len(v.Boards) == 0 && v.Failed.Empty() {
+	if !v.Passed.Empty() && len(v.Boards) == 0 && (v.Failed.Empty() || v.Disputed) {
 		c.Stage1Passed += n
 	}
 	if v.Late {

@@ -43,11 +43,11 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 	if err != nil {
 		return Sheet{}, decoder{}, err
 	}
-	d := decoder{src: body, tagBits: tagBits}
+	d := decoder{src: body, tagBits: tagBits, v4: src[len(magic)] >= 4}
 	if d.v1 = src[len(magic)] == 1; d.v1 {
 		d.tagBits = v1TagBits
 	}
-	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered))
+	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered) | flag(d.v4, hasBuilder))
 	s := Sheet{Provisional: flags&isProvisional != 0, Covered: flags&isCovered != 0, Fill: ids.Fill(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
 	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
 	if !d.v1 {
@@ -57,6 +57,9 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 		for range d.next(uint64(d.left())) {
 			s.Programs = append(s.Programs, string(d.bytes(d.next(uint64(d.left())))))
 		}
+	}
+	if flags&hasBuilder != 0 {
+		s.Builder = string(d.bytes(d.next(uint64(d.left()))))
 	}
 	d.count = d.next(uint64(d.left()))
 	return s, d, nil
@@ -81,7 +84,7 @@ type decoder struct {
 	src     []byte
 	at      int
 	failed  bool
-	v1      bool
+	v1, v4  bool // the version is 1; is 4 or later
 	tagBits int
 	kinds   []Verdict // with no range
 	end     uint64    // of the last verdict
@@ -163,8 +166,10 @@ func (d *decoder) kind() (v Verdict) {
 	if d.v1 {
 		return d.v1Kind()
 	}
-	flags := d.next(uint64(reasons)<<flagBits - 1)
-	v.Reason, v.Partly, v.Held, v.Late = Reason(flags>>flagBits), flags&isPartly != 0, flags&isHeld != 0, flags&isLate != 0
+	flags := d.next(flag(d.v4, isTimedOut|isDisputed) | reasonMask<<flagBits | isPartly | isHeld | isLate)
+	v.Reason, v.Partly, v.Held, v.Late = Reason(flags>>flagBits&reasonMask), flags&isPartly != 0, flags&isHeld != 0, flags&isLate != 0
+	v.Disputed, v.TimedOut = flags&isDisputed != 0, flags&isTimedOut != 0
+	d.failed = d.failed || v.Reason >= reasons
 	for _, set := range []*Set{&v.Passed, &v.Fired, &v.Streams, &v.Failed, &v.Unexamined} {
 		*set = SetOf(d.members()...)
 	}

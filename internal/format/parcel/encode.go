@@ -9,11 +9,11 @@ import (
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | covered<<3 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
-//	[count, and len, name of each program] | count | verdicts | CRC-32C u32
+//	"KSHT" | version u8 | hasBuilder<<4 | covered<<3 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
+//	[count, and len, name of each program] | [len, builder] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
-//	         [reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
+//	         [timedOut<<8 | disputed<<7 | reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
 //	         [gap since the last verdict] [length, else 1]
 //	set:     count | each member's distance from the one before it, or from 0
 //
@@ -21,14 +21,17 @@ import (
 // event and the run of rejections after it take about three bytes together.
 const (
 	magic   = "KSHT"
-	version = 3 // only a covered sheet needs it, and all others are written as version 2
+	version = 4 // the newest; see [Sheet.leastVersion]
 
 	isProvisional, isEarly   = 1, 2
 	hasPrograms, isCovered   = 4, 8
+	hasBuilder               = 16
 	hasLength, hasGap        = 1, 2
 	tagBits                  = 2
 	isLate, isHeld, isPartly = 1, 2, 4
 	flagBits                 = 3
+	reasonMask               = 15
+	isDisputed, isTimedOut   = 128, 256
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -72,11 +75,27 @@ func flag(set bool, bit uint64) uint64 {
 	return 0
 }
 
+// leastVersion is the oldest version of the format that can hold the sheet, which is the one that it is written in.
+func (s *Sheet) leastVersion() byte {
+	needs4 := s.Builder != ""
+	for i := 0; i < len(s.Verdicts) && !needs4; i++ {
+		needs4 = s.Verdicts[i].Disputed || s.Verdicts[i].TimedOut
+	}
+	switch {
+	case needs4:
+		return 4
+	case s.Covered:
+		return 3
+	}
+	return 2
+}
+
 // Append encodes the sheet onto dst.
 func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
-	dst = append(append(dst, magic...), byte(version-flag(!s.Covered, 1)),
-		byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)|flag(s.Covered, isCovered)))
+	dst = append(append(dst, magic...), s.leastVersion(),
+		byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)|flag(s.Covered, isCovered)|
+			flag(s.Builder != "", hasBuilder)))
 	dst = appendUvarints(dst, uint64(s.Fill), s.Block, uint64(s.Level), uint64(len(s.Menu)))
 	dst = appendSet(append(dst, s.Menu...), s.Masked)
 	if len(s.Programs) > 0 {
@@ -84,6 +103,9 @@ func (s *Sheet) Append(dst []byte) []byte {
 		for _, program := range s.Programs {
 			dst = uvarint.AppendBytes(dst, program)
 		}
+	}
+	if s.Builder != "" {
+		dst = uvarint.AppendBytes(dst, s.Builder)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(s.Verdicts)))
 	kinds := &kinds{numbers: map[kind]uint64{}}
@@ -100,7 +122,8 @@ func appendVerdict(dst []byte, v *Verdict, at uint64, kinds *kinds) []byte {
 	tag := number<<tagBits | flag(v.First != at, hasGap) | flag(v.Len() != 1, hasLength)
 	dst = binary.AppendUvarint(dst, tag)
 	if !known {
-		dst = binary.AppendUvarint(dst, uint64(v.Reason)<<flagBits|flag(v.Partly, isPartly)|flag(v.Held, isHeld)|flag(v.Late, isLate))
+		dst = binary.AppendUvarint(dst, uint64(v.Reason)<<flagBits|flag(v.Partly, isPartly)|flag(v.Held, isHeld)|flag(v.Late, isLate)|
+			flag(v.Disputed, isDisputed)|flag(v.TimedOut, isTimedOut))
 		for _, set := range []Set{v.Passed, v.Fired, v.Streams, v.Failed, v.Unexamined, SetOf(v.Boards...)} {
 			dst = appendSet(dst, set)
 		}

@@ -135,3 +135,22 @@ func BenchmarkProductionSheet(b *testing.B) {
 		})
 	}
 }
+
+func TestGoldenSheetOfVersion4(t *testing.T) {
+	want := widened(example())
+	want.Builder = "farm-7"
+	for _, o := range []Outcome{{Reason: Debug, Disputed: true, Passed: SetOf(1), Failed: SetOf(1)}, {Reason: Debug, TimedOut: true, Failed: SetOf(1)}} {
+		want.Add(Verdict{Range: ids.One(want.IDs().Span().End), Outcome: o, Held: true})
+	}
+	golden, err := os.ReadFile("testdata/v4.sheet")
+	if err != nil || !bytes.Equal(want.Append(nil), golden) {
+		t.Fatalf("the encoding has changed, which needs a new format version; or %v", err)
+	}
+	if got, err := DecodeSheet(golden); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	want.Builder = ""
+	if got, err := DecodeSheet(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("without a builder: got %+v, %v", got, err)
+	}
+}

@@ -17,7 +17,7 @@ const (
 	Incomplete               // a fragment was missing or damaged
 	NoMenu                   // the menu has no lines
 	Saved                    // at least one line fired
-	Debug                    // crashed or hung an algorithm, and is saved for that
+	Debug                    // some line could not judge it, and it is saved for that
 	DeadTime                 // nothing of it survives
 	reasons
 )
@@ -75,9 +75,15 @@ type Outcome struct {
 	Reason Reason
 	// Partly means that the event was rejected without being built whole.
 	Partly bool
-	Passed Set // lines that passed stage one
-	Fired  Set // lines that passed both stages
-	Failed Set // lines that could not judge it, since an algorithm of theirs failed
+	// Disputed means that stage one gave two answers: one on the builder, and another when stage two ran it again.
+	// Passed then has the builder's answer, and Failed includes the lines on which the two differ.
+	Disputed bool
+	// TimedOut means that the watchdog ended an algorithm, so the lines that needed it are in Failed. That depends on
+	// the processor's speed, and says nothing of what those lines would have decided.
+	TimedOut bool
+	Passed   Set // lines that passed stage one
+	Fired    Set // lines that passed both stages
+	Failed   Set // lines that could not judge it, since an algorithm of theirs failed
 	// Streams holds the streams to which the event is saved. For a Prescaled event it holds the streams that dropped
 	// it, and for an Incomplete event the streams that selected it.
 	Streams Set

@@ -32,6 +32,9 @@ type Sheet struct {
 	Covered bool
 	// Programs names, in order, the programs that judged its events. It is empty in sheets of version 1.
 	Programs []string
+	// Builder names the farm node that ran stage one. It is kept only while some event on the sheet is undecided. All
+	// the sheets of a buffer segment have the same builder.
+	Builder  string
 	Verdicts []Verdict // sorted, disjoint and not empty
 }
 
@@ -159,7 +162,7 @@ func Merge(sheets []Sheet) (Sheet, error) {
 		if s.Fill != out.Fill || s.Block != out.Block || s.Setting != out.Setting {
 			return Sheet{}, fmt.Errorf("cannot merge a sheet of %s with one of %s", s.label(), out.label())
 		}
-		out.Provisional = out.Provisional || s.Provisional
+		out.Provisional, out.Builder = out.Provisional || s.Provisional, cmp.Or(out.Builder, s.Builder)
 		for _, program := range s.Programs {
 			out.JudgedBy(program)
 		}

@@ -3,8 +3,10 @@ package linerates
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func TestALineThatDiesWhileTheFarmParksUnjudgedIsCalledDead(t *testing.T) {
@@ -27,5 +29,27 @@ func TestAHotLinesLatePassesMakeNoOtherDead(t *testing.T) {
 	f.putOff, f.judgedLate, f.shares[0] = true, 1, 0.9
 	if got := f.run(30, ordinary); len(got) > 0 {
 		t.Errorf("marked %d lines", len(got))
+	}
+}
+
+func TestALineThatDiesIsCalledDeadThoughStageTwoJudgesNothing(t *testing.T) {
+	f := newFarm()
+	f.run(30, ordinary)
+	f.early, f.putOff, f.spotChecked, f.shares[4001] = true, true, 1.0/16, 0
+	if got := f.run(60, ordinary); got["line4001"] != model.LineDead || len(got) > 1 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestSpotChecksShowADeadLineThoughNoOtherLinePasses(t *testing.T) {
+	f := newFarm()
+	f.run(30, ordinary)
+	for range 60 {
+		f.Hear(map[string]telemetry.Tally{"menu_events/v1": {model.StageOneDeferred, eventsPerS, model.StageOneSpotChecked, eventsPerS / 16}})
+		f.now = f.now.Add(time.Second)
+		f.Tick(f.now, ordinary)
+	}
+	if got := f.Rates(eventsPerS, 0)[4001]; got.State != model.LineDead {
+		t.Errorf("got %+v", got)
 	}
 }

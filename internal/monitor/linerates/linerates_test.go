@@ -18,14 +18,15 @@ const lines, eventsPerS = 4096, 200_000
 // farm reports a menu whose lines pass from 1 event in a million to 1 in 10,000.
 type farm struct {
 	Meter
-	menu       menu.Menu
-	shares     []float64
-	saves      map[int]float64 // the share of a line's passes that stage two keeps, if it runs
-	early      bool            // prescales act before their lines
-	putOff     bool            // the events that would pass are parked unjudged
-	judgedLate float64         // the share of those that stage two then gets to
-	random     *rand.Rand
-	now        time.Time
+	menu        menu.Menu
+	shares      []float64
+	saves       map[int]float64 // the share of a line's passes that stage two keeps, if it runs
+	early       bool            // prescales act before their lines
+	putOff      bool            // the events that would pass are parked unjudged
+	judgedLate  float64         // the share of those that stage two then gets to
+	spotChecked float64         // the share of those that builders judge on the side
+	random      *rand.Rand
+	now         time.Time
 }
 
 func newFarm() *farm {
@@ -55,8 +56,8 @@ func (f *farm) run(seconds int, c Conditions) map[string]model.LineState {
 		for i, share := range f.shares {
 			n := f.draw(share * eventsPerS)
 			passed, all = append(passed, int64(i), n), all+n
-			if f.judgedLate > 0 {
-				late = append(late, int64(i), f.draw(share*eventsPerS*f.judgedLate))
+			if seen := f.judgedLate + f.spotChecked; seen > 0 {
+				late = append(late, int64(i), f.draw(share*eventsPerS*seen))
 			}
 			if saves, runs := f.saves[i]; runs {
 				reached, fired = append(reached, int64(i), n), append(fired, int64(i), f.draw(saves*float64(n)))
@@ -65,6 +66,7 @@ func (f *farm) run(seconds int, c Conditions) map[string]model.LineState {
 		events := telemetry.Tally{model.StageOneJudged, eventsPerS, model.StageOnePassed, all}
 		if f.putOff {
 			passed, events = nil, telemetry.Tally{model.StageOneJudged, eventsPerS - all, model.StageOneDeferred, all}
+			events = append(events, model.StageOneSpotChecked, int64(f.spotChecked*float64(all)))
 		}
 		if f.early {
 			events = append(events, model.StageOneEarly, events[1])

@@ -30,6 +30,8 @@ type Decision struct {
 	Passed      []string `json:"stage1_lines,omitempty"` // lines that passed stage one
 	Fired       []string `json:"lines,omitempty"`        // lines that passed both stages
 	Failed      []string `json:"failed_lines,omitempty"` // that could not judge it
+	Disputed    bool     `json:"disputed,omitempty"`     // two runs of stage one disagreed on those lines
+	TimedOut    bool     `json:"not_judged,omitempty"`   // the watchdog ended an algorithm that those lines needed
 	Streams     []string `json:"streams,omitempty"`
 	SelectedBy  []string `json:"selected_by,omitempty"` // streams that would have saved it, were it whole
 	Unexamined  []string `json:"unexamined,omitempty"`  // streams with a line that was kept from seeing it
@@ -45,7 +47,7 @@ const (
 	ReasonDestroyed = "destroyed" // its verdict was destroyed with all its copies
 )
 
-// DebugStream takes the events that crash or hang an algorithm. No menu declares it.
+// DebugStream takes the events that some line could not judge. No menu declares it.
 const DebugStream = "debug"
 
 // Final reports whether the events are rejected or saved.
@@ -212,6 +214,7 @@ func (w *walk) describe(v *parcel.Verdict, share *Share, destroyed bool) *Decisi
 	d.Menu, d.Level, d.Early, d.Masked = share.Sheet.Menu, share.Sheet.Level, share.Sheet.Early, share.Sheet.Masked
 	d.Failed, d.Unexamined, d.Partly, d.Boards = m.LineNames(v.Failed), m.StreamNames(v.Unexamined), v.Partly, v.Boards
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
+	d.Disputed, d.TimedOut = v.Disputed, v.TimedOut
 	switch v.Reason {
 	case parcel.Stage1:
 		d.Stage = 1

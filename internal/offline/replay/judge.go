@@ -53,6 +53,9 @@ type Tally struct {
 	Events      uint64       `json:"events"`
 	Differing   uint64       `json:"differing"`
 	Differences []Difference `json:"differences,omitempty"` // the first MaxDifferences
+	// NotJudged counts the events on which the watchdog ended an algorithm either under beam or on replay, but not both
+	// times, and on which all other lines agree. They are neither identical nor different.
+	NotJudged uint64 `json:"not_judged,omitempty"`
 	// Warnings are about menus that replay as they ran, but may not mean what their authors wrote.
 	Warnings []string `json:"warnings,omitempty"`
 	// Destroyed is the blocks whose results, or some of them, have no copy left to replay.
@@ -63,6 +66,7 @@ type Tally struct {
 func (t *Tally) Add(o Tally) {
 	t.Events += o.Events
 	t.Differing += o.Differing
+	t.NotJudged += o.NotJudged
 	t.Destroyed.AddSet(o.Destroyed)
 	if len(o.Warnings) > 0 {
 		t.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Warnings, o.Warnings))))
@@ -189,20 +193,27 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 	for i, e := range events {
 		v, _ := sheet.Find(e.ID)
 		again := asRecorded(replayed[i], v, m)
-		// Earlier releases mistook an algorithm's slow set-up for a hang, both on the fixed events and on real ones.
+		// Earlier versions of Kestrel mistook an algorithm's slow set-up for a hang, both on the fixed events and on real ones.
 		// Try again as if the algorithm had hung.
-		if again.Outcome != v.Outcome && !v.Failed.Empty() && !m.FatalAlgorithms().Empty() {
+		if !sameVerdict(v, again) && !v.Failed.Empty() && !m.FatalAlgorithms().Empty() {
 			cases[i].Failing = m.FatalAlgorithms()
 			asThen, err := j.replayer.Replay(ctx, cases[i:i+1])
 			if err != nil {
 				return Tally{}, err
 			}
-			if asThen := asRecorded(asThen[0], v, m); asThen.Outcome == v.Outcome {
+			if asThen := asRecorded(asThen[0], v, m); sameVerdict(v, asThen) {
 				again = asThen
 				t.Warnings = []string{fmt.Sprintf("under menu %s some events went to debug only because an algorithm was slow to set up; they replay as they ran", m.Version)}
 			}
 		}
-		if v.Outcome != again.Outcome || !slices.Equal(v.Boards, again.Boards) {
+		switch {
+		case sameVerdict(v, again):
+			if again.TimedOut && !slices.Contains(t.Warnings, timedOutWarning) {
+				t.Warnings = append(t.Warnings, timedOutWarning)
+			}
+		case (v.TimedOut || again.TimedOut) && agreeWhereJudged(m, v, again):
+			t.NotJudged++
+		default:
 			t.Differing++
 			t.Differences = append(t.Differences, Difference{sheet.Fill, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
 		}
@@ -230,6 +241,12 @@ func describe(m *menu.Menu, v parcel.Verdict) string {
 	}
 	if !v.Failed.Empty() {
 		text += fmt.Sprintf(", failing %v", m.LineNames(v.Failed))
+	}
+	if v.Disputed {
+		text += ", since two runs of stage one disagreed"
+	}
+	if v.TimedOut {
+		text += ", not judged within the time limit"
 	}
 	if !v.Unexamined.Empty() {
 		text += fmt.Sprintf(", not examined by %v", m.StreamNames(v.Unexamined))

@@ -98,9 +98,10 @@ const (
 	StageOnePassed
 	StageTwoJudged
 	StageTwoSaved
-	StageOneEarly     // those of StageOneJudged on which the prescales acted before their lines
-	StageOneDeferred  // events that were parked unjudged, and so are not in StageOneJudged
-	StageOneLateEarly // those of TallyLate's events on which the prescales acted before their lines
+	StageOneEarly       // those of StageOneJudged on which the prescales acted before their lines
+	StageOneDeferred    // events that were parked unjudged, and so are not in StageOneJudged
+	StageOneLateEarly   // those of TallyLate's events on which the prescales acted before their lines
+	StageOneSpotChecked // a fair sample of StageOneDeferred that was judged on the side, whose passes are in TallyLate
 )
 
 // Farm nodes compare a sample of events with the sample before, to find boards whose data has died.

@@ -13,7 +13,7 @@ const maxBlamelessTries = 3
 
 // judgeAlone judges one event in a child that has done nothing else, so that only the event can have caused the child's
 // death. If the child dies, it tries again without the instance that the child died in, so that all other lines judge
-// the event as usual. It fails only if children die even when they run no algorithm.
+// the event as usual. The outcome is TimedOut if the watchdog ended a child. It fails only if children die even when they run no algorithm.
 func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers = 1
 	alone, err := newPool(config, 0)
@@ -22,7 +22,10 @@ func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool)
 	}
 	defer func() { err = errors.Join(err, alone.Close()) }()
 	var culprit int
-	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) { culprit, *panicked = int(r.culprit), r.panicked }
+	var timedOut bool
+	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) {
+		culprit, *panicked, timedOut = int(r.culprit), r.panicked, timedOut || r.death == hung
+	}
 	for blameless := 0; blameless < 2*maxBlamelessTries; {
 		var out [1]parcel.Outcome
 		_, err := alone.Judge(ctx, b, out[:])
@@ -31,6 +34,7 @@ func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool)
 			return parcel.Outcome{}, false, err
 		case out[0].Reason != parcel.Suspect:
 			alone.measures.recordTrial(b.Menu)
+			out[0].TimedOut = timedOut && out[0].Reason == parcel.Debug
 			return out[0], !b.fatal.Empty(), nil
 		case culprit != noAlgorithm:
 			b.fatal = b.fatal.Union(parcel.SetOf(culprit))

@@ -31,7 +31,7 @@ func TestReplayIsolatesAndKeepsOrder(t *testing.T) {
 	const hard = menutest.Hard
 	want[33] = parcel.Outcome{Reason: parcel.Debug, Failed: hard.Union(menutest.Soft)}
 	want[34] = parcel.Outcome{Reason: parcel.Debug, Passed: hard, Fired: hard, Streams: menutest.Physics, Failed: menutest.Fragile}
-	want[35] = parcel.Outcome{Reason: parcel.Debug, Passed: hard, Failed: hard}
+	want[35] = parcel.Outcome{Reason: parcel.Debug, TimedOut: true, Passed: hard, Failed: hard}
 	// One board poses as another, and no algorithm may see either. The next event has that board masked.
 	cases[40].Data = event.AppendFragment(cases[40].Data, 0, testRun, 40, 0, nil)
 	cases[41].Setting.Masked = parcel.SetOf(0)

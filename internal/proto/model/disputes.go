@@ -1,0 +1,13 @@
+package model
+
+// An event is disputed if stage one gives another answer when stage two runs it again. The node that finds this reports
+// it in these families of metrics, labelled with the name of the builder that gave the first answer.
+const (
+	// DisputedEvents counts such events.
+	DisputedEvents = "events_disputed"
+	// LastDispute is a gauge of the Unix time, in seconds, of the last.
+	LastDispute = "last_dispute_time"
+)
+
+// UnknownBuilder is the label for events that an earlier version of Kestrel parked, since it did not record the builder.
+const UnknownBuilder = "unknown"
