@@ -1,0 +1,87 @@
+// Package sandbox starts a program that can read only its own folders, and can reach no network or other process.
+//
+// Physics code runs in it for two reasons. The code must not see a node's credentials. And a decision must depend only
+// on files whose hash is recorded with it, which is certain only if the code cannot open any other file.
+//
+// Go cannot run code between fork and exec. So [Command] starts the running program again, and that program's call of
+// [Main] confines its own process and then replaces itself with the wanted program. Landlock limits the files, and a
+// seccomp filter limits the system calls. Neither needs root. Both are inherited by the program's children, and cannot
+// be undone. The files that the caller passes as open descriptors stay usable.
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/landlock-lsm/go-landlock/landlock"
+	landlockcall "github.com/landlock-lsm/go-landlock/landlock/syscall"
+)
+
+// accessVariable carries the Access from Command to Main.
+const accessVariable = "KESTREL_SANDBOX"
+
+// landlockVersion is the first version of Landlock that stops a process from truncating a file that it may only read.
+const landlockVersion = 3
+
+// ErrUnsupported means that this machine's kernel cannot confine a program.
+var ErrUnsupported = errors.New("confining physics code needs Linux 6.2 or later, with Landlock enabled")
+
+// Access is all that a confined program may open, besides /dev/null.
+type Access struct {
+	// Folders may be read, and the programs in them may be run.
+	Folders []string
+	// Devices, such as an accelerator's, may be read, written and controlled.
+	Devices []string
+}
+
+// Command is like exec.CommandContext, for a program that is confined to the given access. The program gets an empty
+// environment, so the caller must not replace the command's Env.
+func Command(ctx context.Context, access Access, program string, arguments ...string) (*exec.Cmd, error) {
+	if version, err := landlockcall.LandlockGetABIVersion(); err != nil || version < landlockVersion {
+		return nil, ErrUnsupported
+	}
+	text, err := json.Marshal(access)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{program}, arguments...)...)
+	cmd.Env = []string{accessVariable + "=" + string(text)}
+	// The filter keeps the program's children in its process group, so one signal ends them all.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	return cmd, nil
+}
+
+// Main must be called first in main, and in TestMain, by any program that uses Command. It returns at once, unless
+// Command started this process.
+func Main() {
+	text, started := os.LookupEnv(accessVariable)
+	if !started {
+		return
+	}
+	err := confineAndRun(text, os.Args[1:])
+	fmt.Fprintf(os.Stderr, "cannot start %v in a sandbox: %v\n", os.Args[1:], err)
+	const cannotExecute = 126 // as a shell reports it
+	os.Exit(cannotExecute)
+}
+
+// confineAndRun returns only if it fails.
+func confineAndRun(accessText string, command []string) error {
+	var access Access
+	if err := json.Unmarshal([]byte(accessText), &access); err != nil {
+		return err
+	}
+	err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
+	if err != nil {
+		return err
+	}
+	if err := limitSystemCalls(len(access.Devices) > 0); err != nil {
+		return err
+	}
+	return syscall.Exec(command[0], command, nil)
+}

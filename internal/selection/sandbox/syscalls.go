@@ -1,0 +1,68 @@
+package sandbox
+
+import (
+	"os"
+	"slices"
+	"strings"
+
+	seccomp "github.com/elastic/go-seccomp-bpf"
+	"github.com/elastic/go-seccomp-bpf/arch"
+	"golang.org/x/sys/unix"
+)
+
+// allowedCalls are the system calls that computing needs. Every other call fails, so a call that a later kernel adds
+// opens no hole. Some of the names exist only on x86-64.
+var allowedCalls = slices.Concat(
+	// Memory.
+	strings.Fields("brk mmap munmap mremap mprotect madvise mincore msync mlock munlock membarrier memfd_create mbind get_mempolicy set_mempolicy"),
+	// Files. Landlock decides which ones can be opened.
+	strings.Fields("open openat close close_range read readv pread64 preadv write writev pwrite64 lseek ftruncate fadvise64 getdents64 dup dup2 dup3"),
+	strings.Fields("stat lstat fstat newfstatat statx fstatfs access faccessat faccessat2 readlink readlinkat getcwd chdir fchdir"),
+	// Threads and child processes.
+	strings.Fields("clone fork vfork execve exit exit_group wait4 waitid futex set_tid_address set_robust_list rseq arch_prctl prctl sched_yield"),
+	// Waiting.
+	strings.Fields("pipe pipe2 eventfd2 poll ppoll select pselect6 epoll_create1 epoll_ctl epoll_wait epoll_pwait nanosleep clock_nanosleep restart_syscall"),
+	// Signals and timers, which runtimes and profilers use.
+	strings.Fields("rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sigaltstack setitimer timer_create timer_settime timer_delete"),
+	// Questions that libraries ask when they start.
+	strings.Fields("getpid getppid gettid getuid geteuid getgid getegid getcpu getrlimit getrusage times sysinfo uname getrandom"),
+	strings.Fields("sched_getaffinity sched_getparam sched_getscheduler clock_gettime clock_getres gettimeofday time"),
+)
+
+// limitSystemCalls installs the filter on all the process's threads.
+func limitSystemCalls(withDevices bool) error {
+	processor, err := arch.GetInfo("")
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(allowedCalls), func(name string) bool {
+		_, exists := processor.SyscallNames[name]
+		return !exists
+	})
+	if withDevices {
+		names = append(names, "ioctl")
+	}
+	self := uint64(os.Getpid())
+	onItselfOnly := slices.Concat(
+		withArgument("kill", 0, self), withArgument("tgkill", 0, self), withArgument("prlimit64", 0, 0), withArgument("sched_setaffinity", 0, 0),
+		// F_SETOWN is left out, since it can aim a signal at another process.
+		withArgument("fcntl", 1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC),
+	)
+	return seccomp.LoadFilter(seccomp.Filter{
+		NoNewPrivs: true, Flag: seccomp.FilterFlagTSync,
+		Policy: seccomp.Policy{DefaultAction: seccomp.ActionErrno, Syscalls: []seccomp.SyscallGroup{
+			// The C library makes its threads with clone only if clone3 seems not to exist.
+			{Action: seccomp.ActionErrno | seccomp.Action(unix.ENOSYS), Names: []string{"clone3"}},
+			{Action: seccomp.ActionAllow, Names: names, NamesWithCondtions: onItselfOnly},
+		}},
+	})
+}
+
+// withArgument matches a call whose argument at the given position has one of the values.
+func withArgument(name string, position uint32, values ...uint64) (rules []seccomp.NameWithConditions) {
+	for _, value := range values {
+		condition := seccomp.Condition{Argument: position, Operation: seccomp.Equal, Value: value}
+		rules = append(rules, seccomp.NameWithConditions{Name: name, Conditions: seccomp.ArgumentConditions{condition}})
+	}
+	return rules
+}

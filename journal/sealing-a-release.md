@@ -1,0 +1,31 @@
+# How a release is sealed and confined
+
+## The problem
+
+Kestrel recognises an algorithm by its results on a few fixed events. That misses any change that leaves those events alone, so a node with another model file can decide differently under the same menu version. The cure is to identify code by the hash of everything that it can read. That needs two things: a complete list of its files, and certainty that it reads no other.
+
+`internal/selection/release` and `internal/selection/sandbox` provide those. No command or node uses them yet.
+
+## Identity
+
+A release's hash covers a list of its files, with each file's own hash. One hash over an archive was the alternative. The list was chosen because files can then be hashed and fetched side by side, and a weekly release that keeps its large model need not send the model again. This choice was not measured.
+
+The list includes the shared libraries that the release's programs load at their start, down to the C library and its loader. Otherwise an upgrade of one machine's maths library could change a decision. The libraries are found by one call of `ldd`, and not by a copy of the loader's rules. A library that is opened later with `dlopen` is not found that way, so its author must put it in the folder.
+
+## Confinement
+
+| Option | Why it was or was not chosen |
+|---|---|
+| User and mount namespaces | Many sites forbid them to users other than root. Not tried. |
+| Confine one thread of the node, and start the release from that thread | The release would share a Landlock domain with a thread of the node, and Landlock does not keep the members of one domain apart. Not tried. |
+| Start Kestrel again, confine that process with Landlock and seccomp, and replace it with the release | Chosen. It needs no root, and Linux 6.2. |
+
+Landlock does not cover `chmod`, and its older versions cover neither sockets nor signals. So the seccomp filter lists the calls that are allowed, and refuses all others. The test tries each forbidden thing twice, confined and free, so that a refusal shows something.
+
+A confined program can still learn whether a file exists, and its size and times, since Landlock does not restrict `stat`. It can also read the clock and draw random numbers. Only comparing a release's results between nodes can catch a dependence on those.
+
+## A trial with a real library
+
+A C++ program with ONNX Runtime 1.24.2 and a model of 1 MB came to 11 files and 56 MB. In one run on two cores, sealing took 67 ms and making a verified copy took 55 ms. The copy then gave the right product of two matrices, confined and with two threads.
+
+ONNX Runtime could not read `/proc/cpuinfo`, and warned that it might be slower for that. Whether it is slower was not measured. If it is, that file should be allowed, since a program can learn as much from the `cpuid` instruction.
