@@ -35,6 +35,7 @@ type result struct {
 	took     time.Duration
 	held     int     // how many cores it had to itself
 	busy     float64 // the share of those cores' time that was used
+	stolen   float64 // the share that the host of a virtual machine took
 	output   string
 	verdicts map[string]verdict // by test and subtest
 	err      error

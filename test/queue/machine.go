@@ -79,11 +79,12 @@ func (m *machine) close() {
 // execute runs a job on the given cores, or on any if none are given.
 func (m *machine) execute(ctx context.Context, j job, cores []int) result {
 	r := result{job: j, began: time.Now(), held: len(cores)}
-	idleBefore := idleSeconds(cores)
+	before := coreTimes(cores)
 	r.output, r.err = m.start(ctx, j, cores)
 	r.took = time.Since(r.began)
 	if len(cores) > 0 {
-		r.busy = max(0, 1-(idleSeconds(cores)-idleBefore)/r.took.Seconds()/float64(len(cores)))
+		after, all := coreTimes(cores), r.took.Seconds()*float64(len(cores))
+		r.busy, r.stolen = max(0, 1-(after.idle-before.idle)/all), (after.stolen-before.stolen)/all
 	}
 	r.verdicts = verdicts(r.output)
 	r.err = errors.Join(r.err, r.checkAllRan())
@@ -138,15 +139,17 @@ func (m *machine) confinement(cores []int) []string {
 	return words
 }
 
-// idleSeconds is how long the cores have been idle since the machine started, or 0 if the kernel does not say.
-func idleSeconds(cores []int) (idle float64) {
+// coreTimes returns the cores' totals in seconds since the machine started. They are 0 if the kernel does not say.
+func coreTimes(cores []int) (total struct{ idle, stolen float64 }) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return total
 	}
 	stat, _ := proc.Stat()
 	for _, core := range cores {
-		idle += stat.CPU[int64(core)].Idle + stat.CPU[int64(core)].Iowait
+		times := stat.CPU[int64(core)]
+		total.idle += times.Idle + times.Iowait
+		total.stolen += times.Steal
 	}
-	return idle
+	return total
 }

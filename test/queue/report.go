@@ -80,6 +80,9 @@ func (p *report) add(r result) {
 	if r.held > 0 {
 		cores = fmt.Sprintf(", %.0f%% of %d cores", 100*r.busy, r.held)
 	}
+	if r.stolen >= 0.05 {
+		cores += fmt.Sprintf(", %.0f%% stolen", 100*r.stolen)
+	}
 	p.printf("%-4s %4.0f s  %s: %s (%.1f s%s)\n", word, time.Since(p.began).Seconds(), r.step, r.name, r.took.Seconds(), cores)
 	if len(failures) > 0 {
 		p.printf("%s\n%v\n\n", strings.TrimRight(uneventful.ReplaceAllString(r.output, ""), "\n"), r.err)

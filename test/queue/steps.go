@@ -34,12 +34,12 @@ var steps = []step{
 
 	{name: "same-bits", cores: 8, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
 	{name: "checker", cores: 8, packages: checker},
-	{name: "race-packages", cores: 4, packages: unit, variant: race},
-	{name: "packages", cores: 4, packages: unit},
+	{name: "race-packages", cores: 2, packages: unit, variant: race},
+	{name: "packages", cores: 2, packages: unit},
 	{name: "race-system", cores: 4, packages: system, variant: race},
 	{name: "system", cores: 4, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
 	{name: "disk", cores: 4, packages: system, onDisk: true},
-	{name: "crew", cores: 4, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
+	{name: "crew", cores: 5, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
 }
 
 // chooseSteps returns the named steps, or all steps if there are no names.
