@@ -30,23 +30,6 @@ var fileSystemTable = "/etc/fstab"
 
 var unescapeMountPoint = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 
-// mountPoints is the paths at which file systems are mounted.
-type mountPoints []string
-
-func readMountPoints() (mountPoints, error) {
-	table, err := os.ReadFile("/proc/self/mountinfo")
-	return parseMountPoints(string(table)), err
-}
-
-func parseMountPoints(table string) (points mountPoints) {
-	for line := range strings.Lines(table) {
-		if fields := strings.Split(line, " "); len(fields) > 4 {
-			points = append(points, unescapeMountPoint(fields[4]))
-		}
-	}
-	return points
-}
-
 // under returns the mount point of the file system that a path is on.
 func (points mountPoints) under(path string) string {
 	point := "/"
@@ -113,7 +96,7 @@ func checkTable(s *site.Site, n site.Node, points mountPoints) error {
 	table, _ := os.ReadFile(fileSystemTable) // a machine need not have one
 	for line := range strings.Lines(string(table)) {
 		fields := strings.Fields(line)
-		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) {
+		if len(fields) < 2 || strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) || fields[0] == fields[1] {
 			continue
 		}
 		point := filepath.Clean(unescapeMountPoint(fields[1]))

@@ -76,7 +76,7 @@ func TestAFoldersMountPointIsFoundThroughLinks(t *testing.T) {
 	if os.Mkdir(point, 0o700) != nil || os.Symlink(point, link) != nil {
 		t.Fatal("cannot make the folders")
 	}
-	points := parseMountPoints("1 0 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 8:2 / " + strings.ReplaceAll(point, " ", `\040`) + " rw - xfs /dev/sdb rw\n")
+	points := pointsOf(parseMounts("1 0 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 8:2 / " + strings.ReplaceAll(point, " ", `\040`) + " rw - xfs /dev/sdb rw\n"))
 	got := []string{points.under(filepath.Join(link, "store-0")), points.under(point), points.under(point + "2")}
 	if want := []string{point, point, "/"}; !slices.Equal(got, want) {
 		t.Errorf("the mount points are %q, want %q", got, want)

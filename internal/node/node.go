@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -110,12 +111,12 @@ func Start(s *site.Site, n site.Node) (_ Env, err error) {
 
 // enterFolder makes the node's folder. A store takes it only with its disk mounted, and keeps others out until it leaves.
 func (e *Env) enterFolder() (leave func(), _ error) {
-	var points mountPoints
+	var mounts []mount
 	if e.Node.Role == site.Store {
 		var err error
-		if points, err = readMountPoints(); err != nil {
+		if mounts, err = readMounts(); err != nil {
 			e.Log.Warn("cannot tell whether the store's disk is mounted", "error", err)
-		} else if err := checkMounted(e.Site, e.Node, points); err != nil {
+		} else if err := cmp.Or(checkMounted(e.Site, e.Node, pointsOf(mounts)), checkBound(e.Site, e.Node, mounts)); err != nil {
 			return nil, err
 		}
 	}
@@ -131,9 +132,9 @@ func (e *Env) enterFolder() (leave func(), _ error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
 	}
-	if points != nil {
+	if points := pointsOf(mounts); points != nil {
 		e.Mount = points.mountOf(e.Dir)
-		if err := noteMount(e.Site, e.Node, points); err != nil { // credentials may well be read-only
+		if err := errors.Join(noteMount(e.Site, e.Node, points), noteBound(e.Site, e.Node, mounts)); err != nil { // credentials may well be read-only
 			e.Log.Info("cannot note in every place where the store's disk is mounted", "error", err)
 		}
 	}
