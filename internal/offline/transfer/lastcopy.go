@@ -182,6 +182,7 @@ func (t *transfer) listFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if e.File != "" {
+			e.Adopted = true
 			t.entries[block], t.run.Blocks, t.run.IDs.End = e, max(t.run.Blocks, block+1), max(t.run.IDs.End, e.End)
 		}
 	}

@@ -35,6 +35,8 @@ type Manifest struct {
 	Pending []model.BlockCut `json:"pending,omitempty"`
 	// Withdrawn is the earlier entries of some of those, which may yet prove to have more than the stores.
 	Withdrawn []Entry `json:"withdrawn,omitempty"`
+	// Replaced names the files that this site once wrote here, and no longer lists. Only such a file is ever removed.
+	Replaced []string `json:"replaced,omitempty"`
 }
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
@@ -51,6 +53,8 @@ type Entry struct {
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
 	// results, which their files do not show.
 	Record *model.Block `json:"record,omitempty"`
+	// Adopted means that the file was found in the folder, and that nothing shows which site wrote it.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 // entryOf describes a closed block, but not yet its file.
@@ -134,6 +138,7 @@ func (t *transfer) manifest() Manifest {
 			}
 		}
 	}
+	m.Replaced = t.replacedFiles()
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
 	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[block]

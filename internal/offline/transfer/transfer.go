@@ -97,7 +97,7 @@ type transfer struct {
 	entries   map[uint64]Entry
 	withdrawn map[uint64]Entry
 	files     map[uint64][]string    // that the folder has had of each block, listed or not
-	own       map[string]bool        // files that this transfer or a sound manifest has listed
+	own       map[string]bool        // files that the ledger or a sound manifest names as this site's
 	apart     map[uint64]model.Block // placed blocks whose entry does not name the site's archive
 	putOff    ids.Set                // blocks whose stores did not answer in this pass
 	awaited   ids.Set                // or in any
@@ -222,7 +222,10 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.withdrawn[e.Block] = e
 	}
 	for _, e := range slices.Concat(earlier.Blocks, earlier.Withdrawn) {
-		t.own[e.File] = damage == nil
+		t.own[e.File] = damage == nil && !e.Adopted
+	}
+	for _, name := range earlier.Replaced {
+		t.own[name] = damage == nil
 	}
 	if damage != nil {
 		if err := t.mend(ctx, damage); err != nil {
@@ -401,11 +404,12 @@ func (t *transfer) note(o outcome) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.own[o.File] = t.own[o.File] || o.File == siteFile(o.block)
+	o.Adopted = o.File != "" && !t.own[o.File]
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)
 	delete(t.apart, o.Block)
-	t.own[o.File] = true
 	if t.addFile(o.Entry); o.File != siteFile(o.block) {
 		t.apart[o.Block] = o.block
 	}

@@ -2,6 +2,9 @@ package transfer
 
 // A manifest can be lost, and a block can get another archive. So a transfer goes by the files that the folder has, and
 // succeeds only if the manifest accounts for each: it is listed, or is removed since the listed one has all that it has.
+//
+// Equal contents do not show whose a file is, and another site finds its freed events by the file's name. So a transfer
+// removes only a file that this site's own manifest has listed.
 
 import (
 	"context"
@@ -81,6 +84,16 @@ func (t *transfer) filesBut(block uint64, name string) (others []string) {
 	return slices.DeleteFunc(others, func(other string) bool { return other == name })
 }
 
+// replacedFiles lists this site's files that no entry names any more. The caller holds t.mu.
+func (t *transfer) replacedFiles() []string {
+	replaced := maps.Clone(t.own)
+	for _, e := range t.entries {
+		delete(replaced, e.File)
+	}
+	maps.DeleteFunc(replaced, func(name string, own bool) bool { return !own || name == "" })
+	return slices.Sorted(maps.Keys(replaced))
+}
+
 // accountForFiles removes the files that the written manifest has outdated, and fails if it lacks any other.
 func (t *transfer) accountForFiles(ctx context.Context) error {
 	names, err := t.archivesBut(ctx, slices.Collect(maps.Values(t.entries)))
@@ -130,8 +143,9 @@ func (t *transfer) accountFor(ctx context.Context, name string) error {
 	}
 	if !listed.covers(c) {
 		return unlisted(fmt.Sprintf("has results that the entry of block %d lacks", c.Block))
-	} else if len(c.decided) > 0 && c.covers(listed) && !t.own[name] { // nothing has outdated it
-		return unlisted(fmt.Sprintf("equals block %d but may be another site's", c.Block))
+	}
+	if !t.own[name] {
+		return unlisted(fmt.Sprintf("adds nothing to block %d but may be another site's only copy", c.Block))
 	}
 	if err := t.writer.Remove(ctx, name); err != nil {
 		return fmt.Errorf("%s is an outdated copy of block %d, and must be removed: %w", name, c.Block, err)

@@ -199,3 +199,29 @@ func TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt(t *testing.T) {
 		r.read(r.path(strangers))
 	}
 }
+
+func TestAnotherSitesFileStaysThoughThisSiteHasMore(t *testing.T) {
+	for name, lose := range map[string]func(rig){
+		"garbled manifest": func(r rig) { r.alter("\n ", "\n!") },
+		"no manifest":      func(r rig) { r.must(os.Remove(r.path("manifest.json"))) },
+		"listed for a while": func(r rig) {
+			r.must(os.Remove(r.path("manifest.json")))
+			r.without(r.first(parcel.Saved), r.first(parcel.Incomplete))
+			r.want(false, 2, 1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			whole := r.Block(1)
+			r.without(r.first(parcel.Incomplete))
+			r.want(false, 3, 0, 0)
+			strangers := r.manifest().Blocks[1].File
+			lose(r)
+			r.Set(whole)
+			for range 2 {
+				r.wantRefused("may be another site's")
+				r.read(r.path(strangers))
+			}
+		})
+	}
+}
