@@ -154,3 +154,25 @@ func TestAnArchiveWithBytesAppendedIsMended(t *testing.T) {
 		return err == nil && info.Size() == id.Bytes
 	})
 }
+
+func TestOneErrorFromTheDiskHasEverySegmentVerified(t *testing.T) {
+	t.Parallel()
+	var disks []*disktest.Memory
+	ledger := new(fakeLedger)
+	c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
+	read, _ := put(t, c, segment.Archive, 60)
+	unread, _ := put(t, c, segment.Result, 60)
+	disks[0].Spoil(segfiles.Path(read), 100_000, syscall.EIO)
+	disks[0].Spoil(segfiles.Path(unread), 100_000, syscall.EIO)
+	if _, err := scan(c.Client(), read, []string{"store-0"}, nil); err == nil {
+		t.Fatal("the bad sector was not met")
+	}
+	ledger.await(t, 0, "both are reported", func(r nodeapi.StoreSync) bool { return len(r.Damaged) == 2 })
+}
+
+func TestAFileThatIsSetAsideKeepsItsBytes(t *testing.T) {
+	c, ledger, id, file := twoCopies(t, segment.Archive)
+	ledger.order(0, nodeapi.StoreOrders{Delete: []segment.ID{id}, SetAside: []segment.ID{id}})
+	ledger.await(t, 0, "it is gone from the list", func(r nodeapi.StoreSync) bool { return len(r.Deleted) == 1 })
+	holds(t, c.Path(0, id)+".damaged", file)
+}

@@ -53,9 +53,12 @@ func (w *writes) look() (hung bool) {
 // health is what the store last published about its disk.
 type health struct {
 	unwritable atomic.Bool
-	writes     writes
-	damaged    int64
-	damagedAt  time.Time
+	// readFailed and writeFailed mean that the disk has returned an error, and that its segments have yet to be verified.
+	readFailed, writeFailed atomic.Bool
+
+	writes    writes
+	damaged   int64
+	damagedAt time.Time
 }
 
 // Ready reports whether the disk accepts events.
@@ -65,6 +68,9 @@ func (s *Store) Ready() bool { return !s.health.unwritable.Load() }
 func (s *Store) publishHealth(context.Context) error {
 	now := s.Clock.Now()
 	h := s.files.Health(now)
+	if s.files.Room().Faulty {
+		s.health.writeFailed.Store(true)
+	}
 	hung := s.health.writes.look()
 	s.health.unwritable.Store(h.Full || h.Failing || hung)
 	if damaged := s.Metrics.Counter("damaged_segments").Value(); damaged != s.health.damaged {

@@ -100,7 +100,11 @@ func (s *Store) belongTo(ledger string) error {
 // deleteDoomed removes one file at a time, since an unlink can stall the disk.
 func (s *Store) deleteDoomed(ctx context.Context) (err error) {
 	for _, id := range s.syncState.ToDelete() {
-		if ctx.Err() == nil {
+		switch {
+		case ctx.Err() != nil:
+		case s.syncState.IsToSetAside(id):
+			err = errors.Join(err, s.files.SetAside(id, s.syncState.Doomed))
+		default:
 			if id.Kind == segment.Archive && s.files.Has(id) {
 				s.Log.Info("deleting a copy of an archive, as the ledger has ordered", "segment", id)
 			}

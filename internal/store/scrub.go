@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ func (s *Store) inspect(ctx context.Context, id segment.ID, u urgency, look func
 	}
 	switch {
 	case errors.Is(err, segment.ErrDamaged) || disk.Damaged(err):
+		if disk.Damaged(err) && !s.syncState.IsDamaged(id) {
+			s.health.readFailed.Store(true)
+		}
 		s.files.MarkDamaged(id, err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
@@ -77,6 +81,25 @@ func (s *Store) scrub(ctx context.Context) error {
 	}
 	s.syncState.Scrubbed(number)
 	return nil
+}
+
+// scrubAfterErrors verifies every segment once the disk has returned an error, since the background scrub can take
+// months to come round. After a failed write it waits until the disk takes writes again. Until then the ledger counts
+// none of its copies, and an outage of the whole disk would make every file look damaged.
+func (s *Store) scrubAfterErrors(ctx context.Context) error {
+	if s.files.Room().Faulty || !s.health.writeFailed.Swap(false) && !s.health.readFailed.Load() {
+		return nil
+	}
+	s.Log.Warn("the disk has returned an error, so every segment is verified")
+	var failure error
+	for _, id := range s.files.List() {
+		if ctx.Err() != nil || s.files.Room().Faulty {
+			return nil
+		}
+		failure = cmp.Or(failure, s.verify(ctx, id, ordered))
+	}
+	s.health.readFailed.Store(false) // the errors that this pass has met call for no further one
+	return failure
 }
 
 // scrubInBackground reads every segment slowly, for ever. Its order is random, so that restarts do not

@@ -166,7 +166,7 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running.Go(func() { s.accept(ctx, users, false) })
 	running.Go(func() { s.reportToLedger(ctx) })
 	running.Go(func() { s.scrubInBackground(ctx) })
-	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.checkSuspects}
+	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.scrubAfterErrors, s.checkSuspects}
 	if s.StoresOnDisk != nil {
 		chores = append(chores, s.followNeighbours)
 	}

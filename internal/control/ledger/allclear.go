@@ -252,7 +252,7 @@ func (ac *allClear) storage() model.Storage {
 		}
 	}
 	for _, st := range ac.members.stores {
-		if !st.live {
+		if !st.live || st.faulty { // none of its copies counts
 			continue
 		}
 		s.Scrubbed = min(s.Scrubbed, st.Scrubbed)

@@ -37,7 +37,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.deletions = &deletions{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
-		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, forGood: map[segment.ID]bool{},
+		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, standIns: map[segment.ID]standIn{}, forGood: map[segment.ID]bool{},
 	}
 	l.blocks = &blocks{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,
@@ -69,7 +69,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.filing = &filing{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, segments: l.segments, volumes: l.volumes, blocks: l.blocks,
 		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks), resting: map[blockKey]time.Time{},
-		deletions: l.deletions, standIns: map[segment.ID]standIn{},
+		deletions: l.deletions,
 	}
 	l.repairs = &repairs{
 		txn: l.txn, members: l.members, tasks: l.tasks, repairQueue: l.repairQueue, segments: l.segments, deletions: l.deletions, blocks: l.blocks,

@@ -60,6 +60,7 @@ func (sum *closedSum) noteClosed(at time.Time) {
 type work struct {
 	segments []*seg  // buffer segments that won IDs here, and results
 	covered  ids.Set // the IDs that have a verdict in a readable result
+	parked   ids.Set // IDs that are known to have been won by those of segments that are parked (losers.go)
 	hasTask  bool    // an archive task is waiting or leased
 }
 

@@ -238,6 +238,7 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	cl.makeWay(won)
 	cl.noteDeferred(s.Deferred)
 	cl.segments.admit(s)
+	cl.fills.noteParked(s, won)
 	cl.segments.save(s)
 }
 
@@ -274,7 +275,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		cl.deletions.keepAWhile(s.id, inQuestion, holders)
 		cl.segments.forget(s)
 	default:
-		cl.segments.discard(s)
+		cl.deletions.dropLoser(s, o.parts)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	safe        danger = iota
 	surplus            // it has more copies than it needs
 	leaving            // it is on two racks only thanks to a store being retired
-	degraded           // its copy in a second rack is silent or damaged
+	degraded           // its copy in a second rack is silent, damaged or on a faulty disk
 	lastRack           // it has no copy in a second rack
 	unreachable        // it has no usable copy
 	dangers
@@ -28,7 +28,7 @@ type repairEntry struct {
 }
 
 // lasting reports whether a copy counts towards the two that must be kept.
-func (c replica) lasting() bool { return c.usable() && c.store.takesWrites() }
+func (c replica) lasting() bool { return c.usable() && c.store.keepsCopies() }
 
 // wanted is the number of copies to keep. That is two, except that a manifest keeps all that last.
 func (s *seg) wanted() int {
@@ -55,7 +55,7 @@ func (s *seg) assess() danger {
 			return surplus
 		}
 		return safe
-	case s.onTwoRacks(replica.usable):
+	case s.onTwoRacks(replica.sound):
 		return leaving
 	case s.onTwoRacks(func(replica) bool { return true }):
 		return degraded

@@ -1,7 +1,14 @@
 package ledger
 
-// A result or an archive is deleted only on proof that its verdicts are in a block's
-// archive. That the ledger has no record of it proves nothing.
+// Keeping is the default. A file is deleted only if the ledger can name what replaces it:
+//
+//   - a buffer segment that has won: its committed result (results.go)
+//   - a buffer segment that has lost: a winner for each of its IDs (losers.go)
+//   - a result or an archive: the archives of its blocks
+//   - a manifest: other records of all its blocks (standins.go)
+//   - a surplus copy: two verified copies (trim.go)
+//
+// That the ledger has no record of a file proves nothing.
 
 import (
 	"fmt"
@@ -15,14 +22,28 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// proof says whether a segment may be deleted. When several answers are combined, the highest prevails.
+// proof says whether a segment may be deleted. The zero value keeps the segment. When several answers are combined, the
+// lowest prevails.
 type proof uint8
 
 const (
-	proven  proof = iota
-	notYet        // its replacement is not durable yet
-	wanting       // it has no replacement
+	wanting proof = iota // no replacement is known
+	notYet               // a replacement is expected, or is not on two racks yet
+	proven               // the replacement is on record and on two racks
 )
+
+// weakest combines the proofs for all the parts of a segment. A segment with no parts holds something other than
+// verdicts, and nothing is known to replace that.
+func weakest(parts int, proofOf func(part int) proof) proof {
+	if parts == 0 {
+		return wanting
+	}
+	verdict := proofOf(0)
+	for i := 1; i < parts; i++ {
+		verdict = min(verdict, proofOf(i))
+	}
+	return verdict
+}
 
 const (
 	// namedInHistory bounds the segments that one history entry names. Each store's log names every archive that it
@@ -51,6 +72,7 @@ type deletions struct {
 
 	kept         map[segment.ID]*keptSegment
 	keptReviewed time.Time
+	standIns     map[segment.ID]standIn
 	forGood      map[segment.ID]bool // see keepForGood
 }
 
@@ -120,30 +142,31 @@ func (dl *deletions) archiveIsGone(k blockKey) bool {
 }
 
 // recordArchived says whether the archives hold all the verdicts of a segment that the ledger has a record of.
-func (dl *deletions) recordArchived(s *seg) (verdict proof) {
-	for i, k := range s.Blocks {
-		verdict = max(verdict, dl.archived(k, s.IDs[i]))
-	}
-	return verdict
+func (dl *deletions) recordArchived(s *seg) proof {
+	return weakest(len(s.Blocks), func(i int) proof { return dl.archived(s.Blocks[i], s.IDs[i]) })
 }
 
 // offerArchived says the same of a segment that the ledger knows only from a store's description.
-func (dl *deletions) offerArchived(o nodeapi.Offer) (verdict proof) {
-	if o.Segment.Kind == segment.Manifest {
-		return dl.superseded(o.Segment)
-	}
-	if o.Segment.Kind == segment.Result {
+func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
+	switch o.Segment.Kind {
+	case segment.Manifest:
+		return dl.manifestReplaced(o.Segment)
+	case segment.Result:
 		o.Parts = dl.fills.locate(o.Parts)
+	case segment.Archive:
+	default:
+		return wanting
 	}
-	for _, p := range o.Parts {
-		if dl.commits.mayBeLostFill(o.Segment.Name, p.Fill) {
+	return weakest(len(o.Parts), func(i int) proof {
+		switch p := o.Parts[i]; {
+		case dl.fills.get(p.Fill) == nil || dl.commits.mayBeLostFill(o.Segment.Name, p.Fill):
 			return wanting
+		case p.Grade == parcel.ProvisionalDead: // dead time is no decision, and needs no replacement
+			return proven
+		default:
+			return dl.archived(blockOf(p), p.IDs)
 		}
-		if p.Grade != parcel.ProvisionalDead {
-			verdict = max(verdict, dl.archived(keyOf(p.Fill, p.Block), p.IDs))
-		}
-	}
-	return verdict
+	})
 }
 
 // dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
@@ -180,6 +203,9 @@ func (dl *deletions) takeOrphan(st *store, o nodeapi.Offer) (kept bool) {
 	case id.Name > dl.serial || id.Kind == segment.Manifest && dl.mayBeOfLostCommits(id):
 		dl.keep(id, func() bool { return true }, st) // it may belong to commits that this ledger has lost
 		return true
+	case id.Kind == segment.Manifest && dl.standIns[id].sum == 0:
+		dl.keepAWhile(id, func() bool { return dl.standIns[id].sum == 0 }, []*store{st}) // until it has been read
+		return true
 	case id.Kind == segment.Manifest:
 	case !o.Described:
 		st.askAbout(id)
@@ -202,9 +228,18 @@ func (dl *deletions) mayBeOfLostCommits(id segment.ID) bool {
 	return id.Name > dl.serial || dl.commits.Lossy && id.Name>>termShift != dl.head.Term
 }
 
-// superseded says whether the blocks of a manifest with no record are durably listed elsewhere. They are in the ledger,
-// or in one of the later manifests.
-func (dl *deletions) superseded(id segment.ID) (verdict proof) {
+// manifestReplaced says whether the ledger has other records of the blocks in a manifest that has no record itself.
+func (dl *deletions) manifestReplaced(id segment.ID) proof {
+	read := dl.standIns[id]
+	if f := dl.fills.get(read.fill); f == nil || read.blocksEnd > f.count() {
+		return wanting
+	}
+	return dl.superseded(id)
+}
+
+// superseded says whether every manifest that is later than this one, and so may list its blocks, is on two racks.
+func (dl *deletions) superseded(id segment.ID) proof {
+	verdict := proven
 	for v := range dl.fills.volumes() {
 		switch s := dl.segments.byID[v.Manifest]; {
 		case s.id.Name < id.Name:
@@ -217,7 +252,18 @@ func (dl *deletions) superseded(id segment.ID) (verdict proof) {
 	return verdict
 }
 
-// cannotMatter reports whether a segment with no record can be deleted without knowing what it holds.
+// setAside has a store stop reporting a damaged segment that has no record. Nobody can tell what such a file holds, so
+// the store only renames it.
+func (dl *deletions) setAside(st *store, id segment.ID) {
+	if st.toSetAside == nil {
+		st.toSetAside = map[segment.ID]bool{}
+	}
+	st.toSetAside[id] = true
+	dl.note("damaged, and needed by no block; their bytes stay in .damaged files", id, st)
+	dl.segments.deleteCopy(st, id)
+}
+
+// cannotMatter reports whether no block can need a segment with no record, whatever it holds.
 func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
 	case id.Kind == segment.Manifest:

@@ -44,7 +44,7 @@ func (vs *volumes) mayBeFiled(id segment.ID) (may bool) {
 // reviewHolding queues a volume to be unfiled if a store can no longer keep the volume's archives, or may have returned
 // with archives that were unreachable.
 func (vs *volumes) reviewHolding(v *volume, st *store) {
-	if held, ok := v.Holdings[st.Node.Index]; ok && (!st.takesWrites() || held.Rack != st.Node.Rack || v.Unreachable > 0) {
+	if held, ok := v.Holdings[st.Node.Index]; ok && (!st.keepsCopies() || held.Rack != st.Node.Rack || v.Unreachable > 0) {
 		vs.queue(v)
 	}
 }
@@ -88,7 +88,7 @@ func (vs *volumes) countFiled(s *model.Storage) {
 		}
 		s.Unchecked += max(v.Archives, 1)
 		for _, st := range vs.members.stores {
-			if own, doubted := v.doubts[st]; doubted || !st.takesWrites() {
+			if own, doubted := v.doubts[st]; doubted || !st.keepsCopies() {
 				s.UnderReplicated += max(v.Holdings[st.Node.Index].Count-len(own)-v.Unreachable, 0)
 			}
 		}

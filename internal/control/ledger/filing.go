@@ -68,8 +68,7 @@ type filing struct {
 	volumeBlocks int
 	draft        *newManifest
 	resting      map[blockKey]time.Time // by first block: the time before which a volume is not filed again
-	standIns     map[segment.ID]standIn
-	reading      *fetch // of a stand-in
+	reading      *fetch                 // of a stand-in
 }
 
 // step does one tick's share of filing and unfiling.

@@ -28,7 +28,9 @@ func finishedAt(t *testing.T, end uint64) *rig {
 		report.Total++
 		report.Blocks = append(report.Blocks, model.BlockCut{Block: p.Block, First: p.IDs[0].First, End: p.IDs[0].End, Menu: "v1"})
 	}
-	r.park(span(0, end), 0, 1)
+	if end > 0 {
+		r.park(span(0, end), 0, 1)
+	}
 	_, err := r.ReportBlocks(report, r.clock)
 	r.must(err)
 	r.drain(0, 1)

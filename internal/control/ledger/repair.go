@@ -89,7 +89,7 @@ func (rp *repairs) couldUse(st *store, s *seg) bool {
 	inTheWay := func(c replica) bool {
 		return c.lasting() && (c.store == st || c.store.Node.Rack == st.Node.Rack && s.danger != safe)
 	}
-	return st.takesWrites() && rp.placeOn(st, s) != noPlace && !st.isToDelete(s.id) && !slices.ContainsFunc(s.copies, inTheWay)
+	return st.keepsCopies() && rp.placeOn(st, s) != noPlace && !st.isToDelete(s.id) && !slices.ContainsFunc(s.copies, inTheWay)
 }
 
 // prefers reports whether store a is a better target for a copy than store b. In order of importance, a good target has
@@ -179,7 +179,7 @@ func (rp *repairs) spreadManifests() {
 	rp.spreadAt = rp.now
 	writable := 0
 	for _, st := range rp.members.stores {
-		if st.takesWrites() {
+		if st.keepsCopies() {
 			writable++
 		}
 	}
@@ -202,7 +202,7 @@ func (rp *repairs) tend(s *seg) bool {
 	case s.offer != nil && rp.now.Sub(s.offer.since) < loneGrace:
 		rp.postpone(s, s.offer.since.Add(loneGrace))
 	case s.danger == surplus:
-		rp.trim(s)
+		return rp.trim(s)
 	case len(s.copies) == 0 && rp.members.allInventoried():
 		rp.segments.writeOff(s)
 	case len(s.copies) > 0 && s.silent():
@@ -232,46 +232,6 @@ func (rp *repairs) target(s *seg) *store {
 		}
 	}
 	return best
-}
-
-// trim deletes surplus copies. It keeps copies in different racks, or all of a manifest, but only ones that
-// their stores have listed to this leader since they last started.
-//
-// Of a buffer segment it keeps the copies on the emptiest stores. A write needs room in two racks, so room that repair
-// took while a store was away must go back to the stores that gave it.
-func (rp *repairs) trim(s *seg) {
-	copies := slices.Clone(s.copies)
-	if s.id.Kind == segment.Buffer {
-		if slices.ContainsFunc(copies, func(c replica) bool { return c.lasting() && !c.store.inventoried }) {
-			rp.postpone(s, rp.now.Add(repairPause))
-			return
-		}
-		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(b.store.freeBytes(), a.store.freeBytes()) })
-	}
-	var keep []*store
-	for _, c := range copies {
-		sameRack := func(st *store) bool { return st.Node.Rack == c.store.Node.Rack && s.id.Kind != segment.Manifest }
-		if c.lasting() && c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
-			keep = append(keep, c.store)
-		}
-	}
-	if len(keep) < s.wanted() {
-		rp.postpone(s, rp.now.Add(repairPause))
-		return
-	}
-	for _, c := range copies {
-		if slices.Contains(keep, c.store) {
-			continue
-		}
-		// A silent store's copy is only forgotten. By the time that it returns, and
-		// lists it in an inventory, it may be needed again.
-		if c.store.live {
-			c.store.orderDelete(s.id, 0) // the other copies justify this, so it waits for no commit
-			rp.deletions.note("surplus copies", s.id, c.store)
-		}
-		rp.segments.forgetCopy(s, c.store)
-	}
-	rp.segments.save(s)
 }
 
 func (rp *repairs) takeCopyFailure(st *store, failure nodeapi.CopyFailure) {

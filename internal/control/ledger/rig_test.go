@@ -62,6 +62,7 @@ type file struct {
 	inherited          bool // it was there when the store started
 	epoch              uint32
 	unsettled, damaged bool
+	verified           bool    // the store has just written or checked it
 	rotten             bool    // damaged, and the store does not know yet
 	spoiled            ids.Set // if it is rotten only in the records of these events of run 1
 }
@@ -180,7 +181,7 @@ func (r *rig) call(d *disk) nodeapi.StoreOrders {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, nodeapi.Offer{Segment: id, Described: f.described, Inherited: f.inherited, Epoch: f.epoch})
+			sync.Offers = append(sync.Offers, nodeapi.Offer{Segment: id, Described: f.described, Verified: f.verified, Inherited: f.inherited, Epoch: f.epoch})
 			if id.Kind == segment.Buffer || f.described {
 				sync.Offers[len(sync.Offers)-1].Parts = f.parts
 			}
@@ -205,7 +206,7 @@ func (r *rig) obey(d *disk, orders nodeapi.StoreOrders) {
 	}
 	d.next.Ledger, d.next.Inventory, d.next.Deleted, d.next.Failed = orders.Ledger, nil, orders.Delete, nil
 	for _, id := range orders.Accepted {
-		d.files[id].unsettled = false
+		d.files[id].unsettled, d.files[id].verified = false, false
 	}
 	for _, id := range orders.Delete {
 		delete(d.files, id)
@@ -286,7 +287,7 @@ func (r *rig) copyTo(d *disk, order model.CopyOrder) {
 				}
 			}
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, beside: order.Beside, inherited: order.Inherited, epoch: f.epoch}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, verified: true, beside: order.Beside, inherited: order.Inherited, epoch: f.epoch}
 			return
 		}
 	}
@@ -298,6 +299,7 @@ func (d *disk) restart() {
 	d.next = nodeapi.StoreSync{Boot: d.next.Boot + 1, Ledger: d.next.Ledger, Room: d.next.Room}
 	d.inventory, d.silent, d.replica = 0, false, d.mirror.Open()
 	for _, f := range d.files {
+		f.verified = false
 		f.unsettled, f.damaged, f.inherited = false, false, true
 	}
 }
@@ -341,7 +343,7 @@ func (r *rig) park(parts []model.Part, stores ...int) segment.ID {
 
 func (r *rig) write(id segment.ID, parts []model.Part, stores ...int) (names []string) {
 	for _, i := range stores {
-		r.disks[i].files[id] = &file{parts: parts, unsettled: true, epoch: r.disks[i].epoch}
+		r.disks[i].files[id] = &file{parts: parts, verified: true, unsettled: true, epoch: r.disks[i].epoch}
 		names = append(names, r.disks[i].node.Name())
 	}
 	return names

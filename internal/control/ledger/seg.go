@@ -62,6 +62,8 @@ type replica struct {
 	store   *store
 	seen    uint64 // the inventory during or after which the store was known to have it
 	damaged bool
+	// verifiedIn is the inventory during or after which the store wrote the copy, or checked all its bytes.
+	verifiedIn uint64
 	// checked is the inventory and the scrub after which the store last tried to read a copy of a segment that is gone.
 	checked [2]uint64
 }
@@ -91,7 +93,7 @@ func (s *seg) onTwoRacks(counts func(replica) bool) bool {
 func (s *seg) bestFirst() []*store {
 	rank := func(c replica) int {
 		switch {
-		case c.usable() && !s.id.Standby(c.store.Node.Index):
+		case c.sound() && !s.id.Standby(c.store.Node.Index):
 			return 0
 		case c.usable():
 			return 1

@@ -147,6 +147,7 @@ func (sg *segments) forget(s *seg) {
 	sg.fills.eachWork(s, func(_ *fill, w *work, _ int) {
 		if at, ok := slices.BinarySearchFunc(w.segments, s, byOrder); ok {
 			w.segments = slices.Delete(w.segments, at, at+1)
+			w.parked = nil // nothing says which of these IDs were the segment's
 		}
 	})
 }

@@ -26,6 +26,8 @@ type store struct {
 	heard time.Time
 	live  bool
 	room  model.Room
+	// faulty means that the disk is returning errors (faultydisks.go).
+	faulty bool
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
 	// writtenAt is when a farm node last said that the store takes its parcels, although it is silent.
@@ -63,7 +65,9 @@ type session struct {
 	unknown  map[segment.ID]bool   // segments whose contents the store has yet to describe
 	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
 	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
-	copying  []*seg
+	// toSetAside is those of toDelete whose files are only to be renamed.
+	toSetAside map[segment.ID]bool
+	copying    []*seg
 	// keptCopies is the orders to copy kept segments (keptmove.go).
 	keptCopies []model.CopyOrder
 
@@ -104,6 +108,7 @@ func (st *store) confirmDelete(id segment.ID) {
 		st.doomedBytes -= id.Bytes
 	}
 	delete(st.toDelete, id)
+	delete(st.toSetAside, id)
 }
 
 // freeBytes is the room in the store's buffer once it has made the deletions that it owes.

@@ -121,6 +121,7 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
+	sy.membership.noteDiskState(st)
 	if sync.Losses > 0 {
 		sy.allClear.noteLoss(st)
 		sy.members.unsettle(st)
@@ -143,6 +144,9 @@ func (sy *storeSync) takeReport(st *store, sync nodeapi.StoreSync, page *nodeapi
 		st.confirmDelete(id)
 		delete(st.unknown, id)
 		delete(st.damaged, id)
+		if k := sy.deletions.kept[id]; k != nil {
+			delete(k.offeredIn, st)
+		}
 	}
 	for _, o := range sync.Offers {
 		if sy.takeOffer(st, o) {
@@ -187,7 +191,11 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
 	case o.Segment.Kind != segment.Buffer:
-		return sy.deletions.takeOrphan(st, o)
+		kept := sy.deletions.takeOrphan(st, o)
+		if kept {
+			sy.deletions.kept[o.Segment].takeOffer(st)
+		}
+		return kept
 	case sy.deletions.keepIfOfLostFill(st, o):
 		return true
 	default:
@@ -202,6 +210,9 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		s.offer.broughtBack = true
 	}
 	sy.segments.setCopy(s, st, false)
+	if o.Verified {
+		s.replicaOn(st).verifiedIn = st.inventory
+	}
 	if s.offer != nil {
 		s.offer.noteInherited(o)
 		sy.claims.settle(s)
@@ -292,8 +303,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	if s != nil {
 		sy.segments.forgetCopy(s, st)
 	} else if sy.deletions.cannotMatter(id) {
-		sy.deletions.note("damaged, and needed by no block", id, st)
-		sy.segments.deleteCopy(st, id)
+		sy.deletions.setAside(st, id)
 	}
 	return false
 }
@@ -301,6 +311,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
 	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == model.Retired || st.returning()
 	reply.Emptied, reply.Epoch = st.Emptied, sy.head.Epoch
+	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), nodeapi.MaxOffers)]
 	sy.filing.orderDraft(st, reply)

@@ -162,14 +162,19 @@ func (vs *volumes) takeManifest(sent nodeapi.Manifest) {
 	vs.keep(v, m)
 }
 
-// blockWith returns the block that has one of a fill's IDs.
-func (vs *volumes) blockWith(f *fill, id uint64) (uint64, error) {
-	number := uint64(sort.Search(int(f.count()), func(n int) bool {
+// blockNear returns the block that has one of a fill's IDs, or the first block of its volume if it is filed.
+func (f *fill) blockNear(id uint64) uint64 {
+	return uint64(sort.Search(int(f.count()), func(n int) bool {
 		if v := f.volumeOf(uint64(n)); v != nil {
 			return v.IDs.End > id
 		}
 		return f.blocks[uint64(n)].End > id
 	}))
+}
+
+// blockWith returns the block that has one of a fill's IDs.
+func (vs *volumes) blockWith(f *fill, id uint64) (uint64, error) {
+	number := f.blockNear(id)
 	v := f.volumeOf(number)
 	if v == nil {
 		return number, nil

@@ -30,7 +30,7 @@ var plantedBugs = []plantedBug{
 	{"provisional claims do not wait", "control/ledger/provisional.go", "return s.Order < offered[fill]", "return true"},
 	{"a wiped store is believed to have its copies", "control/ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
 	{"a store is believed to have its filed copies", "control/ledger/filedcheck.go", "held.Rack = 0; sumOf(own) != held {", "len(own) > held.Count {"},
-	{"a silent store's filed copies are not made again", "control/ledger/filedcheck.go", "ok && (!st.takesWrites() || held.Rack", "ok && (held.Rack"},
+	{"a silent store's filed copies are not made again", "control/ledger/filedcheck.go", "ok && (!st.keepsCopies() || held.Rack", "ok && (held.Rack"},
 	{"a filed archive is taken for garbage", "control/ledger/filedcheck.go", "if v.Names.Has(id.Name) && (", "if false && ("},
 	{"a lost board is not provisional", "farm/builder/slice.go", "p.Sheet.Provisional || len(v.Boards) > 0", "len(s.Absent) > 0"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},

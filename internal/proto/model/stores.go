@@ -15,6 +15,8 @@ type Room struct {
 	// DiskFull says the same of the other kinds of segment, which lie outside the buffer.
 	DiskFull bool `json:"disk_full,omitempty"`
 	Failing  bool `json:"failing,omitempty"` // the disk has lately refused a write, so it may not be able to seal its open segments
+	// Faulty means that the reason for Failing is not a lack of room. None of the store's copies counts while that lasts.
+	Faulty bool `json:"faulty,omitempty"`
 	// BesideBytes is the disk's room for copies of buffer segments that are not to count as part of the buffer.
 	BesideBytes int64 `json:"beside_bytes,omitempty"`
 }

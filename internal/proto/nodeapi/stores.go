@@ -94,6 +94,8 @@ type Offer struct {
 	Parts   []model.Part `json:"parts,omitempty"` // for a buffer segment: the IDs of all its sheets
 	// Described means that Parts is filled in for another kind, as Describe asked.
 	Described bool `json:"described,omitempty"`
+	// Verified means that this process of the store has written the file, or has checked all its bytes.
+	Verified bool `json:"verified,omitempty"`
 	// Inherited means that its parcels were on the disk when the store started, so they may have come back with that disk.
 	Inherited bool `json:"inherited,omitempty"`
 	// Epoch is, for an inherited segment, the StoreOrders.Epoch in which a builder began to write it.
@@ -158,6 +160,8 @@ type StoreOrders struct {
 	Accepted []segment.ID      `json:"accepted,omitempty"` // from this call's offers and inventory page
 	Delete   []segment.ID      `json:"delete,omitempty"`   // repeated until named in Deleted
 	Copy     []model.CopyOrder `json:"copy,omitempty"`     // repeated until offered or failed; most urgent first
+	// SetAside names those of Delete that are damaged files of unknown content. The store renames them, and keeps their bytes.
+	SetAside []segment.ID `json:"set_aside,omitempty"`
 	// Describe names segments that the ledger has no record of, until they are offered
 	// with their Parts, or named in Damaged or Deleted.
 	Describe []segment.ID `json:"describe,omitempty"`

@@ -7,7 +7,7 @@
 //	ID.seg.beside empty; that segment does not count as part of the buffer
 //	NAME-x.open   a writer's buffer segment; salvaged after a crash
 //	NAME-x.tmp    anything else being written; removed after a crash
-//	*.damaged     an open segment with bad sectors, whose readable parcels were salvaged
+//	*.damaged     a damaged file that no block needs; its readable parcels were salvaged
 //
 // Invariant: a file gets a sealed name only after all of it is synced, and a crash loses no parcel that was acknowledged.
 package segfiles
@@ -143,7 +143,7 @@ func (s *Files) load(dir string) error {
 			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})
 		case path.Ext(file) == scratchSuffix:
 			s.remove(file)
-		case path.Ext(file) == besideSuffix:
+		case path.Ext(file) == besideSuffix || path.Ext(file) == damagedSuffix:
 		default:
 			s.Log.Warn("ignoring a file that is no segment", "file", file)
 		}
@@ -231,12 +231,21 @@ func (s *Files) MarkIntact(id segment.ID, parts []model.Part) {
 // Delete removes a segment, if doomed still returns true once the file is locked. The removal is not synced, since a
 // file that reappears after a crash is simply deleted again.
 func (s *Files) Delete(id segment.ID, doomed func(segment.ID) bool) error {
+	return s.drop(id, doomed, s.FS.Remove)
+}
+
+// SetAside is like Delete, but keeps the bytes in a file whose name ends in ".damaged".
+func (s *Files) SetAside(id segment.ID, doomed func(segment.ID) bool) error {
+	return s.drop(id, doomed, func(file string) error { return s.FS.Rename(file, file+damagedSuffix) })
+}
+
+func (s *Files) drop(id segment.ID, doomed func(segment.ID) bool, dispose func(file string) error) error {
 	defer s.lock(id)()
 	if !doomed(id) {
 		return nil
 	}
 	if s.Has(id) {
-		if err := s.FS.Remove(Path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := dispose(Path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		s.mu.Lock()

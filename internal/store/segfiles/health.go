@@ -98,3 +98,7 @@ func (s *Files) Health(now time.Time) Health {
 	h.Filling = !h.Full && measured && (soon || h.FreeBytes < h.Bytes/100*lowPercent)
 	return h
 }
+
+// isDiskError reports whether a write failed through the fault of the disk or its file system, and not for lack of
+// room, memory or permission.
+func isDiskError(err error) bool { return disk.Damaged(err) && !disk.OutOfSpace(err) }

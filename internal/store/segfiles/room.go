@@ -145,6 +145,7 @@ func (s *Files) Room() model.Room {
 	room := r.Room()
 	room.Full, room.DiskFull = room.Full || r.failing, r.spare() == 0 || r.failing
 	room.Failing = r.failing || s.Clock.Now().Sub(r.refusedAt) < refusalShown
+	room.Faulty = room.Failing && isDiskError(r.refusal)
 	room.BesideBytes = r.besideLeft()
 	return room
 }

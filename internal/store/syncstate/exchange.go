@@ -69,7 +69,7 @@ func (a *State) offers() []nodeapi.Offer {
 			ranges += len(p.IDs)
 		}
 		e.sent = a.seq
-		offers = append(offers, nodeapi.Offer{Segment: id, Parts: e.parts, Described: e.described})
+		offers = append(offers, nodeapi.Offer{Segment: id, Parts: e.parts, Described: e.described, Verified: e.verified})
 	}
 	return offers
 }
@@ -136,6 +136,7 @@ func (a *State) Apply(sent nodeapi.StoreSync, orders nodeapi.StoreOrders) {
 		// file.
 		if e := a.segments[id]; e == nil || e.state != deleted && (e.state != unsettled || e.changed < sent.Seq) {
 			a.set(id, doomed, nil)
+			a.segments[id].setAside = slices.Contains(orders.SetAside, id)
 		}
 	}
 	a.orderCopies(sent, orders.Copy)

@@ -31,6 +31,8 @@ type entry struct {
 	state     state
 	parts     []model.Part // while unsettled
 	described bool         // the ledger has asked for its parts, although it is not a buffer segment
+	verified  bool         // this process has written the file, or checked all its bytes
+	setAside  bool         // it is doomed, but its file is only to be renamed
 	changed   uint64       // the last request built before its state was set
 	sent      uint64       // the last request that carried it in this state
 }
@@ -91,6 +93,7 @@ func (a *State) Sealed(id segment.ID, parts []model.Part) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.set(id, unsettled, parts)
+	a.segments[id].verified = true
 }
 
 // Damaged records a failed checksum. news is false if the damage was known already. unclaimed means that the ledger is
@@ -118,6 +121,13 @@ func (a *State) Doomed(id segment.ID) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.is(id, doomed)
+}
+
+// IsToSetAside reports whether the file of a doomed segment is only to be renamed.
+func (a *State) IsToSetAside(id segment.ID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.is(id, doomed) && a.segments[id].setAside
 }
 
 // Deleted notes that a doomed segment is gone.

@@ -35,7 +35,7 @@ func same[T any](t *testing.T, what string, got, want T) {
 func TestOfferIsRepeatedUntilSettled(t *testing.T) {
 	a := New()
 	a.Sealed(one, parts)
-	offer := []nodeapi.Offer{{Segment: one, Parts: parts}}
+	offer := []nodeapi.Offer{{Segment: one, Parts: parts, Verified: true}}
 	same(t, "news", a.News(), true)
 	same(t, "lost request", a.Request().Offers, offer)
 	same(t, "unsettled", call(a, nodeapi.StoreOrders{}).Offers, offer)

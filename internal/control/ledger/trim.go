@@ -1,0 +1,72 @@
+package ledger
+
+// A segment has surplus copies when, for example, a store returns after repair has replaced its copies. *Trimming*
+// deletes the surplus. A name in an inventory says nothing of the bytes in the file, so the copies that stay must have
+// been written or read in full by their stores' present processes before any other copy is deleted.
+
+import (
+	"cmp"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/segment"
+)
+
+// verified reports whether the store has written the copy, or checked all its bytes, since the store last started,
+// fell silent or had errors from its disk. Each of those makes the ledger ask for a new inventory.
+func (c replica) verified() bool {
+	return c.lasting() && c.store.inventoried && c.verifiedIn == c.store.inventory
+}
+
+// trim deletes a segment's surplus copies, or first has a copy verified that is to stay. It returns false if the store
+// that must verify is busy.
+func (rp *repairs) trim(s *seg) bool {
+	keep := s.copiesToKeep()
+	if len(keep) < s.wanted() {
+		rp.postpone(s, rp.now.Add(repairPause))
+		return true
+	}
+	extra := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return slices.Contains(keep, c) })
+	deletesAny := slices.ContainsFunc(extra, func(c replica) bool { return c.store.live })
+	if deletesAny && !s.onTwoRacks(func(c replica) bool { return c.verified() && slices.Contains(keep, c) }) {
+		at := slices.IndexFunc(keep, func(c replica) bool { return !c.verified() && len(c.store.copying) < copiesPerStore })
+		if at >= 0 {
+			s.orderCopy(keep[at].store) // a store that has the segment verifies it, and mends it if necessary
+		}
+		return at >= 0
+	}
+	for _, c := range extra {
+		// A silent store's copy is only forgotten. By the time that the store returns, the copy may be needed again.
+		if c.store.live {
+			c.store.orderDelete(s.id, 0) // the other copies justify this, so it waits for no commit
+			rp.deletions.note("surplus copies", s.id, c.store)
+		}
+		rp.segments.forgetCopy(s, c.store)
+	}
+	rp.segments.save(s)
+	return true
+}
+
+// copiesToKeep chooses copies in different racks, or all the copies of a manifest. It returns too few while a store
+// that matters has yet to send its inventory.
+//
+// Of a buffer segment it chooses the copies on the emptiest stores. A write needs room in two racks, so the room that
+// repair took while a store was away must go back to the stores that gave it.
+func (s *seg) copiesToKeep() (keep []replica) {
+	copies := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return !c.lasting() })
+	if s.id.Kind == segment.Buffer {
+		if slices.ContainsFunc(copies, func(c replica) bool { return !c.store.inventoried }) {
+			return nil
+		}
+		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(b.store.freeBytes(), a.store.freeBytes()) })
+	}
+	if at := slices.IndexFunc(copies, func(c replica) bool { return c.store == s.refuser && !c.verified() }); at >= 0 {
+		copies = slices.Concat(copies[:at], copies[at+1:], copies[at:at+1]) // that store has failed to verify its copy
+	}
+	for _, c := range copies {
+		sameRack := func(o replica) bool { return o.store.Node.Rack == c.store.Node.Rack && s.id.Kind != segment.Manifest }
+		if c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
+			keep = append(keep, c)
+		}
+	}
+	return keep
+}
