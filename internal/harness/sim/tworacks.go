@@ -106,11 +106,7 @@ func (m *machine) takeDiskAway(fate diskFate, down time.Duration) {
 		m.storeDisk, m.oldDisks = m.snapshot, true
 	case writtenOff:
 		m.destroyed = true
-		m.after(ledger.SilentAfter+time.Second, func() {
-			if m.destroyed {
-				m.operator.setStanding(m, model.Absent)
-			}
-		})
+		m.after(ledger.SilentAfter+time.Second, m.orderWriteOff)
 	case emptyDisk:
 	}
 	m.harm()
