@@ -19,6 +19,17 @@ func staleLedger(o *observation) {
 	})
 }
 
+func inconsistentLedger(o *observation) {
+	if o.ledger.Contradiction == "" {
+		return
+	}
+	o.raise(model.Alarm{
+		Name: "ledger_inconsistent", Severity: model.Critical, Parties: model.Parties(model.PartyRole, "control"),
+		Message: "Control's leader found on loading that " + o.ledger.Contradiction + ". Data taking goes on",
+		Action:  "Run `kestrel audit` on the runs concerned, and free none of their blocks until it passes. Report this message to Kestrel's maintainers.",
+	})
+}
+
 func foreignStores(o *observation) {
 	names := o.ledger.Foreign
 	o.raiseIf(len(names) > 0, model.Critical, "store_foreign",

@@ -22,6 +22,14 @@ func TestAShortFarmNamesItsDearestAlgorithm(t *testing.T) {
 	r.says(view.Of(r.last).Text(), "Judging takes 4 cores", "model 75%  exotic 50%  Bo 50%")
 }
 
+func TestALedgerThatContradictsItselfRaisesAnAlarm(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Contradiction = "the ledger contradicts itself: block 3 of fill 1 has no record"
+	r.pass(1, nil)
+	r.recorded("ledger_inconsistent")
+	r.says(r.last.Alarms[0].Message, "block 3 of fill 1 has no record")
+}
+
 func TestAMisreadMenuRaisesAnAlarmWhileItIsInForce(t *testing.T) {
 	r := newRig(t)
 	r.ledger.MenuWarning = "menu v ignores `// 2`"

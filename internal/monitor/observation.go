@@ -23,7 +23,7 @@ var rules = []func(*observation){
 	stuckBoardAlarm,
 	feederAlarms,
 	feedingAlarms,
-	staleLedger, foreignStores, mismatchAlarm, outdatedFileAlarm,
+	staleLedger, inconsistentLedger, foreignStores, mismatchAlarm, outdatedFileAlarm,
 	diskAlarms, quorumAlarms, nameAlarms, certificateAlarms,
 	misreadMenuAlarm,
 	heldUpAlarms, successionAlarms, cablingAlarm,

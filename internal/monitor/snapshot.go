@@ -28,6 +28,8 @@ type Snapshot struct {
 	LateRun *model.RunInfo
 	// Stale says how the ledger is known to be older than the stores, if it is.
 	Stale string
+	// Contradiction says which of its invariants the ledger violated when it was loaded, if any.
+	Contradiction string
 	// Foreign names the stores that hold another ledger's data.
 	Foreign []string
 	Misfits []Misfit
