@@ -120,7 +120,7 @@ func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
 			clock := int64(r.clock.Sub(start))
 			r.report(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
 		}
-		if !f.start.Equal(start) || reports > 5 || step == 0 && reports > 1 {
+		if !f.start.Equal(start) || reports > 5 || step == 0 && reports != 2 {
 			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.start))
 		}
 	}

@@ -32,7 +32,8 @@ func (r ClockReading) NearerToMarks(own ClockReading, marks, slack time.Duration
 type HeardClock struct {
 	// Dated is the moment from which this process's Age counts.
 	Dated time.Time
-	// Checked means that the last reading gave no cause to change this process's clock.
+	// Checked means that the last reading gave no cause to change this process's clock, and agreed with the one before.
+	// One reading alone proves nothing, since it may have been held up for as long as an election takes.
 	Checked bool
 	// The last readings agree that the fill began at start. They went from since to last.
 	start       time.Time
@@ -59,9 +60,10 @@ func (h *HeardClock) Start(now, own time.Time, reading ClockReading, marks, slac
 	ahead, outranked := mine.Beam-reading.Beam, reading.Outranks(mine, marks)
 	// No steady reading was on its way for longer than the gap between two.
 	wrong := outranked && (ahead < -ClockTolerance || ahead > ClockTolerance+min(gap.Abs(), longestGap)) || reading.NearerToMarks(mine, marks, slack)
-	if h.Checked = !wrong; wrong && (steady || outranked && ahead < 0) {
-		own, h.Checked = start, true
+	if wrong && (steady || outranked && ahead < 0) {
+		own, wrong = start, false
 	}
+	h.Checked = !wrong && h.readings > 1
 	if steady && outranked {
 		h.Dated = now.Add(-reading.Age)
 	}

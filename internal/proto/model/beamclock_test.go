@@ -31,3 +31,22 @@ func TestAClockFollowsTheDatingThatGoesBackToTheFillsStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadingThatWasHeldUpDoesNotBearOutAClockThatWasSetBack(t *testing.T) {
+	const s = time.Second
+	for _, setBack := range []time.Duration{2 * s, time.Hour} {
+		start := time.Unix(1e9, 0)
+		own, h := start.Add(setBack), HeardClock{Dated: start.Add(60 * s)}
+		hear := func(sent, arrived time.Duration) {
+			own = h.Start(start.Add(arrived), own, ClockReading{Beam: sent, Age: sent}, sent, 3*s)
+			if h.Checked && !own.Equal(start) {
+				t.Errorf("a clock that was set back by %v counts as checked, and is still %v behind", setBack, own.Sub(start))
+			}
+		}
+		hear(58*s, 60*s)
+		hear(60*s+s/4, 60*s+s/4)
+		if hear(60*s+s/2, 60*s+s/2); !h.Checked {
+			t.Error("two prompt readings do not bear the clock out")
+		}
+	}
+}
