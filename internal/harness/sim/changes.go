@@ -41,7 +41,7 @@ type sessionEvent struct {
 }
 
 func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
-	if early := epoch.Add(given).Sub(begins); early > mostSkew && !c.w.beamTimeMayBeLost() {
+	if early := epoch.Add(given).Sub(begins); early > mostSkew && !c.w.beamTimeMayBeLost() && !c.w.leaderMustGuessTime() {
 		c.w.failf("in the past: %s begins %v before its command", what, early)
 	}
 }

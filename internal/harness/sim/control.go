@@ -27,8 +27,11 @@ type quorum struct {
 type leader struct {
 	*process
 	term.Term
-	traced  uint64 // the number of the last entry of the history that is in the story
-	serving bool   // from its first commit on
+	elected        time.Duration
+	clockWasSet    bool   // at its election, so that it dated the fill wrongly
+	promptReadings int    // of a dispatcher's clock, since the last that was held up
+	traced         uint64 // the number of the last entry of the history that is in the story
+	serving        bool   // from its first commit on
 }
 
 func (w *world) holdElections() {
@@ -54,7 +57,7 @@ func (w *world) elect() {
 		return
 	}
 	p := pick(w, able...)
-	l := &leader{process: p}
+	l := &leader{process: p, elected: w.now, clockWasSet: p.clockStep != 0}
 	config := ledger.Config{
 		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
 		VolumeBlocks: w.volumeBlocks,

@@ -35,29 +35,48 @@ func (c *checker) noteExposed() {
 	for _, m := range c.w.stores {
 		c.eachFile(m.storeDisk, func(p *parcelHistory) { parcels[p] = true }, func(id segment.ID) { segments[id] = true })
 	}
-	expose := func(s *parcel.Sheet) {
-		c.w.seen["exposed event"]++
-		c.w.logf("%v of run %d are exposed", s.IDs(), s.Fill)
-		c.eachEvent(s, func(_ uint64, _ parcel.Verdict, e *history) {
-			// The ledger cannot know whether a result that was on two racks had been released, so it owes the same to both.
-			e.exposed, e.released = true, e.released || e.durable
-		})
-	}
 	for _, m := range c.w.stores {
 		c.eachFile(m.diskAway, func(p *parcelHistory) {
 			if !parcels[p] {
-				expose(p.sheet)
+				c.expose(p.sheet)
 			}
 			parcels[p] = true
 		}, func(id segment.ID) {
 			if s := c.segments[id]; s != nil && !segments[id] {
 				c.manifestExposed = c.manifestExposed || id.Kind == segment.Manifest
 				for _, p := range s.content {
-					expose(&p.Sheet)
+					c.expose(&p.Sheet)
 				}
 			}
 			segments[id] = true
 		})
+	}
+}
+
+func (c *checker) expose(s *parcel.Sheet) {
+	c.w.seen["exposed event"]++
+	c.w.logf("%v of run %d are exposed", s.IDs(), s.Fill)
+	c.eachEvent(s, func(_ uint64, _ parcel.Verdict, e *history) {
+		// The ledger cannot know whether a result that was on two racks had been released, so it owes the same to both.
+		e.exposed, e.released = true, e.released || e.durable
+	})
+}
+
+// noteSurplusDeleted exposes a segment's events if its last copy in use has just been deleted, while the ledger could
+// still believe in copies on two other racks, whose disks are away.
+func (c *checker) noteSurplusDeleted(id segment.ID) {
+	var believed rackSet
+	for _, m := range c.w.stores {
+		if m.storeDisk.sealed[id] {
+			return
+		} else if m.diskAway.sealed[id] && m.lossUnheard {
+			believed |= 1 << m.node.Rack
+		}
+	}
+	if believed.two() {
+		for _, p := range c.segments[id].content {
+			c.expose(&p.Sheet)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func (c *checker) maskRecorded(run model.RunInfo, id uint64) {
 func (c *checker) ended(fill model.Fill, stop uint64) {
 	const clocks = time.Second / 2
 	asked, known := c.stopAsked[fill.Number]
-	if at := fill.Start.Add(time.Duration(stop) * fill.Block); !known || at.Before(asked.Add(-clocks)) {
+	if at := fill.Start.Add(time.Duration(stop) * fill.Block); !known || at.Before(asked.Add(-clocks)) && !c.w.beamTimeMayBeLost() {
 		c.w.failf("early stop: run %d ends at block %d, before it was asked to", fill.Number, stop)
 	}
 	if first, known := c.firstStops[fill.Number]; !known {

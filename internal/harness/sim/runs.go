@@ -69,6 +69,13 @@ func (c *checker) markedAs(fill ids.Fill, block uint64) uint64 {
 // stranded names an ID that has entered a readout and is in no run, if there is one. A block that closes has a decision on each of its IDs.
 func (c *checker) stranded() string {
 	fills := survey{runs: c.told}.byFill().runs
+	for _, fill := range fills {
+		for ref, e := range c.events {
+			if ref.Fill == fill.Fill && e.released && !e.exposed && ref.ID >= fill.IDs.End {
+				return fmt.Sprintf("a released event has no decision: fill %d has only %v", fill.Number, fill.IDs)
+			}
+		}
+	}
 	for _, m := range c.w.readouts {
 		for _, fill := range fills {
 			if end := m.entered[fill.Fill]; end > fill.IDs.End {

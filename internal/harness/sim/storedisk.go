@@ -185,6 +185,7 @@ func (d watchedDisk) Remove(file string) error {
 		d.logf("deletes %v", id)
 		delete(d.storeDisk.sealed, id)
 		d.checker.deleted(id)
+		d.checker.noteSurplusDeleted(id)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
@@ -81,6 +82,26 @@ func stepClocks(w *world, lasts time.Duration) {
 // ordered. No node may then have the time by which the fill was dated, so commands may act early or late.
 func (w *world) beamTimeMayBeLost() bool {
 	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
+}
+
+// noteClockReading records that a ledger has taken a dispatcher's beam time, which was read at the given moment.
+func (w *world) noteClockReading(taker *ledger.Ledger, read time.Duration) {
+	for _, p := range w.processes {
+		if l := p.leader; l != nil && l.Ledger == taker {
+			if l.promptReadings++; w.now-read > mostSkew {
+				l.promptReadings = 0
+			}
+		}
+	}
+}
+
+// leaderMustGuessTime reports whether a leader has only its own wall clock to place a command by, and that clock had
+// been set. A new leader waits 2 s for a dispatcher to correct it, or not at all if the fill is stopping.
+func (w *world) leaderMustGuessTime() bool {
+	return slices.ContainsFunc(w.voters(), func(p *process) bool {
+		l := p.leader
+		return l != nil && l.clockWasSet && l.promptReadings == 0 && (w.now-l.elected >= 2*time.Second || len(w.checker.stopAsked) > 0)
+	})
 }
 
 func (m *machine) stepClock(step time.Duration) {
