@@ -41,8 +41,19 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 	whole = whole.with("-test.timeout=" + testTimeout.String())
 	all := whole.with("-test.run=^(" + strings.Join(tests, "|") + ")$")
 	all.tests = tests
-	if !st.packages.startsSites() {
+	only := func(test string) job {
+		j := whole.with("-test.run=" + exactly(test))
+		j.name, j.tests = p.dir+" "+test, []string{test}
+		return j
+	}
+	switch st.packages {
+	case unit:
 		return []job{all}
+	case simulated: // some of its tests take minutes on one goroutine, so they must not wait for each other
+		for _, test := range tests {
+			jobs = append(jobs, only(test))
+		}
+		return jobs
 	}
 
 	all.env = []string{listVariable + "=1"}
@@ -50,8 +61,8 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 		if st.onDisk && !part.onDisk {
 			continue
 		}
-		j := whole.with("-test.run="+exactly(part.test), "-test.parallel=1")
-		j.name, j.tests, j.cores = p.dir+" "+part.test, []string{part.test}, max(st.cores, part.cores)
+		j := only(part.test).with("-test.parallel=1")
+		j.cores = max(st.cores, part.cores)
 		// A local site has as many workers as the machine has cores. It stays that large on its share of them.
 		j.env = []string{fmt.Sprint("GOMAXPROCS=", len(s.cores))}
 		jobs = append(jobs, j)

@@ -61,7 +61,7 @@ type kind int
 
 const (
 	unit      kind = iota + 1 // the whole package is one job
-	simulated                 // the same, but its tests never read the real clock
+	simulated                 // each test is a job, and none reads the real clock
 	system                    // each site is a job
 	checker                   // the same, with larger sites
 )
