@@ -56,6 +56,9 @@ var plantedBugs = []plantedBug{
 	{"a better result that returns is deleted", "control/ledger/claims.go", "case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, forGood):", "case false && slices.ContainsFunc(o.parts, forGood):"},
 	{"a destroyed segment that returns is ignored", "control/ledger/ledger.go", "l.blocks.revive()", ""},
 
+	// This matters only when clocks are set.
+	{"a new leader trusts its own clock", "control/ledger/beamahead.go", "!c.Checked && ", "false && "},
+
 	// These are the losses that the releases had.
 	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id := o.Segment\n", "id := o.Segment\n\to.Parts, o.Described = nil, true\n"},
 	{"a stale ledger goes on", "control/ledger/mirrors.go", "&& !mr.staleCheck.knowsOf(word) {", "&& mr.commits.New && !mr.staleCheck.knowsOf(word) {"},
