@@ -25,6 +25,7 @@ import (
 //	lossless                                          no event may be incomplete or dead time
 //	punctual                                          every mask must begin at the ID that its command gave
 //	expect recovery                                   a path that some seed must take
+//	seeds 200                                         play at least so many, if few seeds hit the bug's moment
 //
 // The seed draws only the delays and the rest of the site. The checker says what is right.
 type script struct {
@@ -32,6 +33,7 @@ type script struct {
 	beam     time.Duration
 	steps    []scriptStep
 	expected []string
+	seeds    uint64
 	demands
 }
 
@@ -122,6 +124,8 @@ func (s *script) add(words []string) (err error) {
 		return fmt.Errorf("%q is no step", words[0])
 	case words[0] == "expect":
 		s.expected = append(s.expected, strings.Join(words[1:], " "))
+	case words[0] == "seeds":
+		s.seeds, err = strconv.ParseUint(words[1], 10, 64)
 	case words[0] == "site":
 		for i := 1; i < len(words) && err == nil; i++ {
 			if key, value, _ := strings.Cut(words[i], "="); key == "beam" {
@@ -227,7 +231,7 @@ func TestScripts(t *testing.T) {
 			}
 			missed := slices.Clone(s.expected)
 			var failed int64
-			for n := range shortened(*scriptSeeds) {
+			for n := range shortened(max(*scriptSeeds, s.seeds)) {
 				seed := *firstSeed + n
 				outcome, err := play(seed, nil, s.begin)
 				if err != nil {
