@@ -130,8 +130,26 @@ func (d Folder) Space() (Space, error) {
 
 type file struct{ *os.File }
 
-// Uncache asks for direct I/O. A file system that has none refuses, and goes on using its cache.
-func (f file) Uncache() { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+// Uncache asks for direct I/O. A file system that has none refuses, and goes on using its cache. A disk whose sectors are
+// larger than BlockBytes would accept the request and then fail each call. There the file's cached pages are dropped
+// instead, so that the next read still comes from the disk.
+func (f file) Uncache() {
+	if directAlignment(f.File) > BlockBytes {
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+		return
+	}
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}
+
+// directAlignment is the alignment in bytes that direct I/O on a file needs, or 0 if the kernel does not say. Every
+// kernel that allows sectors over 4 KiB does say.
+func directAlignment(f *os.File) int {
+	var stat unix.Statx_t
+	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat); err != nil {
+		return 0
+	}
+	return int(max(stat.Dio_mem_align, stat.Dio_offset_align))
+}
 
 // Sync is fdatasync, which covers the file's length but not its times.
 func (f file) Sync() error {
