@@ -77,16 +77,15 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 
-		SnapshotCount:                     entriesPerSnapshot,
-		SnapshotCatchUpEntries:            entriesForCatchUp,
-		MaxSnapFiles:                      2,
-		MaxWALFiles:                       2,
-		CompactionBatchLimit:              compactionBatchKeys,
-		QuotaBackendBytes:                 -1,
-		BackendFreelistType:               bolt.FreelistMapType,
-		BootstrapDefragThresholdMegabytes: 256,
-		MaxRequestBytes:                   MaxCommitBytes,
-		MaxTxnOps:                         math.MaxInt32,
+		SnapshotCount:          entriesPerSnapshot,
+		SnapshotCatchUpEntries: entriesForCatchUp,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
+		CompactionBatchLimit:   compactionBatchKeys,
+		QuotaBackendBytes:      -1,
+		BackendFreelistType:    bolt.FreelistMapType,
+		MaxRequestBytes:        MaxCommitBytes,
+		MaxTxnOps:              math.MaxInt32,
 
 		Logger:                      log,
 		WarningApplyDuration:        time.Minute,
@@ -103,5 +102,6 @@ func newEtcdLog() *zap.Logger {
 	encoding := zap.NewProductionEncoderConfig()
 	encoding.TimeKey, encoding.EncodeTime = "time", zapcore.RFC3339TimeEncoder
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.AddSync(logout.Stderr), zap.ErrorLevel)
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0)).Named("etcd")
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0),
+		zap.WithFatalHook(restartIfFull{zapcore.WriteThenFatal}), zap.WithPanicHook(restartIfFull{zapcore.WriteThenPanic})).Named("etcd")
 }

@@ -62,6 +62,7 @@ type Member struct {
 
 	patience      time.Duration // see awaitStale
 	databaseBytes atomic.Int64
+	lacksRoom     atomic.Bool  // it is waiting for room on its disk
 	shrinking     atomic.Bool  // it is defragmenting, or asking whether it may
 	donating      sync.RWMutex // keeps the database open while a copy is begun
 	doubted       pace.WakeUp  // another member has found a copy of this one's database damaged
@@ -99,6 +100,15 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 	if !slices.Contains(m.members, m.config.Node) {
 		return fmt.Errorf("%s is not one of the site's control nodes", m.config.Node.Name())
 	}
+	err := m.run(ctx, lead)
+	if isDiskFull(err) && ctx.Err() == nil {
+		m.config.Log.Error("the disk has refused a write, so the process starts afresh", "err", err)
+		err = errors.Join(err, restartProcess())
+	}
+	return err
+}
+
+func (m *Member) run(ctx context.Context, lead func(context.Context, Store) error) error {
 	d, err := m.openDisk()
 	if err != nil {
 		return err
@@ -180,6 +190,9 @@ func (m *Member) running() *etcdserver.EtcdServer {
 }
 
 func (m *Member) startServer(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
+	if size, _ := sizeOf(c.BackendPath()); m.canDefragment(size - unusedAtStartBytes) {
+		c.BootstrapDefragThresholdMegabytes = unusedAtStartBytes >> 20
+	}
 	server, err := etcdserver.NewServer(c)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", c.DataDir, err)

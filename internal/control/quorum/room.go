@@ -1,7 +1,7 @@
 package quorum
 
-// etcd ends the process if a write fails. So a member allocates its database's room ahead, as etcd does for its log,
-// and leaves the quorum before the disk can refuse either.
+// etcd cannot go on if a write fails. So a member allocates its database's room ahead, as etcd does for its log,
+// and leaves the quorum before the disk can refuse either. If the disk fills too suddenly for that, see restart.go.
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/util/durable"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -25,12 +26,16 @@ const (
 	stopBelowBytes, startAboveBytes = 4 << 20, 16 << 20
 	// advisedBytes is room for a second set of the log's files, which copying a quorum's state takes, and to spare.
 	advisedBytes = 192 << 20
+	// unusedAtStartBytes is how much of the database's file must be unused for a start to defragment it.
+	unusedAtStartBytes = 256 << 20
 )
 
 var errNoRoom = errors.New("the disk is full")
 
 // DiskIsShort reports whether the disk has too little room for this member to copy a quorum's state, or soon will have.
-func (m *Member) DiskIsShort() bool { return m.freeBytes() < advisedBytes+2*m.DatabaseBytes() }
+func (m *Member) DiskIsShort() bool {
+	return m.lacksRoom.Load() || m.freeBytes() < advisedBytes+2*m.DatabaseBytes()
+}
 
 // room is what the disk would have left once the log's next file and the database's growth were allocated.
 func (m *Member) room(d disk) int64 {
@@ -51,12 +56,27 @@ func sizeOf(path string) (size, allocated int64) {
 	return file.Size, file.Blocks * 512
 }
 
+// canDefragment reports whether the disk has room for the second copy of the database that defragmenting writes. The
+// copy can be somewhat larger than the bytes in use. A database that is not defragmented reuses its free pages.
+func (m *Member) canDefragment(inUseBytes int64) bool {
+	return m.freeBytes() >= advisedBytes+inUseBytes+inUseBytes/4
+}
+
+// takesWrites tries a small write. The free space does not show a quota, nor always that a file system which copies on
+// write is full.
+func (m *Member) takesWrites() bool {
+	probe := filepath.Join(m.config.Dir, "write-probe")
+	defer func() { _ = os.Remove(probe) }()
+	return !isDiskFull(durable.WriteFile(probe, make([]byte, 4096), 0o600))
+}
+
 // awaitRoom returns once the member can start, or ctx has ended.
 func (m *Member) awaitRoom(ctx context.Context, d disk) {
-	if room := m.room(d); room < startAboveBytes {
-		m.config.Log.Error("this member takes no part until its disk has more room", "dir", m.config.Dir, "bytes_lacking", startAboveBytes-room)
-	}
-	for m.room(d) < startAboveBytes && pace.Sleep(ctx, watchPause) {
+	defer m.lacksRoom.Store(false)
+	for ok := true; ok && (m.room(d) < startAboveBytes || !m.takesWrites()); ok = pace.Sleep(ctx, watchPause) {
+		if !m.lacksRoom.Swap(true) {
+			m.config.Log.Error("this member takes no part until its disk has more room", "dir", m.config.Dir, "bytes_lacking", max(startAboveBytes-m.room(d), 0))
+		}
 	}
 }
 

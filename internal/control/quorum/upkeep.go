@@ -39,12 +39,12 @@ func (m *Member) tendFile(ctx context.Context, server *etcdserver.EtcdServer) {
 	}
 }
 
-// shrink defragments the file if the quorum can spare this member, and reports whether it could.
+// shrink defragments the file if the disk has room and the quorum can spare this member, and reports whether it could.
 // Defragmenting blocks a member's reads and writes for longer than a commit may take. So only a follower
 // does it, and only while all the others serve. The leader's file reuses its free pages, and
 // shrinks when that member next follows or starts.
 func (m *Member) shrink(ctx context.Context, server *etcdserver.EtcdServer) bool {
-	if leads(server) {
+	if leads(server) || !m.canDefragment(server.Backend().SizeInUse()) {
 		return false
 	}
 	// The flag is raised before the others are asked, so of two that ask at once at least one sees the other's.
