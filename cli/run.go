@@ -67,7 +67,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 	flags.DurationVar(&length, "for", 0, "end after this much beam (default: run until stopped)")
 	flags.DurationVar(&request.Block, "block", 0, "beam time in a block (default: the site's)")
 	flags.BoolVar(&request.Partial, "partial", false, "start without waiting for every farm node and store")
-	flags.BoolVar(&newSite, "new-site", false, "like --partial, for a site's first run: your word that the silent stores have never held data")
+	flags.BoolVar(&newSite, "new-site", false, "like --partial, for a site's first run: your word that the silent stores have never held data; its number is then a large one, in case they have")
 	flags.DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the nodes")
 	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
 	cmd.MarkFlagsMutuallyExclusive("boards", "for")
@@ -118,10 +118,12 @@ func newRunStopCommand(o *options) *cobra.Command {
 					return false, nil // a new leader waits for the stores
 				} else if err != nil {
 					return true, err
-				} else if int(run.Number) > len(runs) {
+				}
+				at := slices.IndexFunc(runs, func(r model.RunInfo) bool { return r.Number == run.Number })
+				if at < 0 {
 					return true, rpc.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
 				}
-				info = runs[run.Number-1]
+				info = runs[at]
 				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
 				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
 			})

@@ -223,6 +223,11 @@ func TestOnlyTheOperatorsWordMakesASiteNewWhileAStoreIsSilent(t *testing.T) {
 		t.Errorf("the refusal is %q", said)
 	}
 	h.Run("run start --new-site --for 1s --wait 2m --site site.yaml", 0)
+	h.Run("run stop --drain --site site.yaml", 0)
+	h.Run("audit --site site.yaml", 0)
+	if runs := h.Runs(); len(runs) != 1 || runs[0].Number == 1 {
+		t.Errorf("store-0 has a run 1, and the site that was declared new has the runs %+v", runs)
+	}
 	h.KillAll()
 }
 

@@ -83,7 +83,7 @@ func (ac *allClear) noteRisk(st *store) {
 	if ac.members.unused(st) {
 		return
 	}
-	if ac.beginSweep(); !ac.fills.allClaimed() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
+	if ac.beginSweep(); !ac.fills.allClaimed() && !st.leftOut() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
 	ac.head.AtRisk, ac.riskAt = true, ac.now
@@ -120,7 +120,7 @@ func (ac *allClear) noteWrites(stores []int) {
 func (ac *allClear) presumeWrites() {
 	var silent []int
 	for _, st := range ac.members.stores {
-		if !st.live && st.Standing != model.Absent && !st.Emptied && !ac.members.unused(st) {
+		if !st.live && st.Standing != model.Absent && !st.Emptied && !ac.members.unused(st) && !st.leftOut() {
 			silent = append(silent, st.Node.Index)
 		}
 	}

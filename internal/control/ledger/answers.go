@@ -161,7 +161,7 @@ func (an *answers) requireCurrent() { an.refusal = cmp.Or(an.uncheckedError(), a
 
 // awaitRuns makes the answer wait until the numbers of the runs up to this one are safe.
 func (an *answers) awaitRuns(number ids.Run) {
-	vital := int(number) > len(an.fills.announced())
+	vital := number > lastNumber(an.fills.announced())
 	an.awaitAnnouncements(vital)
 	if seq, _ := an.commits.unsafe(labels); vital {
 		an.await(seq, true)
@@ -188,7 +188,7 @@ func (an *answers) findRun(number ids.Run) (*run, error) {
 	if an.requireCurrent(); len(an.fills.runs) == 0 {
 		return nil, rpc.ErrNotFound.With("there has been no run yet")
 	}
-	return nil, rpc.ErrNotFound.With("there is no run %d; the newest is %d", number, len(an.fills.runs))
+	return nil, rpc.ErrNotFound.With("there is no run %d; the newest is %d", number, lastNumber(an.fills.runs))
 }
 
 // findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of

@@ -188,9 +188,9 @@ func (cm *commits) tick(now time.Time) {
 }
 
 // number assigns the next commit its position in the mirrors.
-func (cm *commits) number(runs int) {
+func (cm *commits) number(newest ids.Run) {
 	if cm.current() && len(cm.dirty) > 0 {
-		cm.At.Seq, cm.At.Term, cm.At.Run = cm.nextCommit(), cm.head.Term, ids.Run(runs)
+		cm.At.Seq, cm.At.Term, cm.At.Run = cm.nextCommit(), cm.head.Term, newest
 	}
 }
 

@@ -16,7 +16,7 @@ type fills struct {
 	commits *commits
 
 	list []*fill // by number, which is that of the fill's first run
-	runs []*run  // run n is runs[n-1]
+	runs []*run  // by number
 }
 
 // add enters a fill and its first run.

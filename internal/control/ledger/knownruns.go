@@ -1,8 +1,8 @@
 package ledger
 
 // A recovery does not go back behind a run that a store, a readout or the stale ledger itself knows of. If an operator
-// has it go on without such a run, the run's number is still never used again. A run that no answering node knows of
-// can lose its number to a new one, but its segments never count for that run.
+// has it go on without such a run, the run's number is still never used again. Nor is that of a run which only
+// silent stores know of (runnumbers.go).
 
 import (
 	"cmp"
@@ -66,12 +66,19 @@ func (k knownRuns) refuseGoingBack(fs *fills) error {
 	return nil
 }
 
+// maxLostRecords is how many lost runs get a record each. If more are lost, only the last does.
+const maxLostRecords = 1000
+
 // passKnownRuns uses up the numbers of the fills that only readouts know of, and then those up to the given one.
 func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 	for {
 		readout, number := known.beyond(r.fills), r.fills.nextNumber()
 		if readout == "" && number > upTo {
 			return
+		}
+		if last := max(upTo, known[readout].Fill.FirstRun()); last > number+maxLostRecords {
+			r.skipTo(last, "a ledger that is lost had gone so far")
+			continue
 		}
 		lost := model.Fill{Number: ids.Fill(number), Period: model.Period{Ended: true}}
 		if e := known[readout]; e.Fill.FirstRun() == number { // readouts take orders only from a ledger that knows their fill
@@ -105,7 +112,7 @@ func (r *recovery) goOnWithout(name string) {
 func (dl *deletions) keepIfOfLostFill(st *store, o nodeapi.Offer) bool {
 	lost := func(p model.Part) bool {
 		f := dl.fills.get(p.Fill)
-		return st.LostFrom > 0 && p.Fill >= st.LostFrom || f == nil && dl.commits.Lossy || f != nil && f.lost()
+		return st.LostFrom > 0 && p.Fill >= st.LostFrom || f == nil && (dl.commits.Lossy || dl.fills.isSkipped(p.Fill)) || f != nil && f.lost()
 	}
 	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
 		return false

@@ -98,7 +98,7 @@ func TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas(t *testing.T) {
 	}
 }
 
-// No node that answers knows of the first run 2, so its number is used again.
+// Earlier versions skipped no numbers in a recovery, so a ledger that they recovered can have a second run 2.
 func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) {
 	r := newRig(t, 2)
 	r.finish()
@@ -117,6 +117,7 @@ func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) 
 		r.elect()
 		r.pass(time.Second)
 	}
+	r.undoSkip()
 	r.start("two")
 	parts := span(0, blockIDs)
 	parts[0].Fill = 2
@@ -154,6 +155,7 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 			t.Fatalf("it gave %+v, %v", state, err)
 		}
 		r.pass(time.Second)
+		r.undoSkip()
 		r.start("two")
 		for _, d := range r.disks {
 			d.silent = false

@@ -133,7 +133,7 @@ func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claims.unsaved) }
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	l.claims.save()
 	l.deletions.record()
-	l.commits.number(len(l.fills.runs))
+	l.commits.number(lastNumber(l.fills.runs))
 	puts = make(map[string][]byte, len(l.dirty))
 	for key, record := range l.dirty {
 		switch record := record.(type) {

@@ -39,9 +39,6 @@ type recordKind struct {
 	load   loader
 }
 
-// maxRuns keeps a damaged record from making the table of runs enormous. It is a run a second for three years.
-const maxRuns = 100_000_000
-
 var errOutOfPlace = errors.New("it does not fit the other records")
 
 // storedSeg is a segment's stored record, of which only the order of arrival has been decoded.
@@ -111,8 +108,8 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	if len(keys) > 0 {
 		return fmt.Errorf("the ledger has records of kinds %v, which only a newer Kestrel can read", slices.Sorted(maps.Keys(keys)))
 	}
-	if at := slices.Index(l.fills.runs, nil); at >= 0 {
-		return fmt.Errorf("the ledger has no record of run %d, and has later ones", at+1)
+	if err := l.fills.checkNumbers(); err != nil {
+		return err
 	}
 	// Segments are loaded in order of arrival, so that each is simply appended to its blocks' lists and to the task
 	// queue.

@@ -49,6 +49,8 @@ type memberRecord struct {
 	LostFrom ids.Fill `json:"lost_from,omitempty"`
 	Silent   bool     `json:"silent,omitempty"`  // the store does not answer, and so keeps no mirror
 	Emptied  bool     `json:"emptied,omitempty"` // it is retired and can be switched off, or has not called since it was
+	// LeftOutFrom is the first fill whose list lacks the store, or 0 while builders may write to it (storelists.go).
+	LeftOutFrom ids.Fill `json:"left_out_from,omitempty"`
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
 	Keeps bool `json:"keeps,omitempty"`
 	whereabouts
@@ -171,7 +173,7 @@ func (ms *members) unused(st *store) bool {
 // mayHold reports whether a store may have parcels of a fill. Builders may go on writing
 // to a retired store for the rest of the fill in which it was retired.
 func (ms *members) mayHold(st *store, fill ids.Fill) bool {
-	return !ms.unused(st) && (st.Standing == model.Present || st.Standing == model.Retired && !st.Emptied && st.Unsettled >= fill)
+	return !ms.unused(st) && st.onListOf(fill) && (st.Standing == model.Present || st.Standing == model.Retired && !st.Emptied && st.Unsettled >= fill)
 }
 
 // farmUnheard reports whether a farm node that is present has fallen silent. It may well be building still.

@@ -31,7 +31,7 @@ func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
 	word := storeReport{sync.Mirror, sync.Ledger, sync.Boot}
 	if mr.commits.Stale == "" && !mr.staleCheck.knowsOf(word) {
 		known := mirrorwire.Later(word.Mark, word.Copy)
-		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, len(mr.fills.runs))
+		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, lastNumber(mr.fills.runs))
 		mr.history.record("ledger", "ledger stale", reason)
 		mr.commits.markStale(reason)
 	}

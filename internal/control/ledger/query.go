@@ -31,7 +31,7 @@ func (qu *queries) Runs() []model.RunInfo {
 	// A run whose commit is not known to be safe cannot be left out of the list, because an earlier leader may have
 	// shown it.
 	runs := qu.fills.runs
-	qu.answers.awaitRuns(ids.Run(len(runs)))
+	qu.answers.awaitRuns(lastNumber(runs))
 	for _, f := range qu.fills.list {
 		seq, _ := qu.commits.unsafe(f.Number)
 		qu.answers.await(seq, false)
@@ -54,7 +54,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged,
 		Drained: r.drained(), LastClosed: r.LastClosed,
 	}
-	if r.next != nil && !r.next.Late && int(r.next.Number) > len(qu.fills.announced()) { // a recovery could still undo its end
+	if r.next != nil && !r.next.Late && r.next.Number > lastNumber(qu.fills.announced()) { // a recovery could still undo its end
 		info.Stop, info.Ended, info.Drained = f.Stop, false, false
 	}
 	if seq, from := qu.commits.unsafe(f.Number); seq != 0 && qu.commits.stalled(qu.now) && (r.next == nil || from < r.blocks().End) {

@@ -52,11 +52,15 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 	if r.commits.Stale == "" {
 		racks := r.members.racks((*store).takesWrites)
 		if request.LoseData || request.NewSite && r.commits.New && racks >= 2 { // the operator vouches that the ledger is current
-			for _, name := range r.staleCheck.unchecked() {
+			unheard := r.staleCheck.unchecked()
+			for _, name := range unheard {
 				if r.members.byName[name].Silent = true; request.LoseData {
 					r.goOnWithout(name)
 				}
 				r.history.record(who, "recover", "goes on without a word from "+name)
+			}
+			if len(unheard) > 0 {
+				r.skipUnknownRuns()
 			}
 		}
 		if r.commits.current() && !request.NewSite && r.known.beyond(r.fills) != "" {
@@ -216,7 +220,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		return
 	}
 	records, source, forgotten := r.reader.Records, "the mirror on "+r.from.Node.Name(), r.firstForgotten(found)
-	if len(r.fills.announced()) > len(found.fills.runs) {
+	if lastNumber(r.fills.announced()) > lastNumber(found.fills.runs) {
 		newest.Term = max(newest.Term, found.head.Term)
 		if found, records, r.failure = r.reopenOwn(); r.failure != nil {
 			return
@@ -238,6 +242,9 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		}
 	}
 	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
+	if len(missing) > 0 {
+		found.recovery.skipUnknownRuns()
+	}
 	puts, deletes := found.Changes()
 	r.records = records
 	Batch{puts, deletes}.Apply(r.records)
@@ -267,6 +274,11 @@ func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgo
 	if r.head.Term = max(r.head.Term, newest.Term); lossy {
 		r.head.Term += unheardTerms
 		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
+	}
+	for _, st := range r.members.stores {
+		if lossy { // the lost commits may have put the store on a fill's list
+			r.members.putOnLists(st)
+		}
 	}
 	r.orders.reissue()
 }

@@ -41,7 +41,7 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 		at, err = len(rc.fills.runs), rc.beginFill(who, request, notReady)
 	}
 	if err != nil {
-		rc.answers.awaitRuns(ids.Run(len(rc.fills.runs))) // the error may name the newest run
+		rc.answers.awaitRuns(lastNumber(rc.fills.runs)) // the error may name the newest run
 		return model.Run{}, err
 	}
 	r := rc.fills.runs[at]
@@ -88,6 +88,7 @@ func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady e
 		origin:   origin{Token: request.Token, StartedBy: who, Absent: rc.members.indexes(site.Readout, false)},
 		Schedule: rc.schedules.first(),
 	})
+	rc.members.beginList(f.Number)
 	f.front.clock.Checked = true // this leader has dated it
 	rc.fills.save(f)
 	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", f.Number, menu.Version))

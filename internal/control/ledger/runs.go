@@ -8,6 +8,7 @@ package ledger
 // yet, so no block ever changes its run, and a run that has ended never grows.
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -148,10 +149,8 @@ func (fs *fills) addRun(record runRecord) *run {
 		r.fill.lastRun().next = r
 	}
 	r.fill.runs = append(r.fill.runs, r)
-	for len(fs.runs) < int(r.Number) { // only a load adds runs out of order
-		fs.runs = append(fs.runs, nil)
-	}
-	fs.runs[r.Number-1] = r
+	at, _ := fs.findRun(r.Number) // only a load adds runs out of order
+	fs.runs = slices.Insert(fs.runs, at, r)
 	return r
 }
 
@@ -164,23 +163,13 @@ func (fs *fills) beginRun(record runRecord) *run {
 	return r
 }
 
-// nextNumber is the number of the next run. A new fill takes that number too.
-func (fs *fills) nextNumber() ids.Run { return ids.Run(len(fs.runs)) + 1 }
-
-// run returns the run with this number, or nil.
-func (fs *fills) run(number ids.Run) *run {
-	if number == 0 || int(number) > len(fs.runs) {
-		return nil
-	}
-	return fs.runs[number-1]
-}
-
 // announced lists the runs whose commits are safe, and which users may therefore be shown.
 func (fs *fills) announced() []*run {
 	told := fs.runs
 	for _, kind := range [...]ids.Fill{0, labels} {
-		if seq, first := fs.commits.unsafe(kind); seq != 0 && first <= uint64(len(told)) {
-			told = told[:first-1]
+		if seq, first := fs.commits.unsafe(kind); seq != 0 && first <= uint64(lastNumber(told)) {
+			at, _ := fs.findRun(ids.Run(first))
+			told = told[:at]
 		}
 	}
 	return told

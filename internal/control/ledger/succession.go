@@ -166,10 +166,10 @@ func (od *orders) late() (late []model.LateFill, lost []ids.Fill) {
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
 		f := od.fills.get(number)
-		if f == nil || !f.Ended {
-			continue
-		} else if f.lost() {
+		if od.fills.isSkipped(number) || f != nil && f.lost() {
 			lost = append(lost, number)
+			continue
+		} else if f == nil || !f.Ended {
 			continue
 		}
 		last := f.runs[0]

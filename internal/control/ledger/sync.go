@@ -122,6 +122,7 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
 	sy.membership.noteDiskState(st)
+	sy.membership.rejoinLists(st)
 	if sync.Losses > 0 {
 		sy.allClear.noteLoss(st)
 		sy.members.unsettle(st)

@@ -30,6 +30,7 @@ type head struct {
 	Hosts             []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
 	Replaced          []string            `json:"replaced,omitempty"`     // membership: the addresses that readouts have left
 	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
+	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`  // recovery: numbers that no run of this ledger gets
 	model.Revocations                     // orders
 }
 
