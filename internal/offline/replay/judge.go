@@ -36,8 +36,10 @@ const (
 
 // Difference is an event whose outcome on replay is not the recorded one.
 type Difference struct {
-	Fill     ids.Fill `json:"run"`
+	// Run and Block are the numbers that users see. A sheet does not have them, so Compare leaves them to its caller.
+	Run      ids.Run  `json:"run"`
 	Block    uint64   `json:"block"`
+	Fill     ids.Fill `json:"fill"`
 	ID       uint64   `json:"id"`
 	Menu     string   `json:"menu"`
 	Recorded string   `json:"recorded"`
@@ -60,6 +62,14 @@ type Tally struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Destroyed is the blocks whose results, or some of them, have no copy left to replay.
 	Destroyed ids.Set `json:"destroyed_blocks,omitempty"`
+}
+
+// inBlock returns the tally of one block, with each difference labelled by that block's run and number.
+func (t Tally) inBlock(run ids.Run, block uint64) Tally {
+	for i := range t.Differences {
+		t.Differences[i].Run, t.Differences[i].Block = run, block
+	}
+	return t
 }
 
 // Add adds o to t.
@@ -215,7 +225,7 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 			t.NotJudged++
 		default:
 			t.Differing++
-			t.Differences = append(t.Differences, Difference{sheet.Fill, sheet.Block, e.ID, m.Version, describe(m, v), describe(m, again)})
+			t.Differences = append(t.Differences, Difference{Fill: sheet.Fill, ID: e.ID, Menu: m.Version, Recorded: describe(m, v), Replayed: describe(m, again)})
 		}
 	}
 	return t, nil

@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
@@ -105,5 +106,31 @@ func TestOldDecisionsReplayAsTheyRanWithAWarning(t *testing.T) {
 		if said := strings.Join(tally.Warnings, ""); err != nil || tally.Differing != c.differing || !strings.Contains(said, c.warning) || (said == "") != (c.warning == "") {
 			t.Errorf("%s gives %+v and %v", c.stored, tally, err)
 		}
+	}
+}
+
+func TestADifferenceInALaterRunOfAFillNamesThatRunAndItsBlock(t *testing.T) {
+	run := archivetest.Example(t)
+	wrong := run.Blocks[2].First(t, parcel.Saved)
+	wrong.Passed = parcel.SetOfWord(wrong.Passed.Word() ^ 1<<6)
+	run.Blocks[2].Replace(wrong)
+	c, dir := run.Serve(t), t.TempDir()
+	c.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
+		info.Number, info.OffsetNs, blocks = 2, 1e9, blocks[1:]
+		for i := range blocks {
+			blocks[i].Run, blocks[i].Block = 2, uint64(i)
+		}
+		return blocks
+	})
+	live, err := replay.Cluster(t.Context(), c.Reader, 2, archive.AllBlocks, "", replay.Options{Workers: 1})
+	if err != nil || live.Differing != 1 || live.Differences[0].Run != 2 || live.Differences[0].Block != 1 {
+		t.Fatalf("got %+v, %v; want one difference, in block 1 of run 2", live, err)
+	}
+	if _, err := export.Run(t.Context(), export.Config{Reader: c.Reader, Blocks: archive.AllBlocks, Format: export.Raw, Dir: dir, Progress: func(export.File) {}}); err != nil {
+		t.Fatal(err)
+	}
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.raw"))
+	if files, err := replay.Files(t.Context(), paths, replay.Options{Workers: 1}); err != nil || !reflect.DeepEqual(files, live) {
+		t.Errorf("the files gave %+v, %v, and the cluster %+v", files, err, live)
 	}
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 			block := Tally{Destroyed: archive.Destroyed(b)}
 			for _, share := range c.Shares {
 				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.Sheet.IDs()))
-				if block.Add(tally); err != nil {
+				if block.Add(tally.inBlock(b.Run, b.Block)); err != nil {
 					return block, err
 				}
 			}
@@ -96,9 +97,10 @@ func (f *files) replay(ctx context.Context, path string) error {
 		return err
 	}
 	tally, err := j.Compare(ctx, r.Menu, &r.Sheet, r.Events)
+	block := cmp.Or(r.Header.InRun, &raw.InRun{Run: r.Header.Run, Block: r.Header.Block})
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.total.Add(tally)
+	f.total.Add(tally.inBlock(block.Run, block.Block))
 	return err
 }
 
