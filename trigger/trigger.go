@@ -84,8 +84,9 @@ func (r Range) Has(x float64) bool { return r.Min <= x && x <= r.Max }
 
 func (r Range) String() string { return fmt.Sprintf("%g to %g", r.Min, r.Max) }
 
-// Plot is a histogram of one column, times Scale and rounded down to a positive
-// whole number. It takes the first few rows of events in which a line ran the algorithm.
+// Plot is a histogram of one column, times Scale and rounded down to a whole number. It takes every row of each saved
+// event in which a line ran the algorithm, but for negative values and NaNs. Events that have over 8,192 plotted rows may
+// be left out whole. Bins are 1 wide below 32, and up to 6% wide above. `kestrel status --json` shows the histogram.
 type Plot struct {
 	Name, Column string
 	Scale        float64

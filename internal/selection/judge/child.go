@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"os/signal"
 	"slices"
@@ -99,7 +98,8 @@ type child struct {
 	passed     map[passedCheck]bool
 	everPassed map[string]bool // by algorithm
 
-	answerMemory []byte // of the last examination
+	points       []point // of the last saved event
+	answerMemory []byte  // of the last examination
 }
 
 type evaluatorKey struct {
@@ -300,7 +300,8 @@ func (c *child) judge(ev *evaluator, s *slot, r *result) (judged *menu.Result) {
 	c.endStage(r, ev.Work()-work, true, ev.Failures()[len(failures):])
 	r.panicked = slices.ContainsFunc(ev.Failures(), func(f menu.Failure) bool { return f.Kind == menu.Panicked })
 	if judged.Reason == parcel.Saved {
-		ev.notePoints(r)
+		c.points = ev.appendPoints(c.points[:0])
+		r.points = s.plots.add(c.points)
 	}
 	if judged.Reason == parcel.Debug && !c.quiet {
 		if c.panics++; c.panics <= loggedPanics {
@@ -320,20 +321,4 @@ func (c *child) endStage(r *result, work uint64, typical bool, failures []menu.F
 	}
 	r.cpu[r.stages], c.stageBegan = c.cpu-c.stageBegan, c.cpu
 	r.stages++
-}
-
-// notePoints collects the plots' values from the tables that the menu has already filled. It runs no algorithm itself,
-// because one that hung would change the decision.
-func (ev *evaluator) notePoints(r *result) {
-	for i := range ev.menu.Algorithms {
-		plot, table := ev.menu.Algorithms[i].Plot, ev.Filled(i)
-		if plot.Name == "" || table == nil {
-			continue
-		}
-		for row := range table.Len() {
-			if value := plot.Scale * table.Row(row)[table.Column(plot.Column)]; value >= 1 {
-				r.points.add(point{uint16(i), int32(min(value, math.MaxInt32))})
-			}
-		}
-	}
 }

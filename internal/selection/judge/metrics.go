@@ -45,9 +45,6 @@ func (m *measures) record(r *result, b *Batch) {
 			m.count(model.AlgorithmExhausted, b.Menu, int(f.algorithm))
 		}
 	}
-	for _, p := range r.points.all() {
-		m.Histogram(b.Menu.Algorithms[p.algorithm].Plot.Name).Record(int64(p.value), 1)
-	}
 }
 
 // recordDeath counts a child's death against the algorithm that it was in. One on part of an event may be due to a

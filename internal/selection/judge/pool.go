@@ -333,6 +333,7 @@ func (p *Pool) collect(s *slot, b *Batch, out []parcel.Outcome) (cpu time.Durati
 		cpu, longest, judged = cpu+e.cpu[0]+e.cpu[1], max(longest, e.longest), judged+1
 		if b.alone || !b.repeated {
 			p.measures.record(&e.result, b)
+			p.measures.recordPoints(b.Menu, s.plots.points[e.points.from:e.points.to])
 		}
 		if b.onResult != nil {
 			b.onResult(i, &e.result)

@@ -99,6 +99,7 @@ type slot struct {
 	briefCount                  int
 	briefs                      [mostBriefs]brief
 
+	plots   plotPoints
 	costs   slotCosts
 	entries [slotEntries]entry
 	sets    [slotSetBytes]byte
@@ -143,6 +144,7 @@ func (s *slot) post(b *Batch) (events int) {
 	s.costs.clear(b.Menu)
 	copy(s.papers[:], b.papers)
 	s.next.Store(0)
+	s.plots.used.Store(0)
 	s.count, s.task, s.fill, s.boards, s.offsetsAt = uint32(len(b.IDs)), b.task(), b.Fill, b.Boards, b.OffsetsAt
 	s.level, s.early, s.widths, s.fatalBytes = b.Setting.Level, b.Setting.Early, widthsOf(b.Menu), copy(s.fatal[:], b.fatal)
 	s.alone, s.uncheckedBytes, s.placesBytes = b.alone, copy(s.unchecked[:], b.unchecked), copy(s.places[:], b.places)
@@ -205,7 +207,7 @@ type result struct {
 	sampled  menu.Sampled     // for a fingerprint
 	panicked bool             // in either stage; set only after both
 	failures shortList[failure]
-	points   shortList[point]
+	points   pointSpan
 }
 
 // failure is an algorithm's panic or exhaustion, for the metrics.
@@ -213,12 +215,6 @@ type failure struct {
 	algorithm uint16
 	kind      menu.FailureKind
 	stage     uint8 // from 0
-}
-
-// point is a value for an algorithm's plot.
-type point struct {
-	algorithm uint16
-	value     int32
 }
 
 // shortList keeps the first few items that it is given.

@@ -2,6 +2,7 @@ package menu
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/event"
@@ -224,9 +225,12 @@ func (ts *tables) Table(algorithm string) *trigger.Table {
 }
 
 // Filled is the table of one of the menu's Algorithms, or nil unless it has already run without failing.
+// If it has run with both stages' constants, the table is stage two's.
 func (ts *tables) Filled(algorithm int) *trigger.Table {
-	if t := ts.stages[1].tables[algorithm]; t.serial == ts.serial && t.good {
-		return &t.Table
+	for _, s := range slices.Backward(ts.stages[:]) {
+		if t := s.tables[algorithm]; t.serial == ts.serial && t.good {
+			return &t.Table
+		}
 	}
 	return nil
 }
