@@ -15,7 +15,9 @@ func (p *parser) readPins(n *yaml.Node) {
 	p.pins, p.usableFrom = map[string]int{}, map[string]int{}
 	for _, e := range p.entries(n, "algorithms") {
 		p.pins[e.key.Value] = p.count(e.value, "the version of "+e.key.Value)
-		p.lookup(e.key, e.key.Value)
+		if !p.stored { // a stored menu may pin an algorithm that no line uses, and that has since been retired
+			p.lookup(e.key, e.key.Value)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (p *parser) calibrate(root, both, stageTwo *yaml.Node) {
 		for name, value := range spec.Calibration {
 			c, ok := given[name]
 			if !ok {
-				c = Constant{Value: value}
+				c, p.unlistedConstants = Constant{Value: value}, append(p.unlistedConstants, name)
 			}
 			if other, ok := m.Calibration[name]; ok && other.Value != c.Value {
 				p.failf(root, "algorithms disagree on the default of %s; set it under `calibration`", name)
@@ -57,7 +57,10 @@ func (p *parser) constants(n *yaml.Node, section string) map[string]Constant {
 	}
 	for _, e := range p.entries(n, section) {
 		name := e.key.Value
-		if _, ok := known[name]; !ok {
+		if _, ok := known[name]; !ok && p.stored { // if it mattered, the version will not match
+			p.unknownConstants = append(p.unknownConstants, name)
+			continue
+		} else if !ok {
 			p.failf(e.key, "no algorithm has a constant %q; there are: %s", name, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
 		}
 		if value := resolve(e.value); value != nil && value.Kind == yaml.MappingNode {

@@ -37,10 +37,10 @@ type Menu struct {
 	// Version is a hash of everything that can affect an outcome.
 	Version string
 	// Rules says how an algorithm's failure is judged, and is part of the version. It is 2, except in menus that
-	// earlier releases stored, whose decisions must replay unchanged. Under Rules 1, a failing algorithm takes the
+	// earlier versions of Kestrel stored, whose decisions must replay unchanged. Under Rules 1, a failing algorithm takes the
 	// event away from every line, and running out of steps is not a failure.
 	Rules int
-	// Fingerprints has the hash of each algorithm's output on fixed events, as the
+	// Fingerprints has the hash of each instance's output on its sample, as the
 	// program named in FingerprintedBy found it. They are no part of the version.
 	Fingerprints    map[string]string
 	FingerprintedBy string
@@ -61,6 +61,9 @@ type Menu struct {
 	// Calibration has every constant of those algorithms, and StageTwoCalibration
 	// those that have another value in stage two.
 	Calibration, StageTwoCalibration map[string]Constant
+
+	// gainedConstants names those that the algorithms have gained since the menu was stored. They are no part of its version.
+	gainedConstants []string
 }
 
 // Stream is a named share of the saved events.

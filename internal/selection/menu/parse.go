@@ -22,21 +22,30 @@ func Parse(name string, text []byte) (*Menu, error) {
 	return m, nil
 }
 
-// ParseStored parses the text that was stored under a version, and fails unless
-// it means the same to this binary.
+// ParseStored parses the text that was stored under a version, and fails unless it means the same to this binary.
+// The binary may lack algorithms that no line uses. Its algorithms may also have gained constants, which then have
+// their defaults.
 func ParseStored(version string, text []byte) (*Menu, error) {
-	m, _, err := (&parser{stored: true}).parse(text)
+	p := &parser{stored: true}
+	m, _, err := p.parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("menu %s: %w", version, err)
+	} else if m.Version == version {
+		return m, nil
 	}
-	newest := m.Version
-	for m.Version != version {
-		if m.Rules--; m.Rules == 0 {
-			return nil, fmt.Errorf("menu %s: to this binary its text means version %s", version, newest)
+	for ; m.Rules > 0; m.Rules-- {
+		for _, m.gainedConstants = range [][]string{nil, p.unlistedConstants} {
+			if m.hash() == version {
+				m.Version = version
+				return m, nil
+			}
 		}
-		m.Version = m.hash()
 	}
-	return m, nil
+	hint := ""
+	if len(p.unknownConstants) > 0 {
+		hint = "; no algorithm here has its constants " + strings.Join(slices.Compact(slices.Sorted(slices.Values(p.unknownConstants))), ", ")
+	}
+	return nil, fmt.Errorf("menu %s: to this binary its text means version %s%s", version, m.Version, hint)
 }
 
 // Outline reads the streams, prescales and lines of a stored menu, even one
@@ -61,6 +70,9 @@ type parser struct {
 	lines      map[string]*yaml.Node // by name
 	cuts       map[[2]string][]Cut   // by algorithm and text
 	stored     bool                  // the text was checked when it was stored, by the rules and algorithms of its day
+
+	unknownConstants  []string // that a stored text sets, and no algorithm has
+	unlistedConstants []string // that an algorithm in use has, and the text does not set
 }
 
 var errTooLong = fmt.Errorf("a menu may be at most %d MiB long, all its files together", MaxTextBytes>>20)

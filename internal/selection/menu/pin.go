@@ -60,7 +60,12 @@ func (m *Menu) edited(edit func(root *yaml.Node)) (*Menu, error) {
 		return nil, err
 	}
 	edit(document.Content[0])
-	return (&parser{stored: true}).reparse(document)
+	changed, err := (&parser{stored: true}).reparse(document)
+	if err == nil && len(m.gainedConstants) > 0 {
+		changed.gainedConstants = m.gainedConstants
+		changed.Version = changed.hash()
+	}
+	return changed, err
 }
 
 // remove takes a key out of a map.

@@ -111,6 +111,9 @@ func (m *Menu) hash() string {
 	sum, text := sha256.New(), []byte("kestrel menu 1\n")
 	sum.Write(text)
 	facts := m.facts()
+	for _, name := range m.gainedConstants {
+		delete(facts, "calibration "+name)
+	}
 	for _, key := range slices.Sorted(maps.Keys(facts)) {
 		text = append(appendQuoted(append(appendQuoted(text[:0], key), ' '), facts[key]), '\n')
 		sum.Write(text)
