@@ -69,7 +69,8 @@ type Spec struct {
 	// and that time is charged to no event. Each judging process calls it when an event
 	// first needs the algorithm, and again after the instance has panicked. The first time,
 	// and whenever New has read a file, it checks the fingerprint with an instance for another
-	// detector, and then calls New with the true Setup once more.
+	// detector, and then calls New with the true Setup once more. An instance outlives a change
+	// of menu that leaves its constants, and those of the algorithms that it needs, as they were.
 	New func(Setup) Algorithm
 }
 

@@ -276,6 +276,9 @@ func (c *child) evaluator(key evaluatorKey, s *slot) (*evaluator, error) {
 		maps.DeleteFunc(c.evaluators, func(other evaluatorKey, _ *evaluator) bool { return other != c.lastUsed })
 	}
 	ev := &evaluator{Evaluator: menu.NewEvaluator(m, s.boards), menu: m}
+	if last := c.evaluators[c.lastUsed]; last != nil {
+		ev.ShareInstances(last.Evaluator)
+	}
 	ev.Supervisor, c.evaluators[key] = c, ev
 	return ev, nil
 }

@@ -21,6 +21,7 @@ func TestAModelThatIsMappedOnlyDuringALaterSetUpIsNoticed(t *testing.T) {
 		if got, err := r.stageOneOf(first); got != parcel.Parked || err != nil {
 			t.Fatalf("got %v and %v", got, err)
 		}
+		r.dropInstances()
 		write("z")
 		if _, err := r.stageOneOf(next); err == nil {
 			openbug.Expect(t, true, "the set-up leaves no sign of the file, so the new model judges")

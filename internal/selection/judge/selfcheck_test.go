@@ -89,6 +89,7 @@ func TestAMappedModelIsCheckedAtEachSetUp(t *testing.T) {
 	if got, err := r.stageOneOf(first); got != parcel.Parked || err != nil {
 		t.Fatalf("got %v and %v", got, err)
 	}
+	r.dropInstances()
 	write("z")
 	if got, err := r.stageOneOf(next); got != parcel.Unjudged || !errors.As(err, new(menu.ChangedError)) {
 		t.Errorf("got %v and %v", got, err)

@@ -3,6 +3,8 @@ package menu
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -69,4 +71,25 @@ func (m *Menu) DescribeInstance(instance int) string {
 		return name + " (under stage2_calibration)"
 	}
 	return name
+}
+
+// ShareInstances makes a new evaluator use an earlier one's instances wherever they would be set up alike, and have the
+// same stored fingerprint. A change of cuts then loads no model again. One goroutine must use both evaluators.
+func (ev *Evaluator) ShareInstances(earlier *Evaluator) {
+	if ev.boards != earlier.boards {
+		return
+	}
+	type identity struct {
+		basis  xxh3.Uint128
+		stored Fingerprint
+	}
+	holders := map[identity]*holder{}
+	for _, i := range earlier.menu.AllInstances() {
+		holders[identity{earlier.menu.Basis(i), earlier.menu.StoredFingerprint(i)}] = earlier.tableOf(i).holder
+	}
+	for _, i := range ev.menu.AllInstances() {
+		if shared := holders[identity{ev.menu.Basis(i), ev.menu.StoredFingerprint(i)}]; shared != nil {
+			ev.tableOf(i).holder = shared
+		}
+	}
 }

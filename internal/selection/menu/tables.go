@@ -70,17 +70,22 @@ type stage struct {
 
 type table struct {
 	trigger.Table
-	index     int
-	instance  int
-	spec      *trigger.Spec
-	needs     []*table
-	stage     int               // whose constants it has
-	algorithm trigger.Algorithm // nil until first needed
-	given     given
-	serial    uint64 // of the event that the rows belong to
+	index    int
+	instance int
+	spec     *trigger.Spec
+	needs    []*table
+	stage    int // whose constants it has
+	*holder
+	given  given
+	serial uint64 // of the event that the rows belong to
 	effort
 	charged uint64 // the last costing that counted it
 	good    bool   // neither it nor any that it needs has failed on that event
+}
+
+// holder has a table's instance. Tables of successive menus may share one.
+type holder struct {
+	algorithm trigger.Algorithm // nil until first needed
 }
 
 // discard drops the table's instance, so that the next event gets a new one.
@@ -149,6 +154,7 @@ func newTables(m *Menu, boards int) tables {
 		for i := range own {
 			if spec := &m.Algorithms[i]; s == 0 || m.recalibrated(spec.Name) {
 				own[i] = &table{Table: trigger.Table{Width: len(spec.Columns), Columns: spec.Columns}, index: i, instance: s*len(own) + i, spec: spec, stage: s + 1}
+				own[i].holder = &holder{}
 			} else {
 				own[i] = ts.stages[0].tables[i]
 			}
