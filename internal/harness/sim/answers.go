@@ -98,6 +98,8 @@ func (c *checker) surveyed(s survey) {
 				c.closed(b)
 			}
 		case b.Range() == ids.Range{First: marked.End, End: marked.End} && c.markedAs(b.Fill, b.Block) != b.Block: // a late run begins with the rest of a block
+		case b.Range() != marked && c.guessed(b.Block) && !c.mayEndShort(b.Fill, marked.First):
+			c.checkGuessed(b)
 		case b.Range() != marked && (!c.mayEndShort(b.Fill, marked.First) || !b.Range().Empty() && b.End > marked.End):
 			c.w.failf("wrong block: block %d of run %d has %v, and the beam's has %v", b.Block, b.Run, b.Range(), marked)
 		case !b.Range().Empty():

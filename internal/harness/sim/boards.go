@@ -151,6 +151,9 @@ func (b *boards) noteTaken(passed ids.Range) {
 		b.takenUnmasked.AddSet(events)
 	}
 	b.taken.AddSet(events)
+	if b.feeders[0].driver.counter.jumpsBy > 0 { // its IDs past the fill's end belong to no collision
+		return
+	}
 	if slices.ContainsFunc(state.Fills, func(f follower.Fill) bool { return f.Number == b.fill.Number }) { // or it is being closed
 		b.entered[b.fill.Number] = events.Span().End
 	}

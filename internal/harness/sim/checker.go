@@ -155,7 +155,7 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	c.masked(s)
 	c.checkUnmask(s)
 	c.stamped(s, session)
-	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span {
+	if span := s.IDs().Span(); span.Clip(c.rangeOf(s.Block)) != span && !c.guessed(s.Block) {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Fill)
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {

@@ -17,6 +17,7 @@ type card struct {
 	at      *machine
 	board   int
 	drivers []*driver
+	counter counterFault
 
 	unpluggedUntil time.Duration // its feeder has no connection
 	laggingUntil   time.Duration // its feeder sends everything extraLag late
@@ -51,6 +52,9 @@ type driver struct {
 	schedule beam.Schedule
 	lag      time.Duration // of its marks behind the clock
 	log      []entry
+	reached  merge.Mark // the true mark up to which the driver has caught up
+	missed   []entry    // of an outage that is not over, if the driver will have to guess them
+	guessed  ids.Set    // the blocks whose boundaries it has missed, and so guesses
 
 	// A driver on the readout's machine writes a ring, which lasts as long as that machine has power. Any other driver
 	// keeps all its events, to send them again.
@@ -102,8 +106,20 @@ func (d *driver) catchUp() {
 	if len(d.log) == 0 {
 		d.log = append(d.log, entry{})
 	}
-	for last := d.log[len(d.log)-1]; last.BeamNs < nowNs; d.log = append(d.log, last) {
-		last = d.write(last.Mark, min(nowNs, last.BeamNs+int64(m.markEvery), (last.BeamNs/blockNs+1)*blockNs))
+	for d.reached.BeamNs < nowNs {
+		e := d.write(d.reached, min(nowNs, d.reached.BeamNs+int64(m.markEvery), (d.reached.BeamNs/blockNs+1)*blockNs))
+		d.reached = e.Mark
+		if d.counter.guessing && d.isAway(d.timeOf(e.BeamNs)) {
+			d.missed = append(d.missed, e)
+			if e.BeamNs%blockNs == 0 {
+				d.guessed.Add(ids.One(uint64(e.BeamNs / blockNs)))
+			}
+			continue
+		}
+		if len(d.missed) > 0 {
+			d.log, d.missed = append(d.log, d.guessBoundaries(d.missed)...), nil
+		}
+		d.log = append(d.log, e)
 	}
 }
 
@@ -116,11 +132,12 @@ func (w *world) ringBytes() int {
 
 // write writes the events from one mark up to a later time.
 func (d *driver) write(from merge.Mark, toNs int64) entry {
-	e := entry{Mark: merge.Mark{BeamNs: toNs, ID: d.schedule.IDAt(toNs)}, fromNs: from.BeamNs}
+	nextID, events := d.count(from.BeamNs, toNs, from.ID)
+	e := entry{Mark: merge.Mark{BeamNs: toNs, ID: nextID}, fromNs: from.BeamNs}
 	if at := d.timeOf(toNs); d.isAway(at) || at < d.ringSince {
 		return e
 	}
-	e.events = ids.Range{First: from.ID, End: e.ID}
+	e.events = events
 	if d.ring != nil && !e.events.Empty() {
 		d.writeRing(d.packet(e))
 	}

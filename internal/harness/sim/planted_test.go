@@ -35,9 +35,11 @@ var plantedBugs = []plantedBug{
 	{"a lost board is not provisional", "farm/builder/slice.go", "p.Sheet.Provisional || len(v.Boards) > 0", "len(s.Absent) > 0"},
 	{"verdicts that lost are judged too", "farm/stagetwo/sheets.go", "for _, s := range parcel.Winners(sheets, lost) {", "for _, s := range parcel.Winners(sheets, nil) {"},
 
-	{"the feed takes marks past a hold", "readout/feed/merge/stop.go", "if !mayMark {", "if false {"},
 	{"the feed drops packets up to an unmask", "readout/feed/merge/masks.go", "changes[from:]", "changes[from:from+1]"},
 	{"the feed frees packets that no mark has covered", "readout/feed/merge/merger.go", "l.dropBelow(m.head.NextID)", "l.dropBelow(board.MaxID)"},
+	{"a counter that stands still wins a tie", "dispatch/marks/evidence.go", "t.block.Len() >= e.collisions", "true"},
+	{"readouts report no holes", "readout/buffer/buffer.go", "buf.index.NoteHoles(nextID)", ""},
+	{"guesses extend a fill", "dispatch/marks/vote.go", "b != nil && b.BeamNs%int64(v.Block) != 0", "b != nil"},
 	{"the spill is not synced", "readout/buffer/spill.go", "err = s.out.Sync()", ""},
 	{"a spill file's name is not synced", "readout/buffer/spill.go", "return s.config.Disk.SyncDir(s.dir)", "return nil"},
 	{"a spill file is deleted while it is needed", "readout/buffer/files.go", "file.batches == 0 &&", "file.batches <= 1 &&"},

@@ -66,6 +66,9 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 		outcome.Seen["loss compared with a twin"]++
 		err = compareWithTwin(seed, outcome.losses, trace)
 	}
+	if err == nil && seed%10 == 5 {
+		err = playCounters(seed, outcome.Seen, trace)
+	}
 	return outcome, err
 }
 

@@ -34,6 +34,7 @@ var rarePaths = []string{
 	"loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
+	"counter stands still", "counter jumps", "drivers guess boundaries",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
 	"deferred verdict", "block reopened", "exposed event shown as dead time", "closed block changed by a loss", "disk put back", "clock stepped",
 }
