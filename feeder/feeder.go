@@ -34,7 +34,7 @@ import (
 // Config describes some or all of one readout's boards.
 type Config struct {
 	FirstBoard, Boards int
-	// RingBytes should last the site's readout_buffer at the highest rate.
+	// RingBytes should last 1.15 times the site's readout_buffer at the highest rate.
 	RingBytes int64
 	// Dial connects to the readout. By default it hands the ring to the readout in whose folder the program runs.
 	Dial Dialer

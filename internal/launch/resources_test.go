@@ -27,17 +27,17 @@ func TestMemoryCheckCountsTheSimulatedCollisions(t *testing.T) {
 }
 
 func TestMemoryCheckCountsARingOnceAndAtTheSitesRate(t *testing.T) {
-	// The ring takes 40,000 × 12 KB × 2 s, and would take a quarter of that at the scenario's rate.
+	// The ring takes 40,000 × 12 KB × 2.3 s, and would take a quarter of that at the scenario's rate.
 	s, err := sitefile.Parse(filepath.Join(t.TempDir(), "site.yaml"), []byte(`{rate: 40000, boards: 48, event_bytes: 12000, board_program: [boards],
   readout: [127.0.0.1], farm: [127.0.0.2], store: ["127.0.0.[3-4]"], control: [127.0.0.5]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
 	readout := s.Nodes[:1]
-	if err := CheckMemory(s, readout, 900<<20); !errors.Is(err, ErrMemory) {
+	if err := CheckMemory(s, readout, 1035<<20); !errors.Is(err, ErrMemory) {
 		t.Errorf("with too little memory for the ring: %v", err)
 	}
-	if err := errors.Join(CheckMemory(s, readout, 1<<30), os.Mkdir(s.NodeDir(readout[0]), 0o700)); err != nil {
+	if err := errors.Join(CheckMemory(s, readout, 1177<<20), os.Mkdir(s.NodeDir(readout[0]), 0o700)); err != nil {
 		t.Error(err)
 	}
 	folder, err := os.Open(s.NodeDir(readout[0]))

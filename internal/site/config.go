@@ -36,10 +36,14 @@ func (c *Config) RecordBytes(readout Node) (sum float64) {
 	return sum
 }
 
-// MemoryBytes is the size of a readout's ring: ReadoutBuffer at PeakRate, with each
+// RingLasts is for how long a ring must hold the beam, on a site with this readout_buffer. Events may be 55% of that old
+// before they are spilled, a restart of the readout may take 50%, and the first write to the spill after it gets 10%.
+func RingLasts(readoutBuffer time.Duration) time.Duration { return readoutBuffer * 115 / 100 }
+
+// MemoryBytes is the size of a readout's ring: RingLasts at PeakRate, with each
 // event's place in its packet's index, and room for two of the largest packets.
 func (c *Config) MemoryBytes(readout Node) int64 {
-	return 17<<20 + int64((c.RecordBytes(readout)+4)*c.PeakRate*c.ReadoutBuffer.Seconds())
+	return 17<<20 + int64((c.RecordBytes(readout)+4)*c.PeakRate*RingLasts(c.ReadoutBuffer).Seconds())
 }
 
 // UsableSpillBytes returns how much the readouts' spills hold together at the moment when the first one is full. The

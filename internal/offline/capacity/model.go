@@ -222,7 +222,7 @@ func (m sizing) storesRackLost(nodes int) Role {
 func (m sizing) addOutage(p *Plan) {
 	sc, bytes, disk := m.Scenario, slices.Max(m.readoutBytes(p.Readout.Nodes)), m.Readout.DiskMBS*1e6
 	memoryS := sc.ReadoutBuffer.Seconds()
-	p.ReadoutMemoryBytes = bytes * memoryS
+	p.ReadoutMemoryBytes = bytes * site.RingLasts(sc.ReadoutBuffer).Seconds()
 	p.SpillAfterS = timing.For(p.Readout.Nodes, sc.ReadoutBuffer).Live.Seconds()
 	p.OutageS = memoryS + float64(sc.SpillBytes)/bytes
 	if disk < bytes {
@@ -287,7 +287,7 @@ func (m sizing) warn(p *Plan) {
 		warn(d.share > m.Load, "with a rack lost, each store needs %.0f%% of its %s", 100*d.share, d.Part)
 	}
 	warn(m.parkedBytes > 0 && p.ShedAfterS < m.Lag.Seconds(), "prescales rise before stage two is %v behind", m.Lag)
-	warn(p.ReadoutMemoryBytes/m.Scenario.ReadoutBuffer.Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")
+	warn(p.ReadoutMemoryBytes/site.RingLasts(m.Scenario.ReadoutBuffer).Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")
 	warn(p.SlicesPerS > testedSlicesPerS, "the dispatcher is tested to %d slices a second; farm nodes with four cores or more take larger slices", testedSlicesPerS)
 	warn(p.WaitingSegments > 1.1*testedSegments, "the ledger is tested to %d waiting segments", testedSegments)
 }

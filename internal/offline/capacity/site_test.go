@@ -27,7 +27,7 @@ func TestASiteIsPlannedAsItsFileHasIt(t *testing.T) {
 	if p.Rate != 1000 || p.Readout.Nodes != 2 || p.Farm.Nodes != 5 || p.Store.Nodes != 2 || p.BufferBytes != 1<<30 {
 		t.Errorf("the plan is\n%v", p)
 	}
-	near(t, "the busiest readout's memory", p.ReadoutMemoryBytes, 360*1000*2, 1e-9)
+	near(t, "the busiest readout's memory", p.ReadoutMemoryBytes, 360*1000*2.3, 1e-9)
 }
 
 func TestARunGivesItsRateSizesAndShare(t *testing.T) {

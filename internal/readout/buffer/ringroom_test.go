@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"valmont.example/kestrel/internal/site"
 )
 
 func TestWhileNothingIsReleasedARingKeepsRoomForARestart(t *testing.T) {
@@ -36,5 +38,26 @@ func TestWhileNothingIsReleasedARingKeepsRoomForARestart(t *testing.T) {
 				t.Errorf("%s: %d events are spilled before half of the buffer's time", name, spilled)
 			}
 		})
+	}
+}
+
+func TestWhileASiteIsSlowARingKeepsRoomForARestart(t *testing.T) {
+	const depth = 2 * time.Second
+	var bytes, most uint64 // of the buffer's time, and in use
+	for id := range uint64(2000) {
+		bytes += uint64(len(recordOf(id))) + 4
+	}
+	ringBytes := bytes * uint64(site.RingLasts(depth)) / uint64(depth)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, int64(ringBytes))
+		r.shared = true
+		for r.next < 4000 {
+			r.beam(10 * time.Millisecond)
+			r.Release(set(0, r.next/10))
+			most = max(most, r.usedBytes())
+		}
+	})
+	if ringBytes-most < bytes/2 {
+		t.Errorf("%d of the ring's %d bytes were in use, and a restart needs %d", most, ringBytes, bytes/2)
 	}
 }
