@@ -106,6 +106,9 @@ func (b *boards) resume(last *boards) {
 	b.taken, b.excused = last.taken.Within(ids.Range{End: oldest}), last.excused
 	b.excused.AddSet(last.buffer.Released())
 	b.excused.AddSet(last.buffer.Refusal(segment.Everything).Gone)
+	if end, _ := last.buffer.Head(); end.Ended { // packets past an end are dropped, though a failed disk may then forget that end
+		b.excused.Add(ids.Range{First: end.NextID, End: last.feeders[0].driver.reached.ID})
+	}
 	if last.openedAt < b.ringSince {
 		b.excused.AddSet(last.doubtful)
 		return
