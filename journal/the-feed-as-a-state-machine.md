@@ -26,3 +26,12 @@ The first draw of a masked feeder that crowds its ring reached the dropping of p
 - **Guessed boundaries extended a fill past its stop.** See [marks without evidence](bugs/marks-without-evidence.md).
 
 Two of the new checks were wrong at first. One took marks that the buffer refused after its end for progress. The other expected a ring to keep packets from past an end, for a restarted readout whose failed disk had forgotten that end.
+
+## Speed
+
+`BenchmarkOneBoard/ring/tenths=1` serves 3 MHz of one board from a ring. It ran on three cores of a busy machine, old and new code in turn. The new code also records [holes](bugs/marks-without-evidence.md). The path over TCP was not timed.
+
+| Code | The readout's cores, in three runs | Worst residence |
+|---|---|---|
+| `f2fe9f4` | 0.388, 0.376, 0.385 | 156 ms |
+| With the state machine | 0.381, 0.371, 0.400 | 157 ms |
