@@ -10,9 +10,11 @@
 
 **Cost.** With a tight ring, a standstill of the farm is spilled after 0.84 s, where it was 1.1 s.
 
-**Still open.** While a slow site goes on releasing, events are spilled at 55%, so a ring that lasts just `readout_buffer` then has room for a restart of about 42%. `TestWhileASiteIsSlowARingKeepsRoomForARestart` shows it.
+**What that left.** While a slow site goes on releasing, events are spilled at 55%, so a ring that lasts just `readout_buffer` then has room for a restart of about 42%.
 
 **What did not work.** Spilling at 43% always. The dispatcher plans by that age, and it then delivered less of what a short readout could give, and failed its own rules. Spilling early without telling it would write every event to disk just before it is fetched.
-Making the default ring 15% longer would mend only that ring, and `up` would then refuse sites that fit their machines today.
+Making the default ring 15% longer was rejected at first, since `up` would then refuse some sites that had fitted their machines.
 
 No rule of spilling can mend a ring of that length. A healthy run may keep events for half of the buffer's time with nothing spilled, a restart takes the other half, and the first write after it needs room too. Only a longer ring has all three.
+
+**Second fix.** The default ring now lasts 1.15 times `readout_buffer`: 55% until the spill, 50% for the restart and 10% for the write. A refusal at start-up is better than a promise that fails under beam. `TestWhileASiteIsSlowARingKeepsRoomForARestart` fails with the old length.
