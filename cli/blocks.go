@@ -26,7 +26,10 @@ The ledger counts a block's decisions when the block closes. Until then all its
 events show as undecided, unless --count-open reads them from the stores.
 
 A block whose events were judged under several settings (menu, prescale level and
-masked boards) is followed by a row for each, with its IDs.`,
+masked boards) is followed by a row for each, with its IDs.
+
+A complete block never changes. A damaged one can, until it is freed: a late result
+fills its dead time, and raises its revision.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
@@ -86,6 +89,8 @@ func blockDetail(s archive.Summary) string {
 		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))
 		d.add(s.Early, "early prescales")
 	}
+	d.add(s.Revision > 0 && len(s.IDs) == 0, fmt.Sprint("revision ", s.Revision))
+	d.add(s.KeptEvents > 0, fmt.Sprint("kept results for ", s.KeptEvents, " events"))
 	d.add(s.PartlyBuilt > 0, fmt.Sprint(s.PartlyBuilt, " partly built"))
 	unexamined, quarantined := countsCell(s.Unexamined, 0), countsCell(s.Quarantined, 0)
 	d.add(unexamined != "-", "unexamined "+unexamined)

@@ -16,7 +16,7 @@ func init() { commands = append(commands, newEventsCommand) }
 
 func newEventsCommand(o *options) *cobra.Command {
 	var chosen selection
-	var quarantine bool
+	var quarantine, kept bool
 	cmd := &cobra.Command{
 		Use:   "events",
 		Short: "Read and list a run's saved events",
@@ -28,6 +28,9 @@ event has no copy.`,
 			if quarantine {
 				chosen.stream = archive.QuarantineStream
 			}
+			if kept {
+				chosen.stream = archive.KeptEvents
+			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
 				return listEvents(cmd, o, r, q, chosen.stream)
 			})
@@ -37,13 +40,24 @@ event has no copy.`,
 	chosen.addFrom(cmd)
 	chosen.addStream(cmd)
 	cmd.Flags().BoolVar(&quarantine, "quarantine", false, "list the incomplete events that are kept instead")
-	cmd.MarkFlagsMutuallyExclusive("stream", "quarantine")
+	cmd.Flags().BoolVar(&kept, "kept", false, "list the selected events of results that came too late to count instead")
+	cmd.MarkFlagsMutuallyExclusive("stream", "quarantine", "kept")
+	cmd.MarkFlagsMutuallyExclusive("from", "kept") // kept results stay on the stores
 	return cmd
 }
 
 func listEvents(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, stream string) error {
 	list := o.newListing(cmd, "ID\tBLOCK\tSTREAMS\tMENU\tFRAGMENTS\tBYTES\tSHA256\tSTORES")
-	read := func(ctx context.Context, b model.Block) (archive.Listing, error) { return r.Events(ctx, b, stream) }
+	read := func(ctx context.Context, b model.Block) (archive.Listing, error) {
+		if stream != archive.KeptEvents {
+			return r.Events(ctx, b, stream)
+		}
+		view, err := r.KeptView(ctx, b)
+		if err != nil {
+			return archive.Listing{}, err
+		}
+		return r.Events(ctx, view, stream)
+	}
 	var destroyed ids.Set
 	err := list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), read, func(block archive.Listing) error {
 		destroyed.AddSet(block.Destroyed)

@@ -23,6 +23,7 @@ func newExportCommand(o *options) *cobra.Command {
 	var chosen selection
 	var c export.Config
 	var parked uint64
+	var kept bool
 	var payloads []string
 	cmd := &cobra.Command{
 		Use:   "export",
@@ -47,6 +48,9 @@ are current, and replaces those that are damaged or that a late result has outda
 			c.Notice = func(text string) { notice(cmd, "warning: %s", text) }
 			return o.withSource(cmd, &chosen, func(r *archive.Reader) error {
 				c.Reader, c.Run, c.Stream = r, chosen.run, chosen.stream
+				if kept {
+					return exportKept(cmd, o, c)
+				}
 				if parked == 0 {
 					return runExport(cmd, o, c)
 				}
@@ -66,12 +70,15 @@ are current, and replaces those that are damaged or that a late result has outda
 	flags.StringVar((*string)(&c.Format), "format", string(export.ROOT), "root, parquet or raw")
 	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
 	flags.Uint64Var(&parked, "parked", 0, "write a sample of up to this many `events` that wait for stage two, in place of saved ones")
+	flags.BoolVar(&kept, "kept", false, "write the selected events of results that came too late to count, in place of saved ones")
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
 	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
 	flags.StringSliceVar(&payloads, "payloads", nil, "add the bytes of these `boards`, such as 7 or 0-11,40, as the columns payload_N")
 	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")
+	cmd.MarkFlagsMutuallyExclusive("kept", "parked")
+	cmd.MarkFlagsMutuallyExclusive("kept", "from") // kept results stay on the stores
 	cobra.CheckErr(cmd.MarkFlagDirname("out"))
 	return cmd
 }
@@ -126,6 +133,19 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	}
 	notice(cmd, "The run is not finished. Export again later for the rest, or add --follow.")
 	return nil
+}
+
+func exportKept(cmd *cobra.Command, o *options, c export.Config) error {
+	files, err := export.Kept(cmd.Context(), c)
+	for _, f := range files {
+		reportFailures(cmd, f.Failures)
+		paths := strings.Join(append([]string{f.Path}, f.More...), " and ")
+		err = errors.Join(err, o.say(cmd, f, "Wrote %s to %s.", english.Plural(int(f.Events), "kept event", ""), paths))
+	}
+	if err == nil && len(files) == 0 {
+		notice(cmd, "No kept result of these blocks has a selected event, so nothing was written.")
+	}
+	return err
 }
 
 func reportFailures(cmd *cobra.Command, failures export.Failures) {

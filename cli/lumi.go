@@ -19,6 +19,7 @@ func newLumiCommand(o *options) *cobra.Command {
 	var chosen selection
 	var good, cms, allRuns bool
 	var allow, lines []string
+	var exported string
 	cmd := &cobra.Command{
 		Use:   "lumi",
 		Short: "Give live time and effective prescales by block, or the list of good blocks",
@@ -27,7 +28,10 @@ func newLumiCommand(o *options) *cobra.Command {
 --good prints the blocks with no dead time, incomplete event or masked board instead,
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
 leaves out the blocks in which that line was off at any time, or failed on an event.
-For CMS's tools add --cms.`,
+For CMS's tools add --cms.
+
+A late result can change a block that has dead time, and raises its revision. With --exported,
+the command fails unless the files in that folder are of the revisions that it describes.`,
 		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -41,6 +45,14 @@ For CMS's tools add --cms.`,
 					if runs, err = r.Ledger.Runs(cmd.Context()); err != nil {
 						return err
 					}
+				}
+				if cmd.Flags().Changed("exported") {
+					err = checkExported(cmd.Context(), r, runs, q.Blocks, exported)
+				} else {
+					err = warnOfRevisions(cmd, r, runs, q.Blocks)
+				}
+				if err != nil {
+					return err
 				}
 				each := func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) }
 				if good {
@@ -58,6 +70,7 @@ For CMS's tools add --cms.`,
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
 	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed")
+	flags.StringVar(&exported, "exported", "", "fail unless the exported files in this `folder` are of the blocks' present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
 	return cmd

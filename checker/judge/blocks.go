@@ -115,7 +115,8 @@ func (j *judge) began(block int) time.Time { return j.Start.Add(j.Beam.Block * t
 func (j *judge) tally(b record.Block) record.Block {
 	t := record.Block{
 		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Masked: b.Masked, Shares: b.Shares,
-		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
+		Revision: b.Revision,
+		Events:   b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 	}
 	for _, d := range j.decisionsOn(b.First, b.End()) {
@@ -163,7 +164,8 @@ func withoutZeros(b record.Block) record.Block {
 	return b
 }
 
-// checkBlockHistory checks that a block's IDs never changed, and that closing was final.
+// checkBlockHistory checks that a block's IDs never changed, and that a closed block changed only by a revision that
+// filled dead time.
 func (j *judge) checkBlockHistory() {
 	closed := make([]bool, len(j.blocks))
 	for _, p := range j.polls("blocks") {
@@ -173,6 +175,11 @@ func (j *judge) checkBlockHistory() {
 				break
 			}
 			switch final := j.blocks[i]; {
+			case b.Revision != final.Revision:
+				if b.Revision > final.Revision || b.First != final.First || b.Last != final.Last || closed[i] || b.State != "open" && !final.Revises(b) {
+					j.broke(Blocks, "%s shows %+v, which is no earlier revision of %+v", j.name(p), b, final)
+				}
+				continue
 			case b.State != "open" && (b.Menu != final.Menu || b.Level != final.Level):
 				j.broke(OneMenu, "%s shows %+v, which ended as %+v", j.name(p), b, final)
 			case b.First != final.First || b.Last != final.Last,
@@ -188,16 +195,21 @@ func (j *judge) checkBlockHistory() {
 	}
 }
 
-// closedBefore reports which blocks had been seen closed when a poll began.
+// closedBefore reports which blocks had been seen closed, at their last revision, when a poll began.
 func (j *judge) closedBefore(p record.Poll) map[int]bool {
 	closed := map[int]bool{}
 	for _, earlier := range slices.Backward(j.Polls) {
 		if earlier.Command == "blocks" && !earlier.Until.After(p.From) {
 			for _, b := range earlier.Blocks {
-				closed[b.Block] = b.State != "open"
+				closed[b.Block] = b.State != "open" && !j.wasRevised(b)
 			}
 			break
 		}
 	}
 	return closed
+}
+
+// wasRevised reports whether a line is of a closed block that a late result has changed since.
+func (j *judge) wasRevised(b record.Block) bool {
+	return b.Block >= 0 && b.Block < len(j.blocks) && j.blocks[b.Block].Revises(b)
 }

@@ -195,6 +195,9 @@ func (j *judge) checkDecisionHistory() {
 				break
 			}
 			next = d.Last + 1
+			if d.Decision == "dead_time" && d.Block >= 0 && d.Block < len(j.blocks) && j.blocks[d.Block].Revision > 0 && !closed[d.Block] {
+				continue // it may be of an earlier revision
+			}
 			seen := decided[d.First-first : next-first]
 			if d.Decision != "undecided" {
 				j.checkUnchanged(p, d)

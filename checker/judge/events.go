@@ -115,13 +115,15 @@ func (j *judge) racksDue(p record.Poll) int {
 func (j *judge) checkExports() {
 	j.settled("export")
 	for _, p := range j.polls("export") {
-		ids := map[int][]uint64{} // by block
+		ids := map[int][]uint64{}  // by block
+		outdated := map[int]bool{} // the blocks that were revised after this export
 		for _, f := range p.Files {
 			j.Tested["files"]++
+			outdated[f.Header.Block] = f.Header.Block >= 0 && f.Header.Block < len(j.blocks) && f.Header.Revision < j.blocks[f.Header.Block].Revision
 			ids[f.Header.Block] = append(ids[f.Header.Block], j.checkFile(p, f)...)
 		}
 		for block, got := range ids {
-			if want := j.heldIn(block, block, isSaved); !p.Failed && !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+			if want := j.heldIn(block, block, isSaved); !p.Failed && !outdated[block] && !slices.Equal(slices.Sorted(slices.Values(got)), want) {
 				j.broke(Kept, "%s has %d events in block %d, which are not its %d saved ones", j.name(p), len(got), block, len(want))
 			}
 		}
@@ -140,7 +142,7 @@ func (j *judge) checkFile(p record.Poll, f record.File) (ids []uint64) {
 		j.broke(Whole, "%s: %s", j.name(p), f.Error)
 		return nil
 	}
-	if h.Block < 0 || h.Block >= len(j.blocks) || j.blocks[h.Block].Shares == nil && !reflect.DeepEqual(h, j.blocks[h.Block]) {
+	if h.Block < 0 || h.Block >= len(j.blocks) || j.blocks[h.Block].Shares == nil && !reflect.DeepEqual(h, j.blocks[h.Block]) && !j.wasRevised(h) {
 		j.broke(Blocks, "%s has a file of %+v, which is no settled block", j.name(p), h)
 		return nil
 	}

@@ -129,6 +129,7 @@ var doctorings = []doctoring{
 		p := poll(r, "blocks", settled)
 		p.Blocks = p.Blocks[:len(p.Blocks)-1]
 	}},
+	{"a complete block is revised", Blocks, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].Revision++ }},
 	{"a block never closes", Progress, func(r *record.Record) { poll(r, "blocks", settled).Blocks[0].State = "open" }},
 	{"the wrong board is named", Incomplete, func(r *record.Record) { decision(r, settled, "incomplete").MissingBoards[0]++ }},
 	{"fragments are lost with no fault", Incomplete, func(r *record.Record) {

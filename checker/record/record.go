@@ -336,6 +336,7 @@ type Block struct {
 	First       uint64            `json:"first"`
 	Last        int64             `json:"last"` // −1 in an empty block that opens a run at ID 0
 	State       string            `json:"state"`
+	Revision    int               `json:"revision"`
 	Menu        string            `json:"menu"`
 	Level       int               `json:"prescale_level"`
 	Events      uint64            `json:"events"`
@@ -360,6 +361,13 @@ type Share struct {
 	Level  int                            `json:"prescale_level"`
 	Masked []int                          `json:"masked_boards,omitempty"`
 	IDs    []struct{ First, Last uint64 } `json:"ids"`
+}
+
+// Revises reports whether a line may follow an earlier one of the same closed block. Only a block with dead time may change.
+// Its revision must then rise, and once it has closed again it must have less dead time, and all its earlier decisions.
+func (b Block) Revises(earlier Block) bool {
+	filled := b.DeadTime < earlier.DeadTime && b.Saved >= earlier.Saved && b.Rejected >= earlier.Rejected
+	return earlier.DeadTime > 0 && b.Revision > earlier.Revision && (b.State == "open" || filled)
 }
 
 // Records reports whether a closed block gives the IDs from first to last that menu, level and mask.

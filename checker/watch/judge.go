@@ -46,6 +46,14 @@ type block struct {
 
 func (b *block) closed() bool { return b.line.State != "open" }
 
+// forgetDeadTime is called when the block's revision has risen, since a late result may then have filled its dead time.
+func (b *block) forgetDeadTime() {
+	b.decided = false
+	for i, said := range b.said {
+		b.said[i] = slices.DeleteFunc(said, func(d decision) bool { return d.kind() == "dead_time" })
+	}
+}
+
 type loneReading struct {
 	at    time.Time
 	event event
@@ -113,10 +121,13 @@ func (j *judge) seeBlocks(p poll) {
 		}
 		b := j.blocks[n]
 		was := b.line
-		if was.First != line.First || was.Last != line.Last || b.closed() && !reflect.DeepEqual(was, line) {
+		if was.First != line.First || was.Last != line.Last || b.closed() && !reflect.DeepEqual(was, line) && !line.Revises(was) {
 			j.broke("blocks", "%+v became %+v", was, line)
 		}
-		if b.line = line; j.run.Drained && !b.closed() {
+		if line.Revision > was.Revision {
+			b.forgetDeadTime()
+		}
+		if b.line = line; j.run.Drained && !b.closed() && line.Revision == was.Revision {
 			j.broke("blocks", "block %d is open in a drained run", n)
 		}
 	}

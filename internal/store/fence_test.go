@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/segment/segmenttest"
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/storetest"
@@ -49,13 +48,5 @@ func TestAfterAFenceOnlyANewSegmentTakesAFirstParcel(t *testing.T) {
 		if err := begin(t, c, 2)(); err != nil {
 			t.Errorf("with a fence: %v, a new segment is refused: %v", fence, err)
 		}
-	}
-}
-
-func TestACopyOfWhatMayHaveReturnedIsOfferedAsInherited(t *testing.T) {
-	c, ledger, id, _ := twoCopies(t, segment.Buffer)
-	ledger.order(2, nodeapi.StoreOrders{Copy: []model.CopyOrder{{Segment: id, From: c.Nodes[:2], Inherited: true}}})
-	if copied := ledger.await(t, 2, "the copy is offered", offers).Offers; !copied[0].Inherited {
-		t.Errorf("offered %+v", copied)
 	}
 }

@@ -49,11 +49,6 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Mount, request.Mirror, request.Manifests = s.Mount, s.mirror.Report(), s.manifests
-	for i, offer := range request.Offers {
-		if s.files.Inherited(offer.Segment) {
-			request.Offers[i].Inherited, request.Offers[i].Epoch = true, s.files.InheritedEpoch(offer.Segment)
-		}
-	}
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
 		s.Renumber(*orders.Renumber)
@@ -68,11 +63,8 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 		return false, err
 	}
 	defer s.health.writes.begin()()
-	if orders.Epoch != 0 {
-		err = s.files.SetEpoch(orders.Epoch)
-	}
 	s.syncState.Apply(request, orders)
-	err = errors.Join(err, s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
+	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
 }
 
@@ -120,7 +112,6 @@ func (s *Store) describe(ctx context.Context) (err error) {
 		err = errors.Join(err, s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 			sheets, err := r.Sheets(segment.Everything)
 			if err == nil {
-				s.files.NoteEpoch(id, r.Epoch())
 				s.syncState.Described(id, segfiles.PartsOf(sheets))
 			}
 			return err

@@ -117,8 +117,8 @@ func TestCopyIsOfferedAsTheOriginalIsAndAgainAfterARestart(t *testing.T) {
 	ledger.order(0, nodeapi.StoreOrders{Inventory: 1, Round: 1})
 	c.Restart(0)
 	again := ledger.await(t, 0, "the round is finished", func(r nodeapi.StoreSync) bool { return r.Offered == 1 })
-	inherited := []nodeapi.Offer{{Segment: id, Parts: original[0].Parts, Inherited: true}}
-	if !reflect.DeepEqual(copied, original) || original[0].Inherited || !reflect.DeepEqual(again.Offers, inherited) || again.Room.UsedBytes != id.Bytes {
+	unverified := []nodeapi.Offer{{Segment: id, Parts: original[0].Parts}}
+	if !reflect.DeepEqual(copied, original) || !reflect.DeepEqual(again.Offers, unverified) || again.Room.UsedBytes != id.Bytes {
 		t.Errorf("offered %+v, then %+v", copied, again)
 	}
 }

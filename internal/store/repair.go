@@ -80,16 +80,12 @@ func (s *Store) obtain(ctx context.Context, order model.CopyOrder) error {
 		return s.strip(ctx, order)
 	}
 	id, intact := order.Segment, false
-	if order.Inherited {
-		s.files.Inherit(id)
-	}
 	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {
 			return err
 		}
 		parts, err := segfiles.Parts(r)
 		if intact = err == nil; intact {
-			s.files.NoteEpoch(id, r.Epoch())
 			s.files.MarkIntact(id, parts)
 		}
 		return err
@@ -130,7 +126,6 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	if err != nil {
 		return err
 	}
-	open.SetEpoch(r.Epoch())
 	if err := s.copyRecords(ctx, r, open); err != nil {
 		if open.Discard(); errors.Is(err, errUnmendable) {
 			return survey(r, err)

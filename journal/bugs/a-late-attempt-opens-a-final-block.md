@@ -1,5 +1,7 @@
 # A late attempt opened a block that was shown as final
 
+The fix below has since been replaced by [a simpler rule](../dead-time-yields.md).
+
 A builder hung with whole events through a power cut, and they became dead time. It wrote them while control was down, and the stores restarted before they had offered them. The damaged block then changed, although no disk had lost anything.
 A builder that held events from past the readouts' end did the same with no restart.
 

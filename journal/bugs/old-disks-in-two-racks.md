@@ -1,5 +1,7 @@
 # Old disks in two racks hid released results
 
+Shaken blocks have since been replaced by [a simpler rule](../dead-time-yields.md), and the whole results that come too late are [kept in a form that can be exported](../kept-results.md).
+
 If two stores came back with snapshots that lacked only parcels of which the ledger had not heard, those events became dead time for good. The results were deleted when the real disks returned.
 
 **Found by** the fixer of [results on two lost stores](results-on-two-lost-stores.md).

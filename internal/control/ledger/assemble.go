@@ -22,18 +22,20 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
 		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history,
-		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst}, later: newTimers[*task](),
+		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst},
+		comparisons: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
 	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}}
 	l.segments = &segments{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, repairQueue: l.repairQueue,
 		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{}, deferring: map[*seg]struct{}{},
+		keptResults: map[blockKey][]*seg{},
 	}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
 		segments: l.segments,
-		byNumber: map[uint64]*lease{}, speeds: [jobs]map[string]speed{{}, {}, {}}, stalls: map[string]stall{}, refused: map[string]time.Time{},
+		byNumber: map[uint64]*lease{}, speeds: [jobs]map[string]speed{{}, {}, {}, {}}, stalls: map[string]stall{}, refused: map[string]time.Time{},
 	}
 	l.deletions = &deletions{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
@@ -47,7 +49,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.claims = &claims{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, orders: l.orders, tasks: l.tasks, segments: l.segments, volumes: l.volumes,
 		deletions: l.deletions, blocks: l.blocks, rounds: l.rounds,
-		unsaved: map[*fill]struct{}{}, inherited: map[*fill]ids.Set{},
+		unsaved: map[*fill]struct{}{}, inherited: map[*fill]ids.Set{}, comparisons: map[segment.ID]*comparison{},
 	}
 	l.mirrors = &mirrors{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
@@ -81,7 +83,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.results = &results{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
-		deletions: l.deletions, blocks: l.blocks, schedules: l.schedules,
+		deletions: l.deletions, blocks: l.blocks, claims: l.claims, schedules: l.schedules,
 	}
 	l.membership = &membership{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,

@@ -27,13 +27,14 @@ func (k blockKey) compare(o blockKey) int {
 // block is the stored record of a block whose range of IDs is known.
 type block struct {
 	model.BlockCut
-	Closed  time.Time     `json:"closed,omitzero"`
-	Counts  parcel.Counts `json:"counts,omitzero"`
-	Shares  []model.Share `json:"shares,omitempty"`
-	Archive *segment.ID   `json:"archive,omitempty"`
-	Gone    packedSet     `json:"gone,omitzero"`
-	Dead    packedSet     `json:"provisional_dead,omitzero"` // the IDs in Gone that are dead time; they survive a reopening
-	Freed   *model.Freed  `json:"freed,omitempty"`
+	Closed   time.Time     `json:"closed,omitzero"`
+	Counts   parcel.Counts `json:"counts,omitzero"`
+	Shares   []model.Share `json:"shares,omitempty"`
+	Archive  *segment.ID   `json:"archive,omitempty"`
+	Gone     packedSet     `json:"gone,omitzero"`             // the IDs that it closed with no result for
+	Dead     packedSet     `json:"provisional_dead,omitzero"` // its dead time, which is part of Gone once it has closed
+	Revision uint32        `json:"revision,omitempty"`        // how often it has opened again
+	Freed    *model.Freed  `json:"freed,omitempty"`
 }
 
 func (b *block) closed() bool { return !b.Closed.IsZero() }
@@ -113,17 +114,18 @@ func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
 	if w.covered.Covers(span) {
 		return nil, true
 	}
-	if f.expects(number) && len(f.unanswered(span)) > 0 {
+	if f.expects(number) && len(f.unanswered(f.block(number))) > 0 {
 		return nil, false
 	}
-	destroyed := !f.expects(number) || !f.claimed.Covers(span)
+	destroyed := !f.expects(number)
 	for _, s := range w.segments {
 		if s.awaitsJudging() {
 			return nil, false
 		}
 		destroyed = destroyed || s.Gone || s.Salvage != nil
 	}
-	return w.covered.Missing(span), destroyed
+	gone = w.covered.Missing(span)
+	return gone, destroyed || len(gone.Minus(f.deadIn(number))) == 0
 }
 
 // skipClosed advances firstOpen to the first block that is not closed.

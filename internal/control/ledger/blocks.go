@@ -27,6 +27,7 @@ type blocks struct {
 func (bl *blocks) add(f *fill, cut model.BlockCut) {
 	b := &block{BlockCut: cut}
 	f.blocks[cut.Block] = b
+	bl.fills.takeDeadAhead(f, b)
 	f.include(ids.One(cut.Block), cut.Range())
 	bl.commits.noteDecision(keyOf(f.Number, cut.Block))
 	bl.fills.saveBlock(f, b)
@@ -45,10 +46,9 @@ func (bl *blocks) add(f *fill, cut model.BlockCut) {
 	}
 }
 
-// close makes a block final, and adds its counts to its run's totals.
+// close ends the work on a block, and adds its counts to its run's totals.
 func (bl *blocks) close(f *fill, b *block) {
 	b.Closed = bl.now.UTC()
-	bl.closeDead(f, b)
 	bl.forgetCoverable(f, b)
 	bl.fills.saveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {
@@ -102,20 +102,22 @@ func (bl *blocks) makeWay(k blockKey, won ids.Set) {
 	}
 }
 
-const resultsReturned = "results that it lacked have returned, or are no longer deferred"
+const resultsReturned = "results that it lacked have turned up, or are no longer deferred"
 
-// reopen undoes the closing of a block. Its archive becomes one of its results.
+// reopen undoes the closing of a block, and raises its revision. Its archive becomes one of its results.
 func (bl *blocks) reopen(f *fill, b *block, why string) {
 	archive, decided := b.Archive, b.decided()
-	f.Dead.AddSet(b.Dead.Set)
 	f.addCoverable(decided) // their grades are forgotten
-	*b = block{BlockCut: b.BlockCut, Dead: b.Dead}
+	*b = block{BlockCut: b.BlockCut, Dead: b.Dead, Revision: b.Revision + 1}
 	bl.fills.saveBlock(f, b)
+	r := f.runOfBlock(b.Block)
+	r.Revisions++
+	bl.fills.saveRun(r)
 	bl.recount(f)
 	bl.giveUp(f, b.Block)
 	bl.commits.noteDecision(keyOf(f.Number, b.Block))
 	run, number := f.place(b.Block)
-	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s", run, number, why))
+	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s; it is now at revision %d, so export and transfer it again", run, number, why, b.Revision))
 	if archive != nil {
 		s := bl.segments.byID[*archive]
 		s.IDs, s.Lost = []ids.Set{decided}, map[ids.Fill]packedSet{f.Number: {decided.Missing(b.Range())}}
@@ -127,7 +129,7 @@ func (bl *blocks) reopen(f *fill, b *block, why string) {
 // revive takes back the segments that were written off as destroyed, and whose stores have since returned with a copy.
 func (bl *blocks) revive() {
 	for _, old := range slices.SortedFunc(maps.Keys(bl.segments.gone), byOrder) {
-		isInput := old.id.Kind == segment.Buffer || len(old.IDs) > 0
+		isInput := old.Kept == nil && (old.id.Kind == segment.Buffer || len(old.IDs) > 0)
 		if !slices.ContainsFunc(old.copies, replica.usable) || old.id.Kind != segment.Manifest && !bl.volumes.unfiled(old.Blocks...) {
 			continue
 		}

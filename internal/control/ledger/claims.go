@@ -21,11 +21,7 @@ type offer struct {
 	parts       []model.Part // with the ledger's block numbers, which differ in a late run
 	since       time.Time
 	provisional bool         // some part has provisional verdicts
-	broughtBack bool         // a store that had been written off returned with it
-	inherited   bool         // a store had it when it started; see olddisks.go
-	begunIn     uint32       // if it is inherited: the epoch in which it was written
-	deadIn      uint32       // if it has dead time in a shaken block: the epoch in which that is to count
-	asked       uint64       // the serial at which that epoch began
+	compared    bool         // it has lost, and adds nothing to the winners; see comparisons.go
 	deferred    []model.Part // see deferred.go
 	firstFill   ids.Fill     // the oldest fill among its parts; set only if it is provisional
 }
@@ -39,6 +35,14 @@ func (b byBlock) add(k blockKey, more ids.Set) {
 		set.AddSet(more)
 		b[k] = set
 	}
+}
+
+func groupByBlock(parts []model.Part) byBlock {
+	blocks := byBlock{}
+	for _, p := range parts {
+		blocks.add(blockOf(p), p.IDs)
+	}
+	return blocks
 }
 
 func (b byBlock) keys() []blockKey { return slices.SortedFunc(maps.Keys(b), blockKey.compare) }
@@ -69,28 +73,30 @@ type claims struct {
 	lastProvisional uint64             // serial of the newest offer with a provisional part
 	unsaved         map[*fill]struct{} // fills whose claimed IDs have grown since the last commit
 	inherited       map[*fill]ids.Set  // see unaccounted.go
+
+	comparisons       map[segment.ID]*comparison
+	comparisonsQueued time.Time
 }
 
-// undecided is the IDs of a part that no segment has claimed. IDs that readers have been shown as dead time are left
-// out, unless the offer may have returned from lost disks.
-func (cl *claims) undecided(o *offer, p model.Part) ids.Set {
+// undecided is the IDs of a part that no segment has won. For a part of dead time, it leaves out the IDs that are dead
+// time already.
+func (cl *claims) undecided(p model.Part) ids.Set {
 	f := cl.fills.get(p.Fill)
-	free := p.IDs.Minus(f.claimed)
-	switch b := f.blocks[p.Block]; {
-	case b == nil || len(b.Dead.Set) == 0 || o.broughtBack:
+	free, dead := p.IDs.Minus(f.claimed), f.deadIn(p.Block)
+	switch {
+	case len(dead) == 0:
 		return free
-	case o.returned(f, p.Block):
-		return free.Minus(b.Dead.Intersect(f.deadBefore(o.begunIn)))
-	default:
-		return free.Minus(b.Dead.Set)
+	case p.Grade == parcel.ProvisionalDead:
+		return free.Minus(dead)
 	}
+	return union(free, p.IDs.Intersect(dead))
 }
 
 // winnable is the IDs that a part could still win. A block that closed with a verdict for every ID accepts no more,
 // because all stores had offered their results by then. The exception is when an operator wrote off a store that the
 // block was waiting for.
-func (cl *claims) winnable(o *offer, p model.Part) ids.Set {
-	f, free := cl.fills.get(p.Fill), cl.undecided(o, p)
+func (cl *claims) winnable(p model.Part) ids.Set {
+	f, free := cl.fills.get(p.Fill), cl.undecided(p)
 	switch {
 	case len(free) == 0 || f.takes(p.Block) || p.Block >= f.count():
 	case p.Grade == parcel.ProvisionalDead || f.isFreed(p.Block):
@@ -102,13 +108,13 @@ func (cl *claims) winnable(o *offer, p model.Part) ids.Set {
 }
 
 func (cl *claims) canWin(o *offer) bool {
-	return slices.ContainsFunc(o.parts, func(p model.Part) bool { return len(cl.winnable(o, p)) > 0 })
+	return slices.ContainsFunc(o.parts, func(p model.Part) bool { return len(cl.winnable(p)) > 0 })
 }
 
 // canClaim reports whether every block in which an offer could win IDs is unfiled. It queues a filed one to be unfiled.
 func (cl *claims) canClaim(s *seg) bool {
 	return !slices.ContainsFunc(s.offer.parts, func(p model.Part) bool {
-		return cl.fills.get(p.Fill).volumeOf(p.Block) != nil && len(cl.winnable(s.offer, p)) > 0 && !cl.volumes.unfiled(keyOf(p.Fill, p.Block))
+		return cl.fills.get(p.Fill).volumeOf(p.Block) != nil && len(cl.winnable(p)) > 0 && !cl.volumes.unfiled(keyOf(p.Fill, p.Block))
 	})
 }
 
@@ -116,7 +122,7 @@ func (cl *claims) canClaim(s *seg) bool {
 func (cl *claims) pendingIn(f *fill) bool {
 	for s := range cl.segments.offers {
 		canStillWin := func(p model.Part) bool {
-			return p.Fill == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(s.offer, p)) > 0
+			return p.Fill == f.Number && (f.Ended || f.GivenUp.Has(p.Block)) && len(cl.winnable(p)) > 0
 		}
 		if slices.ContainsFunc(s.copies, replica.usable) && slices.ContainsFunc(s.offer.parts, canStillWin) {
 			return true
@@ -132,7 +138,6 @@ func (cl *claims) openOffer(o nodeapi.Offer) *seg {
 		return nil
 	}
 	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now}}
-	s.offer.broughtBack = slices.ContainsFunc(cl.members.stores, func(st *store) bool { return slices.Contains(st.BroughtBack, s.id) })
 	if slices.ContainsFunc(o.Parts, model.Part.Provisional) {
 		s.offer.provisional, cl.lastProvisional = true, s.Order
 		cl.rounds.askAfter(s.Order)
@@ -173,62 +178,82 @@ func (cl *claims) claim(offered []*seg) {
 	for i, won := range cl.winAll(offers) {
 		cl.accept(offered[i], won)
 	}
+	for _, o := range offers {
+		for _, p := range o.parts {
+			if f := cl.fills.get(p.Fill); len(f.deadIn(p.Block)) > 0 { // dead time needs no judging, so the block may be ready now
+				cl.tasks.considerArchive(f, p.Block)
+			}
+		}
+	}
 }
 
-// winAll returns the IDs that each offer wins. It goes grade by grade, so a better verdict in any of them beats a worse one.
+// winAll returns the IDs that each offer wins. It goes rank by rank, so a better verdict in any of them beats a worse one.
 func (cl *claims) winAll(offers []*offer) []byBlock {
 	won := make([]byBlock, len(offers))
-	for i := range won {
+	ranks := map[parcel.Rank][]int{} // the offers that have verdicts of each rank
+	for i, o := range offers {
 		won[i] = byBlock{}
+		for _, p := range o.parts {
+			if have := ranks[p.Rank()]; len(have) == 0 || have[len(have)-1] != i {
+				ranks[p.Rank()] = append(have, i)
+			}
+		}
 	}
-	for grade := range parcel.Grades {
-		for i, o := range offers {
-			cl.win(o, grade, won[i])
+	for _, rank := range slices.SortedFunc(maps.Keys(ranks), parcel.Rank.Compare) {
+		for _, i := range ranks[rank] {
+			cl.win(offers[i], rank, won[i])
 		}
 	}
 	return won
 }
 
-// win claims the free IDs in an offer's parts of one grade, and adds them to won. It updates each fill's claimed set
+// win claims the free IDs in an offer's parts of one rank, and adds them to won. It updates each fill's claimed set
 // only once, since that set can be large.
-func (cl *claims) win(o *offer, grade parcel.Grade, won byBlock) {
+func (cl *claims) win(o *offer, rank parcel.Rank, won byBlock) {
 	byFill := map[ids.Fill]ids.Set{}
 	for _, p := range o.parts {
-		if p.Grade != grade {
+		if p.Rank() != rank {
 			continue
 		}
-		free, all := cl.winnable(o, p), byFill[p.Fill]
+		free, all := cl.winnable(p), byFill[p.Fill]
 		if all.Overlaps(free.Span()) {
 			free = free.Minus(all)
 		}
-		if len(free) > 0 && !cl.noteProvisional(p, free, o.deadIn) {
-			won.add(keyOf(p.Fill, p.Block), free)
-			all.AddSet(free)
-			byFill[p.Fill] = all
+		if len(free) == 0 {
+			continue
 		}
+		if rank.Grade == parcel.ProvisionalDead {
+			cl.noteDead(blockOf(p), free)
+			continue
+		}
+		if rank.Grade != parcel.Firm {
+			cl.noteLesser(blockOf(p))
+		}
+		cl.fillDead(blockOf(p), free)
+		won.add(blockOf(p), free)
+		all.AddSet(free)
+		byFill[p.Fill] = all
 	}
 	for number, all := range byFill {
 		cl.add(cl.fills.get(number), all)
-		cl.noteCoverable(cl.fills.get(number), grade, all)
+		cl.noteCoverable(cl.fills.get(number), rank.Grade, all)
 	}
 }
 
+// accept puts an offered segment on record with the IDs that it has won, or dismisses it if it has none.
 func (cl *claims) accept(s *seg, won byBlock) {
+	if len(s.offer.deferred) > 0 {
+		s.offer.parts = cl.fills.locate(s.offer.sent) // with their own grades, and not as the dead time that they count as
+	}
 	if s.Deferred = cl.unclaimed(s.offer.deferred); len(won)+len(s.Deferred) == 0 {
 		cl.dismiss(s, s.offer)
 		return
 	}
+	s.Contested = len(s.Deferred) > 0
 	for _, p := range s.offer.parts {
-		if lost := p.IDs.Minus(won[keyOf(p.Fill, p.Block)]); len(lost) > 0 {
-			if s.Lost == nil {
-				s.Lost = map[ids.Fill]packedSet{}
-			}
-			if p.IDs = lost; cl.hidden(s.offer, p) || cl.forestalled(s.offer, p, s.holders()) {
-				cl.deletions.markForGood(s.id)
-			}
-			all := s.Lost[p.Fill]
-			all.AddSet(lost)
-			s.Lost[p.Fill] = all
+		if p.IDs = p.IDs.Minus(won[blockOf(p)]); len(p.IDs) > 0 {
+			s.lose(p.Fill, p.IDs)
+			s.Contested = s.Contested || cl.mayBeatWinner(p)
 		}
 	}
 	if s.Blocks, s.WonSum = won.keys(), won.sum(); len(won) == 0 {
@@ -242,6 +267,17 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	cl.segments.save(s)
 }
 
+// lose records that a buffer segment's verdicts on some IDs of a fill do not count.
+func (s *seg) lose(fill ids.Fill, lost ids.Set) {
+	if len(lost) == 0 {
+		return
+	}
+	if s.Lost == nil {
+		s.Lost = map[ids.Fill]packedSet{}
+	}
+	s.Lost[fill] = packedSet{union(s.Lost[fill].Set, lost)}
+}
+
 func (cl *claims) makeWay(won byBlock) {
 	for _, k := range won.keys() {
 		cl.blocks.makeWay(k, won[k])
@@ -250,14 +286,13 @@ func (cl *claims) makeWay(won byBlock) {
 }
 
 // dismiss ends an offer that has nothing to win, and normally deletes its segment. The segment is kept if it may be the
-// only copy of some events. That is so if the winner is destroyed, if the winner is an `incomplete` verdict that did
-// not wait for this store, or if the block was freed without them.
+// only copy of some events. That is so if the winner is destroyed, if the winner lacks boards, or if the block was
+// freed without them.
 func (cl *claims) dismiss(s *seg, o *offer) {
 	holders := s.holders()
 	needed := func(p model.Part) bool {
 		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Fill, p.Block))
 	}
-	forGood := func(p model.Part) bool { return cl.hidden(o, p) || cl.forestalled(o, p, holders) }
 	stillNeeded := func(p model.Part) bool { // a winner that has come back may be on one rack only
 		return needed(p) || cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
 	}
@@ -265,7 +300,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
 	}
 	switch {
-	case cl.deletions.forGood[s.id] || slices.ContainsFunc(o.parts, forGood):
+	case cl.deletions.forGood[s.id]:
 		cl.deletions.keepForGood(s.id, holders...)
 		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):
@@ -274,18 +309,11 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 	case inQuestion():
 		cl.deletions.keepAWhile(s.id, inQuestion, holders)
 		cl.segments.forget(s)
+	case !o.compared && slices.ContainsFunc(o.parts, cl.mayBeatWinner):
+		cl.awaitComparison(s, o.parts)
 	default:
 		cl.deletions.dropLoser(s, o.parts)
 	}
-}
-
-// forestalled reports whether a part has lost to a verdict that did not wait for its stores, or its block was freed without it.
-func (cl *claims) forestalled(o *offer, p model.Part, holders []*store) bool {
-	f := cl.fills.get(p.Fill)
-	overruled := slices.ContainsFunc(holders, func(st *store) bool { return st.Overruled >= p.Fill })
-	tooLate := f.isFreed(p.Block) && len(cl.undecided(o, p)) > 0
-	mayBeBetter := f.Doubted.Has(p.Block) && (!f.Itemised.Has(p.Block) || f.beats(p))
-	return p.Grade != parcel.ProvisionalDead && (tooLate || overruled && mayBeBetter)
 }
 
 // resultAtRisk reports whether a result or archive that may have replaced a part is not known to be on two racks.

@@ -147,12 +147,9 @@ func TestAFullBufferDoesNotKeepALoneCopyFromItsClaim(t *testing.T) {
 		d.next.Room.Full = true
 	}
 	lone := r.park(span(0, 50), 1)
-	waiting := r.park(provisional(span(0, 100)), 0, 2)
+	r.park(provisional(span(0, 100)), 0, 2)
 	r.pass(3 * time.Second)
-	r.wantWinners(0, waiting, lone)
-	if lost := r.blocks(1)[0].Sources[0].Lost[1]; !slices.Equal(lost, ids.Of(ids.Range{End: 50})) {
-		t.Fatalf("the provisional segment lost %v, want [0,50)", lost)
-	}
+	r.wantWinners(0, lone)
 	r.drain(0, 1)
-	r.wantStates(model.Complete)
+	r.wantBlock(0, model.Damaged, 50, 0)
 }

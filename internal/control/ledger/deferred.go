@@ -1,7 +1,7 @@
 package ledger
 
 // In a block that is in doubt (doubt.go), a verdict that lacks boards must not count, since a whole result may return.
-// But it may be all that is left of its event. So it is *deferred*: its ID is provisional dead time for now, and its
+// But it may be all that is left of its event. So it is *deferred*: its ID is dead time for now, and its
 // segment stays on record and on two racks. Once the doubt ends, it wins whatever no whole result has won.
 
 import (
@@ -21,11 +21,7 @@ func (s *seg) idle() bool { return len(s.Deferred) > 0 && s.WonSum == 0 }
 
 // makeIdle gives a record the blocks of its deferred verdicts, and nothing to judge.
 func (r *segRecord) makeIdle() {
-	blocks := byBlock{}
-	for _, p := range r.Deferred {
-		blocks.add(blockOf(p), p.IDs)
-	}
-	r.Blocks, r.WonSum = blocks.keys(), 0
+	r.Blocks, r.WonSum = groupByBlock(r.Deferred).keys(), 0
 }
 
 // defers reports whether a block has deferred verdicts that can be read.
@@ -52,15 +48,16 @@ func (cl *claims) deferInDoubt(o *offer) {
 		if p.Grade == parcel.Firm || p.Grade == parcel.ProvisionalDead || !f.InDoubt.Has(p.Block) || !cl.members.stillLacking(f) {
 			continue
 		}
-		p.IDs = cl.winnable(o, p)
-		o.deferred, o.parts[i].Grade = append(o.deferred, p), parcel.ProvisionalDead
+		p.IDs = cl.winnable(p)
+		o.deferred = append(o.deferred, p)
+		o.parts[i].Grade, o.parts[i].Missing = parcel.ProvisionalDead, 0
 	}
 }
 
 // unclaimed is the rest of some parts, without the IDs that have been won.
 func (cl *claims) unclaimed(parts []model.Part) (rest []model.Part) {
 	for _, p := range parts {
-		if p.IDs = p.IDs.Minus(cl.fills.get(p.Fill).claimed); len(p.IDs) > 0 {
+		if p.IDs = cl.undecided(p); len(p.IDs) > 0 {
 			rest = append(rest, p)
 		}
 	}
@@ -90,7 +87,7 @@ func (cl *claims) resumeDeferred() {
 		if s.Gone || !s.idle() {
 			continue
 		}
-		o := &offer{broughtBack: true}
+		o := &offer{}
 		for _, p := range cl.unclaimed(s.Deferred) {
 			if k := blockOf(p); cl.fills.get(p.Fill).InDoubt.Has(p.Block) || waiting[k] || !cl.volumes.unfiled(k) {
 				o.deferred = append(o.deferred, p)
@@ -117,7 +114,7 @@ func (cl *claims) contestedBlocks() map[blockKey]bool {
 	}
 	for s := range cl.segments.offers {
 		for _, p := range s.offer.parts {
-			if slices.ContainsFunc(s.copies, replica.usable) && len(cl.winnable(s.offer, p)) > 0 {
+			if slices.ContainsFunc(s.copies, replica.usable) && len(cl.winnable(p)) > 0 {
 				contested[blockOf(p)] = true
 			}
 		}
@@ -138,7 +135,7 @@ func (cl *claims) resume(old *seg, deferred []model.Part, won byBlock) {
 	case len(deferred) > 0:
 		record.makeIdle()
 	default:
-		cl.dismiss(old, &offer{parts: old.Deferred})
+		cl.segments.offerAgain(old)
 		return
 	}
 	cl.segments.replace(old, record)
@@ -147,7 +144,7 @@ func (cl *claims) resume(old *seg, deferred []model.Part, won byBlock) {
 // without is the record of a buffer segment in which some IDs no longer count, and which has nothing to judge.
 func (s *seg) without(judged byBlock) segRecord {
 	r := segRecord{Order: s.Order}
-	r.Lost, r.Deferred = map[ids.Fill]packedSet{}, s.Deferred
+	r.Lost, r.Deferred, r.Contested, r.Kept = map[ids.Fill]packedSet{}, s.Deferred, s.Contested, s.Kept
 	maps.Copy(r.Lost, s.Lost)
 	for k, set := range judged {
 		r.Lost[k.fill()] = packedSet{union(r.Lost[k.fill()].Clone(), set)}

@@ -172,7 +172,7 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 // dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
 // verdicts. One that was destroyed is forgotten on the same proof, since nothing was lost with it.
 func (dl *deletions) dropIfSpent(s *seg) {
-	if len(s.IDs) == 0 || dl.fills.takesAny(s.Blocks) {
+	if len(s.IDs) == 0 || s.Kept != nil || dl.fills.takesAny(s.Blocks) {
 		return
 	}
 	switch verdict := dl.recordArchived(s); {

@@ -2,7 +2,7 @@ package ledger
 
 // A released result is on two racks, so the ledger can miss one only if stores in two racks have both lost it, or are
 // written off. Those stores may come back with it, or their real disks may. The blocks that they could have taken are
-// then *in doubt*. There, an ID with no whole result ends as provisional dead time, and not under a verdict that lacks
+// then *in doubt*. There, an ID with no whole result ends as dead time, and not under a verdict that lacks
 // boards, which is a decision and could not yield (deferred.go). Nor is a block with such dead time freed, since it could then not be reopened.
 
 import (
@@ -80,7 +80,6 @@ func (ac *allClear) noteLoss(st *store) {
 		}
 	}
 	if !dispensable {
-		ac.shake(st)
 		ac.head.Lacking = withLack(ac.head.Lacking, own)
 		own, _ = lackOf(ac.head.Lacking, st)
 	}
@@ -128,18 +127,50 @@ func (ms *members) stillLacking(f *fill) bool {
 	}) >= 2
 }
 
-// endDoubts ends a fill's doubt once its stores are back, and all that they brought has been decided.
+// returning reports whether a store that was written off, or that a recovery went on without, has yet to offer all the
+// segments that it came back with.
+func (st *store) returning() bool { return st.Returned > 0 || st.LostFrom > 0 }
+
+// endReturns records that returning stores have offered all that they hold.
+func (cl *claims) endReturns() {
+	for _, st := range cl.members.stores {
+		switch {
+		case !st.returning():
+		case st.offered != 0:
+			st.Returned, st.LostFrom = 0, 0
+			cl.members.save(st.member)
+			cl.orders.revise()
+		case cl.rounds.asked == 0: // a new session begins a round if any was ever asked for
+			cl.rounds.ask()
+		}
+	}
+}
+
+// endDoubts ends a fill's doubt once its stores are back, and all that they brought has been decided. A new leader would
+// not know of an offer that was still undecided, and would let deferred verdicts win its IDs.
 func (cl *claims) endDoubts() {
 	for _, f := range cl.fills.list {
-		bringing := func(st *store) bool { return f.concerns(st) && (st.returning() || len(st.BroughtBack) > 0) }
-		if len(f.Lacks) > 0 && !cl.members.stillLacking(f) && !slices.ContainsFunc(cl.members.stores, bringing) {
+		if len(f.Lacks) > 0 && !cl.members.stillLacking(f) && !cl.bringsResults(f) {
 			f.doubt = doubt{}
 			cl.fills.save(f)
 		}
 	}
 }
 
-// reopenable reports whether a closed block lacks results that would still win if they turned up.
-func (sg *segments) reopenable(f *fill, b *block) bool {
+// bringsResults reports whether a store that a fill is in doubt for has an offer that could win IDs in a block in doubt.
+func (cl *claims) bringsResults(f *fill) bool {
+	couldWin := func(p model.Part) bool {
+		return p.Fill == f.Number && f.InDoubt.Has(p.Block) && len(cl.winnable(p)) > 0
+	}
+	for s := range cl.segments.offers {
+		if slices.ContainsFunc(s.holders(), f.concerns) && slices.ContainsFunc(s.offer.parts, couldWin) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsResults reports whether a closed block lacks results that are known or likely to exist, so that it must not be freed.
+func (sg *segments) awaitsResults(f *fill, b *block) bool {
 	return len(b.holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil && (f.InDoubt.Has(b.Block) || sg.defers(keyOf(f.Number, b.Block)))
 }

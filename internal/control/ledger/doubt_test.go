@@ -114,12 +114,12 @@ func (r *rig) freeFirstBlock() error {
 
 func TestABlockIsNotFreedUntilTheResultsThatMayReturnHave(t *testing.T) {
 	r, back := inDoubt(t, "written off", parcel.ProvisionalDead)
-	if err := r.freeFirstBlock(); !errors.Is(err, rpc.ErrConflict) || r.blocks(1)[0].Final() {
+	if err := r.freeFirstBlock(); !errors.Is(err, rpc.ErrConflict) || r.blocks(1)[0].Freeable() {
 		t.Fatalf("freeing gave %v", err)
 	}
 	back()
 	for range 30 {
-		if r.pass(TickPeriod); r.blocks(1)[0].Final() {
+		if r.pass(TickPeriod); r.blocks(1)[0].Freeable() {
 			t.Fatal("the block is final before the result has counted")
 		}
 	}

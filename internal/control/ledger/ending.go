@@ -136,7 +136,7 @@ func (en *endings) settle() {
 			if !en.orders.mayBeHeld(f) {
 				f.asked = 0
 			}
-		case f.hasGapPastEnd() && en.orders.doneWith(f) && (!f.askedFinally || f.askedIn == 0 && f.hasOpenShaken()):
+		case f.hasGapPastEnd() && en.orders.doneWith(f) && !f.askedFinally:
 			f.asked = 0
 		case en.rounds.offeredUpTo(f.Number) > f.asked && !en.claims.pendingIn(f):
 			if f.heard = true; f.Settling {
@@ -154,15 +154,11 @@ func (en *endings) settle() {
 
 func (en *endings) ask(f *fill) {
 	f.askedEarly, f.askedFinally = f.Settling && en.orders.mayBeHeld(f), en.orders.doneWith(f)
-	if f.askedIn = 0; f.askedFinally && f.hasGapPastEnd() && f.hasOpenShaken() {
-		f.asked, f.askedIn = en.rounds.askInNewEpoch()
-	} else {
-		f.asked = en.rounds.ask()
-	}
+	f.asked = en.rounds.ask()
 }
 
 // closeGaps makes dead time of the IDs past the readouts' end that have no result, if no readout can release one any more.
-// A builder may still have some of them. Its attempt then comes too late, as for any other dead time.
+// A builder may still have some of them. Its result then fills them, as it would any other dead time.
 func (en *endings) closeGaps(f *fill) {
 	if !f.askedFinally || f.Released == nil {
 		return
@@ -171,10 +167,9 @@ func (en *endings) closeGaps(f *fill) {
 		if !f.takes(number) {
 			continue
 		}
-		gap := f.unanswered(f.block(number).Range().Clip(ids.Range{First: *f.Released, End: f.span().End}))
+		gap := f.unanswered(f.block(number)).Within(ids.Range{First: *f.Released, End: f.span().End})
 		if len(gap) > 0 {
-			f.Dead.AddSet(gap)
-			f.addYielding(gap, f.askedIn)
+			en.claims.noteDead(keyOf(f.Number, number), gap)
 		}
 	}
 }
@@ -195,10 +190,10 @@ func (en *endings) extend(f *fill) {
 		if f.Last != nil && f.Last.Block == cut.Block {
 			cut = *f.Last
 		} else if cut.Block == 0 {
-			cut.First = ids.Of(f.claimed.Span(), f.Dead.Span()).Span().First
+			cut.First = f.claimed.Span().First
 		}
 		cut.End = max(cut.First, cut.End, f.reach[cut.Block])
-		if unclaimed := f.claimed.Missing(cut.Range()); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
+		if unclaimed := union(f.claimed.Missing(cut.Range()), f.DeadAhead.Within(cut.Range())); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
 			f.Gaps = append(f.Gaps, gap{unclaimed[0], cut.Block})
 		}
 		en.blocks.add(f, cut)

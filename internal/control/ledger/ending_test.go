@@ -178,18 +178,6 @@ func TestAResultThatDeadTimeDidNotWaitForBecomesTheDecision(t *testing.T) {
 	}
 }
 
-func TestDeadTimeThatWasToldStandsWhileNoStoreReturns(t *testing.T) {
-	r := newRig(t, 2)
-	r.withoutStore2(parcel.ProvisionalDead, true)
-	r.drain(1, 3)
-	late := r.park(span(0, 60), 1, 3)
-	r.drain(1, 3)
-	r.drain(1, 3)
-	if r.wantOn(late); r.Runs()[0].Totals.DeadTime != 100 {
-		t.Errorf("the run has %+v", r.Runs()[0].Totals)
-	}
-}
-
 func TestAResultBeatsALaterMaskIfAWipedDiskHasCastDoubt(t *testing.T) {
 	r := newRig(t, 2)
 	released := r.withoutStore2(parcel.ProvisionalMasked, true)
@@ -222,8 +210,7 @@ func TestAResultThatADecisionUnderALaterMaskDidNotWaitForIsKept(t *testing.T) {
 	if r.wantStates(model.Complete); r.blocks(1)[0].Archive.Segment != before {
 		t.Error("a complete block has changed")
 	}
-	r.wantOn(released, 2)
-	r.wantInHistory("segment kept", released.String())
+	r.wantKept(0, 60)
 }
 
 // The store is wiped while the only other copy of a released parcel is in a file that is still open.
@@ -317,7 +304,7 @@ func TestIDsPastTheReadoutsEndAreDeadTimeAndNotDestroyed(t *testing.T) {
 	}
 
 	page, err := r.Blocks(userapi.BlockQuery{Run: 1, From: 1})
-	if err != nil || page.Blocks[0].Final() {
+	if err != nil || page.Blocks[0].Freeable() {
 		t.Fatalf("a block that a result can still open is listed as final: %+v, %v", page, err)
 	}
 	copied := model.Freed{URL: "file:///tape", Segment: page.Blocks[0].Archive.Segment, SHA256: strings.Repeat("0", 64)}
@@ -366,48 +353,6 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	want(200, 0)
 }
 
-func TestDeadTimeThatWasToldStandsOnceTheStoreThatReturnedIsWrittenOffAgain(t *testing.T) {
-	r := newRig(t, 2)
-	r.withoutStore2(parcel.ProvisionalDead, true)
-	r.drain(1, 3)
-	r.stand("store-2", model.Present) // it never calls
-	r.stand("store-2", model.Absent)
-	late := r.park(span(0, 60), 1, 3)
-	r.drain(1, 3)
-	r.drain(1, 3)
-	if r.wantOn(late); r.Runs()[0].Totals.DeadTime != 100 {
-		t.Errorf("the run has %+v", r.Runs()[0].Totals)
-	}
-}
-
-func TestDeadTimeThatWasToldYieldsOnlyToWhatTheStoreBringsBack(t *testing.T) {
-	for name, c := range map[string]struct {
-		after  time.Duration // the store's return
-		stores []int
-	}{
-		"on other stores, as it returns":     {0, []int{1, 3}},
-		"on other stores, in the open block": {time.Second, []int{1, 3}},
-		"on that store, later":               {time.Minute, []int{2, 3}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 2)
-			r.withoutStore2(parcel.ProvisionalDead, true)
-			r.drain(1, 3)
-			r.stand("store-2", model.Present)
-			r.disks[2].restart()
-			r.pass(c.after)
-			late := r.park(span(60, 100), c.stores...)
-			r.drain(1, 3)
-			r.elect()
-			r.drain(1, 3)
-			if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
-				t.Errorf("the run has %+v", totals)
-			}
-			r.wantOn(late)
-		})
-	}
-}
-
 func TestWhatAStoreBringsBackWinsThoughTheLeaderChangesAtAnyMoment(t *testing.T) {
 	for step := range 15 {
 		r := newRig(t, 2)
@@ -421,35 +366,6 @@ func TestWhatAStoreBringsBackWinsThoughTheLeaderChangesAtAnyMoment(t *testing.T)
 		r.drain(1, 3)
 		if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 {
 			t.Errorf("after %d steps the run has %+v", step, totals)
-		}
-	}
-}
-
-// A builder tries to hand in a late attempt at each moment of the store's return, and goes by its orders and by the store's word.
-func TestNoLateAttemptPassesForWhatAStoreBringsBack(t *testing.T) {
-	for step := range 30 {
-		r := newRig(t, 2)
-		r.withoutStore2(parcel.ProvisionalDead, true)
-		r.drain(1, 3)
-		r.stand("store-2", model.Present)
-		r.disks[2].restart()
-		for _, d := range r.disks {
-			d.failing = true // so what the store brought back stays on one rack, and undecided
-		}
-		r.pass(time.Duration(step) * TickPeriod)
-		if slices.Contains(r.Orders().Stores, r.disks[2].node) && !r.disks[2].next.Refusing {
-			r.park(span(60, 100), 2, 3)
-		} else if step > 10 {
-			t.Fatalf("after %d steps the store takes no writes", step)
-		}
-		r.elect()
-		for _, d := range r.disks {
-			d.failing = false
-		}
-		r.drain(1, 3)
-		r.drain(1, 3)
-		if totals := r.Runs()[0].Totals; totals.Rejected != 60 || totals.DeadTime != 40 || len(r.members.stores[2].BroughtBack) > 0 {
-			t.Errorf("after %d steps the run has %+v, and the store %+v", step, totals, r.members.stores[2].memberRecord)
 		}
 	}
 }

@@ -60,8 +60,8 @@ type fill struct {
 	runs  []*run    // in order, and never empty
 	start time.Time // on the monotonic clock
 	front front
-	// claimed is every ID that some segment has won. It is kept forever, since a
-	// parcel can turn up at any time, and is one range once the fill has drained.
+	// claimed is every ID that some segment has won, or that is dead time. It is kept forever, since a parcel can turn up
+	// at any time. It includes the dead time so that it is one range once the fill has drained; see deadIn for which IDs those are.
 	claimed ids.Set
 	log     claimLog
 	// Each block whose range is known is either in a volume or in blocks.
@@ -78,7 +78,6 @@ type fill struct {
 	askedEarly bool
 	// askedFinally means that no readout held any of it at that time, not even one that has no say.
 	askedFinally bool
-	askedIn      uint32 // the epoch that began then, if any
 	// lateHeard is the time of the last sign that more IDs are coming for a late run.
 	lateHeard time.Time
 	// heldAt is when a readout last said that it still holds the fill, which has ended.

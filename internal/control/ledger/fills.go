@@ -59,14 +59,15 @@ func (fs *fills) hasBlock(k blockKey) bool {
 	return f != nil && k.block() < f.count()
 }
 
-// allClaimed reports whether every fill has ended and every ID is claimed, so that no segment can win anything.
+// allClaimed reports whether every fill has ended, and expects no more results.
 func (fs *fills) allClaimed() bool {
 	return !slices.ContainsFunc(fs.list, func(f *fill) bool { return !f.allClaimed() })
 }
 
-// allClaimed leaves aside the dead time of shaken blocks, or the stores would be swept for ever after a power cut.
+// allClaimed reports whether a fill has ended and expects no more results. Its dead time expects some only while the fill
+// is in doubt. Otherwise the stores had offered every result for which readouts had freed events, before it counted.
 func (f *fill) allClaimed() bool {
-	return f.final() && (f.claimed.Covers(f.span()) || len(f.Lacks) == 0 && len(f.claimed.Missing(f.span()).Minus(f.Yielding.Set)) == 0)
+	return f.final() && f.claimed.Covers(f.span()) && (len(f.Lacks) == 0 || !f.hasDeadTime())
 }
 
 func (fs *fills) volumes() iter.Seq[*volume] {
@@ -99,7 +100,7 @@ func (fs *fills) reached(f *fill) time.Duration {
 func (fs *fills) eachWork(s *seg, fn func(f *fill, w *work, i int)) {
 	for i, k := range s.Blocks {
 		f := fs.get(k.fill())
-		if w := f.open[k.block()]; w != nil {
+		if w := f.open[k.block()]; w != nil && s.Kept == nil {
 			fn(f, w, i)
 		}
 	}
@@ -109,7 +110,7 @@ func (fs *fills) eachWork(s *seg, fn func(f *fill, w *work, i int)) {
 func (fs *fills) joinWork(s *seg) {
 	for i, k := range s.Blocks {
 		f := fs.get(k.fill())
-		if !f.takes(k.block()) {
+		if !f.takes(k.block()) || s.Kept != nil {
 			continue
 		}
 		w := f.work(k.block())

@@ -3,6 +3,7 @@ package ledger
 // A block is freed by replacing its archive with one that has the same verdicts and no events. Two stores with room
 // write the new one. The next request for the block then swaps them, and records where the events went: only the caller
 // can vouch that its copy is still there. The old archive is deleted when that commit is safe.
+// That commit also seals the block: its dead time yields to no later result (deadtime.go).
 // Repair, filing and recovery therefore need no special case for freeing.
 // Nothing is stored before the swap, so a replacement that comes too late is deleted like any other leftover.
 
@@ -27,6 +28,7 @@ const (
 	// freePatience is how long the ledger keeps a replacement after the last request for its block.
 	freePatience = 30 * time.Second
 	freeAction   = "transfer free"
+	sealAction   = "blocks sealed"
 )
 
 // replacement is an archive without events, on its way to two racks.
@@ -93,7 +95,7 @@ func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waitin
 	return waiting, nil
 }
 
-// checkFree returns a block if it is final, and if the segment that was transferred is its archive.
+// checkFree returns a block if it can be freed, and if the segment that was transferred is its archive.
 func (fr *freeing) checkFree(f *fill, number uint64, freed model.Freed) (*block, error) {
 	run, inRun := f.place(number)
 	if u, err := url.Parse(freed.URL); err != nil || u.Scheme == "" || u.User != nil || len(freed.URL) > userapi.MaxURLBytes {
@@ -108,7 +110,7 @@ func (fr *freeing) checkFree(f *fill, number uint64, freed model.Freed) (*block,
 		return nil, err
 	case b.Freed != nil && b.Freed.Segment == freed.Segment && b.Freed.SHA256 == freed.SHA256:
 		return b, nil
-	case archive == nil || archive.Gone || fr.segments.reopenable(f, b):
+	case archive == nil || archive.Gone || fr.segments.awaitsResults(f, b):
 		return nil, rpc.ErrConflict.With("block %d of run %d is not final, and keeps its events on the stores", inRun, run)
 	case b.Freed != nil || archive.id != freed.Segment:
 		return nil, rpc.ErrConflict.With("what was copied is not the archive of block %d of run %d; transfer it again", inRun, run)
@@ -124,6 +126,7 @@ func (fr *freeing) freeBlock(who string, f *fill, b *block, freed model.Freed) b
 		return !slices.ContainsFunc(fr.members.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isToDelete(freed.Segment)) })
 	case !fr.commits.established(): // no name may be given out yet
 	case !fr.volumes.unfiled(k):
+	case b.Freed == nil && len(b.Dead.Set) > 0 && fr.segments.offerFills(f, b): // the block is about to open again
 	case b.Freed != nil || fr.swapArchive(b, k, fr.askReplacement(freed.Segment)):
 		fr.recordFreed(who, f, b, freed)
 	}
@@ -147,6 +150,10 @@ func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed)
 	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {
 		fr.history.record(who, freeAction, detail)
+	}
+	sealed := fmt.Sprintf("run %d: the dead time of its freed blocks is final, and any result that turns up for it is only kept", f.runOfBlock(b.Block).Number)
+	if len(b.Dead.Set) > 0 && !fr.history.has(who, sealAction, sealed) {
+		fr.history.record(who, sealAction, sealed)
 	}
 }
 

@@ -31,6 +31,7 @@ type job int
 
 const (
 	archiveJob job = iota
+	compareJob
 	judgeJob
 	suspectsJob
 	jobs
@@ -38,6 +39,8 @@ const (
 
 func (t *task) job() job {
 	switch {
+	case t.comparison != nil:
+		return compareJob
 	case t.seg == nil:
 		return archiveJob
 	case t.seg.id.Kind == segment.Buffer:

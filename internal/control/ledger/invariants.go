@@ -106,7 +106,7 @@ func (c *invariantCheck) checkSegments() {
 // checkBlocksOf checks that each open block in which a segment has verdicts knows of that segment. A block that did
 // not would be archived without those verdicts.
 func (c *invariantCheck) checkBlocksOf(s *seg) {
-	if !s.parked() && len(s.IDs) == 0 {
+	if s.Kept != nil || !s.parked() && len(s.IDs) == 0 {
 		return
 	}
 	for _, k := range s.Blocks {
@@ -161,7 +161,7 @@ func (c *invariantCheck) checkTasks() {
 	note := func(t *task) {
 		if t.seg != nil {
 			segments[t.seg] = true
-		} else {
+		} else if t.comparison == nil {
 			blocks[t.block] = true
 		}
 	}
@@ -285,6 +285,9 @@ func (c *invariantCheck) checkOpenBlocks(f *fill) {
 		}
 		if !slices.Equal(decided, w.covered) {
 			c.violated("open block %d of fill %d is said to have %d IDs decided, but its results have %d, or others", number, f.Number, w.covered.Len(), decided.Len())
+		}
+		if slices.ContainsFunc(decided, f.deadIn(number).Overlaps) {
+			c.violated("open block %d of fill %d has IDs that are both decided and dead time", number, f.Number)
 		}
 		c.checkClaimed(f, decided)
 	}

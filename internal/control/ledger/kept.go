@@ -70,7 +70,7 @@ func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*st
 // once an archive replaces them.
 func (dl *deletions) resumeKeeping() {
 	for id, s := range dl.segments.byID {
-		if len(s.IDs) > 0 && !s.Gone && !dl.fills.takesAny(s.Blocks) {
+		if len(s.IDs) > 0 && s.Kept == nil && !s.Gone && !dl.fills.takesAny(s.Blocks) {
 			dl.keepAWhile(id, func() bool { return dl.recordArchived(s) != proven }, nil)
 		}
 	}

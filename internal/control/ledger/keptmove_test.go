@@ -10,11 +10,13 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// keptOnStore2 has ways in which store 2 comes to hold a segment that is kept without end.
+// keptOnStore2 has ways in which store 2 comes to hold a segment that is kept without end. No farm node works in these
+// tests, so a loser stays as it is, and waits to be compared with the archive.
 var keptOnStore2 = map[string]func(*testing.T) (*rig, segment.ID){
 	"a result that came back too late": func(t *testing.T) (*rig, segment.ID) {
-		r, released, back := onOldDisks(t, parcel.ProvisionalIncomplete)
-		back()
+		r, released, _ := onOldDisks(t, parcel.ProvisionalIncomplete)
+		r.write(released, span(0, 60), 0, 2)
+		r.pass(time.Second)
 		return r, released
 	},
 	"a leftover with no archive": func(t *testing.T) (*rig, segment.ID) {
@@ -44,7 +46,9 @@ func TestAKeptSegmentIsOnTwoOtherRacksBeforeItsStoreMayBeSwitchedOff(t *testing.
 		t.Run(name, func(t *testing.T) {
 			r, kept := begin(t)
 			r.pass(time.Minute)
-			r.wantInHistory("segment kept", kept.String())
+			if kept.Kind != segment.Buffer {
+				r.wantInHistory("segment kept", kept.String())
+			}
 			for _, d := range r.disks {
 				d.failing = true
 			}

@@ -49,10 +49,8 @@ func (f *fill) hasGapPastEnd() bool {
 	if !f.Settling || f.Released == nil {
 		return false
 	}
-	known := f.claimed.Clone()
-	known.AddSet(f.Dead.Set)
-	past := ids.Range{First: max(*f.Released, ids.Of(f.span(), known.Span()).Span().First), End: max(f.span().End, f.claimed.Span().End)}
-	return past.First < past.End && !known.Covers(past)
+	past := ids.Range{First: max(*f.Released, ids.Of(f.span(), f.claimed.Span()).Span().First), End: max(f.span().End, f.claimed.Span().End)}
+	return past.First < past.End && !f.claimed.Covers(past)
 }
 
 // mayBeHeld reports whether a readout that has a say has yet to tell that it has done with an ended fill.
@@ -101,7 +99,7 @@ func (fs *fills) locate(parts []model.Part) []model.Part {
 func (f *fill) appendLocated(located []model.Part, p model.Part) []model.Part {
 	place := func(span ids.Range, block uint64) {
 		if own := p.IDs.Within(span); len(own) > 0 {
-			located, p.IDs = append(located, model.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade}), p.IDs.Minus(own)
+			located, p.IDs = append(located, model.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade, Missing: p.Missing}), p.IDs.Minus(own)
 		}
 	}
 	for _, g := range f.Gaps {

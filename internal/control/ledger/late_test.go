@@ -52,6 +52,10 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 		"in a fill without block": {0, span(0, 420), 5, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
+			damaged := uint64(0)
+			if c.late[0].Grade == parcel.ProvisionalDead {
+				damaged = c.blocks
+			}
 			for step := range 12 { // the leader changes at any moment
 				r := finishedAt(t, c.end)
 				r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 300, Boards: parcel.SetOf(1)}} // given just before the stop
@@ -65,7 +69,7 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 				if !reflect.DeepEqual(runs[0], run) || !reflect.DeepEqual(r.blocks(1), blocks) {
 					t.Fatalf("run 1 was %+v, and is %+v", run, runs[0])
 				}
-				if late := runs[1]; !late.Late || late.Fill != 1 || late.Complete != c.blocks || late.Damaged > 0 || late.OffsetNs != c.offsetNs {
+				if late := runs[1]; !late.Late || late.Fill != 1 || late.Complete+late.Damaged != c.blocks || late.Damaged != damaged || late.OffsetNs != c.offsetNs {
 					t.Fatalf("the late run is %+v", late)
 				}
 				if r.wantInHistory("run opened", "run 2"); r.LateRun(r.clock).Number != 2 || r.LateRun(r.clock.Add(lateNews)) != nil {

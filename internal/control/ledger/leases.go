@@ -96,6 +96,8 @@ func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Ta
 		t := q.take()
 		out, inputs := ls.describeTask(t)
 		switch {
+		case out == nil && t.comparison != nil:
+			t.comparison.startAgain()
 		case out == nil && t.seg == nil:
 			ls.fills.get(t.block.fill()).open[t.block.block()].hasTask = false
 		case out == nil:
@@ -167,11 +169,15 @@ func (ls *leases) refuses(request nodeapi.LeaseRequest, t *task, out *nodeapi.Ta
 // describeTask returns the message that gives a task to a node, and the task's input segments. It returns nil if the
 // task is no longer needed.
 func (ls *leases) describeTask(t *task) (*nodeapi.Task, []*seg) {
+	if t.comparison != nil {
+		return t.comparison.describe(), nil
+	}
 	if s := t.seg; s != nil {
 		if !ls.segments.toJudge(s) {
 			return nil, nil
 		}
 		out := &nodeapi.Task{Kind: nodeapi.Judge, Inputs: []model.Source{s.source()}, Suspects: s.id.Kind != segment.Buffer, Crashes: s.Crashes, Moves: ls.fills.movesFor(s)}
+		out.Kept = s.Kept != nil
 		out.OneNode = len(s.Crashes) > 0 && ls.oneWitness(t.menus, out.Moves)
 		return out, []*seg{s}
 	}
@@ -259,7 +265,11 @@ func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 		ls.tasks.add(held.task)
 		return
 	}
-	if held.release(held) {
+	switch {
+	case !held.release(held):
+	case held.comparison != nil:
+		held.comparison.startAgain()
+	default:
 		ls.tasks.later.set(now.Add(min(firstBackoff<<min(held.failures, 8), maxBackoff)), held.task)
 	}
 	if held.failures++; held.failures >= 3 {

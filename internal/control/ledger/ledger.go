@@ -111,7 +111,10 @@ func (l *Ledger) Tick(now time.Time) {
 	}
 	l.commits.tick(now)
 	l.claims.settleProvisional()
+	l.claims.endDoubts()
+	l.claims.resumeDeferred()
 	l.claims.endReturns()
+	l.claims.queueComparisons()
 	l.blocks.revive()
 	l.deletions.reviewKept()
 	l.endings.settle()

@@ -119,12 +119,13 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 			return fmt.Errorf("ledger record %s: %w", s.key, err)
 		}
 	}
+	l.claims.inherit(stored)
 	for _, f := range l.fills.list {
+		l.claims.upgradeDeadTime(f)
 		if err := l.blocks.resume(f); err != nil {
 			return err
 		}
 	}
-	l.claims.inherit(stored)
 	l.deletions.resumeKeeping()
 	return nil
 }

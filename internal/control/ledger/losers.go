@@ -23,10 +23,10 @@ func (fs *fills) noteParked(s *seg, won byBlock) {
 // withoutWinnerIn returns those of some IDs for which a block has no winner on record.
 func (f *fill) withoutWinnerIn(block uint64, set ids.Set) ids.Set {
 	if v := f.volumeOf(block); v != nil {
-		return set.Minus(ids.Of(v.IDs))
+		return set.Minus(v.Gone.Missing(v.IDs))
 	}
 	if b := f.blocks[block]; b != nil && b.closed() {
-		return set.Minus(b.decided()).Minus(b.Dead.Set) // dead time that was shown stands
+		return set.Minus(b.decided())
 	}
 	w := f.open[block]
 	if w == nil {

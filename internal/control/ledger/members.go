@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -41,9 +40,8 @@ type memberRecord struct {
 	// it.
 	Overruled ids.Fill `json:"overruled,omitempty"`
 	// Returned is the fill that was newest when the store was taken back after a write-off. It is cleared once the
-	// store has offered all that it holds, and BroughtBack then lists those of its offers that are still undecided.
-	Returned    ids.Fill     `json:"returned,omitempty"`
-	BroughtBack []segment.ID `json:"brought_back,omitempty"`
+	// store has offered all that it holds.
+	Returned ids.Fill `json:"returned,omitempty"`
 	// LostFrom is the first run number that was free when a recovery went on without a word from the store. What it
 	// returns with under such a number is of a lost run. It is cleared like Returned.
 	LostFrom ids.Fill `json:"lost_from,omitempty"`
@@ -139,11 +137,6 @@ func (ms *members) startLead() time.Duration {
 // notice is how long orders take to be mirrored and reach the dispatcher, with some to spare.
 func (ms *members) notice() time.Duration {
 	return 600*time.Millisecond + nodeapi.SyncPeriod + time.Duration(min(len(ms.byName), 2000))*time.Millisecond/2
-}
-
-// lacksStore reports whether a store that may hold results of the fill is written off.
-func (ms *members) lacksStore(fill ids.Fill) bool {
-	return slices.ContainsFunc(ms.stores, func(st *store) bool { return st.Standing == model.Absent && st.Unsettled >= fill })
 }
 
 // excuseDeparted upgrades a ledger from before there were mirrors. Stores that it had retired or written off never got

@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/proto/model"
 )
 
 // onOldDisks closes block 0 with verdicts of a grade, while old disks hide the released result on its first 60 IDs.
@@ -42,32 +41,10 @@ func TestAWholeResultReturnsToOldDisksThatShowedNoLoss(t *testing.T) {
 	r.wantInHistory("block reopened", "block 0")
 }
 
-func TestAWholeResultThatOldDisksHidIsNotDeletedForALesserOne(t *testing.T) {
-	r, released, back := onOldDisks(t, parcel.ProvisionalIncomplete)
-	back()
-	r.elect()
-	r.pass(2 * reviewKeptEvery)
-	r.wantOn(released, 0, 2)
-	r.wantInHistory("segment kept", released.String())
-}
-
-func TestDeadTimeAfterAPowerCutYieldsToNoLateAttemptAndCanBeFreed(t *testing.T) {
-	r, _, _ := onOldDisks(t, parcel.ProvisionalDead)
-	late := r.park(span(0, 100), 1, 3)
-	r.drain(1, 3)
-	r.pass(time.Second)
-	r.wantOn(late)
-	r.wantStates(model.Damaged)
-	r.must(r.freeFirstBlock())
-	if !r.fills.allClaimed() {
-		t.Error("the stores would be swept after every restart")
-	}
-}
-
 func TestAStoreThatRestartsTakesWritesWithoutAnotherWordFromControl(t *testing.T) {
 	for name, begin := range map[string]func() *rig{
-		"shaken":   func() *rig { r, _, _ := onOldDisks(t, parcel.ProvisionalDead); return r },
-		"in doubt": func() *rig { r, _ := inDoubt(t, "not mounted", parcel.ProvisionalDead); return r },
+		"old disks": func() *rig { r, _, _ := onOldDisks(t, parcel.ProvisionalDead); return r },
+		"in doubt":  func() *rig { r, _ := inDoubt(t, "not mounted", parcel.ProvisionalDead); return r },
 	} {
 		r := begin()
 		r.pass(2 * time.Minute)

@@ -83,7 +83,7 @@ func (od *orders) revise() {
 		if st.Standing != model.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)
 		}
-		if st.Standing == model.Present && !st.Emptied && !st.returning() && st.refusal == nil && !od.members.unused(st) && !st.leftOut() {
+		if st.Standing == model.Present && !st.Emptied && !st.mayBringLostRuns() && st.refusal == nil && !od.members.unused(st) && !st.leftOut() {
 			orders.Stores = append(orders.Stores, st.Node)
 		}
 	}

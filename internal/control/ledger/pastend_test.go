@@ -59,7 +59,7 @@ func (r *rig) endWithAGap() model.Block {
 }
 
 // A builder had those IDs, and found no room for them until the run had finished.
-func TestALateAttemptPastTheReadoutsEndChangesNoClosedBlock(t *testing.T) {
+func TestALateAttemptPastTheReadoutsEndRevisesItsBlock(t *testing.T) {
 	for _, powerCuts := range []bool{false, true} {
 		r := newRig(t, 2)
 		powerCut := func() {
@@ -73,13 +73,13 @@ func TestALateAttemptPastTheReadoutsEndChangesNoClosedBlock(t *testing.T) {
 		powerCut()
 		before := r.endWithAGap()
 		r.elect()
-		late := r.park(span(250, 280), 0, 1)
+		r.park(span(250, 280), 0, 1)
 		powerCut()
 		r.drainLate()
-		after := r.blocks(1)[2]
-		if !before.Final() || before.Counts.DeadTime != 30 || after.Archive.Segment != before.Archive.Segment || (len(r.holders(late)) > 0) != powerCuts {
-			t.Errorf("with power cuts: %v, the block was %+v, and is %+v; the attempt is on %v", powerCuts, before, after, r.holders(late))
+		if !before.Freeable() || before.Counts.DeadTime != 30 {
+			t.Errorf("with power cuts: %v, the block was %+v", powerCuts, before)
 		}
+		r.wantBlock(2, model.Complete, 0, 1)
 	}
 }
 
@@ -100,7 +100,7 @@ func TestAResultPastTheReadoutsEndThatOldDisksHidWinsItsGap(t *testing.T) {
 func TestABlockThatAnAbsentReadoutOpensAgainWasNeverCalledFinal(t *testing.T) {
 	r := newRig(t, 2)
 	r.cutOffReadout()
-	if b := r.endWithAGap(); b.State != model.Damaged || b.Final() {
+	if b := r.endWithAGap(); b.State != model.Damaged || b.Freeable() {
 		t.Fatalf("without its events the block is %+v", b)
 	}
 	r.park(span(250, 280), 0, 1)

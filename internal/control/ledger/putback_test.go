@@ -42,8 +42,11 @@ func TestAResultThatIsPutBackIsKeptIfALesserOneHasWon(t *testing.T) {
 		r, released, _ := onOldDisks(t, c.won)
 		r.putBack(released, c.back)
 		r.elect()
-		if r.pass(2 * reviewKeptEvery); (len(r.holders(released)) == 2) != c.kept {
-			t.Errorf("%+v: it is on the stores %v", c, r.holders(released))
+		if r.pass(2 * reviewKeptEvery); c.kept {
+			r.wantKept(0, 60)
+		} else {
+			r.wantKept(0, 0)
+			r.wantOnlyArchives()
 		}
 	}
 }
@@ -54,7 +57,7 @@ func TestAResultThatIsPutBackAfterItsBlockWasFreedIsKeptByTheNextLeaderToo(t *te
 	r.putBack(released, parcel.Firm)
 	r.elect()
 	r.pass(2 * reviewKeptEvery)
-	r.wantOn(released, 0, 2)
+	r.wantKept(0, 60)
 }
 
 // Of the released result's 60 IDs, 30 have become dead time.
@@ -75,12 +78,11 @@ func TestAResultThatWinsOnlyItsDeadTimeIsKeptForTheRest(t *testing.T) {
 		r.elect()
 		r.drain(1, 3)
 		r.pass(2 * reviewKeptEvery)
-		r.wantOn(released, 0, 2)
+		r.wantKept(0, 30)
 	}
 	if counts := r.blocks(1)[0].Counts; counts.DeadTime != 40 {
 		t.Errorf("the block has %+v", counts)
 	}
-	r.wantInHistory("segment kept", released.String())
 }
 
 func TestAResultThatWinsInOneBlockIsKeptForAnotherThatWasFreed(t *testing.T) {
@@ -98,7 +100,7 @@ func TestAResultThatWinsInOneBlockIsKeptForAnotherThatWasFreed(t *testing.T) {
 	}
 	r.drain(1, 3)
 	r.drain(1, 3)
-	if r.wantOn(released, 0, 2); r.blocks(1)[1].Counts.Rejected != blockIDs {
+	if r.wantKept(0, blockIDs); r.blocks(1)[1].Counts.Rejected != blockIDs {
 		t.Errorf("the block that was not freed has %+v", r.blocks(1)[1].Counts)
 	}
 }

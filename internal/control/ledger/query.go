@@ -51,7 +51,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	info := model.RunInfo{
 		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.Late,
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(),
-		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged,
+		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
 		Drained: r.drained(), LastClosed: r.LastClosed,
 	}
 	if r.next != nil && !r.next.Late && r.next.Number > lastNumber(qu.fills.announced()) { // a recovery could still undo its end
@@ -117,7 +117,7 @@ func (qu *queries) Blocks(query userapi.BlockQuery) (userapi.BlockPage, error) {
 		} else if err != nil {
 			break
 		}
-		reply.Blocks, sources, size = append(reply.Blocks, b), sources+len(b.Sources), size+blockBytes(b.Counts, b.Shares, b.Gone)
+		reply.Blocks, sources, size = append(reply.Blocks, b), sources+len(b.Sources)+len(b.Kept), size+blockBytes(b.Counts, b.Shares, b.Gone)
 	}
 	return reply, nil
 }
@@ -129,7 +129,15 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 		return model.Block{}, err
 	}
 	out := model.Block{BlockCut: b.BlockCut, Run: r.Number, Fill: f.Number, FillBlock: number, State: model.Open, Counts: b.Counts, Shares: b.Shares, Closed: b.Closed, Gone: f.destroyed(b), Freed: b.Freed}
-	out.Block, out.Reopenable = number-r.First, qu.segments.reopenable(f, b)
+	out.Block, out.Revision = number-r.First, b.Revision
+	if b.closed() {
+		out.Reopenable, out.AwaitsResults = len(b.Gone.Set) > 0 && b.Freed == nil, qu.segments.awaitsResults(f, b)
+	}
+	kept, keptIDs := qu.segments.keptIn(keyOf(f.Number, number), b.Range())
+	out.KeptEvents = keptIDs.Len()
+	if withSources {
+		out.Kept = kept
+	}
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
 	}

@@ -23,8 +23,8 @@ package ledger
 //	+-----+-----+---------+---------------+----------------------------------+
 //	   1     1       1           n                 4, little endian
 //
-// A record is JSON, except for a segment's (segrecord.go). Those of versions 1 to 3
-// are read as they are, but for the ones that upgrade.go converts.
+// A record is JSON, except for a segment's (segrecord.go). Those of versions 1 to 4
+// are read as they are, but for what upgrade.go and upgradeDeadTime convert.
 
 import (
 	"bytes"
@@ -54,7 +54,7 @@ func mustJSON(record any) []byte {
 
 const (
 	magic         = "KL"
-	formatVersion = 4
+	formatVersion = 5
 
 	headKey       = "head"
 	memberPrefix  = "node/"

@@ -24,6 +24,7 @@ type results struct {
 	leases    *leases
 	deletions *deletions
 	blocks    *blocks
+	claims    *claims
 	schedules *schedules
 }
 
@@ -37,6 +38,9 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 	held := re.leases.byNumber[commit.Lease]
 	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
 		return rpc.ErrLeaseLost
+	}
+	if held.comparison != nil {
+		return re.commitComparison(held, commit)
 	}
 	// A store that has restarted or fallen silent since the lease began may have lost its copy of the output, and the
 	// all-clear may have been given since. The inputs must not be deleted while the output has only one copy.
@@ -68,10 +72,24 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		s.attach(st)
 	}
 	if held.seg != nil {
-		re.commitResult(s, held.seg, written, commit.Suspects)
+		re.commitResult(s, held.seg, written, commit)
 	} else {
 		re.commitArchive(s, held, commit)
 	}
+	return nil
+}
+
+func (re *results) commitComparison(held *lease, commit nodeapi.Commit) error {
+	err := held.comparison.check(commit)
+	if err == nil && !held.comparison.readable() {
+		err = rpc.ErrLeaseLost
+	}
+	if err != nil {
+		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: err.Error()}, re.now)
+		return err
+	}
+	re.leases.end(held)
+	re.claims.endComparison(held.comparison, commit)
 	return nil
 }
 
@@ -97,7 +115,7 @@ func (re *results) checkCommit(commit *nodeapi.Commit, held *lease, written byBl
 	if commit.Segment.Kind != kind || commit.Segment.Name != commit.Lease {
 		return nil, rpc.ErrInvalid.With("%v is not the %v segment of lease %x", commit.Segment, kind, commit.Lease)
 	}
-	if err := cmp.Or(checkParts(commit.Parts), checkParts(commit.Suspects)); err != nil {
+	if err := cmp.Or(checkParts(commit.Parts), checkParts(commit.Suspects), checkParts(commit.Selected)); err != nil {
 		return nil, err
 	}
 	if kind == segment.Result { // an archive already has the ledger's numbers
@@ -134,16 +152,16 @@ func (re *results) checkCommit(commit *nodeapi.Commit, held *lease, written byBl
 }
 
 // commitResult frees a buffer segment, or settles the suspects of an earlier result.
-func (re *results) commitResult(result, input *seg, written byBlock, undecided []model.Part) {
-	suspects := byBlock{}
-	for _, p := range undecided {
-		suspects.add(keyOf(p.Fill, p.Block), p.IDs)
-	}
+func (re *results) commitResult(result, input *seg, written byBlock, commit nodeapi.Commit) {
+	suspects := groupByBlock(commit.Suspects)
 	if len(suspects) > 0 {
 		result.WonSum = suspects.sum()
 	}
 	for _, k := range result.Blocks {
 		result.IDs = append(result.IDs, written[k].Minus(suspects[k]))
+	}
+	if result.Kept = input.Kept; result.Kept != nil {
+		re.keepResult(result, commit.Selected)
 	}
 	re.segments.admit(result)
 	re.segments.save(result)
@@ -155,6 +173,8 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	case re.deletions.forGood[input.id]:
 		re.deletions.keepForGood(input.id, input.holders()...)
 		re.segments.forget(input)
+	case input.Contested:
+		re.segments.offerAgain(input)
 	case input.id.Kind == segment.Buffer:
 		re.segments.discard(input)
 	default:
@@ -164,6 +184,11 @@ func (re *results) commitResult(result, input *seg, written byBlock, undecided [
 	}
 	re.fills.eachWork(result, func(f *fill, _ *work, i int) { re.tasks.considerArchive(f, result.Blocks[i].block()) })
 	re.deletions.dropIfSpent(result)
+	for _, s := range []*seg{input, result} {
+		if s.Kept != nil && s.keepsNothing() {
+			re.segments.discard(s)
+		}
+	}
 }
 
 func (re *results) commitArchive(archive *seg, held *lease, commit nodeapi.Commit) {

@@ -26,14 +26,15 @@ const blockIDs = 100
 type rig struct {
 	testing.TB
 	*Ledger
-	config Config
-	stored map[string][]byte
-	clock  time.Time
-	disks  []*disk
-	names  uint64
-	reads  int     // of manifests
-	parked ids.Set // of run 1
-	endsAt uint64  // the blocks after which the readouts end run 1, once all their IDs are parked
+	config   Config
+	stored   map[string][]byte
+	clock    time.Time
+	disks    []*disk
+	names    uint64
+	archived map[blockKey][]model.Part // the verdicts that went into each block's last archive, with their ranks
+	reads    int                       // of manifests
+	parked   ids.Set                   // of run 1
+	endsAt   uint64                    // the blocks after which the readouts end run 1, once all their IDs are parked
 	// readoutsUnheard means that the readouts do not say by themselves which fills they know to have ended.
 	readoutsUnheard bool
 	readoutCutOff   bool // readout-1 alone does not
@@ -49,7 +50,6 @@ type disk struct {
 	next      nodeapi.StoreSync
 	inventory uint64
 	unlisted  []segment.ID // of that inventory
-	epoch     uint32
 	silent    bool
 	unsealed  bool // it has an open file, and so finishes no round
 	failing   bool // its disk takes no copy
@@ -59,8 +59,6 @@ type file struct {
 	parts              []model.Part
 	text               []byte // of a manifest
 	described, beside  bool
-	inherited          bool // it was there when the store started
-	epoch              uint32
 	unsettled, damaged bool
 	verified           bool    // the store has just written or checked it
 	rotten             bool    // damaged, and the store does not know yet
@@ -69,7 +67,7 @@ type file struct {
 
 // newRig has six stores, store n in rack n mod 3, and a run under way. It files all it can.
 func newRig(t testing.TB, farms int) *rig {
-	r := &rig{TB: t, stored: map[string][]byte{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	r := &rig{TB: t, stored: map[string][]byte{}, archived: map[blockKey][]model.Part{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
 	r.config = Config{NewID: "test", VolumeBlocks: 1}
 	for role, count := range map[site.Role]int{site.Readout: 2, site.Farm: farms, site.Store: 6} {
 		for i := range count {
@@ -181,7 +179,7 @@ func (r *rig) call(d *disk) nodeapi.StoreOrders {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
 		} else if f.unsettled {
-			sync.Offers = append(sync.Offers, nodeapi.Offer{Segment: id, Described: f.described, Verified: f.verified, Inherited: f.inherited, Epoch: f.epoch})
+			sync.Offers = append(sync.Offers, nodeapi.Offer{Segment: id, Described: f.described, Verified: f.verified})
 			if id.Kind == segment.Buffer || f.described {
 				sync.Offers[len(sync.Offers)-1].Parts = f.parts
 			}
@@ -198,7 +196,6 @@ func (r *rig) obey(d *disk, orders nodeapi.StoreOrders) {
 		return
 	}
 	sent := d.next.Inventory
-	d.epoch = orders.Epoch
 	if sent != nil {
 		for _, id := range sent.Segments {
 			d.files[id].unsettled = true
@@ -287,7 +284,7 @@ func (r *rig) copyTo(d *disk, order model.CopyOrder) {
 				}
 			}
 		default:
-			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, verified: true, beside: order.Beside, inherited: order.Inherited, epoch: f.epoch}
+			d.files[order.Segment] = &file{parts: f.parts, text: f.text, unsettled: true, verified: true, beside: order.Beside}
 			return
 		}
 	}
@@ -300,7 +297,7 @@ func (d *disk) restart() {
 	d.inventory, d.silent, d.replica = 0, false, d.mirror.Open()
 	for _, f := range d.files {
 		f.verified = false
-		f.unsettled, f.damaged, f.inherited = false, false, true
+		f.unsettled, f.damaged = false, false
 	}
 }
 
@@ -343,7 +340,7 @@ func (r *rig) park(parts []model.Part, stores ...int) segment.ID {
 
 func (r *rig) write(id segment.ID, parts []model.Part, stores ...int) (names []string) {
 	for _, i := range stores {
-		r.disks[i].files[id] = &file{parts: parts, verified: true, unsettled: true, epoch: r.disks[i].epoch}
+		r.disks[i].files[id] = &file{parts: parts, verified: true, unsettled: true}
 		names = append(names, r.disks[i].node.Name())
 	}
 	return names
@@ -380,7 +377,7 @@ func (r *rig) counted(source model.Source) (parts []model.Part, ok bool) {
 	for _, d := range r.disks {
 		if f := d.files[source.Segment]; f != nil && f.yields(source) && !d.silent && slices.Contains(source.Stores, d.node.Name()) {
 			for _, p := range f.parts {
-				parts = append(parts, model.Part{Fill: p.Fill, Block: p.Block, IDs: p.IDs.Minus(source.Lost[p.Fill])})
+				parts = append(parts, model.Part{Fill: p.Fill, Block: p.Block, Grade: p.Grade, Missing: p.Missing, IDs: p.IDs.Minus(source.Lost[p.Fill])})
 			}
 			return parts, true
 		}
@@ -390,6 +387,9 @@ func (r *rig) counted(source model.Source) (parts []model.Part, ok bool) {
 
 // perform does a task as a farm node would, up to its commit.
 func (r *rig) perform(task *nodeapi.Task, stores ...int) (commit nodeapi.Commit, ok bool) {
+	if task.Kind == nodeapi.Compare {
+		return r.compare(task)
+	}
 	commit = nodeapi.Commit{Lease: task.Lease, Segment: segment.ID{Kind: segment.Result, Name: task.Lease, Bytes: 1}}
 	for _, input := range task.Inputs {
 		parts, ok := r.counted(input)
@@ -401,6 +401,9 @@ func (r *rig) perform(task *nodeapi.Task, stores ...int) (commit nodeapi.Commit,
 	if task.Kind == nodeapi.Archive {
 		commit.Segment.Kind = segment.Archive
 		commit.Counts = parcel.Counts{DeadTime: task.Gone.Len()}
+		k, dead := keyOf(task.Fill, task.Block), model.Part{Grade: parcel.ProvisionalDead, IDs: task.Gone}
+		earlier := slices.DeleteFunc(r.archived[k], func(p model.Part) bool { return p.Grade == dead.Grade })
+		r.archived[k] = slices.Concat(earlier, commit.Parts, []model.Part{dead})
 		all := task.Gone.Clone()
 		for _, p := range commit.Parts {
 			if p.Fill == task.Fill {
@@ -412,6 +415,28 @@ func (r *rig) perform(task *nodeapi.Task, stores ...int) (commit nodeapi.Commit,
 	}
 	commit.Stores = r.write(commit.Segment, commit.Parts, stores...)
 	return commit, true
+}
+
+// compare does a comparison as a farm node would, with ranks in the place of lists of boards.
+func (r *rig) compare(task *nodeapi.Task) (commit nodeapi.Commit, ok bool) {
+	commit.Lease = task.Lease
+	losers, ok := r.counted(task.Inputs[0])
+	for i, p := range task.Contested {
+		winners := r.archived[blockOf(p)]
+		if source := task.Inputs[i+1]; source.Segment.Kind == segment.Result {
+			winners, _ = r.counted(source)
+		}
+		var better ids.Set
+		for _, loser := range losers {
+			for _, winner := range winners {
+				if loser.Rank().Compare(winner.Rank()) < 0 {
+					better.AddSet(loser.IDs.Intersect(winner.IDs))
+				}
+			}
+		}
+		commit.Better = append(commit.Better, model.Part{Fill: p.Fill, Block: p.Block, IDs: better.Intersect(p.IDs)})
+	}
+	return commit, ok
 }
 
 // drain runs stage two for a while, writing to two stores.

@@ -43,14 +43,6 @@ func (ro *rounds) ask() uint64 {
 	return ro.asked
 }
 
-// askInNewEpoch is ask, for dead time that is to yield to no later attempt. A segment that these rounds miss, and that no disk has hidden, has
-// the epoch returned or a later one.
-func (ro *rounds) askInNewEpoch() (serial uint64, epoch uint32) {
-	ro.head.Epoch++
-	ro.saveHead()
-	return ro.ask(), ro.head.Epoch
-}
-
 func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 
 // offeredUpTo returns a serial such that every result of the fill that was on two racks before that serial has been
@@ -75,11 +67,6 @@ func (ro *rounds) offeredUpTo(fillNumber ids.Fill) uint64 {
 	racks := slices.SortedFunc(maps.Keys(offered), func(a, b int) int { return cmp.Or(cmp.Compare(offered[a], offered[b]), cmp.Compare(a, b)) })
 	last := racks[0]
 	if slices.ContainsFunc(ro.members.stores, func(st *store) bool { return st.Node.Rack != last && st.Unsettled >= fillNumber }) {
-		return offered[last]
-	}
-	// Dead time in a shaken block would yield to whatever the last rack starts with, and the block would open again.
-	shaken := func(f *fill) bool { return f.Number >= fillNumber && f.hasOpenShaken() }
-	if slices.ContainsFunc(ro.members.fills.list, shaken) {
 		return offered[last]
 	}
 	return offered[racks[1]]

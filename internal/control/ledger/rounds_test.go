@@ -29,7 +29,7 @@ func TestAProvisionalVerdictWinsWithOneRackDownIfTheOthersRanOn(t *testing.T) {
 	r.pass(time.Second)
 	r.disks[2].silent, r.disks[5].silent = true, true
 	r.elect()
-	only := r.park(provisional(span(0, 100)), 0, 1)
+	only := r.park(lackingBoards(1, span(0, 100)), 0, 1)
 	r.pass(time.Second)
 	r.wantWinners(0, only)
 	r.wantAwaited()
@@ -103,7 +103,7 @@ func TestARetiredStoreIsAwaitedOnlyInTheRunsThatKnewIt(t *testing.T) {
 
 	r.start("two")
 	r.disks[0].wipe()
-	later := provisional(span(0, 100))
+	later := lackingBoards(1, span(0, 100))
 	later[0].Fill = 2
 	r.park(later, 0, 1)
 	r.pass(time.Second)

@@ -37,6 +37,8 @@ type runRecord struct {
 	Late   bool   `json:"late,omitempty"`
 	// Lacking is the readouts that had nothing of some of its events, by their own word.
 	Lacking []int `json:"lacking,omitempty"`
+	// Revisions is the sum of its blocks' revisions.
+	Revisions uint64 `json:"revisions,omitempty"`
 	origin
 	moveRecord // unless it is its fill's first run
 }

@@ -55,6 +55,9 @@ type segRareFields struct {
 	Freed   bool                   `json:"freed,omitempty"`   // it is gone, and was a freed block's archive
 	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
 	Deferred []model.Part `json:"deferred,omitempty"`
+	// Contested means that some of its verdicts in Lost may beat their winners, so it is compared once it has been judged.
+	Contested bool        `json:"contested,omitempty"`
+	Kept      *keptResult `json:"kept,omitempty"`
 }
 
 // replica is one store's copy of a segment.

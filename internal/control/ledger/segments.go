@@ -23,6 +23,8 @@ type segments struct {
 	gone      map[*seg]struct{}   // those with no copy that can be read
 	deferring map[*seg]struct{}   // those with deferred verdicts
 	unjudged  int                 // accepted buffer segments that are not gone
+
+	keptResults map[blockKey][]*seg
 }
 
 func (sg *segments) addOffer(s *seg) {
@@ -45,6 +47,9 @@ func (sg *segments) admit(s *seg) {
 	}
 	if len(s.Deferred) > 0 {
 		sg.deferring[s] = struct{}{}
+	}
+	if s.Kept != nil {
+		sg.listKept(s)
 	}
 	if s.awaitsJudging() {
 		sg.tasks.add(&task{seg: s})
@@ -141,6 +146,9 @@ func (sg *segments) forget(s *seg) {
 	}
 	sg.dirty[segmentKey(s.id)] = nil
 	delete(sg.deferring, s)
+	if s.Kept != nil {
+		sg.unlistKept(s)
+	}
 	if delete(sg.gone, s); s.parked() && !s.Gone {
 		sg.unjudged--
 	}
@@ -190,7 +198,7 @@ func (sg *segments) toJudge(s *seg) bool { return s.awaitsJudging() && sg.byID[s
 // hasGone reports whether a segment with verdicts in a block has been written off.
 func (sg *segments) hasGone(k blockKey) bool {
 	for s := range sg.gone {
-		if slices.Contains(s.Blocks, k) {
+		if s.Kept == nil && slices.Contains(s.Blocks, k) {
 			return true
 		}
 	}

@@ -27,16 +27,19 @@ func TestALossThatEveryStoreHasMadeGoodHoldsUpNoVerdict(t *testing.T) {
 	}
 }
 
-// The silent store has the only copy of an attempt that was never released. It would win the dead time at the store's start.
-func TestDeadTimeThatCouldYieldWaitsForEveryRack(t *testing.T) {
+// The silent store has the only copy of an attempt for which no readout freed its events.
+func TestDeadTimeDoesNotWaitForASilentRackAndYieldsToItsAttempt(t *testing.T) {
 	r := newRig(t, 1)
 	r.cut(1, false)
 	r.disks[0].restart()
 	r.disks[1].restart()
 	r.pass(3 * time.Second)
 	r.silence(2)
+	r.park(span(0, 60), 2)
 	r.park(provisional(span(0, 100)), 0, 1)
 	r.drain(0, 1)
-	r.wantStates(model.Open)
-	r.wantAwaited("store-2")
+	r.wantBlock(0, model.Damaged, 100, 0)
+	r.disks[2].restart()
+	r.drain(0, 1)
+	r.wantBlock(0, model.Damaged, 40, 1)
 }

@@ -84,7 +84,13 @@ func newStore(m *member, now time.Time) *store {
 func (st *store) takesWrites() bool { return st.live && st.Standing == model.Present }
 
 // writable reports whether builders can write to the store now.
-func (st *store) writable() bool { return st.takesWrites() && !st.room.DiskFull && !st.returning() }
+func (st *store) writable() bool {
+	return st.takesWrites() && !st.room.DiskFull && !st.mayBringLostRuns()
+}
+
+// mayBringLostRuns reports whether the store has yet to offer segments that may belong to runs which a recovery has lost.
+// It takes no writes until then, so that a segment of a new run with the same number cannot be mistaken for one of those.
+func (st *store) mayBringLostRuns() bool { return st.LostFrom > 0 }
 
 func (st *store) segments() int { return len(st.held) + st.filed.Count }
 

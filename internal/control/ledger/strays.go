@@ -5,7 +5,9 @@ package ledger
 // the ledger's. It is assigned to its block by a gap, before it is claimed.
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -39,7 +41,7 @@ func (cl *claims) placeStrays(o *offer) {
 	}
 }
 
-// strays is the unclaimed IDs of a part that are known not to be in its block.
+// strays is the IDs of a part that no segment has won, and that are known not to be in its block.
 func (f *fill) strays(p model.Part) ids.Set {
 	own := ids.Range{First: f.span().End, End: math.MaxUint64}
 	if b := f.block(p.Block); b != nil {
@@ -50,24 +52,25 @@ func (f *fill) strays(p model.Part) ids.Set {
 	if span := p.IDs.Span(); span.First >= own.First && span.End <= own.End {
 		return nil
 	}
-	strays := p.IDs.Minus(ids.Of(own)).Minus(f.claimed)
+	outside := p.IDs.Minus(ids.Of(own))
+	strays := union(outside.Minus(f.claimed), f.deadAmong(outside))
 	if f.Ended { // IDs past the end extend the last block, or get a late run
 		return strays.Within(f.span())
 	}
 	return strays
 }
 
-// addGaps assigns unclaimed IDs to the open blocks that have them, and those past the known blocks to the next.
+// addGaps assigns IDs that no segment has won to the unfiled blocks that have them, and those past the known blocks to the next.
 func (f *fill) addGaps(r ids.Range) {
 	if past := r.Clip(ids.Range{First: f.span().End, End: math.MaxUint64}); !past.Empty() && !f.inGap(past) {
 		f.Gaps = append(f.Gaps, gap{past, f.count()})
 	}
-	for number := f.firstOpen; number < f.count(); number++ {
+	for _, number := range slices.Sorted(maps.Keys(f.blocks)) {
 		b := f.block(number)
-		if b != nil && b.First >= r.End {
+		if b.First >= r.End {
 			return
 		}
-		if b != nil && !r.Clip(b.Range()).Empty() && !f.inGap(r.Clip(b.Range())) {
+		if !r.Clip(b.Range()).Empty() && !f.inGap(r.Clip(b.Range())) {
 			f.Gaps = append(f.Gaps, gap{r.Clip(b.Range()), number})
 		}
 	}

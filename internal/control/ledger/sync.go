@@ -105,12 +105,8 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		}
 		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
-	restarted := st.Boot != 0 && st.Boot != sync.Boot
 	if err := sy.membership.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return nodeapi.StoreOrders{}, err
-	}
-	if restarted {
-		sy.allClear.shake(st)
 	}
 	reply := nodeapi.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {
@@ -207,15 +203,12 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	if s.copier == st {
 		s.cancelCopy()
 		sy.repairQueue.review(s)
-	} else if s.offer != nil && st.returning() {
-		s.offer.broughtBack = true
 	}
 	sy.segments.setCopy(s, st, false)
 	if o.Verified {
 		s.replicaOn(st).verifiedIn = st.inventory
 	}
 	if s.offer != nil {
-		s.offer.noteInherited(o)
 		sy.claims.settle(s)
 	}
 	return s.offer == nil
@@ -310,19 +303,15 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
-	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == model.Retired || st.returning()
-	reply.Emptied, reply.Epoch = st.Emptied, sy.head.Epoch
+	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
+	reply.Emptied = st.Emptied
 	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), nodeapi.MaxOffers)]
 	sy.filing.orderDraft(st, reply)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
-		order := model.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside}
-		if o := s.offer; o != nil { // the next leader may hear of it only from this copy
-			order.Unblocks, order.Inherited = true, o.inherited || o.broughtBack
-		}
-		reply.Copy = append(reply.Copy, order)
+		reply.Copy = append(reply.Copy, model.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside, Unblocks: s.offer != nil})
 	}
 	reply.Copy = append(reply.Copy, st.keptCopies...)
 	sy.freeing.orderReplacements(st, reply)

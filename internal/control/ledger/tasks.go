@@ -7,14 +7,15 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 )
 
-// task is a segment to judge, or else a block to archive.
+// task is a segment to judge, a loser to compare with its winners, or else a block to archive.
 type task struct {
-	seg      *seg
-	block    blockKey
-	failures int
-	holders  []*lease // oldest first; none while it is queued
-	bytes    int64    // the size of its inputs, plus fixedBytes
-	menus    []string // the menus that it needs and that some node has refused
+	seg        *seg
+	comparison *comparison
+	block      blockKey
+	failures   int
+	holders    []*lease // oldest first; none while it is queued
+	bytes      int64    // the size of its inputs, plus fixedBytes
+	menus      []string // the menus that it needs and that some node has refused
 	// These fields say how often the task has stalled, and where and when it last did.
 	stalls    int
 	stalledOn string
@@ -37,9 +38,9 @@ type tasks struct {
 	answers *answers
 	history *history
 
-	judges, suspects, archives queue[*task] // oldest first
-	later                      timers[*task]
-	disordered                 bool // judges has a hastened segment out of its place
+	judges, suspects, archives, comparisons queue[*task] // oldest first
+	later                                   timers[*task]
+	disordered                              bool // judges has a hastened segment out of its place
 }
 
 // hasten has a parked segment judged ahead of the others, from the next call of reorder on.
@@ -57,7 +58,7 @@ func (ts *tasks) reorder() {
 }
 
 func (ts *tasks) queueOf(j job) *queue[*task] {
-	return [jobs]*queue[*task]{archiveJob: &ts.archives, judgeJob: &ts.judges, suspectsJob: &ts.suspects}[j]
+	return [jobs]*queue[*task]{archiveJob: &ts.archives, compareJob: &ts.comparisons, judgeJob: &ts.judges, suspectsJob: &ts.suspects}[j]
 }
 
 func (ts *tasks) add(t *task) { ts.queueOf(t.job()).add(t) }
@@ -72,8 +73,8 @@ func (ts *tasks) considerArchive(f *fill, number uint64) {
 	}
 }
 
-// nextQueue returns the queue to serve next, or nil. Archiving goes first, because it completes blocks and is little
-// work.
+// nextQueue returns the queue to serve next, or nil. Archiving and comparing go first, because they complete blocks
+// and free room, and are little work.
 func (ts *tasks) nextQueue(suspects bool) *queue[*task] {
 	for j := range jobs {
 		if suspects == (j == suspectsJob) && ts.queueOf(j).Len() > 0 && ts.mayLease(j) {
@@ -84,7 +85,7 @@ func (ts *tasks) nextQueue(suspects bool) *queue[*task] {
 }
 
 func (ts *tasks) mayLease(j job) bool {
-	return ts.commits.established() && (j == archiveJob || !ts.head.Held)
+	return ts.commits.established() && (j == archiveJob || j == compareJob || !ts.head.Held)
 }
 
 // HasTasks reports whether Lease may have something other than suspects for some node.

@@ -22,7 +22,6 @@ type head struct {
 	MenuOffered   bool   `json:"menu_offered,omitempty"` // schedules: nobody has chosen it
 	Held          bool   `json:"held"`                   // tasks: stage two is on hold
 	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
-	Epoch         uint32 `json:"epoch,omitempty"`        // rounds
 	risk
 	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
 	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules

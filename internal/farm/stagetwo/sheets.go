@@ -142,10 +142,10 @@ func partOf(task *nodeapi.Task, stretch ids.Range, s parcel.Sheet) parcel.Sheet 
 func commitOf(task *nodeapi.Task, sheets []parcel.Sheet, id segment.ID, stores []string) nodeapi.Commit {
 	commit := nodeapi.Commit{Lease: task.Lease, Segment: id, Stores: stores}
 	for _, s := range sheets {
-		suspects := s.Undecided()
 		commit.Parts = append(commit.Parts, model.Part{Fill: s.Fill, Block: s.Block, IDs: s.IDs()})
-		if len(suspects) > 0 {
-			commit.Suspects = append(commit.Suspects, model.Part{Fill: s.Fill, Block: s.Block, IDs: suspects})
+		commit.Suspects = appendPart(commit.Suspects, s.Fill, s.Block, s.Undecided())
+		if task.Kept {
+			commit.Selected = appendPart(commit.Selected, s.Fill, s.Block, s.Select((*parcel.Verdict).Selected))
 		}
 	}
 	return commit

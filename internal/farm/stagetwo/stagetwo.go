@@ -173,6 +173,8 @@ func (r *Runner) do(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, er
 		return r.judge(ctx, task)
 	case task.Kind == nodeapi.Archive:
 		return r.archive(ctx, task)
+	case task.Kind == nodeapi.Compare && len(task.Inputs) == 1+len(task.Contested):
+		return r.compare(ctx, task)
 	}
 	return nodeapi.Commit{}, fmt.Errorf("this binary cannot do a %q task with %d inputs", task.Kind, len(task.Inputs))
 }

@@ -1,8 +1,12 @@
 package parcel
 
-import "valmont.example/kestrel/internal/format/ids"
+import (
+	"slices"
 
-// Grade ranks the verdicts that different attempts may give one event, and the lowest grade wins. An attempt that began
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// Grade says how much of an event an attempt had, and is the first part of its verdict's Rank. An attempt that began
 // after a readout lost the event has less data than an earlier attempt, whose result may already have been released, so
 // it must never replace that result.
 type Grade uint8
@@ -18,37 +22,33 @@ const (
 
 // Graded is the set of IDs whose verdict has the grade.
 func (s *Sheet) Graded(g Grade) ids.Set {
-	if !s.Provisional && g == ProvisionalIncomplete || !s.Covered && g == ProvisionalMasked {
-		return nil
-	}
-	return s.Select(func(v *Verdict) bool {
-		switch {
-		case s.Provisional && (v.Reason == Incomplete || len(v.Boards) > 0):
-			return g == ProvisionalIncomplete
-		case v.Reason == DeadTime:
-			return g == ProvisionalDead
-		case s.Provisional && s.Covered:
-			return g == ProvisionalMasked
-		}
-		return g == Firm
-	})
+	return s.Select(func(v *Verdict) bool { return s.RankOf(v).Grade == g })
 }
 
 // Winners resolves the overlaps between the sheets of one segment. It returns the sheets in the same order, each
-// restricted to the IDs on which its verdict counts. If an ID has several verdicts, the first one of the lowest grade
+// restricted to the IDs on which its verdict counts. If an ID has several verdicts, the first one of the lowest rank
 // counts. No verdict counts for the IDs in lost, which is indexed by run.
 func Winners(sheets []Sheet, lost map[ids.Fill]ids.Set) []Sheet {
+	type candidate struct {
+		RankedIDs
+		sheet int
+	}
+	candidates := make([]candidate, 0, len(sheets))
+	for i := range sheets {
+		for _, group := range sheets[i].ByRank() {
+			candidates = append(candidates, candidate{group, i})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.Compare(b.Rank) })
 	beaten := make([]ids.Set, len(sheets))
 	taken := make(map[ids.Fill]ids.Set)
-	for grade := range Grades {
-		for i := range sheets {
-			s := &sheets[i]
-			all, before := s.Graded(grade), taken[s.Fill]
-			won := all.Minus(before).Minus(lost[s.Fill])
-			beaten[i].AddSet(all.Minus(won))
-			before.AddSet(won)
-			taken[s.Fill] = before
-		}
+	for _, c := range candidates {
+		fill := sheets[c.sheet].Fill
+		before := taken[fill]
+		won := c.IDs.Minus(before).Minus(lost[fill])
+		beaten[c.sheet].AddSet(c.IDs.Minus(won))
+		before.AddSet(won)
+		taken[fill] = before
 	}
 	out := make([]Sheet, len(sheets))
 	for i, s := range sheets {

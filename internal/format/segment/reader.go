@@ -252,18 +252,8 @@ func (r *Reader) recordAt(offset int64) ([]byte, error) {
 
 func (r *Reader) header() ([]byte, error) {
 	return r.fetch(0, HeaderBytes, 0, HeaderBytes, func(b []byte) bool {
-		_, intact := Epoch(b, r.ID.Kind, r.ID.Name)
-		return intact
+		return HasHeader(b, r.ID.Kind, r.ID.Name)
 	})
-}
-
-// Epoch is that of a buffer segment's best copy. It is 0, which claims nothing, if no header can be read.
-func (r *Reader) Epoch() (epoch uint32) {
-	if r.ID.Kind == Buffer {
-		found, _ := r.header() // an error leaves no intact header
-		epoch, _ = Epoch(found, Buffer, r.ID.Name)
-	}
-	return epoch
 }
 
 // Verify checks every byte of the segment.

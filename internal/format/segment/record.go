@@ -27,7 +27,7 @@ import (
 const (
 	magic = "KSEG"
 	// Version 2 adds packed records, which only buffer segments have. The other kinds stay at 1.
-	// Version 3 adds the epoch, and is written only where that is not 0.
+	// Version 3 differs from 2 only in that its epoch is not 0. It is read, and never written; the epoch is ignored.
 	version = 3
 
 	// HeaderBytes is the offset of the first record.
@@ -170,26 +170,16 @@ func AppendHeader(dst []byte, kind Kind, name uint64) []byte {
 	return appendHeader(dst, 1, kind, name, 0)
 }
 
-// SetEpoch records in the header of a buffer segment's file when a store took its first byte.
-func SetEpoch(file []byte, name uint64, epoch uint32) {
-	if epoch != 0 {
-		appendHeader(file[:0], version, Buffer, name, epoch)
-	}
-}
-
-// Epoch reads the header that a file begins with. It returns 0 and false if that is not an intact header of this segment.
-func Epoch(file []byte, kind Kind, name uint64) (epoch uint32, intact bool) {
+// HasHeader reports whether a file begins with an intact header of this segment.
+func HasHeader(file []byte, kind Kind, name uint64) bool {
 	if len(file) < HeaderBytes {
-		return 0, false
+		return false
 	}
-	v := file[len(magic)]
+	v, epoch := file[len(magic)], uint32(0)
 	if v >= 3 {
 		epoch = le.Uint32(file[epochAt:])
 	}
-	if v > version || !bytes.Equal(file[:HeaderBytes], appendHeader(nil, v, kind, name, epoch)) {
-		return 0, false
-	}
-	return epoch, true
+	return v <= version && bytes.Equal(file[:HeaderBytes], appendHeader(nil, v, kind, name, epoch))
 }
 
 func appendHeader(dst []byte, version byte, kind Kind, name uint64, epoch uint32) []byte {

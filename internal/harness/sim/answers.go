@@ -48,7 +48,9 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 		e.shownDead = true
 	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e) && !c.mayLackBoards(e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Fill, v.Reason, e.worst)
-	case e.decided && e.outcome != v.Outcome, e.lost == allLost && lossOf(v) < allLost && !e.mayYield():
+	case e.lacksMoreThanWhenFreed(s, v) && !c.mayLackBoards(e):
+		c.w.failf("lost after release: event %d of run %d ends without boards %v, though it was freed with at most %d missing", id, s.Fill, v.Boards, e.worstBeforeFreeing)
+	case e.decided && e.outcome != v.Outcome:
 		c.w.failf("two decisions: event %d of run %d was %v, and now is %v", id, s.Fill, e.outcome.Reason, v.Reason)
 	case e.decided && e.setting != s.Setting:
 		c.w.failf("two menus: event %d of run %d was decided under %v, and now is under %v", id, s.Fill, e.setting, s.Setting)
@@ -90,7 +92,7 @@ func (c *checker) surveyed(s survey) {
 			c.w.logf("reader sees block %d of run %d, %v, as %s; gone: %v; reopenable: %v", b.Block, b.Run, b.Range(), b.State, b.Gone, b.Reopenable)
 		}
 		switch {
-		case known && before.State != model.Open && (unchanged(before, b) || !c.reopens(before) && !c.changesWithALoss(before)):
+		case known && before.State != model.Open && (unchanged(before, b) || !c.reopens(before, b) && !c.changesWithALoss(before)):
 			if !unchanged(before, b) {
 				c.w.failf("not final: block %d of run %d was %s, and has changed; it is %s, without %v", b.Block, b.Run, before.State, b.State, b.Gone)
 			} else if b.Freed != nil && before.Freed == nil {
@@ -110,9 +112,12 @@ func (c *checker) surveyed(s survey) {
 	}
 }
 
-// unchanged reports whether a closed block's record says what it said before. It may only have become final.
+// unchanged reports whether a closed block's record says what it said before. It may only have stopped awaiting results,
+// been sealed, or gained kept results.
 func unchanged(before, now model.Block) bool {
-	before.Reopenable = before.Reopenable && now.Reopenable
+	before.AwaitsResults = before.AwaitsResults && now.AwaitsResults
+	before.Reopenable = before.Reopenable && now.Freed == nil
+	before.Kept, before.KeptEvents = now.Kept, now.KeptEvents
 	return reflect.DeepEqual(wherever(before), wherever(now))
 }
 
@@ -133,6 +138,7 @@ func (c *checker) closed(b model.Block) {
 		c.w.failf("destroyed: block %d of run %d is %s without its verdicts on %v", b.Block, b.Run, b.State, b.Gone)
 		return
 	}
+	c.checkRevision(b)
 	if b.Gone.Covers(b.Range()) { // its archive is destroyed, or has no verdict
 		return
 	}
@@ -146,8 +152,7 @@ func (c *checker) closed(b model.Block) {
 	)
 	for _, sheet := range c.segments[b.Archive.Segment].content.sheets() {
 		shares = append(shares, model.ShareOf(&sheet))
-		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-			e.outrun, e.yielded = b.Reopenable && e.attempted && (c.w.harmed.two() || c.sidelined && c.mayEndShort(sheet.Fill, id)), false
+		c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, _ *history) {
 			if dead = dead || v.Reason == parcel.DeadTime; v.Reason.Final() {
 				decided.Add(ids.One(id))
 			}
@@ -176,6 +181,9 @@ func (c *checker) untidy(s survey) string {
 			continue
 		}
 		archives[b.Archive.Segment] = true
+		if complaint := c.unkept(b, archives); complaint != "" {
+			return complaint
+		}
 		if c.w.disksAway() && len(b.Archive.Stores) == 0 && c.exposedIn(b).Covers(b.Range()) {
 			continue
 		}
@@ -207,7 +215,7 @@ func (c *checker) untidy(s survey) string {
 		}
 		for id := range m.storeDisk.sealed {
 			// Nor may a segment be deleted that is in no record and cannot be read.
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.beatsAVerdict(id) && !c.touchesALoss(id, s) {
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.touchesALoss(id, s) {
 				return fmt.Sprintf("%s keeps garbage: %v", m.node.Name(), id)
 			}
 		}

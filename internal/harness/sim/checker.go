@@ -33,7 +33,7 @@ type checker struct {
 	segments   map[segment.ID]*segmentHistory
 	blocks     map[blockRef]model.Block // as last seen
 	absent     []int                    // the readouts, in the last orders
-	sidelined  bool                     // some readout has been absent or masked
+	lastClosed map[blockRef]model.Block // as last seen closed
 	stopAsked  map[ids.Fill]time.Time   // by run
 	firstStops map[ids.Fill]uint64      // by run: where a readout first ended it
 	told       []model.RunInfo          // the runs, as a reader was last told
@@ -109,7 +109,7 @@ type history struct {
 	lacksAbsent bool
 	covered     []parcel.Set // the masks of the attempts to which a later mask reached back
 	dropped     maskDrop
-	yields
+	boardCounts
 	exposure
 }
 
@@ -118,7 +118,8 @@ func newChecker(w *world) *checker {
 		changes: map[ids.Fill]int{}, sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[nodeapi.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]model.MaskChange{},
 		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]model.Block{}, stops: map[ids.Fill]uint64{},
-		stopAsked: map[ids.Fill]time.Time{}, firstStops: map[ids.Fill]uint64{},
+		lastClosed: map[blockRef]model.Block{},
+		stopAsked:  map[ids.Fill]time.Time{}, firstStops: map[ids.Fill]uint64{},
 	}
 }
 
@@ -159,7 +160,7 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 		c.w.failf("wrong block: %v was built as part of block %d of run %d", span, s.Block, s.Fill)
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
-		e.attempted = e.attempted || lossOf(v) < allLost
+		e.noteBuilt(s, v)
 		if e.lacksAbsent = e.lacksAbsent || len(c.absent) > 0 && lossOf(v) == fragmentsLost; !e.released {
 			e.worst = max(e.worst, lossOf(v))
 		} else if lossOf(v) > e.worst {
@@ -216,15 +217,9 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 		}
 		c.segments[id] = s
 	}
-	if c.segments[id].racks |= 1 << rack; !sameSegment(id, file, c.segments[id].file) {
+	if c.segments[id].racks |= 1 << rack; !bytes.Equal(file, c.segments[id].file) {
 		c.w.failf("two copies of %v differ", id)
 	}
-}
-
-// sameSegment reports whether a file is an intact copy. Only the epoch in its header may differ from another's.
-func sameSegment(id segment.ID, file, other []byte) bool {
-	_, intact := segment.Epoch(file, id.Kind, id.Name)
-	return intact && bytes.Equal(file[segment.HeaderBytes:], other[segment.HeaderBytes:])
 }
 
 // deleted is called when a store removes a segment. Some other file must still have a verdict on each of its events
@@ -245,6 +240,7 @@ func (c *checker) deleted(id segment.ID) {
 	for _, p := range c.segments[id].content {
 		fill := p.Sheet.Fill
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
+			e.noteDeleted(&p.Sheet, v)
 			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
 			keeps := func(s *segmentHistory) bool { return s.judged[fill].Has(id) && (!saved || s.content.holds(fill, id)) }
 			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {

@@ -49,8 +49,7 @@ type machine struct {
 	storeDisk   storeDisk
 	snapshot    storeDisk // an earlier state of storeDisk
 	diskAway    storeDisk // the real disk, while the store runs on another or is written off
-	hasStarted  bool
-	lossUnheard bool // it has lost data, and has not since finished a round for the ledger
+	lossUnheard bool      // it has lost data, and has not since finished a round for the ledger
 }
 
 // process is one start of a machine's program. Nothing scheduled in it happens once it is dead.

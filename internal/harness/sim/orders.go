@@ -12,7 +12,7 @@ import (
 
 // ordered records the masks that a leader has ordered, whether or not they will last.
 func (c *checker) ordered(orders *model.Orders) {
-	c.absent, c.sidelined = orders.Absent, c.sidelined || len(orders.Absent) > 0 || !orders.Masked.Empty()
+	c.absent = orders.Absent
 	for _, fill := range orders.Open {
 		c.masks[fill.Number] = append(c.masks[fill.Number], fill.Masks...)
 		if _, known := c.stopAsked[fill.Number]; fill.Stop && !known {

@@ -167,8 +167,6 @@ type world struct {
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
 	harmed   rackSet       // the racks that ever have
-	// restarted is the racks in which a store has started again.
-	restarted rackSet
 	// lossesPaired means that a rack lost data before the ledger had heard of another's loss.
 	lossesPaired bool
 	oldDisks     bool          // in a loss in two racks, some store has restarted on a snapshot of its disk

@@ -54,7 +54,11 @@ func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeap
 	task, err := request(r.process, func(l *ledger.Ledger, now time.Time) (*nodeapi.Task, error) { return l.Lease(asked, now), nil })
 	if r.storesFailed = false; task != nil {
 		r.logf("leases %+v", *task)
-		r.checker.counted(task.Inputs)
+		if task.Kind == nodeapi.Compare { // its first input has lost, and may have only one copy
+			r.checker.counted(task.Inputs[1:])
+		} else if !task.Kept {
+			r.checker.counted(task.Inputs)
+		}
 	} else if asked.Suspects {
 		r.Wait(ctx, r.between(0, 2*time.Second), nil)
 	} else {

@@ -119,9 +119,6 @@ func (d storeDisk) reads(file string, want []byte) bool {
 	if err == nil {
 		_, err = disk.Unaligned{File: f}.ReadAt(got, 0)
 	}
-	if id, sealed := sealedAs(file); sealed {
-		return err == nil && sameSegment(id, got, want)
-	}
 	return err == nil && bytes.Equal(got, want)
 }
 
@@ -138,7 +135,6 @@ func (p *process) mountStoreDisk() disk.FS {
 	if p.storeDisk.hasUnsealedParcels() {
 		p.seen["salvage"]++
 	}
-	p.checker.started(p.machine)
 	return watchedDisk{p.mount(p.storeDisk.files), p.machine}
 }
 

@@ -18,7 +18,7 @@ func transferAndFree(w *world, lasts time.Duration) {
 	follow = func() {
 		request := userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{}}
 		for ref, b := range w.checker.blocks {
-			if ref.fill.FirstRun() != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Final() {
+			if ref.fill.FirstRun() != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Freeable() {
 				continue
 			}
 			request.Blocks[b.Block] = model.Freed{URL: "sim://far", Segment: wherever(b).Archive.Segment, SHA256: strings.Repeat("0", 64)}

@@ -22,6 +22,8 @@ func Stream(name string) Choice {
 		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason.Decision() == parcel.DecisionSaved }}
 	case ParkedSample:
 		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Parked && len(v.Boards) == 0 }}
+	case KeptEvents:
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Held }}
 	case QuarantineStream:
 		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Incomplete && v.Held }}
 	}

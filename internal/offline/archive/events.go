@@ -31,7 +31,7 @@ const ParkedSample = "(parked)"
 // CheckStream fails unless some menu of the run has the stream, or the name is one of the built-in streams.
 func (r *Reader) CheckStream(ctx context.Context, run model.RunInfo, name string) error {
 	known, versions := []string{DebugStream, QuarantineStream}, map[string]bool{run.Menu: true}
-	if name == "" || name == ParkedSample || slices.Contains(known, name) {
+	if name == "" || name == ParkedSample || name == KeptEvents || slices.Contains(known, name) {
 		return nil
 	}
 	err := r.EachBlock(ctx, Query{Run: run.Number, Blocks: AllBlocks}, func(b model.Block) error {
@@ -121,7 +121,7 @@ func (r *Reader) Events(ctx context.Context, b model.Block, stream string) (List
 	if unread := want.Len() - uint64(len(l.found)); unread > 0 {
 		return Listing{}, errors.Join(append([]error{fmt.Errorf("%d events have no readable copy", unread)}, l.faults...)...)
 	}
-	if len(l.faults) > 0 { // a copy that was deleted or moved meanwhile is no fault
+	if len(l.faults) > 0 && stream != KeptEvents { // a copy that was deleted or moved meanwhile is no fault
 		if _, moved := r.Moved(ctx, b); moved {
 			return Listing{}, errors.Join(l.faults...)
 		}

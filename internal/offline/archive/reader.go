@@ -1,6 +1,6 @@
 // Package archive reads a cluster's committed results: blocks from the ledger,
 // and verdicts and events from the segments that the ledger names. It reads no
-// other segment, so it never sees an attempt that lost or has yet to win.
+// other segment, so it never sees an attempt that has yet to win, and sees one that lost only as a kept result (kept.go).
 package archive
 
 import (

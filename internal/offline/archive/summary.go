@@ -25,6 +25,10 @@ type Summary struct {
 	Level  int              `json:"prescale_level"`
 	Early  bool             `json:"early_prescales,omitempty"`
 	Masked parcel.Set       `json:"masked_boards,omitempty"`
+	// Revision counts the times that the block has changed after it had closed. See model.Block.
+	Revision uint32 `json:"revision"`
+	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
+	KeptEvents uint64 `json:"kept_events,omitempty"`
 	// FreedTo is where its events are, once they have left the stores.
 	FreedTo string `json:"freed_to,omitempty"`
 	// IDs is set in a share: the events that were judged under its setting.
@@ -70,7 +74,8 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 	c := &share.Counts
 	s := Summary{
 		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
-		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
+		Revision: b.Revision,
+		Events:   c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]float64{},
@@ -111,7 +116,7 @@ func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Su
 		return Summary{}, err
 	}
 	s := sum(summaries)
-	s.Destroyed = b.Gone.Len()
+	s.Destroyed, s.KeptEvents = b.Gone.Len(), b.KeptEvents
 	if b.Freed != nil {
 		s.FreedTo = b.Freed.URL
 	}

@@ -199,7 +199,7 @@ func (e *exporter) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if e.writer, err = destination.Folder(e.Dir).Lock(ctx); err != nil || e.Stream == archive.ParkedSample {
+	if e.writer, err = destination.Folder(e.Dir).Lock(ctx); err != nil || e.Stream == archive.ParkedSample || e.Stream == archive.KeptEvents {
 		return err
 	}
 	return e.resume(ctx, run)

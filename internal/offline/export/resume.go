@@ -1,8 +1,8 @@
 package export
 
-// A closed block can change: a store that was written off returns with its results, or a whole result beats a provisional one.
-// Every such change shows in the block's counts, which its file records. So a file is current exactly if it is intact and
-// has the ledger's counts. Any other is moved aside before its blocks are written again, so that no event is ever in the
+// A damaged block can change: a late result may fill some of its dead time, or its archive may be destroyed.
+// Every such change shows in the block's revision number or its counts, which its file records. So a file is current exactly if it is intact and
+// has the ledger's number and counts. Any other is moved aside before its blocks are written again, so that no event is ever in the
 // folder twice. It is deleted only once they have been, and with no less, since it may be the last copy of some events.
 
 import (
@@ -26,25 +26,28 @@ import (
 
 // holdings describes the files that the folder has of the run. The sets and keys are block numbers.
 type holdings struct {
-	files      map[uint64]*exported
-	there      ids.Set             // the blocks of those files
-	revisions  map[uint64]revision // of the blocks as they were exported
-	unsettled  ids.Set             // exported blocks of which the ledger may have another revision
-	lacking    ids.Set             // blocks of which the stores have lost some results
-	narrow     ids.Set             // blocks whose files are current, but lack columns
-	passedOver ids.Set             // those of them that could not be written again
-	aside      []*exported
-	strangers  bool // the files may be another cluster's
+	files        map[uint64]*exported
+	there        ids.Set             // the blocks of those files
+	revisions    map[uint64]revision // of the blocks as they were exported
+	unsettled    ids.Set             // exported blocks of which the ledger may have another revision
+	lacking      ids.Set             // blocks of which the stores have lost some results
+	narrow       ids.Set             // blocks whose files are current, but lack columns
+	passedOver   ids.Set             // those of them that could not be written again
+	aside        []*exported
+	runRevisions uint64 // model.RunInfo.Revisions at the last review
+	strangers    bool   // the files may be another cluster's
 }
 
 // revision identifies the results of a closed block.
 type revision struct {
+	number         uint32
 	text           string
 	decided, saved uint64
 }
 
 // revisionOf takes the counts of each of a block's settings.
-func revisionOf(state model.BlockState, shares []model.Share) (r revision) {
+func revisionOf(number uint32, state model.BlockState, shares []model.Share) revision {
+	r := revision{number: number}
 	var parts []string
 	for _, s := range shares {
 		r.decided, r.saved = r.decided+s.Counts.Rejected+s.Counts.Saved, r.saved+s.Counts.Saved
@@ -54,6 +57,8 @@ func revisionOf(state model.BlockState, shares []model.Share) (r revision) {
 	r.text = fmt.Sprint(state, parts)
 	return r
 }
+
+func currentRevision(b model.Block) revision { return revisionOf(b.Revision, b.State, b.EveryShare()) }
 
 // recordedRevision is the revision of a block that a file describes with a summary of each setting.
 func recordedRevision(summaries ...archive.Summary) revision {
@@ -67,12 +72,12 @@ func recordedRevision(summaries ...archive.Summary) revision {
 			Counts:  parcel.Counts{Rejected: s.Rejected, Saved: s.Saved, Incomplete: s.Incomplete, Debug: s.Debug},
 		})
 	}
-	return revisionOf(summaries[0].State, shares)
+	return revisionOf(summaries[0].Revision, summaries[0].State, shares)
 }
 
 // noteRevision records the state in which a block is being exported.
 func (h *holdings) noteRevision(b model.Block) {
-	h.revisions[b.Block] = revisionOf(b.State, b.EveryShare())
+	h.revisions[b.Block] = currentRevision(b)
 	h.noteState(b)
 }
 
@@ -80,7 +85,7 @@ func (h *holdings) noteState(b model.Block) {
 	block := ids.One(b.Block)
 	h.unsettled.Remove(block)
 	h.lacking.Remove(block)
-	if !b.Final() && !b.Range().Empty() {
+	if !b.Freeable() && !b.Range().Empty() {
 		h.unsettled.Add(block)
 	}
 	if len(b.Gone) > 0 {
@@ -235,6 +240,15 @@ func (e *exporter) readSummaries(file *os.File, f *exported) (summaries []archiv
 
 // review sets aside the files that the ledger has outdated, and reports whether any block must be exported again.
 func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
+	run, err := e.Reader.Run(ctx, e.Run)
+	if err != nil {
+		return false, err
+	}
+	if run.Revisions != e.runRevisions { // this spares a following export from asking about every damaged block in every pass
+		e.runRevisions = run.Revisions
+		e.unsettled.AddSet(e.there)
+		e.unsettled.AddSet(e.done)
+	}
 	for _, blocks := range e.unsettled.Clone() {
 		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b model.Block) error {
 			f := e.files[b.Block]
@@ -242,9 +256,12 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 			case len(b.Gone) > 0 && e.narrow.Has(b.Block): // a wider file may lack events that this one has
 				outdated = true
 				return e.outdate(f)
-			case destroyed(b) || revisionOf(b.State, b.EveryShare()) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
+			case destroyed(b) || currentRevision(b) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it
 				e.noteState(b)
 			case b.State == model.Open && e.Reader.OfCopy:
+			case f != nil && e.Reader.OfCopy && b.Revision < e.revisions[b.Block].number:
+				return fmt.Errorf("%s is of revision %d of block %d, and the transferred run has only revision %d: transfer the run again, or choose another folder",
+					f.paths[0], e.revisions[b.Block].number, b.Block, b.Revision)
 			case f != nil:
 				outdated = true
 				return e.outdate(f)

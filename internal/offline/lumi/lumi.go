@@ -48,6 +48,8 @@ type Block struct {
 	Run    ids.Run `json:"run"`
 	Block  uint64  `json:"block"`
 	Events uint64  `json:"events"`
+	// Revision is the block's. These figures fit only the events that were exported from the same revision.
+	Revision uint32 `json:"revision"`
 	// Live counts the events that were neither dead time nor incomplete, and LiveTime is their share of all events.
 	Live     uint64  `json:"live_events"`
 	LiveTime float64 `json:"live_time"`
@@ -67,7 +69,7 @@ type Block struct {
 
 // Of computes a block's exposure from its summary.
 func Of(s archive.Summary) Block {
-	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Debug: s.Debug, Prescales: map[string]float64{}, Flaws: []Flaw{}}
+	b := Block{Run: s.Run, Block: s.Block, Events: s.Events, Revision: s.Revision, Debug: s.Debug, Prescales: map[string]float64{}, Flaws: []Flaw{}}
 	shares := s.Shares
 	if len(shares) == 0 {
 		shares = []archive.Summary{s}

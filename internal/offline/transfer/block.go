@@ -80,7 +80,7 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 			o.Entry, o.Destroyed, err = entryOf(b), true, nil
 		}
 	}
-	if t.Free && b.Final() {
+	if t.Free && b.Freeable() {
 		o.free = &model.Freed{URL: t.to.URL(), Segment: source.Segment, SHA256: o.SHA256}
 	}
 	return o, err

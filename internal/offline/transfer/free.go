@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -63,6 +64,11 @@ func (t *transfer) free(ctx context.Context, batch []outcome) error {
 				}
 			})
 			return nil
+		case errors.Is(err, rpc.ErrConflict):
+			if rest := t.withoutRevised(ctx, batch); len(rest) < len(batch) {
+				return t.free(ctx, rest)
+			}
+			return err
 		case err != nil && !archive.Away(err):
 			return err
 		case err == nil && waiting < least:

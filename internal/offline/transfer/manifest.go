@@ -41,14 +41,15 @@ type Manifest struct {
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
 type Entry struct {
-	Block  uint64           `json:"block"`
-	First  uint64           `json:"first"`
-	End    uint64           `json:"end"`
-	State  model.BlockState `json:"state"`
-	Saved  uint64           `json:"saved"`
-	File   string           `json:"file,omitempty"`
-	Bytes  int64            `json:"bytes,omitempty"`
-	SHA256 string           `json:"sha256,omitempty"`
+	Block    uint64           `json:"block"`
+	First    uint64           `json:"first"`
+	End      uint64           `json:"end"`
+	State    model.BlockState `json:"state"`
+	Revision uint32           `json:"revision,omitempty"`
+	Saved    uint64           `json:"saved"`
+	File     string           `json:"file,omitempty"`
+	Bytes    int64            `json:"bytes,omitempty"`
+	SHA256   string           `json:"sha256,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
 	// results, which their files do not show.
@@ -59,8 +60,9 @@ type Entry struct {
 
 // entryOf describes a closed block, but not yet its file.
 func entryOf(b model.Block) Entry {
-	b.Archive, b.Sources, b.Freed = nil, nil, nil
-	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Saved: b.Counts.Saved, Record: &b}
+	b.Archive, b.Sources, b.Kept, b.Freed = nil, nil, nil, nil
+	b.Reopenable, b.AwaitsResults = false, false // they are true only of the site, and only for now
+	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Revision: b.Revision, Saved: b.Counts.Saved, Record: &b}
 }
 
 // errGarbled marks a manifest that cannot be parsed.

@@ -140,6 +140,7 @@ func (l *manifestLedger) close(b *listedBlock, e Entry) error {
 	if e.Record != nil {
 		b.Block = *e.Record
 	}
+	b.Revision = e.Revision
 	if b.Block.Block, b.First, b.End, b.State = e.Block, e.First, e.End, e.State; e.End < e.First || e.State != model.Complete && e.State != model.Damaged {
 		return fmt.Errorf("it is %q, with the IDs from %d up to %d", e.State, e.First, e.End)
 	}

@@ -85,7 +85,7 @@ type transfer struct {
 
 	// These belong to the goroutine that polls the ledger.
 	visited map[uint64]revision
-	settled ids.Set // visited blocks that no late result can change
+	settled ids.Set // visited blocks that need no further look while the run's Revisions stay the same
 
 	// These belong to the goroutine that writes the manifest.
 	fetched map[string]bool // menus
@@ -119,7 +119,7 @@ type revision struct {
 }
 
 func revisionOf(b model.Block) revision {
-	r := revision{state: b.State, final: b.Final() || b.State != model.Open && b.Range().Empty()}
+	r := revision{state: b.State, final: b.Freeable() || b.State != model.Open && b.Range().Empty()}
 	if b.Archive != nil {
 		r.archive = b.Archive.Segment
 	}
@@ -143,7 +143,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	}
 	defer t.writer.Unlock()
 	if err = t.resume(ctx); err == nil {
-		err = t.copyRest(ctx)
+		err = t.copyUntilCurrent(ctx)
 	}
 	if err == nil {
 		err = t.checkStillFreedHere(ctx)
@@ -320,6 +320,9 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 	if err != nil {
 		return false, err
 	}
+	if run.Revisions != t.run.Revisions {
+		t.settled = nil
+	}
 	t.tell(func() { t.changed, t.run = t.changed || run.Drained != t.run.Drained, run })
 	t.tell(func() {
 		maps.DeleteFunc(t.visited, func(block uint64, _ revision) bool { return t.putOff.Has(block) })
@@ -406,6 +409,7 @@ func (t *transfer) note(o outcome) error {
 	defer t.mu.Unlock()
 	t.own[o.File] = t.own[o.File] || o.File == siteFile(o.block)
 	o.Adopted = o.File != "" && !t.own[o.File]
+	t.noteRevised(o.Entry)
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)

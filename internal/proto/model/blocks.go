@@ -40,8 +40,17 @@ type Block struct {
 	Sources []Source `json:"sources,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
-	// Reopenable means that some IDs were closed with no verdict, and a result that turns up would win them.
+	// Revision counts the times that the block has opened again after it had closed, nearly always because a late result
+	// filled some of its dead time. Events and live time belong together only if they are of the same revision.
+	Revision uint32 `json:"revision,omitempty"`
+	// Reopenable means that the block has closed with dead time, which a result that turns up would fill. Freeing the block ends that.
 	Reopenable bool `json:"reopenable,omitempty"`
+	// AwaitsResults means that such results are expected, from lost stores for example. The block cannot be freed meanwhile.
+	AwaitsResults bool `json:"awaits_results,omitempty"`
+	// KeptEvents counts the IDs with a result that came too late to count, and has data that the archive lacks.
+	// Kept is the segments with those results. Like Sources, it is filled in only on request. An ID may be in several of them.
+	KeptEvents uint64   `json:"kept_events,omitempty"`
+	Kept       []Source `json:"kept,omitempty"`
 	// Freed is set once the events have left the stores. Archive then holds the verdicts alone.
 	Freed *Freed `json:"freed,omitempty"`
 }
@@ -62,6 +71,8 @@ type RunInfo struct {
 	Blocks    uint64    `json:"blocks"`   // whose beam time is over
 	Complete  uint64    `json:"complete"` // how many of those are complete
 	Damaged   uint64    `json:"damaged"`
+	// Revisions is the sum of its blocks' revisions. While it stays the same, no block that had closed has opened again.
+	Revisions uint64 `json:"revisions,omitempty"`
 	// Drained means that the run has ended and none of its blocks is open.
 	Drained    bool         `json:"drained"`
 	LastClosed time.Time    `json:"last_closed,omitzero"`
@@ -167,5 +178,6 @@ type Freed struct {
 	SHA256  string     `json:"sha256"`
 }
 
-// Final reports whether a block has an archive that no later result can change.
-func (b Block) Final() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.Reopenable }
+// Freeable reports whether a block has an archive, and expects no more results. If it has dead time, a result may still
+// turn up and raise its revision, until it is freed.
+func (b Block) Freeable() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.AwaitsResults }

@@ -23,11 +23,15 @@ type Room struct {
 
 // Part is the IDs that a segment has verdicts for in one block.
 type Part struct {
-	Fill  ids.Fill     `json:"run"`
-	Block uint64       `json:"block"`
-	Grade parcel.Grade `json:"grade,omitempty"` // verdicts of each grade form a part of their own
-	IDs   ids.Set      `json:"ids"`
+	Fill    ids.Fill     `json:"run"`
+	Block   uint64       `json:"block"`
+	Grade   parcel.Grade `json:"grade,omitempty"`   // verdicts of each rank form a part of their own
+	Missing int          `json:"missing,omitempty"` // as in parcel.Rank
+	IDs     ids.Set      `json:"ids"`
 }
+
+// Rank is the rank of the part's verdicts.
+func (p Part) Rank() parcel.Rank { return parcel.Rank{Grade: p.Grade, Missing: p.Missing} }
 
 // Provisional reports whether a better verdict on the part's IDs may have been released.
 func (p Part) Provisional() bool { return p.Grade != parcel.Firm }
@@ -43,8 +47,6 @@ type CopyOrder struct {
 	Unblocks bool `json:"unblocks,omitempty"`
 	// Beside means that the copy is to take Room.BesideBytes, and none of the buffer's room.
 	Beside bool `json:"beside,omitempty"`
-	// Inherited means that the segment may have come back with a disk, and that the copy is to be offered so too.
-	Inherited bool `json:"inherited,omitempty"`
 	// StripAs asks instead for a new archive of this name, with the same verdicts and no events.
 	StripAs uint64 `json:"strip_as,omitempty"`
 }

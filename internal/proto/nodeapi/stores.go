@@ -96,10 +96,6 @@ type Offer struct {
 	Described bool `json:"described,omitempty"`
 	// Verified means that this process of the store has written the file, or has checked all its bytes.
 	Verified bool `json:"verified,omitempty"`
-	// Inherited means that its parcels were on the disk when the store started, so they may have come back with that disk.
-	Inherited bool `json:"inherited,omitempty"`
-	// Epoch is, for an inherited segment, the StoreOrders.Epoch in which a builder began to write it.
-	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 // Manifest is the content of a segment of that kind, which only the ledger reads.
@@ -152,10 +148,6 @@ type StoreOrders struct {
 	// Renumber comes with Held, to a store whose disk belongs to no ledger yet. It is the store's right index.
 	Renumber *int `json:"renumber,omitempty"`
 
-	// Epoch is kept on disk before the other orders are applied, and goes into each segment that a builder begins to write from
-	// then on. It tells a late attempt from a result that was hidden while its events became dead time.
-	Epoch uint32 `json:"epoch,omitempty"`
-
 	Ledger   string            `json:"ledger"`
 	Accepted []segment.ID      `json:"accepted,omitempty"` // from this call's offers and inventory page
 	Delete   []segment.ID      `json:"delete,omitempty"`   // repeated until named in Deleted
@@ -165,8 +157,8 @@ type StoreOrders struct {
 	// Describe names segments that the ledger has no record of, until they are offered
 	// with their Parts, or named in Damaged or Deleted.
 	Describe []segment.ID `json:"describe,omitempty"`
-	// Retired makes the store refuse writes. That is permanent for a retired store. For one that has returned after a
-	// write-off, it lasts until the store has offered all that it came back with.
+	// Retired makes the store refuse writes. That is permanent for a retired store. For one that a recovery went on
+	// without, it lasts until the store has offered all that it came back with.
 	Retired bool `json:"retired,omitempty"`
 	// Emptied means that the store is retired, and that nothing on its disk is needed any more.
 	Emptied bool `json:"emptied,omitempty"`

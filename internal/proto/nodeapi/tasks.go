@@ -37,6 +37,9 @@ const (
 	// node merges their final verdicts and events that are of Fill and lie in Cut's
 	// range, and writes them as an Archive segment, whose sheets are in ID order.
 	Archive TaskKind = "archive"
+	// Compare has as inputs a buffer segment that lost its IDs, and then the winner of each part in Contested. The node
+	// applies parcel.Compare to those IDs, and commits the answer in Better and Selected. It writes no segment.
+	Compare TaskKind = "compare"
 )
 
 // Task is a piece of work under a lease. The node names its output segment by
@@ -55,11 +58,15 @@ type Task struct {
 	Fill  ids.Fill       `json:"run,omitempty"`
 	Block uint64         `json:"block,omitempty"`
 	Cut   model.BlockCut `json:"cut,omitzero"`
-	// Gone is the block's IDs whose verdicts were destroyed with all their copies.
+	// Gone is the block's IDs that have no result: its dead time, and those whose verdicts were destroyed.
 	// The node adds them to the sheet as dead time. Inputs may then be empty.
 	Gone ids.Set `json:"gone,omitempty"`
 
+	// For Compare only.
+	Contested []model.Part `json:"contested,omitempty"`
+
 	// For Judge only.
+	Kept     bool         `json:"kept,omitempty"` // the verdicts do not count, and the commit is to have Selected
 	Suspects bool         `json:"suspects,omitempty"`
 	Crashes  []Crash      `json:"crashes,omitempty"` // what earlier leases on this segment reported
 	Moves    []model.Move `json:"moves,omitempty"`
@@ -148,6 +155,9 @@ type Commit struct {
 	Suspects []model.Part  `json:"suspects,omitempty"` // those of Parts that are still undecided
 	Counts   parcel.Counts `json:"counts,omitzero"`    // for Archive: the sum of Shares
 	Shares   []model.Share `json:"shares,omitempty"`   // for Archive: of its sheets
+	// Better and Selected are the answer to Compare. After a Judge with Kept set, Selected is the IDs that the menu selected.
+	Better   []model.Part `json:"better,omitempty"`
+	Selected []model.Part `json:"selected,omitempty"`
 }
 
 // Commit makes the output visible and frees the inputs, in one step that only a

@@ -18,7 +18,7 @@ type BlockQuery struct {
 	From    uint64  `json:"from,omitempty"`
 	Limit   int     `json:"limit,omitempty"`   // 0: MaxBlockPage
 	ID      *uint64 `json:"id,omitempty"`      // instead of From and Limit: the block with this event
-	Sources bool    `json:"sources,omitempty"` // fill in Block.Sources
+	Sources bool    `json:"sources,omitempty"` // fill in Block.Sources and Block.Kept
 }
 
 // BlockPage is consecutive blocks. It may be shorter than was asked for.

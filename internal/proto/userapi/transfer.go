@@ -14,8 +14,8 @@ const (
 	MaxURLBytes   = 1024
 )
 
-// Free is an operator's statement that the archives of some final blocks are synced outside the site, and have been
-// read back from there.
+// Free is an operator's statement that the archives of some closed blocks are synced outside the site, and have been
+// read back from there. It seals those blocks: no later result changes them.
 type Free struct {
 	Run    ids.Run                `json:"run"`
 	Blocks map[uint64]model.Freed `json:"blocks"`

@@ -82,13 +82,9 @@ type Files struct {
 	// changing holds locks that keep each change to a sealed file in order with the Observer's call about it.
 	changing [64]sync.Mutex
 
-	epoch      atomic.Uint32
-	savedEpoch uint32
-
 	mu        sync.Mutex
 	sealed    map[segment.ID]bool
 	beside    map[segment.ID]bool // those of them that lie beside the buffer
-	inherited map[uint64]uint32   // the names of the buffer segments that were there at the start, with their epochs once those are read
 	abandoned []abandoned
 	leftovers []string // that could not be removed
 }
@@ -97,15 +93,11 @@ type Files struct {
 func Open(c Config) (*Files, error) {
 	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Files{Config: c, written: c.Metrics.Counter("bytes_written"), sealed: make(map[segment.ID]bool), beside: make(map[segment.ID]bool)}
-	s.inherited = make(map[uint64]uint32)
 	s.room.init(c.BufferBytes, c.Metrics)
 	for kind := segment.Buffer; kind.Valid(); kind++ {
 		if err := s.load(kind.String()); err != nil {
 			return nil, fmt.Errorf("opening the store's %s folder: %w", kind, err)
 		}
-	}
-	if err := s.loadEpoch(); err != nil {
-		return nil, fmt.Errorf("reading the store's epoch: %w", err)
 	}
 	s.measureDisk()
 	return s, nil
@@ -128,16 +120,13 @@ func (s *Files) load(dir string) error {
 		switch {
 		case isSealed:
 			s.enter(id, beside[id])
-			if s.Observer.Found(id); id.Kind == segment.Buffer {
-				s.inherited[id.Name] = 0
-			}
+			s.Observer.Found(id)
 			if e.Bytes < id.Bytes {
 				s.MarkDamaged(id, cmp.Or(e.Damage, io.ErrUnexpectedEOF))
 			}
 		case isOpen && e.Damage != nil:
 			s.corruptOpen(file, e.Damage) // the file is kept, in case a later start can read it
 		case isOpen:
-			s.inherited[name] = 0
 			s.room.add(e.Bytes)
 			s.Observer.Opened(file)
 			s.abandon(abandoned{path: file, opened: file, name: name, fileBytes: e.Bytes, charged: e.Bytes})

@@ -39,7 +39,6 @@ type OpenSegment struct {
 	file    disk.File
 	builder *segment.Builder
 	parts   partList
-	epoch   uint32
 	charged int64
 	flushed int64 // the end of what the file holds, without the zeros that fill its last block
 	opened  bool  // the Observer knows of it
@@ -150,14 +149,7 @@ func (d *OpenSegment) Announce() {
 	if d.purpose == Live && !d.opened {
 		d.opened = true
 		d.files.Observer.Opened(d.path)
-		d.SetEpoch(d.files.epoch.Load()) // read second, so a segment that a round has missed has that round's epoch
 	}
-}
-
-// SetEpoch gives a copy its original's epoch. Call it before the first byte.
-func (d *OpenSegment) SetEpoch(epoch uint32) {
-	d.epoch = epoch
-	segment.SetEpoch(d.buffer[:], d.ID().Name, epoch)
 }
 
 // Advance takes n bytes that were put in Space. After ErrFull or
@@ -317,7 +309,6 @@ func (d *OpenSegment) publish(id segment.ID) string {
 		s.room.add(-d.charged)
 		d.charged = 0
 		s.enter(id, d.purpose == Beside)
-		s.NoteEpoch(id, d.epoch)
 		s.Observer.Sealed(id, d.parts)
 	}
 	return Path(id)

@@ -11,21 +11,19 @@ import (
 type partList []model.Part
 
 func (l *partList) add(sheet *parcel.Sheet) {
-	for grade := range parcel.Grades {
-		if set := sheet.Graded(grade); len(set) > 0 {
-			l.addGraded(sheet, grade, set)
-		}
+	for _, group := range sheet.ByRank() {
+		l.addRanked(sheet, group.Rank, group.IDs)
 	}
 }
 
-func (l *partList) addGraded(sheet *parcel.Sheet, grade parcel.Grade, set ids.Set) {
+func (l *partList) addRanked(sheet *parcel.Sheet, rank parcel.Rank, set ids.Set) {
 	for i := len(*l) - 1; i >= 0; i-- {
-		if p := &(*l)[i]; p.Fill == sheet.Fill && p.Block == sheet.Block && p.Grade == grade {
+		if p := &(*l)[i]; p.Fill == sheet.Fill && p.Block == sheet.Block && p.Rank() == rank {
 			p.IDs.AddSet(set)
 			return
 		}
 	}
-	*l = append(*l, model.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: grade, IDs: set})
+	*l = append(*l, model.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: rank.Grade, Missing: rank.Missing, IDs: set})
 }
 
 // Parts reads what the ledger needs to know of a sealed segment.

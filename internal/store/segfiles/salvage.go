@@ -98,11 +98,10 @@ func (s *Files) salvage(f abandoned) error {
 	if err = errors.Join(err, segment.CheckVersion(data)); err != nil {
 		return err
 	}
-	epoch, _ := segment.Epoch(data, segment.Buffer, f.name)
 	found := segment.Salvage(f.name, data)
 	var id segment.ID
 	if len(found.Parcels) > 0 {
-		if id, err = s.rewrite(f, found, epoch); err != nil {
+		if id, err = s.rewrite(f, found); err != nil {
 			return err
 		}
 		s.Log.Info("salvaged a segment's parcels", "segment", id, "parcels", len(found.Parcels), "ending", found.Ending)
@@ -149,11 +148,10 @@ func (s *Files) readAll(f abandoned) (data []byte, badBlocks int, err error) {
 	return data, rescue.BadBlocks, errors.Join(err, file.Close())
 }
 
-func (s *Files) rewrite(f abandoned, found segment.Salvaged, epoch uint32) (segment.ID, error) {
+func (s *Files) rewrite(f abandoned, found segment.Salvaged) (segment.ID, error) {
 	name, purpose := f.name, Replacement
 	if found.Gaps {
 		name = s.Clock.Uint64()
-		s.inheritAs(f.name, name)
 	}
 	if f.sealed {
 		purpose = Unblocking // the ledger frees no room while a round of offers waits for this
@@ -162,7 +160,6 @@ func (s *Files) rewrite(f abandoned, found segment.Salvaged, epoch uint32) (segm
 	if err != nil {
 		return segment.ID{}, err
 	}
-	d.SetEpoch(epoch)
 	for _, records := range found.Parcels {
 		if _, err := d.Write(records); err != nil {
 			d.Discard()

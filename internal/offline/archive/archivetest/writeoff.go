@@ -23,3 +23,20 @@ func (c *Cluster) WriteOff(t testing.TB, block int) (whole model.Block) {
 	c.Set(damaged)
 	return whole
 }
+
+// CloseWithDeadTime closes a block with the later half of its IDs as dead time. The function that it returns has a late
+// result fill them, which raises the block's revision.
+func (c *Cluster) CloseWithDeadTime(t testing.TB, block int) (revise func()) {
+	whole := c.WriteOff(t, block)
+	damaged := c.Block(block)
+	damaged.Gone, damaged.Reopenable = nil, true
+	c.Set(damaged)
+	return func() {
+		c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+			blocks[block] = whole
+			blocks[block].Revision++
+			run.Revisions++
+			return blocks
+		})
+	}
+}

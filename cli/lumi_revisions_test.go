@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/export"
+)
+
+func TestLiveTimeIsNotGivenForFilesOfAnEarlierRevision(t *testing.T) {
+	c, dir := archivetest.Example(t).Serve(t), t.TempDir()
+	revise := c.CloseWithDeadTime(t, 1)
+	check := func(wantError, wantNotice string) {
+		t.Helper()
+		runs, _ := c.Runs(t.Context())
+		err := checkExported(t.Context(), c.Reader, runs, archive.AllBlocks, dir)
+		if (err == nil) != (wantError == "") || err != nil && !strings.Contains(err.Error(), wantError) {
+			t.Errorf("got the error %v, want %q", err, wantError)
+		}
+		cmd, _, notices := capturedCommand(t)
+		err = warnOfRevisions(cmd, c.Reader, runs, archive.AllBlocks)
+		if err != nil || (notices.Len() == 0) != (wantNotice == "") || !strings.Contains(notices.String(), wantNotice) {
+			t.Errorf("got the notice %q, want %q (%v)", notices, wantNotice, err)
+		}
+	}
+	check("has no exported file", "")
+	config := export.Config{Reader: c.Reader, Blocks: archive.AllBlocks, Format: export.Raw, Dir: dir, Workers: 1, Progress: func(export.File) {}}
+	if _, err := export.Run(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	check("", "")
+	revise()
+	check("run 1, blocks 1,", "REVISED: blocks 1 of run 1")
+
+	cmd, out, _ := capturedCommand(t)
+	if err := listBlocks(cmd, &options{json: true}, c.Reader, wholeRun, false); err != nil {
+		t.Fatal(err)
+	}
+	if lines := jsonLines(t, out, "revision"); lines[0]["revision"] != 0.0 || lines[1]["revision"] != 1.0 {
+		t.Errorf("the blocks are listed as %v", lines)
+	}
+}

@@ -1,0 +1,44 @@
+package transfer
+
+// Until a damaged block is freed, a late result can fill its dead time and raise its revision. That can happen at any
+// moment of a transfer, even between the block's copy and the request to free it.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// copyUntilCurrent repeats copyRest until no block has been revised since the last look at the run.
+func (t *transfer) copyUntilCurrent(ctx context.Context) error {
+	for {
+		if err := t.copyRest(ctx); err != nil {
+			return err
+		}
+		var run model.RunInfo
+		err := retry(ctx, func() (err error) {
+			run, err = t.Reader.Run(ctx, t.result.Run)
+			return err
+		})
+		if err != nil || run.Revisions == t.run.Revisions {
+			return err
+		}
+	}
+}
+
+// withoutRevised returns the blocks of a batch that are not known to have been revised since they were copied.
+func (t *transfer) withoutRevised(ctx context.Context, batch []outcome) []outcome {
+	return slices.DeleteFunc(slices.Clone(batch), func(o outcome) bool {
+		now, _ := t.Reader.Moved(ctx, o.block)
+		return now.Revision != o.block.Revision
+	})
+}
+
+// noteRevised tells the user if an entry replaces one of an earlier revision. The caller holds t.mu.
+func (t *transfer) noteRevised(e Entry) {
+	if earlier := cmp.Or(t.entries[e.Block], t.withdrawn[e.Block]); earlier.File != "" && earlier.Revision < e.Revision {
+		t.Notice("REVISED: block %d was copied at revision %d, and is now at revision %d. Read it again.", e.Block, earlier.Revision, e.Revision)
+	}
+}
