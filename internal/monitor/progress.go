@@ -49,7 +49,9 @@ func (s *slope) forecast(o *observation) {
 	switch b.Stopped = b.Fill >= stopsAt-0.001 || b.Fill >= stopsAt-0.01 && math.Abs(b.Fill-recent.fill) < 1e-9; {
 	case b.Stopped:
 	case b.FillPerS > 0:
-		b.FullInS, b.PrescalesInS = (stopsAt-b.Fill)/b.FillPerS, max(prescalesAt-b.Fill, 0)/b.FillPerS
+		if b.FullInS = (stopsAt - b.Fill) / b.FillPerS; o.Level == 0 {
+			b.PrescalesInS = max(prescalesAt-b.Fill, 0) / b.FillPerS
+		}
 	case b.FillPerS < 0:
 		b.EmptyInS = b.Fill / -b.FillPerS
 	}
