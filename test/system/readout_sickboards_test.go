@@ -81,6 +81,9 @@ func TestAMaskedBoardIsNoPartOfTheDetector(t *testing.T) {
 	if r.Incomplete > 0 || r.Saved == 0 || len(events) != int(r.Saved) {
 		t.Fatalf("%d events are listed after %+v", len(events), r)
 	}
+	if f := rig.JSONRows[model.FillRecord](s, "status --fills")[0]; !f.Exact || f.Masked != r.Events || f.Recorded != 0 {
+		t.Errorf("of %d masked events, the fill's record is %+v", r.Events, f)
+	}
 	for _, e := range events {
 		if e.Masked != parcel.SetOf(200) || e.Fragments != 479 || len(e.Boards) > 0 {
 			t.Errorf("%+v", e)

@@ -33,3 +33,9 @@ func TestSets(t *testing.T) {
 		t.Errorf("wrong members in %v", a)
 	}
 }
+
+func TestRangesJoinsNeighbours(t *testing.T) {
+	if got := SetOf(0, 1, 3, 15, 16, 17).Ranges(); got != "0-1, 3, 15-17" {
+		t.Error(got)
+	}
+}
