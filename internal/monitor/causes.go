@@ -133,7 +133,15 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 		remembered = aftermath
 	}
 	// A cause that has ended is blamed for the backlog that it left.
-	return c.building.blame(first(sources, stores, buffer, farm, o.shortOf()), o.Time, remembered), stageTwo
+	return c.building.blame(first(sources, stores, buffer, farm, o.shortOf(), o.builtWithout()), o.Time, remembered), stageTwo
+}
+
+// builtWithout names the readouts that events have lately been built without. With a small spill, the dispatcher can
+// wait for a limping readout, give it up and take it back between two heartbeats. Only the incomplete events then tell.
+func (o *observation) builtWithout() []model.Party {
+	skipped, _ := o.dispatcherSays("readout_skipped")
+	lacking := slices.DeleteFunc(o.lackingFragments(), func(p model.Party) bool { return p.Kind == model.PartyBoard })
+	return first(nodeParties(skipped), lacking)
 }
 
 // buildingLags reports whether events are spilled, shed for the farm's sake or given up.

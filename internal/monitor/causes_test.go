@@ -168,3 +168,19 @@ func TestABoardThatSpoilsFewEventsIsStillNamedAsLosingThem(t *testing.T) {
 		t.Errorf("the loss is laid on %s", got)
 	}
 }
+
+func TestASpillIsBlamedOnTheReadoutThatEventsAreBuiltWithout(t *testing.T) {
+	r := newRig(t)
+	r.dispatcher().Gauge("readout_skipped/readout-1").Set(1) // it was awaited only between two heartbeats
+	r.nodes["readout-0"].Gauge("spill_fill").Set(0.8)
+	r.pass(1, nil)
+	r.recorded("spill_full", "(at fault: readout-1)")
+
+	r = newRig(t) // now it was also taken back between two heartbeats
+	r.nodes["readout-0"].Gauge("spill_fill").Set(0.8)
+	for _, board := range []string{"8", "9", "10", "11", "12", "13", "14", "15"} {
+		r.spoil(50, board)
+	}
+	r.pass(1, nil)
+	r.recorded("spill_full", "(at fault: readout-1)")
+}
