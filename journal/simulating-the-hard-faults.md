@@ -72,6 +72,7 @@ With `shake` doing nothing, seed 89 failed: the returned last copy of a released
 |---|---|---|
 | A result that was kept for a destroyed archive stayed on the stores for good, if the leader changed before that archive returned. Only the old leader's memory said that it was kept | 14 in 1,000 losses in two racks | A new leader finds such results when it loads (`resumeKeeping`) |
 | A new leader whose clock had been set back trusted the first reading that it got from the dispatcher. But the dispatcher repeats one report through an election, so that reading could be seconds old. The next run or menu then began before its command | About 2 in 1,000 schedules with steps | The leader needs two readings that agree. A command just after an election waits for one more report |
+| After `recover` with control's clock set back, the nodes ignored every command, a stop included, until the clock had caught up. Only the wall clock made the recovered ledger's orders newer than the lost ledger's | About 1 in 1,000 schedules with steps | Readouts report the version that they hold, and the leader goes above it (`supersede`) |
 
 Two limits remain, and the checker excuses exactly those. A leader that was elected after its clock was set, and hears no dispatcher for 2 s, places commands by that clock.
 Refusing them was rejected, since `board mask` is needed most when readouts are down. And if every readout's machine also loses power, nobody may have the old time.

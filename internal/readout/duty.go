@@ -78,10 +78,11 @@ func (d *duty) ready() (ready bool) {
 }
 
 // nameLeftovers lists, in a heartbeat, the fills that have ended and that this readout still holds. Control replies
-// with where each of them ended.
+// with where each of them ended. It also gives the version of the orders from which the readout knows that.
 func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	state := d.state.Load()
 	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
+	beat.HeldVersion = state.Orders.Version
 }
 
 // step advances the follower's time and updates its gauges until ctx ends. It passes the dispatcher's view of this

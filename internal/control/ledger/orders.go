@@ -53,6 +53,15 @@ func (od *orders) reissue() {
 	od.revise()
 }
 
+// supersede makes the orders' version higher than one that a readout holds, since nodes ignore lower versions. A
+// recovered ledger can be behind, if control's clock has been set back since the lost ledger gave its last orders.
+func (od *orders) supersede(held uint64) {
+	if held > od.head.OrdersVersion {
+		od.head.OrdersVersion = held
+		od.reissue()
+	}
+}
+
 // revise rebuilds the orders. Their version rises whenever their content changes, as when a new leader has another site
 // file. The version also follows the clock, so a ledger restored from a backup does not reuse one.
 func (od *orders) revise() {

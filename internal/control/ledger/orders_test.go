@@ -127,3 +127,17 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 		}
 	}
 }
+
+func TestOrdersSupersedeThoseOfALostLedgerWhoseClockWasAhead(t *testing.T) {
+	r := newRig(t, 2)
+	held := r.Orders().Epoch()
+	held.Version += uint64(time.Hour.Microseconds())
+	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, HeldVersion: held.Version}
+	if r.Heard(&beat, r.clock); !r.Orders().Epoch().After(held) {
+		t.Fatalf("a readout with orders %+v would ignore %+v", held, r.Orders().Epoch())
+	}
+	beat.HeldVersion = r.Orders().Version
+	if r.Heard(&beat, r.clock); r.Orders().Version != beat.HeldVersion {
+		t.Error("the version rises again once the readout has taken the orders")
+	}
+}

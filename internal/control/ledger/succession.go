@@ -54,6 +54,7 @@ func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 			od.beats.fillsEnded = map[int]ids.Fill{}
 		}
 		od.beats.fillsEnded[beat.Node.Index] = beat.FillsEnded
+		od.supersede(beat.HeldVersion)
 	}
 	switch hb, index := &od.beats, beat.Node.Index; {
 	case !od.commits.current():

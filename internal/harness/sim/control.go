@@ -197,6 +197,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	if p.readout != nil {
 		state := p.readout.state.Load()
 		beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
+		beat.HeldVersion = state.Orders.Version
 	}
 	if p.builder != nil {
 		beat.WroteTo = p.builder.writer.WroteTo()

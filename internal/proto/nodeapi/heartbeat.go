@@ -29,6 +29,8 @@ type Heartbeat struct {
 	Leftovers []ids.Fill `json:"leftovers,omitempty"`
 	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
 	FillsEnded ids.Fill `json:"fills_ended,omitempty"`
+	// HeldVersion is the version of the orders that a readout follows. Unlike Seen, it outlasts a restart.
+	HeldVersion uint64 `json:"held_version,omitempty"`
 	// Lacked is the IDs, by fill, for which a readout has answered that it has nothing. It may have a few more.
 	Lacked map[ids.Fill]ids.Set `json:"lacked,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
