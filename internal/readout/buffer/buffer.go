@@ -66,6 +66,8 @@ type Buffer struct {
 	files   spillFiles
 	changed chan struct{} // created on demand, and closed at the next mark
 	closed  bool
+	// pending is the releases that the journal must have before their memory is freed.
+	pending ids.Set
 	// heldUntil is when the last request to hold the spill lapses.
 	heldUntil time.Time
 	// spilling is when the write to the spill began that is under way, or zero.
@@ -297,8 +299,9 @@ func (buf *Buffer) End() {
 func (buf *Buffer) Release(s ids.Set) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if !buf.closed {
-		buf.index.Release(s, buf.nowNs())
+	if fresh := s.Minus(buf.pending); len(fresh) > 0 && !buf.closed {
+		buf.pending.AddSet(fresh)
+		buf.wakeJournal.Ask()
 	}
 }
 

@@ -41,6 +41,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
 		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}
+		c.released.AddSet(buf.pending)
 		spent := buf.files.spent()
 		buf.mu.Unlock()
 
@@ -49,6 +50,11 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
 		}
 		buf.journalErr = err
+		buf.mu.Lock()
+		if !buf.closed {
+			buf.index.Release(c.released, buf.nowNs())
+		}
+		buf.mu.Unlock()
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
 		// their released events may read as Lost, but such a verdict loses to the real result.
 		buf.deleteSpill(spent)
