@@ -66,8 +66,7 @@ type Buffer struct {
 	files   spillFiles
 	changed chan struct{} // created on demand, and closed at the next mark
 	closed  bool
-	// pending is the releases that the journal must have before their memory is freed.
-	pending ids.Set
+	witness witness
 	// heldUntil is when the last request to hold the spill lapses.
 	heldUntil time.Time
 	// spilling is when the write to the spill began that is under way, or zero.
@@ -117,6 +116,7 @@ func (buf *Buffer) recover() error {
 		Unspill:   buf.files.forget,
 		Residence: func(age time.Duration, events uint64) { residence.Record(age.Microseconds(), int64(events)) },
 	})
+	buf.witness.released = state.released.Clone()
 	buf.index.Depth = buf.config.Depth
 	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Fill, &buf.files)
 	for _, b := range spilled {
@@ -299,9 +299,8 @@ func (buf *Buffer) End() {
 func (buf *Buffer) Release(s ids.Set) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if fresh := s.Minus(buf.pending); len(fresh) > 0 && !buf.closed {
-		buf.pending.AddSet(fresh)
-		buf.wakeJournal.Ask()
+	if !buf.closed {
+		buf.index.Release(s, buf.nowNs())
 	}
 }
 
@@ -334,10 +333,15 @@ func (buf *Buffer) Released() ids.Set {
 func (buf *Buffer) FirstUnreleased() uint64 {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
+	return buf.firstOutside(buf.index.Released)
+}
+
+// firstOutside is the lowest marked ID that is not in a set, or else the next ID to be marked. The caller holds buf.mu.
+func (buf *Buffer) firstOutside(released ids.Set) uint64 {
 	if !buf.index.Head.Started {
 		return 0
 	}
-	if waiting := buf.index.Released.Missing(ids.Range{First: buf.index.Boundaries[0], End: buf.index.Head.NextID}); len(waiting) > 0 {
+	if waiting := released.Missing(ids.Range{First: buf.index.Boundaries[0], End: buf.index.Head.NextID}); len(waiting) > 0 {
 		return waiting[0].First
 	}
 	return buf.index.Head.NextID

@@ -41,8 +41,8 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
 		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}
-		c.released.AddSet(buf.pending)
 		spent := buf.files.spent()
+		buf.witness.began, buf.witness.writing = began, true
 		buf.mu.Unlock()
 
 		err := j.save(c)
@@ -51,9 +51,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		}
 		buf.journalErr = err
 		buf.mu.Lock()
-		if !buf.closed {
-			buf.index.Release(c.released, buf.nowNs())
-		}
+		buf.witness.released, buf.witness.writing = c.released, false
 		buf.mu.Unlock()
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
 		// their released events may read as Lost, but such a verdict loses to the real result.

@@ -59,6 +59,7 @@ func (f *session) news() (out []byte, err error) {
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
 		now := st.Fill.Status()
+		st.Fill.Buffer.SaveSoon() // so that the next status can tell of all that has been released so far
 		out = append(out, f.protocol.status(st, now)...)
 		if now.Ended != 0 {
 			st.shelf.clear()

@@ -141,7 +141,7 @@ func (f *Fill) Status() board.Status {
 		st.Ended = board.Ended
 	}
 	if head.Started {
-		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(f.Order.Block))+1, f.Buffer.FirstUnreleased()
+		st.NextBlock, st.ReleasedBelow = uint64(head.BeamNs/int64(f.Order.Block))+1, f.Buffer.ReleasedBelow()
 	}
 	return st
 }
