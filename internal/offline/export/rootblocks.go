@@ -17,11 +17,11 @@ import (
 // normalised by such a text would be wrong by the number of files.
 const blockTreeName = "blocks"
 
-// blockEntry is one entry of that tree.
+// blockEntry is one entry of that tree. No branch has the name of a column of events, so the two cannot be confused.
 type blockEntry struct {
-	Run        uint32 `groot:"run"`
-	Block      uint64 `groot:"block"`
-	Events     uint64 `groot:"events"`
+	Run        uint32 `groot:"run_number"`
+	Block      uint64 `groot:"block_number"`
+	Events     uint64 `groot:"all_events"`
 	LiveEvents uint64 `groot:"live_events"`
 	// Record is the block's whole record, as JSON. It is a list of bytes, because hadd overruns its buffer and crashes
 	// when a later file has a longer string than the first.
