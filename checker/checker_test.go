@@ -52,6 +52,8 @@ func TestSchedules(t *testing.T) {
 			// These two drills size the farm's load by what its processors can do, so they have the machine to themselves.
 			if drill != drive.ShortFarm && drill != drive.Recovery {
 				t.Parallel()
+			} else {
+				t.Logf("%s needs %d cores", t.Name(), coresPerSite) // CI reads this, and gives it that many instead
 			}
 			takeRun(t, binary, uint64(len(drive.Drills)+seed))
 		})

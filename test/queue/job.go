@@ -13,13 +13,14 @@ const testTimeout = 30 * time.Minute
 
 // A job is one command.
 type job struct {
-	step, name string
-	dir        string
-	command    []string
-	env        []string
-	cores      int      // how many it has to itself, or 0 if it shares them all
-	inMemory   bool     // whether its temporary folder is in memory
-	tests      []string // each of these must report a verdict
+	step, name   string
+	dir          string
+	command      []string
+	env          []string
+	cores        int      // how many it has to itself, or 0 if it shares them all
+	inMemory     bool     // whether its temporary folder is in memory
+	wholePackage bool     // whether it runs a package's tests, as opposed to one site
+	tests        []string // each of these must report a verdict
 }
 
 // with returns a copy of the job with more arguments.

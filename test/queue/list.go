@@ -48,6 +48,7 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 	}
 	switch st.packages {
 	case unit:
+		all.wholePackage = true
 		return []job{all}
 	case simulated: // some of its tests take minutes on one goroutine, so they must not wait for each other
 		for _, test := range tests {

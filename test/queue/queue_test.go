@@ -19,7 +19,7 @@ func TestEveryJobRunsOnceOnCoresOfItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var jobs []job
 		for i, cores := range []int{4, 2, 8, 1, 3, 3, 2, 6, 1, 1} {
-			jobs = append(jobs, job{name: strings.Repeat("x", i), cores: cores})
+			jobs = append(jobs, job{name: strings.Repeat("x", i), cores: cores, wholePackage: i%3 == 0})
 		}
 		var mu sync.Mutex
 		held, ran, most := map[int]bool{}, map[string]int{}, 0
@@ -45,6 +45,28 @@ func TestEveryJobRunsOnceOnCoresOfItsOwn(t *testing.T) {
 		})
 		if len(ran) != len(jobs) || len(held) > 0 || most == 0 {
 			t.Errorf("%d jobs ran, beside at most %d busy cores, and %v are still held", len(ran), most, held)
+		}
+	})
+}
+
+func TestPackagesGetAQuarterOfTheCoresUntilNoSiteWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		jobs := slices.Concat(slices.Repeat([]job{{cores: 2, wholePackage: true}}, 6), slices.Repeat([]job{{cores: 3}}, 4))
+		var mu sync.Mutex
+		var packages, sites [3]int // by the second in which they start
+		began := time.Now()
+		schedule(t.Context(), jobs, []int{0, 1, 2, 3, 4, 5, 6, 7}, func(j job, _ []int) {
+			mu.Lock()
+			if second := time.Since(began) / time.Second; j.wholePackage {
+				packages[second]++
+			} else {
+				sites[second]++
+			}
+			mu.Unlock()
+			time.Sleep(time.Second)
+		})
+		if packages != [3]int{1, 1, 4} || sites != [3]int{2, 2, 0} {
+			t.Errorf("in each second, %v packages and %v sites started", packages, sites)
 		}
 	})
 }

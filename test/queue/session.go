@@ -63,14 +63,16 @@ func (s *session) prepare(ctx context.Context, chosen []step) error {
 	return nil
 }
 
-// submit runs a job at once if it shares the cores, and otherwise leaves it for the queue.
+// submit runs the jobs that share the cores side by side, and leaves the others for the queue.
 func (s *session) submit(ctx context.Context, jobs ...job) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	for _, j := range jobs {
 		s.mu.Lock()
 		s.jobs[j.step] = append(s.jobs[j.step], j)
 		s.mu.Unlock()
 		if j.cores == 0 && s.wanted.MatchString(j.name) {
-			s.runShared(ctx, j)
+			running.Go(func() { s.runShared(ctx, j) })
 		}
 	}
 }

@@ -32,14 +32,14 @@ var steps = []step{
 	{name: "planted", packages: simulated, run: "^TestPlantedBugsAreCaught$", flags: []string{"-plant"}},
 	{name: "race-simulation", packages: simulated, variant: race},
 
-	{name: "same-bits", cores: 8, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
-	{name: "checker", cores: 8, packages: checker},
+	{name: "same-bits", cores: 6, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
+	{name: "checker", cores: 6, packages: checker},
 	{name: "race-packages", cores: 2, packages: unit, variant: race},
 	{name: "packages", cores: 2, packages: unit},
 	{name: "race-system", cores: 4, packages: system, variant: race},
-	{name: "system", cores: 4, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
-	{name: "disk", cores: 4, packages: system, onDisk: true},
-	{name: "crew", cores: 5, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
+	{name: "system", cores: 3, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
+	{name: "disk", cores: 3, packages: system, onDisk: true},
+	{name: "crew", cores: 4, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
 }
 
 // chooseSteps returns the named steps, or all steps if there are no names.

@@ -185,6 +185,9 @@ func (f shownFault) watch(t *testing.T, chromium *browser.Tab) {
 	if err := firewall.New("kestrel_check").Check(); err != nil && strings.Contains(f.steps, "do: cut") {
 		t.Skip(err)
 	}
+	if strings.Contains(f.site, "fatal") { // the farm keeps starting new judging processes
+		rig.NeedsCores(t, 8)
+	}
 	s := takeShift(t, f.scenario(t), f.spoil, chromium)
 	defer s.leave()
 	begins := s.beam
