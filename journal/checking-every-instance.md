@@ -39,6 +39,8 @@ Of 19 older fault cases near this change, the refusal stopped two, whose algorit
 
 Each algorithm's check set up all that it needs, and then repeated their true set-ups. A chain of four took 3 + 5 + 7 + 9 = 24 set-ups. The checks of one event now share their instances, which makes it 12. If that gives another hash, the check starts afresh, so the short cut can only confirm.
 
+That was not enough on real processes: with four set-ups of 0.3 s and a spill of 3 s, 3,066 of 19,000 events were still dead time, in one run on a busy machine. A batch was given up during the second algorithm's set-up. The first algorithm had run on that event, so it was discarded as one that might have read overwritten memory, and the chain began again. An instance that finished before the batch was given up is now kept, and the same case lost nothing.
+
 A change of menu now keeps each instance whose constants and fingerprint are unchanged, so a change of cuts takes no set-up at all.
 
 ## What remains

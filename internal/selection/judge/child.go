@@ -198,6 +198,11 @@ func (c *child) SetUp(instance int, setUp func()) (wanted bool) {
 		setUp()
 		return true
 	}
+	// A set-up is often so slow that the batch is given up meanwhile. If that cost the instances which ran before it,
+	// a chain of slow set-ups would never be complete.
+	if !c.slot.overwritten.Load() {
+		c.evaluators[c.lastUsed].TrustSoFar()
+	}
 	if read := reads(setUp); c.slot.task != fingerprint && c.slot.task != trySetUp {
 		c.checkSelf(instance, read)
 	}

@@ -1,13 +1,16 @@
 package judge
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/trigger"
 )
 
 // dropInstances has the child judge under a menu without algorithms, so that its next menu sets all of its own up.
@@ -72,5 +75,31 @@ func TestDifferencesWithSoundChecksBetweenThemNeverEndTheChecks(t *testing.T) {
 	}
 	if _, unchecked := stateful.Load("modelled_in_new"); unchecked {
 		t.Error("judging processes no longer check the algorithm")
+	}
+}
+
+func init() {
+	for name, needs := range map[string][]string{"slow_a": nil, "slow_b": {"slow_a"}, "slow_c": {"slow_b"}} {
+		trigger.Register(trigger.Spec{Name: name, Version: 1, Stage: 1, Columns: []string{"x"}, Needs: needs, New: func(trigger.Setup) trigger.Algorithm {
+			mark()
+			time.Sleep(100 * time.Millisecond)
+			return trigger.Func(func(_ *trigger.Input, out *trigger.Table) { out.Add(1) })
+		}})
+	}
+}
+
+func TestBatchesThatAreGivenUpDuringSetUpsCostNoMoreSetUps(t *testing.T) {
+	write, r := newModel(t), newRig(t, PoolConfig{Workers: 1})
+	r.menu = stored(t, "{algorithm: slow_c}")
+	write("")
+	const setUps = 3 * 3
+	b := r.load(toy{})
+	for got := parcel.Unjudged; got == parcel.Unjudged && marks() <= setUps; {
+		ctx, giveUp := context.WithTimeout(t.Context(), 30*time.Millisecond)
+		got = r.judge(ctx, b)[0].Reason
+		giveUp()
+	}
+	if marks() != setUps {
+		t.Errorf("there were %d set-ups, and %d would do", marks(), setUps)
 	}
 }

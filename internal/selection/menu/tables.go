@@ -53,6 +53,7 @@ type tables struct {
 	unwanted   bool // the supervisor has given the event up
 	keeping    bool // instances that have panicked
 	ran        []*table
+	trusted    int // how many of ran are known to have seen an intact event
 	failures   []Failure
 
 	sampleTables []*tables           // those in which hasty samples have run since the current event was loaded
@@ -182,10 +183,13 @@ func (ts *tables) named(stage int, name string) *table {
 
 // Load makes e the current event, without running anything.
 func (ts *tables) Load(e *event.Event) {
+	if !ts.unwanted { // otherwise the last event was given up during its set-ups, and this one goes on with them
+		ts.sampleTables = nil
+	}
 	ts.event = e.Watching(&ts.needsWhole)
 	ts.work, ts.needsWhole, ts.unwanted = 0, false, false
 	ts.ran, ts.failures = ts.ran[:0], ts.failures[:0]
-	ts.sampleTables = nil
+	ts.trusted = 0
 	ts.serial++
 	ts.stages[0].formulas.Next()
 	ts.stages[1].formulas.Next()
@@ -194,10 +198,14 @@ func (ts *tables) Load(e *event.Event) {
 // Distrust discards the algorithm instances that have run on the current event. Call it if the event was overwritten
 // while they read it, since that could leave their scratch memory in a state that no real event could produce.
 func (ts *tables) Distrust() {
-	for _, t := range ts.ran {
+	for _, t := range ts.ran[ts.trusted:] {
 		t.discard()
 	}
 }
+
+// TrustSoFar spares from Distrust the instances that have already finished the current event. Call it only between
+// algorithms, and only if the event is known to be intact.
+func (ts *tables) TrustSoFar() { ts.trusted = len(ts.ran) }
 
 // Menu is the menu whose algorithms these are.
 func (ts *tables) Menu() *Menu { return ts.menu }
