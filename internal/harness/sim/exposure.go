@@ -23,8 +23,7 @@ import (
 
 // exposure is what the checker knows about one event after a loss in two racks.
 type exposure struct {
-	exposed   bool
-	shownDead bool // a reader has been told that it is dead time
+	exposed bool
 	// closedByOperator means that the operator has given up waiting for a whole result, with `block close`.
 	closedByOperator bool
 }
