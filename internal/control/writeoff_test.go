@@ -1,9 +1,14 @@
 package control
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 func TestALastCopyIsNotWrittenOffUnasked(t *testing.T) {
@@ -31,5 +36,28 @@ func TestAnAwaitedStoreIsNotWrittenOffUnasked(t *testing.T) {
 	}
 	if err := checkWriteOff(status, "store-1"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheAPIWritesOffNoStoreThatMayHaveALastCopy(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	run := c.startRun()
+
+	// The fill ends while the stores are silent, so nobody knows which results they hold.
+	c.storesHeld.Lock()
+	defer c.storesHeld.Unlock()
+	end := nodeapi.BlockReport{Fill: 1, Blocks: []model.BlockCut{{End: 100, Menu: run.Menu}}, Total: 1, Ended: true}
+	must(c.node.ReportBlocks(ctx, end))
+	for giveUp := time.Now().Add(time.Minute); !slices.Contains(must(c.reader.Status(ctx)).Backlog.Awaited, "store-0"); {
+		if time.Now().After(giveUp) {
+			t.Fatal("store-0 is never awaited")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+
+	err := c.operator.SetStanding(ctx, "store-0", model.Absent)
+	c.want(err, rpc.ErrConflict)
+	if !strings.Contains(err.Error(), "lose_data") {
+		t.Errorf("the write-off was not refused for the store's data: %v", err)
 	}
 }

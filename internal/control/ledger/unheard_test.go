@@ -50,6 +50,9 @@ func TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed(t *testing.T) {
 	if r.pass(time.Minute); r.emptied(1) {
 		t.Fatal("the store may be switched off, although farm nodes that control cannot hear may write to it")
 	}
+	if r.writeOn(time.Minute, 0, 2); r.emptied(1) {
+		t.Fatal("the store may be switched off, although a farm node that control does not know of may write to it")
+	}
 	r.cut(1, true)
 	r.park(span(0, 100), 0, 2)
 	if r.pass(10 * time.Second); !r.emptied(1) {

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestAFillLeavesAloneARunThatNoFillBegan(t *testing.T) {
@@ -28,5 +31,14 @@ func TestAFillLeavesAloneARunThatNoFillBegan(t *testing.T) {
 		if status.Backlog.Held = c.held; !errors.Is(checkUnused(status), c.want) {
 			t.Errorf("%s: %v", name, checkUnused(status))
 		}
+	}
+}
+
+func TestAFillGivesNoCommandToASiteThatIsTakingBeam(t *testing.T) {
+	// The fill has no client for control, so any command would panic.
+	f := &fill{agent: agent{Machine: &launch.Machine{Place: launch.Place{Site: new(sitefile.File)}}}}
+	live := model.Status{Run: &model.RunInfo{Run: model.Run{Period: model.Period{External: true}}}}
+	if _, err := f.startRun(t.Context(), live, userapi.StartRun{}); !errors.Is(err, rpc.ErrConflict) {
+		t.Errorf("got %v", err)
 	}
 }
