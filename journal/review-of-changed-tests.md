@@ -89,5 +89,5 @@ Seven scripts left `faults/open.txt` with their text unchanged. They need real s
 
 The planted bug "an all-clear ignores what is unclaimed" was no longer caught, since a later fix makes the all-clear wait for the sweep in a second check. It now takes out both, which gives the code that it gave before. Its script and seeds are unchanged.
 
-The tests that later fixes changed are judged by the testers of those fixes: [stores](../faults/found/fixes7/README.md), [ledger and simulation](../faults/found/fixes8/README.md), [feeders, menus and readers](../faults/found/fixes9/README.md).
+The tests that later fixes changed are judged by the testers of those fixes. Their reports are the READMEs in `faults/found` (in commit `f2fe9f4`): `fixes7` for the stores, `fixes8` for the ledger and the simulation, and `fixes9` for feeders, menus and readers.
 The simulation's checker (`yielding.go`) lets two open bugs pass, in which a damaged block opens again. It was narrowed after that review, and nobody else has checked it since.

@@ -2,7 +2,7 @@
 
 With a beam of seven times what the farm judges, 60% of it became dead time beside an empty buffer. 6bf5b62 parks those events.
 
-**Found by** the tester of the core, with [`short_farm_never_parks.py`](../../faults/found/core/short_farm_never_parks.py). On the scheduler's rig, the death of seven of eight busy builders did the same, and so did a takeover at the top level.
+**Found by** the tester of the core, with `faults/found/core/short_farm_never_parks.py` (in commit `f2fe9f4`). On the scheduler's rig, the death of seven of eight busy builders did the same, and so did a takeover at the top level.
 
 **Cause.** Parking an event is priced at three times fetching it. Fetching was taken to be at least 5% of a builder's time, where it was 0.4%, and only slices that are built whole and judged could show it.
 So parking seemed to carry at most 6.7 times what the farm judges. The top level with its busy events parked seemed to carry more, by a guess that is not corrected on that step.

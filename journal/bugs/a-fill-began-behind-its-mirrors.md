@@ -8,11 +8,11 @@ With 100 MB of menus in the ledger, a run that was started just after control's 
 
 **Fix.** Before it dates a fill, the leader makes a commit and waits until that is safe, or until the mirrors count as stalled, which refuses the start. That also covers a mirror that is rewritten for its size, and a store that has just died.
 
-**Test.** `TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt`, and `faults/found/guards/start_behind_large_mirrors.py`, whose four runs now lose nothing, as in its control.
+**Test.** `TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt`, and `faults/found/guards/start_behind_large_mirrors.py` (in commit `f2fe9f4`), whose four runs now lose nothing, as in its control.
 
 **Cost.** A start waits for one more commit to reach the stores.
 
-**Still open.** Mirrors or a leader that stop between that commit and the start's own still make the start late. The tester of the manual showed it with `faults/found/manual/start_beside_hung_stores.py`: over half of a run of 8 s was dead time.
+**Still open.** Mirrors or a leader that stop between that commit and the start's own still make the start late. The tester of the manual showed it with `faults/found/manual/start_beside_hung_stores.py` (in commit `f2fe9f4`): over half of a run of 8 s was dead time.
 The loss is recorded truly, and a later start would not have taken those collisions either.
 Dating the fill again was considered and not built. A new leader cannot know whether a node has heard the first date, and nodes with two dates would put one event in two blocks.
 

@@ -2,7 +2,7 @@
 
 Just after the disk of control's leader had hung, readers failed with "the newest records are not on stores in two racks yet". The stores were sound.
 
-**Found by** the tester of the core, with `--parts disks,callers` and seed 4115 of `faults/found/record4`.
+**Found by** the tester of the core, with `--parts disks,callers` and seed 4115 of `faults/found/record4` (in commit `f2fe9f4`).
 
 **Cause.** The mirrors count as stalled after 3 s without progress. But a store gets its next records only in a reply, and replies wait for the leader's commit. So the leader's own hang used up the time. A pause of its process did the same.
 

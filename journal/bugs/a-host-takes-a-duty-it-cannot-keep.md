@@ -12,7 +12,7 @@ Each attempt filled the buffer and cost up to 4 s of beam, though a prescale lev
 **Fixes.**
 
 1. A host leaves the duty with a readout that lacks part of the farm. Builders that live and only cannot reach that readout can build nothing until it is masked or absent.
-   That moves it back in line, so they ask the next readout, which takes over and then gives way to a host (`faults/found/record2/cut_off_builders_get_no_work.py`).
+   That moves it back in line, so they ask the next readout, which takes over and then gives way to a host (`faults/found/record2/cut_off_builders_get_no_work.py`, in commit `f2fe9f4`).
 2. A builder whose last slice was prescaled a moment ago also vouches for the buffer's fill.
 
 **Tests.** `TestAHostLeavesTheDutyWithAReadoutWhileMuchOfTheFarmIsDown` and `TestADispatcherThatTakesOverUnderOverloadParksNothingInAFullBuffer`. Both were seen to fail.

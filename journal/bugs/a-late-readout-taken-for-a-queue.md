@@ -1,6 +1,6 @@
 # A readout that only answered late was given less and less
 
-**Found by** the testers of the third release (B17), with `faults/overload/delay/stalling_readout.sh`. A trace showed the slices in flight fall from 54 to 10 while their wait stayed the same.
+**Found by** the testers of the third release (B17), with `faults/overload/delay/stalling_readout.sh` (in commit `f2fe9f4`). A trace showed the slices in flight fall from 54 to 10 while their wait stayed the same.
 On the rig, a readout that answered 0.6 s late cost nearly all of the beam. One that was 0.3 s late did no harm until a passing shortage began the two steps, and then cost half of the beam for good.
 
 **Cause.** Half a second of a readout's measured capacity was allowed in flight. If the wait was longer than that, less was delivered, so less was measured, and less allowed. Two steps wait twice, which the rig had left out.

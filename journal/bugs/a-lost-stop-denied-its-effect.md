@@ -8,6 +8,6 @@ The stop acted once, and exited 0. Only the message was wrong.
 
 **Fix.** `run stop` says "Nothing to do" only if no try can have acted, as every other command does. The ledger's record is unchanged.
 
-**Test.** `TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect`. `faults/found/fixes6/repeated_stop_denies_its_effect.py` passes 2 of 2, and its control.
+**Test.** `TestAStopWhoseAnswerWasLostDoesNotDenyItsEffect`. `faults/found/fixes6/repeated_stop_denies_its_effect.py` (in commit `f2fe9f4`) passes 2 of 2, and its control.
 
 **Cost.** A stop of a run that had ended, whose first answer is lost, says "run 1 has ended".

@@ -2,7 +2,7 @@
 
 Past the spill, 6,930 events were dead time, though a readout, a farm node and the stores worked. They should have been `incomplete`, with the selected ones in quarantine.
 
-**Found by** a tester of overload (`faults/found/overload2/minority_of_readouts.py`).
+**Found by** a tester of overload (`faults/found/overload2/minority_of_readouts.py`, in commit `f2fe9f4`).
 
 **Cause.** A dispatcher that hears a minority of the readouts must not go on without the rest if it may be the small side of a partition. Its verdicts would race the large side's, which have more boards, and the first claim wins.
 Only control's word, or most of the farm, counted as evidence that the rest were down.

@@ -8,7 +8,7 @@ A line's algorithm ran out of steps on half of the events that it would select. 
 
 **Fix.** With `--line`, `lumi` reads the verdicts of each block that has events in `debug`. If one of those lines failed, the block has the flaw `line_failed`, and `failed_events` counts them. Under the first rules a failure names no line, and counts against all. Without `--line`, `--good` says how many events broke an algorithm.
 
-**Test.** `TestABlockIsNotGoodForALineThatFailedInIt`. `faults/found/clients/good_blocks_hide_a_failed_line.py` passes, with its control.
+**Test.** `TestABlockIsNotGoodForALineThatFailedInIt`. `faults/found/clients/good_blocks_hide_a_failed_line.py` (in commit `f2fe9f4`) passes, with its control.
 
 **Cost.** `lumi --line` needs the stores for such blocks. One failure leaves a block out, so a line that fails often needs `--allow line_failed`, and the count then bounds what its yield lacks.
 

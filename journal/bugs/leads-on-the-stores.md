@@ -10,5 +10,5 @@ The testers of the stores and of the operator's tools left these by reading. Tho
 | A store in an old mirror is excused as silent | [Fixed earlier](an-old-mirror-excuses-silent-stores.md) |
 | `node absent` on a stale ledger | `old_mirror_and_write_off.py` shows that it changes nothing |
 | `fill --dir` deletes a folder `rollback` | [Fixed earlier](fill-deletes-a-users-folder.md) |
-| A round that ends before the inventory; `offeredUpTo` with one of two racks absent; `revive` of a freed block | Closed by the second tester of the stores, in `faults/found/stores2/README.md` |
+| A round that ends before the inventory; `offeredUpTo` with one of two racks absent; `revive` of a freed block | Closed by the second tester of the stores, in `faults/found/stores2/README.md` (in commit `f2fe9f4`) |
 | A full control disk with the newest log; a hung read in a scrub; a snapshot's reply past 256 MiB | Hangs that lose nothing. Not tried |

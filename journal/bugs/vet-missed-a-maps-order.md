@@ -6,7 +6,7 @@
 
 **Fix.** Each function that gives a map's order is a finding, unless its result goes straight to `slices.Sorted`, `maps.Collect` or `maps.Insert`. So is `hash/maphash`. Products are followed through a whole package: elements, literals, `append`, `range` and arguments.
 
-**Test.** `TestEachBreachIsFoundAndNothingElse`, with eleven more findings. `faults/found/clients/vet_misses_map_order.py` passes, with its control.
+**Test.** `TestEachBreachIsFoundAndNothingElse`, with eleven more findings. `faults/found/clients/vet_misses_map_order.py` (in commit `f2fe9f4`) passes, with its control.
 
 **Cost.** Source that passed can have new findings. The examples and the reference algorithms have none.
 
