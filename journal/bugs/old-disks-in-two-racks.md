@@ -23,7 +23,7 @@ At first only a segment that won nothing was kept. One that also won some dead t
 The simulation called that garbage, and now lets it pass if stores in two racks have restarted (`yielding.go`). One of them had been listed as "blocks cannot be listed", because the last survey before the deadline happened to wait for a manifest.
 Dead time in a shaken block is listed under its block's menu and level, not its slice's.
 
-**Still open, and no fix is possible.** A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it (`open_test.go`).
+**The ledger alone cannot do better.** [Readouts now bear witness](../readouts-bear-witness.md), which narrows the following case. A verdict that lacks boards counts in a shaken block, and a decision never changes. The whole result is kept on its stores, and `history` names it.
 Take two histories in which control is down, the power fails everywhere, and one readout loses its fragments of an event. In the first the event's result had reached two stores, which are restored from snapshots taken just before that. In the second it was never written.
 Every disk then has the same bytes in both, and no process has survived to remember more. So the ledger must act alike. If it counts the `incomplete` verdict, that stands in the first history.
 If it waits, then after every ordinary power cut no such event is decided until an operator vouches for the disks, which breaks the promise that completion comes by itself.
