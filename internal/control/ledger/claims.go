@@ -92,16 +92,15 @@ func (cl *claims) undecided(p model.Part) ids.Set {
 	return union(free, p.IDs.Intersect(dead))
 }
 
-// winnable is the IDs that a part could still win. A block that closed with a verdict for every ID accepts no more,
-// because all stores had offered their results by then. The exception is when an operator wrote off a store that the
-// block was waiting for.
+// winnable is the IDs that a part could still win. A block that is complete or freed never changes, so it accepts no more.
+// IDs past its end then have no winner, so their segment stays on its stores until they can go into a later block (losers.go).
 func (cl *claims) winnable(p model.Part) ids.Set {
 	f, free := cl.fills.get(p.Fill), cl.undecided(p)
 	switch {
 	case len(free) == 0 || f.takes(p.Block) || p.Block >= f.count():
 	case p.Grade == parcel.ProvisionalDead || f.isFreed(p.Block):
 		return nil
-	case f.closedWhole(p.Block) && !slices.ContainsFunc(cl.members.stores, func(st *store) bool { return st.Overruled >= p.Fill }):
+	case f.closedWhole(p.Block):
 		return nil
 	}
 	return free

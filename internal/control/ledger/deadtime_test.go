@@ -207,3 +207,29 @@ func TestDeadTimeThatFormat4RecordedStillYields(t *testing.T) {
 	}
 	r.wantOnlyArchives()
 }
+
+// The fill's last block is complete, and the stores have yet to show how far the fill reaches.
+func TestIDsPastACompleteLastBlockGetABlockOfTheirOwn(t *testing.T) {
+	for _, volumeBlocks := range []int{0, 1} {
+		r := newRig(t, 2)
+		r.config.VolumeBlocks = volumeBlocks
+		r.elect()
+		r.cut(1, false)
+		r.park(span(0, 100), 0, 1)
+		r.drain(1, 3)
+		r.disks[0].unsealed, r.disks[1].unsealed = true, true
+		r.end(1)
+		r.park([]model.Part{{Fill: 1, IDs: ids.Of(ids.Range{First: 100, End: 110})}}, 3, 4)
+		r.pass(time.Second)
+		r.disks[0].unsealed, r.disks[1].unsealed = false, false
+		r.drainLate()
+		r.wantBlock(0, model.Complete, 0, 0)
+		var decided uint64
+		for _, run := range r.Runs() {
+			decided += run.Totals.Rejected
+		}
+		if end := r.blocks(1)[0].End; end != 100 || decided != 110 {
+			t.Errorf("the complete block now ends at %d, and %d events are decided", end, decided)
+		}
+	}
+}

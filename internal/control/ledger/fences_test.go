@@ -143,7 +143,6 @@ func TestAResultPastTheEndOfAFreedBlockIsKept(t *testing.T) {
 	if !r.tryFree(request, time.Minute) {
 		t.Fatal("the blocks are not freed")
 	}
-	r.members.stores[5].Overruled = 1
 	parts := span(300, 310)
 	parts[0].Block = 2
 	late := r.park(parts, 3, 4)

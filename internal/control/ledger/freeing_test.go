@@ -144,7 +144,6 @@ func TestOnlyTheArchiveOfAFinalBlockIsFreed(t *testing.T) {
 func TestAResultPastTheEndOfAFreedRunIsDecidedInALateRun(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
-	r.members.stores[5].Overruled = 1
 	r.park([]model.Part{{Fill: 1, Block: 2, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 	r.drainLate()
 	r.wantStates(model.Complete, model.Complete, model.Complete)

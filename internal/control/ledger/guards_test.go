@@ -366,13 +366,12 @@ func TestASegmentWinsAnIDOnceThoughItHasItInTwoBlocks(t *testing.T) {
 	r.wantWinners(1)
 }
 
-func TestAStoreThatWasNotWaitedForLeavesACompleteLastBlockAsItIs(t *testing.T) {
+func TestALateResultLeavesACompleteLastBlockAsItIs(t *testing.T) {
 	for _, grade := range []parcel.Grade{parcel.Firm, parcel.ProvisionalIncomplete} {
 		r, _ := transferred(t)
 		r.pass(5 * time.Second)
 		r.elect() // the manifest must be fetched, while the offer waits
 		r.pass(time.Second)
-		r.members.stores[5].Overruled = 1
 		r.park([]model.Part{{Fill: 1, Block: 2, Grade: grade, IDs: ids.Of(ids.Range{First: 300, End: 310})}}, 4, 5)
 		r.drainLate()
 		r.wantStates(model.Complete, model.Complete, model.Complete)

@@ -36,9 +36,6 @@ type memberRecord struct {
 	Untied bool `json:"untied,omitempty"`
 	// Changed is the fill that was newest when the store last started with an empty or old disk.
 	Changed ids.Fill `json:"changed,omitempty"`
-	// Overruled is the fill that was newest when an operator last wrote the store off while verdicts were waiting for
-	// it.
-	Overruled ids.Fill `json:"overruled,omitempty"`
 	// Returned is the fill that was newest when the store was taken back after a write-off. It is cleared once the
 	// store has offered all that it holds.
 	Returned ids.Fill `json:"returned,omitempty"`

@@ -112,9 +112,6 @@ func (mb *membership) SetStanding(who string, request userapi.SetStanding, now t
 	if m.Standing == request.Standing {
 		return nil
 	}
-	if request.Standing == model.Absent && slices.Contains(mb.allClear.awaited(), request.Node) {
-		m.Overruled = mb.fills.newestNumber()
-	}
 	if m.store != nil && m.Standing == model.Absent {
 		m.Returned = mb.fills.newestNumber()
 	}
