@@ -10,3 +10,5 @@ The process now replaces itself with a fresh copy of the program, from the hook 
 The fresh copy waits until a trial write succeeds, which also covers quotas, and raises `control_disk` meanwhile. A test refuses all writes three times, and no confirmed commit is lost.
 
 Running etcd in a child process would also work, but every commit would cross a pipe. We did not build it. Other fatal errors of etcd still end the process.
+
+At first every member could restart its process. A member inside a test then restarted the test's own program without end, and each start mounted another small disk. A member now does so only if its owner allows it.

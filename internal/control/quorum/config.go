@@ -62,6 +62,9 @@ func (m *Member) serverConfig() (config.ServerConfig, error) {
 	}
 	pair, authority := m.config.Credentials.Files()
 	log := newEtcdLog().With(zap.String("node", self.Name()))
+	if m.config.OwnsProcess {
+		log = log.WithOptions(zap.WithFatalHook(restartIfFull{zapcore.WriteThenFatal}), zap.WithPanicHook(restartIfFull{zapcore.WriteThenPanic}))
+	}
 	return config.ServerConfig{
 		Name:     self.Name(),
 		DataDir:  filepath.Join(m.config.Dir, "etcd"),
@@ -102,6 +105,5 @@ func newEtcdLog() *zap.Logger {
 	encoding := zap.NewProductionEncoderConfig()
 	encoding.TimeKey, encoding.EncodeTime = "time", zapcore.RFC3339TimeEncoder
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoding), zapcore.AddSync(logout.Stderr), zap.ErrorLevel)
-	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0),
-		zap.WithFatalHook(restartIfFull{zapcore.WriteThenFatal}), zap.WithPanicHook(restartIfFull{zapcore.WriteThenPanic})).Named("etcd")
+	return zap.New(zapcore.NewSamplerWithOptions(core, time.Minute, 1, 0)).Named("etcd")
 }

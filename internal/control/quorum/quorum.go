@@ -46,6 +46,8 @@ type Config struct {
 	// Confirmed, if set, reports whether this member leads with a state that is known to be the site's. Only such a
 	// state takes the place of a disk from another founding.
 	Confirmed func() bool
+	// OwnsProcess lets the member restart the whole process when a full disk has stopped etcd (restart.go).
+	OwnsProcess bool
 }
 
 // Member is one control node's part in the quorum.
@@ -101,7 +103,7 @@ func (m *Member) Run(ctx context.Context, lead func(context.Context, Store) erro
 		return fmt.Errorf("%s is not one of the site's control nodes", m.config.Node.Name())
 	}
 	err := m.run(ctx, lead)
-	if isDiskFull(err) && ctx.Err() == nil {
+	if m.config.OwnsProcess && isDiskFull(err) && ctx.Err() == nil {
 		m.config.Log.Error("the disk has refused a write, so the process starts afresh", "err", err)
 		err = errors.Join(err, restartProcess())
 	}
