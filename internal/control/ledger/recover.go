@@ -276,9 +276,7 @@ func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgo
 		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
 	}
 	for _, st := range r.members.stores {
-		if lossy { // the lost commits may have put the store on a fill's list
-			r.members.putOnLists(st)
-		}
+		r.members.putOnLists(st) // a commit that is lost may have done so, since orders do not wait for stalled mirrors
 	}
 	r.orders.reissue()
 }
