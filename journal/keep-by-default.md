@@ -39,3 +39,8 @@ A manifest with no record is now read, and is deleted only if the ledger has the
 Only stores whose present process has offered the file are asked now.
 
 A damaged file with no record cannot simply stay, since its store would report it in every call and count it against the buffer. The store renames it. Nothing removes such files but an operator.
+
+## Fields that the leader does not know
+
+A leader used to drop an unknown field when it next saved the record, and some fields forbid a deletion. It now refuses a record of the present format version that has one. Carrying the field along was the other option,
+but the leader would still have deleted files without obeying it. So a field can be added or dropped only together with a new format version.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,5 +104,16 @@ func TestAReturningStoresCopyIsVerifiedBeforeAnotherIsDeleted(t *testing.T) {
 			}
 		}
 		r.wantTwoRacks(id)
+	}
+}
+
+func TestARecordWithAnUnknownFieldIsRefusedAndNotStripped(t *testing.T) {
+	r := newRig(t, 2)
+	key := numberedKey(fillPrefix, 1)
+	text, err := unseal(key, r.stored[key])
+	r.must(err)
+	r.stored[key] = seal(key, slices.Concat([]byte(`{"keep_all":true,`), text[1:]))
+	if _, err := Open(r.config, r.stored, r.clock); err == nil || !strings.Contains(err.Error(), "keep_all") {
+		t.Errorf("opening the ledger gives %v", err)
 	}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,7 +24,7 @@ func loads[Record any](apply func(key string, record *Record) error) loader {
 		var record Record
 		text, err := unseal(key, value)
 		if err == nil {
-			err = json.Unmarshal(text, &record)
+			err = decodeRecord(text, value[len(magic)], &record)
 		}
 		if err != nil {
 			return err

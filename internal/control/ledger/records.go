@@ -115,6 +115,17 @@ func unseal(key string, value []byte) ([]byte, error) {
 	return value[len(magic)+1 : end], nil
 }
 
+// decodeRecord reads a record's JSON. A field that this program does not know may forbid a deletion, and would vanish
+// when the record is next saved, so the record is refused. Only an earlier format version may have such fields, since
+// later ones have dropped them on purpose.
+func decodeRecord(text []byte, version byte, record any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if version == formatVersion {
+		decoder.DisallowUnknownFields()
+	}
+	return decoder.Decode(record)
+}
+
 // packedSet is a set that is stored in its binary form, at a few bytes a range.
 type packedSet struct{ ids.Set }
 

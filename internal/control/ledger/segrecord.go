@@ -13,7 +13,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -88,7 +87,7 @@ func (r *segRecord) decode(src []byte, copies []storedCopy) (_ []storedCopy, err
 		r.IDs[i], src, err = ids.Decode(src)
 	}
 	if err == nil && len(src) > 0 {
-		err = json.Unmarshal(src, &r.segRareFields)
+		err = decodeRecord(src, formatVersion, &r.segRareFields) // no version has dropped one of these fields
 	}
 	return copies, err
 }
