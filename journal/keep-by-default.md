@@ -21,6 +21,9 @@ An offer now says whether the store's present process has written or verified th
 The other option was to keep the two copies that repair had made, and to delete the returning store's. That reads nothing. But it undoes the fix in `bugs/repair-between-fills-keeps-the-room.md`, and the older of the two copies may be unread as well. We did not build it.
 The cost of the choice is that up to two copies of each repaired segment are read once more.
 
+That cost was at first too high. In the model of production, where a store stops every two minutes and makes one copy a second, 150 to 580 chores were always pending, and the fills were never filed.
+Copies that had been ordered during a store's absence were still made after its return, and the fullest stores did most of the verifying. Such orders are now withdrawn, and an archive is verified on the stores that are least busy.
+
 ## Losers
 
 A parked segment's record does not list its IDs, so that millions of records stay small. We weighed three ways of naming a parked winner, and built only the last.

@@ -272,6 +272,7 @@ func (sy *storeSync) finishInventory(st *store) {
 		sy.allClear.noteLoss(st)
 	}
 	st.unproven = false
+	sy.repairs.cancelNeedless(st)
 }
 
 func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {

@@ -11,6 +11,9 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 )
 
+// verificationsPerStore leaves most of a store's turns at copying to repairs, which are more urgent.
+const verificationsPerStore = copiesPerStore / 4
+
 // verified reports whether the store has written the copy, or checked all its bytes, since the store last started,
 // fell silent or had errors from its disk. Each of those makes the ledger ask for a new inventory.
 func (c replica) verified() bool {
@@ -28,7 +31,7 @@ func (rp *repairs) trim(s *seg) bool {
 	extra := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return slices.Contains(keep, c) })
 	deletesAny := slices.ContainsFunc(extra, func(c replica) bool { return c.store.live })
 	if deletesAny && !s.onTwoRacks(func(c replica) bool { return c.verified() && slices.Contains(keep, c) }) {
-		at := slices.IndexFunc(keep, func(c replica) bool { return !c.verified() && len(c.store.copying) < copiesPerStore })
+		at := slices.IndexFunc(keep, func(c replica) bool { return !c.verified() && len(c.store.copying) < verificationsPerStore })
 		if at >= 0 {
 			s.orderCopy(keep[at].store) // a store that has the segment verifies it, and mends it if necessary
 		}
@@ -50,7 +53,8 @@ func (rp *repairs) trim(s *seg) bool {
 // that matters has yet to send its inventory.
 //
 // Of a buffer segment it chooses the copies on the emptiest stores. A write needs room in two racks, so the room that
-// repair took while a store was away must go back to the stores that gave it.
+// repair took while a store was away must go back to the stores that gave it. Of other segments it chooses the copies
+// that can be verified soonest.
 func (s *seg) copiesToKeep() (keep []replica) {
 	copies := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return !c.lasting() })
 	if s.id.Kind == segment.Buffer {
@@ -58,6 +62,8 @@ func (s *seg) copiesToKeep() (keep []replica) {
 			return nil
 		}
 		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(b.store.freeBytes(), a.store.freeBytes()) })
+	} else {
+		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(a.turnsUntilVerified(), b.turnsUntilVerified()) })
 	}
 	if at := slices.IndexFunc(copies, func(c replica) bool { return c.store == s.refuser && !c.verified() }); at >= 0 {
 		copies = slices.Concat(copies[:at], copies[at+1:], copies[at:at+1]) // that store has failed to verify its copy
@@ -69,4 +75,22 @@ func (s *seg) copiesToKeep() (keep []replica) {
 		}
 	}
 	return keep
+}
+
+func (c replica) turnsUntilVerified() int {
+	if c.verified() {
+		return 0
+	}
+	return len(c.store.copying) + 1
+}
+
+// cancelNeedless withdraws the orders for copies that would only be surplus, now that a store has returned and has
+// listed its own.
+func (rp *repairs) cancelNeedless(returned *store) {
+	for s := range returned.held {
+		if s.copier != nil && s.replicaOn(s.copier) == nil && s.id.Kind != segment.Manifest && s.onTwoRacks(replica.lasting) {
+			s.cancelCopy()
+			rp.repairQueue.review(s)
+		}
+	}
 }
