@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -157,6 +158,7 @@ func TestAnArchiveWithBytesAppendedIsMended(t *testing.T) {
 
 func TestOneErrorFromTheDiskHasEverySegmentVerified(t *testing.T) {
 	t.Parallel()
+	backgroundScrub := time.Now().Add(30 * time.Second)
 	var disks []*disktest.Memory
 	ledger := new(fakeLedger)
 	c := storetest.Start(t, 2, ledger.join, memoryDisks(&disks))
@@ -168,6 +170,9 @@ func TestOneErrorFromTheDiskHasEverySegmentVerified(t *testing.T) {
 		t.Fatal("the bad sector was not met")
 	}
 	ledger.await(t, 0, "both are reported", func(r nodeapi.StoreSync) bool { return len(r.Damaged) == 2 })
+	if time.Now().After(backgroundScrub) {
+		t.Error("the second segment was not verified before the background scrub began")
+	}
 }
 
 func TestAFileThatIsSetAsideKeepsItsBytes(t *testing.T) {
