@@ -38,15 +38,37 @@ Smaller sites would save 20–30% of the system tests' time. But each of two far
 
 We ran the steps on about half the cores that we meant to give them, to learn how much slack is left. These too are single runs beside other work.
 
-| Step | Cores tried | Outcome | Cores chosen |
+| Step | Cores tried | Outcome | Cores now |
 |---|---|---|---|
-| `checker`, `same-bits` | 4 | All 16 passed. | 8 |
-| `system`, `disk` | 2 | 66 of 67 passed. The failure was the queue's own, and is described below. | 4 |
-| `crew` | 2 | 49 of 51 passed. `hanging_line` raised `headroom_low` for a farm that really was short. In `slow_readout`, the readout got so little done in its turns of 1 ms that it counted as absent. On four cores, each passed six times of six. | 5 |
+| `checker`, `same-bits` | 4 | All 16 passed. | 6, and 8 for the overload drills |
+| `system`, `disk` | 2 | 66 of 67 passed. The failure was the queue's own, and is described below. | 3, and 4 under the race detector |
+| `crew` | 2 | 49 of 51 passed. `hanging_line` raised `headroom_low` for a farm that really was short. In `slow_readout`, the readout got so little done in its turns of 1 ms that it counted as absent. On four cores, each passed six times of six. | 4, and 8 for `hanging_line` |
 
 The packages' tests get two cores, as they have for a user on the smallest machine. More gains little: under the race detector, `dispatch/host` took 158 s on two cores and 152 s on four, and `cli` took 31 s and 29 s.
 
-The chosen numbers allow at most four of the checker's sites, eight system tests or six of the crew's cases on 32 cores. Those are the limits that the earlier experiments arrived at.
+## What each change gained
+
+The first full run took **20 minutes** on an idle machine of 32 cores, with a warm build cache. It gave the checker's sites 8 cores, the system tests 4 and the crew's cases 5, and it ran the packages as one block.
+We have no log of the old steps' times, so the gain from 36 minutes cannot be divided among the changes. The sum of a step's jobs is what that step would take with one job at a time.
+
+| Part | Time | Sum of its jobs | How busy a typical job's cores were |
+|---|---|---|---|
+| All builds, with the linters beside them | 81 s | | |
+| Planted bugs, now in one binary | 27 s | | |
+| The simulation, with and without the race detector | 258 s | | |
+| `checker` | 143 s | 493 s | 22% |
+| `race-packages` and `packages` | 400 s, mostly beside the next row | 2,770 s | |
+| `race-system` | 285 s | 1,690 s | 55% |
+| `system` and `disk` | 212 s | 1,400 s | 30% |
+| `crew` | 214 s | 1,190 s | 27% |
+
+Two changes followed. Their gains are computed from that run, and were not measured apart.
+
+- **The simulation's jobs run side by side: about 2 minutes.** They had been split, but a loop still ran them in turn.
+- **Sites get fewer cores, and packages run beside them: about 1.7 minutes.** Fewer cores alone would have put ten sites on the machine at once. The host already took 5–6% of the time during some of the crew's cases, and many sites at once had stalled it before.
+  So packages use a quarter of the cores while they last. The rest hold four of the checker's sites, eight system tests or six of the crew's cases, as many as before.
+
+We aimed for 12 minutes and stopped at about 16. The rest would have to come from smaller sites, from less slack, or from running the simulation on the sites' idle cycles.
 
 ## What went wrong on the way
 
