@@ -92,25 +92,31 @@ func newRunNextCommand(o *options) *cobra.Command {
 }
 
 func newRunStopCommand(o *options) *cobra.Command {
-	var drain bool
+	var drain, force bool
 	cmd := &cobra.Command{
 		Use:   "stop",
 		Short: "End the run, and its fill, at a block boundary",
-		Long:  "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.",
-		Args:  cobra.NoArgs,
+		Long: "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.\n" +
+			"The run gets every event from before the command, so the stop waits for feeders that lag or are away.",
+		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			stop := rpc.AsOneCommand(cmd.Context())
-			run, err := c.Control.StopRun(stop, 0)
+			stopRun := c.Control.StopRun
+			if force {
+				stopRun = c.Control.ForceStop
+			}
+			run, err := stopRun(stop, 0)
 			for errors.Is(err, rpc.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
 				notice(cmd, "%v", err)
-				run, err = c.Control.StopRun(stop, 0)
+				run, err = stopRun(stop, 0)
 			}
 			if errors.Is(err, rpc.ErrNotFound) {
 				return o.sayNothingToDo(cmd, rpc.None{}, err.Error())
 			} else if err != nil {
 				return err
 			}
-			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left", run.Number)()
+			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left. "+
+				"If its feeders are gone for good, give `kestrel run stop --force`", run.Number)()
 			var info model.RunInfo
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				runs, err := c.Control.Runs(cmd.Context())
@@ -137,6 +143,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open")
+	cmd.Flags().BoolVar(&force, "force", false, "do not wait for feeders that are gone or too slow; the events that they still hold are lost")
 	return cmd
 }
 

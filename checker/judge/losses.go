@@ -45,6 +45,10 @@ func (j *judge) findLosses() {
 	for _, s := range j.Statuses {
 		if s.HasEnded() && !ended[s.Readout] && j.mayEndApart(s.At) {
 			j.losses = append(j.losses, loss{readout: s.Readout, first: s.TakenID, safe: s.TakenID, end: math.MaxUint64})
+		} else if s.HasEnded() && !ended[s.Readout] && j.faultBetween(s.At.Add(-catchUp), s.At.Add(catchUp), hitsAny) {
+			// The stop may have reached another readout late. That may cost the fill's tail, but never the stopped run.
+			first := max(s.TakenID, j.firstOfTail())
+			j.losses = append(j.losses, loss{readout: s.Readout, first: first, safe: first, end: math.MaxUint64})
 		}
 		ended[s.Readout] = ended[s.Readout] || s.HasEnded()
 	}
@@ -63,8 +67,17 @@ func (j *judge) findLosses() {
 	}
 }
 
-// mayEndApart reports whether another readout may take events past an end that came at the given time. A stop waits
-// for a readout that is only cut off, and a readout that was only halted asks for the stop before it goes on.
+// firstOfTail is the first ID of the fill's late runs, or the highest ID if there are none.
+func (j *judge) firstOfTail() uint64 {
+	for _, r := range j.Runs() {
+		if blocks := j.blocksOf(r.Run); r.Late && len(blocks) > 0 {
+			return blocks[0].First
+		}
+	}
+	return math.MaxUint64
+}
+
+// mayEndApart reports whether the site may have ended a fill without some readout, at about the given time.
 func (j *judge) mayEndApart(ended time.Time) bool {
 	near := func(kind func(record.Fault) bool) bool {
 		return j.faultBetween(ended.Add(-catchUp), ended.Add(catchUp), kind)

@@ -99,7 +99,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 
 func (l *leader) stopRun(c caller, request userapi.StopRun) (model.Run, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {
-		return lg.StopOnce(c.command, c.who, request.Run, now)
+		return lg.StopOnce(c.command, c.who, request, now)
 	})
 }
 

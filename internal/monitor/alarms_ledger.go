@@ -71,7 +71,7 @@ func lateRunAlarm(o *observation) {
 	if run == nil {
 		return
 	}
-	message := fmt.Sprintf("Events from ID %d on turned up after the fill of run %d had finished, and are decided in run %d", run.IDs.First, run.Fill, run.Number)
+	message := fmt.Sprintf("Events from ID %d on came after the end of the fill of run %d, and are decided in run %d", run.IDs.First, run.Fill, run.Number)
 	if run.Totals.DeadTime+run.Totals.Incomplete > 0 {
 		message += fmt.Sprintf(": %d are incomplete, and %d dead time", run.Totals.Incomplete, run.Totals.DeadTime)
 	}

@@ -163,7 +163,7 @@ func (d *duty) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader
 }
 
 // stopOf implements StopOf in feed.Config.
-func (d *duty) stopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
-	d.act(func(f *follower.Follower, now time.Time) { stopBlock, mayMark = f.StopOf(now, fill, headNs) })
+func (d *duty) stopOf(fill ids.Fill, _ int64) (stopBlock uint64, mayMark bool) {
+	d.act(func(f *follower.Follower, now time.Time) { stopBlock, mayMark = f.StopOf(now, fill) })
 	return stopBlock, mayMark
 }

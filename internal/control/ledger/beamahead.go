@@ -39,9 +39,13 @@ type front struct {
 	leapt         bool // the last measurement was left out as a jump. A second one like it is believed.
 	since         model.Front
 	clock         model.HeardClock
+	pace          pace
 }
 
 func (f *front) advance(to model.Front, now time.Time) {
+	if to.BeamNs > f.BeamNs {
+		f.pace.observe(now, time.Duration(to.BeamNs))
+	}
 	f.Front, f.heard = to, now
 	switch span := time.Duration(to.BeamNs - f.since.BeamNs); {
 	case f.since.BeamNs == 0 || to.NextID < f.since.NextID:

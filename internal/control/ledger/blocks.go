@@ -25,6 +25,7 @@ type blocks struct {
 }
 
 func (bl *blocks) add(f *fill, cut model.BlockCut) {
+	bl.openTail(f, cut)
 	b := &block{BlockCut: cut}
 	f.blocks[cut.Block] = b
 	bl.fills.takeDeadAhead(f, b)

@@ -47,10 +47,14 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	return reply, err
 }
 
-// StopOnce is StopRun under Once. Only the run's number is remembered, since its beam profile can be large.
-func (l *Ledger) StopOnce(token, who string, number ids.Run, now time.Time) (model.Run, error) {
+// StopOnce is StopRun or ForceStop under Once. Only the run's number is remembered, since its beam profile can be large.
+func (l *Ledger) StopOnce(token, who string, request userapi.StopRun, now time.Time) (model.Run, error) {
+	stop := l.StopRun
+	if request.Force {
+		stop = l.ForceStop
+	}
 	stopped, err := Once(l, token, func() (ids.Run, error) {
-		run, err := l.StopRun(who, number, now)
+		run, err := stop(who, request.Run, now)
 		return run.Number, err
 	})
 	if err != nil {

@@ -7,12 +7,13 @@ import (
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 	r := newRig(t, 2)
 	stop := func() model.Run {
-		run, err := r.StopOnce("token", "op", 0, r.clock)
+		run, err := r.StopOnce("token", "op", userapi.StopRun{}, r.clock)
 		r.must(err)
 		return run
 	}
@@ -29,7 +30,7 @@ func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 
 func TestOfAStopOnlyTheRunsNumberIsRemembered(t *testing.T) {
 	r := newRig(t, 2)
-	run, err := r.StopOnce("token", "op", 0, r.clock)
+	run, err := r.StopOnce("token", "op", userapi.StopRun{}, r.clock)
 	if r.must(err); !run.Stop || string(r.history.commands[0].Reply) != "1" {
 		t.Errorf("the reply is %+v, and the ledger keeps %s", run, r.history.commands[0].Reply)
 	}

@@ -66,6 +66,7 @@ func (en *endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 	if report.Ended && !f.Ended && (report.Total <= f.count() || last != nil) {
 		en.endFill(f, last, report)
 	}
+	en.runControl.placeWaitingStop(f)
 	if f.Last != nil {
 		return f.count() + 1, nil
 	}
@@ -200,15 +201,17 @@ func (en *endings) extend(f *fill) {
 	}
 	f.Settling, f.Last, f.EndsAtBoundary = false, nil, f.EndsAtBoundary && f.span().End == *f.Released
 	en.fills.save(f)
-	for _, r := range f.runs {
-		if r.First > f.count() { // the fill was stopped before this run could begin
-			r.First = f.count()
-			en.fills.saveRun(r)
-		}
-	}
+	en.fills.emptyRunsAhead(f)
 	en.claims.relocate()
 	en.commits.noteDecision(keyOf(f.Number, f.count()))
-	r := f.lastRun()
+	if f.lastRun().Tail {
+		en.recordEnd(f.runs[len(f.runs)-2], reported)
+	}
+	en.recordEnd(f.lastRun(), reported)
+}
+
+// recordEnd writes a run's end in the history. The readouts knew only of the IDs below reported.
+func (en *endings) recordEnd(r *run, reported uint64) {
 	detail := fmt.Sprintf("run %d, %d blocks, %d events", r.Number, r.blocks().Len(), r.span().Len())
 	if found := r.span().Clip(ids.Range{First: reported, End: r.span().End}); !found.Empty() && !r.Late {
 		detail += fmt.Sprintf("; the last %d were known only to the stores", found.Len())

@@ -94,11 +94,8 @@ type fillRecord struct {
 	model.Fill // its first run
 	origin
 	Schedule model.Schedule `json:"schedule,omitzero"`
-	// StopNs is the beam time by the clock at which the fill was told to stop.
-	StopNs int64 `json:"stop_ns,omitempty"`
-	// BlocksAtStop is as in [model.OpenFill].
-	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
-	moveRecord          // of its first run
+	stopRecord
+	moveRecord // of its first run
 	ending
 	unconfirmed
 }

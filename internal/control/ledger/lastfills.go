@@ -10,7 +10,7 @@ import (
 func (qu *queries) RunsOfLastFills(fills int) (list []model.RunInfo) {
 	var last *fill
 	for _, r := range slices.Backward(qu.fills.announced()) {
-		if r.Late {
+		if r.unasked() {
 			continue
 		}
 		if r.fill != last {

@@ -138,7 +138,7 @@ const lateNews = 10 * time.Minute
 // LateRun returns the newest late run that is open or has drained within lateNews, or nil.
 func (qu *queries) LateRun(now time.Time) *model.RunInfo {
 	for _, r := range slices.Backward(qu.fills.announced()) {
-		if r.Late && (!r.drained() || now.Sub(r.LastClosed) < lateNews) {
+		if r.unasked() && (!r.drained() || now.Sub(r.LastClosed) < lateNews) {
 			return new(qu.info(r))
 		}
 	}

@@ -209,6 +209,8 @@ func (r *run) listMoves() (moves []model.Move) {
 		move.IDs.End = r.span().End
 	} else if r.next != nil {
 		move.Blocks.End = r.next.Marked
+	} else if !r.unasked() {
+		move.Blocks.End = r.fill.TailFrom // the tail may not have been opened yet
 	}
 	for _, from := range slices.Sorted(maps.Keys(r.moves())) {
 		one := move

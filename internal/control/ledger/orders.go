@@ -86,7 +86,7 @@ func (od *orders) revise() {
 		orders.Fill = new(f.Fill)
 	}
 	for _, f := range od.fills.open() {
-		orders.Open = append(orders.Open, model.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), BlocksAtStop: f.BlocksAtStop})
+		orders.Open = append(orders.Open, model.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), StopAt: f.BoardsStopAt})
 	}
 	for _, st := range od.members.stores {
 		if st.Standing != model.Absent {

@@ -44,15 +44,6 @@ func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
 	}
 }
 
-func TestEveryMarkedBlockCountsThoughItsDispatcherMissedTheStop(t *testing.T) {
-	r := newRig(t, 1)
-	_, err := r.StopRun("op", 1, r.clock)
-	r.must(err)
-	if r.cut(5, false); r.Runs()[0].Blocks != 5 {
-		t.Errorf("the run is %+v", r.Runs()[0])
-	}
-}
-
 func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 	r := newRig(t, 1)
 	listed, _ := r.ReadoutAt("readout-1")

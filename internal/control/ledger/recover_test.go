@@ -517,7 +517,6 @@ func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 			return err
 		},
 		"menu": func(r *rig) error { _, err := r.SwitchMenu("op", "v2", r.clock); return err },
-		"stop": func(r *rig) error { _, err := r.StopRun("op", 1, r.clock); return err },
 		"absent": func(r *rig) error {
 			return r.SetStanding("op", userapi.SetStanding{Node: "readout-1", Standing: model.Absent}, r.clock)
 		},

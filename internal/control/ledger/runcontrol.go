@@ -52,7 +52,7 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 // checkNotStopping refuses a new run while a fill that was told to stop has not ended.
 func checkNotStopping(open []*fill) error {
 	if len(open) > 0 && open[0].Stop {
-		return rpc.ErrConflict.With("run %d has not ended yet; it is stopping", open[0].lastRun().Number)
+		return rpc.ErrConflict.With("run %d has not ended yet; it is stopping", currentOf(open[0].runs).Number)
 	}
 	return nil
 }
@@ -119,36 +119,6 @@ func (rc *runControl) beginNext(by origin) error {
 	rc.history.record(by.StartedBy, "run stop", fmt.Sprintf("run %d at block %d, for the next", last.Number, first-last.First))
 	rc.history.record(by.StartedBy, "run start", fmt.Sprintf("run %d with menu %s", r.Number, r.Menu))
 	return nil
-}
-
-// StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
-// nothing, since it has already ended.
-func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.Run, error) {
-	rc.now = now
-	if err := rc.answers.staleError(); err != nil {
-		rc.answers.awaitAll()
-		return model.Run{}, err
-	}
-	r := rc.fills.run(number)
-	if number == 0 {
-		r = currentOf(rc.fills.runs)
-	}
-	if r != nil && r.next == nil && !r.fill.Ended {
-		// The stop is recorded even if the run's label is not safe yet, so it never waits for a `run next`.
-		f := r.fill
-		if rc.answers.confirm(); !f.Stop {
-			f.Stop, f.BlocksAtStop, f.StopNs = true, f.count(), int64(now.Sub(f.start))
-			rc.fills.save(f)
-			rc.history.record(who, "run stop", fmt.Sprintf("run %d", r.Number))
-			rc.orders.revise()
-		}
-	}
-	r, err := rc.answers.findRun(number)
-	if err != nil {
-		return model.Run{}, err
-	}
-	rc.answers.confirmRun(r.Number)
-	return r.describe(), nil
 }
 
 // noteAbsent records the readouts that are absent or skipped now, in each run of a fill that is still being built.

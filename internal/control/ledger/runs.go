@@ -35,6 +35,8 @@ type runRecord struct {
 	Marked uint64 `json:"marked"`
 	Menu   string `json:"menu"` // of its first block
 	Late   bool   `json:"late,omitempty"`
+	// Tail means that the run has the blocks that the boards took after the stop (stop.go).
+	Tail bool `json:"tail,omitempty"`
 	// Lacking is the readouts that had nothing of some of its events, by their own word.
 	Lacking []int `json:"lacking,omitempty"`
 	// Revisions is the sum of its blocks' revisions.
@@ -67,13 +69,20 @@ func (r *run) span() ids.Range {
 	return ids.Range{First: r.fill.firstID(r.First), End: r.fill.firstID(r.blocks().End)}
 }
 
-// ended reports whether the ledger has the range of the run's last block.
+// ended reports whether the ledger has the range of the run's last block. A stopped run also waits for the readouts to
+// end its fill, because users take its end to mean that the next fill can start.
 func (r *run) ended() bool {
 	if r.next == nil {
 		return r.fill.final()
 	}
-	return r.next.First <= r.fill.count()
+	return r.next.First <= r.fill.count() && (!r.next.Tail || r.fill.Ended)
 }
+
+// unasked reports whether control opened the run by itself. Users see each such run as a late run.
+func (r *run) unasked() bool { return r.Late || r.Tail }
+
+// followedByNext reports whether `run next` has put another run after this one.
+func (r *run) followedByNext() bool { return r.next != nil && !r.next.unasked() }
 
 func (r *run) openBlocks() uint64 { return r.blocks().Len() - r.complete - r.damaged }
 
@@ -86,7 +95,7 @@ func (r *run) offset() time.Duration { return time.Duration(r.Marked) * r.fill.B
 func (r *run) describe() model.Run {
 	run := model.Run{Number: r.Number, Period: r.fill.Period}
 	run.Start, run.Menu = run.Start.Add(r.offset()), r.Menu
-	run.Stop, run.Ended = run.Stop || r.next != nil && !r.next.Late, r.ended()
+	run.Stop, run.Ended = run.Stop || r.followedByNext(), r.ended()
 	return run
 }
 
@@ -100,7 +109,7 @@ func (r *run) masks() (masks []model.MaskChange) {
 				continue
 			}
 		}
-		if r.next == nil || r.next.Late || !r.ended() || change.FromID < span.End {
+		if !r.followedByNext() || !r.ended() || change.FromID < span.End {
 			masks = append(masks, change)
 		}
 	}
@@ -179,7 +188,7 @@ func (fs *fills) announced() []*run {
 
 // currentOf returns the run that is meant where none is named, or nil if there is none. It follows the rule of [model.CurrentRun].
 func currentOf(runs []*run) *run {
-	r, _ := model.CurrentRun(runs, func(r *run) (late bool, start time.Time) { return r.Late, r.fill.Start })
+	r, _ := model.CurrentRun(runs, func(r *run) (late bool, start time.Time) { return r.unasked(), r.fill.Start })
 	return r
 }
 

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
@@ -25,15 +24,12 @@ type caller struct {
 	in     *wire.Reader
 	hangUp context.CancelFunc
 	frame  []byte
-
-	lifeline *lifeline // nil until a dispatcher's call is answered
 }
 
 // keepCalling makes a call to one readout whenever the timer fires, for as long as the node has any.
 func (s *Server) keepCalling(ctx context.Context, readout int, due *time.Timer) {
 	c := caller{Server: s, readout: readout, due: due}
 	defer c.close()
-	defer c.dropLifeline()
 	defer context.AfterFunc(ctx, func() { s.act(func(*Node, time.Time) { due.Reset(0) }) })()
 	for <-due.C; c.call(ctx); <-due.C {
 	}
@@ -61,20 +57,14 @@ func (c *caller) call(ctx context.Context) (wanted bool) {
 	case c.local != nil && c.readout == c.Node.Index && to.DataAddr() == c.Node.DataAddr():
 		status = c.local(&call)
 	case c.conn != nil && c.to == to:
-		if status, err = c.exchange(&call); err == nil && call.Standing != wire.Watching {
-			c.keepLifeline(ctx)
-		}
+		status, err = c.exchange(&call)
 	default:
 		if err = c.dial(ctx, to); err == nil {
 			c.act(func(n *Node, _ time.Time) { n.Reconnected(c.readout) })
 			c.due.Reset(0) // the call has grown old meanwhile
 			return true
 		}
-		c.act(func(n *Node, _ time.Time) {
-			if n.Unanswered(c.readout, link.MachineAnswered(err)); c.lifeline.belies(to, err) {
-				n.Rejected(c.readout)
-			}
-		})
+		c.act(func(n *Node, _ time.Time) { n.Unanswered(c.readout, link.MachineAnswered(err)) })
 	}
 	if err != nil {
 		if c.close(); call.Standing != wire.Watching {
@@ -90,27 +80,9 @@ func (c *caller) call(ctx context.Context) (wanted bool) {
 func (c *caller) dial(ctx context.Context, to site.Node) (err error) {
 	c.close()
 	if c.conn, c.hangUp, err = c.connect(ctx, to, wire.ForCalls); err == nil {
-		c.dropLifeline() // this may be another process
 		c.to, c.in = to, wire.NewReader(c.conn)
 	}
 	return err
-}
-
-// keepLifeline opens a lifeline to the readout that has just answered, unless there is one.
-func (c *caller) keepLifeline(ctx context.Context) {
-	if to := c.to; c.lifeline == nil || c.lifeline.over.Load() {
-		c.lifeline = newLifeline(ctx, to, func(ctx context.Context) (io.Reader, error) {
-			conn, _, err := c.connect(ctx, to, wire.ForCalls) // ctx hangs up
-			return conn, err
-		})
-	}
-}
-
-func (c *caller) dropLifeline() {
-	if c.lifeline != nil {
-		c.lifeline.hangUp()
-		c.lifeline = nil
-	}
 }
 
 // connect opens a connection within AnswerWithin. Unless it fails, the caller must call hangUp.

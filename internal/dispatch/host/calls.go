@@ -88,7 +88,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 	for _, t := range l.fills {
 		p.asked = append(p.asked, t.id)
 		about := wire.FillCall{
-			FillID: t.id, StopBlock: t.stop, HoldBlock: t.hold, FromBlock: t.vote.Wanted(), Count: count,
+			FillID: t.id, StopBlock: t.stop, Abandoned: t.abandoned, FromBlock: t.vote.Wanted(), Count: count,
 			Tenure: l.tenure, KnownMasks: len(t.ordered.Masks), KnownMenus: t.ordered.MenuChanges(), Clock: t.at(now),
 		}
 		if !call.Brief {
@@ -120,14 +120,7 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 // down.
 func (n *Node) Unanswered(readout int, machineAnswered bool) {
 	if n.noteAnswer(readout, false); n.lead != nil {
-		n.lead.peers[readout].halted, n.lead.peers[readout].rejected = machineAnswered, false
-	}
-}
-
-// Rejected follows Unanswered if the answer may have come from a firewall, behind which the readout goes on taking marks.
-func (n *Node) Rejected(readout int) {
-	if n.lead != nil {
-		n.lead.peers[readout].rejected = true
+		n.lead.peers[readout].halted = machineAnswered
 	}
 }
 

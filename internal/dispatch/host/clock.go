@@ -38,9 +38,6 @@ func (l *lead) setClock(now time.Time, t *tracker) {
 	if t.start.Equal(was) {
 		return
 	}
-	if t.hold == 0 {
-		t.stopping = nil
-	}
 	if t == l.session.fill {
 		l.restartSession()
 	}

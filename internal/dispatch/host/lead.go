@@ -53,14 +53,11 @@ type tracker struct {
 	dating
 	vote     marks.Vote
 	released ids.Set
-	// stop is the latest block at which any readout or dispatcher is known to end the fill, or 0.
-	stop uint64
-	// hold is the block at which readouts are asked to wait for the stop, or 0.
-	hold     uint64
-	stopping *stopRequest // nil until this dispatcher begins to choose one
-	// advanced is when the vote's beam time last moved, and polled means that all readouts have been asked for the first ID.
-	advanced time.Time
-	polled   bool
+	// stop is the earliest block at which a readout is known to end the fill, or 0.
+	stop      uint64
+	abandoned bool // as in wire.FillCall
+	// polled means that all readouts have been asked for the first ID.
+	polled bool
 	// foundNs is how far the marks were when this dispatcher first heard of them.
 	foundNs  int64
 	readouts []follower
@@ -80,7 +77,6 @@ type follower struct {
 	missed          []wire.Missed // likewise
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
-	hold            uint64        // the block at whose start it waits for the stop, or 0
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
 }
 
@@ -157,18 +153,9 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	l.endCall(now, p)
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
-			stop := t.observe(now, called, readout, status, p.brief)
+			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
 				t.answered = epoch
-			}
-			if !l.mayEnd(now, t, readout) {
-				continue
-			}
-			if stop > t.stop {
-				t.stop, l.node.out.CallAll = stop, true
-			}
-			if hold := t.readouts[readout].hold; t.hold == 0 && hold != 0 { // an earlier dispatcher has announced a stop
-				t.hold, l.node.out.CallAll = hold, true
 			}
 		}
 	}
@@ -196,7 +183,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	if t.release(s.Released); brief {
 		s.Released = f.Released
 	}
-	f.FillProgress, f.heard, f.synced, f.unsaved, f.hold = s.FillProgress, true, s.Synced, s.Unsaved, s.HoldBlock
+	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.Early = s.Missed, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	return s.StopBlock
 }
@@ -260,7 +247,7 @@ func (l *lead) judge(now time.Time) {
 	l.informed = l.hasHeardAll(now)
 	for _, t := range l.fills {
 		l.setClock(now, t)
-		l.chooseStop(now, t)
+		l.endIfAbandoned(now, t)
 	}
 }
 
@@ -269,8 +256,7 @@ func (l *lead) advance(now time.Time) {
 	n := l.node
 	l.advanced = now
 	for _, t := range l.fills {
-		wasNs := t.vote.BeamNs
-		if wasNs+int64(t.vote.Block) < t.foundNs { // a stage of catching up is no mark by which to place a mask
+		if t.vote.BeamNs+int64(t.vote.Block) < t.foundNs { // a stage of catching up is no mark by which to place a mask
 			t.stamps.marks = nil
 		}
 		if !l.count(now, t) {
@@ -278,9 +264,6 @@ func (l *lead) advance(now time.Time) {
 			if n.out.CallAll = true; t == l.session.fill {
 				l.restartSession()
 			}
-		}
-		if t.vote.BeamNs != wasNs {
-			t.advanced = now
 		}
 		t.inherit(now)
 		t.rate.observe(now, t.vote.NextID, t.vote.BeamNs)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAMaskedReadoutThatIsSlightlyAheadEndsWithTheRest(t *testing.T) {
+func TestAMaskedReadoutThatIsSlightlyAheadAddsNoBlockToTheRun(t *testing.T) {
 	for at := 2300 * ms; at < 3*time.Second; at += 50 * ms {
 		r := newSite(t, 2, 2)
 		r.machines[1].early = 600 * ms
@@ -15,8 +15,9 @@ func TestAMaskedReadoutThatIsSlightlyAheadEndsWithTheRest(t *testing.T) {
 		r.maskReadouts(1)
 		r.stopRun()
 		r.run(2 * time.Second)
-		if a, b := r.machines[0].fills[1], r.machines[1].fills[1]; !a.Ended || a.BeamNs != b.BeamNs {
-			t.Errorf("stopped at %v, one readout ends at %v and the other at %v", at, time.Duration(a.BeamNs), time.Duration(b.BeamNs))
+		run, end := r.ledger.Runs()[0], r.machines[0].fills[1]
+		if !run.Ended || run.IDs.End != end.NextID || r.ids(1, without(0)).Overlaps(run.IDs) {
+			t.Errorf("stopped at %v, the unmasked readout ends at ID %d, and the run is %+v", at, end.NextID, run)
 		}
 	}
 }

@@ -37,10 +37,9 @@ type peer struct {
 	givenUp bool
 	// excused means that it is stuck and masked. It is waited for again as soon as it is unmasked.
 	excused bool
-	// halted means that its machine answers and its process does not, so that it takes no marks. rejected means that
-	// the answer may be a firewall's.
-	halted, rejected bool
-	regard           wire.Regard
+	// halted means that its machine answers and its process does not, so that it takes no marks.
+	halted bool
+	regard wire.Regard
 }
 
 // stuckAfter is how long a readout may stand still before it is said to hold up the rest.

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -35,8 +36,10 @@ type rig struct {
 	machines []*machine // the readouts, and then any farm nodes
 	readouts int
 	ledger   *ledger.Ledger
-	stores   []func() // each makes one store's call to the ledger
-	down     bool     // control
+	config   ledger.Config
+	records  map[string][]byte // that the ledger has stored
+	stores   []func()          // each makes one store's call to the ledger
+	down     bool              // control
 	cut      map[[2]int]bool
 	rejects  bool // cut links are answered by a firewall
 	builder  builder
@@ -127,9 +130,8 @@ func (r *rig) resetLedger() {
 			r.must(replica.Apply(orders.Mirror))
 		})
 	}
-	var err error
-	r.ledger, err = ledger.Open(ledger.Config{Nodes: nodes, NewID: r.now.String()}, nil, r.now)
-	r.must(err)
+	r.config, r.records = ledger.Config{Nodes: nodes, NewID: r.now.String()}, map[string][]byte{}
+	r.elect()
 	for range 3 {
 		r.stepControl()
 	}
@@ -143,7 +145,18 @@ func (r *rig) stepControl() {
 		call()
 	}
 	r.ledger.Tick(r.now)
-	r.ledger.Changes()
+	puts, deletes := r.ledger.Changes()
+	maps.Copy(r.records, puts)
+	for _, key := range deletes {
+		delete(r.records, key)
+	}
+}
+
+// elect gives control a new leader.
+func (r *rig) elect() {
+	var err error
+	r.ledger, err = ledger.Open(r.config, maps.Clone(r.records), r.now)
+	r.must(err)
 }
 
 func (r *rig) must(err error) {
@@ -267,7 +280,7 @@ func (m *machine) markAsAllowed(fill model.Fill, now time.Time) {
 	}
 	for was := int64(-1); ; {
 		head, _ := m.Progress(fill.Number, 0, 0)
-		if _, mayMark := m.duty.StopOf(now, fill.Number, head.BeamNs); !mayMark || head.BeamNs == was {
+		if _, mayMark := m.duty.StopOf(now, fill.Number); !mayMark || head.BeamNs == was {
 			return
 		}
 		was = head.BeamNs
@@ -334,9 +347,7 @@ func (r *rig) step(i int, m *machine) {
 	for to, peer := range r.machines[:r.readouts] {
 		waiting := slices.ContainsFunc(m.answers, func(a answer) bool { return a.from == to })
 		if cut := r.cut[[2]int{i, to}]; cut || !peer.running() {
-			if m.Unanswered(to, !cut || r.rejects); cut && r.rejects {
-				m.Rejected(to)
-			}
+			m.Unanswered(to, !cut || r.rejects)
 			continue
 		} else if waiting || r.now.Before(m.due[to]) {
 			continue

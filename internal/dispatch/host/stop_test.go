@@ -58,31 +58,6 @@ func TestRunNextIsNeverHeardAndCostsNoEvent(t *testing.T) {
 	r.wantAllWhole(1)
 }
 
-func TestAStopWaitsForAReadoutThatIsCutOffAndCostsNoEvent(t *testing.T) {
-	for _, generated := range []bool{false, true} {
-		for away := range 3 {
-			for _, before := range []time.Duration{0, 200 * ms, 3 * time.Second} {
-				r := newSite(t, 3, 2)
-				r.generated = generated
-				r.startRun()
-				r.run(1200 * ms)
-				r.isolate(away, true)
-				r.run(before + dispatch.TickEvery)
-				r.stopRun()
-				r.run(4 * time.Second)
-				r.isolate(away, false)
-				span := r.finish(1)
-				for i, m := range r.machines[:3] {
-					if end := m.fills[1].NextID; end != span.End {
-						t.Errorf("with readout %d cut off %v before the stop, readout %d ended at %d, and the fill has %v", away, before, i, end, span)
-					}
-				}
-				r.wantAllWhole(1)
-			}
-		}
-	}
-}
-
 func TestAStopWaitsForAReadoutNoLongerThanEventsDo(t *testing.T) {
 	for name, giveUp := range map[string]func(*rig){
 		"masked":       func(r *rig) { r.mask(true, 4, 5) },
@@ -119,12 +94,7 @@ func TestWhatAReadoutMarksPastAStopThatItMissedIsBuilt(t *testing.T) {
 				t.Fatal("the fill has ended without a readout that is still waited for")
 			}
 			r.isolate(away, false)
-			stop := r.machines[(away+1)%3].fills[1].NextID
-			span := r.finish(1)
-			if partial := r.ids(1, func(b built) bool { return len(b.Skip) > 0 }); span.End != r.machines[away].fills[1].NextID ||
-				stop > firstID+2000 || !slices.Equal(partial, ids.Set{{First: stop, End: span.End}}) {
-				t.Errorf("with readout %d away, the others stopped at %d, the run has %v, and %v are incomplete", away, stop, span, partial)
-			}
+			r.wantWholeRunAndTail(away, 2)
 		}
 	}
 }
@@ -210,19 +180,6 @@ func TestAStopIsNeverSetBeforeItsRequestHoweverLongTheMarksStandStill(t *testing
 		r.machines[0].stalled, r.machines[1].stalled = false, false
 		if span := r.finish(1); span.Len() != 6000 {
 			t.Errorf("with marks that lag for %v more, a fill that was stopped at 5 s has %v", lagsFor, span)
-		}
-	}
-}
-
-func TestAStopWaitsForSlowFeedersOnlyIfTheyWillSoonGetThere(t *testing.T) {
-	for slowed, want := range map[time.Duration]uint64{1: 11, 9: 2} {
-		r := newSite(t, 2, 2)
-		r.machines[0].slowed, r.machines[1].slowed = slowed, slowed
-		r.startRun()
-		r.run(10 * time.Second)
-		r.stopRun()
-		if r.run(3 * time.Second); r.stopBlock(0) != want {
-			t.Errorf("with marks %d times slower than the clock, a stop that was asked for at 10 s is set at block %d", slowed+1, r.stopBlock(0))
 		}
 	}
 }
@@ -381,4 +338,89 @@ func TestAMaskEndsAFillWhoseReadoutDiedAfterItsEnd(t *testing.T) {
 	if r.run(3 * time.Second); len(r.ledger.Orders().Open) > 0 {
 		t.Error("the fill has not ended")
 	}
+}
+
+// wantWholeRunAndTail checks that run 1 has so many blocks of whole events, and that all that a readout has marked beyond
+// them is built in the fill's tail.
+func (r *rig) wantWholeRunAndTail(readout int, blocks uint64) {
+	r.Helper()
+	r.run(4 * time.Second)
+	runs, run := r.ledger.Runs(), ids.Range{First: firstID, End: firstID + 1000*blocks}
+	tail := ids.Range{First: run.End, End: r.machines[readout].fills[1].NextID}
+	if len(runs) != 2 || !runs[0].Ended || runs[0].IDs != run || !runs[1].Late || !runs[1].Ended || runs[1].IDs != tail {
+		r.Fatalf("the run should have %v and the tail %v, but the runs are %+v", run, tail, runs)
+	}
+	if partial := r.ids(1, func(b built) bool { return len(b.Skip) > 0 || b.Dead }); partial.Overlaps(run) {
+		r.Errorf("the run has %v, and %v are not whole", run, partial)
+	}
+	if got := r.ids(1, all); !slices.Equal(got, ids.Of(run, tail)) {
+		r.Errorf("%v were built of %v and %v", got, run, tail)
+	}
+}
+
+func TestAReadoutThatIsCutOffAtAStopCostsTheRunNoEvent(t *testing.T) {
+	for _, generated := range []bool{false, true} {
+		for away := range 3 {
+			for _, before := range []time.Duration{0, 200 * ms, 3 * time.Second} {
+				r := newSite(t, 3, 2)
+				r.generated = generated
+				r.startRun()
+				r.run(1200 * ms)
+				r.isolate(away, true)
+				r.run(before + dispatch.TickEvery)
+				r.stopRun()
+				r.run(4 * time.Second)
+				r.isolate(away, false)
+				r.wantWholeRunAndTail(away, 2+uint64(before/time.Second))
+			}
+		}
+	}
+}
+
+func TestAReadoutBehindAFirewallThatRejectsCostsTheRunNoEvent(t *testing.T) {
+	for _, takeover := range []bool{false, true} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		r.run(1200 * ms)
+		r.rejects = true
+		r.isolate(2, true)
+		r.run(time.Second)
+		if takeover {
+			r.kill(r.builder.at)
+		}
+		r.run(3 * time.Second)
+		r.stopRun()
+		r.run(4 * time.Second)
+		r.isolate(2, false)
+		r.wantWholeRunAndTail(2, 6)
+	}
+}
+
+func TestAStopLiesAfterItsCommandHoweverSlowTheFeedersAre(t *testing.T) {
+	for _, slowed := range []time.Duration{1, 9} {
+		r := newSite(t, 2, 2)
+		r.machines[0].slowed, r.machines[1].slowed = slowed, slowed
+		r.startRun()
+		r.run(10 * time.Second)
+		r.stopRun()
+		if r.run(3 * time.Second); r.stopBlock(0) != 11 {
+			t.Errorf("with marks %d times slower than the clock, a stop that was asked for at 10 s is set at block %d", slowed+1, r.stopBlock(0))
+		}
+	}
+}
+
+func TestAFeederThatIsAwayJustBeforeTheStopIsNotTakenToHaveEnded(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1200 * ms)
+	r.stopRun()
+	r.run(750 * ms)
+	r.machines[2].stalled = true
+	r.run(10 * time.Second)
+	if state, _ := r.machines[2].duty.State(); state.Fills[0].Abandoned {
+		t.Error("the readout has been told not to wait for its feeder")
+	}
+	r.machines[2].stalled = false
+	r.finish(1)
+	r.wantAllWhole(1)
 }

@@ -246,6 +246,7 @@ func (c *checker) finish(s survey) {
 			c.maskRecorded(run, id)
 		}
 		c.followed(run)
+		c.stoppedInTime(run.Fill)
 	}
 }
 

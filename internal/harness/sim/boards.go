@@ -32,6 +32,7 @@ type boards struct {
 	openedAt time.Duration
 	headNs   int64 // where the feed last asked whether to stop
 	hurried  bool  // the dispatcher has told the feed not to wait for late feeders
+	joined   bool  // a feeder has connected to this process
 	ended    bool  // the checker has been told
 
 	// The buffer must have the events that are taken, unless they are excused because an earlier process freed them.
@@ -172,23 +173,12 @@ func (b *boards) noteEnd(end buffer.Head) {
 	case endedBefore || b.isDark(number):
 	case b.state.Load().Orders.Epoch().Over(number): // the end of a leftover says nothing about the fill's
 	case b.headNs%blockNs != 0 || block < b.fill.StopBlock:
-		b.checker.endedWithoutFeeders(b.machine, b.fill, block)
+		b.checker.endedWithoutFeeders(b, block)
 	default:
 		if end.BeamNs%blockNs != 0 { // an earlier process had marked this far
 			b.checker.stops[number] = uint64(end.BeamNs / blockNs)
 		}
 		b.checker.ended(b.fill, block)
-	}
-}
-
-// endedWithoutFeeders is called when a readout ends a fill inside a block, because its feeders did not reach the stop.
-func (c *checker) endedWithoutFeeders(m *machine, fill model.Fill, block uint64) {
-	if asked, known := c.stopAsked[fill.Number]; !known || !m.troubledSince(asked) {
-		c.w.failf("early stop: %s ends run %d in block %d, though its feeders are sound", m.node.Name(), fill.Number, block)
-	}
-	c.w.seen["fill ended without its feeder"]++
-	if first, known := c.firstStops[fill.Number]; !known || block < first {
-		c.firstStops[fill.Number] = block
 	}
 }
 

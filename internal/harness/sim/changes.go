@@ -140,19 +140,3 @@ func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
 		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
 	}
 }
-
-// expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
-// commands, the stop must soon reach the boards, unless control or a node on its way has a fault.
-func (c *checker) expectStop(fill ids.Fill) {
-	w, asked, leader := c.w, epoch.Add(c.w.now), c.w.quorum.leader
-	if len(c.sessions[fill]) == 0 { // the readouts may not have heard of the fill either
-		return
-	}
-	w.after(stopWithin, func() {
-		troubled := func(m *machine) bool { return m.troubledSince(asked) || epoch.Add(m.slowDiskUntil).After(asked) }
-		if _, ended := c.firstStops[fill]; !ended && w.quorum.leader == leader && !w.quorum.tampered && !w.isDark(fill) && !w.beamTimeMayBeLost() &&
-			!slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled) {
-			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, stopWithin)
-		}
-	})
-}

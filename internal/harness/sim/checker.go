@@ -35,6 +35,7 @@ type checker struct {
 	absent     []int                    // the readouts, in the last orders
 	lastClosed map[blockRef]model.Block // as last seen closed
 	stopAsked  map[ids.Fill]time.Time   // by run
+	calmStops  []ids.Fill               // the fills whose stops met no fault on their way to the readouts
 	firstStops map[ids.Fill]uint64      // by run: where a readout first ended it
 	told       []model.RunInfo          // the runs, as a reader was last told
 	deferring  []*history               // the events that have been shown as dead time for now

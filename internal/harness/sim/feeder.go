@@ -79,6 +79,7 @@ func (f *feeder) connect() {
 		f.window = b.feed.NewWindow(d.ring)
 	}
 	b.connections++
+	b.joined = true
 	l := &feederLink{}
 	l.Feeder = b.feed.Connect(l, b.connections, board.Hello{FirstBoard: uint16(d.board), Boards: 1, Lanes: 1}, f.window)
 	l.stream = l.Join(fill, nil)

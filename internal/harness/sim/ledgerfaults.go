@@ -61,7 +61,7 @@ func stopAfterPowerCut(w *world, lasts time.Duration) {
 			m.wipeReadout(lasts / 4)
 		}
 	}
-	w.operator.stopRun(w.dark)
+	w.operator.stopDarkRun()
 }
 
 func loseSecondRack(w *world, lasts time.Duration) {

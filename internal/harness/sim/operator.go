@@ -317,9 +317,6 @@ func (o *operator) review(s survey, err error) {
 		if o.finished = o.noAftermath || o.seen["faults after the drain"] > 0; !o.finished {
 			o.drawAftermath()
 		}
-	case o.now > o.calmAt+healWithin && o.beamTimeMayBeLost() && len(o.checker.stops) == 0:
-		o.seen["stop late after the beam time was lost"]++
-		o.finished = true
 	case o.now > o.calmAt+healWithin:
 		o.failf("no progress: %v after the last fault, %s", healWithin, cmp.Or(o.left, unfinished))
 	}

@@ -53,30 +53,6 @@ func (c *checker) maskRecorded(run model.RunInfo, id uint64) {
 	}
 }
 
-// ended is called when a readout ends a fill. The readout may drop no collision from before the order to stop. A readout
-// that ends before another drops fragments that the other keeps, and only a readout that was out of reach excuses that.
-func (c *checker) ended(fill model.Fill, stop uint64) {
-	const clocks = time.Second / 2
-	asked, known := c.stopAsked[fill.Number]
-	if at := fill.Start.Add(time.Duration(stop) * fill.Block); !known || at.Before(asked.Add(-clocks)) && !c.w.beamTimeMayBeLost() {
-		c.w.failf("early stop: run %d ends at block %d, before it was asked to", fill.Number, stop)
-	}
-	if first, known := c.firstStops[fill.Number]; !known {
-		if c.firstStops[fill.Number] = stop; c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout() {
-			c.w.seen["stop after a readout was skipped"]++
-		}
-	} else if first != stop && !slices.ContainsFunc(c.w.readouts, func(m *machine) bool { return m.outOfReachSince(asked) }) {
-		c.w.failf("two stops: run %d ends at block %d, and at block %d", fill.Number, first, stop)
-	}
-}
-
-// outOfReachSince reports whether a machine has been troubled since then, or another's messages to it were held up.
-func (m *machine) outOfReachSince(then time.Time) bool {
-	return m.troubledSince(then) || slices.ContainsFunc(m.machines, func(other *machine) bool {
-		return epoch.Add(other.cutUntil[m.number]).After(then.Add(-time.Second))
-	})
-}
-
 // troubledSince reports whether a machine has been down, paused, slowed or cut off since then.
 func (m *machine) troubledSince(then time.Time) bool {
 	until := max(m.downUntil, m.feederTroubleUntil, m.slowLinkUntil, slices.Max(m.cutUntil))

@@ -86,7 +86,7 @@ func (r *readoutNode) afterRunning(wait time.Duration, do func()) {
 
 // StopOf is part of merge.Readout.
 func (r *readoutNode) StopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool) {
-	stopBlock, mayMark = r.duty.StopOf(r.wallClock(), fill, headNs)
+	stopBlock, mayMark = r.duty.StopOf(r.wallClock(), fill)
 	for _, b := range r.fills {
 		if head, _ := b.buffer.Head(); b.fill.Number == fill && !head.Ended {
 			b.headNs, b.fill.StopBlock = headNs, max(b.fill.StopBlock, stopBlock)
@@ -162,7 +162,7 @@ func (r *readoutNode) takeFills() {
 		if i < 0 {
 			i, was = len(was), append(was, r.openFill(run.Fill))
 		}
-		was[i].fill.StopBlock, r.fills = run.StopBlock, append(r.fills, was[i])
+		was[i].fill, r.fills = run.Fill, append(r.fills, was[i])
 	}
 	var orders []model.Fill
 	var buffers []*buffer.Buffer

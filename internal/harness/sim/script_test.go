@@ -19,7 +19,7 @@ import (
 
 // A script in testdata tells how a bug came about. The site's first run starts at about 2 s.
 //
-//	site readouts=1 farm=2 stores=3 racks=3 beam=6s   store N is in rack N mod racks
+//	site readouts=1 farm=2 stores=3 racks=3 beam=6s   store N is in rack N mod racks; with resend=1 feeders use TCP
 //	3s power store-0 readouts for 1.5s                a time, a verb, nodes or roles, and how long
 //	3s cut readout-0 from farm control for 2s         the one verb with two lists of nodes
 //	lossless                                          no event may be incomplete or dead time
@@ -73,7 +73,10 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 		old := m.stateFile
 		m.after(lasts, func() { m.wipeReadout(100 * time.Millisecond); m.stateFile = old })
 	},
-	"mask": func(m *machine, _ time.Duration) { m.orderMask(true) },
+	"unplug":        func(m *machine, lasts time.Duration) { m.cardsOf(m)[0].unplug(lasts) },
+	"clock-forward": (*machine).stepClock,
+	"clock-back":    func(m *machine, step time.Duration) { m.stepClock(-step) },
+	"mask":          func(m *machine, _ time.Duration) { m.orderMask(true) },
 	// The shifter's commands wait for no other.
 	"shift-mask":   func(m *machine, _ time.Duration) { m.orderBoard(m.node.Index, true) },
 	"shift-unmask": func(m *machine, _ time.Duration) { m.orderBoard(m.node.Index, false) },
@@ -94,7 +97,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"wipe-at-all-clear": wipeAtAllClear,
 		"stop-without-boards": func(w *world, _ time.Duration) {
 			w.dark = w.operator.started
-			w.operator.stopRun(w.dark)
+			w.operator.stopDarkRun()
 		},
 	}
 }
@@ -149,7 +152,13 @@ func (s *script) add(words []string) (err error) {
 func (s *script) begin(w *world) {
 	w.readoutCount, w.farmCount, w.storeCount, w.racks = s.counts["readouts"], s.counts["farm"], s.counts["stores"], s.counts["racks"]
 	w.beam, w.rate, w.runs, w.bufferBytes, w.scripted = s.beam, 20, 1, 1_000_000, true
-	w.feedersResend, w.noAftermath = false, true
+	w.feedersResend, w.noAftermath = s.counts["resend"] > 0, true
+	if slices.ContainsFunc(s.steps, func(step scriptStep) bool { return strings.HasPrefix(step.verb, "clock-") }) {
+		w.family = steppedClocks
+	}
+	if w.feedersResend {
+		w.fed, w.extraBoard = true, false
+	}
 	w.build()
 	if w.demands = s.demands; s.lossless {
 		w.spillEvents = 100 * w.memoryEvents

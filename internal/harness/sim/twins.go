@@ -34,7 +34,7 @@ type variant struct {
 type losses struct {
 	lost ids.Set // dead time, and events without some fragment
 	end  uint64  // the ID up to which its events count
-	// fillEnd is further if the readouts ended apart.
+	// fillEnd is further if the readouts ended apart, or the fill has a tail.
 	fillEnd uint64
 }
 
@@ -92,6 +92,9 @@ func (c *checker) lossesOf(fill ids.Fill, span ids.Range) losses {
 	l := losses{end: span.End, fillEnd: span.End}
 	if stop, ended := c.firstStops[fill]; ended && c.mayEndApart(fill) {
 		l.end = min(l.end, c.rangeOf(stop).First)
+	}
+	if last, tail := c.stoppedRun(fill); tail {
+		l.end = min(l.end, last.IDs.End)
 	}
 	for id := range l.end {
 		if e := c.event(fill, id); !e.decided || e.lost != nothingLost && (!e.lacksAbsent || c.w.seen["commands"] == 0) {

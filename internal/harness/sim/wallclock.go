@@ -61,7 +61,6 @@ func stepClocks(w *world, lasts time.Duration) {
 	if slices.ContainsFunc(w.readouts, func(m *machine) bool { return len(m.entered) == 0 }) {
 		return
 	}
-	w.seen["clock stepped"]++
 	step := pick(w, 1, -time.Duration(1)) * w.between(300*time.Millisecond, pick(w, 3*time.Second, time.Minute, time.Hour))
 	for _, m := range pick(w, []*machine{w.anyNode()}, w.readouts, w.farm, w.controls, slices.Concat(w.readouts, w.farm, w.stores, w.controls)) {
 		m.stepClock(step)
@@ -107,6 +106,7 @@ func (w *world) leaderMustGuessTime() bool {
 func (m *machine) stepClock(step time.Duration) {
 	if step != 0 {
 		m.logf("has its clock set by %v", step)
+		m.seen["clock stepped"]++
 		m.clockStep += step
 	}
 }

@@ -63,7 +63,8 @@ type RunInfo struct {
 	Fill ids.Fill `json:"fill"`
 	// OffsetNs is the fill's beam time at the run's Start.
 	OffsetNs int64 `json:"offset_ns"`
-	// Late marks a run that control opened for IDs that turned up after their fill had finished.
+	// Late marks a run that control opened for IDs that the boards took after the stop, or that turned up after
+	// their fill had finished.
 	Late bool `json:"late,omitempty"`
 
 	StartedBy string    `json:"started_by"`

@@ -38,6 +38,10 @@ type Period struct {
 	Ended    bool            `json:"ended"`          // the ledger has the range of its last block
 	// StopBlock, if set, is the block at whose start the fill is to end. Only readouts set it, in their own copy.
 	StopBlock uint64 `json:"stop_block,omitempty"`
+	// Forced means that an operator has said not to wait for the feeders to reach the stop.
+	Forced bool `json:"forced,omitempty"`
+	// Abandoned means that the rest of the site has ended the fill. Only readouts set it, in their own copy.
+	Abandoned bool `json:"abandoned,omitempty"`
 
 	// Faults are what the synthetic detector does to its boards.
 	Faults []profile.BoardFault `json:"board_faults,omitempty"`

@@ -78,8 +78,8 @@ func (s *Schedule) LastMask() parcel.Set {
 type OpenFill struct {
 	Fill
 	Schedule
-	// BlocksAtStop is how many blocks the ledger had when it was asked to stop the fill. The readouts that marked them may be gone.
-	BlocksAtStop uint64 `json:"blocks_at_stop,omitempty"`
+	// StopAt is the block at whose start the readouts are to end the fill. It is 0 until control has placed a stop.
+	StopAt uint64 `json:"stop_at,omitempty"`
 }
 
 // MenuText is what a dispatcher and its builders need of a menu.

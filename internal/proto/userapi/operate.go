@@ -54,11 +54,18 @@ func (c *Client) NextRun(ctx context.Context) (model.Run, error) {
 // StopRun names the run to stop.
 type StopRun struct {
 	Run ids.Run `json:"run"` // 0: the newest
+	// Force ends the run without waiting for its feeders to reach the stop. The events that they still hold are lost.
+	Force bool `json:"force,omitempty"`
+}
+
+// ForceStop is StopRun for a run whose feeders will not reach the stop, because they are gone or too slow.
+func (c *Client) ForceStop(ctx context.Context, run ids.Run) (model.Run, error) {
+	return rpc.Command(ctx, c.conn, CallStopRun, StopRun{Run: run, Force: true}, 0)
 }
 
 // StopRun asks a run to end at a block boundary. Runs tells when it has.
 func (c *Client) StopRun(ctx context.Context, run ids.Run) (model.Run, error) {
-	return rpc.Command(ctx, c.conn, CallStopRun, StopRun{run}, 0)
+	return rpc.Command(ctx, c.conn, CallStopRun, StopRun{Run: run}, 0)
 }
 
 // Hold holds or resumes stage two.

@@ -100,8 +100,8 @@ type FillCall struct {
 	// The answer is to have at most Count boundaries, from that of FromBlock.
 	FromBlock uint64
 	Count     int
-	// HoldBlock, unless 0, announces a stop. The readout picks a boundary from this block's on, and takes no mark past it until StopBlock is set.
-	HoldBlock uint64
+	// Abandoned means that most feeders have ended the fill, so the readout need not wait for ever for its own.
+	Abandoned bool
 	// Tenure differs each time that a node begins to dispatch, and the counts are of the changes that its orders have.
 	Tenure                 uint64
 	KnownMasks, KnownMenus int
@@ -128,8 +128,8 @@ type Status struct {
 type FillStatus struct {
 	FillID
 	FillProgress
-	// StopBlock and HoldBlock are where the readout is to end the fill, and where it waits to be told so. Each is 0 until it is set.
-	StopBlock, HoldBlock uint64
+	// StopBlock is where the readout is to end the fill, or 0.
+	StopBlock uint64
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
@@ -196,7 +196,7 @@ func (c *Call) Append(dst []byte) []byte {
 		b = appendNumbers(b, bit(c.Brief), bit(c.Informed), bit(c.HoldSpill), bit(c.Hurried), bit(c.Outvoted), uint64(len(c.Fills)))
 		for i := range c.Fills {
 			f := &c.Fills[i]
-			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Abandoned), f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
 		return b
@@ -211,7 +211,7 @@ func DecodeCall(body []byte) (c Call, err error) {
 	c.Brief, c.Informed, c.HoldSpill, c.Hurried, c.Outvoted = f.flag(), f.flag(), f.flag(), f.flag(), f.flag()
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		c.Fills = append(c.Fills, FillCall{
-			FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), WrongHead: f.Number(),
+			FillID: f.fillID(), StopBlock: f.Number(), Abandoned: f.flag(), WrongHead: f.Number(),
 			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(), Begun: f.missed(),
 		})
 	}
@@ -225,7 +225,7 @@ func (s *Status) Append(dst []byte) []byte {
 		b = appendNumbers(b, uint64(max(s.Quiet, 0)), bit(s.Left), uint64(len(s.Fills)))
 		for i := range s.Fills {
 			f := &s.Fills[i]
-			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, f.HoldBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age))
+			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(b, f.Missed)
 			b = appendNumbers(b, f.NextID, uint64(f.BeamNs), f.Filled, bit(f.Ended), f.FromBlock, uint64(len(f.Boundaries)))
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
@@ -242,7 +242,7 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	s.Epoch, s.Orders, err = f.orders()
 	s.Quiet, s.Left = f.duration(), f.flag()
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
-		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), HoldBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: f.clock()})
+		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: f.clock()})
 		fill := &s.Fills[len(s.Fills)-1]
 		fill.Missed = f.missed()
 		f.progress(&fill.FillProgress)

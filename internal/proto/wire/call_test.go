@@ -13,9 +13,9 @@ var (
 	claim   = Claim{Candidate{Farm: true, Index: 1999}, 1, Behind, Lacks{Readouts: 3, Control: true}}
 	epoch   = model.Epoch{Fill: 4, StartNs: 1 << 60, Ended: 3, Version: 1 << 50}
 	fillID  = FillID{Number: 4, StartNs: 1 << 60}
-	aCall   = Call{claim, epoch, &model.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, 6, 1 << 63, 3, 4, model.ClockReading{Beam: -time.Second, Age: time.Minute}, []Missed{{false, 3, 99}}}}, true, true, true, Regard{Hurried: true}}
+	aCall   = Call{claim, epoch, &model.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, true, 1 << 63, 3, 4, model.ClockReading{Beam: -time.Second, Age: time.Minute}, []Missed{{false, 3, 99}}}}, true, true, true, Regard{Hurried: true}}
 	aStatus = Status{epoch, nil, claim, time.Second, true, []FillStatus{{
-		FillID: fillID, StopBlock: 9, HoldBlock: 8, Synced: true, Clock: model.ClockReading{Beam: time.Hour, Age: 5}, Missed: []Missed{{true, 2, 1 << 60}},
+		FillID: fillID, StopBlock: 9, Synced: true, Clock: model.ClockReading{Beam: time.Hour, Age: 5}, Missed: []Missed{{true, 2, 1 << 60}},
 		FillProgress: FillProgress{7, 6, 5, true, 2, []uint64{3, 1 << 62}, ids.Of(slice), ids.Of(ids.One(77)), Load{Oldest: 4, Age: 3, MemoryFill: 0.5, SpillFill: 1}},
 	}}}
 )

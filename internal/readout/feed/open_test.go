@@ -3,23 +3,9 @@ package feed
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
-
-func TestAStopWaitsForAFeederThatIsNotConnected(t *testing.T) {
-	f := startFed(t)
-	c := f.dial(hello, markAt(0, 0), whole(0), markAt(10, 1))
-	c.await(board.Status{NextBlock: 1, TakenNs: 10, TakenID: 1})
-	c.send(hello)
-	c.awaitRefusal(board.CodeMalformed, "kind 1")
-	f.stopAt(7)
-	f.server.tick(0)
-	f.server.tick(2 * merge.AbsentPatience)
-	head, _ := f.Head()
-	openbug.Expect(t, head.Ended, "the run ends before its stop, and what the feeder still holds is in no run")
-}
 
 func TestEventsAreTakenOnceACounterThatJumpedAheadIsCorrected(t *testing.T) {
 	const jump = 1 << 20

@@ -110,7 +110,7 @@ func TestAStopEndsAFedRunAtABoundary(t *testing.T) {
 	f.want(0, 3, "45,45,-", 0, 0, 2)
 }
 
-func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
+func TestARunWhoseFeederIsGoneEndsAfterAForcedStop(t *testing.T) {
 	for _, connected := range []bool{false, true} {
 		f := startFed(t)
 		c := f.dial(hello, markAt(0, 0), whole(0), markAt(10, 1))
@@ -129,7 +129,7 @@ func TestAnAbandonedRunEndsOnlyAfterAStop(t *testing.T) {
 		if endsBy(0) || endsBy(time.Hour) {
 			t.Error("ended with no stop")
 		}
-		f.stopAt(7)
+		f.forceStop(7)
 		if endsBy(0) || endsBy(patience/2) || !endsBy(patience/2) {
 			t.Errorf("connected %v: did not end after %v", connected, patience)
 		}

@@ -140,8 +140,8 @@ func TestALateLaneIsWaitedForNoLonger(t *testing.T) {
 			live.send(p.packet(2, 802, 4))
 		}, time.Second},
 		"the beam is a trickle": {func(*piped, *feeder) {}, merge.SilentPatience},
-		"the run is stopped, and no feeder is left": {func(p *piped, live *feeder) {
-			p.stopAt(1)
+		"the run is stopped by force, and no feeder is left": {func(p *piped, live *feeder) {
+			p.forceStop(1)
 			p.connect(hello2(5, 1, 0, 1), hello)
 			must(p, live.conn.Close())
 		}, merge.AbsentPatience},

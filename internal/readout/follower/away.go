@@ -7,8 +7,8 @@ import "time"
 const awayAfter = 250 * time.Millisecond
 
 // absence makes a readout that was paused or restarted wait for the dispatcher's calls before it takes marks. Its
-// boards have gone on writing meanwhile, perhaps far past a stop. If it took their marks first, the fill would grow by
-// blocks that no other readout has, and all their events would be incomplete or dead time.
+// boards have gone on writing meanwhile, perhaps far past a stop. If it took their marks first, the fill would get a tail
+// of blocks that no other readout has, and all their events would be incomplete or dead time.
 type absence struct {
 	awake time.Time // the last sign that the process runs
 	// The readout waits for this many more calls from an informed dispatcher, but not past the time in until.

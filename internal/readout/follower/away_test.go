@@ -21,7 +21,7 @@ func TestAReadoutWithOldOrdersWaitsForTheNewerOnesThatItsCallerHas(t *testing.T)
 	start, old, newer := time.Unix(1000, 0), ordersFor(1), ordersFor(2)
 	f := follower.New(start, follower.Config{Buffer: 2 * time.Second}, follower.State{Orders: old, Fills: []follower.Fill{{Fill: *old.Fill}}})
 	f.Answer(start, &wire.Call{Claim: wire.Claim{Standing: wire.Unstaffed}, Informed: true, Epoch: newer.Epoch()})
-	if _, mayMark := f.StopOf(start, 1, 0); mayMark {
+	if _, mayMark := f.StopOf(start, 1); mayMark {
 		t.Error("it goes on with a fill that is over")
 	}
 }
@@ -32,7 +32,7 @@ func TestANewMachineTakesNoMarkUntilTheCallToTheOldOneHasTimedOut(t *testing.T) 
 	f := follower.New(start, follower.Config{Calls: calls, Buffer: buffer}, follower.State{})
 	f.Obey(ordersFor(1))
 	for waited := time.Duration(0); waited <= buffer/2; waited += follower.StepEvery {
-		_, mayMark := f.StopOf(start.Add(waited), 1, 0)
+		_, mayMark := f.StopOf(start.Add(waited), 1)
 		if mayMark && waited <= host.AnswerWithin+calls.Every {
 			t.Fatalf("it takes marks after %v, before the dispatcher can have told it of a stop", waited)
 		}

@@ -63,7 +63,6 @@ type Follower struct {
 	regard    wire.Regard
 	wrongHead *WrongHead
 	absence   absence
-	hold      hold
 	told      map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]model.OpenFill
@@ -180,7 +179,9 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			}
 			f.Buffers.Free(about.Number, about.Released, givenUp)
 		}
-		f.holdAt(about.FillID, about.HoldBlock)
+		if about.Abandoned {
+			f.abandon(about.Number)
+		}
 		f.stopAt(about.Number, about.StopBlock)
 		status.Fills = append(status.Fills, f.statusOf(now, about, call))
 	}
@@ -189,7 +190,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 
 func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call) wire.FillStatus {
 	fill, synced := f.state.fill(about.Number), f.synced.fill(about.Number)
-	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock, HoldBlock: f.hold.of(fill)}
+	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock}
 	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
 		s.Released = nil
 	}

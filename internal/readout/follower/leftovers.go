@@ -24,6 +24,7 @@ func (f *Follower) settleLeftovers() {
 	for _, number := range f.state.Leftovers() {
 		if f.owes(f.state.fill(number)) {
 			f.stopAt(number, 1)
+			f.abandon(number)
 			f.makeRoom(number)
 			continue
 		}

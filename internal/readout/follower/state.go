@@ -78,27 +78,16 @@ func (f *Follower) adopt(orders *model.Orders) {
 		fill := Fill{Fill: open.Fill}
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
-			fill.StopBlock, fill.End, fill.Dating = old.StopBlock, old.End, old.Dating
+			fill.StopBlock, fill.Abandoned, fill.End, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Dating
 		}
 		fills = append(fills, fill)
 	}
 	f.state = State{Orders: *orders, Fills: fills}
 	f.edits++
+	for _, open := range orders.Open {
+		f.stopAt(open.Number, open.StopAt)
+	}
 	f.settleLeftovers()
-}
-
-// stopAt raises the block at whose start a fill is to end. If the marks are already past that block, the fill ends at
-// their next boundary. The dispatcher hears of that, and has the other readouts go on to the same boundary if they
-// still can.
-func (f *Follower) stopAt(number ids.Fill, block uint64) {
-	fill := f.state.fill(number)
-	if block <= fill.StopBlock {
-		return
-	}
-	if own, _ := f.Buffers.Progress(number, 0, 0); !own.Ended {
-		block = max(block, blocksBegun(own.BeamNs, fill.Block))
-	}
-	f.edit(number, func(fill *Fill) { fill.StopBlock = block })
 }
 
 // noteEnds records where fills have ended here.

@@ -77,7 +77,7 @@ func (feed *Feed) Take(orders []model.Fill, buffers []*buffer.Buffer) {
 		} else {
 			fills = append(fills, feed.newFill(order, buffers[i]))
 		}
-		fills[i].stopAt(order.StopBlock)
+		fills[i].obey(order)
 	}
 	for _, f := range was {
 		if !slices.Contains(fills, f) {

@@ -115,8 +115,8 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	}
 	f.now += elapsed
 	f.tickStop(elapsed)
-	f.advance(f.abandoned() || f.pressed()) // what the other lanes have sent is part of the fill
-	if f.abandoned() {
+	f.advance(f.givesUpOnFeeders() || f.pressed()) // what the other lanes have sent is part of the fill
+	if f.givesUpOnFeeders() {
 		f.Buffer.End()
 		f.advance(true)
 	}

@@ -1,9 +1,13 @@
 package merge
 
-import "time"
+import (
+	"time"
 
-// Once a stop has been requested, a fill ends at its last mark if no new mark comes for this long: AbsentPatience if no
-// feeder is connected all that time, and otherwise SilentPatience.
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// In the few cases in which a fill may end without its feeders (see givesUpOnFeeders), it ends at its last mark once no
+// new mark has come for this long: AbsentPatience if no feeder is connected all that time, and otherwise SilentPatience.
 const (
 	AbsentPatience = 5 * time.Second
 	SilentPatience = 30 * time.Second
@@ -11,20 +15,25 @@ const (
 
 // stop is what a fill knows of its end. Its times are sums of ticks.
 type stop struct {
-	block   uint64        // the block at whose start the fill is to end, or 0
+	block uint64 // the block at whose start the fill is to end, or 0
+	// asked, forced and abandoned are Stop, Forced and Abandoned of the fill's newest order.
+	asked, forced, abandoned bool
+
 	dueFor  time.Duration // for how long the fill has been due to end
 	lastFed time.Duration // when a feeder was last connected
 }
 
-func (f *Fill) stopAt(block uint64) {
+// obey takes what the fill's newest order says of its end.
+func (f *Fill) obey(order model.Fill) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.stop.block = max(f.stop.block, block)
+	f.stop.block = max(f.stop.block, order.StopBlock)
+	f.stop.asked, f.stop.forced, f.stop.abandoned = order.Stop, order.Forced, order.Abandoned
 }
 
 // heedStop reports whether the fill may take another mark. If the newest mark is the boundary of the stop's block, or
 // of a later block, it ends the fill there. It never goes back to a stop that it hears of late, since every marked
-// event must be decided.
+// event must be decided. A forced stop ends the fill at any boundary.
 func (f *Fill) heedStop() (mayMark bool) {
 	atNs, blockNs := f.merger.head.BeamNs, int64(f.Order.Block)
 	stopBlock, mayMark := f.readout().StopOf(f.Order.Number, atNs)
@@ -36,14 +45,18 @@ func (f *Fill) heedStop() (mayMark bool) {
 		f.confirmed = true
 		f.readout().Announce()
 	}
-	if f.stop.block != 0 && atNs%blockNs == 0 && uint64(atNs/blockNs) >= f.stop.block {
+	due := f.stop.block != 0 && uint64(atNs/blockNs) >= f.stop.block
+	if f.stop.forced && atNs > 0 {
+		due = due || f.merger.head.NextID >= f.Buffer.Recalled() // below that, feeders are sending again what an earlier process had
+	}
+	if due && atNs%blockNs == 0 {
 		f.Buffer.End()
 	}
 	return true
 }
 
 func (f *Fill) tickStop(elapsed time.Duration) {
-	if _, hadEnded := f.Buffer.Resumed(); hadEnded || f.stop.block != 0 {
+	if _, hadEnded := f.Buffer.Resumed(); hadEnded || f.stop.asked || f.stop.block != 0 {
 		f.stop.dueFor += elapsed
 	}
 	if f.hasFeeder() {
@@ -51,8 +64,18 @@ func (f *Fill) tickStop(elapsed time.Duration) {
 	}
 }
 
-// abandoned reports whether the fill is due to end, and its feeders have been given long enough to reach that end.
-func (f *Fill) abandoned() bool {
+// givesUpOnFeeders reports whether the fill is to end at its last mark, although its feeders have not reached the stop.
+//
+// A feeder that is away may hold events from before the stop, so an ordinary stop waits for it without a limit.
+func (f *Fill) givesUpOnFeeders() bool {
 	still := min(f.stop.dueFor, f.now-f.moved)
-	return still >= SilentPatience || min(still, f.now-f.stop.lastFed) >= AbsentPatience
+	_, hadEnded := f.Buffer.Resumed()
+	neverFed := len(f.merger.lanes) == 0
+	switch {
+	case f.stop.forced, f.stop.abandoned, neverFed && !f.merger.restarted:
+		return still >= SilentPatience || min(still, f.now-f.stop.lastFed) >= AbsentPatience
+	case neverFed, hadEnded: // the feeders may have lost power with the last process, or have been told of its end
+		return still >= SilentPatience
+	}
+	return false
 }

@@ -1,0 +1,149 @@
+package ledger
+
+// `run stop` is a label, like `run next`. Control commits the block boundary at which the run ends, and the orders ask
+// the readouts to end the fill there. The run does not depend on that request. If a readout hears of it late, the blocks
+// from the boundary on go into a further run, the fill's tail. Most fills have no tail.
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+)
+
+// longestHiddenLag bounds the extra beam that is taken when control cannot tell a stepped clock from feeders that lag.
+const longestHiddenLag = 30 * time.Second
+
+// stopRecord is what a fill's record says of its stop. The blocks are 0 until the stop has been placed.
+type stopRecord struct {
+	// StopNs is the beam time at which the fill was told to stop.
+	StopNs int64 `json:"stop_ns,omitempty"`
+	// TailFrom is the block at whose start the stopped run ends.
+	TailFrom uint64 `json:"tail_from,omitempty"`
+	// BoardsStopAt is the block at whose start the readouts are asked to end the fill. It is later than TailFrom only if
+	// the clock is in doubt.
+	BoardsStopAt uint64 `json:"boards_stop_at,omitempty"`
+}
+
+// StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
+// nothing, since it has already ended.
+func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.Run, error) {
+	rc.now = now
+	if err := rc.answers.staleError(); err != nil {
+		rc.answers.awaitAll()
+		return model.Run{}, err
+	}
+	// The stop is recorded even if the run's label is not safe yet, so it never waits for a `run next`.
+	if r := rc.stoppable(number); r != nil {
+		rc.answers.confirm()
+		if f := r.fill; !f.Stop {
+			f.Stop, f.StopNs = true, int64(now.Sub(f.start))
+			rc.placeStop(f)
+			rc.fills.save(f)
+			rc.history.record(who, "run stop", fmt.Sprintf("run %d", r.Number))
+			rc.orders.reviseForStop()
+		}
+	}
+	r, err := rc.answers.findRun(number)
+	if err != nil {
+		return model.Run{}, err
+	}
+	rc.answers.confirmRun(r.Number)
+	return r.describe(), nil
+}
+
+// ForceStop is StopRun with the operator's word that the readouts need not wait for their feeders to reach the stop.
+func (rc *runControl) ForceStop(who string, number ids.Run, now time.Time) (model.Run, error) {
+	run, err := rc.StopRun(who, number, now)
+	if r := rc.stoppable(number); r != nil && !r.fill.Forced && rc.answers.staleError() == nil {
+		r.fill.Forced = true
+		rc.fills.save(r.fill)
+		rc.history.record(who, "run stop", fmt.Sprintf("run %d, without waiting for its feeders", r.Number))
+		rc.orders.reviseForStop()
+	}
+	return run, err
+}
+
+// stoppable returns the run with this number, or the current run for number 0, if a stop of that run would end its
+// fill. Otherwise it returns nil.
+func (rc *runControl) stoppable(number ids.Run) *run {
+	r := rc.fills.run(number)
+	if number == 0 {
+		r = currentOf(rc.fills.runs)
+	}
+	if r == nil || r.followedByNext() || r.fill.Ended {
+		return nil
+	}
+	return r
+}
+
+// placeStop chooses the boundary of a stop that has none yet, and reports whether it has done so.
+//
+// The boundary normally follows the clock, because feeders that lag still hold events from before the command. If no
+// node has kept the fill's time, the wall clock may have been stepped. The stop then waits at a barrier: it is placed
+// only once the marks have caught up with the beam, and it follows those marks.
+func (rc *runControl) placeStop(f *fill) bool {
+	if !f.Stop || f.Ended || f.TailFrom != 0 {
+		return false
+	}
+	byClock := rc.fills.reached(f)
+	reached := byClock
+	if !f.front.clockIsSound(rc.now, f.start, rc.members.startLead()) {
+		if f.front.pace.start.IsZero() {
+			return false
+		}
+		reached = max(rc.now.Sub(f.front.pace.start), time.Duration(f.front.BeamNs), time.Duration(f.count())*f.Block)
+		f.StopNs = min(f.StopNs, int64(reached))
+	}
+	notice := rc.members.notice() - 2*nodeapi.SyncPeriod // a stop does not wait for the mirrors
+	boundaryAfter := func(beamTime time.Duration) uint64 { return uint64(max(beamTime+notice, 0)/f.Block) + 1 }
+	f.TailFrom = boundaryAfter(reached)
+	// Feeders with a constant lag look just like a clock that was set forward. The boards therefore go on until the
+	// clock's boundary, so that the tail keeps any events which such feeders still hold.
+	f.BoardsStopAt = boundaryAfter(min(max(reached, byClock), reached+longestHiddenLag))
+	return true
+}
+
+// placeWaitingStop places a stop that had to wait for news of the beam.
+func (rc *runControl) placeWaitingStop(f *fill) {
+	if rc.placeStop(f) {
+		rc.fills.save(f)
+		rc.orders.reviseForStop()
+	}
+}
+
+// reviseForStop is revise for a stop, which goes out before it is mirrored. If a recovery then forgets the stop, the
+// dispatcher still reports the fill's end.
+func (od *orders) reviseForStop() {
+	od.reviewWithheld()
+	mustBeSafe := od.changedIn
+	od.revise()
+	od.changedIn = mustBeSafe
+}
+
+// openTail begins the fill's tail, if the block that is about to be added is the first one after the stop.
+func (bl *blocks) openTail(f *fill, cut model.BlockCut) {
+	if f.TailFrom == 0 || cut.Block != f.TailFrom || f.lastRun().Late {
+		return
+	}
+	stopped := f.lastRun().Number
+	bl.fills.emptyRunsAhead(f)
+	tail := bl.fills.beginRun(runRecord{
+		Fill: f.Number, First: cut.Block, Marked: cut.Block, Menu: cmp.Or(cut.Menu, f.lastRun().Menu), Tail: true, origin: origin{StartedBy: "ledger"},
+	})
+	bl.history.record("ledger", "run opened", fmt.Sprintf("run %d, for IDs from %d on, which the boards took after the stop of run %d", tail.Number, cut.First, stopped))
+}
+
+// emptyRunsAhead leaves without blocks each run that was to begin after the fill's known blocks, since the fill was
+// stopped before it could.
+func (fs *fills) emptyRunsAhead(f *fill) {
+	for _, r := range f.runs {
+		if r.First > f.count() {
+			r.First = f.count()
+			fs.saveRun(r)
+		}
+	}
+}

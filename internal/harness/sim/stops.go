@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/readout/feed/merge"
+)
+
+// This file checks that a stop is neither early nor late, and that every readout takes all of the stopped run.
+
+// stopSkew is by how much a stop may seem early, because clocks differ and feeders lag a little.
+const stopSkew = time.Second / 2
+
+// stopDarkRun stops the run whose boards stay off. If that does not end the run, the operator forces the stop.
+func (o *operator) stopDarkRun() {
+	number := o.dark
+	o.stopRun(number)
+	o.after(merge.SilentPatience+10*time.Second, func() {
+		o.command("forced stop", func(l *ledger.Ledger, now time.Time) error {
+			if open := l.Orders().Open; len(open) == 0 || !o.isDark(open[0].Number) {
+				return nil
+			}
+			o.seen["forced stop"]++
+			_, err := l.ForceStop("sim", 0, now)
+			return err
+		})
+	})
+}
+
+// expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
+// commands, the stop must soon reach the boards, unless control or a node on its way has a fault. If the beam time is
+// lost the boards may go on, but stoppedInTime still checks the run's end.
+func (c *checker) expectStop(fill ids.Fill) {
+	w, asked, leader := c.w, epoch.Add(c.w.now), c.w.quorum.leader
+	if len(c.sessions[fill]) == 0 { // the readouts may not have heard of the fill either
+		return
+	}
+	w.after(stopWithin, func() {
+		troubled := func(m *machine) bool { return m.troubledSince(asked) || epoch.Add(m.slowDiskUntil).After(asked) }
+		if w.quorum.leader != leader || w.quorum.tampered || w.isDark(fill) || slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled) {
+			return
+		}
+		c.calmStops = append(c.calmStops, fill)
+		if _, ended := c.firstStops[fill]; !ended && !w.beamTimeMayBeLost() {
+			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, stopWithin)
+		}
+	})
+}
+
+// ended is called when a readout ends a fill. The readout may drop no collision from before the order to stop.
+func (c *checker) ended(fill model.Fill, stop uint64) {
+	asked, known := c.stopAsked[fill.Number]
+	early := fill.Start.Add(time.Duration(stop) * fill.Block).Before(asked.Add(-stopSkew))
+	if !known || early && (!c.w.beamTimeMayBeLost() || !c.w.lagMayPassForStep()) {
+		c.w.failf("early stop: run %d ends at block %d, before it was asked to", fill.Number, stop)
+	}
+	first, known := c.firstStops[fill.Number]
+	if !known && (c.w.seen["readout skipped"] > 0 || c.w.skipsAReadout()) {
+		c.w.seen["stop after a readout was skipped"]++
+	}
+	if !known || stop < first {
+		c.firstStops[fill.Number] = stop
+	}
+}
+
+// lagMayPassForStep reports whether feeders have had a constant lag, and no readout may have kept the fill's time. Nobody
+// can tell such a lag from a clock that was set forward.
+func (w *world) lagMayPassForStep() bool {
+	return w.seen["feeder lags"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
+}
+
+// endedWithoutFeeders is called when a readout ends a fill inside a block, because its feeders did not reach the stop.
+// Without an operator's word, only a process that no feeder has joined may do that.
+func (c *checker) endedWithoutFeeders(b *boards, block uint64) {
+	fill := b.fill.Number
+	if asked, known := c.stopAsked[fill]; !known || !b.troubledSince(asked) || b.joined {
+		c.w.failf("early stop: %s ends run %d in block %d, without waiting for its feeders", b.node.Name(), fill, block)
+	}
+	c.w.seen["fill ended without its feeder"]++
+	if first, known := c.firstStops[fill]; !known || block < first {
+		c.firstStops[fill] = block
+	}
+}
+
+// stoppedRun returns the last run of a fill that an operator began, and whether control has opened another after it.
+func (c *checker) stoppedRun(fill ids.Fill) (last model.RunInfo, tail bool) {
+	for _, run := range model.RunsOfFill(c.told, fill) {
+		if run.Late {
+			return last, true
+		}
+		last = run
+	}
+	return last, false
+}
+
+// stoppedInTime checks where a drained fill's stopped run has ended.
+func (c *checker) stoppedInTime(fill ids.Fill) {
+	run, tail := c.stoppedRun(fill)
+	asked, known := c.stopAsked[fill]
+	if !known || c.w.quorum.tampered || c.w.isDark(fill) || run.Blocks == 0 {
+		return
+	}
+	length := time.Duration(run.Blocks) * run.Block
+	late := run.Start.Add(length).Sub(asked)
+	firstStop, ended := c.firstStops[fill]
+	if tail {
+		c.w.seen["tail"]++
+	}
+	switch {
+	case c.w.seen["fill ended without its feeder"] > 0:
+	case late < -stopSkew && !c.w.lagMayPassForStep():
+		c.w.failf("early stop: run %d ends %v before its stop", run.Number, -late)
+	case late > stopWithin && slices.Contains(c.calmStops, fill):
+		c.w.failf("late stop: run %d ends %v after its stop", run.Number, late)
+	case ended && time.Duration(run.OffsetNs)+length > time.Duration(firstStop)*run.Block:
+		c.w.failf("two stops: run %d has %d blocks, though a readout ended its fill at block %d", run.Number, run.Blocks, firstStop)
+	}
+}

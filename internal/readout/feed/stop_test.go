@@ -1,0 +1,62 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/readout/feed/merge"
+)
+
+func (f *fed) forceStop(block uint64) {
+	f.fill.Forced = true
+	f.stopAt(block)
+}
+
+func (f *fed) wantEnded(want bool) {
+	f.Helper()
+	if head, _ := f.Head(); head.Ended != want {
+		f.Errorf("the head is %+v", head)
+	}
+}
+
+func TestAStopWaitsForAFeederThatIsAway(t *testing.T) {
+	for _, connected := range []bool{false, true} {
+		withPiped(t, func(p *piped) {
+			c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 1, 4, 5), mark2(3, 10, 1))
+			if !connected {
+				must(t, c.conn.Close())
+			}
+			p.stopAt(1)
+			p.runFor(10 * merge.SilentPatience)
+			p.wantEnded(false)
+			p.connect(hello2(0, 0, 0, 1), p.packet(1, 2, 4, 5), mark2(3, int64(time.Hour), 2))
+			p.wantHead(2)
+			p.wantEnded(true)
+			if got := p.boardsIn(0, 2); got != wholeEvents(2) {
+				t.Errorf("the events have the boards %v", got)
+			}
+		})
+	}
+}
+
+func TestAForcedStopEndsAtTheNextBoundary(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 1, 4, 5), mark2(3, 10, 1))
+		p.forceStop(500)
+		p.runFor(time.Second)
+		p.wantEnded(false)
+		c.send(mark2(3, int64(time.Hour), 1))
+		p.runFor(time.Second)
+		p.wantEnded(true)
+	})
+}
+
+func TestAStopEndsAFillThatNoFeederHasJoined(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.stopAt(1)
+		p.runFor(merge.AbsentPatience / 2)
+		p.wantEnded(false)
+		p.runFor(merge.SilentPatience)
+		p.wantEnded(true)
+	})
+}
