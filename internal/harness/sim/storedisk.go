@@ -150,6 +150,8 @@ func (d watchedDisk) Rename(from, to string) error {
 	err := d.mounted.Rename(from, to)
 	if id, ok := sealedAs(to); ok && err == nil {
 		d.storeDisk.renamed = append(d.storeDisk.renamed, id)
+	} else if id, ok := sealedAs(from); ok && err == nil { // a damaged file has been set aside
+		delete(d.storeDisk.sealed, id)
 	}
 	return err
 }
