@@ -134,6 +134,9 @@ func Join(runs []Run) Run {
 		sum, more := &fill.Totals, r.Totals
 		sum.Rejected, sum.Saved, sum.Debug = sum.Rejected+more.Rejected, sum.Saved+more.Saved, sum.Debug+more.Debug
 		sum.Incomplete, sum.DeadTime = sum.Incomplete+more.Incomplete, sum.DeadTime+more.DeadTime
+		if len(fill.Masks) > 0 && len(r.Masks) > 0 && r.Masks[0].BeganID > 0 { // the run began unmasked, since a mask was late
+			fill.Masks = append(slices.Clip(fill.Masks), MaskChange{FromID: r.Masks[0].FromID})
+		}
 		fill.Ended, fill.Drained, fill.Masks = r.Ended, fill.Drained && r.Drained, slices.Concat(fill.Masks, r.Masks)
 	}
 	return fill

@@ -167,3 +167,9 @@ func (d *duty) stopOf(fill ids.Fill, _ int64) (stopBlock uint64, mayMark bool) {
 	d.act(func(f *follower.Follower, now time.Time) { stopBlock, mayMark = f.StopOf(now, fill) })
 	return stopBlock, mayMark
 }
+
+// mayDrop implements MayDrop in feed.Config.
+func (d *duty) mayDrop(fill ids.Fill, knownMasks int, below uint64) (may bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayDrop(fill, knownMasks, below) })
+	return may
+}

@@ -33,6 +33,7 @@ func Run(ctx context.Context, env node.Env) error {
 	defer r.intake.close()
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
+	r.intake.boards.MayDrop = r.duty.mayDrop
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}

@@ -83,7 +83,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.results = &results{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
-		deletions: l.deletions, blocks: l.blocks, claims: l.claims, schedules: l.schedules,
+		deletions: l.deletions, blocks: l.blocks, claims: l.claims,
 	}
 	l.membership = &membership{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,

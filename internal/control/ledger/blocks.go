@@ -50,7 +50,6 @@ func (bl *blocks) add(f *fill, cut model.BlockCut) {
 // close ends the work on a block, and adds its counts to its run's totals.
 func (bl *blocks) close(f *fill, b *block) {
 	b.Closed = bl.now.UTC()
-	bl.forgetCoverable(f, b)
 	bl.fills.saveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {
 		f.GivenUp.Remove(ids.One(b.Block))
@@ -58,6 +57,7 @@ func (bl *blocks) close(f *fill, b *block) {
 	}
 	bl.tally(f, b)
 	f.skipClosed()
+	bl.tellChanges(f)
 	bl.dropWork(f, b.Block)
 }
 
@@ -108,7 +108,6 @@ const resultsReturned = "results that it lacked have turned up, or are no longer
 // reopen undoes the closing of a block, and raises its revision. Its archive becomes one of its results.
 func (bl *blocks) reopen(f *fill, b *block, why string) {
 	archive, decided := b.Archive, b.decided()
-	f.addCoverable(decided) // their grades are forgotten
 	*b = block{BlockCut: b.BlockCut, Dead: b.Dead, Revision: b.Revision + 1}
 	bl.fills.saveBlock(f, b)
 	r := f.runOfBlock(b.Block)

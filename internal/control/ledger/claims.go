@@ -235,7 +235,6 @@ func (cl *claims) win(o *offer, rank parcel.Rank, won byBlock) {
 	}
 	for number, all := range byFill {
 		cl.add(cl.fills.get(number), all)
-		cl.noteCoverable(cl.fills.get(number), rank.Grade, all)
 	}
 }
 

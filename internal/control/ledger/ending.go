@@ -202,6 +202,7 @@ func (en *endings) extend(f *fill) {
 	f.Settling, f.Last, f.EndsAtBoundary = false, nil, f.EndsAtBoundary && f.span().End == *f.Released
 	en.fills.save(f)
 	en.fills.emptyRunsAhead(f)
+	en.blocks.tellChanges(f)
 	en.claims.relocate()
 	en.commits.noteDecision(keyOf(f.Number, f.count()))
 	if f.lastRun().Tail {

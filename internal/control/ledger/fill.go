@@ -95,7 +95,9 @@ type fillRecord struct {
 	origin
 	Schedule model.Schedule `json:"schedule,omitzero"`
 	stopRecord
-	moveRecord // of its first run
+	decidedMasks
+	LateMenus  []lateMenu `json:"late_menus,omitempty"`
+	moveRecord            // of its first run
 	ending
 	unconfirmed
 }

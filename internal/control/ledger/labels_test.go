@@ -3,8 +3,6 @@ package ledger
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -28,7 +26,7 @@ func TestResultsOfAMoveThatWasTakenBackShowNoLateMenu(t *testing.T) {
 	r.MoveBacklog("op", 1, []string{"v1", "v2"}, "v2", r.clock)
 	r.elect()
 	f := r.fills.get(1)
-	if r.schedules.noteJudged(f, 4, parcel.Setting{Menu: "v1"}, ids.Of(ids.One(400))); f.Schedule.Menus[1].FromBlock != 1 {
-		t.Errorf("the schedule is %+v", f.Schedule.Menus)
+	if f.noteMenu(4, "v1") {
+		t.Errorf("the late menus are %+v", f.LateMenus)
 	}
 }

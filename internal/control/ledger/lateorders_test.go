@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -109,7 +108,7 @@ func sameSchedule(a, b model.Schedule) bool {
 	return slices.Equal(a.Menus, b.Menus) && slices.Equal(a.Masks, b.Masks)
 }
 
-func TestALateChangeIsRecordedWhereItBegan(t *testing.T) {
+func TestADispatchersReportPostponesTheOrderAndLeavesTheRecord(t *testing.T) {
 	r := newRig(t, 1)
 	r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
 	r.pass(5 * time.Second)
@@ -123,12 +122,14 @@ func TestALateChangeIsRecordedWhereItBegan(t *testing.T) {
 	for range 2 {
 		r.report(nodeapi.BlockReport{Late: model.Late{Menus: []model.Delay{{Due: due, Began: due + 2}}, Masks: []model.Delay{{Due: first, Began: first + 200}}}})
 	}
-	if got := r.Orders().Open[0].Menus[1].FromBlock; got != due+2 || r.HistoryLen() != entries+2 {
+	if got := r.Orders().Open[0].Menus[1].FromBlock; got != due+2 || r.HistoryLen() != entries {
 		t.Errorf("the menu begins at block %d, and not %d; the history has %+v", got, due+2, r.History(entries))
 	}
-	r.report(nodeapi.BlockReport{Ended: true, Total: 3, Front: model.Front{NextID: second + 50}, Late: model.Late{KnownMasks: 1}})
-	want := []model.MaskChange{{FromID: first, GivenNs: 4.5e9, Boards: parcel.SetOf(1), BeganID: first + 200}, {FromID: second, GivenNs: 9.5e9, Boards: parcel.SetOf(1, 2), BeganID: second + 50}}
-	if got := r.fills.get(1).Schedule.Masks; !slices.Equal(got, want) {
+	if got := r.Orders().Open[0].Masks; got[0].Begins() != first+200 || got[1].Begins() != second {
+		t.Errorf("the orders have the masks %+v", got)
+	}
+	want := []model.MaskChange{{FromID: first, GivenNs: 4.5e9, Boards: parcel.SetOf(1)}, {FromID: second, GivenNs: 9.5e9, Boards: parcel.SetOf(1, 2)}}
+	if got := r.Runs()[0].Masks; !slices.Equal(got, want) {
 		t.Errorf("the masks are %+v, and not %+v", got, want)
 	}
 }
@@ -153,41 +154,6 @@ func TestAMaskAllowsForABeamThatComesBackFromADip(t *testing.T) {
 	}
 	if ahead := r.mask(2, true).FromID - nextID; ahead > 10 {
 		t.Errorf("long after it, the mask is %d events ahead", ahead)
-	}
-}
-
-func TestTheWinningResultsShowWhereAChangeBegan(t *testing.T) {
-	none, one, both := parcel.Set(""), parcel.SetOf(1), parcel.SetOf(1, 2)
-	for name, c := range map[string]struct {
-		masked parcel.Set
-		judged ids.Range
-		want   []uint64
-	}{
-		"as ordered":                {one, ids.Range{First: 100, End: 200}, []uint64{100, 200, 300}},
-		"a later mask reaches back": {both, ids.Range{First: 50, End: 150}, []uint64{100, 200, 300}},
-		"a late mask":               {none, ids.Range{First: 50, End: 150}, []uint64{150, 200, 300}},
-		"two late masks":            {none, ids.Range{First: 150, End: 250}, []uint64{250, 250, 300}},
-		"a late unmask":             {both, ids.Range{First: 250, End: 350}, []uint64{100, 200, 350}},
-	} {
-		r := newRig(t, 1)
-		f := r.fills.get(1)
-		f.Schedule.Masks = []model.MaskChange{{FromID: 100, Boards: one}, {FromID: 200, Boards: both}, {FromID: 300}}
-		r.schedules.noteJudged(f, 0, parcel.Setting{Masked: c.masked}, ids.Of(c.judged))
-		for i, change := range f.Schedule.Masks {
-			if change.Begins() != c.want[i] {
-				t.Errorf("%s: the masks are %+v, and should begin at %v", name, f.Schedule.Masks, c.want)
-			}
-		}
-	}
-	for menu, want := range map[string]uint64{"old": 5, "new": 3, "of a move": 3} {
-		r := newRig(t, 1)
-		f, entries := r.fills.get(1), r.HistoryLen()
-		f.Schedule.Menus = []model.MenuChange{{Menu: "of a move"}, {FromBlock: 1, Menu: "old"}, {FromBlock: 3, Menu: "new"}}
-		f.Moves = map[string]string{"new": "of a move"}
-		r.schedules.noteJudged(f, 4, parcel.Setting{Menu: menu}, ids.Of(ids.One(400)))
-		if got := f.Schedule.Menus[2].FromBlock; got != want || (r.HistoryLen() > entries) != (want != 3) {
-			t.Errorf("with the menu %q in block 4, the last change begins at block %d, and the history has %+v", menu, got, r.History(entries))
-		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -50,9 +51,24 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 		sd.fills.save(f)
 	}
 	mask := sd.mask()
+	if request.Masked {
+		mask.CoversFromID = sd.firstWaiting(mask.FromID)
+	}
 	sd.history.record(who, action, fmt.Sprintf("%s %s, %s", english.PluralWord(named.Len(), "board", ""), named.Ranges(), mask.Since()))
 	sd.orders.revise()
 	return mask, nil
+}
+
+// firstWaiting returns the first ID of the open fill that has no result yet, if that is before the given ID. Otherwise it
+// returns nil.
+func (sd *schedules) firstWaiting(before uint64) *uint64 {
+	for _, f := range sd.fills.open() {
+		first := ids.Of(f.span(), f.claimed.Span()).Span().First
+		if waiting := f.claimed.Missing(ids.Range{First: max(first, f.closedBelow()), End: before}); len(waiting) > 0 {
+			return &waiting[0].First
+		}
+	}
+	return nil
 }
 
 // suppliers lists the readouts that are present, and have a board outside a mask.

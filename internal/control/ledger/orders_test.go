@@ -39,7 +39,7 @@ func TestAMaskIsRecordedAheadOfTheBeamAndOutlivesItsLeader(t *testing.T) {
 	repeated, err := r.MaskBoards("op", request, 4, r.clock)
 	r.must(err)
 	want := []model.MaskChange{{FromID: mask.FromID, Boards: parcel.SetOf(2)}}
-	if got := r.Orders().Open[0].Masks; mask.FromID < 5700 || mask.FromID > 5900 || repeated != mask || !slices.Equal(got, want) {
+	if got := r.Orders().Open[0].Masks; mask.FromID < 5700 || mask.FromID > 5900 || repeated.FromID != mask.FromID || repeated.Run != mask.Run || repeated.Boards != mask.Boards || !slices.Equal(got, want) {
 		t.Errorf("the mask was %+v, then %+v, and the orders have %v", mask, repeated, got)
 	}
 }

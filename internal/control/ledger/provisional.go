@@ -17,8 +17,6 @@ import (
 type unconfirmed struct {
 	// Lesser is the blocks in which a verdict has won that is incomplete, or whole only by a mask that reached back.
 	Lesser packedSet `json:"doubted,omitzero"`
-	// Coverable is the IDs of open blocks to which a later mask may have reached back (coveredmask.go).
-	Coverable packedSet `json:"coverable,omitzero"`
 	// Unsummed means that an earlier release has stored the fill, so that records of it may have vanished (unaccounted.go).
 	Unsummed bool `json:"unsummed,omitempty"`
 	doubt

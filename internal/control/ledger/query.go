@@ -50,7 +50,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	}
 	info := model.RunInfo{
 		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.unasked(),
-		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(),
+		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(), MaskExceptions: r.maskExceptions(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
 		Drained: r.drained(), LastClosed: r.LastClosed,
 	}

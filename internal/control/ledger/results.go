@@ -25,7 +25,6 @@ type results struct {
 	deletions *deletions
 	blocks    *blocks
 	claims    *claims
-	schedules *schedules
 }
 
 // Commit accepts a task's output and frees its inputs, if its lease is alive.
@@ -203,10 +202,6 @@ func (re *results) commitArchive(archive *seg, held *lease, commit nodeapi.Commi
 	if len(commit.Shares) > 1 || len(commit.Shares) == 1 && commit.Shares[0].Setting != (parcel.Setting{Menu: b.Menu, Level: b.Level}) {
 		b.Shares = commit.Shares
 	}
-	for i, share := range commit.Shares[:min(len(commit.Shares), len(commit.Parts))] {
-		if share.Counts.DeadTime < share.Counts.Events() { // IDs of which nothing survives have no setting of their own
-			re.schedules.noteJudged(f, b.Block, share.Setting, commit.Parts[i].IDs.Minus(held.gone))
-		}
-	}
+	re.blocks.noteDecided(f, b, decidedShares(commit, held.gone))
 	re.blocks.close(f, b)
 }

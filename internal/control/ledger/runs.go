@@ -99,23 +99,6 @@ func (r *run) describe() model.Run {
 	return run
 }
 
-// masks lists the fill's changes of mask that affect this run. A mask that began in an earlier run is listed from this
-// run's first ID.
-func (r *run) masks() (masks []model.MaskChange) {
-	span := r.span()
-	for _, change := range r.fill.Schedule.Masks {
-		if r.Number != r.Fill.FirstRun() && change.Begins() < span.First {
-			if masks, change.FromID, change.BeganID = nil, span.First, 0; change.Boards.Empty() {
-				continue
-			}
-		}
-		if !r.followedByNext() || !r.ended() || change.FromID < span.End {
-			masks = append(masks, change)
-		}
-	}
-	return masks
-}
-
 // firstID is the first ID of a block with which a run begins. For a block that is not known yet, it is the end of the known ones.
 func (f *fill) firstID(number uint64) uint64 {
 	if number >= f.count() {

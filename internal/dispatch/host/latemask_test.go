@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-func TestALateMaskIsRecordedThoughItsDispatcherNeverTellsControl(t *testing.T) {
+func TestALateMaskStaysWhereItBeganThoughItsDispatcherNeverTellsControl(t *testing.T) {
 	for name, remove := range map[string]func(r *rig, host int){
 		"killed": (*rig).kill,
 		"paused": func(r *rig, host int) { r.machines[host].frozen = func() bool { return true } },
@@ -31,12 +31,12 @@ func TestALateMaskIsRecordedThoughItsDispatcherNeverTellsControl(t *testing.T) {
 				m.deaf = false
 			}
 			r.run(2 * time.Second)
+			began := r.ledger.Orders().Open[0].Masks[0].Begins()
 			span := r.finish(1)
-			began := r.ledger.Runs()[0].Masks[0].Begins()
 			masked, unmasked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() }), r.ids(1, func(b built) bool { return b.Setting.Masked.Empty() })
 			const oneCall = 10 // the readouts know what they have told, and not how much of that was given out
 			if unmasked.Span().End <= from || unmasked.Span().End > began || !masked.Covers(ids.Range{First: began, End: span.End}) || masked.Span().First+oneCall < began {
-				t.Errorf("%s, host hears: %v: %v were masked and %v not, for a mask that was due at %d and is recorded from %d", name, hostHears, masked, unmasked, from, began)
+				t.Errorf("%s, host hears: %v: %v were masked and %v not, for a mask that was due at %d and is postponed to %d", name, hostHears, masked, unmasked, from, began)
 			}
 		}
 	}

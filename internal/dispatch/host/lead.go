@@ -75,6 +75,8 @@ type follower struct {
 	heard           bool
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
+	dropped         wire.Missed   // likewise
+	knownMasks      int           // how many changes of mask it is known to have
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
@@ -155,7 +157,7 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
 			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
-				t.answered = epoch
+				t.answered, t.readouts[readout].knownMasks = epoch, len(t.ordered.Masks)
 			}
 		}
 	}
@@ -184,7 +186,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 		s.Released = f.Released
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
-	f.missed, f.Early = s.Missed, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
+	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	return s.StopBlock
 }
 

@@ -108,7 +108,8 @@ func (s *session) dateOldest(at time.Duration) {
 
 // assign sends every order that has become due.
 func (s *session) assign(now time.Time) {
-	if s.fill != nil && s.lead.mayStamp(s.fill) {
+	if s.fill != nil && s.lead.mayStamp(now, s.fill) {
+		s.fill.postponeUnmasks()
 		s.orders = s.dispatcher.Assign(s.beamTime(now), s.orders)
 	}
 	for _, o := range s.orders {

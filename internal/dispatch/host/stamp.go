@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -26,7 +27,7 @@ type stamps struct {
 	marks   pastMarks
 	floors  []uint64   // for each of the first changes of mask, the ID at that time
 	lagging bool       // the marks have not reached the time of the next
-	late    model.Late // what control must be told, so that its record is what happened
+	late    model.Late // what control must be told, so that a successor begins no change earlier
 
 	missedMenus, missedMasks missedChanges
 }
@@ -64,10 +65,10 @@ func (l *lead) followed(t *tracker) *stamps {
 
 func (s *session) followed() *stamps { return s.lead.followed(s.fill) }
 
-// mayStamp reports whether a dispatcher knows enough to fix its first stamps. A readout can tell how late a change came
-// to an earlier dispatcher only once it has that change itself.
-func (l *lead) mayStamp(t *tracker) bool {
-	return t.stamps.fixedBlock > 0 || t.inherited == l.node.orders.Epoch()
+// mayStamp reports whether a dispatcher knows enough to fix more stamps. A readout can tell how late a change came to an
+// earlier dispatcher, or to its own feed, only once it has that change itself.
+func (l *lead) mayStamp(now time.Time, t *tracker) bool {
+	return (t.stamps.fixedBlock > 0 || t.inherited == l.node.orders.Epoch()) && (len(t.ordered.Masks) < 2 || !l.awaitsUnmask(now, t))
 }
 
 func (st *stamps) follow(ordered *model.Schedule) {
@@ -106,7 +107,7 @@ func (st *stamps) followMasks(changes []model.MaskChange) {
 		due, masks = append(due, step[parcel.Set]{change.Begins(), change.Boards}), append(masks, step[parcel.Set]{earliest, change.Boards})
 	}
 	st.masks = st.masks.splice(st.fixedID, masks)
-	st.late.Masks, st.late.KnownMasks = st.masks.delays(due), len(masks)
+	st.late.Masks = st.masks.delays(due)
 }
 
 // stamp is the menu, the mask and the readouts to skip for a slice that begins at first.

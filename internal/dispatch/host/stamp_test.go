@@ -25,12 +25,12 @@ func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
 			t.Errorf("it follows %v and %v, and reports %+v", st.menus, st.masks, st.late)
 		}
 	}
-	late := model.Late{Menus: []model.Delay{{Due: 3, Began: 5, Change: 1}}, Masks: []model.Delay{{Due: 100, Began: 450, Change: 1}}, KnownMasks: 3}
+	late := model.Late{Menus: []model.Delay{{Due: 3, Began: 5, Change: 1}}, Masks: []model.Delay{{Due: 100, Began: 450, Change: 1}}}
 	check(late)
 	st.fixedBlock, st.fixedID = 7, 700
 	check(late)
 	ordered.Menus[1].FromBlock, ordered.Masks[1].BeganID = 5, 450 // control has recorded it
-	check(model.Late{KnownMasks: 3})
+	check(model.Late{})
 }
 
 func TestAChangeThatHasBegunStaysWhenAnotherDispatcherHasItRecordedAsLate(t *testing.T) {

@@ -222,9 +222,11 @@ func (b *boards) noteDropped(id uint64) {
 	}
 }
 
-// lateUnmask counts a known bug, which TestALateUnmaskDoesNotReachDroppedPackets shows: an unmask that is held up on its way
-// to the readout can reach back to packets that the feed has dropped meanwhile.
-const lateUnmask = "late unmask reached dropped packets"
+// wasEverSilent reports whether a machine has ever been down, paused, slowed or cut off.
+func (m *machine) wasEverSilent() bool {
+	cut := slices.ContainsFunc(m.machines, func(other *machine) bool { return other.cutUntil[m.number] > 0 || m.cutUntil[other.number] > 0 })
+	return cut || m.running == nil || max(m.downUntil, m.slowLinkUntil, m.running.pausedUntil) > 0
+}
 
 // checkUnmask fails if an event was built with a board unmasked, although the feed had dropped its fragment as masked.
 func (c *checker) checkUnmask(s *parcel.Sheet) {
@@ -235,9 +237,9 @@ func (c *checker) checkUnmask(s *parcel.Sheet) {
 	c.eachEvent(s, func(id uint64, v parcel.Verdict, e *history) {
 		switch {
 		case slices.Contains(v.Boards, uint16(extra)) == slices.Contains(v.Boards, uint16(extra-1)):
-		case e.dropped == droppedWhileMasked:
-			c.w.seen[lateUnmask]++
-		case e.dropped == droppedAfterHearingOfUnmask:
+		case e.dropped == droppedWhileMasked && c.w.readouts[extra-1].wasEverSilent(): // it could not say what it had dropped
+			c.w.seen["late unmask reached a silent readout's dropped packets"]++
+		case e.dropped != notDropped:
 			c.w.failf("needless loss: the feed dropped a fragment of event %d of fill %d, whose board was unmasked", id, s.Fill)
 		}
 	})

@@ -81,29 +81,24 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 	})
 }
 
-// followed checks a drained fill's decisions against its commands. Its setting changes no more often than was ordered, and its masks
-// are the recorded ones. A successor knows only a bound on where a mask that came late began, so drawn schedules ask that only of a lone dispatcher.
-// Of any other they ask that a change holds from its recorded beginning on.
+// followed checks a drained fill's decisions against its record and its commands. Its setting must change no more often than
+// was ordered. A successor knows only a bound on where a late change began, so drawn schedules ask that only of a lone dispatcher.
 func (c *checker) followed(fill model.RunInfo) {
 	lone := len(c.sessions[fill.Fill]) == 1 || c.w.scripted
-	onRecord := lone && !c.w.quorum.tampered && !slices.ContainsFunc(slices.Concat(c.w.readouts, c.w.farm), func(m *machine) bool { return m.troubledSince(fill.Start) })
 	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m model.MaskChange) bool { return m.BeganID != 0 }) {
 		c.w.failf("late: run %d has the masks %+v", fill.Number, fill.Masks)
 	}
 	var spells []stamp
 	for id := fill.IDs.First; id < fill.IDs.End; id++ {
 		e := c.event(fill.Fill, id)
-		if !e.decided || e.lost == allLost || slices.Contains(e.covered, e.setting.Masked) {
+		if !e.decided || e.lost == allLost {
+			continue
+		}
+		if c.maskOnRecord(fill, id, e.setting.Masked); slices.Contains(e.covered, e.setting.Masked) {
 			continue
 		}
 		if now := (stamp{stageOneOf(e.setting.Menu), e.setting.Masked}); len(spells) == 0 || spells[len(spells)-1] != now {
 			spells = append(spells, now)
-		}
-		if recorded := maskAt(fill.Masks, id); (onRecord || c.w.punctual) && recorded != e.setting.Masked {
-			c.w.failf("not as recorded: event %d of run %d has the mask %v, and the record says %v: %+v", id, fill.Number, e.setting.Masked, recorded, fill.Masks)
-		}
-		if !c.w.quorum.tampered && maskBehindRecord(fill.Masks, id, e.setting.Masked) {
-			c.w.failf("not as recorded: event %d of run %d still has the mask %v, and the record says %+v", id, fill.Number, e.setting.Masked, fill.Masks)
 		}
 		c.moveOrdered(fill.Fill, id, e.setting.Menu)
 	}
@@ -114,11 +109,21 @@ func (c *checker) followed(fill model.RunInfo) {
 	}
 }
 
-// maskBehindRecord reports whether an event has a mask that the record has ended by then, and that does not come again.
-func maskBehindRecord(changes []model.MaskChange, id uint64, masked parcel.Set) bool {
-	return masked != maskAt(changes, id) && !slices.ContainsFunc(changes, func(c model.MaskChange) bool {
-		return c.Begins() > id && masked.Minus(c.Boards).Empty()
-	})
+// maskOnRecord checks that the runs' record gives an event exactly the mask of its decision, whatever faults there were.
+func (c *checker) maskOnRecord(fill model.RunInfo, id uint64, masked parcel.Set) {
+	recorded := maskAt(fill.Masks, id)
+	for _, exception := range fill.MaskExceptions {
+		if exception.IDs.Has(id) {
+			recorded = exception.Boards
+		}
+	}
+	if recorded != masked {
+		c.w.failf("not as recorded: event %d of run %d has the mask %v, and the record says %v: %+v, except %v", id, fill.Number, masked, recorded, fill.Masks, fill.MaskExceptions)
+	}
+	stillToCome := func(m model.MaskChange) bool { return m.Begins() > id }
+	if masked != maskAt(fill.Masks, id) && !slices.ContainsFunc(fill.Masks, stillToCome) && !slices.ContainsFunc(c.masks[fill.Fill], stillToCome) {
+		c.w.failf("flips back: event %d of run %d has the mask %v after the last change has begun: %+v", id, fill.Number, masked, fill.Masks)
+	}
 }
 
 func maskAt(changes []model.MaskChange, id uint64) (masked parcel.Set) {

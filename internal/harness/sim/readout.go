@@ -98,6 +98,11 @@ func (r *readoutNode) StopOf(fill ids.Fill, headNs int64) (stopBlock uint64, may
 // MasksOf is part of merge.Readout.
 func (r *readoutNode) MasksOf(fill ids.Fill) []model.MaskChange { return r.state.Load().MasksOf(fill) }
 
+// MayDrop is part of merge.Readout.
+func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
+	return r.duty.MayDrop(fill, knownMasks, below)
+}
+
 // Announce is part of merge.Readout. The simulated feeders look for news at each of their steps.
 func (r *readoutNode) Announce() {}
 

@@ -81,6 +81,8 @@ type RunInfo struct {
 	Absent     []int        `json:"absent,omitempty"`  // readouts that some of the run was built without
 	Lacking    []int        `json:"lacking,omitempty"` // readouts that said they had nothing of some of its events
 	Masks      []MaskChange `json:"masks,omitempty"`
+	// MaskExceptions and Masks together give the mask of every decision in the closed blocks.
+	MaskExceptions []MaskException `json:"mask_exceptions,omitempty"`
 	// Moves are those that apply to its undecided events.
 	Moves []Move `json:"moves,omitempty"`
 	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.

@@ -32,6 +32,7 @@ func JoinRuns(runs []RunInfo) RunInfo {
 			fill.Masks = append(slices.Clip(fill.Masks), MaskChange{FromID: r.IDs.First})
 		}
 		fill.Masks = slices.Concat(fill.Masks, r.Masks)
+		fill.MaskExceptions = slices.Concat(fill.MaskExceptions, r.MaskExceptions)
 		fill.Totals.Merge(r.Totals)
 	}
 	return fill

@@ -13,6 +13,16 @@ type Mask struct {
 	Boards parcel.Set `json:"masked"`
 	Run    ids.Run    `json:"run"` // 0 if none is being taken
 	FromID uint64     `json:"from_id"`
+	// CoversFromID is set in the answer to a new mask. It is the first ID that had no result yet. Events from there up to
+	// FromID also get the mask if the readouts cannot supply its boards.
+	CoversFromID *uint64 `json:"covers_from_id,omitempty"`
+}
+
+// MaskException lists events that were decided with these boards masked, although their run's Masks give them another
+// mask. Most are events that were waiting for a board when it was masked. The IDs can include dead time.
+type MaskException struct {
+	Boards parcel.Set `json:"boards"`
+	IDs    ids.Set    `json:"ids"`
 }
 
 // Since says in words where the mask begins.
@@ -20,7 +30,11 @@ func (m Mask) Since() string {
 	if m.Run == 0 {
 		return "from the next run on"
 	}
-	return fmt.Sprintf("from ID %d of run %d on", m.FromID, m.Run)
+	since := fmt.Sprintf("from ID %d of run %d on", m.FromID, m.Run)
+	if m.CoversFromID != nil {
+		since += fmt.Sprintf(", and in any earlier events from ID %d on that are waiting for a masked board", *m.CoversFromID)
+	}
+	return since
 }
 
 // AllMasked reports whether a node is a readout whose boards are all masked, so that no event needs it.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"sort"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -21,7 +22,12 @@ type MenuChange struct {
 	Menu      string `json:"menu"`
 	// Number counts the fill's changes of menu up to this one. A schedule drops those that are over, so an index would not do.
 	Number int `json:"number,omitempty"`
+	// DueBlock is the original FromBlock of a change that was postponed, because it reached a dispatcher late.
+	DueBlock uint64 `json:"due_block,omitempty"`
 }
+
+// Due is the block for which the change was first ordered.
+func (c MenuChange) Due() uint64 { return cmp.Or(c.DueBlock, c.FromBlock) }
 
 // MaskChange gives all the boards that are masked from an ID on.
 type MaskChange struct {
@@ -29,20 +35,20 @@ type MaskChange struct {
 	Boards parcel.Set `json:"boards"`
 	// GivenNs is the fill's beam time at the command. The change begins no earlier, even if the beam was past FromID by then.
 	GivenNs int64 `json:"given_ns,omitempty"`
-	// BeganID, if set, is the later ID at which the change really began: for that reason, or since the dispatcher got the order late.
+	// BeganID, if set, is the later ID at which the change really began, by the decisions in closed blocks.
 	BeganID uint64 `json:"began_id,omitempty"`
+	// NotBefore is set only in orders. It postpones a change that has reached a dispatcher late.
+	NotBefore uint64 `json:"not_before,omitempty"`
 }
 
 // Begins is the first ID to which the change applies.
-func (c MaskChange) Begins() uint64 { return max(c.FromID, c.BeganID) }
+func (c MaskChange) Begins() uint64 { return max(c.FromID, c.BeganID, c.NotBefore) }
 
 // Late is the changes that a dispatcher got only after it had given out events for which they were due.
 // The positions of Menus are blocks, and those of Masks are IDs.
 type Late struct {
 	Menus []Delay `json:"menus,omitempty"`
 	Masks []Delay `json:"masks,omitempty"`
-	// KnownMasks is how many changes of mask the dispatcher has got.
-	KnownMasks int `json:"known_masks,omitempty"`
 }
 
 // Delay says that the changes which were due at one position began at a later one.

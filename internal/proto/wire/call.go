@@ -136,6 +136,8 @@ type FillStatus struct {
 	Clock model.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
 	Missed []Missed
+	// Dropped, unless it is zero, says how far the feed has dropped masked feeders' packets while it lacked a change of mask.
+	Dropped Missed
 }
 
 // Missed says how far a dispatcher was told of a fill while it lacked a change of mask or menu.
@@ -226,7 +228,7 @@ func (s *Status) Append(dst []byte) []byte {
 		for i := range s.Fills {
 			f := &s.Fills[i]
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Synced), bit(f.Unsaved), uint64(f.Clock.Beam), uint64(f.Clock.Age))
-			b = appendMissed(b, f.Missed)
+			b = appendNumbers(appendMissed(b, f.Missed), uint64(f.Dropped.Change), f.Dropped.Until)
 			b = appendNumbers(b, f.NextID, uint64(f.BeamNs), f.Filled, bit(f.Ended), f.FromBlock, uint64(len(f.Boundaries)))
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
@@ -244,7 +246,7 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		s.Fills = append(s.Fills, FillStatus{FillID: f.fillID(), StopBlock: f.Number(), Synced: f.flag(), Unsaved: f.flag(), Clock: f.clock()})
 		fill := &s.Fills[len(s.Fills)-1]
-		fill.Missed = f.missed()
+		fill.Missed, fill.Dropped = f.missed(), Missed{Change: f.count(), Until: f.Number()}
 		f.progress(&fill.FillProgress)
 	}
 	return s, errors.Join(f.err(), err)

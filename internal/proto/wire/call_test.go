@@ -15,7 +15,7 @@ var (
 	fillID  = FillID{Number: 4, StartNs: 1 << 60}
 	aCall   = Call{claim, epoch, &model.Orders{Version: 5, Menu: "a"}, []FillCall{{fillID, 9, ids.Of(slice), ids.Of(ids.One(3)), 77, 2, 8, true, 1 << 63, 3, 4, model.ClockReading{Beam: -time.Second, Age: time.Minute}, []Missed{{false, 3, 99}}}}, true, true, true, Regard{Hurried: true}}
 	aStatus = Status{epoch, nil, claim, time.Second, true, []FillStatus{{
-		FillID: fillID, StopBlock: 9, Synced: true, Clock: model.ClockReading{Beam: time.Hour, Age: 5}, Missed: []Missed{{true, 2, 1 << 60}},
+		FillID: fillID, StopBlock: 9, Dropped: Missed{Change: 2, Until: 70}, Synced: true, Clock: model.ClockReading{Beam: time.Hour, Age: 5}, Missed: []Missed{{true, 2, 1 << 60}},
 		FillProgress: FillProgress{7, 6, 5, true, 2, []uint64{3, 1 << 62}, ids.Of(slice), ids.Of(ids.One(77)), Load{Oldest: 4, Age: 3, MemoryFill: 0.5, SpillFill: 1}},
 	}}}
 )

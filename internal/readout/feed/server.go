@@ -39,6 +39,8 @@ type Config struct {
 	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
 	MasksOf func(fill ids.Fill) []model.MaskChange
+	// MayDrop is as in merge.Readout. It may be nil.
+	MayDrop func(fill ids.Fill, knownMasks int, below uint64) bool
 }
 
 // Server speaks the board protocol, for all the fills that a readout takes.
@@ -152,6 +154,10 @@ func (s surroundings) MasksOf(fill ids.Fill) []model.MaskChange {
 		return nil
 	}
 	return s.server.MasksOf(fill)
+}
+
+func (s surroundings) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
+	return s.server.MayDrop == nil || s.server.MayDrop(fill, knownMasks, below)
 }
 
 func (s surroundings) Announce() {

@@ -63,6 +63,7 @@ type Follower struct {
 	regard    wire.Regard
 	wrongHead *WrongHead
 	absence   absence
+	dropped   dropped
 	told      map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]model.OpenFill
@@ -196,6 +197,7 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
+	s.Dropped = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
 	return s

@@ -34,6 +34,9 @@ type Readout interface {
 	StopOf(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first.
 	MasksOf(fill ids.Fill) []model.MaskChange
+	// MayDrop is asked before masked feeders' packets below an ID are dropped, so that no unmask begins among them.
+	// knownMasks is how many changes MasksOf has returned.
+	MayDrop(fill ids.Fill, knownMasks int, below uint64) bool
 	// Announce is called when feeders should hear at once that a fill has opened or ended.
 	Announce()
 }

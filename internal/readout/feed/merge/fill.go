@@ -63,7 +63,7 @@ func (f *Fill) advance(pressed bool) {
 		return
 	}
 	f.merger.cutOff = !f.standing.Reached
-	f.merger.mask(f.readout().MasksOf(f.Order.Number), f.feed.config.FirstBoard)
+	f.applyMasks()
 	f.merger.advance(f.now, pressed, func(s step) bool {
 		f.moved = f.now
 		f.giveUp(s)

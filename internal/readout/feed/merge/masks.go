@@ -9,6 +9,24 @@ import (
 // noisyAbove is the share of its ring that a masked lane may fill with packets that the merger has yet to pass.
 const noisyAbove = 0.125
 
+// applyMasks tells the merger which lanes are masked, and whose packets it may drop in its next steps.
+func (f *Fill) applyMasks() {
+	m, changes := &f.merger, f.readout().MasksOf(f.Order.Number)
+	m.mask(changes, f.feed.config.FirstBoard)
+	drops, below := false, m.head.NextID
+	for _, l := range m.lanes {
+		drops = drops || l.noisy
+		if !l.masked && l.last != nil {
+			below = max(below, l.last.id)
+		}
+	}
+	if drops && !f.readout().MayDrop(f.Order.Number, len(changes), below) {
+		for _, l := range m.lanes {
+			l.noisy = false
+		}
+	}
+}
+
 // mask notes which lanes are masked, given the fill's changes of mask and the readout's first board.
 func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 	from := -1

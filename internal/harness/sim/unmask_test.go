@@ -3,13 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // The unmask cannot be mirrored while the stores are paused, so nobody hears of it until its first ID is long past.
 func TestALateUnmaskDoesNotReachDroppedPackets(t *testing.T) {
-	var reached int
+	var dropped int
 	for seed := range uint64(20) {
 		outcome, err := play(seed, nil, func(w *world) {
 			w.readoutCount, w.beam, w.rate, w.runs, w.bufferBytes = 2, 9*time.Second, 20, 1, 1_000_000
@@ -27,7 +25,9 @@ func TestALateUnmaskDoesNotReachDroppedPackets(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		reached += outcome.Seen[lateUnmask]
+		dropped += outcome.Seen["masked feeder's packet dropped"]
 	}
-	openbug.Expect(t, reached > 0, "events are incomplete because the feed dropped a masked feeder's packets before it heard of the unmask")
+	if dropped == 0 {
+		t.Error("the feed dropped no packet, so nothing was tested")
+	}
 }

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+func under(first, end uint64, masked ...int) decidedShare {
+	return decidedShare{parcel.Setting{Masked: parcel.SetOf(masked...)}, ids.Of(ids.Range{First: first, End: end})}
+}
+
+// toldOnceClosed returns what the history gains when the fill's first blocks count as closed.
+func (r *rig) toldOnceClosed(blocks uint64) (details []string) {
+	f, entries := r.fills.get(1), r.HistoryLen()
+	f.firstOpen = blocks
+	r.Ledger.blocks.tellChanges(f)
+	for _, entry := range r.History(entries) {
+		details = append(details, entry.Detail)
+	}
+	return details
+}
+
+func TestTheDecisionsAloneSayWhereAMaskBegan(t *testing.T) {
+	for name, c := range map[string]struct {
+		decided    []decidedShare
+		begins     []uint64
+		exceptions string
+	}{
+		"as ordered":                {[]decidedShare{under(100, 200, 1)}, []uint64{100, 200, 300}, "[]"},
+		"a later mask reaches back": {[]decidedShare{under(50, 150, 1, 2)}, []uint64{100, 200, 300}, "[{[1 2] [[50,150)]}]"},
+		"a late mask":               {[]decidedShare{under(50, 150)}, []uint64{150, 200, 300}, "[]"},
+		"two late masks":            {[]decidedShare{under(100, 250)}, []uint64{250, 250, 300}, "[]"},
+		"a late unmask":             {[]decidedShare{under(250, 350, 1, 2)}, []uint64{100, 200, 350}, "[]"},
+		"two dispatchers in turn":   {[]decidedShare{under(100, 120), under(120, 130, 1), under(130, 140)}, []uint64{140, 200, 300}, "[{[1] [[120,130)]}]"},
+	} {
+		r := newRig(t, 1)
+		r.cut(5, false)
+		f := r.fills.get(1)
+		// A dispatcher has claimed that the first mask began at ID 190.
+		f.Schedule.Masks = []model.MaskChange{{FromID: 100, NotBefore: 190, Boards: parcel.SetOf(1)}, {FromID: 200, Boards: parcel.SetOf(1, 2)}, {FromID: 300}}
+		f.noteMasks(f.span(), []decidedShare{under(0, 500, 2)}) // the blocks have closed once before
+		f.noteMasks(f.span(), c.decided)
+		r.fills.save(f)
+		r.elect()
+		r.toldOnceClosed(5)
+		run := r.Runs()[0]
+		var begins []uint64
+		for _, change := range run.Masks {
+			begins = append(begins, change.Begins())
+		}
+		if !slices.Equal(begins, c.begins) || fmt.Sprint(run.MaskExceptions) != c.exceptions {
+			t.Errorf("%s: the masks begin at %v, except %v; want %v and %s", name, begins, run.MaskExceptions, c.begins, c.exceptions)
+		}
+	}
+}
+
+func TestTheHistoryNamesTheWaitingEventsThatAMaskCovered(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(5, false)
+	r.park(span(0, 40), 0, 1)
+	r.drain(0, 1)
+	if mask := r.mask(1, true); mask.CoversFromID == nil || *mask.CoversFromID != 40 {
+		t.Errorf("the operator is told that the mask holds %s", mask.Since())
+	}
+	f := r.fills.get(1)
+	f.Schedule.Masks = []model.MaskChange{{FromID: 250, Boards: parcel.SetOf(1)}}
+	f.noteMasks(f.span(), []decidedShare{under(0, 40), under(40, 500, 1)})
+	want := []string{"the mask [1], which began at ID 250 of run 1, also covered 210 waiting events, from ID 40 to 249"}
+	if early, due, again := r.toldOnceClosed(2), r.toldOnceClosed(3), r.toldOnceClosed(4); len(early)+len(again) > 0 || !slices.Equal(due, want) {
+		t.Errorf("the history gets %q, then %q, then %q", early, due, again)
+	}
+}
+
+func TestTheDecisionsAloneSayWhereAMenuBegan(t *testing.T) {
+	late := []string{"menu new began 2 blocks late, at block 5 of run 1"}
+	for menu, want := range map[string][]string{"old": late, "old, moved": late, "new": nil, "of a move": nil} {
+		r := newRig(t, 1)
+		r.cut(9, false)
+		f := r.fills.get(1)
+		f.Schedule.Menus = []model.MenuChange{{Menu: "of a move"}, {FromBlock: 1, Menu: "old"}, {DueBlock: 3, FromBlock: 8, Menu: "new"}}
+		f.Moves = map[string]string{"new": "of a move", "old": "old, moved"}
+		f.noteMenu(4, menu)
+		if early, got := r.toldOnceClosed(5), r.toldOnceClosed(6); len(early) > 0 || !slices.Equal(got, want) {
+			t.Errorf("with the menu %q in block 4, the history gets %q and then %q", menu, early, got)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package ledger
+
+// Each closed block lists the menus that decided it. This file writes in the history when those show that a change of
+// menu began late.
+
+import (
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// lateMenu is a change of menu that some closed block lacks, and of which the history has yet to be told.
+type lateMenu struct {
+	Menu  string `json:"menu"`
+	Due   uint64 `json:"due"`
+	Began uint64 `json:"began"` // the block after the last one that lacks it
+}
+
+// noteMenu records the changes that a block lacks, given a menu that decided some of it. It reports whether there are any.
+func (f *fill) noteMenu(block uint64, menu string) (late bool) {
+	marked, moves := f.marked(block), f.runOfBlock(block).ownMoves()
+	due := slices.DeleteFunc(slices.Clone(f.Schedule.Menus), func(c model.MenuChange) bool { return c.Due() > marked })
+	if len(due) == 0 || slices.Contains(moves.Former, menu) { // an earlier move could have led from any menu to this one
+		return false
+	}
+	lacked := due[len(due)-1:] // if the schedule no longer has the menu
+	for i, change := range due {
+		if change.Menu == menu || moves.Moves[change.Menu] == menu {
+			lacked = due[i+1:]
+		}
+	}
+	for _, change := range lacked {
+		at := slices.IndexFunc(f.LateMenus, func(l lateMenu) bool { return l.Menu == change.Menu && l.Due == change.Due() })
+		if at < 0 {
+			at, f.LateMenus = len(f.LateMenus), append(f.LateMenus, lateMenu{Menu: change.Menu, Due: change.Due()})
+		}
+		f.LateMenus[at].Began = max(f.LateMenus[at].Began, block+1)
+	}
+	return len(lacked) > 0
+}
+
+// tellMenus writes in the history where each late menu began, once the blocks up to that one have closed.
+func (bl *blocks) tellMenus(f *fill) {
+	f.LateMenus = slices.DeleteFunc(f.LateMenus, func(l lateMenu) bool {
+		if l.Began >= f.firstOpen && !f.drained() {
+			return false
+		}
+		run, block := f.place(l.Began)
+		bl.history.record("ledger", "menu late", fmt.Sprintf("menu %s began %d blocks late, at block %d of run %d", l.Menu, l.Began-l.Due, block, run))
+		bl.fills.save(f)
+		return true
+	})
+}
