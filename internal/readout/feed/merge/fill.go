@@ -33,8 +33,10 @@ type Fill struct {
 func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
 	head, _ := buf.Head()
 	resumed, _ := buf.Resumed()
+	// A start that seems to be far ahead means that the wall clock has been set back.
+	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
 	return &Fill{
-		Order: order, Buffer: buf, feed: feed, moved: max(order.Start.Sub(feed.config.Readout.Now()), 0),
+		Order: order, Buffer: buf, feed: feed, moved: untilStart,
 		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.began.After(order.Start), head: head},
 	}
 }
