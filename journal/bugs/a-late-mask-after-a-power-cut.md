@@ -41,3 +41,5 @@ Now none of 4,000 fails. The script of the power cut no longer needed the result
 
 No rule for the restarted readout can close this. The dispatcher may get the order just before it gives out those IDs or just after, and both leave the same bytes on every readout's disk. Either guess is wrong for one of the two.
 It takes a sync before every answer to the dispatcher, or a dispatcher that begins no change until most readouts have synced it with their marks. The first puts a disk in the path of every event, and the second lets slow disks hold up a mask that is meant to stop a loss. Neither was built.
+
+**Later.** [A simpler rule](../decisions-are-the-record.md) has since dealt with what was left open here.

@@ -15,3 +15,5 @@ The stop took it for dead and did not wait. It went on taking beam alone, and 2,
 **What was weighed.** Waiting for every readout that refuses has the others take beam that nobody wants after each death. The connection for calls cannot serve, since a process that dies with a call unread resets it, as a firewall does.
 
 **Not covered.** A dispatcher that takes over after the firewall went up has no such connection, and does not wait.
+
+**Later.** [A simpler rule](../a-stop-is-a-label.md) has since dealt with what was left open here.

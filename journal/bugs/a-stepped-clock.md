@@ -51,3 +51,5 @@ A feeder ordered fills by their starts. After a step back, one that had missed a
 A higher number now makes a fill the newer. The C header and the example also took beam time from the wall clock, so any step moved their beam; they now date a fill once, as the Go package does. A driver gets this when it is compiled again.
 
 **Tests.** `TestAFeederThatMissedAFillsEndJoinsTheNextAfterTheClocksWereSetBack`, and the check `clock` in `feeder/testdata/header.c`.
+
+**Later.** [A simpler rule](../a-stop-is-a-label.md) has since dealt with what was left open here.

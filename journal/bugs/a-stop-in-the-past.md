@@ -21,3 +21,5 @@ How the connection ended does not tell either: a feeder that dies with a status 
 
 - Marks that kept pace with the clock, but lagged by over 30 s, counted as slow, so the stop lay in their past. Only marks at under 90% of the clock's pace now do (`TestAStopWaitsForFeedersThatKeepPaceHoweverFarTheyLag`). Such a stop takes as long as the lag.
 - The 5 s counted from the last mark. So a feeder that had been silent for longer, as on a link that is down, lost its backlog in the moment between two connections. They now count only while no feeder is connected (`TestAStopWaitsForAFeederThatConnectsAgainAfterASilence`).
+
+**Later.** [A simpler rule](../a-stop-is-a-label.md) has since dealt with what was left open here.

@@ -23,3 +23,5 @@ A board was unmasked while a readout was cut off, and the dispatcher changed. Th
 **Tests.** `coveredmask_test.go`.
 
 **Cost.** A fill's record has one more set, which is empty once the blocks before its last mask have closed.
+
+**Later.** [A simpler rule](../decisions-are-the-record.md) has since dealt with what was left open here.

@@ -31,7 +31,7 @@ var rarePaths = []string{
 	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "events sent again", "salvage", "spill",
 	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "run that follows on", "freed block",
-	"loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
+	"tail", "loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"counter stands still", "counter jumps", "drivers guess boundaries",
