@@ -111,11 +111,11 @@ func (c *checker) stoppedInTime(fill ids.Fill) {
 		c.w.seen["tail"]++
 	}
 	switch {
+	case late > stopWithin && slices.Contains(c.calmStops, fill):
+		c.w.failf("late stop: run %d ends %v after its stop", run.Number, late)
 	case c.w.seen["fill ended without its feeder"] > 0:
 	case late < -stopSkew && !c.w.lagMayPassForStep():
 		c.w.failf("early stop: run %d ends %v before its stop", run.Number, -late)
-	case late > stopWithin && slices.Contains(c.calmStops, fill):
-		c.w.failf("late stop: run %d ends %v after its stop", run.Number, late)
 	case ended && time.Duration(run.OffsetNs)+length > time.Duration(firstStop)*run.Block:
 		c.w.failf("two stops: run %d has %d blocks, though a readout ended its fill at block %d", run.Number, run.Blocks, firstStop)
 	}
