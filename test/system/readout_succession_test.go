@@ -31,7 +31,7 @@ func TestRunNextLosesNoBeamAndAMaskHoldsFromItsRecordedID(t *testing.T) {
 	if gap := runs[1].Start.Sub(runs[0].Start) - time.Duration(runs[0].IDs.Len())*time.Second/200; gap != 0 {
 		t.Errorf("%v of beam are in neither run", gap)
 	}
-	if history := m.Do("history"); !strings.Contains(history, fmt.Sprintf("boards [3 7 8], from ID %d of run 1 on", from.FromID)) {
+	if history := m.Do("history"); !strings.Contains(history, fmt.Sprintf("boards 3, 7-8, from ID %d of run 1 on", from.FromID)) {
 		t.Errorf("the history lacks the mask:\n%s", history)
 	}
 	var masked [2]ids.Set
