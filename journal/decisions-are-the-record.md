@@ -37,4 +37,7 @@ With the new record, the simulation still catches all three. So `told.go` stays,
 The feed now asks the follower before it drops packets, and the follower remembers how far. The dispatcher gives out no ID under a due unmask until that readout has answered under the new orders, and then
 begins the unmask after the dropped packets (`host/unmask.go`). An unmask that arrives in time waits for nothing.
 
+I had assumed that only an unmask could meet dropped packets. Seed 9003242 showed that a late *mask* can too: a readout that lagged dropped packets from the ordered ID on, though the dispatcher had already given
+those events out unmasked. The feed now drops nothing until its marks are past the moment at which the dispatcher was seen to have the mask.
+
 A readout that is silent or has restarted cannot say what it dropped. To wait for it would stop the beam, and to save each drop would put a disk in the path of every event. That case is a stated limit.

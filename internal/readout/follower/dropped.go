@@ -1,7 +1,10 @@
 package follower
 
 import (
+	"time"
+
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -12,10 +15,35 @@ type dropped struct {
 	below      uint64
 }
 
+// masksHeard says when the dispatcher was first seen to have all of a fill's changes of mask. It may have given out any
+// earlier event without the newest one.
+type masksHeard struct {
+	fill    ids.Fill
+	changes int
+	at      time.Duration // a beam time that its slices had not reached
+	passed  bool          // this readout's marks are past that time
+}
+
+// noteMasksHeard is called for each call of the dispatcher, with the readout's newest mark.
+func (f *Follower) noteMasksHeard(about *wire.FillCall, block, head time.Duration) {
+	if h := f.masksHeard; h.fill != about.Number || h.changes != about.KnownMasks {
+		at := time.Duration(about.FromBlock+1) * block
+		if about.Clock.Beam >= head {
+			at = min(at, about.Clock.Beam+model.ClockTolerance)
+		}
+		f.masksHeard = masksHeard{fill: about.Number, changes: about.KnownMasks, at: at}
+	}
+	f.masksHeard.passed = head >= f.masksHeard.at
+}
+
 // MayDrop is asked before the feed drops masked feeders' packets below an ID. It refuses if the readout has more changes
-// of mask than the feed knows of, since the dispatcher may already have been told how far packets were dropped.
+// of mask than the feed knows of, since the dispatcher may already have been told how far packets were dropped. It also refuses
+// for events that the dispatcher may have given out before it had the mask.
 func (f *Follower) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
 	if len(f.state.MasksOf(fill)) != knownMasks {
+		return false
+	}
+	if h := f.masksHeard; h.fill != fill || h.changes != knownMasks || !h.passed {
 		return false
 	}
 	f.dropped = dropped{fill, knownMasks, below}

@@ -57,14 +57,15 @@ type Follower struct {
 
 	// following is the dispatcher that this readout obeys, and calledAt the time of its last call. left means that it
 	// has hung up or stood down since then.
-	following wire.Claim
-	calledAt  time.Time
-	left      bool
-	regard    wire.Regard
-	wrongHead *WrongHead
-	absence   absence
-	dropped   dropped
-	told      map[wire.FillID]*toldOfFill // for each open fill
+	following  wire.Claim
+	calledAt   time.Time
+	left       bool
+	regard     wire.Regard
+	wrongHead  *WrongHead
+	absence    absence
+	dropped    dropped
+	masksHeard masksHeard
+	told       map[wire.FillID]*toldOfFill // for each open fill
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]model.OpenFill
 	clocks     map[wire.FillID]*beamClock
@@ -184,7 +185,11 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			f.abandon(about.Number)
 		}
 		f.stopAt(about.Number, about.StopBlock)
-		status.Fills = append(status.Fills, f.statusOf(now, about, call))
+		own := f.statusOf(now, about, call)
+		if followed {
+			f.noteMasksHeard(about, f.state.fill(about.Number).Block, time.Duration(own.BeamNs))
+		}
+		status.Fills = append(status.Fills, own)
 	}
 	return status
 }

@@ -1,0 +1,30 @@
+package follower
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// The mask was due at ID 50, and reaches the dispatcher at 1.5 s, which is ID 150. This readout lags.
+func TestPacketsAreDroppedOnlyPastWhereALateMaskMayHaveBegun(t *testing.T) {
+	fill, b := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
+	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, State{})
+	schedule := model.Schedule{Masks: []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}}}
+	f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill, Schedule: schedule}}})
+	for _, step := range []struct {
+		head       uint64
+		knownMasks int
+		may        bool
+	}{{90, 0, false}, {100, 1, false}, {149, 1, false}, {160, 1, true}} {
+		b.nextID = step.head
+		about := wire.FillCall{FillID: wire.FillIDOf(&fill), FromBlock: 1, KnownMasks: step.knownMasks, Clock: model.ClockReading{Beam: 1500 * time.Millisecond}}
+		f.Answer(fill.Start, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}})
+		if f.MayDrop(1, 1, step.head+5) != step.may {
+			t.Errorf("the answer is wrong at %+v", step)
+		}
+	}
+}
