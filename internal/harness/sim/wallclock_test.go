@@ -6,7 +6,7 @@ import (
 )
 
 func TestAStepMovesOnlyTheWallTime(t *testing.T) {
-	m := &machine{world: &world{family: steppedClocks}}
+	m := &machine{world: &world{family: steppedClocks, seen: map[string]int{}}}
 	before := m.wallClock()
 	m.now += time.Second
 	m.stepClock(-time.Hour)
