@@ -68,9 +68,8 @@ func (cl *claims) unclaimed(parts []model.Part) (rest []model.Part) {
 func (cl *claims) noteDeferred(parts []model.Part) {
 	for i, p := range parts {
 		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q model.Part) bool { return blockOf(q) == blockOf(p) }) {
-			run, block := cl.fills.get(p.Fill).place(p.Block)
-			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("run %d, block %d: events that lack boards are dead time while their whole results may return; "+
-				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", run, block))
+			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("%s: events that lack boards are dead time while their whole results may return; "+
+				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", cl.fills.get(p.Fill).nameOfBlock(p.Block)))
 		}
 	}
 }

@@ -147,3 +147,12 @@ func (fs *fills) emptyRunsAhead(f *fill) {
 		}
 	}
 }
+
+// nameOfBlock names one of the fill's blocks for the history. The tail has no run number until its first block is added.
+func (f *fill) nameOfBlock(number uint64) string {
+	if f.TailFrom != 0 && number >= f.TailFrom && !f.lastRun().unasked() && !f.final() {
+		return fmt.Sprintf("the tail of fill %d, block %d", f.Number, number-f.TailFrom)
+	}
+	run, block := f.place(number)
+	return fmt.Sprintf("run %d, block %d", run, block)
+}

@@ -88,7 +88,8 @@ func (c *checker) stillDefers() bool {
 func (c *checker) closeDeferred(s survey, l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
 	for _, b := range s.blocks {
 		lists := func(c model.Change) bool {
-			return c.Action == "verdicts deferred" && strings.HasPrefix(c.Detail, fmt.Sprintf("run %d, block %d:", b.Run, b.Block))
+			inTail := b.Run != b.Fill.FirstRun() && strings.HasPrefix(c.Detail, fmt.Sprintf("the tail of fill %d, block %d:", b.Fill, b.Block))
+			return c.Action == "verdicts deferred" && (inTail || strings.HasPrefix(c.Detail, fmt.Sprintf("run %d, block %d:", b.Run, b.Block)))
 		}
 		if b.State == model.Damaged && b.AwaitsResults && slices.ContainsFunc(l.History(0), lists) {
 			for id := b.First; id < b.End; id++ {
