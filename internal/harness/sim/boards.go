@@ -214,6 +214,8 @@ const (
 func (b *boards) noteDropped(id uint64) {
 	switch {
 	case slices.ContainsFunc(b.feeders, func(f *feeder) bool { return f.driver.interrupted }):
+	case b.takenMasked.Has(id) && !slices.ContainsFunc(b.checker.masks[b.fill.Number], func(m model.MaskChange) bool { return m.FromID <= id }):
+		// No mask was due yet, so the feed cannot have dropped the fragment as masked.
 	case b.takenMasked.Has(id):
 		b.seen["masked feeder's packet dropped"]++
 		b.checker.event(b.fill.Number, id).dropped = droppedWhileMasked
