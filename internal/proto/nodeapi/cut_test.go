@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -37,7 +38,7 @@ func (l *cuttable) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-func (l *cuttable) setCut(t *testing.T, cut bool) {
+func (l *cuttable) setCut(cut bool) (err error) {
 	keep := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20} // K is how many bytes of a packet to keep
 	if cut {
 		keep.K = 0
@@ -47,11 +48,10 @@ func (l *cuttable) setCut(t *testing.T, cut bool) {
 	for _, socket := range append([]syscall.Conn{l}, l.accepted...) {
 		raw, _ := socket.SyscallConn()
 		_ = raw.Control(func(fd uintptr) { // fails only on a closed socket
-			if err := unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &keep}); err != nil {
-				t.Error(err)
-			}
+			err = errors.Join(err, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &keep}))
 		})
 	}
+	return err
 }
 
 func TestANodeIsHeardSoonAfterAShortCut(t *testing.T) {
@@ -81,9 +81,17 @@ func TestANodeIsHeardSoonAfterAShortCut(t *testing.T) {
 		t.Fatal(err)
 	}
 	const cutFor = 3500 * time.Millisecond
-	l.setCut(t, true)
+	if err := l.setCut(true); errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		t.Skip("this kernel lets only root attach a filter to a TCP socket")
+	} else if err != nil {
+		t.Fatal(err)
+	}
 	began := time.Now()
-	defer time.AfterFunc(cutFor, func() { l.setCut(t, false) }).Stop()
+	defer time.AfterFunc(cutFor, func() {
+		if err := l.setCut(false); err != nil {
+			t.Error(err)
+		}
+	}).Stop()
 	_, err = c.Heartbeat(t.Context(), Heartbeat{})
 	if silence := time.Since(began); err != nil || silence < cutFor || silence >= model.SilentAfter {
 		t.Errorf("a cut of %v kept the node unheard for %v: %v", cutFor, silence, err)
