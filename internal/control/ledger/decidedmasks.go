@@ -141,7 +141,7 @@ func (bl *blocks) tellMasks(f *fill) {
 		run := f.runOfID(change.Begins()).Number
 		if told.BeganID != change.BeganID {
 			bl.history.record("ledger", "mask late", fmt.Sprintf("the mask [%s] was due at ID %d, and began at ID %d of run %d",
-				change.Boards.Ranges(), change.FromID, change.Begins(), run))
+				change.Boards.Ranges(), change.FromID, change.Begins(), run)+neverBegan(change.Begins() >= f.span().End))
 		}
 		if told.Covered != covered.Len() && len(covered) > 0 {
 			bl.history.record("ledger", "mask covered", fmt.Sprintf("the mask [%s], which began at ID %d of run %d, also covered %d waiting events, from ID %d to %d",

@@ -47,7 +47,8 @@ func (bl *blocks) tellMenus(f *fill) {
 			return false
 		}
 		run, block := f.place(l.Began)
-		bl.history.record("ledger", "menu late", fmt.Sprintf("menu %s began %d blocks late, at block %d of run %d", l.Menu, l.Began-l.Due, block, run))
+		bl.history.record("ledger", "menu late", fmt.Sprintf("menu %s began %d blocks late, at block %d of run %d", l.Menu, l.Began-l.Due, block, run)+
+			neverBegan(l.Began >= f.count()))
 		bl.fills.save(f)
 		return true
 	})
