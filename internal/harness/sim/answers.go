@@ -116,7 +116,7 @@ func (c *checker) surveyed(s survey) {
 func unchanged(before, now model.Block) bool {
 	before.AwaitsResults = before.AwaitsResults && now.AwaitsResults
 	before.Reopenable = before.Reopenable && now.Freed == nil
-	before.Kept, before.KeptEvents = now.Kept, now.KeptEvents
+	before.Kept, before.KeptEvents = now.Kept, max(before.KeptEvents, now.KeptEvents)
 	return reflect.DeepEqual(wherever(before), wherever(now))
 }
 
