@@ -54,7 +54,7 @@ The product tells wall time from monotonic time as Go does, inside one `time.Tim
 
 ## The ledger's invariants
 
-`CheckInvariants` compares the ledger's tables with each other. It found no violation in the unit tests or in the first 30,000 schedules, so its value so far is as a guard for changes.
+`CheckInvariants` compares the ledger's tables with each other. It found no violation in the unit tests or in the first 30,000 schedules. Its first catch was in the new code for kept results (see below).
 A leader that finds a violation after loading raises an alarm and goes on. A panic, as in raft, was rejected: every leader would load the same records and die, the buffer would fill, and a miscounted block would become lost beam.
 
 ## Planted bugs in one binary
@@ -73,6 +73,9 @@ With `shake` doing nothing, seed 89 failed: the returned last copy of a released
 | A result that was kept for a destroyed archive stayed on the stores for good, if the leader changed before that archive returned. Only the old leader's memory said that it was kept | 14 in 1,000 losses in two racks | A new leader finds such results when it loads (`resumeKeeping`) |
 | A new leader whose clock had been set back trusted the first reading that it got from the dispatcher. But the dispatcher repeats one report through an election, so that reading could be seconds old. The next run or menu then began before its command | About 2 in 1,000 schedules with steps | The leader needs two readings that agree. A command just after an election waits for one more report |
 | After `recover` with control's clock set back, the nodes ignored every command, a stop included, until the clock had caught up. Only the wall clock made the recovered ledger's orders newer than the lost ledger's | About 1 in 1,000 schedules with steps | Readouts report the version that they hold, and the leader goes above it (`supersede`) |
+| A destroyed result whose events were all still suspects was forgotten, since no decision was lost with it. When it returned, its events stayed dead time | 1 in 16,800 schedules | Its record stays while it has suspects |
+| A reader was told that a freed block was sealed before that commit was mirrored, and the loss of control's disks undid the seal | 2 in 16,800 | The answer waits for the mirrors |
+| A copy that its store had been ordered to delete counted as a copy of a kept result. `CheckInvariants` found this | 1 in 16,800 | Such a store's offer is not taken |
 
 Two limits remain, and the checker excuses exactly those. A leader that was elected after its clock was set, and hears no dispatcher for 2 s, places commands by that clock.
 Refusing them was rejected, since `board mask` is needed most when readouts are down. And if every readout's machine also loses power, nobody may have the old time.

@@ -233,3 +233,14 @@ func TestIDsPastACompleteLastBlockGetABlockOfTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockIsShownAsSealedOnlyOnceARecoveryCannotUndoThat(t *testing.T) {
+	r := allDead(t, 1)
+	for i := 0; i < 100 && r.blocks(1)[0].Freed == nil; i++ {
+		r.pass(time.Second)
+		r.must(r.freeFirstBlock())
+	}
+	if given, _ := r.answer(func() { r.blocks(1) }); given {
+		t.Error("a reader is told of the seal before it is mirrored")
+	}
+}

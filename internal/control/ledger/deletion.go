@@ -176,7 +176,7 @@ func (dl *deletions) dropIfSpent(s *seg) {
 		return
 	}
 	switch verdict := dl.recordArchived(s); {
-	case s.Gone && verdict != proven:
+	case s.Gone && (verdict != proven || s.WonSum != 0): // its suspects are in no archive, and are to be judged if it returns
 		return
 	case s.Salvage != nil && verdict == wanting:
 		dl.segments.writeOff(s)

@@ -147,6 +147,9 @@ func (fr *freeing) askReplacement(old segment.ID) *replacement {
 func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed) {
 	b.Freed = &freed
 	fr.fills.saveBlock(f, b)
+	if len(b.Gone.Set) > 0 { // readers will be told that the block is sealed, which no recovery may undo
+		fr.commits.noteDecision(keyOf(f.Number, b.Block))
+	}
 	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {
 		fr.history.record(who, freeAction, detail)

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func TestALeftoverPastTheEndGoesOnceALateRunHasArchivedItsIDs(t *testing.T) {
@@ -80,5 +81,15 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 			r.wantStates(model.Complete, model.Complete)
 			r.wantOn(kept)
 		})
+	}
+}
+
+func TestACopyThatIsToBeDeletedDoesNotCountForAKeptSegment(t *testing.T) {
+	r := newRig(t, 2)
+	id, st := segment.ID{Kind: segment.Buffer, Name: 1, Bytes: 1}, r.members.stores[0]
+	r.segments.deleteCopy(st, id)
+	r.deletions.keepAWhile(id, func() bool { return true }, nil) // as when another store offers it late
+	if r.storeSync.takeOffer(st, nodeapi.Offer{Segment: id}); r.deletions.keepsOn(st) {
+		t.Error("the ledger relies on a copy that it has ordered to be deleted")
 	}
 }

@@ -182,7 +182,7 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	s := sy.segments.known(st, o.Segment)
 	switch {
 	case s != nil:
-	case sy.deletions.kept[o.Segment] != nil:
+	case sy.deletions.kept[o.Segment] != nil && !st.isToDelete(o.Segment):
 		sy.deletions.kept[o.Segment].takeOffer(st)
 		return true
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):

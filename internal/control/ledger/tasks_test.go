@@ -228,3 +228,25 @@ func TestATaskGoesOnlyToNodesThatCanRunItsMenu(t *testing.T) {
 		t.Errorf("a node that can got %+v", got)
 	}
 }
+
+func TestADestroyedResultWithOnlySuspectsIsJudgedWhenItReturns(t *testing.T) {
+	r, task := leased(t, 2)
+	first, _ := r.perform(task, 2, 3)
+	first.Suspects = first.Parts
+	r.must(r.Commit(first, r.clock))
+	r.drain(0, 1)
+	r.silence(2, 3)
+	r.stand("store-2", model.Absent)
+	r.stand("store-3", model.Absent)
+	r.drain(0, 1)
+	r.pass(2 * reviewKeptEvery)
+	r.wantStates(model.Damaged)
+
+	r.stand("store-2", model.Present)
+	r.disks[2].restart()
+	r.pass(10 * time.Second)
+	task = r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-1", Suspects: true}, r.clock)
+	if task == nil || task.Inputs[0].Segment != first.Segment {
+		t.Fatalf("got %+v, want the suspects that have returned", task)
+	}
+}

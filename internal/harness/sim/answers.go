@@ -90,6 +90,9 @@ func (c *checker) surveyed(s survey) {
 		if b.State != before.State {
 			c.w.logf("reader sees block %d of run %d, %v, as %s; gone: %v; reopenable: %v", b.Block, b.Run, b.Range(), b.State, b.Gone, b.Reopenable)
 		}
+		if c.w.harmed.two() && before.Reopenable { // a loss in two racks can put a closed block's dead time in doubt
+			before.AwaitsResults = b.AwaitsResults
+		}
 		switch {
 		case known && before.State != model.Open && (unchanged(before, b) || !c.reopens(before, b) && !c.changesWithALoss(before)):
 			if !unchanged(before, b) {
