@@ -27,6 +27,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [sharing-a-store.md](sharing-a-store.md): What stage two, repair and readers get of a store under beam, and how full the buffer is.
 - [hedging-leases.md](hedging-leases.md): Why a farm node that crawls is no worse than a dead one.
 - [disk-writes.md](disk-writes.md): How a store writes and syncs.
+- [the-feed-as-a-state-machine.md](the-feed-as-a-state-machine.md): Why the feed's rules are a package of their own, and what simulating them found.
 
 ## Decisions
 
@@ -42,6 +43,12 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [peers-and-layers.md](peers-and-layers.md): Which packages may import which.
 - [size-and-words.md](size-and-words.md): Why the nodes' code grew, what tidying found, and what made comments hard to read.
 - [splitting-the-ledger.md](splitting-the-ledger.md): The ledger as parts that call each other one way, and why provisional verdicts stay.
+- [keep-by-default.md](keep-by-default.md): The places that deleted without proof, and what names a replacement now.
+- [dead-time-yields.md](dead-time-yields.md): Why any result fills dead time.
+- [kept-results.md](kept-results.md): Ranking incomplete verdicts, and comparing a loser with its winner.
+- [readouts-bear-witness.md](readouts-bear-witness.md): Two ways to let readouts expose old disks in two racks, and what neither covers.
+- [run-numbers-after-lost-commits.md](run-numbers-after-lost-commits.md): Why run numbers skip by the clock.
+- [fills-runs-and-the-api-packages.md](fills-runs-and-the-api-packages.md): Why fills and runs have their own types, and how the calls to control are divided.
 
 ## Selection
 
@@ -58,6 +65,10 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [isolation-in-children.md](isolation-in-children.md): Why algorithms run in child processes.
 - [prescales.md](prescales.md): Which events a prescale drops.
 - [prescale-governor.md](prescale-governor.md): When the prescale level moves.
+- [checking-every-instance.md](checking-every-instance.md): Why an empty fingerprint is refused.
+- [two-answers-for-one-event.md](two-answers-for-one-event.md): Disputed events, the watchdog's mark, and spot checks for dead lines.
+- [the-boundary-of-a-release.md](the-boundary-of-a-release.md): Two ways to join Kestrel to physics code in any language, measured.
+- [sealing-a-release.md](sealing-a-release.md): How physics code gets an identity, and is kept from reading anything else.
 
 ## Operations
 
@@ -67,6 +78,7 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [known-by-its-disk.md](known-by-its-disk.md): Why a store's number does not follow its place in the site file.
 - [agreeing-with-the-machine.md](agreeing-with-the-machine.md): Where nodes disagreed with systemd, Linux, etcd and OpenSSL.
 - [machines-and-names.md](machines-and-names.md): Faults of disks, DNS and the machine under a node.
+- [a-fills-recorded-share.md](a-fills-recorded-share.md): What counts as recorded, and how losses are estimated until blocks close.
 
 ## The synthetic detector
 
@@ -81,6 +93,8 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [readers-at-speed.md](readers-at-speed.md): The audit and joined exports against their roofline, and reading a block of 30 million IDs.
 - [true-exports.md](true-exports.md): What "fired" means, failures, long lists in ROOT, resuming and yields.
 - [review-of-dependencies.md](review-of-dependencies.md): The code read against etcd, Linux and the physics formats.
+- [simulating-the-hard-faults.md](simulating-the-hard-faults.md): Losses in two racks, steps of the clocks and the ledger's invariants, with the bugs that they found.
+- [ci-queue.md](ci-queue.md): How CI gives each site cores of its own.
 
 ## Speed and scale
 
