@@ -129,6 +129,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-backlog-in-another-shape.md](bugs/a-backlog-in-another-shape.md): A TCP backlog in large packets, or with its marks behind it, was dead time.
 - [a-backlog-that-could-have-waited.md](bugs/a-backlog-that-could-have-waited.md): A TCP feeder's events were dropped while there was room.
 - [a-bad-sector-at-the-destination.md](bugs/a-bad-sector-at-the-destination.md): A file with an unreadable sector at the destination was never copied again.
+- [a-bind-mount-passed-for-a-disk.md](bugs/a-bind-mount-passed-for-a-disk.md): A bind mount passed for a disk.
 - [a-block-past-the-stop-opens-again.md](bugs/a-block-past-the-stop-opens-again.md): A block past the stop closed as dead time, and opened again.
 - [a-block-too-large-to-commit.md](bugs/a-block-too-large-to-commit.md): A block whose counts exceeded 32 MiB never closed.
 - [a-bound-on-the-highest-marked-only-that.md](bugs/a-bound-on-the-highest-marked-only-that.md): An upper bound on the highest marked only that candidate.
@@ -140,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-copy-of-a-returned-result.md](bugs/a-copy-of-a-returned-result.md): Repair's copy of a returned result was deleted as a late attempt.
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
+- [a-dead-disk-counted-as-a-copy.md](bugs/a-dead-disk-counted-as-a-copy.md): A disk that only returned errors counted as a copy.
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
@@ -174,6 +176,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-leader-that-nodes-could-not-reach-led-for-ever.md](bugs/a-leader-that-nodes-could-not-reach-led-for-ever.md): A leader that nodes could not reach led for ever.
 - [a-leaders-disk-hangs.md](bugs/a-leaders-disk-hangs.md): A hung disk under control's leader stopped all of control.
 - [a-limping-node-was-named-late.md](bugs/a-limping-node-was-named-late.md): A limping farm node was named late, or not at all.
+- [a-link-reaches-the-wrong-readout.md](bugs/a-link-reaches-the-wrong-readout.md): A link reached the wrong readout, and the boards were blamed.
 - [a-link-that-dropped-large-packets-counted-as-up.md](bugs/a-link-that-dropped-large-packets-counted-as-up.md): A link that dropped large packets counted as up.
 - [a-live-readout-recorded-absent.md](bugs/a-live-readout-recorded-absent.md): `node absent` was accepted for a readout that was taking events.
 - [a-log-that-hangs.md](bugs/a-log-that-hangs.md): A node whose log hung stopped its heartbeats.
@@ -193,6 +196,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-new-leader-retires-a-keeper.md](bugs/a-new-leader-retires-a-keeper.md): A new leader let a silent store go with the only copy of some verdicts.
 - [a-notice-kills-an-old-feeder.md](bugs/a-notice-kills-an-old-feeder.md): A notice ended feeders that did not know it.
 - [a-panic-under-stage-twos-constants.md](bugs/a-panic-under-stage-twos-constants.md): One node's panics under stage two's constants needed no second word.
+- [a-printout-counted-as-a-hang.md](bugs/a-printout-counted-as-a-hang.md): A printout counted as a hang.
 - [a-readouts-disk-hangs.md](bugs/a-readouts-disk-hangs.md): A readout waited on its disk.
 - [a-rejected-readout-misses-the-stop.md](bugs/a-rejected-readout-misses-the-stop.md): A readout behind a firewall that rejects is fed past the stop.
 - [a-renewal-locks-the-nodes-out.md](bugs/a-renewal-locks-the-nodes-out.md): `site init` by root locked the nodes out of their credentials.
@@ -204,6 +208,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-salvaged-block-replaces-a-whole-copy.md](bugs/a-salvaged-block-replaces-a-whole-copy.md): A repeated transfer replaced a whole copy by what the stores had left.
 - [a-second-move-and-its-trial.md](bugs/a-second-move-and-its-trial.md): A second move was tried against the wrong menu.
 - [a-shelf-grew-in-length.md](bugs/a-shelf-grew-in-length.md): A shelf that never emptied grew in length.
+- [a-short-cut-becomes-a-long-silence.md](bugs/a-short-cut-becomes-a-long-silence.md): A cut of 3.5 s became a silence of 6 s.
 - [a-short-farm-calls-lines-dead.md](bugs/a-short-farm-calls-lines-dead.md): A short farm calls healthy lines dead.
 - [a-sick-nodes-panics.md](bugs/a-sick-nodes-panics.md): One node's panics sent sound events to debug.
 - [a-sick-nodes-stops.md](bugs/a-sick-nodes-stops.md): A sick node's stops counted against a line.
@@ -231,6 +236,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-takeover-falsifies-the-masks.md](bugs/a-takeover-falsifies-the-masks.md): After a takeover, a run's record put its masks where they were not.
 - [a-test-of-the-way-in-hung.md](bugs/a-test-of-the-way-in-hung.md): A test of the way in hung now and then.
 - [a-time-a-little-too-late.md](bugs/a-time-a-little-too-late.md): A beam time that was a little too late cost every event until then.
+- [a-transfer-deleted-another-sites-file.md](bugs/a-transfer-deleted-another-sites-file.md): A transfer deleted another site's only copy.
 - [a-transfer-during-a-salvage.md](bugs/a-transfer-during-a-salvage.md): A transfer during a salvage unlisted a whole copy.
 - [a-transfer-ignored-unlisted-files.md](bugs/a-transfer-ignored-unlisted-files.md): A transfer ignored the files that its manifest did not list.
 - [a-transfer-lists-less-than-its-folder-has.md](bugs/a-transfer-lists-less-than-its-folder-has.md): A repeated transfer listed less than its folder had.
@@ -251,15 +257,19 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [an-outdated-file-is-overwritten.md](bugs/an-outdated-file-is-overwritten.md): An export overwrote an earlier `*.outdated` file, and listed one that was not there.
 - [an-unheard-farm-writes-to-an-unheard-store.md](bugs/an-unheard-farm-writes-to-an-unheard-store.md): `scrub` passed while an unheard farm wrote to an unheard store.
 - [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
+- [an-unused-pin-stopped-a-menu.md](bugs/an-unused-pin-stopped-a-menu.md): An unused pin stopped a stored menu.
 - [another-model-file.md](bugs/another-model-file.md): A node with another model file judged under the same menu version.
 - [another-name-hides-a-lossy-place.md](bugs/another-name-hides-a-lossy-place.md): Another name hid that a destination had lost files.
 - [audit-blames-a-silent-destination.md](bugs/audit-blames-a-silent-destination.md): `audit` blamed a freed run when its S3 server was down.
 - [audit-fails-with-no-promise-broken.md](bugs/audit-fails-with-no-promise-broken.md): `audit` failed with no promise broken, and excused readouts that were never lost.
+- [block-records-after-hadd.md](bugs/block-records-after-hadd.md): A joined ROOT file described only its last block.
 - [c-header-drops-an-ended-run.md](bugs/c-header-drops-an-ended-run.md): The C header gave up the ring of a run that had ended.
 - [c-header-loses-events.md](bugs/c-header-loses-events.md): The C header gives up its ring, and hides an oversized event.
 - [columns-that-change-places.md](bugs/columns-that-change-places.md): Swapping two columns' names changed a stored menu's meaning.
+- [control-and-a-disk-that-fills-at-once.md](bugs/control-and-a-disk-that-fills-at-once.md): Control and a disk that fills at once.
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
+- [dead-stores-held-up-later-fills.md](bugs/dead-stores-held-up-later-fills.md): Stores that had died long ago held up every later fill.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
@@ -274,11 +284,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [hangs-hold-up-the-switch-off.md](bugs/hangs-hold-up-the-switch-off.md): Hangs held up the switch-off of a line that kept crashing.
 - [intact-data-reads-as-lost.md](bugs/intact-data-reads-as-lost.md): Intact data reads as lost.
 - [joined-file-is-all-metadata.md](bugs/joined-file-is-all-metadata.md): A joined file's metadata has no bound.
+- [large-sectors.md](bugs/large-sectors.md): Sectors over 4 KiB made a sound disk look broken.
 - [late-marks-blind-the-ladder.md](bugs/late-marks-blind-the-ladder.md): Marks that lagged the clock made the beam's rate read as zero.
 - [leads-on-the-stores.md](bugs/leads-on-the-stores.md): Leads on the stores that could have lost data.
 - [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
 - [library-takes-a-wrong-mark.md](bugs/library-takes-a-wrong-mark.md): One wrong mark ended a feeder library's run.
 - [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
+- [marks-without-evidence.md](bugs/marks-without-evidence.md): Marks without evidence gave empty good blocks, and false IDs.
 - [mask-after-a-jump-never-begins.md](bugs/mask-after-a-jump-never-begins.md): A mask just after a jump of the counter never began.
 - [masked-feeder-keeps-its-say.md](bugs/masked-feeder-keeps-its-say.md): A masked feeder kept its say in its readout.
 - [menus-outgrow-a-frame.md](bugs/menus-outgrow-a-frame.md): Changes of menu outgrew a frame.
