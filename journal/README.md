@@ -2,6 +2,7 @@
 
 Each entry records a design decision or an investigation: the problem, the options and their measurements. Its figures are
 those of its time; [the docs](../README.md#documentation) describe the product as it is.
+The fault scripts that entries name are in the folder `faults/` of commit `f2fe9f4`.
 
 ## The data path
 
@@ -49,6 +50,8 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [readouts-bear-witness.md](readouts-bear-witness.md): Two ways to let readouts expose old disks in two racks, and what neither covers.
 - [run-numbers-after-lost-commits.md](run-numbers-after-lost-commits.md): Why run numbers skip by the clock.
 - [fills-runs-and-the-api-packages.md](fills-runs-and-the-api-packages.md): Why fills and runs have their own types, and how the calls to control are divided.
+- [a-stop-is-a-label.md](a-stop-is-a-label.md): Why control fixes a stop's boundary, and what the fill's tail is.
+- [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
 
 ## Selection
 
@@ -95,6 +98,9 @@ those of its time; [the docs](../README.md#documentation) describe the product a
 - [review-of-dependencies.md](review-of-dependencies.md): The code read against etcd, Linux and the physics formats.
 - [simulating-the-hard-faults.md](simulating-the-hard-faults.md): Losses in two racks, steps of the clocks and the ledger's invariants, with the bugs that they found.
 - [ci-queue.md](ci-queue.md): How CI gives each site cores of its own.
+- [one-checker.md](one-checker.md): The rules that moved from the Python checkers into the Go checker.
+- [retiring-the-fault-scripts.md](retiring-the-fault-scripts.md): Which Go test guards each bug whose script was deleted.
+- [review-of-tests-after-the-redesign.md](review-of-tests-after-the-redesign.md): A second model's verdicts on the changed tests, and the scripts that no longer apply.
 
 ## Speed and scale
 
