@@ -54,6 +54,15 @@ The last four belong to faults that the simulation did not draw before, and each
 
 Two tests that were expected to fail are gone, although their limits remain. A fingerprint can still miss a change outside its examples, and an event can still time out only on a slow processor.
 
+## What one narrowed check had shown
+
+The check of dropped fragments was narrowed after seed 9007552 had failed it, and the cause was not known. We replayed that seed at `17f6fa5` with the wider check.
+
+The missing fragment was not the masked board's, so the check had blamed the wrong thing. The readout's other feeder lagged by about 0.9 s. The first feeder, whose mask had not begun, filled half of its ring meanwhile, and the feed then stopped waiting for the late one, as it is meant to.
+
+The replay also shows a loss that is larger than its cause. A late feeder is waited for again only once it is within a quarter of the buffer's time of the head.
+So the head went on following the masked feeder alone after its mask had begun, and passed about 30 more events before the sound board's fragments came. That rule was already in `f2fe9f4`. It is still open, and has no test.
+
 ## CI
 
 The queue runs every step of the old script, except the one for open bugs, whose verdicts could not fail. It retries nothing, and it fails if a listed test gives no verdict. The checker's seeds and lengths were not changed by the move.
