@@ -197,6 +197,7 @@ func (bl *blocks) addClosed(sum *closedSum, b *block) {
 		return
 	}
 	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
-		sum.Totals.AddShare(share, bl.menus.get(share.Menu).Streams)
+		menu := bl.menus.get(share.Menu)
+		sum.Totals.AddShare(share, menu.Streams, len(menu.Off) > 0)
 	}
 }

@@ -110,7 +110,8 @@ type Totals struct {
 	// Masked and Unmasked divide the events that are neither dead time nor incomplete, by whether any board was masked.
 	Masked   uint64 `json:"masked"`
 	Unmasked uint64 `json:"unmasked"`
-	// UnexaminedEarly is the part of Unexamined that was judged under early prescales. Lines that were off caused the rest.
+	// UnexaminedEarly is the part of Unexamined that is put down to prescales, because they acted early or because no
+	// line was off. The rest is put down to the lines that were off.
 	UnexaminedEarly map[string]uint64 `json:"unexamined_early,omitempty"`
 }
 

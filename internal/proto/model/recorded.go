@@ -56,15 +56,17 @@ func (f *FillRecord) Extend(events, uncounted uint64) {
 	}
 }
 
-// AddShare counts in the verdicts of a block that have one setting. streams are the names of its menu's streams.
-func (t *Totals) AddShare(s Share, streams []string) {
+// AddShare counts in the verdicts of a block that have one setting. streams are the names of its menu's streams,
+// and linesOff says whether that menu has any line switched off.
+func (t *Totals) AddShare(s Share, streams []string, linesOff bool) {
 	t.Add(s.Counts, streams)
 	if whole := s.Counts.Rejected + s.Counts.Saved - s.Counts.Incomplete; s.Masked.Empty() {
 		t.Unmasked += whole
 	} else {
 		t.Masked += whole
 	}
-	if s.Early {
+	// Late prescales leave an event unexamined too, if they drop it but it is kept for debug or quarantine.
+	if s.Early || !linesOff {
 		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, byName(s.Counts.Unexamined, streams))
 	}
 }
