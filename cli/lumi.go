@@ -31,7 +31,7 @@ leaves out the blocks in which that line was off at any time, or failed on an ev
 For CMS's tools add --cms.
 
 A late result can change a block that has dead time, and raises its revision. With --exported,
-the command fails unless the files in that folder are of the revisions that it describes.`,
+the command fails unless that folder has a file of each closed block, of the revision that it describes.`,
 		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -70,7 +70,7 @@ the command fails unless the files in that folder are of the revisions that it d
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
 	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed")
-	flags.StringVar(&exported, "exported", "", "fail unless the exported files in this `folder` are of the blocks' present revisions")
+	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
 	return cmd

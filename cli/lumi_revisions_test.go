@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
@@ -40,5 +41,22 @@ func TestLiveTimeIsNotGivenForFilesOfAnEarlierRevision(t *testing.T) {
 	}
 	if lines := jsonLines(t, out, "revision"); lines[0]["revision"] != 0.0 || lines[1]["revision"] != 1.0 {
 		t.Errorf("the blocks are listed as %v", lines)
+	}
+}
+
+// An export withdraws the file of a block that is open again, so a folder can lack a block that has since closed.
+func TestLiveTimeIsNotGivenForAClosedBlockWithoutAFile(t *testing.T) {
+	c, dir := archivetest.Example(t).Serve(t), t.TempDir()
+	c.CloseWithDeadTime(t, 1)()
+	config := export.Config{Reader: c.Reader, Blocks: ids.One(0), Format: export.Raw, Dir: dir, Workers: 1, Progress: func(export.File) {}}
+	if _, err := export.Run(t.Context(), config); err != nil {
+		t.Fatal(err)
+	}
+	runs, _ := c.Runs(t.Context())
+	if err := checkExported(t.Context(), c.Reader, runs, archive.AllBlocks, dir); err == nil || !strings.Contains(err.Error(), "has no exported file of run 1, blocks 1") {
+		t.Errorf("got the error %v, want one that names the block without a file", err)
+	}
+	if err := checkExported(t.Context(), c.Reader, runs, ids.One(0), dir); err != nil {
+		t.Errorf("the block that was exported is refused: %v", err)
 	}
 }
