@@ -30,12 +30,17 @@ func feederAlarms(o *observation) {
 	if boards > 0 {
 		message = view.Counted(int(boards), "board is", "boards are") + " not fed to " + someOf(names)
 	}
-	o.raise(model.Alarm{
+	alarm := model.Alarm{
 		Name: "feeder_stalled", Severity: model.Critical, Losing: true, Parties: model.Parties(model.PartyFeeder, names...),
 		Message: fmt.Sprintf("%s, which holds up or spoils %.0f events a second", message, max(rate, o.Rates.Built)),
 		Action: "Restart the feeder or driver; it is taken back by itself. The readout's log, and boards.log in its folder, say why it was refused or ended. " +
 			"To save events without its boards, use `kestrel board mask`.",
-	})
+	}
+	if o.Run.Stop {
+		alarm.Message = message + ". A feeder may still hold events from before the stop"
+		alarm.Action += " The stop waits for a feeder whose boards are not masked. If it is gone for good, `kestrel run stop --force` ends the run without the events that it holds."
+	}
+	o.raise(alarm)
 }
 
 // feedingAlarms names the readouts whose boards cannot take a run, or send what cannot be taken.

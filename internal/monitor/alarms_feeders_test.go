@@ -38,3 +38,20 @@ func TestWhatIsWrongWithAFeederIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStalledFeederSaysHowToEndAStopThatWaitsForIt(t *testing.T) {
+	for _, stopping := range []bool{false, true} {
+		o := &observation{Status: &model.Status{Run: &model.RunInfo{}}}
+		o.Run.Stop = stopping
+		o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present}}
+		o.pulses = []pulse{{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
+		feederAlarms(o)
+		if len(o.raised) != 1 {
+			t.Fatalf("%+v", o.raised)
+		}
+		alarm := o.raised[0]
+		if strings.Contains(alarm.Message, "events from before the stop") != stopping || strings.Contains(alarm.Action, "run stop --force") != stopping {
+			t.Errorf("stopping is %v, and the alarm says: %s. %s", stopping, alarm.Message, alarm.Action)
+		}
+	}
+}
