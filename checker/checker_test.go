@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -35,19 +36,11 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// TestSchedules takes a check for each drill.
+// TestSchedules takes a check for each drill that needs no root.
 func TestSchedules(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts real clusters")
-	}
-	// CI runs each drill by itself, and names a folder in which the first build serves them all.
-	binary := filepath.Join(cmp.Or(os.Getenv("KESTREL_TEST_PROGRAMS"), t.TempDir()), "kestrel")
-	build := exec.Command("go", "build", "-o", binary, "./cmd/kestrel")
-	build.Dir, build.Env = "..", append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(runtime.GOMAXPROCS(0)))
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building the product: %v\n%s", err, out)
-	}
-	for seed, drill := range drive.Drills {
+	const firstSeed = 15
+	binary := buildProduct(t)
+	for i, drill := range drive.Drills[:slices.Index(drive.Drills, drive.Tail)] {
 		t.Run(string(drill), func(t *testing.T) {
 			// These two drills size the farm's load by what its processors can do, so they have the machine to themselves.
 			if drill != drive.ShortFarm && drill != drive.Recovery {
@@ -55,14 +48,57 @@ func TestSchedules(t *testing.T) {
 			} else {
 				t.Logf("%s needs %d cores", t.Name(), coresPerSite) // CI reads this, and gives it that many instead
 			}
-			takeRun(t, binary, uint64(len(drive.Drills)+seed))
+			c := drive.Defaults()
+			c.Binary, c.Drill, c.Seed, c.Probes = binary, drill, uint64(firstSeed+i), false
+			takeRun(t, c)
 		})
 	}
 }
 
-func takeRun(t *testing.T, binary string, seed uint64) {
+// TestCutsAndPower takes checks in which links are cut, and killed nodes lose what they have not synced.
+func TestCutsAndPower(t *testing.T) {
+	binary := buildProduct(t)
+	for _, check := range []struct {
+		drill   drive.Drill
+		seed    uint64
+		reaches []string // what the check must have put to the test
+	}{
+		{drive.PowerCut, 101, []string{"links_cut"}},
+		{drive.LoseLedger, 102, []string{"links_cut"}},
+		{drive.Tail, 103, []string{"links_cut", "late_runs", "stop_labels"}},
+		{drive.LateResults, 104, []string{"blocks_revised", "outdated_exports"}},
+	} {
+		t.Run(string(check.drill), func(t *testing.T) {
+			t.Parallel()
+			c := drive.Defaults()
+			c.Binary, c.Drill, c.Seed, c.Cuts, c.Power = binary, check.drill, check.seed, true, true
+			takeRun(t, c, append(check.reaches, "history_entries", "history_readings", "statuses", "live_times", "run_labels")...)
+		})
+	}
+}
+
+func buildProduct(t *testing.T) (binary string) {
+	if testing.Short() {
+		t.Skip("starts real clusters")
+	}
+	// CI runs each drill by itself, and names a folder in which the first build serves them all.
+	binary = filepath.Join(cmp.Or(os.Getenv("KESTREL_TEST_PROGRAMS"), t.TempDir()), "kestrel")
+	build := exec.Command("go", "build", "-o", binary, "./cmd/kestrel")
+	build.Dir, build.Env = "..", append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(runtime.GOMAXPROCS(0)))
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building the product: %v\n%s", err, out)
+	}
+	return binary
+}
+
+func takeRun(t *testing.T, c drive.Config, reaches ...string) {
 	if os.Getenv("KESTREL_TEST_LIST") != "" { // CI is finding the sites, to give each one cores of its own
 		t.Skipf("%s starts a site", t.Name())
+	}
+	if c.Cuts || c.Power {
+		if err := errors.Join(drive.CanCut(), drive.CanCutPower(t.TempDir())); err != nil {
+			t.Skip("needs root, nft, mkfs.ext4 and loop devices:", err)
+		}
 	}
 	dir, err := os.MkdirTemp("", "kestrel-checker-")
 	if err != nil {
@@ -75,8 +111,7 @@ func takeRun(t *testing.T, binary string, seed uint64) {
 			t.Error(err)
 		}
 	})
-	c := drive.Defaults()
-	c.Binary, c.Dir, c.Seed, c.For = binary, dir, seed, 12*time.Second
+	c.Dir, c.For = dir, 12*time.Second
 	// The site may be in memory, but the product frees a run only to a disk.
 	if c.Tape, err = os.MkdirTemp("/var/tmp", "kestrel-tape-"); err != nil {
 		t.Fatal(err)
@@ -105,7 +140,7 @@ func takeRun(t *testing.T, binary string, seed uint64) {
 			tested[what] = tested[what] || count > 0
 		}
 	}
-	for _, what := range []string{"faults", "events_read", "quarantine_read", "files", "commands", "good_lists"} {
+	for _, what := range append(reaches, "faults", "events_read", "quarantine_read", "files", "commands", "good_lists") {
 		if !tested[what] {
 			t.Errorf("the check had no %s, so it shows little", what)
 		}

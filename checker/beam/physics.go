@@ -111,3 +111,9 @@ func (m Menu) Outcome(energyGeV int) (reason string, streams []string) {
 	}
 	return "stage1", nil
 }
+
+// Prescales gives each stream's prescale at a level, as the menus declare it.
+func Prescales(level int) map[string]int {
+	low := []int{1, 2, 4, 16}
+	return map[string]int{bigStream: 1, jetStream: 1, LowStream: low[min(level, len(low)-1)]}
+}

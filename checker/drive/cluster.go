@@ -34,9 +34,11 @@ type cluster struct {
 	images      bool // nodes have file systems of their own
 	died        func(node string)
 
-	starting sync.Mutex // held while disks are changed
-	mu       sync.Mutex
-	running  map[string]*process
+	starting  sync.Mutex // held while disks are changed
+	mu        sync.Mutex
+	running   map[string]*process
+	downSince map[string]time.Time // of the nodes that are dead or paused
+	outages   []record.Outage      // those that have ended
 }
 
 type process struct {
@@ -77,6 +79,7 @@ func (c *cluster) start(n record.Node) error {
 	if err != nil {
 		return err
 	}
+	c.noteUp(n)
 	cmd := exec.Command(c.binary, n.Role, "--site", filepath.Join(c.dir, "site.yaml"), "--index", fmt.Sprint(n.Index))
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -104,7 +107,13 @@ func (c *cluster) signal(nodes []record.Node, sig syscall.Signal) {
 	defer c.mu.Unlock()
 	for _, n := range nodes {
 		if p := c.running[n.Name()]; p != nil {
+			if sig == syscall.SIGCONT {
+				c.noteUp(n)
+			}
 			_ = syscall.Kill(-p.pid, sig) // it may just have died, which start reports
+			if sig == syscall.SIGSTOP {
+				c.noteDown(n)
+			}
 		}
 	}
 }
@@ -117,12 +126,27 @@ func (c *cluster) kill(nodes []record.Node) {
 		if p := c.running[n.Name()]; p != nil {
 			delete(c.running, n.Name())
 			_ = syscall.Kill(-p.pid, syscall.SIGKILL) // it may just have died
+			c.noteDown(n)
 			killed = append(killed, p)
 		}
 	}
 	c.mu.Unlock()
 	for _, p := range killed {
 		<-p.gone
+	}
+}
+
+// noteDown and noteUp record outages. The caller holds c.mu.
+func (c *cluster) noteDown(n record.Node) {
+	if _, down := c.downSince[n.Name()]; !down {
+		c.downSince[n.Name()] = time.Now()
+	}
+}
+
+func (c *cluster) noteUp(n record.Node) {
+	if since, down := c.downSince[n.Name()]; down {
+		c.outages = append(c.outages, record.Outage{Node: n.Name(), From: since, Until: time.Now()})
+		delete(c.downSince, n.Name())
 	}
 }
 

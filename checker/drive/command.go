@@ -27,6 +27,12 @@ func (s *session) kestrel(ctx context.Context, args ...string) (stdout []byte, s
 	if err != nil {
 		err = fmt.Errorf("kestrel %s: %w: %s", strings.Join(args, " "), err, strings.TrimSpace(messages.String()))
 	}
+	// A command that fails exits with 1. The Go runtime exits with 2 after a panic.
+	if cmd.ProcessState.ExitCode() > 1 || strings.Contains(messages.String(), "goroutine ") {
+		s.note(func() {
+			s.site.Crashes = append(s.site.Crashes, fmt.Sprintf("kestrel %v: %v: %s", args, cmd.ProcessState, &messages))
+		})
+	}
 	return stdout, messages.String(), err
 }
 

@@ -9,6 +9,9 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
+// CanCut returns the reason why this user cannot cut links, or nil.
+func CanCut() error { return execute("nft", "list", "tables") }
+
 // cut drops what the nodes send to the rest of the site and, unless oneWay, what they are sent. Feeders and
 // commands still reach them. It needs nft and root.
 func cut(name string, nodes, all []record.Node, oneWay bool) (heal func() error, err error) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,6 +49,9 @@ type Config struct {
 	Cuts bool
 	// Power makes a killed node lose what it has not synced, which needs loop devices and root.
 	Power bool
+	// Probes adds further clients: readers of `lumi`, `audit` and the history under beam, an export that is killed and
+	// resumed, and a command that is repeated through the API. It has no effect on someone else's site.
+	Probes bool
 	// Way is how all readouts are fed. If empty, the seed picks one for each.
 	Way record.Way
 
@@ -67,7 +71,7 @@ const roomyBuffer = 64 << 30
 func Defaults() Config {
 	return Config{
 		Rate: 500, For: 15 * time.Second, EventBytes: 12000, Signal: 0.1, Flawed: 0.03, Failing: 0.002,
-		Boards: 48, Readouts: 3, Farms: 3, BufferBytes: roomyBuffer, Patience: 90 * time.Second, Log: slog.Default(),
+		Boards: 48, Readouts: 3, Farms: 3, BufferBytes: roomyBuffer, Probes: true, Patience: 90 * time.Second, Log: slog.Default(),
 	}
 }
 
@@ -77,18 +81,21 @@ type session struct {
 	nodes    []record.Node
 	boardKey []byte
 	feeders  []*feeder
+	api      *http.Client
 
 	steps []step
 	block time.Duration
 	start time.Time     // of the first run
 	end   time.Duration // 0 if an operator stops the last run
 
-	drained   chan struct{}
-	switching sync.Mutex
-	listing   sync.Mutex
-	masking   sync.Mutex
-	labelling sync.Mutex // held by `run next`
-	stopped   atomic.Bool
+	drained     chan struct{}
+	switching   sync.Mutex
+	listing     sync.Mutex
+	masking     sync.Mutex
+	labelling   sync.Mutex // held by `run next`
+	reading     sync.Mutex // keeps polls apart, since the judge takes each to be newer than the one before
+	stopped     atomic.Bool
+	connections atomic.Int64 // how many the feeders have made
 
 	mu   sync.Mutex
 	runs []*run
@@ -105,6 +112,7 @@ func (s *session) note(change func()) {
 // Run takes a check's runs and gives their records. An error means that they could not be taken as planned.
 func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 	s := &session{Config: c, drained: make(chan struct{})}
+	s.Probes = c.Probes && c.Site == ""
 	if c.Site == "" {
 		s.Drill = cmp.Or(c.Drill, Drills[c.Seed%uint64(len(Drills))])
 		if s.Drill == Recovery {
@@ -138,6 +146,9 @@ func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 	}
 	for _, r := range s.runs {
 		r.Site = s.site
+		if s.cluster != nil {
+			r.Outages = s.cluster.outages
+		}
 		records = append(records, &r.Record)
 	}
 	return records, nil
@@ -145,13 +156,17 @@ func Run(ctx context.Context, c Config) (records []*record.Record, err error) {
 
 func (s *session) makeSite(ctx context.Context, subnet string) error {
 	s.Site = filepath.Join(s.Dir, "site.yaml")
-	s.cluster = &cluster{binary: s.Binary, dir: s.Dir, images: s.Power, running: map[string]*process{}, died: func(node string) {
+	s.cluster = &cluster{binary: s.Binary, dir: s.Dir, images: s.Power, running: map[string]*process{}, downSince: map[string]time.Time{}, died: func(node string) {
 		s.note(func() { s.site.Deaths = append(s.site.Deaths, node) })
 	}}
 	if err := writeSite(s.Site, subnet, s.Config); err != nil {
 		return err
 	}
-	_, _, err := s.kestrel(ctx, "site", "init", s.Site)
+	if _, _, err := s.kestrel(ctx, "site", "init", s.Site); err != nil {
+		return err
+	}
+	api, err := newAPIClient(filepath.Join(s.Dir, "credentials"))
+	s.api = api
 	return err
 }
 
@@ -187,8 +202,8 @@ func (s *session) startRun(ctx context.Context) (err error) {
 	draw := rand.New(rand.NewPCG(s.Seed, 0))
 	s.block = []time.Duration{500 * time.Millisecond, time.Second}[draw.IntN(2)]
 	// A lone run ends at a boundary, in the middle of a block, or when it is stopped.
-	if !slices.ContainsFunc(s.steps, func(st step) bool {
-		return slices.Contains([]record.Action{record.NextRun, record.PowerCut, record.StrandAbsent, record.StrandMasked}, st.do)
+	if s.Drill != Tail && !slices.ContainsFunc(s.steps, func(st step) bool {
+		return slices.Contains([]record.Action{record.NextRun, record.PowerCut, record.HideResults, record.StrandAbsent, record.StrandMasked}, st.do)
 	}) {
 		whole := (s.For + s.block - 1).Truncate(s.block)
 		s.end = []time.Duration{whole, whole + 37*markEvery, 0}[draw.IntN(3)]
@@ -253,6 +268,10 @@ func (s *session) take(ctx context.Context) error {
 	}
 	background.Go(func() { s.observe(taking) })
 	background.Go(func() { s.watchBanner(taking) })
+	if s.Probes {
+		s.startProbes(taking, &background)
+		passing.Go(func() { s.repeatOldHold(ctx) })
+	}
 	errs := make([]error, len(s.steps))
 	for i, st := range s.steps {
 		group := &passing
@@ -297,6 +316,9 @@ func (s *session) inspect(ctx context.Context) error {
 	for _, r := range s.runs {
 		s.readAll(ctx, r, record.Settled)
 		s.readCopy(ctx, r)
+	}
+	if s.Probes {
+		s.awaitHealth(ctx)
 	}
 	s.await(ctx, func() error { return errors.Join(s.readBanner(ctx), s.noteHistory(ctx)) })
 	if s.cluster == nil {

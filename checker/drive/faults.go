@@ -26,9 +26,9 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return nil
 	}
 	if st.dispatcher {
-		st.nodes = s.dispatcher(ctx, st.nodes)
+		st.nodes, st.dispatcher = s.dispatcher(ctx, st.nodes)
 	}
-	fault := record.Fault{Do: st.do, From: time.Now()}
+	fault := record.Fault{Do: st.do, From: time.Now(), Dispatcher: st.dispatcher}
 	for _, n := range slices.Concat(st.nodes, st.then) {
 		fault.Nodes = append(fault.Nodes, n.Name())
 	}
@@ -66,6 +66,8 @@ func (s *session) apply(ctx context.Context, st step) error {
 		err := s.cluster.cutPower(st.nodes)
 		sleep(ctx, st.length)
 		return errors.Join(err, s.cluster.whileDown(st.nodes, s.forget), s.cluster.startAll(st.nodes))
+	case record.HideResults:
+		return s.hideResults(ctx, st)
 	case record.Absent:
 		return s.without(ctx, st, "node", "absent", "present")
 	case record.MaskDead:
@@ -96,7 +98,7 @@ func (s *session) apply(ctx context.Context, st step) error {
 func cutName(fault int) string { return fmt.Sprintf("checker_%d_%d", os.Getpid(), fault) }
 
 // dispatcher is the node that dispatches now, or the planned one if control does not say so at once.
-func (s *session) dispatcher(ctx context.Context, planned []record.Node) []record.Node {
+func (s *session) dispatcher(ctx context.Context, planned []record.Node) (nodes []record.Node, known bool) {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	type nodeLine struct {
@@ -107,10 +109,10 @@ func (s *session) dispatcher(ctx context.Context, planned []record.Node) []recor
 	lines, _ := ask[nodeLine](ctx, s, "status", "--nodes") // control may be down
 	for _, n := range s.nodes {
 		if slices.ContainsFunc(lines, func(l nodeLine) bool { return l.Name == n.Name() && l.Alive && l.Metrics.Dispatching > 0 }) {
-			return []record.Node{n}
+			return []record.Node{n}, true
 		}
 	}
-	return planned
+	return planned, false
 }
 
 // strand isolates a readout whose boards go on, and has the operator end the fill without it. When the fill has

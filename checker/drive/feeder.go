@@ -98,6 +98,7 @@ func (f *feeder) serve(ctx context.Context, conn net.Conn) {
 func (f *feeder) listen(conn net.Conn, welcomes chan<- welcome) {
 	var newest *feed
 	var session int
+	connection := int(f.connections.Add(1))
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(silence)) // as in serve
 		kind, body, err := readReply(conn)
@@ -120,21 +121,22 @@ func (f *feeder) listen(conn net.Conn, welcomes chan<- welcome) {
 			w := f.resume(r, s.Welcome)
 			newest, s.ResumeID = w.feed, w.resumeID
 			f.note(func() { session, r.Sessions = len(r.Sessions), append(r.Sessions, s) })
-			f.hear(r.Beam.Run, s.Welcome)
+			f.hear(connection, r.Beam.Run, s.Welcome)
 			welcomes <- w
 		case f.way != record.Version1 && len(body) >= statusBytes+8:
-			f.hear(uint32(le.Uint64(body[statusBytes:])), parseStatus(f.node.Name(), body))
+			f.hear(connection, uint32(le.Uint64(body[statusBytes:])), parseStatus(f.node.Name(), body))
 		case newest != nil:
 			status := parseStatus(f.node.Name(), body)
 			// A connection of version 1 serves one run.
-			if f.hear(newest.Beam.Run, status); status.Ended > 0 && f.laterRun(newest.run) {
+			if f.hear(connection, newest.Beam.Run, status); status.Ended > 0 && f.laterRun(newest.run) {
 				return
 			}
 		}
 	}
 }
 
-func (f *feeder) hear(number uint32, status record.Status) {
+func (f *feeder) hear(connection int, number uint32, status record.Status) {
+	status.Connection = connection
 	f.guard.Lock()
 	defer f.guard.Unlock()
 	for _, fd := range f.feeds {

@@ -9,13 +9,12 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
-// noteHistory records the alarms and late menus of a site's history, and when others had a readout absent during the run.
+// noteHistory records a site's history, with its alarms and late menus, and when others had a readout absent during the run.
 func (s *session) noteHistory(ctx context.Context) error {
 	const clockSkew = time.Second
 	type change struct {
-		Time           time.Time
-		Action, Detail string
-		Alarm          record.Alarm
+		record.Change
+		Alarm record.Alarm
 	}
 	changes, err := ask[change](ctx, s, "history")
 	if err != nil {
@@ -29,7 +28,11 @@ func (s *session) noteHistory(ctx context.Context) error {
 		}
 		delete(since, node)
 	}
+	s.note(func() { s.site.History = nil })
 	for _, c := range changes {
+		if c.Seq > 0 {
+			s.note(func() { s.site.History = append(s.site.History, c.Change) })
+		}
 		if c.Action == "alarm start" && c.Time.After(s.start) {
 			s.note(func() { s.site.Alarms = append(s.site.Alarms, c.Alarm) })
 		}

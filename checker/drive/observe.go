@@ -32,31 +32,42 @@ type scope struct {
 func (s *session) observe(ctx context.Context) {
 	draw := rand.New(rand.NewPCG(s.Seed, 2))
 	for round := 0; sleep(ctx, pollEvery); round++ {
-		runs := s.allRuns()
-		r := runs[max(len(runs)-1-round%2*draw.IntN(len(runs)), 0)]
-		blocks := s.blocks(ctx, r, record.During)
-		if len(blocks) == 0 {
-			continue
-		}
-		first := slices.IndexFunc(blocks, func(b record.Block) bool { return b.State == "open" })
-		if first < 0 {
-			first = len(blocks)
-		}
-		if round%3 == 2 {
-			first = draw.IntN(len(blocks))
-		}
-		first = max(0, first-2)
-		sc := scope{r, record.During, first, min(first+pollBlocks, len(blocks)) - 1}
-		s.read(ctx, sc)
-		s.lookUp(ctx, sc, draw)
-		if round%6 == 5 {
-			s.exportAndReplay(ctx, sc)
-		}
+		s.observeOnce(ctx, round, draw)
+	}
+}
+
+func (s *session) observeOnce(ctx context.Context, round int, draw *rand.Rand) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	runs := s.allRuns()
+	r := runs[max(len(runs)-1-round%2*draw.IntN(len(runs)), 0)]
+	blocks := s.blocks(ctx, r, record.During)
+	if len(blocks) == 0 {
+		return
+	}
+	first := slices.IndexFunc(blocks, func(b record.Block) bool { return b.State == "open" })
+	if first < 0 {
+		first = len(blocks)
+	}
+	if round%3 == 2 {
+		first = draw.IntN(len(blocks))
+	}
+	first = max(0, first-2)
+	sc := scope{r, record.During, first, min(first+pollBlocks, len(blocks)) - 1}
+	s.read(ctx, sc)
+	s.lookUp(ctx, sc, draw)
+	if round%6 == 5 {
+		s.exportAndReplay(ctx, sc)
+	}
+	if round%3 == 1 && s.Probes {
+		s.readAccounts(ctx, sc)
 	}
 }
 
 // readAll reads the whole run in every way.
 func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
 	blocks := s.blocks(ctx, r, phase)
 	if len(blocks) == 0 {
 		return
@@ -67,7 +78,8 @@ func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
 	if phase == record.Settled {
 		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
 		s.poll(ctx, "good", sc, s.parts(sc), parseGood, func(p part) []string { return []string{"lumi", "--good", "--allow=incomplete", p.flag()} })
-		s.poll(ctx, "audit", sc, s.parts(sc), nil, func(p part) []string { return []string{"audit", p.flag()} })
+		s.readAccounts(ctx, sc)
+		s.resumeExports(ctx, sc)
 	}
 }
 
@@ -80,6 +92,7 @@ func (s *session) readCopy(ctx context.Context, r *run) {
 	for _, p := range s.parts(scope{r, record.FromCopy, 0, math.MaxInt32}) {
 		if p.run == r.Transfer.Run.Run {
 			sc, from := scope{r, record.FromCopy, p.shift, p.shift + p.last}, "--from=file://"+tape
+			s.poll(ctx, "lumi", sc, []part{p}, parseLumi, func(p part) []string { return []string{"lumi", p.flag(), from} })
 			s.poll(ctx, "decisions", sc, []part{p}, parseDecisions, onBlocks("decisions", "--all", from))
 			s.poll(ctx, "events", sc, []part{p}, parseEvents, onBlocks("events", from))
 		}
@@ -94,7 +107,11 @@ func (s *session) watchBanner(ctx context.Context) {
 }
 
 func (s *session) readBanner(ctx context.Context) error {
+	from := time.Now()
 	banners, err := ask[record.Banner](ctx, s, "status")
+	for i := range banners {
+		banners[i].From, banners[i].Until = from, time.Now()
+	}
 	s.note(func() { s.site.Banners = append(s.site.Banners, banners...) })
 	return err
 }
@@ -111,7 +128,7 @@ func (s *session) poll(ctx context.Context, command string, sc scope, parts []pa
 			err = errors.Join(err, parse(&p, stdout, part))
 		}
 		if err != nil {
-			p.Failed, p.Stderr = true, err.Error()
+			p.Failed, p.Interrupted, p.Stderr = true, ctx.Err() != nil, err.Error()
 			break
 		}
 	}
@@ -128,14 +145,21 @@ func onBlocks(args ...string) func(part) []string {
 func (s *session) blocks(ctx context.Context, r *run, phase record.Phase) []record.Block {
 	_ = s.listRuns(ctx) // control may be down, and then the poll fails too
 	parse := func(p *record.Poll, stdout []byte, of part) error {
-		blocks, err := parseLines[record.Block](stdout)
+		blocks, err := parseLines[struct {
+			record.Block
+			FreedTo string `json:"freed_to"`
+		}](stdout)
 		if p.Shown == nil {
 			p.Shown = map[uint32]int{}
 		}
 		p.Shown[of.run] = len(blocks)
-		for _, b := range blocks {
+		for _, line := range blocks {
+			b := line.Block
 			b.Block += of.shift
 			p.Blocks = append(p.Blocks, b)
+			if line.FreedTo != "" {
+				p.Freed = append(p.Freed, b.Block)
+			}
 		}
 		return err
 	}
@@ -169,6 +193,37 @@ func parseGood(p *record.Poll, stdout []byte, of part) error {
 	return err
 }
 
+func parseLumi(p *record.Poll, stdout []byte, of part) error {
+	lines, err := parseLines[record.LiveTime](stdout)
+	for _, line := range lines {
+		line.Block += of.shift
+		p.Lumi = append(p.Lumi, line)
+	}
+	return err
+}
+
+func parseAudit(p *record.Poll, stdout []byte, _ part) error {
+	audits, err := parseLines[struct{ Violations []json.RawMessage }](stdout)
+	for _, a := range audits {
+		for _, violation := range a.Violations {
+			p.Violations = append(p.Violations, string(violation))
+		}
+	}
+	return err
+}
+
+// filesIn gives a parser that reads the raw files in a folder, in place of the command's output.
+func filesIn(folder string) parser {
+	return func(p *record.Poll, _ []byte, _ part) error {
+		paths, err := filepath.Glob(filepath.Join(folder, "*.raw"))
+		p.Files = nil
+		for _, path := range paths {
+			p.Files = append(p.Files, readRawFile(path)) // its header has the fill's block number
+		}
+		return err
+	}
+}
+
 func parseReplay(p *record.Poll, stdout []byte, _ part) error {
 	replays, err := parseLines[record.Replay](stdout)
 	p.Replays = append(p.Replays, replays...)
@@ -194,14 +249,7 @@ func (s *session) lookUp(ctx context.Context, sc scope, draw *rand.Rand) {
 func (s *session) exportAndReplay(ctx context.Context, sc scope) {
 	folder, parts := filepath.Join(s.Dir, "export"), s.parts(sc)
 	defer func() { _ = os.RemoveAll(folder) }() // if it stays, its files are read again
-	readFiles := func(p *record.Poll, _ []byte, _ part) error {
-		paths, err := filepath.Glob(filepath.Join(folder, "*.raw"))
-		for p.Files = nil; len(paths) > 0; paths = paths[1:] {
-			p.Files = append(p.Files, readRawFile(paths[0])) // its header has the fill's block number
-		}
-		return err
-	}
-	if exported := s.poll(ctx, "export", sc, parts, readFiles, onBlocks("export", "--format=raw", "--out", folder)); len(exported.Files) > 0 {
+	if exported := s.poll(ctx, "export", sc, parts, filesIn(folder), onBlocks("export", "--format=raw", "--out", folder)); len(exported.Files) > 0 {
 		s.poll(ctx, "replay_files", sc, parts[:1], parseReplay, func(part) []string { return []string{"replay", "--workers=1", "--batch=3", folder} })
 	}
 	s.poll(ctx, "replay", sc, parts, parseReplay, onBlocks("replay", "--workers=2"))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel-checker/beam"
@@ -182,9 +183,13 @@ func (s *session) free(ctx context.Context, r *run) error {
 	if !s.insist(ctx, args...) {
 		return nil
 	}
-	manifest, err := readTransfer(filepath.Join(tape, fmt.Sprint("run-", number)))
+	folder := filepath.Join(tape, fmt.Sprint("run-", number))
+	manifest, err := readTransfer(folder)
 	s.note(func() { r.Transfer = manifest })
-	return err
+	if err != nil || !s.Probes {
+		return err
+	}
+	return s.relist(ctx, r, folder, args)
 }
 
 // tape is the folder to which runs are transferred.
@@ -198,7 +203,9 @@ func readTransfer(folder string) (*record.Manifest, error) {
 	if err == nil {
 		err = json.Unmarshal(text, &m)
 	}
+	m.Unlisted, _ = filepath.Glob(filepath.Join(folder, "*.seg")) // it fails only on a malformed pattern
 	for i, b := range m.Blocks {
+		m.Unlisted = slices.DeleteFunc(m.Unlisted, func(path string) bool { return filepath.Base(path) == b.File })
 		if data, err := os.ReadFile(filepath.Join(folder, b.File)); err == nil {
 			m.Blocks[i].Found = beam.Sum(data)
 		}

@@ -20,6 +20,21 @@ const (
 
 const imageBytes = 16 << 30 // sparse
 
+// CanCutPower returns the reason why this user cannot cut the power of a site's nodes, or nil. It tries to in an empty
+// folder, with as many disks as a default site has, since a container may have only a few loop devices.
+func CanCutPower(dir string) error {
+	const disks = 12
+	c := &cluster{dir: dir, images: true}
+	var nodes []record.Node
+	for i := range disks {
+		nodes = append(nodes, record.Node{Role: "store", Index: i})
+		if err := c.makeImages(nodes[i:]); err != nil {
+			return errors.Join(err, c.unmountAll(nodes[:i]))
+		}
+	}
+	return errors.Join(c.cutPower(nodes[:1]), c.unmountAll(nodes))
+}
+
 // hasImage reports whether a node has a file system of its own. Farm nodes keep nothing.
 func (c *cluster) hasImage(n record.Node) bool { return c.images && n.Role != "farm" }
 

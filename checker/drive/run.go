@@ -38,7 +38,7 @@ func (s *session) runOf(number uint32, start time.Time) *run {
 		return nil
 	}
 	r := &run{record.Record{
-		Beam: s.drawBeam(number, len(s.runs)), Start: start, End: s.end, Nodes: s.nodes,
+		Beam: s.drawBeam(number, len(s.runs)), Start: start, End: s.end, Nodes: s.nodes, Probed: s.Probes,
 		OutsideFaults: s.cluster == nil, SmallBuffer: s.BufferBytes < roomyBuffer, Overload: s.Drill.overloads(), BadInputs: map[string]int{},
 	}}
 	s.runs = append(s.runs, r)

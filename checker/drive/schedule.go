@@ -43,13 +43,15 @@ const (
 	LateRun     Drill = "late-run"
 	BadInput    Drill = "bad-input"
 	Recovery    Drill = "recovery"
+	Tail        Drill = "tail"
+	LateResults Drill = "late-results"
 )
 
 // overloads reports whether the drill takes the site past its limit.
 func (d Drill) overloads() bool { return d == ShortFarm || d == Recovery }
 
 // Drills is in the order in which seeds pick them.
-var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect, Commands, LateRun, BadInput, Recovery}
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect, Commands, LateRun, BadInput, Recovery, Tail, LateResults}
 
 // A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
 // all-clears, and at most one readout is absent. No node is planned two faults at once.
@@ -57,16 +59,17 @@ type planner struct {
 	draw  *rand.Rand
 	nodes []record.Node
 	span  time.Duration
+	cuts  bool
 	steps []step
 }
 
 // plan draws the faults and the operators' commands of a check.
 func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Duration) []step {
-	p := planner{draw: rand.New(rand.NewPCG(seed, 1)), nodes: nodes, span: span}
+	p := planner{draw: rand.New(rand.NewPCG(seed, 1)), nodes: nodes, span: span, cuts: cuts}
 	lostRack, lostMember := p.draw.IntN(racks), p.some("control", 1)
 	p.addDrill(drill, lostRack, lostMember)
 	p.add(record.SwitchMenu, nil)
-	if p.draw.IntN(2) == 0 {
+	if p.draw.IntN(2) == 0 && drill != LateResults { // a freed block takes no late result
 		p.add(record.Free, nil).lasting = true
 	}
 	faults := []func(){
@@ -102,6 +105,8 @@ func plan(seed uint64, drill Drill, cuts bool, nodes []record.Node, span time.Du
 	switch drill {
 	case Commands:
 		p.span = span * 2 / 3 // no other fault excuses a late stop
+	case LateResults:
+		faults = faults[:1] // only farm nodes fail, since two racks have old disks already
 	case Recovery:
 		faults = []func(){func() {}} // nothing else excuses a loss once the farm is back
 	}
@@ -169,6 +174,11 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 	case LateRun:
 		do := []record.Action{record.StrandAbsent, record.StrandMasked}[p.draw.IntN(2)]
 		p.steps = append(p.steps, step{do: do, nodes: p.readout(), at: p.between(p.span*6/10, p.span*9/10), length: p.between(0, time.Second), lasting: true})
+	case Tail:
+		p.addTail(coin)
+	case LateResults:
+		old := slices.Concat(p.rack(lostRack), p.rack((lostRack+1)%racks))
+		p.steps = append(p.steps, step{do: record.HideResults, nodes: p.nodes, then: old, at: p.between(p.span/4, p.span/2), length: p.between(time.Second, 3*time.Second), lasting: true})
 	case BadInput:
 		for _, n := range p.role("readout") {
 			p.steps = append(p.steps, step{do: record.BadInput, nodes: []record.Node{n}, length: p.span * 2 / 3})
@@ -192,6 +202,18 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 		if s := p.add(record.PowerCut, p.nodes); coin {
 			s.at = p.span - s.length/2 // the operator's stop is waiting when the power returns
 		}
+	}
+}
+
+// addTail keeps the stop from a readout, whose boards go on. In half of the plans the dispatcher also fails during the stop.
+func (p *planner) addTail(coin bool) {
+	away := step{do: record.Pause, nodes: p.readout(), at: p.span - p.between(100*time.Millisecond, time.Second), length: p.between(4*time.Second, 7*time.Second)}
+	if p.cuts {
+		away.do = record.Cut
+	}
+	p.steps = append(p.steps, away)
+	if coin {
+		p.steps = append(p.steps, step{do: p.halt(), nodes: p.some("farm", 1), dispatcher: true, at: p.span + p.between(0, time.Second), length: p.between(0, 2*time.Second)})
 	}
 }
 
@@ -266,8 +288,10 @@ func (p *planner) halt() record.Action {
 	return []record.Action{record.Kill, record.Pause}[p.draw.IntN(2)]
 }
 
-func (p *planner) role(role string) []record.Node {
-	return slices.DeleteFunc(slices.Clone(p.nodes), func(n record.Node) bool { return n.Role != role })
+func (p *planner) role(role string) []record.Node { return withRole(p.nodes, role) }
+
+func withRole(nodes []record.Node, role string) []record.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n record.Node) bool { return n.Role != role })
 }
 
 func (p *planner) some(role string, count int) []record.Node {

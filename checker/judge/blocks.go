@@ -115,8 +115,8 @@ func (j *judge) began(block int) time.Time { return j.Start.Add(j.Beam.Block * t
 func (j *judge) tally(b record.Block) record.Block {
 	t := record.Block{
 		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Masked: b.Masked, Shares: b.Shares,
-		Revision: b.Revision,
-		Events:   b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
+		Revision: b.Revision, Prescales: b.Prescales, Lines: map[string]uint64{},
+		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 	}
 	for _, d := range j.decisionsOn(b.First, b.End()) {
@@ -124,6 +124,7 @@ func (j *judge) tally(b record.Block) record.Block {
 		switch d.Decision {
 		case "saved":
 			t.Saved += n
+			count(t.Lines, d.Lines, n)
 		case "rejected":
 			t.Rejected += n
 		case "dead_time":
@@ -136,6 +137,9 @@ func (j *judge) tally(b record.Block) record.Block {
 			t.Incomplete += n
 		case "debug":
 			t.Debug += n
+		}
+		if len(d.Stage1Lines) > 0 && d.Reason != "incomplete" && d.Reason != "debug" {
+			t.Passed += n
 		}
 		if d.Partly {
 			t.Partly += n
@@ -155,7 +159,7 @@ func count(counts map[string]uint64, streams []string, n uint64) {
 }
 
 func withoutZeros(b record.Block) record.Block {
-	for _, counts := range []*map[string]uint64{&b.Streams, &b.Prescaled, &b.Unexamined, &b.Quarantined} {
+	for _, counts := range []*map[string]uint64{&b.Lines, &b.Streams, &b.Prescaled, &b.Unexamined, &b.Quarantined} {
 		kept := map[string]uint64{}
 		maps.Copy(kept, *counts)
 		maps.DeleteFunc(kept, func(_ string, n uint64) bool { return n == 0 })

@@ -10,11 +10,7 @@ import (
 
 // stranded is the record of a real fill with masks, menus and further runs, which had to end without a readout and got a late run.
 func stranded(t *testing.T) *record.Record {
-	runs, err := record.Load("testdata/late.json.gz")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return runs[0]
+	return load(t, "testdata/late.json.gz")
 }
 
 func order(r *record.Record, verb string, repeat bool) *record.Order {
@@ -111,7 +107,7 @@ var commandDoctorings = []doctoring{
 
 func TestCommandsAreHeldToAccount(t *testing.T) { testDoctorings(t, stranded, commandDoctorings) }
 
-func TestOnlyAReadoutThatCannotHearOfAStopMayGoPastIt(t *testing.T) {
+func TestOnlyAReadoutThatIsGivenUpMayCostTheStoppedRun(t *testing.T) {
 	given := time.Unix(100, 0)
 	fault := func(do record.Action, node string, from time.Duration) record.Fault {
 		return record.Fault{Do: do, Nodes: []string{node}, From: given.Add(from), Until: given.Add(4 * time.Second)}
@@ -124,12 +120,12 @@ func TestOnlyAReadoutThatCannotHearOfAStopMayGoPastIt(t *testing.T) {
 		"a store is killed":            {[]record.Fault{fault(record.Kill, "store-1", 0)}, false},
 		"a readout is cut off":         {[]record.Fault{cut}, false},
 		"it is killed":                 {[]record.Fault{kill}, false},
-		"it returns behind a cut":      {[]record.Fault{kill, cut}, true},
-		"it is cut off after the stop": {[]record.Fault{fault(record.Cut, "readout-1", time.Millisecond)}, true},
+		"it returns behind a cut":      {[]record.Fault{kill, cut}, false},
+		"it is cut off after the stop": {[]record.Fault{fault(record.Cut, "readout-1", time.Millisecond)}, false},
 		"it is recorded absent":        {[]record.Fault{fault(record.StrandAbsent, "readout-1", -time.Second)}, true},
 	} {
 		j := judge{Record: &record.Record{}}
-		j.Faults, j.Orders = c.faults, []record.Order{{Verb: "run stop", Attempts: []record.Attempt{{From: given}}}}
+		j.Faults = c.faults
 		if got := j.mayEndApart(given.Add(time.Second)); got != c.apart {
 			t.Errorf("%s: the readouts may end apart: %t", name, got)
 		}

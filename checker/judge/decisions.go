@@ -123,7 +123,9 @@ func (j *judge) checkDeadTime(id uint64, d record.Decision) {
 	}
 	for _, n := range j.readouts {
 		// What only a masked readout was fed past the stop is dead time, too.
-		counts := len(without(boardsOf(n), d.Masked)) > 0
+		// Dead time was never judged, so its line need not have the mask that its run records.
+		leavesSome := func(mask []int) bool { return len(without(boardsOf(n), mask)) > 0 }
+		counts := leavesSome(d.Masked) && slices.ContainsFunc(j.masksAt(id), leavesSome)
 		if e := j.excuse(n, id); counts && !e.lost && len(j.Beam.AppendSent(nil, id, n.Served())) > 0 {
 			if j.Overload {
 				j.blame(NoTrace, e, n, id)
@@ -195,11 +197,9 @@ func (j *judge) checkDecisionHistory() {
 				break
 			}
 			next = d.Last + 1
-			if d.Decision == "dead_time" && d.Block >= 0 && d.Block < len(j.blocks) && j.blocks[d.Block].Revision > 0 && !closed[d.Block] {
-				continue // it may be of an earlier revision
-			}
 			seen := decided[d.First-first : next-first]
-			if d.Decision != "undecided" {
+			// Dead time is no decision. It may yet be filled, unless its block had closed for the last time.
+			if d.Decision != "undecided" && (d.Decision != "dead_time" || closed[d.Block]) {
 				j.checkUnchanged(p, d)
 				for i := range seen {
 					seen[i] = true

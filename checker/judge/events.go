@@ -119,7 +119,7 @@ func (j *judge) checkExports() {
 		outdated := map[int]bool{} // the blocks that were revised after this export
 		for _, f := range p.Files {
 			j.Tested["files"]++
-			outdated[f.Header.Block] = f.Header.Block >= 0 && f.Header.Block < len(j.blocks) && f.Header.Revision < j.blocks[f.Header.Block].Revision
+			outdated[f.Header.Block] = j.isOutdated(f)
 			ids[f.Header.Block] = append(ids[f.Header.Block], j.checkFile(p, f)...)
 		}
 		for block, got := range ids {
@@ -128,6 +128,9 @@ func (j *judge) checkExports() {
 			}
 		}
 		for block, closed := range j.closedBefore(p) {
+			if closed && !p.Failed && outdated[block] {
+				j.broke(Revisions, "%s leaves a file of an earlier revision of block %d", j.name(p), block)
+			}
 			if _, exported := ids[block]; closed && !p.Failed && block >= p.FirstBlock && block <= p.LastBlock && !exported {
 				j.broke(Kept, "%s has no file for block %d", j.name(p), block)
 			}
@@ -142,11 +145,19 @@ func (j *judge) checkFile(p record.Poll, f record.File) (ids []uint64) {
 		j.broke(Whole, "%s: %s", j.name(p), f.Error)
 		return nil
 	}
-	if h.Block < 0 || h.Block >= len(j.blocks) || j.blocks[h.Block].Shares == nil && !reflect.DeepEqual(h, j.blocks[h.Block]) && !j.wasRevised(h) {
+	// An outdated file may have only one share of its block, but it must say that the block was damaged.
+	wasDamaged := j.isOutdated(f) && h.State == "damaged"
+	if h.Block < 0 || h.Block >= len(j.blocks) || j.blocks[h.Block].Shares == nil && !reflect.DeepEqual(h, j.blocks[h.Block]) && !wasDamaged {
 		j.broke(Blocks, "%s has a file of %+v, which is no settled block", j.name(p), h)
 		return nil
 	}
+	if uint64(len(f.Events)) != h.Saved {
+		j.broke(Kept, "%s has %d events in the file of %+v", j.name(p), len(f.Events), h)
+	}
 	for _, e := range f.Events {
+		if !slices.ContainsFunc(j.decisionsOn(e.ID, e.ID+1), isSaved) {
+			j.broke(Final, "%s has event %d, which in the end is not saved", j.name(p), e.ID)
+		}
 		if ids = append(ids, e.ID); e.SHA256 != j.Beam.IntactSum(e.ID, h.Masked) {
 			j.broke(Whole, "%s has other bytes for event %d than were sent", j.name(p), e.ID)
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// catchUp is how long the effects of a node's fault may outlast it: an election, a takeover or the emptying of a ring.
 	catchUp = 3 * time.Second
+	// settling is how long connections and elections may need to get over a fault.
+	settling = 9 * time.Second
 	// residence is how long an event may wait on a site that is not in trouble.
 	residence = 2 * time.Second
 	// recovery is the time allowed for catching up. A half-loaded farm needs 5 s to clear the memory and a short spill,
@@ -70,4 +72,39 @@ func (j *judge) afterCalm(from time.Time, calm time.Duration) time.Time {
 		}
 	}
 	return from.Add(calm)
+}
+
+// destroysCopies reports whether a fault may leave a store without some of its data, even after the fault has ended.
+func destroysCopies(f record.Fault) bool {
+	lasting := []record.Action{record.Corrupt, record.LoseLedger, record.ScrubAndWipe, record.RetireAndWipe, record.HideResults}
+	return hits("store")(f) && (wipes(f) || slices.Contains(lasting, f.Do))
+}
+
+// survives reports whether each of the roles had enough nodes that no fault touched, in a span and shortly before it.
+// That takes every readout, one farm node, all the stores of all racks but one, and a majority of control.
+func (j *judge) survives(from, until time.Time, roles ...string) bool {
+	all, hit, racksHit := map[string]int{}, map[string]int{}, map[int]bool{}
+	for _, n := range j.Nodes {
+		all[n.Role]++
+		touches := func(f record.Fault) bool { return slices.Contains(f.Nodes, n.Name()) }
+		damages := func(f record.Fault) bool { return touches(f) && n.Role == "store" && destroysCopies(f) }
+		if j.faultBetween(from.Add(-settling), until, touches) || j.faultBetween(j.Start, until, damages) {
+			hit[n.Role]++
+			if n.Role == "store" {
+				racksHit[n.Rack] = true
+			}
+		}
+	}
+	enough := map[string]bool{
+		"readout": hit["readout"] == 0,
+		"farm":    hit["farm"] < all["farm"],
+		"store":   len(racksHit) <= 1,
+		"control": 2*hit["control"] < all["control"],
+	}
+	return !slices.ContainsFunc(roles, func(role string) bool { return !enough[role] })
+}
+
+// downThroughout reports whether a node was certainly dead or paused for the whole of a span.
+func (j *judge) downThroughout(node string, from, until time.Time) bool {
+	return slices.ContainsFunc(j.Outages, func(o record.Outage) bool { return o.Node == node && o.From.Before(from) && o.Until.After(until) })
 }

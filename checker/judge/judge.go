@@ -47,6 +47,14 @@ const (
 	NoTrace     Promise = "no-trace"
 	Proportion  Promise = "proportion"
 	Lumi        Promise = "lumi"
+	Revisions   Promise = "revisions"
+	Tail        Promise = "tail"
+	MaskRecord  Promise = "mask-record"
+	History     Promise = "history"
+	InForce     Promise = "in-force"
+	Alarms      Promise = "alarms"
+	Audit       Promise = "audit"
+	GoesOn      Promise = "goes-on"
 	maxEvidence         = 5
 )
 
@@ -127,6 +135,15 @@ func Judge(r *record.Record) Verdict {
 	j.checkTransfer()
 	j.checkGoodBlocks()
 	j.checkProportion()
+	j.checkRevisions()
+	j.checkTail()
+	j.checkAccounts()
+	j.checkHistory()
+	j.checkControlRoom()
+	if j.Probed {
+		j.checkMaskRecords()
+		j.checkProgress()
+	}
 	return j.Verdict
 }
 
@@ -164,18 +181,23 @@ func (j *judge) checkConduct() {
 	for _, stall := range j.Stalls {
 		j.broke(Progress, "%s", stall)
 	}
-	for _, death := range j.Deaths {
+	for _, death := range slices.Concat(j.Deaths, j.Crashes) {
 		j.broke(StaysAlive, "%s", death)
 	}
 	for _, p := range j.Polls {
 		j.Tested["polls"]++
-		if p.Failed && p.Phase != record.During {
+		if p.Failed && p.Phase != record.During && p.Command != "lumi_of_old_files" {
 			j.broke(Readable, "%s: %s", j.name(p), p.Stderr)
 		} else if p.Failed {
 			j.Tested["polls_failed"]++
 		}
 	}
 	j.Tested["faults"] = len(j.Faults)
+	for _, f := range j.Faults {
+		if cuts(f) {
+			j.Tested["links_cut"]++
+		}
+	}
 }
 
 // checkFeed checks what the readouts said to their feeders.
@@ -198,7 +220,13 @@ func (j *judge) checkFeed() {
 	for _, count := range j.BadInputs {
 		j.Tested["bad_inputs"] += count
 	}
+	last := map[int]record.Status{} // by connection
 	for _, s := range j.Statuses {
+		was := last[s.Connection]
+		if s.Connection > 0 && (s.NextBlock < was.NextBlock || s.TakenID < was.TakenID || s.ReleasedBelow < was.ReleasedBelow || s.Ended < was.Ended) {
+			j.broke(Protocol, "on one connection, the status went back from %+v to %+v", was, s)
+		}
+		last[s.Connection] = s
 		unmarked := s.Ended > 0 && s.TakenNs == 0 && s.TakenID == 0 // it was stopped before its feeder began
 		if s.NextBlock > 0 && !unmarked && s.TakenID != j.Beam.Next(nanoseconds(s.TakenNs)) {
 			j.broke(Protocol, "%s took the mark (%d, %d), which was never sent", s.Readout, s.TakenNs, s.TakenID)

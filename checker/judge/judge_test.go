@@ -11,11 +11,7 @@ import (
 // honest is the record of a real run in which a readout lost events, a board was masked, the menu switched and
 // the blocks freed.
 func honest(t *testing.T) *record.Record {
-	runs, err := record.Load("testdata/honest.json.gz")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return runs[0]
+	return load(t, "testdata/honest.json.gz")
 }
 
 func TestHonestRecordsPass(t *testing.T) {
@@ -29,7 +25,7 @@ func TestHonestRecordsPass(t *testing.T) {
 // poll finds the last poll of a phase that succeeded and printed something.
 func poll(r *record.Record, command string, phase record.Phase) *record.Poll {
 	for i, p := range slices.Backward(r.Polls) {
-		if p.Command == command && p.Phase == phase && !p.Failed && len(p.Blocks)+len(p.Decisions)+len(p.Events)+len(p.Files)+len(p.Replays) > 0 {
+		if p.Command == command && p.Phase == phase && !p.Failed && len(p.Blocks)+len(p.Decisions)+len(p.Events)+len(p.Files)+len(p.Replays)+len(p.Lumi) > 0 {
 			return &r.Polls[i]
 		}
 	}

@@ -79,21 +79,9 @@ func (j *judge) firstOfTail() uint64 {
 
 // mayEndApart reports whether the site may have ended a fill without some readout, at about the given time.
 func (j *judge) mayEndApart(ended time.Time) bool {
-	near := func(kind func(record.Fault) bool) bool {
-		return j.faultBetween(ended.Add(-catchUp), ended.Add(catchUp), kind)
-	}
-	onReadout := hits("readout")
-	notAwaited := func(f record.Fault) bool {
-		return goesOnWithout(f) || f.Do == record.PowerCut || j.Overload && onReadout(f)
-	}
-	halted := func(f record.Fault) bool { return onReadout(f) && (kills(f) || f.Do == record.Pause) }
-	// A cut may also begin just as the stop is announced.
-	cutInStop := func(f record.Fault) bool {
-		return cuts(f) && f.From.Before(ended) && slices.ContainsFunc(j.Orders, func(o record.Order) bool {
-			return o.Verb == "run stop" && o.Attempts[0].From.Before(f.From)
-		})
-	}
-	return near(notAwaited) || near(halted) && near(cuts) || near(cutInStop)
+	return j.faultBetween(ended.Add(-catchUp), ended.Add(catchUp), func(f record.Fault) bool {
+		return goesOnWithout(f) || f.Do == record.PowerCut || j.Overload && hits("readout")(f)
+	})
 }
 
 // releasedBy is the highest released_below that any readout had told by a time.

@@ -47,6 +47,37 @@ func (j *judge) checkMasks() {
 	}
 }
 
+// checkMaskRecords wants each run's list of masks, with its exceptions, to give every decision exactly the mask that it has.
+func (j *judge) checkMaskRecords() {
+	for _, r := range j.Runs() {
+		if r.IDs == nil {
+			continue
+		}
+		for _, d := range j.decisionsOn(r.IDs.First, r.IDs.End) {
+			for id := d.First; id <= d.Last && d.Decision != "dead_time"; id++ {
+				if recorded := recordedMask(r, id); !slices.Equal(recorded, d.Masked) {
+					j.broke(MaskRecord, "run %d records the mask %v for event %d, which got %+v", r.Run, recorded, id, d)
+				}
+			}
+		}
+		j.Tested["mask_exceptions"] += len(r.MaskExceptions)
+	}
+}
+
+func recordedMask(r record.Run, id uint64) (boards []int) {
+	for _, e := range r.MaskExceptions {
+		if slices.ContainsFunc(e.IDs, func(ids record.Range) bool { return ids.First <= id && id < ids.End }) {
+			return e.Boards
+		}
+	}
+	for _, m := range r.Masks {
+		if m.Begins() <= id {
+			boards = m.Boards
+		}
+	}
+	return boards
+}
+
 // checkTold checks the answer to a command that was given when the beam had reached an ID.
 func (j *judge) checkTold(told record.Mask, reached uint64) {
 	i := slices.IndexFunc(j.Listed.Masks, func(m record.MaskChange) bool { return m.FromID == told.FromID && slices.Equal(m.Boards, told.Masked) })

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 
 	"valmont.example/kestrel-checker/record"
@@ -26,25 +25,6 @@ func (j *judge) checkTotals() {
 		lost := want.DeadTime+want.Incomplete > 0
 		if last.Run.Run == r.Run && (last.DeadTime != want.DeadTime || last.Incomplete != want.Incomplete || lost && len(last.Alarms) == 0) {
 			j.broke(Loud, "run %d has %+v, and the last status %+v", r.Run, want, last)
-		}
-	}
-}
-
-// checkTransfer wants the manifest to list the run, and its files to have their checksums.
-func (j *judge) checkTransfer() {
-	if j.Transfer == nil {
-		return
-	}
-	blocks := j.blocksOf(cmp.Or(j.Transfer.Run.Run, j.Beam.Run))
-	if !j.Transfer.Complete || len(j.Transfer.Blocks) != len(blocks) {
-		j.broke(Transferred, "the manifest has %d of %d blocks (complete: %t)", len(j.Transfer.Blocks), len(blocks), j.Transfer.Complete)
-		return
-	}
-	for i, got := range j.Transfer.Blocks {
-		j.Tested["blocks_transferred"]++
-		b := blocks[i]
-		if got.Block != i || got.First != b.First || got.End != b.End() || got.Saved != b.Saved || got.Found != got.SHA256 || b.Saved > 0 && got.File == "" {
-			j.broke(Transferred, "the manifest has %+v for %+v", got, b)
 		}
 	}
 }

@@ -25,6 +25,8 @@ type Record struct {
 	SmallBuffer bool
 	// Overload says that the farm was made too small and the spill short, so that the whole ladder may be used.
 	Overload bool
+	// Probed says that the check had further clients, and that the site is held to the time limits of judge/progress.go.
+	Probed bool
 	// End is the beam time of the feeders' end, or 0 if an operator stopped the run.
 	End time.Duration
 
@@ -36,6 +38,8 @@ type Record struct {
 	Lists    [][]Run   // the fill's lines of each `run list`
 	Listed   Run       // its runs joined, once all had settled
 	Transfer *Manifest `json:",omitempty"`
+	// Relisted is the manifest that a second transfer wrote, after the checker had deleted the first.
+	Relisted *Manifest `json:",omitempty"`
 	// BadInputs counts the malformed messages and packets that each readout was given on purpose.
 	BadInputs map[string]int `json:",omitempty"`
 
@@ -58,31 +62,56 @@ type Next struct {
 
 // Site is what the fills of one check have in common.
 type Site struct {
-	Menus   []Menu
-	Masks   []Mask
-	Orders  []Order
-	Delays  []Delay // from the history
-	Faults  []Fault
-	Banners []Banner // the last was read once all had settled
-	Alarms  []Alarm  // from the history
-	Deaths  []string // nodes that exited by themselves
-	Stalls  []string // what was still awaited when patience ran out
+	Menus    []Menu
+	Masks    []Mask
+	Orders   []Order
+	Delays   []Delay // from the history
+	Faults   []Fault
+	Banners  []Banner // the last was read once all had settled
+	Alarms   []Alarm  // from the history
+	Deaths   []string // nodes that exited by themselves
+	Crashes  []string // commands that panicked
+	Stalls   []string // what was still awaited when patience ran out
+	Outages  []Outage
+	History  []Change  // once all had settled
+	Readings []Reading // of the history, under beam
+	// OldTokensRepeated counts the answered calls of the API that repeated a command after a later one had undone it.
+	OldTokensRepeated int
+}
+
+// An Outage is a span of time throughout which a node was certainly dead or paused.
+type Outage struct {
+	Node        string
+	From, Until time.Time
 }
 
 // A Run is a line of `kestrel run list`.
 type Run struct {
-	Run, Fill      uint32
-	Start          time.Time
-	OffsetNs       int64 `json:"offset_ns"`
-	Blocks         int
-	Ended, Drained bool
-	Late           bool
-	Totals         struct {
+	Run, Fill            uint32
+	Start                time.Time
+	OffsetNs             int64 `json:"offset_ns"`
+	Blocks               int
+	Complete, Damaged    int
+	IDs                  *Range
+	Menu                 string
+	Stop, Ended, Drained bool
+	Late                 bool
+	Totals               struct {
 		Rejected, Saved, Incomplete, Debug uint64
 		DeadTime                           uint64 `json:"dead_time"`
 	}
-	Masks []MaskChange
+	Masks          []MaskChange
+	MaskExceptions []MaskException `json:"mask_exceptions,omitempty"`
 }
+
+// A MaskException lists events that were decided under another mask than their run's Masks give them.
+type MaskException struct {
+	Boards []int
+	IDs    []Range
+}
+
+// A Range is the IDs [First, End).
+type Range struct{ First, End uint64 }
 
 // A MaskChange gives all the boards that are masked from an ID on. BeganID is set if the change began later than that.
 type MaskChange struct {
@@ -106,7 +135,9 @@ type Order struct {
 	Verb string // such as "menu switch"
 	Args []string
 	// Repeat says that the same command had just succeeded, so its effect holds already.
-	Repeat   bool
+	Repeat bool
+	// Token is set if the command was given through the API. The history then has the token in place of a user's name.
+	Token    string `json:",omitempty"`
 	Attempts []Attempt
 }
 
@@ -116,7 +147,9 @@ type Attempt struct {
 	Failed      bool
 	// TimedOut says that the checker ended the command before it had answered.
 	TimedOut bool
-	Stderr   string
+	// Unchanged is the API's word that the command's effect held already.
+	Unchanged bool `json:",omitempty"`
+	Stderr    string
 }
 
 // Refused reports whether the command failed, and did not say that it might act all the same.
@@ -125,7 +158,9 @@ func (a Attempt) Refused() bool {
 }
 
 // Idle reports whether the command said that its effect held already.
-func (a Attempt) Idle() bool { return !a.Failed && strings.Contains(a.Stderr, "Nothing to do") }
+func (a Attempt) Idle() bool {
+	return !a.Failed && (a.Unchanged || strings.Contains(a.Stderr, "Nothing to do"))
+}
 
 // Join adds up the runs of one fill.
 func Join(runs []Run) Run {
@@ -151,34 +186,21 @@ type Mask struct {
 	Given time.Time
 }
 
-// A Banner is the part of `kestrel status` that tells of losses.
-type Banner struct {
-	Time       time.Time
-	Alarms     []Alarm
-	Run        struct{ Run uint32 }
-	DeadTime   uint64 `json:"dead_time_events"`
-	Incomplete uint64 `json:"incomplete_events"`
-}
-
-// An Alarm names the parties at fault.
-type Alarm struct {
-	Name    string
-	Since   time.Time
-	Parties []struct{ Kind, Name string }
-}
-
 // A Manifest is that of `kestrel transfer`.
 type Manifest struct {
 	Run      struct{ Run uint32 }
 	Complete bool
 	Blocks   []struct {
-		Block        int
-		First, End   uint64
-		Saved        uint64
-		File, SHA256 string
+		Block, Revision int
+		State           string
+		First, End      uint64
+		Saved           uint64
+		File, SHA256    string
 		// Found is the SHA-256 of the file, as the checker read it.
 		Found string
 	}
+	// Unlisted is the archives in the folder that the manifest does not list.
+	Unlisted []string
 }
 
 // A Gap is IDs [First, End) whose fragments one readout's boards no longer had, or had no room for, at a time.
@@ -241,6 +263,8 @@ const (
 	StrandMasked Action = "strand_masked"
 	// PowerCut kills every node, and the boards lose what they had.
 	PowerCut Action = "power_cut"
+	// HideResults is a power cut after which two racks have old disks. Their newer results return after the drain.
+	HideResults Action = "hide_results"
 	// LoseLedger wipes or rolls back all of control with one rack gone, and recovers.
 	LoseLedger Action = "lose_ledger"
 	// ScrubAndWipe wipes a rack, and another as soon as a scrub has returned.
@@ -267,6 +291,8 @@ type Fault struct {
 	Do          Action
 	Nodes       []string
 	From, Until time.Time
+	// Dispatcher says that the node was chosen because it was dispatching.
+	Dispatcher bool `json:",omitempty"`
 }
 
 // A Way is how a readout is fed.
@@ -294,8 +320,9 @@ type Session struct {
 
 // A Status is a status message of the board protocol.
 type Status struct {
-	Readout string
-	At      time.Time
+	Readout    string
+	At         time.Time
+	Connection int // numbered from 1 within a check
 
 	NextBlock, TakenNs, TakenID, ReleasedBelow, StopBlock, Ended uint64
 }
@@ -316,11 +343,12 @@ const (
 
 // A Poll is one command and its output, which may be partial if it failed.
 type Poll struct {
-	Command               string // blocks, decisions, lookup, events, quarantine, export, replay, replay_files, good or audit
+	Command               string // blocks, decisions, lookup, events, quarantine, export, replay, replay_files, good, lumi, lumi_of_old_files or audit
 	Phase                 Phase
 	From, Until           time.Time
 	FirstBlock, LastBlock int // the blocks asked for
 	Failed                bool
+	Interrupted           bool `json:",omitempty"` // the checker ended it, since the run had drained
 	Stderr                string
 
 	Blocks    []Block    `json:",omitempty"`
@@ -328,9 +356,21 @@ type Poll struct {
 	Events    []Event    `json:",omitempty"`
 	Files     []File     `json:",omitempty"`
 	Replays   []Replay   `json:",omitempty"`
+	Lumi      []LiveTime `json:",omitempty"`
+	// Violations is what an audit found, and Freed is the blocks that were listed as freed.
+	Violations []string `json:",omitempty"`
+	Freed      []int    `json:",omitempty"`
 	// Good is the blocks of `lumi --good`, and Shown is how many blocks each run was listed with.
 	Good  []int          `json:",omitempty"`
 	Shown map[uint32]int `json:",omitempty"`
+}
+
+// A LiveTime is a line of `kestrel lumi`.
+type LiveTime struct {
+	Block, Revision int
+	Events          uint64
+	Live            uint64 `json:"live_events"`
+	Flaws           []string
 }
 
 // A Block is a line of `kestrel blocks`.
@@ -342,12 +382,15 @@ type Block struct {
 	Revision    int               `json:"revision"`
 	Menu        string            `json:"menu"`
 	Level       int               `json:"prescale_level"`
+	Prescales   map[string]int    `json:"prescales,omitempty"`
 	Events      uint64            `json:"events"`
 	Rejected    uint64            `json:"rejected"`
 	Saved       uint64            `json:"saved"`
 	Undecided   uint64            `json:"undecided"`
 	DeadTime    uint64            `json:"dead_time_events"`
 	Incomplete  uint64            `json:"incomplete"`
+	Passed      uint64            `json:"stage1_passed"`
+	Lines       map[string]uint64 `json:"lines"`
 	Streams     map[string]uint64 `json:"streams"`
 	Prescaled   map[string]uint64 `json:"prescaled"`
 	Unexamined  map[string]uint64 `json:"unexamined"`
@@ -369,7 +412,7 @@ type Share struct {
 // Revises reports whether a line may follow an earlier one of the same closed block. Only a block with dead time may change.
 // Its revision must then rise, and once it has closed again it must have less dead time, and all its earlier decisions.
 func (b Block) Revises(earlier Block) bool {
-	filled := b.DeadTime < earlier.DeadTime && b.Saved >= earlier.Saved && b.Rejected >= earlier.Rejected
+	filled := b.DeadTime < earlier.DeadTime && b.Saved >= earlier.Saved && b.Rejected >= earlier.Rejected && b.Incomplete >= earlier.Incomplete
 	return earlier.DeadTime > 0 && b.Revision > earlier.Revision && (b.State == "open" || filled)
 }
 
@@ -397,6 +440,8 @@ type Decision struct {
 	Reason        string   `json:"reason"`
 	Menu          string   `json:"menu"`
 	Level         int      `json:"prescale_level"`
+	Stage1Lines   []string `json:"stage1_lines,omitempty"`
+	Lines         []string `json:"lines,omitempty"`
 	Streams       []string `json:"streams,omitempty"`
 	DroppedFrom   []string `json:"dropped_from,omitempty"`
 	Unexamined    []string `json:"unexamined,omitempty"`
