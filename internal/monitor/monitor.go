@@ -53,6 +53,7 @@ type Monitor struct {
 	loads    recentLoads
 	buffer   slope
 	stageTwo progress
+	hadTasks time.Time // when stage two last had work, waiting or leased
 	judging  costs.Meter
 	causes   causes
 
@@ -109,6 +110,10 @@ func (m *Monitor) look(s Snapshot) {
 	lost := m.countLosses(o, reports)
 	m.buffer.forecast(o)
 	o.stageTwoIdle = m.stageTwo.idle(o)
+	if o.Backlog.Segments > 0 || o.Backlog.Leases > 0 {
+		m.hadTasks = o.Time
+	}
+	o.outOfTasks = o.Time.Sub(m.hadTasks) > betweenTasks
 	if !m.last.Masked.Minus(o.Masked).Empty() {
 		m.unmasked = o.Time
 	}

@@ -54,6 +54,7 @@ type observation struct {
 	overflows            []overflow
 	justDropped          bool          // prescales have cost events since the last look
 	stageTwoIdle         time.Duration // how long stage two has had work and done none
+	outOfTasks           bool          // stage two has had no work for a while
 	lateAfter            time.Duration // a node unheard for so long may be about to be called silent
 	// waking means that control has just come back from an absence, so even healthy nodes may not have been heard yet.
 	waking bool

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"testing"
 
 	"valmont.example/kestrel/internal/monitor/view"
@@ -79,4 +80,22 @@ func TestAStallOfStageTwoIsNotBlamedOnAHoldThatHasEnded(t *testing.T) {
 	r.ledger.Status.Backlog.Held, r.ledger.Status.Storage.Unreachable, r.nodes["store-1"].down = false, 5, true
 	r.pass(10, nil)
 	r.recorded("stage2_stalled", "(at fault: store-1)")
+}
+
+func TestAPauseBetweenTasksIsNoStalledBlock(t *testing.T) {
+	r := newRig(t)
+	stalled := func() bool {
+		return slices.ContainsFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "block_stalled" })
+	}
+	r.ledger.Status.Backlog = model.Backlog{Leases: 1, OldestOpenS: 40}
+	r.pass(1, nil)
+	r.ledger.Status.Backlog.Leases = 0
+	r.pass(1, nil)
+	if stalled() {
+		t.Error("a block is called stalled a second after stage two's last task")
+	}
+	r.pass(2, nil)
+	if !stalled() {
+		t.Error("a block is not called stalled three seconds after stage two's last task")
+	}
 }

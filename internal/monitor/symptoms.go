@@ -20,6 +20,8 @@ const (
 	stageTwoPatience      = 6 * time.Second
 	// stalledAfterS is how long a block may stay open with no work waiting for it.
 	stalledAfterS = 30
+	// betweenTasks is how long stage two may seem to have no work while a block waits for its next task.
+	betweenTasks = 2 * time.Second
 	// beamPatience is how long the first collisions of a run take to show in the rates.
 	beamPatience = 3 * time.Second
 	// prescalesSoonS is how long before the buffer's prescales the crew is warned, once it is bufferLeast full.
@@ -105,7 +107,7 @@ func backlogAlarms(o *observation) {
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
 		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)
-	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.Backlog.Segments == 0 && o.Backlog.Leases == 0, model.Warning, "block_stalled",
+	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.outOfTasks, model.Warning, "block_stalled",
 		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
 		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)
 }
