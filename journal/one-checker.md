@@ -51,6 +51,7 @@ The allowances that came with the product's changes were looser than the design 
 ## Wrong guesses
 
 - We expected every entry of the history to be immutable. The ledger adds to the detail of its own `segments deleted` entries, so only operators' entries are compared in full, as in the Python.
+- We thought that a network namespace was isolation enough. One check lost four stores at its last restart, while another process had a mount namespace with a copy of its mounts. The copy keeps a file system alive after its shutdown, and mounting the image again gives the dead one. CI's `same-bits` step makes such a namespace, so each job now has its own mounts.
 - We counted `debug` events in `stage1_passed`. The product leaves them out on purpose, and the manual did not say so.
 - We took `Kestrel-Unchanged` on an API call to mean that the command had never acted. An earlier try with the same token may have.
 - The rule for dead time read the mask from the dead time's own line. Dead time that the ledger writes has no mask, so the rule now also reads the run's record.

@@ -24,8 +24,9 @@ import (
 const roomInMemory = 8 << 30
 
 // ownNetwork runs the command that follows it in a new network namespace, which has only a loopback interface. Ports,
-// addresses and firewall rules are then the command's own.
-var ownNetwork = []string{"unshare", "--net", "sh", "-ec", `ip link set lo up; exec "$@"`, "sh"}
+// addresses and firewall rules are then the command's own. So are its mounts, since another job that made a mount
+// namespace would otherwise keep them alive after they were unmounted.
+var ownNetwork = []string{"unshare", "--net", "--mount", "sh", "-ec", `ip link set lo up; exec "$@"`, "sh"}
 
 // A machine executes jobs.
 type machine struct {
