@@ -12,7 +12,7 @@ import (
 )
 
 // releases are the commits whose stored data every later program must open.
-var releases = []string{"f41365d", "6fac9ee", "6bf5b62"}
+var releases = []string{"f41365d", "6fac9ee", "6bf5b62", "f2fe9f4"}
 
 // objectsIn is the objects among a command's lines.
 func objectsIn(s rig.Scratch, output string) (rows []map[string]any) {
@@ -44,7 +44,7 @@ func expectSameRows(s rig.Scratch, what string, before, after []map[string]any) 
 
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds three more programs")
+		t.Skip("it builds every earlier version")
 	}
 	t.Parallel()
 	for _, commit := range releases {
