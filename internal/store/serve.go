@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store/segfiles"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
 )
@@ -29,6 +30,8 @@ type session struct {
 	storewire.Conn
 	socket net.Conn
 	isNode bool
+	// isOperator reports whether the client is a user who may store releases.
+	isOperator func() bool
 }
 
 func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) {
@@ -46,6 +49,7 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 			defer s.Clock.AfterFunc(ctx, hangUp)()
 			direct := link.Direct(socket)
 			c := session{Store: s, Conn: storewire.Conn{Stream: direct}, socket: direct, isNode: isNode}
+			c.isOperator = func() bool { return credentials.CallerOn(socket).CanOperate() }
 			if err := c.serve(ctx); errors.Is(err, storewire.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
 				s.Log.Warn("dropped a client", "client", socket.RemoteAddr(), "error", err)
 			}
@@ -64,7 +68,7 @@ func (c *session) serve(ctx context.Context) error {
 			err = c.read(ctx, request)
 		case request.Op == storewire.Check:
 			c.suspect(request.Segment)
-		case !c.isNode:
+		case !c.isNode && (request.Segment.Kind != segment.Release || !c.isOperator()):
 			return c.reply(storewire.Refused, 0)
 		case !request.To.Is(c.Node, c.ledger()):
 			return c.reply(storewire.Misdirected, 0)

@@ -158,7 +158,7 @@ func (o observer) Damaged(id segment.ID) bool {
 const chorePeriod = 50 * time.Millisecond
 
 // Serve works until ctx ends, and closes the listeners. Nodes connect to data,
-// and users, who may only read, to users.
+// and users to users. Users may only read, except that operators may store releases.
 func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running := s.Clock.Group()
 	defer running.Wait()

@@ -77,7 +77,7 @@ func ForCopies(env node.Env) Config {
 	return config
 }
 
-// ForReader is a user's Client, which uses TLS and can only read.
+// ForReader is a user's Client, which uses TLS. It can only read, except that an operator's can store releases.
 func ForReader(s *site.Site, creds *credentials.Set) *Client {
 	dial := func(ctx context.Context, store site.Node) (net.Conn, error) {
 		return link.DialTLS(ctx, site.Node{}, store.TLSAddr(), creds.ClientTLS())

@@ -31,6 +31,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{}, deferring: map[*seg]struct{}{},
 		keptResults: map[blockKey][]*seg{},
 	}
+	l.releases = &releases{txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
@@ -100,7 +101,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.queries = &queries{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
-		volumes: l.volumes, leases: l.leases, blocks: l.blocks, allClear: l.allClear,
+		volumes: l.volumes, leases: l.leases, blocks: l.blocks, allClear: l.allClear, releases: l.releases,
 	}
 	return l
 }

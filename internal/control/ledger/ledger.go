@@ -54,6 +54,7 @@ type Ledger struct {
 	*tasks                   // work that waits for stage two
 	repairQueue *repairQueue // segments that lack copies
 	segments    *segments    // segments and their copies
+	*releases                // stored physics code
 	volumes     *volumes     // blocks whose records have moved to the stores
 
 	// These parts take an event from its claim to its archive.

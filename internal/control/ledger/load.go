@@ -56,6 +56,7 @@ func (l *Ledger) recordKinds() []recordKind {
 		{lineageKey, loads(func(_ string, eras *mirror.Lineage) error { l.commits.lineage = *eras; return nil })},
 		{memberPrefix, loads(l.members.load)},
 		{menuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
+		{releasePrefix, loads(l.releases.load)},
 		{changePrefix, loads(func(_ string, c *model.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
 		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
@@ -225,7 +226,7 @@ func (sg *segments) load(key string, value []byte) error {
 	if slices.ContainsFunc(s.Deferred, func(p model.Part) bool { return misplaced(blockOf(p)) }) {
 		return errOutOfPlace
 	}
-	if len(s.Blocks) == 0 || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
+	if (len(s.Blocks) == 0) != (id.Kind == segment.Release) || slices.ContainsFunc(s.Blocks, misplaced) || (id.Kind == segment.Result || len(s.IDs) > 0) && len(s.IDs) != len(s.Blocks) {
 		return errOutOfPlace
 	}
 	for _, stored := range copies {

@@ -23,6 +23,7 @@ type queries struct {
 	leases   *leases
 	blocks   *blocks
 	allClear *allClear
+	releases *releases
 }
 
 // Runs lists every run, oldest first.

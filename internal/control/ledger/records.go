@@ -6,6 +6,7 @@ package ledger
 //	mirror, lineage       its last commit, what of it is not safe, and its leaders so far
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
+//	release/N             a release of physics code, and the name that it was given
 //	commands              the tokens of the latest commands, and their replies
 //	run/FILL              a fill, and with it its first run
 //	label/RUN             a further run of a fill, or a first run that has changed

@@ -73,6 +73,9 @@ func (sg *segments) reviewCovered(s *seg) {
 
 // salvage begins or updates the salvage of a segment that cannot be mended, and reports whether there is any use in that.
 func (bl *blocks) salvage(s *seg, found *nodeapi.Salvage) bool {
+	if s.id.Kind == segment.Release { // code is of no use unless it is whole
+		return false
+	}
 	f, begins := bl.fills.get(s.Blocks[0].fill()), s.Salvage == nil
 	b := f.blocks[s.Blocks[0].block()]
 	closesBlock := s.id.Kind == segment.Archive && len(s.IDs) == 0

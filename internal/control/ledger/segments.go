@@ -25,6 +25,8 @@ type segments struct {
 	unjudged  int                 // accepted buffer segments that are not gone
 
 	keptResults map[blockKey][]*seg
+
+	releaseChanges uint64 // how often a release's segment has been adopted or lost
 }
 
 func (sg *segments) addOffer(s *seg) {
@@ -163,6 +165,10 @@ func (sg *segments) forget(s *seg) {
 // writeOff records that no copy of a segment can be read, so that its blocks end
 // as damaged instead of waiting forever. Whatever is left of it is never deleted.
 func (sg *segments) writeOff(s *seg) {
+	if s.id.Kind == segment.Release {
+		sg.loseReleaseSegment(s)
+		return
+	}
 	s.Gone, s.Salvage = true, nil
 	sg.gone[s] = struct{}{}
 	sg.save(s)

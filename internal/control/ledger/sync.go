@@ -187,6 +187,8 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		return true
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
+	case o.Segment.Kind == segment.Release:
+		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
 	case o.Segment.Kind != segment.Buffer:
 		kept := sy.deletions.takeOrphan(st, o)
 		if kept {

@@ -22,9 +22,10 @@ const (
 	Result               // stage two's decisions on one buffer segment
 	Archive              // one complete block
 	Manifest             // the ledger's records of closed blocks, in place of an event
+	Release              // a part of one or more releases of physics code, in place of events
 )
 
-var kindNames = []string{"buffer", "result", "archive", "manifest"}
+var kindNames = []string{"buffer", "result", "archive", "manifest", "release"}
 
 // Valid reports whether k is one of the kinds above.
 func (k Kind) Valid() bool { return int(k) < len(kindNames) }
@@ -42,7 +43,7 @@ func (k Kind) String() string {
 // at different places are different segments.
 type ID struct {
 	Kind  Kind
-	Name  uint64 // random for Buffer; a serial number of the ledger for the others
+	Name  uint64 // random for Buffer; a hash for Release; a serial number of the ledger for the others
 	Bytes int64  // the length of the sealed file
 }
 

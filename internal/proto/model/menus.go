@@ -20,6 +20,8 @@ type Menu struct {
 	InForce bool      `json:"in_force"`
 	// Algorithms has the version of each that the menu uses. Menus that the first three releases stored lack it.
 	Algorithms map[string]int `json:"algorithms,omitempty"`
+	// Releases has the hashes of the releases whose algorithms the menu uses, with that of stage one first.
+	Releases []string `json:"releases,omitempty"`
 	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
 	Off     []string `json:"off,omitempty"`
 	Failing []string `json:"failing,omitempty"`

@@ -45,6 +45,8 @@ type Status struct {
 	// is dispatched.
 	Loads      []Load `json:"loads,omitempty"`
 	Bottleneck *Load  `json:"bottleneck"`
+	// LostReleases names the stored releases of which some part has been destroyed on all its stores.
+	LostReleases []string `json:"lost_releases,omitempty"`
 	// WaitsFor names the readouts without which a run that is stopping cannot end.
 	WaitsFor []string `json:"waits_for,omitempty"`
 	// StageSeconds is the median time to judge an event in stages one and two, over the last few seconds, or 0 if there was none.

@@ -42,7 +42,7 @@ func TestMessagesKeepTheirLayout(t *testing.T) {
 func TestRequestsOutOfBoundsAreRefused(t *testing.T) {
 	huge := segment.ID{Bytes: 1 << 40}
 	for _, r := range []Request{
-		{}, {Op: 9}, {Op: Put, Segment: segment.ID{Kind: segment.Manifest + 1}},
+		{}, {Op: 9}, {Op: Put, Segment: segment.ID{Kind: 200}},
 		{Op: Append}, {Op: Append, Life: time.Second, Segment: segment.ID{Kind: segment.Archive}},
 		{Op: Read, Segment: huge, Length: MaxReadBytes + 1}, {Op: Read, Segment: huge, Offset: -1},
 		{Op: Read, Segment: huge, Offset: 1<<63 - 1, Length: 2},

@@ -35,4 +35,8 @@ var (
 	CallAcknowledge  = rpc.Call[AlarmRef, rpc.None]{Path: "/v1/alarms/acknowledge", Access: rpc.ForOperators}
 	CallFree         = rpc.Call[Free, int]{Path: "/v1/blocks/free", Access: rpc.ForOperators}
 	CallMaskBoards   = rpc.Call[MaskBoards, model.Mask]{Path: "/v1/boards/mask", Access: rpc.ForOperators}
+
+	CallReleases   = rpc.Call[rpc.None, []model.ReleaseInfo]{Path: "/v1/releases", Access: rpc.ForReaders}
+	CallRelease    = rpc.Call[ReleaseRef, LocatedRelease]{Path: "/v1/release", Access: rpc.ForReaders}
+	CallPutRelease = rpc.Call[NewRelease, ReleaseReceipt]{Path: "/v1/releases/put", Access: rpc.ForOperators}
 )

@@ -86,6 +86,15 @@ type admitted struct {
 	set *Set
 }
 
+// CallerOn is [Set.Caller] for a connection that an Admitting listener has accepted, and from which something has been
+// read. For any other connection it returns the zero Identity.
+func CallerOn(conn net.Conn) Identity {
+	if c, ok := conn.(admitted); ok {
+		return c.set.Caller(new(c.ConnectionState()))
+	}
+	return Identity{}
+}
+
 func (c admitted) Write(p []byte) (int, error) {
 	if err := c.Handshake(); err != nil {
 		return 0, err
