@@ -40,11 +40,37 @@ func newStandingCommand(o *options) *cobra.Command {
 	absent := set("absent", model.Absent, "Stop waiting for a readout or store that will not come back soon",
 		"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged.")
 	absent.Flags().BoolVar(&loseData, "lose-data", false, "write off a store even if it may hold a last copy")
-	return commandGroup("node", "Retire a node, or record it as absent or present",
+	return commandGroup("node", "Retire a node, record it as absent or present, or move a readout",
+		newMoveCommand(o),
 		set("retire", model.Retired, "Take a farm node or store out of use, without loss",
 			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),
 		absent,
 		set("present", model.Present, "Take back a node that was retired or absent", "A store's disk is checked against the ledger."))
+}
+
+func newMoveCommand(o *options) *cobra.Command {
+	var request userapi.MoveReadout
+	cmd := &cobra.Command{
+		Use:   "move READOUT --to HOST",
+		Short: "Give a readout's place to the machine that its boards are cabled to",
+		Long: `Gives a readout's place to the machine that its boards are cabled to.
+
+A machine that has lost the place does not get it back by starting again. Start the
+readout there, and give this command. During a fill, first stop the present holder.`,
+		Example: "  kestrel node move readout-2 --to ro002.example",
+		Args:    cobra.ExactArgs(1),
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
+			request.Node = args[0]
+			if err := c.Control.MoveReadout(cmd.Context(), request); err != nil {
+				return err
+			}
+			state := fmt.Sprintf("%s is at %s", request.Node, request.To)
+			return o.sayDone(cmd, request, state, "%s", state)
+		}),
+	}
+	cmd.Flags().StringVar(&request.To, "to", "", "the machine's `host`, or host:port")
+	_ = cmd.MarkFlagRequired("to") // the flag exists
+	return cmd
 }
 
 // awaitEmpty waits until a node holds nothing, and can be sent no more.

@@ -39,20 +39,17 @@ func (l *leader) admit(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time
 		own, err := lg.CheckStore(beat)
 		return verdict{misfit: err, refused: err != nil, stranger: !own}
 	}
-	if node.Role == site.Farm {
-		if v := l.placeFarmNode(lg, node, now); v.stranger {
-			return v
-		}
+	var v verdict
+	switch node.Role {
+	case site.Farm:
+		v = l.placeFarmNode(lg, node, now)
+	case site.Readout:
+		v = l.placeReadout(lg, beat, now)
 	}
-	err := l.checkMove(lg, beat, now)
-	if errors.Is(err, rpc.ErrConflict) && isNewSpare(lg, beat) {
-		unfit := l.checkLayout(beat) // the crew should hear of that before the spare is needed
-		return verdict{misfit: cmp.Or(unfit, err), refused: true, stranger: true, standby: unfit == nil}
+	if v.stranger {
+		return v
 	}
-	if err == nil {
-		err = lg.Join(node, now)
-	}
-	if err != nil {
+	if err := lg.Join(node, now); err != nil {
 		return verdict{misfit: err, refused: true, stranger: true}
 	}
 	return verdict{misfit: l.checkLayout(beat)} // it still gets orders, since a run that is open has its own cabling
@@ -90,40 +87,10 @@ func (l *leader) checkLayout(beat *nodeapi.Heartbeat) error {
 		"give both the right file, and restart whichever had the wrong one", beat.Node.Name(), its.Boards, its.Readouts, l.name, own.Boards, own.Readouts)
 }
 
-// checkMove decides whether a readout at another address may take the place of the one that control knows.
-//
-// A new spare may, once that one is silent. But a machine that was replaced can boot again at any time, and must not win
-// its place back at a missed heartbeat. So a process that has run beside the readout takes over only when the feeder
-// comes to it, which is an operator's doing, or when the beam shows that it has the cables.
-func (l *leader) checkMove(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) error {
-	at, isReadout := lg.ReadoutAt(beat.Node.Name())
-	if !isReadout || at.SameAddress(beat.Node) {
-		return nil
-	}
-	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
-	silent := now.Sub(cmp.Or(holder.at, l.roster.began)) >= l.roster.lateAfter
-	newSpare := isNewSpare(lg, beat)
-	switch since, waiting := l.roster.misfitSince(beat); {
-	case silent && (newSpare || !beat.Refused), beat.Fed && (silent || holder.Heartbeat != nil && !holder.Fed && !newSpare),
-		l.roster.mayHaveCables(lg, holder, beat, now):
-		return nil
-	case newSpare:
-		return rpc.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", at.Name(), at.DataAddr(), beat.Node.DataAddr())
-	case beat.Refused || waiting && holder.at.After(since):
-		return rpc.ErrConflict.With("%s has its place at %s, and also runs at %s; stop the second. To move it, stop both, and then start the second",
-			at.Name(), at.DataAddr(), beat.Node.DataAddr())
-	}
-	return rpc.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", at.Name(), beat.Node.DataAddr(), at.DataAddr())
-}
-
-// isNewSpare reports whether a heartbeat comes from a spare, at an address that its readout has not moved away from.
-func isNewSpare(lg *ledger.Ledger, beat *nodeapi.Heartbeat) bool {
-	return beat.Spare && !lg.Replaced(beat.Node)
-}
-
 // misfit is a node that has lately been found not to be what control believes.
 type misfit struct {
 	monitor.Misfit
+	node      site.Node
 	boot      uint64
 	passing   bool      // it is about to move
 	standby   bool      // it is a spare that stands by
@@ -140,7 +107,7 @@ func (r *roster) noteFit(beat *nodeapi.Heartbeat, v verdict, now time.Time) {
 		delete(r.misfits, address)
 		return
 	} else if !known || m.boot != beat.Boot {
-		m.boot, m.since = beat.Boot, now
+		m.node, m.boot, m.since = beat.Node, beat.Boot, now
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
 	m.passing, m.standby = errors.Is(cause, rpc.ErrNotReady), v.standby

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -89,7 +89,15 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 	}
 	want("while the spare is silent", spare, old)
 	old.Boot, old.Refused = old.Boot+1, false
-	want("once both were stopped and the old one started", old, old)
+	want("once it has restarted while the spare is silent", spare, old)
+	if _, err := d.checkMove(d.lg, userapi.MoveReadout{Node: "readout-0", To: "mistyped"}, d.now); err == nil {
+		t.Error("the place can be given to a machine on which no readout runs")
+	}
+	to := must(d.checkMove(d.lg, userapi.MoveReadout{Node: "readout-0", To: old.Node.Host}, d.now))
+	if err := d.lg.MoveReadout("op", to, d.roster.began); err != nil { // a door's ledger has no stores, and soon refuses commands
+		t.Fatal(err)
+	}
+	want("after the operator's command", old, old)
 	want("when the spare returns", old, old, spare)
 	want("while the old one is silent", old, spare)
 	spare.Fed = true
@@ -107,7 +115,29 @@ func TestAReplacedMachineThatBootsWhileItsSpareIsDownLeavesItThePlace(t *testing
 	old.Boot++
 	d.knock(10*time.Second, old)
 	spare.Boot++
-	openbug.Expect(t, d.knock(10*time.Second, old, spare) != "spare", "the old machine keeps the place of a spare that has the rings")
+	if got := d.knock(10*time.Second, old, spare); got != "spare" {
+		t.Fatalf("the old machine has the place of a spare that has the rings")
+	}
+	stored, _ := d.lg.Changes()
+	d.lg, d.roster = must(ledger.Open(ledger.Config{Nodes: d.site.Nodes}, stored, d.now)), newRoster(len(d.site.Nodes), d.now)
+	old.Boot, old.Refused = old.Boot+1, false
+	old.Metrics.Counters = map[string]int64{"bytes_in": 1000} // from a card that has no cables
+	if got := d.knock(10*time.Second, old); got != "spare" || len(d.lg.Orders().Moved) != 1 {
+		t.Errorf("under a new leader the readout is at %s, and the orders have %v", got, d.lg.Orders().Moved)
+	}
+}
+
+func TestAPlaceIsNotMovedFromARunningReadoutThatMayHoldEvents(t *testing.T) {
+	d := newDoor(t)
+	holder, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0], Leftovers: []ids.Fill{1}}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	spare.Node.Host = "spare"
+	for _, want := range []error{rpc.ErrNotReady, nil} {
+		d.knock(time.Second, holder, spare)
+		if _, err := d.checkMove(d.lg, userapi.MoveReadout{Node: "readout-0", To: "spare"}, d.now); !errors.Is(err, want) {
+			t.Errorf("with the fills %v left on the holder, the move gives %v", holder.Leftovers, err)
+		}
+		holder.Leftovers = nil
+	}
 }
 
 func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {

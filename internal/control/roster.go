@@ -24,9 +24,6 @@ type roster struct {
 	nodes map[string]pulse
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
-	vigils  map[string]*vigil // by readout
-	// fedAt has the address of each readout that has had fragments there since it gained the place, in any process.
-	fedAt map[string]string
 }
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
@@ -36,14 +33,13 @@ type pulse struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, vigils: map[string]*vigil{}, fedAt: map[string]string{}}
+	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}}
 }
 
 func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes[beat.Node.Name()] = pulse{&beat, now}
-	r.noteFragments(&beat)
 }
 
 func (p pulse) alive(now time.Time) bool {

@@ -82,6 +82,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallMoveBacklog, (*leader).moveBacklog)
 	route(mux, s, userapi.CallHoldStageTwo, (*leader).holdStageTwo)
 	route(mux, s, userapi.CallSetStanding, (*leader).setStanding)
+	route(mux, s, userapi.CallMoveReadout, (*leader).moveReadout)
 	route(mux, s, userapi.CallMaskBoards, (*leader).maskBoards)
 	route(mux, s, userapi.CallRevoke, (*leader).shutOut)
 	route(mux, s, userapi.CallScrub, (*leader).scrub)

@@ -174,13 +174,7 @@ func (in *intake) open(t *taking) (err error) {
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
 		OnLack: func(r ids.Range) { in.lacked.add(fill, r) },
 	})
-	if err != nil {
-		return err
-	}
-	if resumed, _ := t.buffer.Resumed(); resumed {
-		in.Metrics.Gauge("resumed_a_run").SetFlag(true)
-	}
-	return nil
+	return err
 }
 
 func (in *intake) fillDir(fill ids.Fill) string {

@@ -86,7 +86,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
 		deletions: l.deletions, blocks: l.blocks, claims: l.claims,
 	}
-	l.membership = &membership{
+	l.presence = &presence{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, allClear: l.allClear, runControl: l.runControl, filing: l.filing,
 	}
@@ -97,7 +97,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.storeSync = &storeSync{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, leases: l.leases,
 		deletions: l.deletions, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors, allClear: l.allClear, filing: l.filing, repairs: l.repairs,
-		freeing: l.freeing, membership: l.membership, recovery: l.recovery,
+		freeing: l.freeing, presence: l.presence, recovery: l.recovery,
 	}
 	l.queries = &queries{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,

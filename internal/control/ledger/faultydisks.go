@@ -12,16 +12,16 @@ func (st *store) keepsCopies() bool { return st.takesWrites() && !st.faulty }
 func (c replica) sound() bool { return c.usable() && !c.store.faulty }
 
 // noteDiskState reviews a store's copies if its disk has become faulty, or works again.
-func (mb *membership) noteDiskState(st *store) {
+func (pr *presence) noteDiskState(st *store) {
 	if st.faulty == st.room.Faulty {
 		return
 	}
 	st.faulty = st.room.Faulty
 	if st.faulty {
-		mb.segments.cancelCopies(st)
-		mb.allClear.noteRisk(st)
+		pr.segments.cancelCopies(st)
+		pr.allClear.noteRisk(st)
 	} else {
-		mb.members.askInventory(st) // its copies must be verified again before they justify a deletion
+		pr.members.askInventory(st) // its copies must be verified again before they justify a deletion
 	}
-	mb.reviewAll(st)
+	pr.reviewAll(st)
 }

@@ -91,6 +91,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 	for _, st := range ms.stores {
 		ms.noteListed(st)
 	}
+	ms.upgradePlaces()
 }
 
 // wasListed reports whether the last site file is known to have had the store. Earlier releases recorded neither that
@@ -112,8 +113,8 @@ func (r *memberRecord) moveTo(to site.Node) {
 
 // dropGuess gives an entry a new store, if an empty disk calls from it and the store that was guessed for it may yet
 // call from another entry. That store is again expected where it last ran.
-func (mb *membership) dropGuess(node site.Node) {
-	ms := mb.members
+func (pr *presence) dropGuess(node site.Node) {
+	ms := pr.members
 	guessed := ms.listedAt(node)
 	if guessed == nil || guessed.Left.Role == "" || !slices.ContainsFunc(ms.stores, func(st *store) bool {
 		return st != guessed && st.listed && st.RanAt != st.Node.DataAddr()
@@ -126,7 +127,7 @@ func (mb *membership) dropGuess(node site.Node) {
 	m.listed, guessed.listed = true, false
 	ms.save(m)
 	ms.noteListed(guessed)
-	mb.moveStore(guessed, guessed.Left)
+	pr.moveStore(guessed, guessed.Left)
 }
 
 // noteListed records whether the site file has a store.
@@ -180,7 +181,7 @@ func (ms *members) FarmNumber(node site.Node) int { return ms.numberForEmpty(nod
 // Member returns what the ledger knows of the node with a name.
 func (ms *members) Member(name string) (_ Member, known bool) {
 	if m := ms.byName[name]; m != nil {
-		return Member{Node: m.Node, Standing: m.Standing, Listed: m.listed}, true
+		return Member{Node: m.Node, Standing: m.Standing, Listed: m.listed, Place: m.Place}, true
 	}
 	return Member{}, false
 }
@@ -249,23 +250,23 @@ func (ms *members) checkReplacement(sync nodeapi.StoreSync) error {
 }
 
 // noteRan records the address from which a store's call has been accepted.
-func (mb *membership) noteRan(st *store) {
-	mb.members.noteListed(st)
+func (pr *presence) noteRan(st *store) {
+	pr.members.noteListed(st)
 	if address := st.Node.DataAddr(); st.RanAt != address {
 		if st.RanAt != "" {
-			st.MovedAt = mb.commits.At
+			st.MovedAt = pr.commits.At
 		}
-		unused := mb.members.unused(st)
+		unused := pr.members.unused(st)
 		st.RanAt, st.Left = address, site.Node{}
-		if mb.members.save(st.member); unused {
-			mb.orders.revise()
+		if pr.members.save(st.member); unused {
+			pr.orders.revise()
 		}
 	}
 }
 
 // followDisk records that a store's disk now runs at another address than the ledger had for it.
-func (mb *membership) followDisk(node site.Node) {
-	ms := mb.members
+func (pr *presence) followDisk(node site.Node) {
+	ms := pr.members
 	m := ms.byName[node.Name()]
 	if m != nil && m.Node.SameAddress(node) {
 		return
@@ -282,7 +283,7 @@ func (mb *membership) followDisk(node site.Node) {
 	case displaced == nil:
 	case m.listed:
 		node.Rack = displaced.Node.Rack
-		mb.moveStore(displaced, m.Node)
+		pr.moveStore(displaced, m.Node)
 	case displaced.Boot == 0 && displaced.segments() == 0: // no store has ever run at that entry of the site file
 		m.listed, node.Rack = true, displaced.Node.Rack
 		ms.stores = slices.DeleteFunc(ms.stores, func(st *store) bool { return st == displaced })
@@ -291,17 +292,17 @@ func (mb *membership) followDisk(node site.Node) {
 	default:
 		m.listed, node.Rack, displaced.listed = true, displaced.Node.Rack, false
 	}
-	mb.moveStore(m.store, node)
+	pr.moveStore(m.store, node)
 }
 
-func (mb *membership) moveStore(st *store, to site.Node) {
+func (pr *presence) moveStore(st *store, to site.Node) {
 	if to.Rack != st.Node.Rack { // its mirror and its unclaimed parcels may now share a rack with their other copies
-		mb.commits.dropMirror(st)
-		mb.allClear.noteRisk(st)
+		pr.commits.dropMirror(st)
+		pr.allClear.noteRisk(st)
 	}
 	to.Index = st.Node.Index
 	st.moveTo(to)
-	mb.members.save(st.member)
-	mb.reviewAll(st)
-	mb.orders.revise()
+	pr.members.save(st.member)
+	pr.reviewAll(st)
+	pr.orders.revise()
 }

@@ -72,7 +72,7 @@ type Ledger struct {
 	repairs     *repairs   // makes lost copies again
 	*freeing               // drops transferred events
 	*results               // accepts the output of tasks
-	*membership            // nodes that join, restart or are written off
+	*presence              // nodes that join, restart or are written off
 	*recovery              // rebuilds a stale ledger
 
 	// These parts serve the calls that need many of the others.
@@ -105,7 +105,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 // Tick does all the work that is driven by time: timeouts, repairs, filing and the ends of fills.
 func (l *Ledger) Tick(now time.Time) {
 	l.now = now
-	l.membership.noticeSilence()
+	l.presence.noticeSilence()
 	l.orders.reviewWithheld()
 	if l.mirrors.checkCurrent(); !l.commits.current() {
 		return

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/membership"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -47,7 +48,8 @@ type memberRecord struct {
 	// LeftOutFrom is the first fill whose list lacks the store, or 0 while builders may write to it (storelists.go).
 	LeftOutFrom ids.Fill `json:"left_out_from,omitempty"`
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
-	Keeps bool `json:"keeps,omitempty"`
+	Keeps bool             `json:"keeps,omitempty"`
+	Place membership.Place `json:"place,omitzero"`
 	whereabouts
 }
 
@@ -56,7 +58,8 @@ type Member struct {
 	Node     site.Node
 	Standing model.Standing
 	Listed   bool // in the site file
-	Segments int  // the number that a store holds; at least 1 until a retired store can be switched off
+	Place    membership.Place
+	Segments int // the number that a store holds; at least 1 until a retired store can be switched off
 }
 
 // members is the table of nodes, with what is known of each store.
@@ -198,18 +201,6 @@ func (ms *members) unsettle(st *store) {
 func (ms *members) noteChangedDisk(st *store) {
 	st.Changed = ms.fills.newestNumber()
 	ms.save(st.member)
-}
-
-// ReadoutAt returns a readout's address: that of the spare to which it has moved, or else the one in the site file.
-func (ms *members) ReadoutAt(name string) (at site.Node, known bool) {
-	m := ms.byName[name]
-	if m == nil || m.Node.Role != site.Readout {
-		return at, false
-	}
-	if i := slices.IndexFunc(ms.head.Moved, func(n site.Node) bool { return n.Index == m.Node.Index }); i >= 0 {
-		return ms.head.Moved[i], true
-	}
-	return m.Node, true
 }
 
 // Members lists all nodes by role, then index.

@@ -73,7 +73,7 @@ func (od *orders) revise() {
 		Hosts:        od.hosts(),
 		Succession:   od.members.succession(),
 		ReadoutAddrs: od.readoutAddrs(),
-		Moved:        od.head.Moved,
+		Moved:        od.members.onSpares(),
 		Revocations:  od.head.Revocations,
 		Absent:       od.members.indexes(site.Readout, false),
 		Retired:      od.members.indexes(site.Farm, false),
@@ -115,11 +115,8 @@ func (od *orders) revise() {
 
 // readoutAddrs lists the readouts' addresses in this leader's site file, by index.
 func (od *orders) readoutAddrs() (addrs []string) {
-	for {
-		m := od.members.byName[site.Node{Role: site.Readout, Index: len(addrs)}.Name()]
-		if m == nil {
-			return addrs
-		}
+	for _, m := range od.members.readouts() {
 		addrs = append(addrs, m.Node.DataAddr())
 	}
+	return addrs
 }

@@ -27,44 +27,44 @@ type refusal struct {
 }
 
 // identify returns the store that a report comes from, or refuses it.
-func (mb *membership) identify(sync nodeapi.StoreSync) (*store, error) {
-	ms, node := mb.members, sync.Node
-	if err := mb.checkLedger(node, sync.Ledger); err != nil {
-		return nil, mb.refuse(node, refusal{cause: err, foreign: true})
+func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
+	ms, node := pr.members, sync.Node
+	if err := pr.checkLedger(node, sync.Ledger); err != nil {
+		return nil, pr.refuse(node, refusal{cause: err, foreign: true})
 	}
 	if err := ms.checkMount(sync); err != nil {
-		return nil, mb.refuse(node, refusal{cause: err, unmounted: true})
+		return nil, pr.refuse(node, refusal{cause: err, unmounted: true})
 	}
 	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync), ms.checkReplacement(sync))
 	if err == nil {
-		mb.followDisk(node)
-		err = mb.Join(node, mb.now)
+		pr.followDisk(node)
+		err = pr.Join(node, pr.now)
 	}
 	if errors.Is(err, rpc.ErrNotReady) {
 		return nil, err
 	} else if err != nil {
-		return nil, mb.refuse(node, refusal{cause: err})
+		return nil, pr.refuse(node, refusal{cause: err})
 	}
 	st := ms.byName[node.Name()].store
 	if st.Node.Rack != node.Rack && !node.RackByTurn {
-		return nil, mb.refuse(node, refusal{cause: rpc.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
+		return nil, pr.refuse(node, refusal{cause: rpc.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
 			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack)})
 	}
-	mb.noteRan(st)
+	pr.noteRan(st)
 	ms.noteMount(st, sync.Mount)
 	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
 		st.refusal = nil
-		mb.orders.revise()
+		pr.orders.revise()
 	}
 	return st, nil
 }
 
 // checkLedger refuses a store of another ledger, unless this ledger is new and so may itself be the wrong one.
-func (mb *membership) checkLedger(node site.Node, ledger string) error {
-	if ledger == "" || ledger == mb.head.ID || mb.commits.New {
+func (pr *presence) checkLedger(node site.Node, ledger string) error {
+	if ledger == "" || ledger == pr.head.ID || pr.commits.New {
 		return nil
 	}
-	return rpc.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, mb.head.ID)
+	return rpc.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, pr.head.ID)
 }
 
 // checkMachine refuses a store that would join on a machine that has a store of another rack. On loopback each node
@@ -82,12 +82,12 @@ func (ms *members) checkMachine(node site.Node) error {
 }
 
 // refuse records a refusal, and returns its cause. The member at that address is evidently not running.
-func (mb *membership) refuse(node site.Node, r refusal) error {
-	r.name, r.at = node.Name(), mb.now
-	ms := mb.members
+func (pr *presence) refuse(node site.Node, r refusal) error {
+	r.name, r.at = node.Name(), pr.now
+	ms := pr.members
 	st := ms.storeFor(node)
 	if st == nil {
-		maps.DeleteFunc(ms.strangers, func(_ string, old *refusal) bool { return mb.now.Sub(old.at) > SilentAfter })
+		maps.DeleteFunc(ms.strangers, func(_ string, old *refusal) bool { return pr.now.Sub(old.at) > SilentAfter })
 		if ms.strangers == nil {
 			ms.strangers = map[string]*refusal{}
 		}
@@ -97,8 +97,8 @@ func (mb *membership) refuse(node site.Node, r refusal) error {
 	first := st.refusal == nil
 	if st.refusal = &r; first {
 		st.heard = time.Time{}
-		mb.noticeSilence()
-		mb.orders.revise()
+		pr.noticeSilence()
+		pr.orders.revise()
 	}
 	return r.cause
 }
@@ -113,12 +113,12 @@ func (ms *members) storeFor(node site.Node) *store {
 
 // CheckStore says why the store that sent a heartbeat is refused, if it is. own means that the heartbeat speaks for
 // the member of its name, and not for another process that uses the name.
-func (mb *membership) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
-	st, r := mb.members.storeFor(beat.Node), mb.members.strangers[beat.Node.DataAddr()]
+func (pr *presence) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
+	st, r := pr.members.storeFor(beat.Node), pr.members.strangers[beat.Node.DataAddr()]
 	if st != nil {
 		r = st.refusal
 	}
-	err := mb.checkLedger(beat.Node, beat.Ledger)
+	err := pr.checkLedger(beat.Node, beat.Ledger)
 	if err == nil && r != nil && !r.foreign {
 		err = r.cause
 	}

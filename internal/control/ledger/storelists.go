@@ -37,9 +37,9 @@ func (ms *members) putOnLists(st *store) {
 }
 
 // rejoinLists gives a store writes again if it was left out, and has now called with a disk that works.
-func (mb *membership) rejoinLists(st *store) {
+func (pr *presence) rejoinLists(st *store) {
 	if st.leftOut() && !st.faulty {
-		mb.members.putOnLists(st)
-		mb.orders.revise()
+		pr.members.putOnLists(st)
+		pr.orders.revise()
 	}
 }

@@ -77,7 +77,7 @@ type storeSync struct {
 	filing      *filing
 	repairs     *repairs
 	freeing     *freeing
-	membership  *membership
+	presence    *presence
 	recovery    *recovery
 }
 
@@ -89,23 +89,23 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		return nodeapi.StoreOrders{}, err
 	}
 	if sync.Ledger == "" {
-		sy.membership.dropGuess(sync.Node)
+		sy.presence.dropGuess(sync.Node)
 	}
 	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
 		return nodeapi.StoreOrders{Held: true, Renumber: &number}, nil
 	}
-	st, err := sy.membership.identify(sync)
+	st, err := sy.presence.identify(sync)
 	if err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
 	if !sy.mirrors.hear(st, sync) {
 		if st.Standing != model.Absent || sy.commits.Stale != "" {
 			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
-			sy.membership.hear(st)
+			sy.presence.hear(st)
 		}
 		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
-	if err := sy.membership.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
+	if err := sy.presence.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
 	reply := nodeapi.StoreOrders{Ledger: sy.head.ID}
@@ -113,12 +113,12 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		return reply, nil
 	}
 	st.seq, st.room = sync.Seq, sync.Room
-	sy.membership.hear(st)
+	sy.presence.hear(st)
 	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
-	sy.membership.noteDiskState(st)
-	sy.membership.rejoinLists(st)
+	sy.presence.noteDiskState(st)
+	sy.presence.rejoinLists(st)
 	if sync.Losses > 0 {
 		sy.allClear.noteLoss(st)
 		sy.members.unsettle(st)

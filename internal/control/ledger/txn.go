@@ -25,9 +25,9 @@ type head struct {
 	risk
 	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
 	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
-	Moved             []site.Node         `json:"moved,omitempty"`        // membership: readouts on spare machines
+	Moved             []site.Node         `json:"moved,omitempty"`        // only up to format version 4 (upgradePlaces)
 	Hosts             []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
-	Replaced          []string            `json:"replaced,omitempty"`     // membership: the addresses that readouts have left
+	Replaced          []string            `json:"replaced,omitempty"`     // likewise
 	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
 	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`  // recovery: numbers that no run of this ledger gets
 	model.Revocations                     // orders

@@ -26,6 +26,7 @@ var (
 	CallMoveBacklog  = rpc.Call[MoveBacklog, Moved]{Path: "/v1/stage2/move", Access: rpc.ForOperators}
 	CallHoldStageTwo = rpc.Call[Hold, rpc.None]{Path: "/v1/stage2/hold", Access: rpc.ForOperators}
 	CallSetStanding  = rpc.Call[SetStanding, rpc.None]{Path: "/v1/nodes/standing", Access: rpc.ForOperators}
+	CallMoveReadout  = rpc.Call[MoveReadout, rpc.None]{Path: "/v1/nodes/move", Access: rpc.ForOperators}
 	CallRecover      = rpc.Call[Recover, Recovery]{Path: "/v1/recover", Access: rpc.ForOperators}
 	CallCloseBlock   = rpc.Call[CloseBlock, rpc.None]{Path: "/v1/blocks/close", Access: rpc.ForOperators}
 	CallScrub        = rpc.Call[rpc.None, uint64]{Path: "/v1/scrub", Access: rpc.ForOperators}

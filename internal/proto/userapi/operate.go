@@ -99,6 +99,18 @@ func (c *Client) ChangeStanding(ctx context.Context, request SetStanding) error 
 	return err
 }
 
+// MoveReadout names the machine that is to hold a readout's place.
+type MoveReadout struct {
+	Node string `json:"node"` // such as "readout-2"
+	To   string `json:"to"`   // a host, or a host and port, at which that readout is running
+}
+
+// MoveReadout gives a readout's place to another machine.
+func (c *Client) MoveReadout(ctx context.Context, request MoveReadout) error {
+	_, err := rpc.Command(ctx, c.conn, CallMoveReadout, request, 0)
+	return err
+}
+
 // Scrub asks every store to read and verify all that it holds. It returns a
 // number for Storage.Sound, which tells when that and all repair are finished.
 func (c *Client) Scrub(ctx context.Context) (uint64, error) {

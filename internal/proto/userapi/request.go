@@ -19,6 +19,8 @@ func (MaskBoards) required() []string { return []string{"masked"} }
 
 func (SwitchLines) required() []string { return []string{"on"} }
 
+func (MoveReadout) required() []string { return []string{"node", "to"} }
+
 func (Hold) required() []string { return []string{"held"} }
 
 func (Revocation) required() []string { return []string{"revoked"} }

@@ -12,8 +12,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// membership follows nodes as they join, restart, fall silent or are written off.
-type membership struct {
+// presence follows nodes as they join, restart, fall silent or are written off.
+type presence struct {
 	*txn
 	commits     *commits
 	fills       *fills
@@ -31,104 +31,81 @@ type membership struct {
 
 // Join makes a farm node or store a member, or records where it has moved to.
 // Readouts and control nodes are members only by the site file, but a readout may move.
-func (mb *membership) Join(node site.Node, now time.Time) error {
-	mb.now = now
-	m := mb.members.byName[node.Name()]
+func (pr *presence) Join(node site.Node, now time.Time) error {
+	pr.now = now
+	m := pr.members.byName[node.Name()]
 	switch {
 	case m != nil && node.Role == site.Readout:
-		mb.moveReadout(m, node)
+		pr.givePlace("readout", m, node)
 		return nil
 	case m != nil && (m.listed || m.Node == node):
 		return nil
-	case node.Role == site.Store && mb.members.numberForEmpty(node) != node.Index: // StoreSync will give this store its number
+	case node.Role == site.Store && pr.members.numberForEmpty(node) != node.Index: // StoreSync will give this store its number
 		return nil
 	case node.Role != site.Farm && node.Role != site.Store:
 		return rpc.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
 	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
 		return rpc.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
 	case m != nil && m.store != nil:
-		mb.moveStore(m.store, node)
+		pr.moveStore(m.store, node)
 		return nil
 	case m != nil:
 		m.Node = node
-	case len(mb.members.byName) >= maxMembers:
+	case len(pr.members.byName) >= maxMembers:
 		return rpc.ErrConflict.With("the cluster already has %d nodes", maxMembers)
 	default:
-		if m = mb.members.add(memberRecord{Node: node, Standing: model.Present}); m.store != nil {
+		if m = pr.members.add(memberRecord{Node: node, Standing: model.Present}); m.store != nil {
 			m.RanAt = node.DataAddr()
 		}
 	}
-	mb.members.save(m)
+	pr.members.save(m)
 	if m.store != nil {
-		mb.reviewAll(m.store)
-		mb.orders.revise()
+		pr.reviewAll(m.store)
+		pr.orders.revise()
 	}
 	return nil
 }
 
-// Replaced reports whether a readout has run at this node's address, and has moved away since.
-func (mb *membership) Replaced(node site.Node) bool {
-	return slices.Contains(mb.head.Replaced, node.DataAddr())
-}
-
-// moveReadout records a readout's address, if it has changed.
-func (mb *membership) moveReadout(m *member, to site.Node) {
-	at, _ := mb.members.ReadoutAt(to.Name())
-	if at.DataAddr() == to.DataAddr() {
-		return
-	}
-	const mostReplaced = 4096
-	mb.head.Replaced = slices.DeleteFunc(append(slices.Clone(mb.head.Replaced), at.DataAddr()), func(address string) bool { return address == to.DataAddr() })
-	mb.head.Replaced = mb.head.Replaced[max(len(mb.head.Replaced)-mostReplaced, 0):]
-	mb.head.Moved = slices.DeleteFunc(slices.Clone(mb.head.Moved), func(n site.Node) bool { return n.Index == to.Index })
-	if to.DataAddr() != m.Node.DataAddr() {
-		mb.head.Moved = append(mb.head.Moved, to)
-	}
-	mb.saveHead()
-	mb.history.record("readout", "readout moved", to.Name()+" to "+to.DataAddr())
-	mb.orders.revise()
-}
-
 // SetStanding records that an operator has declared a node present, absent or retired.
-func (mb *membership) SetStanding(who string, request userapi.SetStanding, now time.Time) error {
-	mb.now = now
-	m := mb.members.byName[request.Node]
+func (pr *presence) SetStanding(who string, request userapi.SetStanding, now time.Time) error {
+	pr.now = now
+	m := pr.members.byName[request.Node]
 	if m == nil {
 		return rpc.ErrNotFound.With("there is no node %q; names look like store-2, and `kestrel status` lists them", request.Node)
 	}
-	if err := mb.checkStanding(m, request.Standing); err != nil {
+	if err := pr.checkStanding(m, request.Standing); err != nil {
 		return err
 	}
 	// Writing a store off or taking it back is allowed on a doubtful ledger, because the mirrors or a recovery may be
 	// waiting for just that. A write-off does not wait to be safe either: a ledger that forgets it merely waits for the
 	// store again, and names it.
 	if m.store == nil || request.Standing == model.Retired {
-		if err := mb.answers.beginChange(); err != nil {
+		if err := pr.answers.beginChange(); err != nil {
 			return err
 		}
 	} else if request.Standing == model.Present {
-		mb.answers.confirm()
+		pr.answers.confirm()
 	}
 	if m.Standing == request.Standing {
 		return nil
 	}
 	if m.store != nil && m.Standing == model.Absent {
-		m.Returned = mb.fills.newestNumber()
+		m.Returned = pr.fills.newestNumber()
 	}
 	m.Standing = request.Standing
-	mb.members.save(m)
+	pr.members.save(m)
 	if m.store != nil {
-		mb.applyStanding(m.store)
+		pr.applyStanding(m.store)
 	}
-	for _, f := range mb.fills.open() {
-		mb.runControl.noteAbsent(f, nil)
+	for _, f := range pr.fills.open() {
+		pr.runControl.noteAbsent(f, nil)
 	}
-	mb.history.record(who, "node "+string(m.Standing), request.Node)
-	mb.orders.revise()
+	pr.history.record(who, "node "+string(m.Standing), request.Node)
+	pr.orders.revise()
 	return nil
 }
 
-func (mb *membership) checkStanding(m *member, to model.Standing) error {
+func (pr *presence) checkStanding(m *member, to model.Standing) error {
 	name, role := m.Node.Name(), m.Node.Role
 	switch {
 	case to == model.Present || to == m.Standing:
@@ -139,141 +116,141 @@ func (mb *membership) checkStanding(m *member, to model.Standing) error {
 		return rpc.ErrInvalid.With("%s is a control node; those are fixed by the site file", name)
 	case role == site.Readout && to == model.Retired:
 		return rpc.ErrInvalid.With("%s is a readout, whose boards no other node can take; record it as absent instead", name)
-	case role == site.Readout && len(mb.members.indexes(site.Readout, true)) == 1:
+	case role == site.Readout && len(pr.members.indexes(site.Readout, true)) == 1:
 		return rpc.ErrConflict.With("%s is the last readout present", name)
-	case role == site.Readout && slices.Equal(mb.members.suppliers(mb.head.Masked), []int{m.Node.Index}):
+	case role == site.Readout && slices.Equal(pr.members.suppliers(pr.head.Masked), []int{m.Node.Index}):
 		return rpc.ErrConflict.With("every other readout is absent or has all its boards masked, so without %s every event would be lost; "+
 			"first put some boards back with `kestrel board unmask`", name)
-	case role == site.Store && to == model.Absent && m.store.live && !slices.Contains(mb.allClear.awaited(), name):
+	case role == site.Store && to == model.Absent && m.store.live && !slices.Contains(pr.allClear.awaited(), name):
 		return rpc.ErrConflict.With("%s was heard in the last %v, and its copies would be written off; retire it instead", name, SilentAfter)
-	case role == site.Store && to == model.Retired && mb.members.racksWithout(m.store) < 2:
+	case role == site.Store && to == model.Retired && pr.members.racksWithout(m.store) < 2:
 		return rpc.ErrConflict.With("without %s, the stores left would not span two racks", name)
 	case role == site.Store && to == model.Retired && m.Standing == model.Absent:
 		return rpc.ErrConflict.With("%s is written off, so nobody knows what it holds; to move its data, first take it back with `kestrel node present %s`", name, name)
-	case role == site.Store && to == model.Retired && m.store.writable() && mb.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
-		down := slices.DeleteFunc(slices.Clone(mb.members.stores), func(st *store) bool { return st.Standing != model.Present || st.writable() })
+	case role == site.Store && to == model.Retired && m.store.writable() && pr.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
+		down := slices.DeleteFunc(slices.Clone(pr.members.stores), func(st *store) bool { return st.Standing != model.Present || st.writable() })
 		return rpc.ErrConflict.With("without %s, nothing could be written on two racks; first bring back, or make room on, %s", name, strings.Join(namesOf(down), ", "))
 	}
 	return nil
 }
 
 // applyStanding updates a store's copies, repairs and mirror after its standing has changed.
-func (mb *membership) applyStanding(st *store) {
+func (pr *presence) applyStanding(st *store) {
 	if st.Standing == model.Absent {
-		mb.allClear.noteLoss(st)
-		mb.members.giveUpMount(st)
+		pr.allClear.noteLoss(st)
+		pr.members.giveUpMount(st)
 	}
 	// An emptied store that is taken back holds nothing until it calls, since no writer is told of it before.
 	st.Emptied, st.refusing = st.Emptied && st.Standing == model.Present, 0
-	if mb.members.unsettle(st); !st.Emptied {
-		mb.allClear.noteRisk(st)
+	if pr.members.unsettle(st); !st.Emptied {
+		pr.allClear.noteRisk(st)
 	}
-	mb.commits.dropMirror(st)
-	mb.segments.cancelCopies(st)
+	pr.commits.dropMirror(st)
+	pr.segments.cancelCopies(st)
 	if st.Standing == model.Absent {
 		st.live = false
-		mb.endSession(st)
+		pr.endSession(st)
 		for s := range st.held {
-			mb.segments.forgetCopy(s, st)
+			pr.segments.forgetCopy(s, st)
 		}
 	}
-	mb.reviewAll(st)
+	pr.reviewAll(st)
 }
 
 // greet begins a session if the store's process is new to this leader.
-func (mb *membership) greet(st *store, boot uint64, tied bool) error {
+func (pr *presence) greet(st *store, boot uint64, tied bool) error {
 	if name := st.Node.Name(); st.Standing == model.Absent {
 		return rpc.ErrConflict.With("%s is recorded as absent; take it back with `kestrel node present %s`", name, name)
 	}
 	takenBack := st.Emptied && st.Standing == model.Present
 	if !st.begun || st.Boot != boot {
 		if st.Boot != boot {
-			st.restarted = mb.next()
+			st.restarted = pr.next()
 		}
 		empty := !tied && !st.Untied && st.Boot != 0
-		unproven := st.Boot != boot && !empty && !mb.allClear.dispensable(st)
-		mb.noteBoot(st, boot, empty)
-		mb.commits.dropMirror(st)
-		mb.endSession(st)
-		st.session = session{begun: true, unproven: unproven, began: mb.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
-		mb.members.askInventory(st)
+		unproven := st.Boot != boot && !empty && !pr.allClear.dispensable(st)
+		pr.noteBoot(st, boot, empty)
+		pr.commits.dropMirror(st)
+		pr.endSession(st)
+		st.session = session{begun: true, unproven: unproven, began: pr.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
+		pr.members.askInventory(st)
 	}
 	if takenBack {
 		st.Emptied = false
-		mb.members.save(st.member)
-		mb.orders.revise()
+		pr.members.save(st.member)
+		pr.orders.revise()
 	}
 	if st.Untied == tied {
 		st.Untied = !tied
-		mb.members.save(st.member)
+		pr.members.save(st.member)
 	}
 	return nil
 }
 
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
-func (mb *membership) noteBoot(st *store, boot uint64, empty bool) {
+func (pr *presence) noteBoot(st *store, boot uint64, empty bool) {
 	if st.Boot != boot {
 		if empty {
-			mb.members.noteChangedDisk(st)
-			mb.allClear.noteLoss(st)
+			pr.members.noteChangedDisk(st)
+			pr.allClear.noteLoss(st)
 		}
-		if st.Boot != 0 || len(mb.fills.list) > 0 {
-			mb.allClear.noteRisk(st)
+		if st.Boot != 0 || len(pr.fills.list) > 0 {
+			pr.allClear.noteRisk(st)
 		}
 		st.Boot = boot
 		st.Emptied = false
-		mb.members.save(st.member)
+		pr.members.save(st.member)
 		if st.Standing == model.Present { // builders write only to stores that are present
-			mb.members.unsettle(st)
+			pr.members.unsettle(st)
 		}
 	}
 }
 
 // endSession forgets the orders that were given to a store's process, and the offers that it made.
-func (mb *membership) endSession(st *store) {
-	mb.segments.cancelCopies(st)
-	for _, s := range mb.segments.sortedOffers() {
+func (pr *presence) endSession(st *store) {
+	pr.segments.cancelCopies(st)
+	for _, s := range pr.segments.sortedOffers() {
 		if s.replicaOn(st) != nil {
-			mb.segments.forgetCopy(s, st)
+			pr.segments.forgetCopy(s, st)
 		}
 	}
-	mb.filing.abandonDraftOn(st)
+	pr.filing.abandonDraftOn(st)
 	st.session = session{}
 }
 
-func (mb *membership) hear(st *store) {
-	if st.heard = mb.now; !st.live {
+func (pr *presence) hear(st *store) {
+	if st.heard = pr.now; !st.live {
 		st.live, st.silentAt = true, time.Time{}
-		mb.members.askInventory(st)
-		mb.reviewAll(st)
+		pr.members.askInventory(st)
+		pr.reviewAll(st)
 	}
 }
 
-func (mb *membership) noticeSilence() {
-	for _, st := range mb.members.stores {
-		if st.live && mb.now.Sub(st.heard) > SilentAfter {
-			st.live, st.silentAt = false, mb.now
-			mb.commits.dropMirror(st)
-			mb.segments.cancelCopies(st)
-			mb.reviewAll(st)
-			mb.allClear.noteRisk(st)
+func (pr *presence) noticeSilence() {
+	for _, st := range pr.members.stores {
+		if st.live && pr.now.Sub(st.heard) > SilentAfter {
+			st.live, st.silentAt = false, pr.now
+			pr.commits.dropMirror(st)
+			pr.segments.cancelCopies(st)
+			pr.reviewAll(st)
+			pr.allClear.noteRisk(st)
 		}
-		if !st.unsealable && st.room.Failing && st.offered != st.round && mb.now.Sub(st.asked) > SilentAfter {
+		if !st.unsealable && st.room.Failing && st.offered != st.round && pr.now.Sub(st.asked) > SilentAfter {
 			st.unsealable = true
-			mb.allClear.noteRisk(st)
+			pr.allClear.noteRisk(st)
 		}
-		if mb.commits.established() && st.Silent == st.live {
+		if pr.commits.established() && st.Silent == st.live {
 			st.Silent = !st.live
-			mb.members.save(st.member)
+			pr.members.save(st.member)
 		}
 	}
 }
 
-func (mb *membership) reviewAll(st *store) {
+func (pr *presence) reviewAll(st *store) {
 	for s := range st.held {
-		mb.repairQueue.review(s)
+		pr.repairQueue.review(s)
 	}
-	for v := range mb.fills.volumes() {
-		mb.volumes.reviewHolding(v, st)
+	for v := range pr.fills.volumes() {
+		pr.volumes.reviewHolding(v, st)
 	}
 }

@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+)
+
+// maxFormerHolders bounds a place's record. The oldest address is forgotten first.
+const maxFormerHolders = 64
+
+// Place records which machine serves one readout's boards. Control cannot see where the boards' cables lead, so it
+// never infers the holder from the order in which machines boot, or from their traffic. It follows only this record,
+// and the record changes only as CheckClaim allows or an operator commands.
+type Place struct {
+	// Holder is the machine that was last given the place. It is zero until the readout's first heartbeat.
+	Holder site.Node `json:"holder,omitzero"`
+	// OnSpare means that Holder was not at the address which control's site file gives the readout.
+	OnSpare bool `json:"on_spare,omitempty"`
+	// Generation counts the holders so far. A machine that gets the place back counts again.
+	Generation uint64 `json:"generation,omitempty"`
+	// Former has the addresses of the earlier holders, oldest first. It never has the address of Holder.
+	Former []string `json:"former,omitempty"`
+}
+
+// At returns where builders are to find the readout. listed is its entry in control's site file. An edit of that file
+// takes effect at once, unless a spare holds the place.
+func (p Place) At(listed site.Node) site.Node {
+	if p.OnSpare {
+		return p.Holder
+	}
+	return listed
+}
+
+// WasHeldBy reports whether a machine has held the place, and has lost it since.
+func (p Place) WasHeldBy(machine site.Node) bool {
+	return slices.Contains(p.Former, machine.DataAddr())
+}
+
+// Give makes a machine the holder, and reports whether the record has changed.
+func (p *Place) Give(to, listed site.Node) (changed bool) {
+	onSpare := !to.SameAddress(listed)
+	if p.Holder.SameAddress(to) {
+		changed, p.OnSpare = p.OnSpare != onSpare, onSpare
+		return changed
+	}
+	former := slices.DeleteFunc(slices.Clone(p.Former), func(address string) bool { return address == to.DataAddr() })
+	if p.Generation > 0 {
+		former = append(former, p.Holder.DataAddr())
+	} else if onSpare { // the listed machine had the place, though this ledger has never heard it
+		former = append(former, listed.DataAddr())
+	}
+	*p = Place{Holder: to, OnSpare: onSpare, Generation: p.Generation + 1, Former: former[max(len(former)-maxFormerHolders, 0):]}
+	return true
+}
+
+// Claim describes a process that runs under a readout's name, but not where the place is.
+type Claim struct {
+	Node site.Node
+	// Spare means that it was started as a spare, at another address than its own site file gives the readout.
+	Spare bool
+	// Fed means that a feeder is connected to it over TCP.
+	Fed bool
+	// RanBesideHolder means that control has heard the holder while this process was running.
+	RanBesideHolder bool
+	// HolderSilent means that the holder has missed its heartbeats, and HolderUnfed that it says it has no TCP feeder.
+	HolderSilent, HolderUnfed bool
+}
+
+// StandsBy reports whether a process is a spare that gets the place as soon as the holder falls silent.
+func (p Place) StandsBy(c Claim) bool { return c.Spare && !p.WasHeldBy(c.Node) }
+
+// CheckClaim returns nil if the place is to move to the claimant, and otherwise says why not.
+//
+// A machine that has never held the place was started by an operator for that purpose, so it may follow a silent holder.
+// A former holder may simply have booted again, so silence never gives it the place. A TCP feeder does, since the feeder
+// is the cable.
+func (p Place) CheckClaim(c Claim, listed site.Node) error {
+	name, holder, claimant := listed.Name(), p.At(listed).DataAddr(), c.Node.DataAddr()
+	switch {
+	case c.Fed && (c.HolderSilent || c.HolderUnfed && !p.StandsBy(c)):
+		return nil
+	case p.WasHeldBy(c.Node), c.RanBesideHolder && !c.Spare:
+		return rpc.ErrConflict.With("%s has its place at %s, and also runs at %s. Stop the second, or if the boards are cabled to it, give `kestrel node move %[1]s --to %[3]s`",
+			name, holder, claimant)
+	case c.HolderSilent:
+		return nil
+	case c.Spare:
+		return rpc.ErrConflict.With("%s is running at %s; stop it there, and the one at %s takes its place", name, holder, claimant)
+	}
+	return rpc.ErrNotReady.With("%s at %s takes the place of the one at %s, unless that is heard again", name, claimant, holder)
+}

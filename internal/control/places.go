@@ -1,0 +1,94 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/control/membership"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// placeReadout refuses a readout that does not hold the place of its name, and may not take it.
+func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) verdict {
+	m, known := lg.Member(beat.Node.Name())
+	if !known || m.Place.At(m.Node).SameAddress(beat.Node) {
+		return verdict{}
+	}
+	holder := l.roster.pulses([]ledger.Member{m})[0]
+	since, waiting := l.roster.misfitSince(beat)
+	claim := membership.Claim{
+		Node: beat.Node, Spare: beat.Spare, Fed: beat.Fed,
+		RanBesideHolder: beat.Refused || waiting && holder.at.After(since),
+		HolderSilent:    l.roster.late(holder, now),
+		HolderUnfed:     holder.Heartbeat != nil && !holder.Fed,
+	}
+	err := m.Place.CheckClaim(claim, m.Node)
+	if err == nil {
+		return verdict{}
+	}
+	v := verdict{misfit: err, refused: true, stranger: true}
+	if errors.Is(err, rpc.ErrConflict) && m.Place.StandsBy(claim) {
+		unfit := l.checkLayout(beat) // the crew should hear of that before the spare is needed
+		v.misfit, v.standby = cmp.Or(unfit, err), unfit == nil
+	}
+	return v
+}
+
+// late reports whether a node has missed its heartbeats under this leader.
+func (r *roster) late(p pulse, now time.Time) bool {
+	return now.Sub(cmp.Or(p.at, r.began)) >= r.lateAfter
+}
+
+// moveReadout gives a readout's place to a process that is waiting for it.
+func (l *leader) moveReadout(c caller, request userapi.MoveReadout) (rpc.None, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		to, err := l.checkMove(lg, request, now)
+		if err != nil {
+			return rpc.None{}, err
+		}
+		return rpc.None{}, lg.MoveReadout(c.who, to, now)
+	})
+}
+
+// checkMove returns the process that an operator has named. It refuses to take the place from a running process that
+// may hold events, since no builder would fetch them afterwards.
+func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now time.Time) (site.Node, error) {
+	at, known := lg.ReadoutAt(request.Node)
+	if !known {
+		return at, rpc.ErrNotFound.With("there is no readout %q; names look like readout-2, and only a readout's place can be moved", request.Node)
+	}
+	named := func(n site.Node) bool {
+		return n.Name() == request.Node && (request.To == n.Host || request.To == n.DataAddr())
+	}
+	claimants, holder := l.roster.claimants(named, now), l.roster.pulses([]ledger.Member{{Node: at}})[0]
+	switch {
+	case named(at) && len(claimants) == 0:
+		return at, nil
+	case named(at) && claimants[0].SameAddress(at): // its first heartbeat as the holder has yet to come
+		return at, nil
+	case len(claimants) == 0:
+		return at, rpc.ErrNotReady.With("%s is not running at %s; start it there first", request.Node, request.To)
+	case len(claimants) > 1 || named(at):
+		return at, rpc.ErrInvalid.With("%s has several addresses on %s; name one, such as %s", request.Node, request.To, claimants[0].DataAddr())
+	case !l.roster.late(holder, now) && (len(lg.Orders().Open) > 0 || holder.Heartbeat == nil || len(holder.Leftovers) > 0):
+		return at, rpc.ErrNotReady.With("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", request.Node, at.DataAddr())
+	}
+	return claimants[0], nil
+}
+
+// claimants lists the wanted processes that are calling, and that control has turned down.
+func (r *roster) claimants(want func(site.Node) bool, now time.Time) (found []site.Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.misfits {
+		if want(m.node) && now.Sub(m.at) < r.lateAfter {
+			found = append(found, m.node)
+		}
+	}
+	return found
+}
