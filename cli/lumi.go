@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func init() { commands = append(commands, newLumiCommand) }
@@ -45,6 +46,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 					if runs, err = r.Ledger.Runs(cmd.Context()); err != nil {
 						return err
 					}
+					runs = withoutLostRuns(cmd, runs)
 				}
 				if cmd.Flags().Changed("exported") {
 					err = checkExported(cmd.Context(), r, runs, q.Blocks, exported)
@@ -74,6 +76,16 @@ the command fails unless that folder has a file of each closed block, of the rev
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
 	return cmd
+}
+
+// withoutLostRuns leaves out the runs that a recovery has lost, and says so.
+func withoutLostRuns(cmd *cobra.Command, runs []model.RunInfo) []model.RunInfo {
+	return slices.DeleteFunc(runs, func(run model.RunInfo) bool {
+		if run.Lost {
+			notice(cmd, "warning: %v", userapi.LostRunError(run.Number))
+		}
+		return run.Lost
+	})
 }
 
 // exposures calls emit for each chosen block.

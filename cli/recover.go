@@ -37,6 +37,8 @@ It returns when runs can be read and started again, and does nothing on a health
 			switch {
 			case err != nil:
 				return err
+			case wasStale && len(state.Lost) > 0:
+				return o.say(cmd, state, "the ledger is recovered, with %d runs, of which these are LOST: %v", state.Runs, state.Lost)
 			case wasStale:
 				return o.say(cmd, state, "the ledger is recovered, with %d runs", state.Runs)
 			}
@@ -56,8 +58,9 @@ func newBlockCommand(o *options) *cobra.Command {
 that they hold, and the IDs that are still missing become dead time. A result that turns
 up later opens the block again. Once a run has ended, its blocks close so by themselves.
 
-For a closed block with dead time, it says that no lost store will bring results back. Verdicts
-that lack boards, and that waited for such results, then count, and the block can be freed.`,
+For a closed block with dead time, it says that no lost store or absent readout will bring
+results back. Verdicts that lack boards, and that waited for such results, then count,
+and the block can be freed.`,
 		Example: "  kestrel block close --run 7 1204",
 		Args:    cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) (err error) {

@@ -158,6 +158,9 @@ func newRunListCommand(o *options) *cobra.Command {
 				return err
 			}
 			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tSTARTED BY", func(r model.RunInfo) []any {
+				if r.Lost {
+					return []any{r.Number, runState(r), "?", "?", "?", "?", "?", "?", "?", "?", r.Fill, r.StartedBy}
+				}
 				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
 					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.Fill, r.StartedBy}
 			})
@@ -167,6 +170,8 @@ func newRunListCommand(o *options) *cobra.Command {
 
 func runState(r model.RunInfo) string {
 	switch {
+	case r.Lost:
+		return "lost"
 	case r.Drained:
 		return "done"
 	case r.Ended:

@@ -88,8 +88,15 @@ func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {
 	if len(result.Destroyed) > 0 {
 		notice(cmd, "DESTROYED, and so not copied: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
 	}
-	if len(result.Kept) > 0 {
-		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up. If theirs is only dead time, `kestrel block close` lets them be freed.", archive.RangesText(result.Kept))
+	if len(result.Survived) > 0 {
+		notice(cmd, "Blocks %s are DESTROYED on the stores. This destination has an earlier copy, which is all that is left of them.", archive.RangesText(result.Survived))
+	}
+	if len(result.PartlyDestroyed) > 0 {
+		notice(cmd, "Some results of blocks %s are DESTROYED on the stores. Those blocks cannot be freed unless the results return.", archive.RangesText(result.PartlyDestroyed))
+	}
+	if waiting := result.Kept.Minus(result.Destroyed).Minus(result.Survived).Minus(result.PartlyDestroyed); len(waiting) > 0 {
+		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up. To give those up, run `kestrel block close --run %d BLOCK` for each, and transfer again.",
+			archive.RangesText(waiting), result.Run)
 	}
 	return o.say(cmd, result, "run %d is in %s: %d blocks copied (%.1f MB, %.0f MB/s), %d there already, %d freed",
 		result.Run, result.URL, result.Copied, float64(result.Bytes)/1e6, float64(result.Bytes)/1e6/result.Seconds, result.Resumed, result.Freed)

@@ -34,7 +34,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 		s.InForce, _ = lg.Menu("") // zero if there is none
 		s.Trouble, s.Stale, s.Foreign = monitor.Trouble(lg.Trouble()), lg.Stale(), lg.Foreign()
 		s.Contradiction = lg.Contradiction()
-		s.LateRun = lg.LateRun(now)
+		s.LateRun, s.LostRunNews = lg.LateRun(now), lg.LostRunNews(now)
 		s.Unchecked, s.UncheckedAction = lg.Unchecked()
 	})
 	var spares map[string][]string

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -79,5 +80,23 @@ func lateRunAlarm(o *observation) {
 		Name: "late_run", Severity: model.Warning, Parties: model.Parties(model.PartyRole, "readout"),
 		Message: message,
 		Action:  fmt.Sprintf("A readout missed the stop, or returned with an old disk. Read and transfer them with `--run %d`.", run.Number),
+	})
+}
+
+// lostRunAlarm announces the runs that a recovery has given up, and the stores that turn out to have their events.
+func lostRunAlarm(o *observation) {
+	const named = 3
+	news := o.ledger.LostRunNews
+	if len(news) == 0 {
+		return
+	}
+	message := "A recovery has lost records: " + strings.Join(news[:min(len(news), named)], "; ")
+	if len(news) > named {
+		message += fmt.Sprintf("; and %d more in the history", len(news)-named)
+	}
+	o.raise(model.Alarm{
+		Name: "run_lost", Severity: model.Warning, Parties: model.Parties(model.PartyRole, "control"),
+		Message: message,
+		Action:  "Tell the physicists which runs `kestrel run list` shows as lost.",
 	})
 }

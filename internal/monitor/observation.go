@@ -29,6 +29,7 @@ var rules = []func(*observation){
 	heldUpAlarms, successionAlarms, cablingAlarm,
 	restartAlarm,
 	lateRunAlarm,
+	lostRunAlarm,
 	overflowAlarm,
 }
 

@@ -26,6 +26,8 @@ type Snapshot struct {
 	Trouble     Trouble
 	// LateRun is a run that control has lately opened for IDs past the end of a fill, or nil.
 	LateRun *model.RunInfo
+	// LostRunNews is what the history has lately said of runs that a recovery went on without.
+	LostRunNews []string
 	// Stale says how the ledger is known to be older than the stores, if it is.
 	Stale string
 	// Contradiction says which of its invariants the ledger violated when it was loaded, if any.

@@ -34,6 +34,15 @@ type comparison struct {
 	// These fields are set while a task is queued or leased: the IDs to compare, and the result or archive that has won each part.
 	contested []model.Part
 	winners   []*seg
+	// filed has the archives that the search for winners has found so far in manifests. A loser can span more manifests
+	// than the ledger holds in memory at once, so a search that began afresh after each wait would never end.
+	filed map[blockKey]archivedIDs
+}
+
+// archivedIDs is a closed block's archive and range.
+type archivedIDs struct {
+	archive *seg
+	ids     ids.Range
 }
 
 // noteLesser records that verdicts which lack boards have won IDs in a block.
@@ -53,7 +62,7 @@ func (cl *claims) mayBeatWinner(p model.Part) bool {
 
 // awaitComparison takes a loser out of the table of segments, and leaves it on its stores until it has been compared.
 func (cl *claims) awaitComparison(s *seg, parts []model.Part) {
-	c := &comparison{id: s.id, parts: parts, deletions: cl.deletions}
+	c := &comparison{id: s.id, parts: parts, deletions: cl.deletions, filed: map[blockKey]archivedIDs{}}
 	cl.deletions.keepAWhile(s.id, c.readable, s.holders())
 	c.copies = cl.deletions.kept[s.id]
 	for _, held := range s.copies {
@@ -108,7 +117,7 @@ func (cl *claims) findWinners(c *comparison) bool {
 	}
 	for _, k := range blocks.keys() {
 		if !cl.findWinnersIn(c, k, blocks[k]) {
-			c.startAgain()
+			c.contested, c.winners = nil, nil
 			return false
 		}
 	}
@@ -136,11 +145,17 @@ func (cl *claims) findWinnersIn(c *comparison, k blockKey, contested ids.Set) bo
 	if !cl.fills.hasBlock(k) {
 		return false
 	}
-	b, archive, err := cl.volumes.findBlock(f, k.block())
-	if err != nil || archive == nil || archive.Gone {
-		return false
+	found, known := c.filed[k]
+	if isFiled := f.volumeOf(k.block()) != nil; !known || !isFiled {
+		b, archive, err := cl.volumes.findBlock(f, k.block())
+		if err != nil || archive == nil || archive.Gone {
+			return false
+		}
+		if found = (archivedIDs{archive, b.Range()}); isFiled {
+			c.filed[k] = found
+		}
 	}
-	c.addWinner(archive, k, contested.Within(b.Range()))
+	c.addWinner(found.archive, k, contested.Within(found.ids))
 	return true
 }
 
@@ -162,7 +177,10 @@ func (c *comparison) describe() *nodeapi.Task {
 }
 
 // startAgain ends a comparison's task. The next one looks for the winners afresh, since they may have moved.
-func (c *comparison) startAgain() { c.contested, c.winners = nil, nil }
+func (c *comparison) startAgain() {
+	c.contested, c.winners = nil, nil
+	clear(c.filed)
+}
 
 // check makes sure that a farm node's answer names only IDs that it was asked about.
 func (c *comparison) check(commit nodeapi.Commit) error {

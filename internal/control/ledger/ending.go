@@ -100,7 +100,7 @@ func (en *endings) endFill(f *fill, last *model.BlockCut, report nodeapi.BlockRe
 	en.orders.revise()
 }
 
-// CloseBlock lets an open block end without the IDs that no store offers. For a closed block that is in doubt, it is the
+// CloseBlock lets an open block end without the IDs that no store offers. For a closed block that awaits results, it is the
 // operator's word that no result will return.
 func (en *endings) CloseBlock(who string, request userapi.CloseBlock, now time.Time) error {
 	en.now = now
@@ -116,13 +116,40 @@ func (en *endings) CloseBlock(who string, request userapi.CloseBlock, now time.T
 	case f.takes(number) && !f.GivenUp.Has(number):
 		en.blocks.giveUp(f, number)
 		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d", r.Number, request.Block))
-	case !f.takes(number) && f.InDoubt.Has(number):
-		f.InDoubt.Remove(ids.One(number))
-		en.fills.save(f)
-		en.history.record(who, "block close", fmt.Sprintf("run %d, block %d, whose dead time may now be freed", r.Number, request.Block))
+	case !f.takes(number):
+		if awaited, err := en.stopAwaiting(f, number); err != nil {
+			return err
+		} else if awaited {
+			en.history.record(who, "block close", fmt.Sprintf("run %d, block %d, whose dead time may now be freed", r.Number, request.Block))
+		}
 	}
 	en.answers.confirm()
 	return nil
+}
+
+// stopAwaiting lets a closed block's dead time be freed, and reports whether anything had prevented that. Two things
+// can: the block is in doubt, or it has IDs past the readouts' end that an absent readout may still hold.
+func (en *endings) stopAwaiting(f *fill, number uint64) (awaited bool, _ error) {
+	if !f.closedWhole(number) {
+		b, _, err := en.blocks.volumes.findBlock(f, number)
+		if err != nil {
+			return false, err
+		}
+		if unheard := b.holes().Minus(f.destroyed(b)); len(unheard) > 0 {
+			if !en.blocks.volumes.unfiled(keyOf(f.Number, number)) {
+				return false, ErrAgain
+			}
+			en.claims.add(f, unheard) // the archive already has these IDs as dead time, so the block stays closed
+			en.fills.setDead(f, number, union(b.Dead.Clone(), unheard))
+			awaited = true
+		}
+	}
+	if f.InDoubt.Has(number) {
+		f.InDoubt.Remove(ids.One(number))
+		en.fills.save(f)
+		awaited = true
+	}
+	return awaited, nil
 }
 
 func (en *endings) settle() {

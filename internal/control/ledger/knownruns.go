@@ -88,7 +88,7 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 		if other := known[readout].Fill; other.FirstRun() < number && number > upTo { // it obeys only a later fill
 			r.history.record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
 		} else {
-			r.history.record("ledger", "run lost", fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+			r.history.record("ledger", runLostAction, fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
 		}
 	}
 }
@@ -116,6 +116,9 @@ func (dl *deletions) keepIfOfLostFill(st *store, o nodeapi.Offer) bool {
 	}
 	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
 		return false
+	}
+	if at := slices.IndexFunc(o.Parts, lost); at >= 0 && !dl.forGood[o.Segment] {
+		dl.noteLostFiles(o.Parts[at].Fill)
 	}
 	dl.keepForGood(o.Segment, st)
 	return true

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -107,4 +109,26 @@ func TestABlockThatAnAbsentReadoutOpensAgainWasNeverCalledFinal(t *testing.T) {
 	r.drainLate()
 	r.wantStates(model.Complete, model.Complete, model.Complete)
 	r.wantInHistory("block reopened", "block 2")
+}
+
+func TestBlockCloseGivesUpWhatAnAbsentReadoutMayHoldPastTheEnd(t *testing.T) {
+	r := newRig(t, 2)
+	r.cutOffReadout()
+	r.endWithAGap()
+	r.pass(time.Minute) // the block is filed
+	err := ErrAgain
+	for try := 0; try < 50 && errors.Is(err, ErrAgain); try++ {
+		err = r.CloseBlock("op", userapi.CloseBlock{Run: 1, Block: 2}, r.clock)
+		r.pass(TickPeriod)
+	}
+	r.must(err)
+	r.elect()
+	if r.drainLate(); !r.blocks(1)[2].Freeable() {
+		t.Errorf("the block is still %+v", r.blocks(1)[2])
+	}
+	r.wantBlock(2, model.Damaged, 30, 0)
+
+	r.park(span(250, 280), 0, 1) // until the block is freed, its dead time yields like any other
+	r.drainLate()
+	r.wantBlock(2, model.Complete, 0, 1)
 }

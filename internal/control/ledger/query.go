@@ -50,7 +50,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		qu.blocks.recount(f)
 	}
 	info := model.RunInfo{
-		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.unasked(),
+		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.unasked(), Lost: f.lost(),
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(), MaskExceptions: r.maskExceptions(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
 		Drained: r.drained(), LastClosed: r.LastClosed,
@@ -90,6 +90,9 @@ func (qu *queries) Blocks(query userapi.BlockQuery) (userapi.BlockPage, error) {
 	r, err := qu.answers.findRun(query.Run)
 	if err != nil {
 		return userapi.BlockPage{}, err
+	}
+	if r.fill.lost() {
+		return userapi.BlockPage{}, userapi.LostRunError(r.Number)
 	}
 	f, blocks := r.fill, r.blocks()
 	reply, limit := userapi.BlockPage{Total: blocks.Len()}, userapi.MaxBlockPage

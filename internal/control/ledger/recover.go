@@ -67,7 +67,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)
 		}
 		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
-		return userapi.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs)}, nil
+		return userapi.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}, nil
 	}
 	if request.NewSite {
 		return userapi.Recovery{Stale: true}, nil

@@ -41,7 +41,7 @@ func (r *rig) offerProduction(n uint64) {
 	offers := []nodeapi.Offer{{Segment: segment.ID{Name: n, Bytes: 1}, Parts: []model.Part{p}}}
 	for _, d := range []*disk{r.disks[n%6], r.disks[(n+1)%6]} {
 		d.next.Seq++
-		orders, err := r.StoreSync(nodeapi.StoreSync{Node: d.node, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted, Mirror: d.replica.Report()}, r.clock)
+		orders, err := r.StoreSync(nodeapi.StoreSync{Node: d.node, Ledger: d.next.Ledger, Boot: d.next.Boot, Room: d.next.Room, Seq: d.next.Seq, Offers: offers, Deleted: d.next.Deleted, Mirror: d.replica.Report()}, r.clock)
 		r.must(errors.Join(err, d.replica.Apply(orders.Mirror)))
 		d.next.Deleted = orders.Delete
 	}
@@ -78,7 +78,9 @@ func withBacklog(b *testing.B) *rig {
 	for n := range uint64(*backlog) {
 		r.offerProduction(n)
 	}
-	r.flush()
+	if r.flush(); r.segments.unjudged != *backlog {
+		b.Fatalf("the ledger has accepted %d of %d segments", r.segments.unjudged, *backlog)
+	}
 	return r
 }
 

@@ -187,6 +187,10 @@ func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 	switch {
 	case v.manifest == nil && v.failure != nil:
 		return nil, rpc.ErrConflict.With("%v", v.failure)
+	case v.manifest == nil && vs.segments.byID[v.Manifest].Gone && !vs.canFetch(v):
+		run, first := v.fill.place(v.Blocks.First)
+		return nil, rpc.ErrNotReady.ForDestroyed().With("blocks %d to %d of run %d are listed in %v, of which every copy has been destroyed",
+			first, first+v.Blocks.Len()-1, run, v.Manifest)
 	case v.manifest == nil && !vs.canFetch(v):
 		run, first := v.fill.place(v.Blocks.First)
 		return nil, rpc.ErrNotReady.With("blocks %d to %d of run %d are listed in %v, and no store that has it answers: %v",

@@ -3,8 +3,10 @@ package ledger
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -27,5 +29,20 @@ func TestAManifestIsPutTogetherFromPiecesThatMayRepeat(t *testing.T) {
 		for range 2 {
 			r.volumes.takeManifest(nodeapi.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
 		}
+	}
+}
+
+func TestReadersAreToldThatAManifestIsDestroyed(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	r.pass(time.Minute)
+	for _, store := range r.holders(r.fills.get(1).volumes[0].Manifest) {
+		r.disks[store].wipe()
+	}
+	r.elect()
+	r.pass(time.Minute)
+	_, err := r.page(userapi.BlockQuery{Run: 1})
+	if refusal, ok := errors.AsType[*rpc.Error](err); !ok || !refusal.Destroyed {
+		t.Errorf("the answer is %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,11 +119,14 @@ func (r *Reader) Run(ctx context.Context, number ids.Run) (model.RunInfo, error)
 	if len(runs) == 0 {
 		return model.RunInfo{}, rpc.ErrNotFound.With("this cluster has taken no run yet")
 	}
-	if current, found := model.CurrentRun(runs, func(r model.RunInfo) (bool, time.Time) { return r.Late, r.Start }); found && number == 0 {
+	readable := slices.DeleteFunc(slices.Clone(runs), func(r model.RunInfo) bool { return r.Lost })
+	if current, found := model.CurrentRun(readable, func(r model.RunInfo) (bool, time.Time) { return r.Late, r.Start }); found && number == 0 {
 		return current, nil
 	}
 	for _, run := range runs {
-		if run.Number == number {
+		if run.Lost && (run.Number == number || number == 0) {
+			return model.RunInfo{}, userapi.LostRunError(run.Number)
+		} else if run.Number == number {
 			return run, nil
 		}
 	}

@@ -341,4 +341,4 @@ func (e *exporter) block(ctx context.Context, b model.Block, there bool) (*outco
 }
 
 // destroyed reports whether no store has anything of a block. It gets no file, since an empty one would claim that nothing was saved.
-func destroyed(b model.Block) bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }
+func destroyed(b model.Block) bool { return b.Destroyed() }

@@ -7,7 +7,9 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 const (
@@ -93,7 +96,7 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, run := range slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number }) {
+	for _, run := range slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number || run.Lost }) {
 		folder, err := openRun(t.To, run.Number)
 		if err != nil {
 			return err
@@ -105,8 +108,12 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 			}
 			return nil
 		})
+		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Destroyed { // the ledger may never list those blocks again
+			t.tell(func() { t.Notice("warning: %v", err) })
+			freed, err = firstListed(ctx, folder)
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("checking that the destination has kept what run %d freed there: %w", run.Number, err)
 		}
 		if gone, err := t.missing(ctx, folder, freed); err != nil {
 			return err
@@ -116,4 +123,14 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// firstListed returns the first files in a folder's own manifest, or none if the folder has no manifest.
+func firstListed(ctx context.Context, folder destination.Destination) ([]Entry, error) {
+	m, err := readManifest(ctx, folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	files := slices.DeleteFunc(m.Blocks, func(e Entry) bool { return e.File == "" })
+	return files[:min(len(files), blocksSampled)], err
 }

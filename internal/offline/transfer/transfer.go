@@ -73,8 +73,12 @@ type Result struct {
 	Seconds float64 `json:"seconds"`
 	Freed   int     `json:"freed_blocks"`
 	// These are sets of block numbers. The blocks in Kept were not freed, since a late result could still change them.
-	Kept      ids.Set `json:"kept,omitempty"`
-	Destroyed ids.Set `json:"destroyed,omitempty"`
+	Kept ids.Set `json:"kept,omitempty"`
+	// The stores have lost every result of the blocks in Destroyed and Survived. The destination has an earlier copy of
+	// those in Survived. The blocks in PartlyDestroyed have lost some of their results.
+	Destroyed       ids.Set `json:"destroyed,omitempty"`
+	Survived        ids.Set `json:"survived,omitempty"`
+	PartlyDestroyed ids.Set `json:"partly_destroyed,omitempty"`
 }
 
 type transfer struct {
@@ -418,11 +422,10 @@ func (t *transfer) note(o outcome) error {
 		t.apart[o.Block] = o.block
 	}
 	r, block := &t.result, ids.One(o.Block)
-	r.Destroyed.Remove(block)
+	r.noteDestruction(o)
 	r.Kept.Remove(block)
 	switch {
 	case o.Destroyed:
-		r.Destroyed.Add(block)
 	case o.Resumed:
 		r.Resumed++
 	case o.File != "":

@@ -66,6 +66,9 @@ type RunInfo struct {
 	// Late marks a run that control opened for IDs that the boards took after the stop, or that turned up after
 	// their fill had finished.
 	Late bool `json:"late,omitempty"`
+	// Lost marks a run whose records `recover --lose-data` went on without. Its counts are zero because they are not
+	// known. The run may well have had events.
+	Lost bool `json:"lost,omitempty"`
 
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far
@@ -185,3 +188,6 @@ type Freed struct {
 // Freeable reports whether a block has an archive, and expects no more results. If it has dead time, a result may still
 // turn up and raise its revision, until it is freed.
 func (b Block) Freeable() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.AwaitsResults }
+
+// Destroyed reports whether the block had results, and the stores have no copy left of any of them.
+func (b Block) Destroyed() bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }

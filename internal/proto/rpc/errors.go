@@ -12,7 +12,9 @@ type Error struct {
 	Message string `json:"message"`
 	// OutcomeUnknown means that the call may have taken effect all the same, or may yet.
 	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
-	status         int
+	// Destroyed means that the call needs a record of which the stores have lost every copy, so waiting is unlikely to help.
+	Destroyed bool `json:"destroyed,omitempty"`
+	status    int
 }
 
 // The kinds of refusal.
@@ -42,11 +44,16 @@ func (e *Error) Is(target error) bool {
 
 // With is an error of the same kind that names its cause.
 func (e *Error) With(format string, args ...any) *Error {
-	return &Error{e.Code, fmt.Sprintf(format, args...), e.OutcomeUnknown, e.status}
+	return &Error{e.Code, fmt.Sprintf(format, args...), e.OutcomeUnknown, e.Destroyed, e.status}
 }
 
 // InDoubt is the same error, for a call that may have taken effect.
-func (e *Error) InDoubt() *Error { return &Error{e.Code, e.Message, true, e.status} }
+func (e *Error) InDoubt() *Error { return &Error{e.Code, e.Message, true, e.Destroyed, e.status} }
+
+// ForDestroyed is the same error, for a call that needs a destroyed record.
+func (e *Error) ForDestroyed() *Error {
+	return &Error{e.Code, e.Message, e.OutcomeUnknown, true, e.status}
+}
 
 // HTTPStatus is the status with which a server sends e.
 func (e *Error) HTTPStatus() int { return e.status }

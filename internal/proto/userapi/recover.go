@@ -26,6 +26,13 @@ type Recovery struct {
 	From    string   `json:"from,omitempty"`    // the store whose mirror is being read
 	Bytes   int64    `json:"bytes,omitempty"`   // of that, so far
 	Runs    int      `json:"runs"`
+	// Lost lists those of the runs whose records this recovery or an earlier one has given up.
+	Lost []ids.Run `json:"lost,omitempty"`
+}
+
+// LostRunError is the answer to any attempt to read a lost run.
+func LostRunError(run ids.Run) error {
+	return rpc.ErrConflict.With("run %d is lost: `kestrel recover --lose-data` went on without its records, so its events are neither counted nor readable", run)
 }
 
 // Recover starts a recovery if one is needed, and reports on it. Repeat it until Done.

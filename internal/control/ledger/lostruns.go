@@ -1,0 +1,52 @@
+package ledger
+
+// A *lost run* is one whose records `recover --lose-data` went on without (knownruns.go). The ledger knows nothing of
+// such a run but its number, so it must never pass for a run that had no events. This file tells users of lost runs.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// These are the actions under which the history tells of lost runs.
+const (
+	runLostAction   = "run lost"
+	lostFilesAction = "lost run's files found"
+)
+
+// lostNews is how long the control room announces a lost run. The history and the list of runs keep the loss for good.
+const lostNews = time.Hour
+
+func (fs *fills) lostRuns() (lost []ids.Run) {
+	for _, r := range fs.runs {
+		if r.fill.lost() {
+			lost = append(lost, r.Number)
+		}
+	}
+	return lost
+}
+
+// noteLostFiles records, once for each lost fill, that the stores have parked events of it.
+func (dl *deletions) noteLostFiles(fill ids.Fill) {
+	detail := fmt.Sprintf("the stores have events of the lost run %d, which are kept but cannot be decided", fill)
+	if !dl.history.has("ledger", lostFilesAction, detail) {
+		dl.history.record("ledger", lostFilesAction, detail)
+	}
+}
+
+// LostRunNews returns what the history has lately said of lost runs, oldest first.
+func (hi *history) LostRunNews(now time.Time) (news []string) {
+	for _, change := range slices.Backward(hi.entries) {
+		if now.Sub(change.Time) >= lostNews {
+			break
+		}
+		if change.Action == runLostAction || change.Action == lostFilesAction {
+			news = append(news, change.Detail)
+		}
+	}
+	slices.Reverse(news)
+	return news
+}

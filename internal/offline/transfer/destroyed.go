@@ -1,0 +1,22 @@
+package transfer
+
+import "valmont.example/kestrel/internal/format/ids"
+
+// noteDestruction records whether a block has lost results on the stores. It goes by the ledger's record, as an export
+// does, and not by whether a file was copied: a block whose results were destroyed before it closed still gets an
+// archive, which only lists its IDs as dead time.
+func (r *Result) noteDestruction(o outcome) {
+	block := ids.One(o.Block)
+	r.Destroyed.Remove(block)
+	r.Survived.Remove(block)
+	r.PartlyDestroyed.Remove(block)
+	onlyDeadTime := o.File == siteFile(o.block) && o.block.Counts.DeadTime == o.block.Range().Len()
+	switch {
+	case o.Destroyed || o.block.Destroyed() && onlyDeadTime:
+		r.Destroyed.Add(block)
+	case o.block.Destroyed():
+		r.Survived.Add(block)
+	case len(o.block.Gone) > 0:
+		r.PartlyDestroyed.Add(block)
+	}
+}
