@@ -12,9 +12,10 @@ With 100 MB of menus in the ledger, a run that was started just after control's 
 
 **Cost.** A start waits for one more commit to reach the stores.
 
-**Still open.** Mirrors or a leader that stop between that commit and the start's own still make the start late. The tester of the manual showed it with `faults/found/manual/start_beside_hung_stores.py` (in commit `f2fe9f4`): over half of a run of 8 s was dead time.
+**A limit.** Mirrors or a leader that stop between that commit and the start's own still make the start late. The tester of the manual showed it with `faults/found/manual/start_beside_hung_stores.py` (in commit `f2fe9f4`): over half of a run of 8 s was dead time.
 The loss is recorded truly, and a later start would not have taken those collisions either.
 Dating the fill again was considered and not built. A new leader cannot know whether a node has heard the first date, and nodes with two dates would put one event in two blocks.
+More rounds of preparation only move the gap. Some commit must make the start final, and no node may act before that commit is safe, or a recovery could use the run's number again. Control can always fail between that commit and the first node's hearing of it.
 
 ## The other leads of that tester and of the readers'
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // goesOnAlone reports whether readout 0 of three, with half of the farm and no control, builds the beam once its spill is nearly full.
@@ -31,6 +30,9 @@ func TestWithControlAndMostReadoutsStoppedTheRestGoOn(t *testing.T) {
 	}
 }
 
-func TestWithControlAndMostReadoutsMachinesOffTheRestGoOn(t *testing.T) {
-	openbug.Expect(t, !goesOnAlone(t, func(r *rig) { r.part(0, 1, 2) }), "machines that are off look like the larger side of a partition")
+// Machines that are off look like the larger side of a partition (journal/bugs/a-minority-of-readouts.md).
+func TestWithControlAndMostReadoutsMachinesOffTheRestWait(t *testing.T) {
+	if goesOnAlone(t, func(r *rig) { r.part(0, 1, 2) }) {
+		t.Error("a readout that may be on the small side of a partition has gone on alone")
+	}
 }
