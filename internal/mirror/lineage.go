@@ -1,8 +1,10 @@
 // Package mirror keeps a copy of the ledger's records on one store in each rack, so
 // that the ledger can be rebuilt without control's disks.
 //
-// A leader's Sender gives each of those stores a snapshot and then every commit, as frames. The store's Replica appends
-// them to a file, which a Reader turns back into records. The invariant is that a commit is called *safe* only once it
+// A leader's Sender gives each of those stores a snapshot, or the few commits that its mirror lacks, and then every
+// commit, as frames. The store's Replica appends them to a file, which a Reader turns back into records.
+//
+// The invariant is that a commit is called *safe* only once it
 // is synced in the mirrors of two racks. Every store is also told the last safe commit, its *mark*, from which a ledger
 // can learn that it is stale. An *era* is one leader's run of commits.
 //

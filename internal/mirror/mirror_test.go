@@ -46,7 +46,7 @@ type site struct {
 
 func newSite(stores int) *site {
 	s := &site{at: mirrorwire.Position{Era: 7, Term: 2, Run: 3}, now: time.Unix(1000, 0), history: []records{{}}}
-	s.sender = mirror.NewSender(s.at, s.snapshot)
+	s.sender = mirror.NewSender(s.at, mirror.Source{Snapshot: s.snapshot})
 	for range stores {
 		d := &faultyDisk{}
 		s.disks, s.replicas = append(s.disks, d), append(s.replicas, mirror.OpenReplica(d, mirrorwire.Position{}))

@@ -30,11 +30,17 @@ type Replica struct {
 	files     Files
 	report    mirrorwire.Report
 	written   mirrorwire.Position // the mark on disk
+	bytes     int64               // the length of the feed's file
 	published bool                // the feed's file is the mirror
 }
 
 // OpenReplica finds how far a store's mirror reaches. What cannot be read counts as missing.
 func OpenReplica(files Files, mark mirrorwire.Position) *Replica {
+	return &Replica{files: files, written: mark, report: mirrorwire.Report{Mark: mark, Copy: reach(files)}}
+}
+
+// reach reads a whole mirror, and returns the last commit that can be read.
+func reach(files Files) mirrorwire.Position {
 	var r Reader
 	for r.Err == nil {
 		piece, _ := files.Read(r.Bytes, pieceBytes)
@@ -43,7 +49,7 @@ func OpenReplica(files Files, mark mirrorwire.Position) *Replica {
 		}
 		r.Take(piece)
 	}
-	return &Replica{files: files, written: mark, report: mirrorwire.Report{Mark: mark, Copy: r.At}}
+	return r.At
 }
 
 // Report is what to tell the ledger next.
@@ -57,7 +63,7 @@ func (r *Replica) Apply(o mirrorwire.Orders) (err error) {
 	}
 	if len(o.Frame) >= headBytes {
 		if err = r.write(o); err != nil {
-			r.report.Feed, r.report.Frames, r.report.Failed = 0, 0, o.Feed
+			r.report.Feed, r.report.Frames, r.report.Bytes, r.report.Failed = 0, 0, 0, o.Feed
 		}
 	}
 	if r.report.Mark = mirrorwire.Later(r.report.Mark, o.Mark); r.report.Mark != r.written {
@@ -70,12 +76,25 @@ func (r *Replica) Apply(o mirrorwire.Orders) (err error) {
 	return err
 }
 
+// beginFeed begins a new file for a new feed, unless the feed continues the mirror after a commit.
+func (r *Replica) beginFeed(after mirrorwire.Position) error {
+	if after.Era == 0 {
+		r.bytes, r.report.Bytes, r.published = 0, 0, false
+		return r.files.Begin()
+	}
+	// Frames behind a damaged one could never be read, so the mirror is verified before it is continued.
+	if r.report.Copy = reach(r.files); r.report.Bytes == 0 || r.report.Copy != after {
+		return fmt.Errorf("the ledger's mirror does not end at commit %d, so it must be written afresh", after.Seq)
+	}
+	return nil
+}
+
 func (r *Replica) write(o mirrorwire.Orders) error {
 	if o.Index == 0 && o.Feed != r.report.Feed {
-		if err := r.files.Begin(); err != nil {
+		if err := r.beginFeed(o.After); err != nil {
 			return err
 		}
-		r.report.Feed, r.report.Frames, r.published = o.Feed, 0, false
+		r.report.Feed, r.report.Frames = o.Feed, 0
 	}
 	if o.Feed != r.report.Feed || o.Index != r.report.Frames {
 		return nil
@@ -88,13 +107,14 @@ func (r *Replica) write(o mirrorwire.Orders) error {
 	if err := r.files.Append(pages); err != nil {
 		return err
 	}
+	r.bytes += int64(len(pages))
 	if at := positionOf(o.Frame); at.Era != 0 {
 		if !r.published {
 			if err := r.files.Publish(); err != nil {
 				return err
 			}
 		}
-		r.report.Copy, r.published = at, true
+		r.report.Copy, r.report.Bytes, r.published = at, r.bytes, true
 	}
 	r.report.Frames++
 	return nil

@@ -30,10 +30,17 @@ const (
 // more remain. Each record may be as of any moment since the snapshot was made.
 type Snapshot func(put func(key string, value []byte)) (more bool)
 
+// Source is where a Sender gets the records that were stored before it began.
+type Source struct {
+	Snapshot func() Snapshot
+	Bytes    int     // about how large a snapshot is
+	Recent   *Recent // which its owner keeps up to date; nil if no mirror is to be continued
+}
+
 // Sender is the leader's side of the mirror protocol. It is not safe for concurrent use. Its Orders may leave the
 // process only once control's quorum has stored all that the ledger has done so far.
 type Sender struct {
-	snapshot func() Snapshot
+	source   Source
 	at, safe mirrorwire.Position
 	log      [][]byte // the last commits, up to at
 	logBytes int
@@ -42,25 +49,40 @@ type Sender struct {
 	failed   map[int]time.Time // by store
 }
 
-// feed is what one store is sent, from one snapshot on.
+// feed is what one store is sent, from one snapshot on, or from the commit at which its mirror ended.
 type feed struct {
 	id          uint64
 	store, rack int
 	heard       time.Time
 	rivals      map[int]int         // the calls of other stores since then
 	snapshot    Snapshot            // nil once it is all sent
+	after       mirrorwire.Position // the end of the mirror that it continues, or zero
 	sent        uint64              // the last commit that is in a frame, or before the snapshot
 	whole       bool                // a frame with a position has been made
 	frames      int                 // how many frames the store has synced
 	pending     []byte              // the next frame, until the store has synced it
 	reached     mirrorwire.Position // of the store's mirror
 	bytes       int
-	limit       int // the value of bytes at which the file is written afresh
+	limit       int  // the value of bytes at which the file is written afresh
+	outdated    bool // the file is to be written afresh whatever its size
 }
 
 // NewSender begins a leader's era at a position.
-func NewSender(at mirrorwire.Position, snapshot func() Snapshot) *Sender {
-	return &Sender{snapshot: snapshot, at: at, failed: map[int]time.Time{}}
+func NewSender(at mirrorwire.Position, source Source) *Sender {
+	return &Sender{source: source, at: at, failed: map[int]time.Time{}}
+}
+
+// Continue gives a store its rack's feed if the store has a mirror that lacks only recent commits. A new leader calls it
+// before Serve, so that the feed does not go to another store, which would need a snapshot.
+func (s *Sender) Continue(store, rack int, report mirrorwire.Report, now time.Time) {
+	taken := len(s.feeds) == maxFeeds || slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.rack == rack })
+	if taken || report.Bytes == 0 || !s.source.Recent.leadsOn(report.Copy) {
+		return
+	}
+	f := &feed{store: store, rack: rack, heard: now, reached: report.Copy}
+	s.begin(f)
+	f.after, f.bytes = report.Copy, int(report.Bytes)
+	s.feeds = append(s.feeds, f)
 }
 
 // Commit records the changes that lead to the next position.
@@ -88,6 +110,17 @@ func (s *Sender) Commit(at mirrorwire.Position, puts map[string][]byte, deletes 
 // Safe is the last commit of this era that has been in enough racks, or zero.
 func (s *Sender) Safe() mirrorwire.Position { return s.safe }
 
+// Slowest is the oldest commit at which a mirror ends that this leader has written or is continuing.
+func (s *Sender) Slowest() mirrorwire.Position {
+	slowest := s.safe
+	for _, f := range s.feeds {
+		if (f.reached.Era == s.at.Era || f.after.Era != 0) && f.reached.Seq < slowest.Seq {
+			slowest = f.reached
+		}
+	}
+	return slowest
+}
+
 // Racks counts the mirrors that now have the last safe commit.
 func (s *Sender) Racks() (racks int) {
 	for _, f := range s.feeds {
@@ -106,7 +139,7 @@ func (s *Sender) Drop(store int) {
 // Renew has every mirror written afresh, one at a time.
 func (s *Sender) Renew() {
 	for _, f := range s.feeds {
-		f.limit = 0
+		f.outdated = true
 	}
 }
 
@@ -126,13 +159,13 @@ func (s *Sender) Serve(store, rack int, report mirrorwire.Report, racks int, now
 	if racks = max(racks, 1); len(s.feeds) >= racks && s.feeds[racks-1].reached.Era == s.at.Era {
 		s.safe = mirrorwire.Later(s.safe, s.feeds[racks-1].reached)
 	}
-	if f.pending == nil && f.whole && f.bytes > f.limit && !slices.ContainsFunc(s.feeds, func(o *feed) bool { return !o.whole }) {
+	if f.pending == nil && f.whole && (f.bytes > f.limit || f.outdated) && !slices.ContainsFunc(s.feeds, func(o *feed) bool { return !o.whole }) {
 		s.begin(f)
 	}
 	if f.pending == nil {
 		f.pending = s.nextFrame(f)
 	}
-	return mirrorwire.Orders{Mark: s.safe, Feed: f.id, Index: f.frames, Frame: f.pending}
+	return mirrorwire.Orders{Mark: s.safe, Feed: f.id, Index: f.frames, Frame: f.pending, After: f.after}
 }
 
 // feedOf returns the store's feed. It starts one if the store's rack has none that works, and otherwise returns nil.
@@ -170,7 +203,7 @@ func (s *Sender) begin(f *feed) {
 	s.begun++
 	*f = feed{
 		id: uint64(s.at.Era)<<16 + s.begun, store: f.store, rack: f.rack, heard: f.heard, reached: f.reached,
-		snapshot: s.snapshot(), sent: s.at.Seq, limit: slackBytes, rivals: map[int]int{},
+		snapshot: s.source.Snapshot(), sent: s.at.Seq, limit: slackBytes, rivals: map[int]int{},
 	}
 }
 
@@ -179,7 +212,16 @@ func (s *Sender) begin(f *feed) {
 func (s *Sender) nextFrame(f *feed) (frame []byte) {
 	var changes []byte
 	var at mirrorwire.Position
+	catchingUp := f.after.Era != 0 && !f.whole
 	switch {
+	case catchingUp && !s.source.Recent.leadsOn(f.after): // the store has been too slow, and gets a snapshot after all
+		s.begin(f)
+		return s.nextFrame(f)
+	case catchingUp && !s.source.Recent.endsAt(s.at): // the era's first commit has yet to be made
+		return nil
+	case catchingUp:
+		changes, at = s.source.Recent.changesSince(f.after), s.at
+		f.snapshot, f.sent, f.whole, f.limit = nil, s.at.Seq, true, f.limit+growth*s.source.Bytes
 	case f.snapshot != nil:
 		if !f.snapshot(func(key string, value []byte) { changes = appendChange(changes, key, value) }) {
 			f.snapshot = nil

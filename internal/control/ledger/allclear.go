@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -36,7 +37,7 @@ type risk struct {
 // allClear tells whether every released event is on two racks.
 type allClear struct {
 	*txn
-	commits     *commits
+	commits     *commitlog.Log
 	fills       *fills
 	members     *members
 	staleCheck  *staleCheck
@@ -60,9 +61,8 @@ func (ac *allClear) Scrub(who string, now time.Time) uint64 {
 		return 0
 	}
 	ac.head.Scrub++
-	if ac.beginSweep(); ac.commits.current() {
-		ac.commits.sender.Renew()
-	}
+	ac.beginSweep()
+	ac.commits.RenewMirrors()
 	ac.saveHead()
 	ac.history.record(who, "scrub", fmt.Sprintf("number %d", ac.head.Scrub))
 	return ac.head.Scrub
@@ -108,7 +108,7 @@ func (ac *allClear) noteWrites(stores []int) {
 			continue
 		}
 		st := ac.members.stores[at]
-		if st.writtenAt = ac.now; ac.unheard(st) && !slices.Contains(ac.head.Unswept, index) && ac.commits.current() && !ac.fills.allClaimed() {
+		if st.writtenAt = ac.now; ac.unheard(st) && !slices.Contains(ac.head.Unswept, index) && ac.commits.Current() && !ac.fills.allClaimed() {
 			st.Emptied = false
 			ac.members.save(st.member)
 			ac.noteRisk(st)
@@ -201,7 +201,7 @@ func (ac *allClear) unswept() (count int) {
 // wait until every ID is claimed, and no losing segment that it may have is needed. The ledger knows nothing of what a returning store holds until it has said so.
 func (ac *allClear) noteEmptied() {
 	for _, st := range ac.members.stores {
-		if ac.commits.established() {
+		if ac.commits.Established() {
 			ac.noteKeeper(st)
 		}
 		if st.Standing != model.Retired || st.Emptied || st.segments() > 0 {
@@ -210,7 +210,7 @@ func (ac *allClear) noteEmptied() {
 		needless := ac.fills.allClaimed() && !st.Keeps && (len(ac.segments.gone) == 0 || ac.members.unused(st))
 		drained := !st.live && needless || st.live && st.refusing != 0 && (st.offered > st.refusing || st.unsealable) && st.inventoried
 		swept := ac.sweep.from.IsZero() && !slices.Contains(ac.head.Unswept, st.Node.Index)
-		if drained && !ac.claims.deletions.needs(st) && (!st.returning() || st.unsealable) && swept && ac.commits.established() && !ac.mirrors.thin() {
+		if drained && !ac.claims.deletions.needs(st) && (!st.returning() || st.unsealable) && swept && ac.commits.Established() && !ac.mirrors.thin() {
 			st.Emptied = true
 			ac.members.save(st.member)
 		}
@@ -284,7 +284,7 @@ func (ac *allClear) storage() model.Storage {
 // awaited names the silent or stalled stores that hold something up: a provisional verdict, the end of a run or block,
 // the all-clear, or a new leader's first check.
 func (ac *allClear) awaited() (names []string) {
-	if !ac.commits.current() {
+	if !ac.commits.Current() {
 		return ac.staleCheck.unchecked()
 	}
 	oldest := ids.Fill(math.MaxUint32)

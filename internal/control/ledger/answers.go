@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
@@ -19,7 +20,7 @@ var (
 // answers holds back each reply to a user or node until the commits on which it rests are safe.
 type answers struct {
 	*txn
-	commits    *commits
+	commits    *commitlog.Log
 	fills      *fills
 	staleCheck *staleCheck
 
@@ -42,7 +43,7 @@ func (an *answers) Answer(now time.Time, calls func()) (needed uint64, refusal e
 // since proved stale.
 func (an *answers) confirm() {
 	an.confirming = true
-	if an.await(an.commits.nextCommit(), false); an.commits.stalled(an.now) && an.refusal == nil {
+	if an.await(an.commits.Next(), false); an.commits.Stalled(an.now) && an.refusal == nil {
 		an.refusal = errUnconfirmed
 	}
 }
@@ -68,7 +69,7 @@ func (an *answers) announce(run uint64) error {
 		return err
 	}
 	an.confirming = true
-	an.commits.announce(run)
+	an.commits.Announce(run)
 	return nil
 }
 
@@ -76,7 +77,7 @@ func (an *answers) announce(run uint64) error {
 func (an *answers) refuseUnsafeChange() error {
 	if err := an.refuseInDoubt(); err != nil {
 		return err
-	} else if an.commits.stalled(an.now) {
+	} else if an.commits.Stalled(an.now) {
 		an.refusal = errUnmirrored
 		return errUnmirrored
 	}
@@ -115,14 +116,12 @@ func (an *answers) uncheckedError() error {
 // Mirrored reports whether an answer that needs the given commit may be sent now. If not, wait says whether that commit
 // is still likely to become safe; otherwise the answer must be made afresh.
 func (an *answers) Mirrored(needed uint64, now time.Time) (give, wait bool) {
-	return needed <= an.commits.safe().Seq, an.commits.Stale == "" && !an.commits.stalled(now)
+	return needed <= an.commits.Safe().Seq, an.commits.Stale == "" && !an.commits.Stalled(now)
 }
 
 // HeldUp says that the leader itself could not serve the stores for a while, which is no sign that their mirrors have stalled.
 func (an *answers) HeldUp(d time.Duration, now time.Time) {
-	if an.commits.moved = an.commits.moved.Add(d); an.commits.moved.After(now) {
-		an.commits.moved = now
-	}
+	an.commits.HeldUp(d, now)
 }
 
 // Stale says why the ledger must be recovered, or is empty.
@@ -134,17 +133,17 @@ func (an *answers) await(seq uint64, vital bool) {
 	switch {
 	case an.commits.Stale != "":
 		an.refusal = an.staleError()
-	case !an.commits.stalled(an.now) && !an.commits.current():
+	case !an.commits.Stalled(an.now) && !an.commits.Current():
 		an.needed = max(an.needed, seq, an.commits.At.Seq+1)
-	case !an.commits.stalled(an.now):
+	case !an.commits.Stalled(an.now):
 		an.needed = max(an.needed, seq)
-	case vital && seq > an.commits.safe().Seq:
+	case vital && seq > an.commits.Safe().Seq:
 		an.refusal = errUnmirrored
 	}
 }
 
 // awaitAll makes the answer wait for all changes so far, unless the mirrors have stalled.
-func (an *answers) awaitAll() { an.await(an.commits.nextCommit(), false) }
+func (an *answers) awaitAll() { an.await(an.commits.Next(), false) }
 
 // ProbeMirrors makes a commit, and has the answer wait until that is safe or the mirrors have stalled. Either way, a
 // change that follows is not kept waiting by mirrors that are being written afresh.
@@ -152,7 +151,7 @@ func (an *answers) ProbeMirrors() { an.awaitAll() }
 
 // awaitAnnouncements makes the answer wait until every new run, menu, mask and move is safe.
 func (an *answers) awaitAnnouncements(vital bool) {
-	seq, _ := an.commits.unsafe(0)
+	seq, _ := an.commits.UnsafeIn(0)
 	an.await(seq, vital)
 }
 
@@ -163,7 +162,7 @@ func (an *answers) requireCurrent() { an.refusal = cmp.Or(an.uncheckedError(), a
 func (an *answers) awaitRuns(number ids.Run) {
 	vital := number > lastNumber(an.fills.announced())
 	an.awaitAnnouncements(vital)
-	if seq, _ := an.commits.unsafe(labels); vital {
+	if seq, _ := an.commits.UnsafeIn(commitlog.Labels); vital {
 		an.await(seq, true)
 	}
 }
@@ -194,7 +193,7 @@ func (an *answers) findRun(number ids.Run) (*run, error) {
 // findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of
 // which nodes know nothing.
 func (an *answers) findFill(number ids.Fill) (*fill, error) {
-	seq, firstUnsafe := an.commits.unsafe(0)
+	seq, firstUnsafe := an.commits.UnsafeIn(0)
 	an.await(seq, uint64(number) >= firstUnsafe)
 	if f := an.fills.get(number); f != nil {
 		return f, nil

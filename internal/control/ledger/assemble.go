@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -12,7 +13,7 @@ import (
 // assemble makes the parts of an empty ledger. A part can be given only those that are made before it.
 func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}}}
-	l.commits = &commits{txn: l.txn, records: map[string][]byte{}, moved: now}
+	l.commits = commitlog.New(now)
 	l.fills = &fills{txn: l.txn, commits: l.commits}
 	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}}
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
@@ -54,7 +55,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.mirrors = &mirrors{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
-		segments: l.segments,
+		segments: l.segments, records: map[string][]byte{},
 	}
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,

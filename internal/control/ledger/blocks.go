@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -14,7 +15,7 @@ import (
 // blocks opens, closes and reopens blocks, and keeps each run's totals.
 type blocks struct {
 	*txn
-	commits   *commits
+	commits   *commitlog.Log
 	fills     *fills
 	history   *history
 	menus     *menus
@@ -30,7 +31,7 @@ func (bl *blocks) add(f *fill, cut model.BlockCut) {
 	f.blocks[cut.Block] = b
 	bl.fills.takeDeadAhead(f, b)
 	f.include(ids.One(cut.Block), cut.Range())
-	bl.commits.noteDecision(keyOf(f.Number, cut.Block))
+	bl.commits.NoteDecision(f.Number, cut.Block)
 	bl.fills.saveBlock(f, b)
 	if r := f.runOfBlock(cut.Block); r.First == cut.Block && cut.Menu != "" && r.Menu != cut.Menu { // the menu was switched before the run began
 		r.Menu = cut.Menu
@@ -115,7 +116,7 @@ func (bl *blocks) reopen(f *fill, b *block, why string) {
 	bl.fills.saveRun(r)
 	bl.recount(f)
 	bl.giveUp(f, b.Block)
-	bl.commits.noteDecision(keyOf(f.Number, b.Block))
+	bl.commits.NoteDecision(f.Number, b.Block)
 	run, number := f.place(b.Block)
 	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s; it is now at revision %d, so export and transfer it again", run, number, why, b.Revision))
 	if archive != nil {
@@ -147,7 +148,7 @@ func (bl *blocks) revive() {
 				bl.reopen(f, b, resultsReturned)
 			}
 			f.recountDue = true
-			bl.commits.noteDecision(k)
+			bl.commits.NoteDecision(k.fill(), k.block())
 		}
 		bl.segments.admit(s)
 		bl.segments.save(s)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -59,7 +60,7 @@ func (b byBlock) sum() uint64 {
 // claims decides which offer wins each ID.
 type claims struct {
 	*txn
-	commits   *commits
+	commits   *commitlog.Log
 	fills     *fills
 	members   *members
 	orders    *orders
@@ -279,7 +280,7 @@ func (s *seg) lose(fill ids.Fill, lost ids.Set) {
 func (cl *claims) makeWay(won byBlock) {
 	for _, k := range won.keys() {
 		cl.blocks.makeWay(k, won[k])
-		cl.commits.noteDecision(k)
+		cl.commits.NoteDecision(k.fill(), k.block())
 	}
 }
 

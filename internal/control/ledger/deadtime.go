@@ -76,7 +76,7 @@ func (cl *claims) noteDead(k blockKey, dead ids.Set) {
 	cl.add(f, dead)
 	cl.blocks.makeWay(k, dead)
 	cl.fills.setDead(f, k.block(), union(f.deadIn(k.block()).Clone(), dead))
-	cl.commits.noteDecision(k)
+	cl.commits.NoteDecision(k.fill(), k.block())
 }
 
 // fillDead records that a result has won some IDs of a block, so that they are no longer dead time.

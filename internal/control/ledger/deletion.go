@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -62,7 +63,7 @@ type deletionEntry struct {
 // deletions decides what may be deleted, and records what is deleted or kept outside routine turnover.
 type deletions struct {
 	*txn
-	commits  *commits
+	commits  *commitlog.Log
 	fills    *fills
 	history  *history
 	segments *segments
@@ -159,7 +160,7 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 	}
 	return weakest(len(o.Parts), func(i int) proof {
 		switch p := o.Parts[i]; {
-		case dl.fills.get(p.Fill) == nil || dl.commits.mayBeLostFill(o.Segment.Name, p.Fill):
+		case dl.fills.get(p.Fill) == nil || dl.commits.MayBeLostFill(o.Segment.Name>>termShift, p.Fill):
 			return wanting
 		case p.Grade == parcel.ProvisionalDead: // dead time is no decision, and needs no replacement
 			return proven

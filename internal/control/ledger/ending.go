@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -25,7 +26,7 @@ const shortEnd = time.Second
 // get a late run.
 type endings struct {
 	*txn
-	commits    *commits
+	commits    *commitlog.Log
 	fills      *fills
 	answers    *answers
 	history    *history
@@ -231,7 +232,7 @@ func (en *endings) extend(f *fill) {
 	en.fills.emptyRunsAhead(f)
 	en.blocks.tellChanges(f)
 	en.claims.relocate()
-	en.commits.noteDecision(keyOf(f.Number, f.count()))
+	en.commits.NoteDecision(f.Number, f.count())
 	if f.lastRun().Tail {
 		en.recordEnd(f.runs[len(f.runs)-2], reported)
 	}

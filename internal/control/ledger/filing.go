@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -57,7 +58,7 @@ type stretch struct {
 // filing moves closed blocks into volumes, and back.
 type filing struct {
 	*txn
-	commits   *commits
+	commits   *commitlog.Log
 	fills     *fills
 	members   *members
 	segments  *segments
@@ -93,7 +94,7 @@ func (fi *filing) step() {
 	switch {
 	case fi.draft != nil:
 		fi.finishDraft()
-	case fi.commits.established() && fi.members.allInventoried():
+	case fi.commits.Established() && fi.members.allInventoried():
 		fi.beginDraft(waiting)
 	}
 }

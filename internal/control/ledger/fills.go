@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -13,7 +14,7 @@ import (
 // fills is the table of fills, each with its blocks, and of the runs that label those (runs.go).
 type fills struct {
 	*txn
-	commits *commits
+	commits *commitlog.Log
 
 	list []*fill // by number, which is that of the fill's first run
 	runs []*run  // by number

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -55,7 +56,7 @@ func (p *replacement) offeredBy(st *store) (segment.ID, bool) {
 // freeing replaces the archives of transferred blocks with ones that have no events.
 type freeing struct {
 	*txn
-	commits  *commits
+	commits  *commitlog.Log
 	fills    *fills
 	members  *members
 	answers  *answers
@@ -90,7 +91,7 @@ func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waitin
 		}
 	}
 	if fr.answers.await(0, false); waiting == 0 {
-		fr.answers.await(fr.commits.nextCommit(), true)
+		fr.answers.await(fr.commits.Next(), true)
 	}
 	return waiting, nil
 }
@@ -124,7 +125,7 @@ func (fr *freeing) freeBlock(who string, f *fill, b *block, freed model.Freed) b
 	switch {
 	case b.Freed != nil && *b.Freed == freed:
 		return !slices.ContainsFunc(fr.members.stores, func(st *store) bool { return st.live && (!st.inventoried || st.isToDelete(freed.Segment)) })
-	case !fr.commits.established(): // no name may be given out yet
+	case !fr.commits.Established(): // no name may be given out yet
 	case !fr.volumes.unfiled(k):
 	case b.Freed == nil && len(b.Dead.Set) > 0 && fr.segments.offerFills(f, b): // the block is about to open again
 	case b.Freed != nil || fr.swapArchive(b, k, fr.askReplacement(freed.Segment)):
@@ -148,7 +149,7 @@ func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed)
 	b.Freed = &freed
 	fr.fills.saveBlock(f, b)
 	if len(b.Gone.Set) > 0 { // readers will be told that the block is sealed, which no recovery may undo
-		fr.commits.noteDecision(keyOf(f.Number, b.Block))
+		fr.commits.NoteDecision(f.Number, b.Block)
 	}
 	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -187,7 +187,7 @@ func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
 		"it owes an inventory":   func(_ *rig, st *store) { st.inventoried = false },
 		"it holds a segment":     func(_ *rig, st *store) { st.filed.Count = 1 },
 		"a sweep is under way":   func(r *rig, _ *store) { r.allClear.beginSweep() },
-		"the leader is not safe": func(r *rig, _ *store) { r.commits.beginEra(r.mirrors.snapshot) },
+		"the leader is not safe": func(r *rig, _ *store) { r.mirrors.beginEra() },
 		"one rack has a mirror":  func(r *rig, _ *store) { r.dropMirrorsBut(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -210,7 +210,7 @@ func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
 func (r *rig) dropMirrorsBut(rack int) {
 	for _, st := range r.members.stores {
 		if st.Node.Rack != rack {
-			r.commits.dropMirror(st)
+			r.commits.DropMirror(st.Node.Index)
 		}
 	}
 }
@@ -287,8 +287,8 @@ func TestWhichStoresANewLeaderWaitsFor(t *testing.T) {
 				r.Ledger, r.stored = nil, map[string][]byte{}
 			}
 			r.elect()
-			if r.pass(time.Second + c.waited); r.commits.current() != c.current {
-				t.Errorf("current: %v", r.commits.current())
+			if r.pass(time.Second + c.waited); r.commits.Current() != c.current {
+				t.Errorf("current: %v", r.commits.Current())
 			}
 		})
 	}
@@ -318,7 +318,7 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 			r.cut(1, false)
 			r.pass(time.Second)
 			r.silence(1, 2, 4, 5)
-			r.pass(2 * mirrorPatience)
+			r.pass(2 * commitlog.Patience)
 			before := r.Orders().Version
 			for range 2 {
 				if _, refusal := r.answer(func() { c.give(r) }); !errors.Is(refusal, rpc.ErrNotReady) {
@@ -347,7 +347,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 			}
 			r.Ledger, r.stored = nil, map[string][]byte{}
 			r.elect()
-			r.commits.markStale("a store knew more")
+			r.commits.MarkStale("a store knew more")
 			r.pass(time.Second)
 			r.staleCheck.note(r.members.stores[0], report)
 			r.recovery.readable[0] = mirrorwire.Position{}
@@ -438,7 +438,7 @@ func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
 				t.Fatalf("the status awaits %v", r.Status(r.clock).Backlog.Awaited)
 			}
 			word(r)
-			if r.pass(time.Second); !r.commits.established() {
+			if r.pass(time.Second); !r.commits.Established() {
 				t.Error("the site does not start")
 			}
 		})
@@ -461,7 +461,7 @@ func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
 			r := newRig(t, 2)
 			prepare(r)
 			r.pass(2 * SilentAfter)
-			if state, err := r.tryRecover(userapi.Recover{NewSite: true}); state.Done || err != nil || r.commits.current() {
+			if state, err := r.tryRecover(userapi.Recover{NewSite: true}); state.Done || err != nil || r.commits.Current() {
 				t.Errorf("it gives %+v, %v", state, err)
 			}
 		})
@@ -485,7 +485,7 @@ func TestAStoreOfAnotherLedgerIsNamedAndHoldsBackTheAllClear(t *testing.T) {
 func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
 	for _, standing := range []model.Standing{model.Retired, model.Absent} {
 		r := newRig(t, 2)
-		r.commits.mirrorRecord, r.commits.lineage, r.commits.sender = mirrorRecord{}, mirror.Lineage{}, nil
+		*r.commits = *commitlog.New(r.clock)
 		r.dirty[mirrorKey], r.dirty[lineageKey] = nil, nil
 		for i, d := range r.disks {
 			if d.wipe(); i == 3 || i == 4 {
@@ -495,7 +495,7 @@ func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
 		}
 		r.disks[5].silent = true // one more rack may be down, as ever
 		r.elect()
-		if r.pass(2 * SilentAfter); !r.commits.established() {
+		if r.pass(2 * SilentAfter); !r.commits.Established() {
 			t.Errorf("with two stores %s, it waits for %v", standing, r.Status(r.clock).Backlog.Awaited)
 		}
 	}
@@ -504,7 +504,7 @@ func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
 func TestARunThatHasEndedIsStoppedAtOnceThoughTheMirrorsHaveStalled(t *testing.T) {
 	r, _ := archived(t)
 	r.silence(1, 2, 4, 5)
-	r.pass(2 * mirrorPatience)
+	r.pass(2 * commitlog.Patience)
 	if given, refusal := r.answer(func() { _, _ = r.StopRun("op", 0, r.clock) }); !given || refusal != nil {
 		t.Errorf("the stop is answered: %v, %v", given, refusal)
 	}

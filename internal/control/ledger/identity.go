@@ -297,7 +297,7 @@ func (pr *presence) followDisk(node site.Node) {
 
 func (pr *presence) moveStore(st *store, to site.Node) {
 	if to.Rack != st.Node.Rack { // its mirror and its unclaimed parcels may now share a rack with their other copies
-		pr.commits.dropMirror(st)
+		pr.commits.DropMirror(st.Node.Index)
 		pr.allClear.noteRisk(st)
 	}
 	to.Index = st.Node.Index

@@ -224,10 +224,10 @@ func TestStoresThatHaveNeverRunDoNotHoldUpALeader(t *testing.T) {
 	r := newRig(t, 1)
 	r.placeStores("a b c d e f")
 	r.relist(site.Store, "a b c d e f g h")
-	if r.pass(time.Second); r.commits.current() {
+	if r.pass(time.Second); r.commits.Current() {
 		t.Error("they were given no time to call")
 	}
-	if r.pass(2 * SilentAfter); !r.commits.established() {
+	if r.pass(2 * SilentAfter); !r.commits.Established() {
 		t.Errorf("the leader waits for %v", r.staleCheck.unchecked())
 	}
 }

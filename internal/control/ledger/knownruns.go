@@ -36,7 +36,7 @@ func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 
 // StartRun starts a run as runControl does, but no fill under a number that a readout knows for another.
 func (l *Ledger) StartRun(who string, request userapi.StartRun, notReady error, now time.Time) (model.Run, error) {
-	if err := l.recovery.known.refuseGoingBack(l.fills); err != nil && l.commits.current() {
+	if err := l.recovery.known.refuseGoingBack(l.fills); err != nil && l.commits.Current() {
 		notReady = err
 	}
 	return l.runControl.StartRun(who, request, notReady, now)
@@ -131,7 +131,7 @@ func (r *recovery) catchUp(loseData bool) error {
 		return r.known.refuseGoingBack(r.fills)
 	}
 	readout := r.known.beyond(r.fills)
-	r.commits.markStale(fmt.Sprintf("%s knows of run %d", readout, r.known[readout].Fill))
+	r.commits.MarkStale(fmt.Sprintf("%s knows of run %d", readout, r.known[readout].Fill))
 	return nil
 }
 

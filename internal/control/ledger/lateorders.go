@@ -22,15 +22,15 @@ type unconfirmedChange struct {
 
 // beginScheduling remembers a fill's schedule before a change that has just been announced.
 func (sd *schedules) beginScheduling(f *fill) {
-	pending := slices.DeleteFunc(slices.Clone(sd.head.Unconfirmed), func(c unconfirmedChange) bool { return !sd.orders.commits.unannounced(c.Seq) })
-	sd.head.Unconfirmed = append(pending, unconfirmedChange{sd.orders.commits.nextCommit(), sd.head.Term, f.Number, f.schedule()})
+	pending := slices.DeleteFunc(slices.Clone(sd.head.Unconfirmed), func(c unconfirmedChange) bool { return !sd.orders.commits.Unannounced(c.Seq) })
+	sd.head.Unconfirmed = append(pending, unconfirmedChange{sd.orders.commits.Next(), sd.head.Term, f.Number, f.schedule()})
 	sd.saveHead()
 }
 
 // firstUnconfirmed is the oldest change of a schedule that is not safe. Its Seq is 0 if there is none.
 func (od *orders) firstUnconfirmed() unconfirmedChange {
 	for _, c := range od.head.Unconfirmed {
-		if od.commits.unannounced(c.Seq) {
+		if od.commits.Unannounced(c.Seq) {
 			return c
 		}
 	}
@@ -42,7 +42,7 @@ func (od *orders) firstUnconfirmed() unconfirmedChange {
 // An earlier leader's change is left out only for a stop: if this ledger was restored or recovered, the nodes may be obeying that change.
 func (od *orders) withholdsFrom() uint64 {
 	c := od.firstUnconfirmed()
-	if c.Seq != 0 && od.commits.stalled(od.now) && (c.Term == od.head.Term || od.fills.get(c.Fill).Stop) {
+	if c.Seq != 0 && od.commits.Stalled(od.now) && (c.Term == od.head.Term || od.fills.get(c.Fill).Stop) {
 		return c.Seq
 	}
 	return 0

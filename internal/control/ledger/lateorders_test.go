@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -84,11 +85,11 @@ func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
 			for _, d := range r.disks {
 				d.silent = d.node.Rack != 0
 			}
-			r.pass(mirrorPatience + time.Second)
+			r.pass(commitlog.Patience + time.Second)
 			_, err := r.StopRun("op", 0, r.clock)
 			r.must(err)
 			for range 2 { // a new leader does the same
-				r.pass(SilentAfter + mirrorPatience + time.Second)
+				r.pass(SilentAfter + commitlog.Patience + time.Second)
 				if orders := r.OrdersFor(0); orders == nil || !orders.Open[0].Stop || !sameSchedule(orders.Open[0].Schedule, confirmed) {
 					t.Fatalf("the orders are %+v; want the stop, and the schedule %+v", orders, confirmed)
 				}

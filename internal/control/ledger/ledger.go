@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -42,20 +43,20 @@ type Config struct {
 // the Ledger's exported methods.
 type Ledger struct {
 	// These parts are the tables, and the rules on when their contents may be shown.
-	*txn                     // the time, serial numbers and unsaved changes
-	commits     *commits     // which commits are safe on the stores
-	fills       *fills       // fills, their blocks, and the runs that label them
-	*members                 // nodes
-	staleCheck  *staleCheck  // whether the stores know of a later ledger
-	*answers                 // holds back answers until they are safe
-	*history                 // who changed what
-	*menus                   // stored menus
-	*orders                  // what the nodes are to follow
-	*tasks                   // work that waits for stage two
-	repairQueue *repairQueue // segments that lack copies
-	segments    *segments    // segments and their copies
-	*releases                // stored physics code
-	volumes     *volumes     // blocks whose records have moved to the stores
+	*txn                       // the time, serial numbers and unsaved changes
+	commits     *commitlog.Log // which commits are safe on the stores
+	fills       *fills         // fills, their blocks, and the runs that label them
+	*members                   // nodes
+	staleCheck  *staleCheck    // whether the stores know of a later ledger
+	*answers                   // holds back answers until they are safe
+	*history                   // who changed what
+	*menus                     // stored menus
+	*orders                    // what the nodes are to follow
+	*tasks                     // work that waits for stage two
+	repairQueue *repairQueue   // segments that lack copies
+	segments    *segments      // segments and their copies
+	*releases                  // stored physics code
+	volumes     *volumes       // blocks whose records have moved to the stores
 
 	// These parts take an event from its claim to its archive.
 	*leases                // work that is given out
@@ -107,10 +108,10 @@ func (l *Ledger) Tick(now time.Time) {
 	l.now = now
 	l.presence.noticeSilence()
 	l.orders.reviewWithheld()
-	if l.mirrors.checkCurrent(); !l.commits.current() {
+	if l.mirrors.checkCurrent(); !l.commits.Current() {
 		return
 	}
-	l.commits.tick(now)
+	l.commits.Tick(now)
 	l.claims.settleProvisional()
 	l.claims.endDoubts()
 	l.claims.resumeDeferred()
@@ -130,15 +131,24 @@ func (l *Ledger) Tick(now time.Time) {
 }
 
 // Pending estimates the number of keys that Changes would return.
-func (l *Ledger) Pending() int { return len(l.dirty) + len(l.claims.unsaved) }
+func (l *Ledger) Pending() int {
+	pending := len(l.dirty) + len(l.claims.unsaved)
+	if l.commits.Due() {
+		pending++
+	}
+	return pending
+}
 
 // Changes returns the records that have changed since the last call. They must be stored atomically before the next
 // call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	l.claims.save()
 	l.deletions.record()
-	l.commits.number(lastNumber(l.fills.runs))
 	puts = make(map[string][]byte, len(l.dirty))
+	if l.Pending() == 0 {
+		return puts, nil
+	}
+	at := l.mirrors.number()
 	for key, record := range l.dirty {
 		switch record := record.(type) {
 		case nil:
@@ -150,7 +160,6 @@ func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 		}
 	}
 	slices.Sort(deletes)
-	l.commits.commit(puts, deletes)
 	l.dirty = map[string]any{}
-	return puts, deletes
+	return puts, l.mirrors.commit(at, puts, deletes)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
@@ -49,11 +50,12 @@ type storedSeg struct {
 
 // recordKinds lists the kinds of record in loading order: each kind refers only to the kinds before it. Segments are
 // loaded after all of these.
-func (l *Ledger) recordKinds() []recordKind {
+func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 	return []recordKind{
 		{headKey, loads(func(_ string, h *head) error { l.head = *h; return nil })},
-		{mirrorKey, loads(func(_ string, m *mirrorRecord) error { l.commits.mirrorRecord = *m; return nil })},
-		{lineageKey, loads(func(_ string, eras *mirror.Lineage) error { l.commits.lineage = *eras; return nil })},
+		{mirrorKey, loads(func(_ string, m *commitlog.Record) error { l.commits.Record = *m; return nil })},
+		{lineageKey, loads(func(_ string, eras *mirror.Lineage) error { l.commits.Lineage = *eras; return nil })},
+		{recentPrefix, loads(func(_ string, c *mirror.RecentCommit) error { l.commits.Recent.Load(*c, stored); return nil })},
 		{memberPrefix, loads(l.members.load)},
 		{menuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
 		{releasePrefix, loads(l.releases.load)},
@@ -75,11 +77,11 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	}
 	if len(stored) == 0 {
 		l.commits.New = true
-		l.commits.nextCommit()
+		l.commits.Next()
 	} else if stored[headKey] == nil {
 		return errors.New("the ledger has records but no head")
 	}
-	l.commits.keep(stored)
+	l.mirrors.load(stored)
 	keys := map[string][]string{}
 	segments := make([]storedSeg, 0, len(stored))
 	for key, value := range stored {
@@ -94,7 +96,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 			keys[prefix] = append(keys[prefix], key)
 		}
 	}
-	for _, kind := range l.recordKinds() {
+	for _, kind := range l.recordKinds(stored) {
 		slices.Sort(keys[kind.prefix])
 		for _, key := range keys[kind.prefix] {
 			if err := kind.load(key, stored[key]); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -36,7 +37,7 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 	case request.Masked && len(sd.members.suppliers(masked)) == 0:
 		return model.Mask{}, rpc.ErrConflict.With("that would leave only the boards of absent readouts, so every event would be lost; first take one back with `kestrel node present`")
 	}
-	if err := sd.answers.announce(noRun); err != nil {
+	if err := sd.answers.announce(commitlog.NoRun); err != nil {
 		return model.Mask{}, err
 	}
 	sd.head.Masked = masked

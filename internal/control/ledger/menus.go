@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
@@ -21,7 +22,7 @@ type menus struct {
 // PutMenu stores a menu that the caller has checked. A version that is already stored is left unchanged.
 func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu {
 	me.now = now
-	if me.get(menu.Version).Version == "" && me.answers.announce(noRun) == nil {
+	if me.get(menu.Version).Version == "" && me.answers.announce(commitlog.NoRun) == nil {
 		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
 		me.dirty[numberedKey(menuPrefix, uint64(len(me.list)))] = menu
 		me.list = append(me.list, menu)

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
@@ -17,13 +19,57 @@ const snapshotBytes = 4 << 20
 // mirrors sends the commits to the stores, once their reports show that the ledger is current.
 type mirrors struct {
 	*txn
-	commits    *commits
+	commits    *commitlog.Log
 	fills      *fills
 	members    *members
 	staleCheck *staleCheck
 	history    *history
 	orders     *orders
 	segments   *segments
+
+	records     map[string][]byte // the records to mirror, except the segments', which are too many to keep twice
+	loadedBytes int               // the size of all records when the leader began
+}
+
+// load takes the records with which a leader begins.
+func (mr *mirrors) load(stored map[string][]byte) {
+	mr.keep(stored)
+	for key, value := range stored {
+		mr.loadedBytes += len(key) + len(value)
+	}
+}
+
+func (mr *mirrors) keep(records map[string][]byte) {
+	for key, value := range records {
+		if key < ColdPrefix && !strings.HasPrefix(key, segmentPrefix) && !strings.HasPrefix(key, recentPrefix) {
+			mr.records[key] = value
+		}
+	}
+}
+
+// number gives the next commit its position, and adds the commit log's own records to it.
+func (mr *mirrors) number() mirrorwire.Position {
+	at, withLineage := mr.commits.Number(mr.head.Term, lastNumber(mr.fills.runs))
+	if mr.dirty[mirrorKey] = &mr.commits.Record; withLineage {
+		mr.dirty[lineageKey] = &mr.commits.Lineage
+	}
+	return at
+}
+
+// commit sends a commit to the mirrors. It then adds to puts and deletes the records by which the next leader can
+// continue those mirrors, and returns the longer list of deletes.
+func (mr *mirrors) commit(at mirrorwire.Position, puts map[string][]byte, deletes []string) []string {
+	for _, key := range deletes {
+		delete(mr.records, key)
+	}
+	mr.keep(puts)
+	entry, spent := mr.commits.Commit(at, puts, deletes)
+	key := numberedKey(recentPrefix, entry.Number)
+	puts[key] = seal(key, mustJSON(entry))
+	for number := spent.First; number < spent.End; number++ {
+		deletes = append(deletes, numberedKey(recentPrefix, number))
+	}
+	return deletes
 }
 
 // hear records a store's report on its mirror, and reports whether the ledger is current.
@@ -33,55 +79,58 @@ func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
 		known := mirrorwire.Later(word.Mark, word.Copy)
 		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, lastNumber(mr.fills.runs))
 		mr.history.record("ledger", "ledger stale", reason)
-		mr.commits.markStale(reason)
+		mr.commits.MarkStale(reason)
 	}
-	if !mr.commits.current() {
+	if !mr.commits.Current() {
 		mr.staleCheck.note(st, word)
 		mr.checkCurrent()
 	}
-	return mr.commits.current()
+	return mr.commits.Current()
 }
 
 // checkCurrent declares the ledger current, and starts mirroring, once enough stores have answered to rule out a later
 // ledger.
 func (mr *mirrors) checkCurrent() {
-	if mr.commits.current() || mr.commits.Stale != "" {
+	if mr.commits.Current() || mr.commits.Stale != "" {
 		return
 	}
 	if missing := mr.staleCheck.unheard(mr.staleCheck.reports, false); len(missing) > 0 {
 		if slices.ContainsFunc(missing, func(st *store) bool { return st.live }) {
-			mr.commits.keepWaiting() // some of them have not yet had time to call
+			mr.commits.KeepWaiting(mr.now) // some of them have not yet had time to call
 		}
 		return
 	}
-	mr.staleCheck.passed()
-	mr.commits.beginEra(mr.snapshot)
+	mr.beginEra()
 	mr.orders.reissue()
+}
+
+// beginEra makes the ledger current.
+func (mr *mirrors) beginEra() {
+	mr.commits.BeginEra(mirror.Source{Snapshot: mr.snapshot, Bytes: mr.loadedBytes}, mr.staleCheck.witnesses(mr.staleCheck.reports), mr.now)
+	mr.staleCheck.passed()
+	// A leader whose state was lost with control's disks may have had the same term, and named segments with its first
+	// serials. The offset avoids those names.
+	mr.serial += uint64(mr.commits.At.Era) % (1 << (termShift - 2))
 }
 
 // serve returns the next frames for a store's mirror, and records which commits have become safe.
 func (mr *mirrors) serve(st *store, report mirrorwire.Report) mirrorwire.Orders {
-	before := mr.commits.safe()
 	if st.Standing != model.Present {
-		return mirrorwire.Orders{Mark: before}
+		return mirrorwire.Orders{Mark: mr.commits.Safe()}
 	}
-	orders := mr.commits.sender.Serve(st.Node.Index, st.Node.Rack, report, mr.members.mirrorRacks(), mr.now)
-	if orders.Mark != before {
-		mr.commits.noteSafe(orders.Mark.Seq)
-	}
-	return orders
+	return mr.commits.Serve(st.Node.Index, st.Node.Rack, report, mr.members.mirrorRacks(), mr.now)
 }
 
 // thin reports whether the loss of one more rack could take safe commits with it.
 func (mr *mirrors) thin() bool {
-	return mr.commits.established() && mr.commits.sender.Racks() < mr.members.mirrorRacks() || !mr.commits.established() && mr.commits.stalled(mr.now)
+	return mr.commits.Established() && mr.commits.Racks() < mr.members.mirrorRacks() || !mr.commits.Established() && mr.commits.Stalled(mr.now)
 }
 
 // snapshot returns an iterator over the stored records, which yields one frame at a time. It copies nothing in advance,
 // so it starts at once however large the backlog is.
 func (mr *mirrors) snapshot() mirror.Snapshot {
 	// These map iterators need no stop call, unlike iter.Pull. The maps may change between their steps.
-	records, segments := reflect.ValueOf(mr.commits.records).MapRange(), reflect.ValueOf(mr.segments.byID).MapRange()
+	records, segments := reflect.ValueOf(mr.records).MapRange(), reflect.ValueOf(mr.segments.byID).MapRange()
 	var record []byte
 	return func(put func(string, []byte)) bool {
 		for left := snapshotBytes; left > 0; {

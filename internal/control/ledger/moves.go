@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -72,7 +73,7 @@ func (ls *leases) MoveBacklog(who string, number ids.Run, from []string, to stri
 	}
 	delete(moves, to)
 	maps.DeleteFunc(changed.MoveEnds, func(version string, _ uint64) bool { return version == to || moves[version] == to })
-	if changed.equal(r.ownMoves()) || ls.answers.announce(noRun) != nil {
+	if changed.equal(r.ownMoves()) || ls.answers.announce(commitlog.NoRun) != nil {
 		return
 	}
 	ls.fills.saveMoves(r, changed)

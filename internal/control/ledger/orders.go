@@ -3,6 +3,7 @@ package ledger
 import (
 	"hash/crc64"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -11,7 +12,7 @@ import (
 // orders derives the nodes' orders from the other parts of the ledger.
 type orders struct {
 	*txn
-	commits *commits
+	commits *commitlog.Log
 	fills   *fills
 	members *members
 	answers *answers
@@ -42,9 +43,9 @@ func (od *orders) OrdersFor(seen uint64) *model.Orders {
 // beam to stop.
 func (od *orders) MayOrder() bool {
 	cm := od.commits
-	announced, fill := cm.unsafe(0)
-	return cm.Stale == "" && (announced == 0 || fill == noRun) && od.withheld == od.firstUnconfirmed().Seq &&
-		(cm.established() && od.changedIn <= cm.safe().Seq || cm.stalled(od.now))
+	announced, fill := cm.UnsafeIn(0)
+	return cm.Stale == "" && (announced == 0 || fill == commitlog.NoRun) && od.withheld == od.firstUnconfirmed().Seq &&
+		(cm.Established() && od.changedIn <= cm.Safe().Seq || cm.Stalled(od.now))
 }
 
 // reissue gives the orders a new version, because nodes may hold a higher one from a ledger that was lost.
@@ -79,7 +80,7 @@ func (od *orders) revise() {
 		Retired:      od.members.indexes(site.Farm, false),
 	}
 	orders.Late, orders.Lost = od.late()
-	if od.commits.current() || !od.commits.New {
+	if od.commits.Current() || !od.commits.New {
 		orders.Ledger = od.head.ID
 	}
 	if f := od.fills.newest(); f != nil {
@@ -97,7 +98,7 @@ func (od *orders) revise() {
 		}
 	}
 	if sum := crc64.Checksum(mustJSON(orders), sumTable); sum != od.head.OrdersSum {
-		od.head.OrdersSum, od.changedIn = sum, od.commits.nextCommit()
+		od.head.OrdersSum, od.changedIn = sum, od.commits.Next()
 		od.head.OrdersVersion = max(od.head.OrdersVersion+1, uint64(max(od.now.UnixMicro(), 0)))
 		od.saveHead()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -78,7 +79,7 @@ func TestARestoredLedgerReplacesOrdersThatWentOutInAStall(t *testing.T) {
 	r.silence(0, 1, 2, 3, 4, 5)
 	backup := r.backup()
 	r.stand("readout-1", model.Absent)
-	if r.pass(mirrorPatience); !r.MayOrder() {
+	if r.pass(commitlog.Patience); !r.MayOrder() {
 		t.Fatal("the orders are held back")
 	}
 	obeyed := r.Orders().Epoch()

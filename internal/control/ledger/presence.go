@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -15,7 +16,7 @@ import (
 // presence follows nodes as they join, restart, fall silent or are written off.
 type presence struct {
 	*txn
-	commits     *commits
+	commits     *commitlog.Log
 	fills       *fills
 	members     *members
 	answers     *answers
@@ -145,7 +146,7 @@ func (pr *presence) applyStanding(st *store) {
 	if pr.members.unsettle(st); !st.Emptied {
 		pr.allClear.noteRisk(st)
 	}
-	pr.commits.dropMirror(st)
+	pr.commits.DropMirror(st.Node.Index)
 	pr.segments.cancelCopies(st)
 	if st.Standing == model.Absent {
 		st.live = false
@@ -166,11 +167,11 @@ func (pr *presence) greet(st *store, boot uint64, tied bool) error {
 	if !st.begun || st.Boot != boot {
 		if st.Boot != boot {
 			st.restarted = pr.next()
+			pr.commits.DropMirror(st.Node.Index)
 		}
 		empty := !tied && !st.Untied && st.Boot != 0
 		unproven := st.Boot != boot && !empty && !pr.allClear.dispensable(st)
 		pr.noteBoot(st, boot, empty)
-		pr.commits.dropMirror(st)
 		pr.endSession(st)
 		st.session = session{begun: true, unproven: unproven, began: pr.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		pr.members.askInventory(st)
@@ -230,7 +231,7 @@ func (pr *presence) noticeSilence() {
 	for _, st := range pr.members.stores {
 		if st.live && pr.now.Sub(st.heard) > SilentAfter {
 			st.live, st.silentAt = false, pr.now
-			pr.commits.dropMirror(st)
+			pr.commits.DropMirror(st.Node.Index)
 			pr.segments.cancelCopies(st)
 			pr.reviewAll(st)
 			pr.allClear.noteRisk(st)
@@ -239,7 +240,7 @@ func (pr *presence) noticeSilence() {
 			st.unsealable = true
 			pr.allClear.noteRisk(st)
 		}
-		if pr.commits.established() && st.Silent == st.live {
+		if pr.commits.Established() && st.Silent == st.live {
 			st.Silent = !st.live
 			pr.members.save(st.member)
 		}

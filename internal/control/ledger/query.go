@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -13,7 +14,7 @@ const maxPageSources = 8192
 // queries describes runs, blocks and the ledger's state to users.
 type queries struct {
 	*txn
-	commits  *commits
+	commits  *commitlog.Log
 	fills    *fills
 	members  *members
 	answers  *answers
@@ -34,7 +35,7 @@ func (qu *queries) Runs() []model.RunInfo {
 	runs := qu.fills.runs
 	qu.answers.awaitRuns(lastNumber(runs))
 	for _, f := range qu.fills.list {
-		seq, _ := qu.commits.unsafe(f.Number)
+		seq, _ := qu.commits.UnsafeIn(f.Number)
 		qu.answers.await(seq, false)
 	}
 	list := make([]model.RunInfo, len(runs))
@@ -58,7 +59,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	if r.next != nil && !r.next.Late && r.next.Number > lastNumber(qu.fills.announced()) { // a recovery could still undo its end
 		info.Stop, info.Ended, info.Drained = f.Stop, false, false
 	}
-	if seq, from := qu.commits.unsafe(f.Number); seq != 0 && qu.commits.stalled(qu.now) && (r.next == nil || from < r.blocks().End) {
+	if seq, from := qu.commits.UnsafeIn(f.Number); seq != 0 && qu.commits.Stalled(qu.now) && (r.next == nil || from < r.blocks().End) {
 		info.Drained = false // the answer does not wait for stalled mirrors, and a recovery could open the run again
 	}
 	if !info.Drained && len(r.moves()) > 0 {
@@ -108,11 +109,11 @@ func (qu *queries) Blocks(query userapi.BlockQuery) (userapi.BlockPage, error) {
 		}
 		limit = 1
 	}
-	seq, unsafeFrom := qu.commits.unsafe(f.Number)
+	seq, unsafeFrom := qu.commits.UnsafeIn(f.Number)
 	for number, sources, size := first, 0, 0; number < blocks.End && len(reply.Blocks) < limit && sources <= maxPageSources && size < pageBytes; number++ {
 		b, err := qu.describe(r, number, query.Sources)
 		if seq != 0 && number >= unsafeFrom && (b.State != model.Open || len(b.Sources) > 0) && err == nil {
-			if qu.answers.await(seq, false); qu.commits.stalled(qu.now) {
+			if qu.answers.await(seq, false); qu.commits.Stalled(qu.now) {
 				err = errUnmirrored
 			}
 		}

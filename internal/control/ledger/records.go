@@ -4,6 +4,7 @@ package ledger
 //
 //	head                  the ledger's name, term, menu, masks, hold and scrub
 //	mirror, lineage       its last commit, what of it is not safe, and its leaders so far
+//	recent/N              the keys of a commit that some mirror may lack; these records are not mirrored
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
 //	release/N             a release of physics code, and the name that it was given
@@ -69,6 +70,7 @@ const (
 	reachPrefix   = "reach/"
 	volumePrefix  = "volume/"
 	lostPrefix    = "lost/"
+	recentPrefix  = "recent/"
 	mirrorKey     = "mirror"
 	lineageKey    = "lineage"
 	commandsKey   = "commands"

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -22,7 +23,7 @@ const unheardTerms = 4096
 // for staleness as any new leader's ledger.
 type recovery struct {
 	*txn
-	commits    *commits
+	commits    *commitlog.Log
 	fills      *fills
 	members    *members
 	staleCheck *staleCheck
@@ -63,10 +64,10 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 				r.skipUnknownRuns()
 			}
 		}
-		if r.commits.current() && !request.NewSite && r.known.beyond(r.fills) != "" {
+		if r.commits.Current() && !request.NewSite && r.known.beyond(r.fills) != "" {
 			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)
 		}
-		done := r.commits.established() || r.commits.current() && racks < r.members.mirrorRacks() // then there is no more to wait for
+		done := r.commits.Established() || r.commits.Current() && racks < r.members.mirrorRacks() // then there is no more to wait for
 		return userapi.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}, nil
 	}
 	if request.NewSite {
@@ -197,7 +198,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	reports = map[int]storeReport{}
 	for _, st := range found.members.stores { // only the running ledger knows which stores have been calling
 		twin := running[st.Node.Index]
-		if twin != nil || r.commits.stalled(r.now) {
+		if twin != nil || r.commits.Stalled(r.now) {
 			st.live = twin != nil && twin.live
 		}
 	}
@@ -270,10 +271,10 @@ func (r *recovery) counterparts(found *Ledger, reports map[int]storeReport) map[
 // goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is
 // the first run that it and the stale ledger disagree on, or 0.
 func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgotten ids.Run) {
-	r.commits.resumeAfter(newest, tied, lossy)
+	r.commits.ResumeAfter(newest, tied, lossy, r.now)
 	if r.head.Term = max(r.head.Term, newest.Term); lossy {
 		r.head.Term += unheardTerms
-		r.commits.Breaks = append(r.commits.Breaks, recoveryBreak{r.head.Term, ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
+		r.commits.Breaks = append(r.commits.Breaks, commitlog.Break{Term: r.head.Term, Fill: ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
 	}
 	for _, st := range r.members.stores {
 		r.members.putOnLists(st) // a commit that is lost may have done so, since orders do not wait for stalled mirrors

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/model"
@@ -416,8 +417,8 @@ func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
 	}
 	r.Ledger, r.stored = nil, committed
 	r.elect()
-	r.commits.beginEra(r.mirrors.snapshot)
-	r.pass(2 * mirrorPatience)
+	r.mirrors.beginEra()
+	r.pass(2 * commitlog.Patience)
 	var runs []model.RunInfo
 	if _, refusal := r.answer(func() { runs = r.Runs() }); !errors.Is(refusal, rpc.ErrNotReady) {
 		t.Errorf("%d runs are listed, with the refusal %v", len(runs), refusal)
@@ -532,7 +533,7 @@ func TestNoChangeOfOrdersReachesTheNodesBeforeItIsOnTwoRacks(t *testing.T) {
 			if r.pass(time.Second); r.MayOrder() {
 				t.Fatal("the orders go out with the change on one rack")
 			}
-			if r.pass(mirrorPatience); !r.MayOrder() || len(r.Orders().Open[0].Masks) > 0 || r.Orders().Open[0].Menus[0].Menu == "v2" || len(r.Orders().Open[0].Menus) > 1 {
+			if r.pass(commitlog.Patience); !r.MayOrder() || len(r.Orders().Open[0].Masks) > 0 || r.Orders().Open[0].Menus[0].Menu == "v2" || len(r.Orders().Open[0].Menus) > 1 {
 				t.Fatalf("once the mirrors have stalled, the orders go out (%v) with %+v", r.MayOrder(), r.Orders().Open[0].Schedule)
 			}
 			r.elect()

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -69,7 +70,7 @@ func (rs *releases) PutRelease(who string, release model.Release, now time.Time)
 		return receipt, nil
 	}
 	if named := rs.named(release.Name); named.Hash != release.Hash {
-		if err := rs.answers.announce(noRun); err != nil {
+		if err := rs.answers.announce(commitlog.NoRun); err != nil {
 			return receipt, err
 		}
 		release.Added, release.AddedBy, receipt.Replaces = now.UTC(), who, named.Hash

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -16,7 +17,7 @@ import (
 // results accepts the output of tasks.
 type results struct {
 	*txn
-	commits   *commits
+	commits   *commitlog.Log
 	fills     *fills
 	members   *members
 	tasks     *tasks
@@ -35,7 +36,7 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		return nil // the node has sent the same commit again
 	}
 	held := re.leases.byNumber[commit.Lease]
-	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.current() {
+	if held == nil || held.seg != nil && !re.segments.toJudge(held.seg) || !re.commits.Current() {
 		return rpc.ErrLeaseLost
 	}
 	if held.comparison != nil {
@@ -65,7 +66,7 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 	}
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
 	for _, k := range s.Blocks {
-		re.commits.noteDecision(k)
+		re.commits.NoteDecision(k.fill(), k.block())
 	}
 	for _, st := range stores {
 		s.attach(st)

@@ -133,7 +133,7 @@ func (r *rig) elect() {
 
 // Lease first gives a new leader the time that it needs to mirror its term.
 func (r *rig) Lease(node string, _ time.Time) *nodeapi.Task {
-	for i := 0; i < 5 && !r.commits.established(); i++ {
+	for i := 0; i < 5 && !r.commits.Established(); i++ {
 		r.pass(TickPeriod)
 	}
 	return r.Ledger.Lease(nodeapi.LeaseRequest{Node: node}, r.clock)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -46,7 +47,7 @@ func TestASiteThatIsWronglyDeclaredNewUsesNoRunsNumberAgain(t *testing.T) {
 			d.wipe()
 		}
 		r.restore(nil)
-		r.pass(SilentAfter + 2*mirrorPatience)
+		r.pass(SilentAfter + 2*commitlog.Patience)
 		_, err := r.Recover("op", userapi.Recover{NewSite: true}, r.clock)
 		r.must(err)
 		r.pass(2 * time.Second)

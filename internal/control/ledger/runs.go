@@ -12,6 +12,7 @@ import (
 	"sort"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -153,15 +154,15 @@ func (fs *fills) beginRun(record runRecord) *run {
 	record.Number = fs.nextNumber()
 	r := fs.addRun(record)
 	fs.saveRun(r)
-	fs.commits.noteDecision(blockKey{labels, uint64(r.Number)})
+	fs.commits.NoteDecision(commitlog.Labels, uint64(r.Number))
 	return r
 }
 
 // announced lists the runs whose commits are safe, and which users may therefore be shown.
 func (fs *fills) announced() []*run {
 	told := fs.runs
-	for _, kind := range [...]ids.Fill{0, labels} {
-		if seq, first := fs.commits.unsafe(kind); seq != 0 && first <= uint64(lastNumber(told)) {
+	for _, kind := range [...]ids.Fill{0, commitlog.Labels} {
+		if seq, first := fs.commits.UnsafeIn(kind); seq != 0 && first <= uint64(lastNumber(told)) {
 			at, _ := fs.findRun(ids.Run(first))
 			told = told[:at]
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -135,7 +136,7 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 	r := newRig(t, 1)
 	r.pass(time.Second)
 	r.silence(1, 2, 4, 5)
-	r.pass(mirrorPatience)
+	r.pass(commitlog.Patience)
 	request := userapi.StartRun{Token: "two", Next: true}
 	next := func() { _, _ = r.StartRun("op", request, nil, r.clock) }
 	tells := func(calls func()) bool {
@@ -164,7 +165,7 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 		t.Errorf("the run is on record, and the operator is told: %v", refusal)
 	}
 	_, _ = r.StopRun("op", 0, r.clock)
-	if r.pass(mirrorPatience); !r.MayOrder() || !r.Orders().Fill.Stop {
+	if r.pass(commitlog.Patience); !r.MayOrder() || !r.Orders().Fill.Stop {
 		t.Error("the label holds back a stop")
 	}
 	for _, d := range r.disks {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
@@ -33,7 +34,7 @@ func (sd *schedules) switchMenu(who, version string, successors map[string]model
 		return menu, err
 	} else if menu.InForce && (version == "" || !sd.head.MenuOffered && len(sd.MovedTo(sd.now)) == 0) {
 		return menu, sd.answers.beginChange()
-	} else if err := sd.answers.announce(noRun); err != nil {
+	} else if err := sd.answers.announce(commitlog.NoRun); err != nil {
 		return model.Menu{}, err
 	}
 	sd.followMoves(who, menu.Version, successors)
@@ -73,7 +74,7 @@ func (sd *schedules) SwitchLines(who, from string, to model.Menu, successors map
 	default:
 		return model.Menu{}, rpc.ErrConflict.With("menu %s has been replaced meanwhile", from)
 	}
-	if err := sd.answers.announce(noRun); err != nil {
+	if err := sd.answers.announce(commitlog.NoRun); err != nil {
 		return model.Menu{}, err
 	}
 	if len(to.Off) > 0 {

@@ -5,13 +5,14 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 )
 
 // segments is the table of segments and their copies.
 type segments struct {
 	*txn
-	commits     *commits
+	commits     *commitlog.Log
 	fills       *fills
 	members     *members
 	history     *history
@@ -116,7 +117,7 @@ func (sg *segments) forgetCopy(s *seg, st *store) {
 }
 
 // deleteCopy orders a store to delete a segment, once all the ledger's changes so far are safe.
-func (sg *segments) deleteCopy(st *store, id segment.ID) { st.orderDelete(id, sg.commits.nextCommit()) }
+func (sg *segments) deleteCopy(st *store, id segment.ID) { st.orderDelete(id, sg.commits.Next()) }
 
 func (sg *segments) cancelCopies(st *store) {
 	for _, s := range slices.Clone(st.copying) {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+
+	"valmont.example/kestrel/internal/control/commitlog"
 )
 
 // CheckRecord finds damage in one stored record, whatever its format version.
@@ -21,9 +23,9 @@ func Era(key string, value []byte) (era int64, tells bool) {
 		return 0, false
 	}
 	// A record that cannot be read has no era, and Open reports it.
-	_ = loads(func(_ string, m *mirrorRecord) error { era = m.At.Era; return nil })(key, value)
+	_ = loads(func(_ string, m *commitlog.Record) error { era = m.At.Era; return nil })(key, value)
 	return era, true
 }
 
 // Confirmed reports whether the stores have shown that no later ledger exists, and have mirrored this one.
-func (l *Ledger) Confirmed() bool { return l.commits.established() }
+func (l *Ledger) Confirmed() bool { return l.commits.Established() }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -50,7 +51,7 @@ func TestAStopGoesOutAtOnceButTakesNoUnmirroredChangeAlong(t *testing.T) {
 		if r.pass(TickPeriod); r.MayOrder() == masked {
 			t.Errorf("with an unmirrored mask: %v, the orders go out: %v", masked, r.MayOrder())
 		}
-		r.pass(time.Second + mirrorPatience)
+		r.pass(time.Second + commitlog.Patience)
 		if orders := r.OrdersFor(0); orders == nil || orders.Open[0].StopAt == 0 || len(orders.Open[0].Masks) > 0 {
 			t.Errorf("once the mirrors have stalled, the orders are %+v", orders)
 		}

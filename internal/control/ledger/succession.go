@@ -49,7 +49,7 @@ func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 			f.heldAt = now
 		}
 	}
-	if beat.Node.Role == site.Readout && od.commits.current() {
+	if beat.Node.Role == site.Readout && od.commits.Current() {
 		if od.beats.fillsEnded == nil {
 			od.beats.fillsEnded = map[int]ids.Fill{}
 		}
@@ -57,7 +57,7 @@ func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 		od.supersede(beat.HeldVersion)
 	}
 	switch hb, index := &od.beats, beat.Node.Index; {
-	case !od.commits.current():
+	case !od.commits.Current():
 	case beat.Node.Role == site.Farm && od.considerHost(index):
 		od.revise()
 	case beat.Node.Role == site.Readout && !slices.Equal(hb.leftovers[index], beat.Leftovers):

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -63,7 +64,7 @@ func checkParts(parts []model.Part) error {
 // storeSync passes each store's report to the parts concerned, and gathers their orders.
 type storeSync struct {
 	*txn
-	commits     *commits
+	commits     *commitlog.Log
 	members     *members
 	repairQueue *repairQueue
 	segments    *segments
@@ -306,7 +307,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
-	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
+	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.Safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
 	reply.Emptied = st.Emptied
 	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)

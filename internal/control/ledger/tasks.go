@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 )
 
@@ -34,7 +35,7 @@ func blockFirst(a, b *task) bool { return a.block.compare(b.block) < 0 }
 // tasks queues the work of stage two.
 type tasks struct {
 	*txn
-	commits *commits
+	commits *commitlog.Log
 	answers *answers
 	history *history
 
@@ -85,7 +86,7 @@ func (ts *tasks) nextQueue(suspects bool) *queue[*task] {
 }
 
 func (ts *tasks) mayLease(j job) bool {
-	return ts.commits.established() && (j == archiveJob || j == compareJob || !ts.head.Held)
+	return ts.commits.Established() && (j == archiveJob || j == compareJob || !ts.head.Held)
 }
 
 // HasTasks reports whether Lease may have something other than suspects for some node.

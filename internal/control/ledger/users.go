@@ -15,13 +15,13 @@ const mostRevoked = 4096
 // Revocations is the latest list of revoked users that this leader knows of. checked means that the ledger is current,
 // so that no node is likely to have a later one.
 func (od *orders) Revocations() (_ model.Revocations, checked bool) {
-	return od.head.Merge(od.told), od.commits.current()
+	return od.head.Merge(od.told), od.commits.Current()
 }
 
 // HearRevocations takes a node's copy of the list. A current ledger that lacks some of its names has lost them with a
 // recovery, and takes them back. It never lets a user in on a node's word.
 func (od *orders) HearRevocations(list model.Revocations, now time.Time) {
-	if od.now, od.told = now, od.told.Merge(list); !od.commits.current() || !od.head.Behind(od.told) {
+	if od.now, od.told = now, od.told.Merge(list); !od.commits.Current() || !od.head.Behind(od.told) {
 		return
 	}
 	for _, user := range od.head.Lacks(od.told) {

@@ -36,6 +36,8 @@ func Later(a, b Position) Position {
 type Report struct {
 	Mark Position `json:"mark,omitzero"` // the last commit that it was told is safe
 	Copy Position `json:"copy,omitzero"` // how far its mirror reaches
+	// Bytes is the length of the mirror if the store has it open and can append more frames, or else 0.
+	Bytes int64 `json:"bytes,omitempty"`
 	// Feed is the feed that the store is writing, and Frames how many of its frames are synced.
 	Feed   uint64 `json:"feed,omitempty"`
 	Frames int    `json:"frames,omitempty"`
@@ -57,7 +59,9 @@ type Orders struct {
 	Feed  uint64 `json:"feed,omitempty"`
 	Index int    `json:"index,omitempty"`
 	Frame []byte `json:"frame,omitempty"`
-	Read  *int64 `json:"read,omitempty"` // send the piece at this offset
+	// After is set if the feed continues the store's mirror, which must end at this commit. Frame 0 is then appended to it.
+	After Position `json:"after,omitzero"`
+	Read  *int64   `json:"read,omitempty"` // send the piece at this offset
 }
 
 // Urgent reports whether the ledger waits for the store's next call.
