@@ -9,7 +9,7 @@ import (
 )
 
 // mostNeed bounds a load, which is infinite for a resource that delivers nothing.
-const mostNeed = 100
+const mostNeed = model.MostNeed
 
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
 func (d *Dispatcher) Loads() []model.Load {

@@ -66,7 +66,7 @@ func headroomAlarm(o *observation) {
 	if b.Resource == model.BufferResource {
 		parties = o.holdingUpStageTwo
 	}
-	message := fmt.Sprintf("The beam needs %s of %s", view.Percent(b.Need()), view.Resource(*b))
+	message := view.Need(*b)
 	if b.Resource == model.FarmResource {
 		message += view.Dearest(o.Costs)
 	}

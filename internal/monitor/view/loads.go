@@ -29,10 +29,25 @@ func Resource(l model.Load) string {
 	return words
 }
 
+// Need says in a sentence how much of a resource the beam needs. A need beyond 100% cannot be measured. It is worked out
+// from what prescaled events cost, so the sentence calls it an estimate.
+func Need(l model.Load) string {
+	switch {
+	case l.Need() >= model.MostNeed:
+		return "The beam gets none of " + Resource(l)
+	case l.Overload > 0:
+		return "The beam needs " + Percent(l.Need()) + " of " + Resource(l) + ", by a rough estimate"
+	}
+	return "The beam needs " + Percent(l.Need()) + " of " + Resource(l)
+}
+
 // loads returns a bar for each resource, with the scarcest first.
 func loads(s model.Status) (rows []Load) {
 	for i, l := range s.Loads {
 		row := Load{Label: string(l.Resource), Text: wholePercent(l.Need()), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
+		if l.Need() >= model.MostNeed {
+			row.Text = "none left"
+		}
 		if i == 0 {
 			row.Tone = toneOf(s, "headroom_low")
 		}
@@ -45,7 +60,9 @@ func headroom(s model.Status) Figure {
 	f, left := Figure{Key: "headroom", Label: "Headroom", Limit: 1, Tone: toneOf(s, "headroom_low", "parking_unjudged")}, 0.0
 	if b := s.Bottleneck; b != nil {
 		f.Detail, left = "of "+Resource(*b), max(1-b.Load, 0)
-		if b.Overload > 0 {
+		if b.Need() >= model.MostNeed {
+			f.Detail = "the beam gets none " + f.Detail
+		} else if b.Overload > 0 {
 			f.Detail = "the beam needs about " + wholePercent(b.Need()) + " " + f.Detail
 		} else if s.Level > 0 {
 			f.Detail, left = "while prescales are raised", 0

@@ -34,6 +34,9 @@ type Load struct {
 	Overload float64 `json:"overload,omitempty"`
 }
 
+// MostNeed is the Need of a resource that delivers nothing at all, such as a farm with no usable node.
+const MostNeed = 100
+
 // Need is the share of the resource that the beam needs, which may be above 1.
 func (l Load) Need() float64 { return l.Load + l.Overload }
 
