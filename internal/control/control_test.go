@@ -164,7 +164,7 @@ func TestEachCredentialMayDoOnlyItsPart(t *testing.T) {
 			_, err := c.Lease(ctx, nodeapi.LeaseRequest{Node: "farm-0"})
 			return err
 		},
-		func(c *nodeapi.Client) error { return c.Renew(ctx, nodeapi.Renewal{Lease: 1}) },
+		func(c *nodeapi.Client) error { _, err := c.Renew(ctx, []nodeapi.Renewal{{Lease: 1}}); return err },
 		func(c *nodeapi.Client) error { return c.Commit(ctx, nodeapi.Commit{}) },
 		func(c *nodeapi.Client) error { return c.Fail(ctx, nodeapi.Failure{}) },
 	} {
@@ -263,7 +263,9 @@ func TestAWaitingFarmNodeGetsASegmentOnceItIsOnTwoRacks(t *testing.T) {
 	if task := <-tasks; task == nil || task.Inputs[0].Segment != offer.Segment {
 		t.Fatalf("the task is %+v", task)
 	}
-	c.want(c.node.Renew(ctx, nodeapi.Renewal{Lease: 1}), rpc.ErrLeaseLost)
+	if lost, err := c.node.Renew(ctx, []nodeapi.Renewal{{Lease: 1}, {Lease: 2}}); err != nil || !slices.Equal(lost, []uint64{1, 2}) {
+		t.Errorf("of two leases that were never given, %v are lost: %v", lost, err)
+	}
 }
 
 func TestStatusMergesTheNodesAndRaisesAlarms(t *testing.T) {

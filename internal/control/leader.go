@@ -42,6 +42,8 @@ type leader struct {
 	commitWanted pace.WakeUp
 	tasksWaiting pace.WakeUp // wakes one caller of Lease, which wakes the next
 
+	farmTurn, heartbeatTurn sync.Mutex // see applyInTurn
+
 	mu     sync.Mutex
 	term   term.Term
 	logged uint64 // the number of the last history entry that has been written to the log
@@ -172,6 +174,14 @@ func (l *leader) act(fn func(time.Time)) {
 // apply runs fn on the ledger without waiting for a commit. What fn learns may be sent to a caller only through tell.
 func (l *leader) apply(fn func(*ledger.Ledger, time.Time)) {
 	l.act(func(now time.Time) { fn(l.term.Ledger, now) })
+}
+
+// applyInTurn is like apply, for a call that thousands of nodes make. Such calls queue for turn, so only one of them at a
+// time waits for the ledger. The stores' calls and the commits, on which all progress depends, thus overtake that queue.
+func (l *leader) applyInTurn(turn *sync.Mutex, fn func(*ledger.Ledger, time.Time)) {
+	turn.Lock()
+	defer turn.Unlock()
+	l.apply(fn)
 }
 
 // ask runs fn on the ledger through term.Ask, and blocks until its result may be sent.

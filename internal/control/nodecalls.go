@@ -12,7 +12,7 @@ import (
 func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orders, err error) {
 	l.heedStrays(&beat, time.Now())
 	var v verdict
-	l.apply(func(lg *ledger.Ledger, now time.Time) {
+	l.applyInTurn(&l.heartbeatTurn, func(lg *ledger.Ledger, now time.Time) {
 		if v = l.admit(lg, &beat, now); v.refused {
 			return
 		}
@@ -67,7 +67,7 @@ func (l *leader) lease(c caller, request nodeapi.LeaseRequest) (*nodeapi.Task, e
 	for {
 		var task *nodeapi.Task
 		var passedOver bool
-		l.apply(func(lg *ledger.Ledger, now time.Time) {
+		l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, now time.Time) {
 			task = lg.Lease(request, now)
 			passedOver = lg.HasTasks()
 		})
@@ -94,9 +94,15 @@ func (l *leader) lease(c caller, request nodeapi.LeaseRequest) (*nodeapi.Task, e
 }
 
 // renew does not wait for a commit. A renewal promises nothing, because it is the task's final commit that is fenced.
-func (l *leader) renew(_ caller, renewal nodeapi.Renewal) (_ rpc.None, err error) {
-	l.apply(func(lg *ledger.Ledger, now time.Time) { err = lg.Renew(renewal, now) })
-	return rpc.None{}, err
+func (l *leader) renew(_ caller, renewals []nodeapi.Renewal) (lost []uint64, _ error) {
+	l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, now time.Time) {
+		for _, renewal := range renewals {
+			if lg.Renew(renewal, now) != nil {
+				lost = append(lost, renewal.Lease)
+			}
+		}
+	})
+	return lost, nil
 }
 
 func (l *leader) commit(c caller, commit nodeapi.Commit) (rpc.None, error) {

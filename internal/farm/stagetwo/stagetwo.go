@@ -45,7 +45,8 @@ const (
 // Ledger is the part of an [nodeapi.Client] that stage two uses.
 type Ledger interface {
 	Lease(ctx context.Context, request nodeapi.LeaseRequest) (*nodeapi.Task, error)
-	Renew(ctx context.Context, renewal nodeapi.Renewal) error
+	Renew(ctx context.Context, renewals []nodeapi.Renewal) (lost []uint64, _ error)
+	RenewPeriod() time.Duration
 	Commit(ctx context.Context, commit nodeapi.Commit) error
 	Fail(ctx context.Context, failure nodeapi.Failure) error
 	Menu(ctx context.Context, version string) (model.Menu, error)
@@ -82,6 +83,7 @@ type Runner struct {
 	Config
 	Clock    pace.Clock
 	Menus    Menus
+	Renewals *Renewals       // shared by the node's runners
 	Pipeline *judge.Pipeline // its Progress counts the runner's reading and writing too
 	// Judge is normally Pipeline.Judge. The simulation replaces it.
 	Judge func(ctx context.Context, produce func(add func(judge.Case) error) error, consume func(judge.Judged)) error
@@ -105,8 +107,10 @@ func Run(ctx context.Context, config Config) error {
 	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: lru.New(menu.CachedMenus), refusals: map[string]string{}}
 	var running sync.WaitGroup
 	running.Go(func() { ms.answerControl(ctx, config.Node.Name()) })
+	renewals := &Renewals{Control: config.Control, Clock: pace.System}
+	running.Go(func() { renewals.Run(ctx) })
 	for _, pipeline := range pipelines.All {
-		r := &Runner{Config: config, Clock: pace.System, Menus: ms, Pipeline: pipeline, Judge: pipeline.Judge}
+		r := &Runner{Config: config, Clock: pace.System, Menus: ms, Renewals: renewals, Pipeline: pipeline, Judge: pipeline.Judge}
 		running.Go(func() { r.Run(ctx) })
 	}
 	running.Wait()
@@ -138,7 +142,7 @@ func (r *Runner) doLeased(ctx context.Context, task *nodeapi.Task) error {
 	r.judged.Store(0)
 	r.count = func() {}
 	r.enter(model.Reading)
-	r.Clock.Group().Go(func() { end(r.renew(leased, task.Lease)) })
+	defer r.Renewals.hold(func() nodeapi.Renewal { return r.renewal(task.Lease) }, end)()
 
 	commit, err := r.do(leased, task)
 	if err == nil {
@@ -186,19 +190,13 @@ func (r *Runner) enter(step model.Step) {
 
 func (r *Runner) advance() { r.Pipeline.Progress.Add(1) }
 
-// renew returns when the lease is lost or ctx ends. While control is out of
-// reach the work goes on, since only the commit needs a live lease.
-func (r *Runner) renew(ctx context.Context, lease uint64) error {
-	for r.Clock.Wait(ctx, nodeapi.RenewPeriod, nil) {
-		renewal := nodeapi.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(model.Step)}
-		judged := r.judged.Load()
-		renewal.Done, renewal.Left = judged/stepEvents, (max(r.events.Load(), judged)-judged)/stepEvents
-		if renewal.Step == model.Judging && !r.Pipeline.Waiting() {
-			renewal.Step = model.Reading
-		}
-		if err := r.Control.Renew(ctx, renewal); errors.Is(err, rpc.ErrLeaseLost) {
-			return err
-		}
+// renewal says how far the present task has come.
+func (r *Runner) renewal(lease uint64) nodeapi.Renewal {
+	renewal := nodeapi.Renewal{Lease: lease, Progress: r.Pipeline.Progress.Load(), Step: r.step.Load().(model.Step)}
+	judged := r.judged.Load()
+	renewal.Done, renewal.Left = judged/stepEvents, (max(r.events.Load(), judged)-judged)/stepEvents
+	if renewal.Step == model.Judging && !r.Pipeline.Waiting() {
+		renewal.Step = model.Reading
 	}
-	return ctx.Err()
+	return renewal
 }

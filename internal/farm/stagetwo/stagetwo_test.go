@@ -66,12 +66,14 @@ func (n *node) Lease(ctx context.Context, request nodeapi.LeaseRequest) (*nodeap
 	}
 }
 
-func (n *node) Renew(_ context.Context, renewal nodeapi.Renewal) error {
-	n.progress.Store(renewal.Progress)
+func (n *node) RenewPeriod() time.Duration { return nodeapi.RenewPeriod }
+
+func (n *node) Renew(_ context.Context, renewals []nodeapi.Renewal) ([]uint64, error) {
+	n.progress.Store(renewals[0].Progress)
 	if n.renewed.Store(true); n.revoke.Load() {
-		return rpc.ErrLeaseLost
+		return []uint64{renewals[0].Lease}, nil
 	}
-	return rpc.ErrUnavailable // which must not stop the work
+	return nil, rpc.ErrUnavailable // which must not stop the work
 }
 
 func (n *node) Commit(_ context.Context, c nodeapi.Commit) error { n.answers <- c; return nil }

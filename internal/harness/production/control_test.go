@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -100,9 +101,32 @@ func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 		l.every(nodeapi.SyncPeriod*3/4, func() { l.timed("sync", func() error { return l.sync(client, n) }) })
 	}
 	if n.Role == site.Farm {
-		l.running.Go(func() { l.lane(client, n) })
-		l.running.Go(func() { l.lane(client, n) })
+		var leases [2]atomic.Uint64 // of the node's two lanes; 0 while a lane has none
+		l.running.Go(func() { l.lane(client, n, &leases[0]) })
+		l.running.Go(func() { l.lane(client, n, &leases[1]) })
+		l.every(client.RenewPeriod(), func() { l.renew(client, leases[:]) })
 	}
+}
+
+func (l *load) renew(client *nodeapi.Client, leases []atomic.Uint64) {
+	var renewals []nodeapi.Renewal
+	for i := range leases {
+		if lease := leases[i].Load(); lease != 0 {
+			renewals = append(renewals, nodeapi.Renewal{Lease: lease, Progress: uint64(time.Now().UnixNano())})
+		}
+	}
+	if len(renewals) == 0 {
+		return
+	}
+	l.timed("renew", func() error {
+		lost, err := client.Renew(l.ctx, renewals)
+		for _, lease := range lost {
+			for i := range leases {
+				leases[i].CompareAndSwap(lease, 0)
+			}
+		}
+		return err
+	})
 }
 
 func (l *load) sync(client *nodeapi.Client, n site.Node) (err error) {
@@ -112,19 +136,16 @@ func (l *load) sync(client *nodeapi.Client, n site.Node) (err error) {
 	return err
 }
 
-func (l *load) lane(client *nodeapi.Client, n site.Node) {
+func (l *load) lane(client *nodeapi.Client, n site.Node, lease *atomic.Uint64) {
 	for pace.Sleep(l.ctx, rand.N(4*time.Second)); l.ctx.Err() == nil; {
 		task, err := client.Lease(l.ctx, nodeapi.LeaseRequest{Node: n.Name()})
 		if task == nil || err != nil {
 			continue
 		}
-		for end := time.Now().Add(sped(taskTime)); err == nil && task.Kind == nodeapi.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(nodeapi.RenewPeriod)); {
-			l.timed("renew", func() error {
-				err = client.Renew(l.ctx, nodeapi.Renewal{Lease: task.Lease, Progress: uint64(time.Now().UnixNano())})
-				return err
-			})
+		lease.Store(task.Lease)
+		for end := time.Now().Add(sped(taskTime)); lease.Load() != 0 && task.Kind == nodeapi.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(time.Second)); {
 		}
-		if err != nil {
+		if lease.Swap(0) == 0 {
 			continue
 		}
 		if commit, err := l.disks.perform(task); err == nil {

@@ -57,8 +57,7 @@ func startFarm(p *process) {
 		f.troubleStageOne()
 		return f.now < f.calmAt
 	})
-	f.startRunner(false)
-	f.startRunner(true)
+	f.startStageTwo()
 }
 
 // troubleStageOne now and then hangs stage one, or makes it too slow for the beam.

@@ -28,11 +28,18 @@ type runner struct {
 	storesFailed    bool
 }
 
-func (f *farmNode) startRunner(suspects bool) {
+func (f *farmNode) startStageTwo() {
+	renewals := &stagetwo.Renewals{Control: &runner{farmNode: f}, Clock: f.process}
+	f.spawn(func() { renewals.Run(f.ctx) })
+	f.startRunner(renewals, false)
+	f.startRunner(renewals, true)
+}
+
+func (f *farmNode) startRunner(renewals *stagetwo.Renewals, suspects bool) {
 	r := &runner{farmNode: f}
 	product := &stagetwo.Runner{
 		Config: stagetwo.Config{Node: f.node, Control: r, Stores: r},
-		Clock:  f.process, Menus: r, Pipeline: &judge.Pipeline{Isolate: suspects}, Judge: r.judge,
+		Clock:  f.process, Menus: r, Renewals: renewals, Pipeline: &judge.Pipeline{Isolate: suspects}, Judge: r.judge,
 	}
 	f.spawn(func() { product.Run(f.ctx) })
 }
@@ -67,8 +74,17 @@ func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeap
 	return task, err
 }
 
-func (r *runner) Renew(_ context.Context, renewal nodeapi.Renewal) error {
-	return r.tell(func(l *ledger.Ledger, now time.Time) error { return l.Renew(renewal, now) })
+func (r *runner) RenewPeriod() time.Duration { return nodeapi.RenewPeriod }
+
+func (r *runner) Renew(_ context.Context, renewals []nodeapi.Renewal) ([]uint64, error) {
+	return request(r.process, func(l *ledger.Ledger, now time.Time) (lost []uint64, _ error) {
+		for _, renewal := range renewals {
+			if l.Renew(renewal, now) != nil {
+				lost = append(lost, renewal.Lease)
+			}
+		}
+		return lost, nil
+	})
 }
 
 func (r *runner) Commit(_ context.Context, commit nodeapi.Commit) error {

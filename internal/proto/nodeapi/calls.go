@@ -11,7 +11,7 @@ var (
 	CallReportBlocks = rpc.Call[BlockReport, uint64]{Path: "/v1/blocks/report", Access: rpc.ForNodes}
 	CallStoreSync    = rpc.Call[StoreSync, StoreOrders]{Path: "/v1/stores/sync", Access: rpc.ForNodes}
 	CallLease        = rpc.Call[LeaseRequest, *Task]{Path: "/v1/tasks/lease", Access: rpc.ForNodes}
-	CallRenew        = rpc.Call[Renewal, rpc.None]{Path: "/v1/tasks/renew", Access: rpc.ForNodes}
+	CallRenew        = rpc.Call[[]Renewal, []uint64]{Path: "/v1/tasks/renew", Access: rpc.ForNodes}
 	CallCommit       = rpc.Call[Commit, rpc.None]{Path: "/v1/tasks/commit", Access: rpc.ForNodes}
 	CallFail         = rpc.Call[Failure, rpc.None]{Path: "/v1/tasks/fail", Access: rpc.ForNodes}
 	CallRevoked      = rpc.Call[rpc.None, *model.Revocations]{Path: "/v1/users/revoked", Access: rpc.ForNodes}

@@ -19,14 +19,14 @@ import (
 type Client struct {
 	// A node may also make the users' calls, for example to fetch a menu. They share the node's connection.
 	*userapi.Client
-	conn      *rpc.Client
-	leaseWait time.Duration
+	conn                   *rpc.Client
+	leaseWait, renewPeriod time.Duration
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the address of the node from.
 func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 	conn := rpc.NewClient(s, creds, from)
-	return &Client{Client: userapi.ClientOn(conn), conn: conn, leaseWait: LeaseWaitFor(len(s.Nodes))}
+	return &Client{Client: userapi.ClientOn(conn), conn: conn, leaseWait: LeaseWaitFor(len(s.Nodes)), renewPeriod: RenewPeriodFor(len(s.Nodes))}
 }
 
 // Silence is how long no leader has answered this client.

@@ -11,7 +11,7 @@ import (
 
 // Protocol numbers the messages between nodes. Nodes whose numbers differ cannot work together. The first three
 // releases send none.
-const Protocol = 4
+const Protocol = 5
 
 // Layout is a digest of a site file's cabling.
 type Layout struct {

@@ -15,7 +15,7 @@ import (
 // Timing of leases. They are short, so that a dead node delays its task little.
 const (
 	LeaseLife   = 3 * time.Second        // from the grant or the last renewal
-	RenewPeriod = 500 * time.Millisecond // how often a holder renews
+	RenewPeriod = 500 * time.Millisecond // how often a node renews its leases, except on the largest sites
 	// StallLimit is how long a lease is renewed with no progress. It doubles each
 	// time that a task stalls, so that one which is merely slow gets done.
 	StallLimit = 4 * time.Second
@@ -44,7 +44,7 @@ const (
 
 // Task is a piece of work under a lease. The node names its output segment by
 // Lease, writes it to two racks, and calls Commit, or Fail if it cannot. Until
-// then it calls Renew every RenewPeriod. After ErrLeaseLost it just stops: the
+// then it calls Renew regularly. Once the lease is lost it just stops: the
 // ledger has the stores delete whatever it wrote.
 //
 // A lease number is never used twice, by any leader. A change of leader ends
@@ -137,10 +137,19 @@ type Renewal struct {
 	Left uint64 `json:"left,omitempty"`
 }
 
-// Renew extends a lease by LeaseLife, or returns ErrLeaseLost. Being alive is not
-// enough: a lease is lost too once its Progress has stood for StallLimit.
-func (c *Client) Renew(ctx context.Context, renewal Renewal) error {
-	return rpc.Tell(ctx, c.conn, CallRenew, renewal)
+// RenewPeriodFor is how often a node renews its leases on a site of so many nodes. It grows from RenewPeriod at 1,000
+// nodes to twice that at 2,000, because renewals are the most frequent call to the leader.
+func RenewPeriodFor(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*RenewPeriod/1000, RenewPeriod), 2*RenewPeriod)
+}
+
+// RenewPeriod is RenewPeriodFor the client's site.
+func (c *Client) RenewPeriod() time.Duration { return c.renewPeriod }
+
+// Renew extends each of a node's leases by LeaseLife, and returns the numbers of those that have ended. Being alive is
+// not enough: a lease is lost too once its Progress has stood for StallLimit.
+func (c *Client) Renew(ctx context.Context, renewals []Renewal) (lost []uint64, _ error) {
+	return rpc.Do(ctx, c.conn, CallRenew, renewals, 0)
 }
 
 // Commit hands in a task's output, which is sealed and synced on Stores.
