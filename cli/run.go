@@ -117,7 +117,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 			}
 			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left. "+
 				"If its feeders are gone for good, give `kestrel run stop --force`", run.Number)()
-			var info, tail model.RunInfo
+			var info model.RunInfo
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				runs, err := c.Control.Runs(cmd.Context())
 				if errors.Is(err, rpc.ErrNotReady) {
@@ -129,9 +129,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 				if at < 0 {
 					return true, rpc.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
 				}
-				if info = runs[at]; at+1 < len(runs) && runs[at+1].Late && runs[at+1].Fill == info.Fill {
-					tail = runs[at+1]
-				}
+				info = runs[at]
 				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
 				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
 			})
@@ -139,9 +137,6 @@ func newRunStopCommand(o *options) *cobra.Command {
 				return err
 			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
-			}
-			if tail.Late {
-				notice(cmd, "a readout took beam past the stop; those events are in run %d", tail.Number)
 			}
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",
 				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged)

@@ -30,10 +30,8 @@ func feederAlarms(o *observation) {
 	if boards > 0 {
 		message = view.Counted(int(boards), "board is", "boards are") + " not fed to " + someOf(names)
 	}
-	// An outside feeder may be holding its events, to send them later. The generator holds no more than the ring does.
-	losing := !o.Run.External || o.Rates.Incomplete+o.Rates.DeadTime > 0
 	alarm := model.Alarm{
-		Name: "feeder_stalled", Severity: model.Critical, Losing: losing, Parties: model.Parties(model.PartyFeeder, names...),
+		Name: "feeder_stalled", Severity: model.Critical, Losing: true, Parties: model.Parties(model.PartyFeeder, names...),
 		Message: fmt.Sprintf("%s, which holds up or spoils %.0f events a second", message, max(rate, o.Rates.Built)),
 		Action: "Restart the feeder or driver; it is taken back by itself. The readout's log, and boards.log in its folder, say why it was refused or ended. " +
 			"To save events without its boards, use `kestrel board mask`.",

@@ -136,19 +136,12 @@ func incompleteAlarm(o *observation) {
 		if o.spoilers.suspected != nil {
 			action = "Only part of the farm finds them so. Take the farm nodes at fault out with `kestrel node retire`."
 		}
-		alarm := model.Alarm{
+		o.raise(model.Alarm{
 			Name: string(account.Incomplete), Severity: criticalIf(part >= incompleteCritical), Losing: true, Size: part, EventsPerS: perS,
 			Parties: first(nodeParties(o.spoilers.proven), o.lackingFragments()),
 			Message: view.Percent(part) + " of events are incomplete",
 			Action:  action + " Events that the menu selects are kept in quarantine.",
-		}
-		// Once a fill has a tail, the boards that events lack are those of the readouts that stopped on time.
-		if tail := o.ledger.LateRun; tail != nil && o.Run != nil && tail.Fill == o.Run.Fill && o.spoilers.suspected == nil {
-			alarm.Parties = first(o.faultySources(), model.Parties(model.PartyRole, site.Readout))
-			alarm.Message += fmt.Sprintf(", since some readouts took beam past the stop. Those events are in run %d", tail.Number)
-			alarm.Action = "Mask no board for this. Events that the menu selects are kept in quarantine."
-		}
-		o.raise(alarm)
+		})
 	}
 }
 

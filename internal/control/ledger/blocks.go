@@ -199,6 +199,6 @@ func (bl *blocks) addClosed(sum *closedSum, b *block) {
 	}
 	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
 		menu := bl.menus.get(share.Menu)
-		sum.Totals.AddShare(share, menu.Streams, len(menu.Off) > 0, menu.OffStreams...)
+		sum.Totals.AddShare(share, menu.Streams, len(menu.Off) > 0)
 	}
 }

@@ -200,7 +200,7 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		}
 		b.firstRules = b.firstRules || m.Rules == 1
 		b.checkCounts(want.Counts, counts)
-		b.result.Totals.AddShare(model.Share{Setting: want.Setting, Counts: counts}, m.StreamNames(m.AllStreams()), !m.OffLines().Empty(), m.OffStreams()...)
+		b.result.Totals.AddShare(model.Share{Setting: want.Setting, Counts: counts}, m.StreamNames(m.AllStreams()), !m.OffLines().Empty())
 		shares = append(shares, shareAudit{b, m, s})
 	}
 	return shares, nil

@@ -15,13 +15,10 @@ type FillRecord struct {
 	Start time.Time `json:"start"`
 	// Events is the number of collisions so far.
 	Events uint64 `json:"events"`
-	// Recorded is the share of them, from 0 to 1, that were not dead time, incomplete, masked or uncounted.
-	// Prescales and lines that are off cost only some streams, and do not lower it.
+	// Recorded is the share of them, from 0 to 1, that were judged with the whole detector. The others are dead time,
+	// incomplete, masked or uncounted. Prescales and lines that are off cost only some streams, and do not lower it.
 	Recorded float64 `json:"recorded"`
 	Losses
-	// PartlyBuilt counts the recorded events, in closed blocks, that were rejected after only some of their boards had
-	// been fetched. Nobody has checked their other boards.
-	PartlyBuilt uint64 `json:"partly_built,omitempty"`
 	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet.
 	Uncounted uint64 `json:"uncounted,omitempty"`
 	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
@@ -32,7 +29,7 @@ type FillRecord struct {
 // losses of the runs that may have lost more than their closed blocks show.
 func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillRecord) {
 	for _, r := range runs {
-		if r.Late || r.Lost || r.Start.IsZero() { // a run with no start stands for a number that a recovery skipped
+		if r.Late || r.Start.IsZero() { // a run with no start stands for a number that a recovery skipped
 			continue
 		}
 		if len(fills) == 0 || fills[len(fills)-1].Fill != r.Fill {
@@ -45,7 +42,6 @@ func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillR
 		f := &fills[len(fills)-1]
 		f.Runs, f.Losses = append(f.Runs, r.Number), f.Plus(lost)
 		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
-		f.PartlyBuilt += r.Totals.PartlyBuilt
 		f.Extend(r.IDs.Len(), 0)
 	}
 	slices.Reverse(fills)
@@ -61,8 +57,8 @@ func (f *FillRecord) Extend(events, uncounted uint64) {
 }
 
 // AddShare counts in the verdicts of a block that have one setting. streams are the names of its menu's streams,
-// and linesOff says whether that menu has any line switched off. offStreams is that menu's OffStreams.
-func (t *Totals) AddShare(s Share, streams []string, linesOff bool, offStreams ...string) {
+// and linesOff says whether that menu has any line switched off.
+func (t *Totals) AddShare(s Share, streams []string, linesOff bool) {
 	t.Add(s.Counts, streams)
 	if whole := s.Counts.Rejected + s.Counts.Saved - s.Counts.Incomplete; s.Masked.Empty() {
 		t.Unmasked += whole
@@ -71,11 +67,7 @@ func (t *Totals) AddShare(s Share, streams []string, linesOff bool, offStreams .
 	}
 	// Late prescales leave an event unexamined too, if they drop it but it is kept for debug or quarantine.
 	if s.Early || !linesOff {
-		early := byName(s.Counts.Unexamined, streams)
-		for _, stream := range offStreams { // its events would be unexamined without prescales too
-			delete(early, stream)
-		}
-		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, early)
+		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, byName(s.Counts.Unexamined, streams))
 	}
 }
 

@@ -67,14 +67,3 @@ func (m *Menu) Deciding(parked *Menu) (*Menu, error) {
 	}
 	return nil, fmt.Errorf("its stage one is not that of %s: %.500s, and `menu diff` shows %d more", parked.Version, changes[0], len(changes)-1)
 }
-
-// OffStreams names the streams for which every event is unexamined, because a line that would see all events is off.
-func (m *Menu) OffStreams() []string {
-	var streams parcel.Set
-	for _, l := range m.Lines {
-		if l.Off && l.Sample <= 1 {
-			streams = streams.Union(parcel.SetOf(l.Streams...))
-		}
-	}
-	return m.StreamNames(streams)
-}
