@@ -222,6 +222,13 @@ func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
 	return true
 }
 
+// abandonDraft gives up the manifest that is being filed if it is this segment, of which a copy is damaged.
+func (fi *filing) abandonDraft(id segment.ID) {
+	if fi.draft != nil && id.Kind == segment.Manifest && id.Name == fi.draft.Name {
+		fi.draft = nil
+	}
+}
+
 // abandonDraftOn gives up the manifest that is being filed if it was sent to this store, which may have lost it.
 func (fi *filing) abandonDraftOn(st *store) {
 	if fi.draft != nil && fi.draft.sent[st] {

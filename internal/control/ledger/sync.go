@@ -279,6 +279,7 @@ func (sy *storeSync) finishInventory(st *store) {
 }
 
 func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
+	sy.filing.abandonDraft(id)
 	s := sy.segments.known(st, id)
 	delete(st.unknown, id)
 	if k := sy.deletions.kept[id]; k != nil {
