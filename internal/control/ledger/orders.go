@@ -99,7 +99,7 @@ func (od *orders) revise() {
 	}
 	if sum := crc64.Checksum(mustJSON(orders), sumTable); sum != od.head.OrdersSum {
 		od.head.OrdersSum, od.changedIn = sum, od.commits.Next()
-		od.head.OrdersVersion = max(od.head.OrdersVersion+1, uint64(max(od.now.UnixMicro(), 0)))
+		od.head.OrdersVersion = nextOrdersVersion(od.head.OrdersVersion, sum, od.now)
 		od.saveHead()
 	}
 	orders.Version, orders.Menus = od.head.OrdersVersion, map[string]model.MenuText{}
