@@ -19,9 +19,6 @@ const (
 	// mostTimesRate is the multiple of the known rate above which a rate is taken for a jump of the counter.
 	// Too low a guess is harmless: a mask begins no earlier than its command.
 	mostTimesRate = 16
-	// clockSlack is by how much the ledger's beam time may differ from the dispatcher's, whose reports can be slow,
-	// if that does not outrank it.
-	clockSlack = 3 * time.Second
 )
 
 // This file estimates where the beam will be when the dispatcher gets an order that is given now.
@@ -38,14 +35,9 @@ type front struct {
 	measured      bool
 	leapt         bool // the last measurement was left out as a jump. A second one like it is believed.
 	since         model.Front
-	clock         model.HeardClock
-	pace          pace
 }
 
 func (f *front) advance(to model.Front, now time.Time) {
-	if to.BeamNs > f.BeamNs {
-		f.pace.observe(now, time.Duration(to.BeamNs))
-	}
 	f.Front, f.heard = to, now
 	switch span := time.Duration(to.BeamNs - f.since.BeamNs); {
 	case f.since.BeamNs == 0 || to.NextID < f.since.NextID:
@@ -61,8 +53,16 @@ func (f *front) advance(to model.Front, now time.Time) {
 	}
 }
 
+// givenAt is the fill's beam time at a command that is given now.
+func (sd *schedules) givenAt(f *fill) time.Duration {
+	if f.evidence.clockIsSound {
+		return sd.now.Sub(f.start)
+	}
+	return sd.fills.latest(f)
+}
+
 // dueTime is the fill's beam time at which an order given now can begin. It is not positive before the beam starts.
-func (sd *schedules) dueTime(f *fill) time.Duration { return sd.fills.reached(f) + sd.members.notice() }
+func (sd *schedules) dueTime(f *fill) time.Duration { return sd.fills.latest(f) + sd.members.notice() }
 
 // dueID is the ID that the beam will have reached at dueTime, from the last position and rate that are known.
 func (sd *schedules) dueID(f *fill) uint64 {
@@ -87,18 +87,7 @@ func (sd *schedules) dueID(f *fill) uint64 {
 }
 
 func (sd *schedules) frontIsFresh(f *fill) bool {
-	return sd.now.Sub(f.start)-time.Duration(f.front.BeamNs) <= frontIsFresh
-}
-
-// AwaitClock returns ErrAgain, for up to frontPatience after an election, until the dispatcher has borne out this
-// leader's beam time. Call it before a command that is placed by that time, since the clock may have been stepped.
-func (sd *schedules) AwaitClock(now time.Time) error {
-	for _, f := range sd.fills.open() {
-		if c := &f.front.clock; !f.Stop && !c.Checked && now.Sub(c.Dated) < frontPatience {
-			return ErrAgain
-		}
-	}
-	return nil
+	return sd.givenAt(f)-time.Duration(f.front.BeamNs) <= frontIsFresh
 }
 
 // AwaitFront returns ErrAgain, for up to frontPatience, while the dispatcher has not lately reported the beam's

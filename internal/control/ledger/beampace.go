@@ -1,13 +1,8 @@
 package ledger
 
-// This file tells whether the leader's clock gives a fill's true beam time, and finds that time from the boards' marks
-// when it may not.
+// This file finds a fill's beam time from the feeders' marks, for when no clock can be trusted.
 
-import (
-	"time"
-
-	"valmont.example/kestrel/internal/proto/model"
-)
+import "time"
 
 // Marks have caught up with the beam once they have kept pace with the monotonic clock for caughtUpAfter and
 // leastPaceSteps, to within paceTolerance. That is a little more than the time between two of the dispatcher's reports.
@@ -43,15 +38,4 @@ func (p *pace) observe(now time.Time, marks time.Duration) {
 	if start := now.Add(-marks); p.start.IsZero() || start.Before(p.start) {
 		p.start = start
 	}
-}
-
-// clockIsSound reports whether the leader's beam time comes from a wall clock that was read as the fill began, by this
-// leader or by a node whose time the dispatcher has handed on. No later step of a wall clock can have moved such a time.
-// The fill began at start by this leader's clock, and was ordered lead before that.
-func (f *front) clockIsSound(now, start time.Time, lead time.Duration) bool {
-	const margin = time.Second // the time in which a fill's orders reach all nodes
-	readAtStart := func(r model.ClockReading) bool { return r.Beam-r.Age <= margin && r.Age-r.Beam <= lead+margin }
-	own := model.ClockReading{Beam: now.Sub(start), Age: now.Sub(f.clock.Dated)}
-	heard := model.ClockReading{Beam: time.Duration(f.ClockNs), Age: time.Duration(f.ClockAgeNs)}
-	return f.clock.Checked && (readAtStart(own) || heard.Beam != 0 && readAtStart(heard))
 }

@@ -76,11 +76,7 @@ func (en *endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 
 // noteFront records the dispatcher's position and the readouts that it skips.
 func (en *endings) noteFront(f *fill, report nodeapi.BlockReport) {
-	reading := model.ClockReading{Beam: time.Duration(report.Front.ClockNs), Age: time.Duration(report.Front.ClockAgeNs)}
-	f.start = f.front.clock.Start(en.now, f.start, reading, time.Duration(report.Front.BeamNs), clockSlack)
-	if report.Front.BeamNs >= f.front.BeamNs {
-		f.front.advance(report.Front, en.now)
-	}
+	f.hearFront(report.Front, en.now, en.runControl.members.startLead())
 	if f.Ended && !report.Ended && report.Front.NextID > f.span().End {
 		f.lateHeard = en.now
 	}

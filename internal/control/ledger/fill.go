@@ -57,9 +57,10 @@ func (f *fill) schedule() model.Schedule {
 // fill is the beam from one start to its stop, in which the boards count IDs and beam time without a break.
 type fill struct {
 	fillRecord
-	runs  []*run    // in order, and never empty
-	start time.Time // on the monotonic clock
-	front front
+	runs     []*run    // in order, and never empty
+	start    time.Time // on the monotonic clock
+	front    front
+	evidence beamEvidence
 	// claimed is every ID that some segment has won, or that is dead time. It is kept forever, since a parcel can turn up
 	// at any time. It includes the dead time so that it is one range once the fill has drained; see deadIn for which IDs those are.
 	claimed ids.Set

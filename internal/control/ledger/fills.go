@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
@@ -23,7 +22,7 @@ type fills struct {
 // add enters a fill and its first run.
 func (fs *fills) add(record fillRecord) *fill {
 	f := &fill{
-		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, front: front{clock: model.HeardClock{Dated: fs.now}},
+		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, evidence: beamEvidence{clock: model.HeardClock{Dated: fs.now}},
 		blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{},
 	}
 	fs.list = append(fs.list, f)
@@ -81,20 +80,6 @@ func (fs *fills) volumes() iter.Seq[*volume] {
 			}
 		}
 	}
-}
-
-// reached estimates a fill's present beam time. It takes the later of the clock and the dispatcher's reports, because
-// the boards go on while reports stand still, and a feeder may run ahead of the clock. It is negative before the beam
-// starts.
-func (fs *fills) reached(f *fill) time.Duration {
-	reached := fs.now.Sub(f.start)
-	if f.front.BeamNs > 0 {
-		reached = max(reached, time.Duration(f.front.BeamNs)+min(fs.now.Sub(f.front.heard), frontIsFresh))
-	}
-	if f.count() > 0 {
-		reached = max(reached, time.Duration(f.count())*f.Block)
-	}
-	return reached
 }
 
 // eachWork calls fn for each open block that a segment belongs to.

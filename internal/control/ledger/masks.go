@@ -44,7 +44,7 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 	sd.saveHead()
 	for _, f := range sd.fills.open() {
 		sd.beginScheduling(f)
-		change := model.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(now.Sub(f.start), 0)), Boards: masked}
+		change := model.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(sd.givenAt(f), 0)), Boards: masked}
 		if len(f.Schedule.Masks) > 0 {
 			change.FromID = max(change.FromID, f.Schedule.Masks[len(f.Schedule.Masks)-1].Begins())
 		}

@@ -89,7 +89,7 @@ func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady e
 		Schedule: rc.schedules.first(),
 	})
 	rc.members.beginList(f.Number)
-	f.front.clock.Checked = true // this leader has dated it
+	f.evidence.clockIsSound = true // this leader has dated it
 	rc.fills.save(f)
 	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", f.Number, menu.Version))
 	rc.orders.revise()
@@ -106,7 +106,7 @@ func (rc *runControl) beginNext(by origin) error {
 	}
 	f, schedule := open[0], open[0].schedule()
 	last := f.lastRun()
-	beamTime := rc.fills.reached(f)
+	beamTime := rc.fills.latest(f)
 	first := max(uint64(max(beamTime, 0)/f.Block)+1, f.count(), last.First+1)
 	if len(f.Beam) > 0 && time.Duration(first)*f.Block >= profile.Length(f.Beam) {
 		return rpc.ErrConflict.With("run %d has a set length, and ends by itself before another could begin", last.Number)

@@ -14,9 +14,6 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// longestHiddenLag bounds the extra beam that is taken when control cannot tell a stepped clock from feeders that lag.
-const longestHiddenLag = 30 * time.Second
-
 // stopRecord is what a fill's record says of its stop. The blocks are 0 until the stop has been placed.
 type stopRecord struct {
 	// StopNs is the beam time at which the fill was told to stop.
@@ -89,13 +86,12 @@ func (rc *runControl) placeStop(f *fill) bool {
 	if !f.Stop || f.Ended || f.TailFrom != 0 {
 		return false
 	}
-	byClock := rc.fills.reached(f)
-	reached := byClock
-	if !f.front.clockIsSound(rc.now, f.start, rc.members.startLead()) {
-		if f.front.pace.start.IsZero() {
+	reached := rc.fills.reached(f)
+	if !f.evidence.clockIsSound {
+		var known bool
+		if reached, known = rc.fills.byPace(f); !known {
 			return false
 		}
-		reached = max(rc.now.Sub(f.front.pace.start), time.Duration(f.front.BeamNs), time.Duration(f.count())*f.Block)
 		f.StopNs = min(f.StopNs, int64(reached))
 	}
 	notice := rc.members.notice() - 2*nodeapi.SyncPeriod // a stop does not wait for the mirrors
@@ -103,7 +99,7 @@ func (rc *runControl) placeStop(f *fill) bool {
 	f.TailFrom = boundaryAfter(reached)
 	// Feeders with a constant lag look just like a clock that was set forward. The boards therefore go on until the
 	// clock's boundary, so that the tail keeps any events which such feeders still hold.
-	f.BoardsStopAt = boundaryAfter(min(max(reached, byClock), reached+longestHiddenLag))
+	f.BoardsStopAt = boundaryAfter(rc.fills.latest(f))
 	return true
 }
 

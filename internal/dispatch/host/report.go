@@ -66,6 +66,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		Fill: t.id.Number, Total: v.Wanted(),
 		Front: model.Front{NextID: v.NextID, BeamNs: v.BeamNs, Rate: t.rate.perS, ClockNs: int64(now.Sub(t.start)), ClockAgeNs: int64(now.Sub(t.dated))},
 	}
+	report.Front.Stale = !l.hearsMarks(now, t)
 	if t == l.session.fill {
 		report.Skipped = l.node.Health(now).Skipped
 	}
@@ -89,6 +90,16 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		}
 	}
 	return report
+}
+
+// hearsMarks reports whether any readout that has taken up the fill has answered lately.
+func (l *lead) hearsMarks(now time.Time, t *tracker) bool {
+	for i := range t.readouts {
+		if !t.readouts[i].start.IsZero() && now.Sub(l.peers[i].answered) <= l.stuckAfter() {
+			return true
+		}
+	}
+	return false
 }
 
 // settled reports whether the ledger may be told of a fill's end. The whole fill must be released, and every readout

@@ -41,7 +41,7 @@ type sessionEvent struct {
 }
 
 func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
-	if early := epoch.Add(given).Sub(begins); early > mostSkew && !c.w.beamTimeMayBeLost() && !c.w.leaderMustGuessTime() {
+	if early := epoch.Add(given).Sub(begins); early > mostSkew && !c.w.stepLooksLikeLag(begins) {
 		c.w.failf("in the past: %s begins %v before its command", what, early)
 	}
 }
@@ -50,7 +50,9 @@ func (c *checker) notPast(what string, begins time.Time, given time.Duration) {
 func (c *checker) menuOrdered(orders *model.Orders) {
 	for _, fill := range orders.Open {
 		change := fill.Menus[len(fill.Menus)-1]
-		c.notPast("menu "+change.Menu, fill.Start.Add(time.Duration(change.FromBlock)*fill.Block), c.w.now)
+		if fill.StopAt == 0 || change.FromBlock < fill.StopAt || c.w.seen["clock stepped"] == 0 { // a later block has no event of the stopped run
+			c.notPast("menu "+change.Menu, fill.Start.Add(time.Duration(change.FromBlock)*fill.Block), c.w.now)
+		}
 		c.changes[fill.Number]++
 	}
 }

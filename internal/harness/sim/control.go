@@ -27,11 +27,10 @@ type quorum struct {
 type leader struct {
 	*process
 	term.Term
-	elected        time.Duration
-	clockWasSet    bool   // at its election, so that it dated the fill wrongly
-	promptReadings int    // of a dispatcher's clock, since the last that was held up
-	traced         uint64 // the number of the last entry of the history that is in the story
-	serving        bool   // from its first commit on
+	elected     time.Duration
+	clockWasSet bool   // at its election, so that it dated the fill wrongly
+	traced      uint64 // the number of the last entry of the history that is in the story
+	serving     bool   // from its first commit on
 }
 
 func (w *world) holdElections() {

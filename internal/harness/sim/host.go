@@ -178,13 +178,8 @@ func (h *hostNode) reportBlocks() {
 		if len(report.Skipped) > 0 {
 			h.seen["readout skipped"]++
 		}
-		made := h.now
 		askDurably(h.process, func(l *ledger.Ledger, now time.Time) (uint64, error) {
-			lacking, err := l.ReportBlocks(report, now)
-			if err == nil && report.Front.ClockNs != 0 {
-				h.noteClockReading(l, made)
-			}
-			return lacking, err
+			return l.ReportBlocks(report, now)
 		}, func(lacking uint64, err error) {
 			if err == nil {
 				h.duty.Reported(report.Fill, lacking)

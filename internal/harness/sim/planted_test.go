@@ -63,7 +63,7 @@ var plantedBugs = []plantedBug{
 	{"a destroyed segment that returns is ignored", "control/ledger/ledger.go", "l.blocks.revive()", ""},
 
 	// This matters only when clocks are set.
-	{"a new leader trusts its own clock", "control/ledger/beamahead.go", "!c.Checked && ", "false && "},
+	{"a new leader trusts its own clock", "control/ledger/beamtime.go", "case f.BoardsStopAt != 0:", "case true:"},
 
 	// These are the losses that the releases had.
 	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id := o.Segment\n", "id := o.Segment\n\to.Parts, o.Described = nil, true\n"},
@@ -96,8 +96,8 @@ var plantedBugs = []plantedBug{
 	{"what a readout took past the end is dropped", "readout/follower/leftovers.go", "if f.owes(f.state.fill(number)) {", "if false {"},
 	{"a stopped run takes blocks that only one readout has", "control/ledger/stop.go", "f.TailFrom == 0 || cut.Block != f.TailFrom", "true"},
 	{"a stop gives up on a feeder that is away", "readout/feed/merge/stop.go", "case f.stop.forced, f.stop.abandoned,", "case f.stop.asked, f.stop.abandoned,"},
-	{"a stop trusts a clock that was set forward", "control/ledger/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(max(reached, byClock))"},
-	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.front.clockIsSound(rc.now, f.start, rc.members.startLead())", "false"},
+	{"a stop trusts a clock that was set forward", "control/ledger/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(rc.fills.latest(f))"},
+	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.evidence.clockIsSound", "false"},
 	{"a successor forgets where a late menu began", "readout/follower/told.go", "block > change.FromBlock", "block > change.FromBlock+1e6"},
 	{"a late mask is forgotten in a power cut", "readout/follower/told.go", "all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)", ""},
 	{"a late mask is forgotten with the disks", "control/ledger/decided.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},

@@ -5,7 +5,6 @@ import (
 	"time"
 	"unsafe"
 
-	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
@@ -78,28 +77,31 @@ func stepClocks(w *world, lasts time.Duration) {
 }
 
 // beamTimeMayBeLost reports whether a clock has been set, and every readout's machine has lost power since the fill was
-// ordered. No node may then have the time by which the fill was dated, so commands may act early or late.
+// ordered. No node may then have the time by which the fill was dated, so the boards may stop early or late.
 func (w *world) beamTimeMayBeLost() bool {
 	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
 }
 
-// noteClockReading records that a ledger has taken a dispatcher's beam time, which was read at the given moment.
-func (w *world) noteClockReading(taker *ledger.Ledger, read time.Duration) {
-	for _, p := range w.processes {
-		if l := p.leader; l != nil && l.Ledger == taker {
-			if l.promptReadings++; w.now-read > mostSkew {
-				l.promptReadings = 0
-			}
-		}
-	}
-}
-
-// leaderMustGuessTime reports whether a leader has only its own wall clock to place a command by, and that clock had
-// been set. A new leader waits 2 s for a dispatcher to correct it, or not at all if the fill is stopping.
-func (w *world) leaderMustGuessTime() bool {
+// stepLooksLikeLag reports whether no node that control hears can know that the beam is past a given time. That needs a
+// leader whose clock had been set, no sound readout that has run since the fill began, and a rebooted readout whose
+// feeders have not marked that time. Such a site is just like one with true clocks and a younger fill.
+func (w *world) stepLooksLikeLag(at time.Time) bool {
 	return slices.ContainsFunc(w.voters(), func(p *process) bool {
 		l := p.leader
-		return l != nil && l.clockWasSet && l.promptReadings == 0 && (w.now-l.elected >= 2*time.Second || len(w.checker.stopAsked) > 0)
+		if l == nil || !l.clockWasSet {
+			return false
+		}
+		keptTime := func(m *machine) bool { return m.darkUntil == 0 && !m.troubledSince(epoch.Add(l.elected)) }
+		lags := func(m *machine) bool { return m.darkUntil > 0 && !m.hasMarked(at) }
+		return !slices.ContainsFunc(w.readouts, keptTime) && slices.ContainsFunc(w.readouts, lags)
+	})
+}
+
+// hasMarked reports whether a readout's present process has taken a mark for a later time than the given one.
+func (m *machine) hasMarked(at time.Time) bool {
+	return m.running != nil && slices.ContainsFunc(m.running.readout.fills, func(b *boards) bool {
+		head, _ := b.buffer.Head()
+		return b.fill.Start.Add(time.Duration(head.BeamNs)).After(at)
 	})
 }
 

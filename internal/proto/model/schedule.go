@@ -135,4 +135,6 @@ type Front struct {
 	// ClockNs and ClockAgeNs are the dispatcher's [ClockReading].
 	ClockNs    int64 `json:"clock_ns,omitempty"`
 	ClockAgeNs int64 `json:"clock_age_ns,omitempty"`
+	// Stale means that no readout has lately told the dispatcher of its marks, so they may be far past BeamNs.
+	Stale bool `json:"stale,omitempty"`
 }
