@@ -29,13 +29,13 @@ func (j *judge) checkTotals() {
 	}
 }
 
-// checkGoodBlocks wants `lumi --good --allow incomplete` to list exactly the blocks with no dead time or mask, outside late runs.
+// checkGoodBlocks wants `lumi --good --allow incomplete` to list exactly the blocks with events and no dead time or mask, outside late runs.
 func (j *judge) checkGoodBlocks() {
 	var want []int
 	for _, r := range j.Runs() {
 		for _, b := range j.blocksOf(r.Run) {
 			masked := len(b.Masked) > 0 || slices.ContainsFunc(b.Shares, func(s record.Share) bool { return len(s.Masked) > 0 })
-			if !r.Late && b.State == "complete" && !masked {
+			if !r.Late && b.State == "complete" && !masked && b.Events > 0 {
 				want = append(want, b.Block)
 			}
 		}

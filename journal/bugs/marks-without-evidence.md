@@ -31,3 +31,5 @@
 - An outage shows only through its lost IDs. Its blocks are still empty and good if it lost fewer IDs than it has blocks, or only one, if it began before the fill's first mark, or if the feeders give their next ID as the protocol used to advise.
 - If most readouts' counters stand still together, they outvote the rest. Their silence looks the same as a gap in the beam beside one noisy board.
 - A restarted readout does not know its earlier holes, and claims no evidence for that part of the fill.
+
+**Later.** [An empty block is no longer good](../what-marks-cannot-tell.md), whatever its cause.

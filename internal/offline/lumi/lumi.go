@@ -29,14 +29,17 @@ const (
 	LineOff    Flaw = "line_off" // a line that was asked for was off, or not in the menu, for some of it
 	// LineFailed means that a line that was asked for could not judge some events, since an algorithm failed on them.
 	LineFailed Flaw = "line_failed"
+	// Empty means that the block has no collision, so nothing shows that the detector was live. A gap in the beam gives
+	// such a block, but so can an outage of all feeders, or event counters that stand still.
+	Empty Flaw = "empty"
 )
 
 // ParseFlaws reads the names of flaws that are to be allowed.
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late and line_failed", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed and empty", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -103,7 +106,9 @@ func Of(s archive.Summary) Block {
 	if b.LiveTime = 1; b.Events > 0 {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
-	for flaw, has := range map[Flaw]bool{Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked} {
+	for flaw, has := range map[Flaw]bool{
+		Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
+	} {
 		if has {
 			b.Flaws = append(b.Flaws, flaw)
 		}

@@ -84,3 +84,12 @@ func TestABlockIsNotGoodForALineThatFailedInIt(t *testing.T) {
 		t.Error("no line failed")
 	}
 }
+
+// A gap in the beam, an outage of all feeders and counters that stand still all give such a block.
+func TestABlockWithNoCollisionIsGoodOnlyIfThatIsAllowed(t *testing.T) {
+	b := Of(archive.Summary{State: model.Complete})
+	allowed, err := ParseFlaws([]string{"empty"})
+	if err != nil || b.Good(nil) || !b.Good(allowed) {
+		t.Errorf("its flaws are %v, and allowing them gives %v", b.Flaws, err)
+	}
+}
