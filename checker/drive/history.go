@@ -36,9 +36,12 @@ func (s *session) noteHistory(ctx context.Context) error {
 		if c.Action == "alarm start" && c.Time.After(s.start) {
 			s.note(func() { s.site.Alarms = append(s.site.Alarms, c.Alarm) })
 		}
-		if c.Action == "menu late" {
+		for _, format := range []string{
+			"menu %s began %d blocks late, at block %d of run %d",
+			"menu %s had not begun when its fill ended, %d blocks after it was due and before block %d of run %d",
+		} {
 			var d record.Delay
-			if _, err := fmt.Sscanf(c.Detail, "menu %s began %d blocks late, at block %d of run %d", &d.Menu, &d.Blocks, &d.Block, &d.Run); err == nil {
+			if _, err := fmt.Sscanf(c.Detail, format, &d.Menu, &d.Blocks, &d.Block, &d.Run); err == nil && c.Action == "menu late" {
 				s.note(func() { s.site.Delays = append(s.site.Delays, d) })
 			}
 		}

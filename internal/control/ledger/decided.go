@@ -56,11 +56,3 @@ func (f *fill) closedBelow() uint64 {
 	}
 	return f.firstID(f.firstOpen)
 }
-
-// neverBegan is the end of a history entry about a late change, given whether the change was late until the fill's end.
-func neverBegan(untilEnd bool) string {
-	if untilEnd {
-		return " (the fill's end, so it never took effect)"
-	}
-	return ""
-}

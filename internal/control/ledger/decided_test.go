@@ -90,3 +90,22 @@ func TestTheDecisionsAloneSayWhereAMenuBegan(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHistorySaysThatAChangeNeverBeganIfItsFillEndedFirst(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(5, false)
+	f := r.fills.get(1)
+	f.Ended = true
+	f.Schedule.Masks = []model.MaskChange{{FromID: 400, Boards: parcel.SetOf(1)}, {FromID: 550, Boards: parcel.SetOf(1, 2)}}
+	f.Schedule.Menus = []model.MenuChange{{Menu: "old"}, {FromBlock: 3, Menu: "new"}}
+	f.noteMasks(f.span(), []decidedShare{under(0, 450), under(450, 500, 2)})
+	f.noteMenu(4, "old")
+	want := []string{
+		"the mask [1] was due at ID 400, but run 1 ended before it could begin",
+		"the mask [1-2], which had not begun when run 1 ended, covered 50 waiting events, from ID 450 to 499",
+		"menu new had not begun when its fill ended, 2 blocks after it was due and before block 5 of run 1",
+	}
+	if got := r.toldOnceClosed(5); !slices.Equal(got, want) {
+		t.Errorf("the history gets %q", got)
+	}
+}

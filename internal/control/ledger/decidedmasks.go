@@ -139,13 +139,17 @@ func (bl *blocks) tellMasks(f *fill) {
 		}
 		change, covered, told := begun[i], f.covered(begun, i), &f.MasksTold[i-1]
 		run := f.runOfID(change.Begins()).Number
+		outcome := fmt.Sprintf("and began at ID %d of run %d", change.Begins(), run)
+		cover := fmt.Sprintf("which began at ID %d of run %d, also covered", change.Begins(), run)
+		if change.Begins() >= f.span().End {
+			outcome, cover = fmt.Sprintf("but run %d ended before it could begin", run), fmt.Sprintf("which had not begun when run %d ended, covered", run)
+		}
 		if told.BeganID != change.BeganID {
-			bl.history.record("ledger", "mask late", fmt.Sprintf("the mask [%s] was due at ID %d, and began at ID %d of run %d",
-				change.Boards.Ranges(), change.FromID, change.Begins(), run)+neverBegan(change.Begins() >= f.span().End))
+			bl.history.record("ledger", "mask late", fmt.Sprintf("the mask [%s] was due at ID %d, %s", change.Boards.Ranges(), change.FromID, outcome))
 		}
 		if told.Covered != covered.Len() && len(covered) > 0 {
-			bl.history.record("ledger", "mask covered", fmt.Sprintf("the mask [%s], which began at ID %d of run %d, also covered %d waiting events, from ID %d to %d",
-				change.Boards.Ranges(), change.Begins(), run, covered.Len(), covered.Span().First, covered.Span().End-1))
+			bl.history.record("ledger", "mask covered", fmt.Sprintf("the mask [%s], %s %d waiting events, from ID %d to %d",
+				change.Boards.Ranges(), cover, covered.Len(), covered.Span().First, covered.Span().End-1))
 		}
 		if now := (maskTold{change.BeganID, covered.Len()}); *told != now {
 			*told = now

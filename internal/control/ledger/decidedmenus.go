@@ -47,8 +47,11 @@ func (bl *blocks) tellMenus(f *fill) {
 			return false
 		}
 		run, block := f.place(l.Began)
-		bl.history.record("ledger", "menu late", fmt.Sprintf("menu %s began %d blocks late, at block %d of run %d", l.Menu, l.Began-l.Due, block, run)+
-			neverBegan(l.Began >= f.count()))
+		detail := fmt.Sprintf("menu %s began %d blocks late, at block %d of run %d", l.Menu, l.Began-l.Due, block, run)
+		if l.Began >= f.count() {
+			detail = fmt.Sprintf("menu %s had not begun when its fill ended, %d blocks after it was due and before block %d of run %d", l.Menu, l.Began-l.Due, block, run)
+		}
+		bl.history.record("ledger", "menu late", detail)
 		bl.fills.save(f)
 		return true
 	})
