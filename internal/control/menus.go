@@ -103,7 +103,7 @@ func toStore(m *menu.Menu) model.Menu {
 		stored.Streams = m.StreamNames(m.AllStreams())
 	}
 	if off := m.OffLines(); !off.Empty() {
-		stored.Off = m.LineNames(off)
+		stored.Off, stored.OffStreams = m.LineNames(off), m.StreamNames(m.OffStreams())
 	}
 	return stored
 }

@@ -198,7 +198,6 @@ func (bl *blocks) addClosed(sum *closedSum, b *block) {
 		return
 	}
 	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
-		menu := bl.menus.get(share.Menu)
-		sum.Totals.AddShare(share, menu.Streams, len(menu.Off) > 0)
+		sum.Totals.AddShare(share, bl.menus.get(share.Menu))
 	}
 }

@@ -43,7 +43,7 @@ func (r *rig) wantRuns(want ...ids.Range) []model.RunInfo {
 				r.Fatalf("block %d of run %d is %+v", number, run.Number, b)
 			}
 			end = b.End
-			totals.AddShare(model.Share{Counts: b.Counts}, nil, false)
+			totals.AddShare(model.Share{Counts: b.Counts}, model.Menu{})
 		}
 		if run.IDs != want[i] || end != want[i].End || !run.Drained || run.Complete+run.Damaged != run.Blocks || !reflect.DeepEqual(totals, run.Totals) {
 			r.Fatalf("run %d is %+v, want IDs %v and %+v", run.Number, run, want[i], totals)

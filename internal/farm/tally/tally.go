@@ -4,6 +4,7 @@
 package tally
 
 import (
+	"slices"
 	"strconv"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -45,8 +46,14 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	t.add("events_incomplete", incomplete)
 	t.addByStream("stream_unexamined", counts.Unexamined)
 	if sheet.Early { // otherwise the cause is a line that is switched off
-		t.addByStream("stream_prescaled_early", counts.Unexamined)
-		t.unexamined = t.byStream(counts.Unexamined)
+		byPrescales := slices.Clone(counts.Unexamined)
+		for stream := range t.menu.OffStreams().All() {
+			if stream < len(byPrescales) {
+				byPrescales[stream] = 0
+			}
+		}
+		t.addByStream("stream_prescaled_early", byPrescales)
+		t.unexamined = t.byStream(byPrescales)
 	}
 	t.finish(sheet, counts)
 }

@@ -68,3 +68,14 @@ func TestASliceInTwoStepsSaysSoAndWhatItPutOff(t *testing.T) {
 		t.Errorf("the tally is %v, want %v", got, want)
 	}
 }
+
+func TestEarlyPrescalesAreNotBlamedForALineThatIsOff(t *testing.T) {
+	m := &menu.Menu{Lines: []menu.Line{{Name: "z", Off: true, Streams: []int{1}}}, Streams: []menu.Stream{{Name: "charm"}, {Name: "muons"}}}
+	sheet := parcel.Sheet{Setting: parcel.Setting{Menu: "v", Early: true}}
+	sheet.Add(parcel.Verdict{Range: ids.Range{End: 90}, Outcome: parcel.Outcome{Reason: parcel.Stage1, Unexamined: parcel.SetOf(0, 1)}})
+	metrics := telemetry.NewSet()
+	StageOne(metrics, m, &sheet)
+	if got := metrics.Report().Counters; got["stream_prescaled_early/charm"] != 90 || got["stream_prescaled_early/muons"] != 0 {
+		t.Errorf("the counters are %v", got)
+	}
+}

@@ -57,6 +57,10 @@ func FillOf(f model.FillRecord) Fill {
 	if f.Uncounted > 0 {
 		row.Basis += ", with " + Count(f.Uncounted) + " more lost and not yet counted"
 	}
+	if f.PartlyBuilt > 0 {
+		row.Recorded = "at most " + row.Recorded
+		row.Basis += "; " + Counted(f.PartlyBuilt, "rejected event was", "rejected events were") + " checked on only some boards"
+	}
 	if f.Recorded < 1 || f.Any() {
 		row.Tone = Warning
 	}
@@ -68,7 +72,11 @@ func fillLine(fills []model.FillRecord) string {
 	if len(fills) == 0 || fills[0].Events == 0 {
 		return ""
 	}
-	return fmt.Sprintf("Fill %d: %s%s recorded", fills[0].Fill, aboutUnless(fills[0].Exact), Percent(fills[0].Recorded))
+	qualifier := aboutUnless(fills[0].Exact)
+	if fills[0].Exact && fills[0].PartlyBuilt > 0 {
+		qualifier = "at most "
+	}
+	return fmt.Sprintf("Fill %d: %s%s recorded", fills[0].Fill, qualifier, Percent(fills[0].Recorded))
 }
 
 func aboutUnless(exact bool) string {

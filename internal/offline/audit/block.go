@@ -200,7 +200,9 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		}
 		b.firstRules = b.firstRules || m.Rules == 1
 		b.checkCounts(want.Counts, counts)
-		b.result.Totals.AddShare(model.Share{Setting: want.Setting, Counts: counts}, m.StreamNames(m.AllStreams()), !m.OffLines().Empty())
+		b.result.Totals.AddShare(model.Share{Setting: want.Setting, Counts: counts}, model.Menu{
+			Streams: m.StreamNames(m.AllStreams()), Off: m.LineNames(m.OffLines()), OffStreams: m.StreamNames(m.OffStreams()),
+		})
 		shares = append(shares, shareAudit{b, m, s})
 	}
 	return shares, nil

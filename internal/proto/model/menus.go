@@ -25,6 +25,8 @@ type Menu struct {
 	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
 	Off     []string `json:"off,omitempty"`
 	Failing []string `json:"failing,omitempty"`
+	// OffStreams is the streams for which every event is unexamined because of those lines, whatever the prescales do.
+	OffStreams []string `json:"off_streams,omitempty"`
 }
 
 // MenuBudget bounds the texts of menus that travel in one message. Offer it the newest first. It admits two, which

@@ -19,6 +19,9 @@ type FillRecord struct {
 	// incomplete, masked or uncounted. Prescales and lines that are off cost only some streams, and do not lower it.
 	Recorded float64 `json:"recorded"`
 	Losses
+	// PartlyBuilt counts the events of closed blocks that were rejected after only some boards had been fetched. Their
+	// other boards were never checked, so if there are any such events, Recorded is an upper bound.
+	PartlyBuilt uint64 `json:"partly_built,omitempty"`
 	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet.
 	Uncounted uint64 `json:"uncounted,omitempty"`
 	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
@@ -41,6 +44,7 @@ func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillR
 		}
 		f := &fills[len(fills)-1]
 		f.Runs, f.Losses = append(f.Runs, r.Number), f.Plus(lost)
+		f.PartlyBuilt += r.Totals.PartlyBuilt
 		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
 		f.Extend(r.IDs.Len(), 0)
 	}
@@ -56,18 +60,21 @@ func (f *FillRecord) Extend(events, uncounted uint64) {
 	}
 }
 
-// AddShare counts in the verdicts of a block that have one setting. streams are the names of its menu's streams,
-// and linesOff says whether that menu has any line switched off.
-func (t *Totals) AddShare(s Share, streams []string, linesOff bool) {
-	t.Add(s.Counts, streams)
+// AddShare counts in the verdicts of a block that have one setting, given that setting's menu.
+func (t *Totals) AddShare(s Share, menu Menu) {
+	t.Add(s.Counts, menu.Streams)
 	if whole := s.Counts.Rejected + s.Counts.Saved - s.Counts.Incomplete; s.Masked.Empty() {
 		t.Unmasked += whole
 	} else {
 		t.Masked += whole
 	}
 	// Late prescales leave an event unexamined too, if they drop it but it is kept for debug or quarantine.
-	if s.Early || !linesOff {
-		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, byName(s.Counts.Unexamined, streams))
+	if s.Early || len(menu.Off) == 0 {
+		byPrescales := byName(s.Counts.Unexamined, menu.Streams)
+		for _, stream := range menu.OffStreams {
+			delete(byPrescales, stream)
+		}
+		t.UnexaminedEarly = sumByName(t.UnexaminedEarly, byPrescales)
 	}
 }
 
