@@ -72,3 +72,12 @@ func TestAStopSaysSoIfARecoveryHasLostItsRun(t *testing.T) {
 		t.Errorf("it says %q, %v", said, err)
 	}
 }
+
+func TestAStopNamesTheTailThatItHasLeft(t *testing.T) {
+	stopped := model.RunInfo{Run: model.Run{Number: 1, Period: model.Period{Ended: true}}, Fill: 1}
+	tail := model.RunInfo{Run: model.Run{Number: 2, Period: model.Period{Ended: true}}, Fill: 1, Late: true}
+	tail.IDs.First, tail.IDs.End = 100, 140
+	if said, err := stopBefore(t, stopped, tail); err != nil || !strings.Contains(said, "40 more events after the stop, which are in run 2") {
+		t.Errorf("it says %q, %v", said, err)
+	}
+}

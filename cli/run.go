@@ -118,6 +118,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 			defer noticeIfSlow(cmd, "waiting for run %d; it stops even if you interrupt this, and `kestrel status` shows what is left. "+
 				"If its feeders are gone for good, give `kestrel run stop --force`", run.Number)()
 			var info model.RunInfo
+			var tail string
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				runs, err := c.Control.Runs(cmd.Context())
 				if errors.Is(err, rpc.ErrNotReady) {
@@ -129,7 +130,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 				if at < 0 {
 					return true, rpc.ErrNotFound.With("control no longer knows run %d, as after a recovery; see `kestrel history`", run.Number)
 				}
-				info = runs[at]
+				info, tail = runs[at], describeTail(runs[at], runs[at+1:])
 				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
 				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
 			})
@@ -138,13 +139,27 @@ func newRunStopCommand(o *options) *cobra.Command {
 			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
-			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open",
-				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged)
+			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open%s",
+				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged, tail)
 		}),
 	}
 	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open")
 	cmd.Flags().BoolVar(&force, "force", false, "do not wait for feeders that are gone or too slow; the events that they still hold are lost")
 	return cmd
+}
+
+// describeTail returns the words that follow the report of a run's end, if one of the later runs is its fill's tail.
+func describeTail(stopped model.RunInfo, later []model.RunInfo) string {
+	for _, r := range later {
+		if r.Late && r.Fill == stopped.Fill {
+			count := fmt.Sprint(r.IDs.Len())
+			if !r.Ended {
+				count = "some"
+			}
+			return fmt.Sprintf("; readouts took %s more events after the stop, which are in run %d, the fill's tail", count, r.Number)
+		}
+	}
+	return ""
 }
 
 func newRunListCommand(o *options) *cobra.Command {

@@ -36,6 +36,11 @@ func feederAlarms(o *observation) {
 		Action: "Restart the feeder or driver; it is taken back by itself. The readout's log, and boards.log in its folder, say why it was refused or ended. " +
 			"To save events without its boards, use `kestrel board mask`.",
 	}
+	// Only the feeder knows whether it keeps its events. The synthetic detector keeps no more than its ring holds.
+	if o.Run.External && o.Rates.Incomplete+o.Rates.DeadTime == 0 {
+		alarm.Losing = false
+		alarm.Message += ". They are lost unless the feeder still holds them"
+	}
 	if o.Run.Stop {
 		alarm.Message = message + ". A feeder may still hold events from before the stop"
 		alarm.Action += " The stop waits for a feeder whose boards are not masked. If it is gone for good, `kestrel run stop --force` ends the run without the events that it holds."

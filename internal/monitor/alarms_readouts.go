@@ -52,9 +52,37 @@ func heldUpAlarms(o *observation) {
 			Message: message, Action: action + " To save events without its boards, use `kestrel board mask`.",
 		})
 	}
-	names, _ = o.dispatcherSays("readout_out_of_step")
-	o.raiseIf(len(names) > 0, model.Critical, "marks_outvoted", "Blocks begin at other IDs than on the other readouts: "+someOf(names),
-		"Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.", model.Parties(model.PartyFeeder, names...)...)
+	outvotedAlarm(o)
+}
+
+// outvotedAlarm names the readouts whose event counters disagree with the majority's. But if only those readouts get
+// events, it names the majority, whose counters stand still.
+func outvotedAlarm(o *observation) {
+	outvoted, _ := o.dispatcherSays("readout_out_of_step")
+	if len(outvoted) == 0 {
+		return
+	}
+	var majority []string
+	var majorityPerS, outvotedPerS float64
+	for n, p := range o.live(site.Readout) {
+		if slices.Contains(outvoted, n.Name) {
+			outvotedPerS += p.rate("events_in")
+		} else if p.measured && n.Standing == model.Present {
+			majority, majorityPerS = append(majority, n.Name), majorityPerS+p.rate("events_in")
+		}
+	}
+	alarm := model.Alarm{
+		Name: "marks_outvoted", Severity: model.Critical, Parties: model.Parties(model.PartyFeeder, outvoted...),
+		Message: "Blocks begin at other IDs than on the other readouts: " + someOf(outvoted),
+		Action:  "Its marks do not count. Resynchronise its boards' event counter, and let its feeder connect again; it is then taken back by itself.",
+	}
+	if len(majority) > 0 && majorityPerS == 0 && outvotedPerS > 0 {
+		alarm.Parties = model.Parties(model.PartyFeeder, majority...)
+		alarm.Message = fmt.Sprintf("The event counters of %s stand still, although events come to %s", someOf(majority), someOf(outvoted))
+		alarm.Action = "No event is built. If there is beam, restore the triggers of the boards that stand still, and resynchronise their counters. " +
+			"If there is none, the other boards are triggering on noise."
+	}
+	o.raise(alarm)
 }
 
 func successionAlarms(o *observation) {

@@ -227,3 +227,39 @@ func (o *observation) lackingFragments() (parties []model.Party) {
 	}
 	return parties
 }
+
+// wentPastStop names the readouts that alone have the incomplete events, if those belong to the tail of the stopped fill.
+// The readouts that such events lack have done nothing wrong. It returns nil if any of those shows a fault of its own.
+func (o *observation) wentPastStop() (names []string) {
+	if tail := o.ledger.LateRun; tail == nil || o.Run == nil || !o.Run.Stop || tail.Fill != o.Run.Fill {
+		return nil
+	}
+	feeders := o.named(model.PartyFeeder)
+	skipped, _ := o.dispatcherSays("readout_skipped")
+	stoppedOnTime := false
+	for _, n := range o.Nodes {
+		var unmasked, lacked int
+		for board := n.FirstBoard; board < n.FirstBoard+n.Boards; board++ {
+			if o.Masked.Has(board) {
+				continue
+			}
+			if unmasked++; o.Rates.Boards[strconv.Itoa(board)] > o.Rates.Incomplete/2 {
+				lacked++
+			}
+		}
+		faulty := o.late(n) || slices.Contains(skipped, n.Name) || slices.Contains(feeders, model.Party{Kind: model.PartyFeeder, Name: n.Name})
+		switch {
+		case unmasked == 0:
+		case lacked == 0:
+			names = append(names, n.Name)
+		case lacked < unmasked || faulty:
+			return nil
+		default:
+			stoppedOnTime = true
+		}
+	}
+	if !stoppedOnTime {
+		return nil
+	}
+	return names
+}

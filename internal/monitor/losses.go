@@ -136,11 +136,14 @@ func incompleteAlarm(o *observation) {
 		if o.spoilers.suspected != nil {
 			action = "Only part of the farm finds them so. Take the farm nodes at fault out with `kestrel node retire`."
 		}
+		parties, message := first(nodeParties(o.spoilers.proven), o.lackingFragments()), view.Percent(part)+" of events are incomplete"
+		if wentOn := o.wentPastStop(); len(wentOn) > 0 {
+			parties, message = nodeParties(wentOn), message+", because they came after the stop, and only "+someOf(wentOn)+" took them"
+			action = fmt.Sprintf("They are in run %d, the fill's tail. Find out why the stop came late there, and mask no board.", o.ledger.LateRun.Number)
+		}
 		o.raise(model.Alarm{
 			Name: string(account.Incomplete), Severity: criticalIf(part >= incompleteCritical), Losing: true, Size: part, EventsPerS: perS,
-			Parties: first(nodeParties(o.spoilers.proven), o.lackingFragments()),
-			Message: view.Percent(part) + " of events are incomplete",
-			Action:  action + " Events that the menu selects are kept in quarantine.",
+			Parties: parties, Message: message, Action: action + " Events that the menu selects are kept in quarantine.",
 		})
 	}
 }

@@ -28,7 +28,7 @@ func (n *Node) Health(now time.Time) Health {
 	h.Rate, h.Slow = t.rate.perS, l.slow(now)
 	for i := range l.peers {
 		switch f := &t.readouts[i]; {
-		case l.skipped(i) || f.Ended && l.behind(t, i) && t.late == nil:
+		case l.skipped(i) || f.Ended && l.behind(t, i) && t.late == nil && !t.reachedStop(f):
 			if !l.masked(t, i) {
 				h.Skipped = append(h.Skipped, i)
 			}

@@ -16,6 +16,11 @@ func (l *lead) relayStop(t *tracker, block uint64) {
 	}
 }
 
+// reachedStop reports whether a readout has marked all of the stopped run. Any events that it lacks are in the fill's tail.
+func (t *tracker) reachedStop(f *follower) bool {
+	return t.ordered.StopAt != 0 && time.Duration(f.BeamNs) >= time.Duration(t.ordered.StopAt)*t.ordered.Block
+}
+
 // endIfAbandoned ends a fill that its feeders have ended by themselves, although some readouts never got the `end`.
 func (l *lead) endIfAbandoned(now time.Time, t *tracker) {
 	if t.abandoned || t.late != nil || !l.node.turn.Leading(now) {

@@ -103,7 +103,7 @@ var plantedBugs = []plantedBug{
 	{"a late mask is forgotten with the disks", "control/ledger/decided.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},
 	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)", ""},
 	{"a finished run grows", "control/ledger/late.go", "r := bl.fills.beginRun(f.furtherRun())", "r := f.lastRun()"},
-	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.reached(f)", "beamTime := time.Duration(0)"},
+	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.latest(f)", "beamTime := time.Duration(0)"},
 
 	// These undo the fixes of bugs that the simulation found.
 	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(ac.sweepAwaits()) == 0", ""},
