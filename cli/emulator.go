@@ -9,7 +9,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-func init() { judge.AfterStage = cost.Pay }
+func init() { judge.LeastTime = cost.Due }
 
 // addCost makes the farm command pay the cost in its site's scenario, of which the node itself knows nothing.
 func addCost(root *cobra.Command, o *options) {
@@ -20,6 +20,7 @@ func addCost(root *cobra.Command, o *options) {
 		if err != nil {
 			return err
 		}
-		return cost.Start(s.Scenario.Cost.Stage1, s.Scenario.Cost.Stage2)
+		cost.Start(s.Scenario.Cost.Stage1, s.Scenario.Cost.Stage2)
+		return nil
 	}
 }

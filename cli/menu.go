@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,18 +126,18 @@ func newMenuCheckCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var detector judge.Detector
+			ownBoards := false
 			if namesSite(cmd) {
 				s, err := o.loadSite()
 				if err == nil {
-					err = m.Fits(s.Boards())
+					err = cmp.Or(m.Fits(s.Boards()), judge.TrySetUp(cmd.Context(), nil, m, s.Boards()))
 				}
 				if err != nil {
 					return err
 				}
-				detector = judge.Detector{Boards: s.Boards(), Real: !s.Synthetic()}
+				ownBoards = !s.Synthetic()
 			}
-			_, warnings, err := judge.Admit(cmd.Context(), m, detector)
+			warnings, err := judge.Admit(m, ownBoards)
 			if err != nil {
 				return err
 			}

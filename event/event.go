@@ -31,12 +31,12 @@ type Event struct {
 	Offsets []uint32
 
 	hidden []byte // takes the place of Data in an algorithm's view
-	asked  *bool
+	asked  *[]int
 }
 
-// Watching returns the view of the event that an algorithm gets. The view shows only this event's fragments, and sets
-// *asked if it is asked about an Unfetched board.
-func (e *Event) Watching(asked *bool) Event {
+// Watching returns the view of the event that an algorithm gets. The view shows only this event's fragments, and appends
+// to *asked each Unfetched board that it is asked about.
+func (e *Event) Watching(asked *[]int) Event {
 	return Event{Fill: e.Fill, ID: e.ID, Offsets: e.Offsets, hidden: e.Memory(), asked: asked}
 }
 
@@ -55,8 +55,8 @@ func (e *Event) Fragment(board int) []byte {
 		return nil
 	}
 	if e.Offsets[board] == Unfetched {
-		if e.asked != nil {
-			*e.asked = true
+		if e.asked != nil && len(*e.asked) < len(e.Offsets) {
+			*e.asked = append(*e.asked, board)
 		}
 		return nil
 	}

@@ -13,9 +13,9 @@ func TestPrefetchTakesAnyOffsetsAndAsksForNothing(t *testing.T) {
 		for range random.IntN(8) {
 			e.Offsets = append(e.Offsets, []uint32{Absent, Unfetched, random.Uint32(), random.Uint32N(1200)}[random.IntN(4)])
 		}
-		var asked bool
+		var asked []int
 		watched := e.Watching(&asked)
-		if watched.Prefetch(random.IntN(12)-2, random.IntN(12)-2); asked {
+		if watched.Prefetch(random.IntN(12)-2, random.IntN(12)-2); len(asked) > 0 {
 			t.Fatalf("a prefetch with offsets %v made the event needed whole", e.Offsets)
 		}
 	}

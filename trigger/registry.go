@@ -20,8 +20,10 @@ var identifier = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
 // function, because events are judged in child processes that run the same
 // program again. It panics if the spec is malformed or already registered.
 func Register(s Spec) {
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		panic(fmt.Sprintf("trigger: algorithm %q: %v", s.Name, err))
+	} else if s.New == nil {
+		panic(fmt.Sprintf("trigger: algorithm %q: it needs a New function", s.Name))
 	}
 	registry.Lock()
 	defer registry.Unlock()
@@ -34,7 +36,8 @@ func Register(s Spec) {
 	registry.specs = slices.Insert(registry.specs, at, s)
 }
 
-func (s Spec) check() error {
+// Check fails if the spec's names, stage, columns or constants are malformed.
+func (s Spec) Check() error {
 	switch {
 	case !identifier.MatchString(s.Name):
 		return errors.New("a name is lower-case letters, digits and underscores")
@@ -46,8 +49,6 @@ func (s Spec) check() error {
 		return errors.New("it needs at least one column")
 	case s.Plot.Name != "" && (!identifier.MatchString(s.Plot.Name) || !slices.Contains(s.Columns, s.Plot.Column) || s.Plot.Scale <= 0):
 		return errors.New("a plot needs a name in lower-case letters, digits and underscores, one of the columns, and a scale above 0")
-	case s.New == nil:
-		return errors.New("it needs a New function")
 	}
 	for _, name := range s.ByBoard {
 		if _, ok := s.Calibration[name]; !ok {

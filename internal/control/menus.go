@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -43,14 +42,11 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}
-	fingerprints, err := l.admitMenu(c.ctx, parsed) // first, since that notices a model file that has changed
+	fingerprints, err := l.admitMenu(c.ctx, parsed)
 	if err != nil {
 		return model.Menu{}, err
 	}
 	if parsed, err = l.withFingerprints(c.ctx, parsed, fingerprints); err != nil {
-		return model.Menu{}, err
-	}
-	if err := l.checkUnchanged(c, parsed); err != nil {
 		return model.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
@@ -58,9 +54,13 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	})
 }
 
-// admitMenu returns a menu's fingerprints, or refuses a menu whose algorithms cannot start or cannot be checked.
+// admitMenu returns a menu's fingerprints, or refuses a menu whose algorithms cannot be checked.
 func (l *leader) admitMenu(ctx context.Context, m *menu.Menu) (map[string]string, error) {
-	fingerprints, _, err := judge.Admit(ctx, m, judge.Detector{Boards: l.site.Boards(), Real: !l.site.Synthetic()})
+	_, err := judge.Admit(m, !l.site.Synthetic())
+	var fingerprints map[string]string
+	if err == nil && m.Fingerprints == nil {
+		fingerprints, err = judge.Fingerprints(ctx, m)
+	}
 	if err != nil {
 		err = fmt.Errorf("%s refuses menu %s: %w", l.name, m.Name, err)
 	}
@@ -73,16 +73,16 @@ func (l *leader) readmitMenu(ctx context.Context, m *menu.Menu) error {
 		return err
 	}
 	for _, instance := range m.JudgingInstances() {
-		if !m.StoredFingerprint(instance).Binding() {
+		if m.ReleaseOf(instance) == "" && !m.StoredFingerprint(instance).Binding() {
 			return rpc.ErrConflict.With("menu %s was stored without a fingerprint for algorithm %s, so a node with another model would go unnoticed; "+
-				"store it afresh under a new version, which any change to a cut or constant gives", m.Version, m.DescribeInstance(instance))
+				"store it afresh under a new version, which any change to a cut or constant gives", m.Version, m.FingerprintName(instance))
 		}
 	}
 	return nil
 }
 
 func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu, fingerprints map[string]string) (*menu.Menu, error) {
-	if len(m.Algorithms) == 0 {
+	if len(fingerprints) == 0 {
 		return m, nil
 	}
 	marked, err := l.algorithms.fingerprinted.of(fmt.Sprint(m.Version, fingerprints), m.Text, func() (*menu.Menu, error) { return m.WithFingerprints(program.ID(), fingerprints) })
@@ -115,67 +115,6 @@ func versionsOf(m *menu.Menu) map[string]int {
 		versions[spec.Name] = spec.Version
 	}
 	return versions
-}
-
-// usesAny reports whether a stored menu has one of these versions of algorithms. A site may have hundreds of
-// large menus, so it parses only one whose record does not say, and that only once.
-func (l *leader) usesAny(stored model.Menu, versions map[string]int) bool {
-	if stored.Algorithms == nil {
-		if _, known := l.algorithms.unrecorded.Load(stored.Version); !known {
-			m, err := l.parseStored(stored.Version)
-			if err != nil {
-				return false
-			}
-			l.algorithms.unrecorded.Store(stored.Version, versionsOf(m))
-		}
-		found, _ := l.algorithms.unrecorded.Load(stored.Version)
-		stored.Algorithms = found.(map[string]int)
-	}
-	for name, version := range stored.Algorithms {
-		if wanted, ok := versions[name]; ok && wanted == version {
-			return true
-		}
-	}
-	return false
-}
-
-// checkUnchanged refuses a new menu if one of its algorithms behaves differently from the same version of that
-// algorithm in the newest stored menu that uses it.
-func (l *leader) checkUnchanged(c caller, m *menu.Menu) error {
-	stored, err := l.menus(c, rpc.None{})
-	if err != nil {
-		return err
-	}
-	unchecked := versionsOf(m)
-	for i := len(stored) - 1; i >= 0 && len(unchecked) > 0; i-- {
-		if !l.usesAny(stored[i], unchecked) {
-			continue
-		}
-		old, err := l.parseStored(stored[i].Version)
-		if err != nil {
-			continue // this program lacks some of its algorithms, so it cannot compare the others
-		}
-		var shared []string
-		for _, spec := range old.Algorithms {
-			if unchecked[spec.Name] == spec.Version && old.Fingerprints[spec.Name] != "" {
-				shared = append(shared, spec.Name)
-				delete(unchecked, spec.Name)
-			}
-		}
-		if len(shared) == 0 {
-			continue
-		}
-		changes, err := judge.Changes(c.ctx, old)
-		if err != nil {
-			return refusal(c.ctx, err)
-		}
-		for _, changed := range changes {
-			if slices.Contains(shared, changed.Algorithm) {
-				return refusal(c.ctx, changed)
-			}
-		}
-	}
-	return nil
 }
 
 // parseStored finds a menu as userapi.MenuRef says, and parses it.

@@ -38,7 +38,6 @@ type algorithms struct {
 	warning atomic.Value // the Warning of the menu in force
 
 	uploaded, fingerprinted lastMenu
-	unrecorded              sync.Map // the versionsOf each stored menu whose record lacks them, by the menu's version
 }
 
 func (a *algorithms) nowFailing() []monitor.Failing {

@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/strain"
@@ -36,7 +37,8 @@ func Run(ctx context.Context, env node.Env) error {
 		return err
 	}
 	defer func() { _ = peers.Close() }()
-	b, err := builder.New(env, workers, fetcher, stores)
+	engines := engine.NewHost(nil)
+	b, err := builder.New(env, workers, engines, fetcher, stores)
 	if err != nil {
 		return err
 	}
@@ -58,6 +60,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error {
 		return stagetwo.Run(ctx, stagetwo.Config{
 			Node: env.Node, Control: afterOrders{env.Control, ordered.Done()}, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
+			Boards: env.Site.Boards(), Engines: engines, StageOne: b,
 		})
 	})
 	group.Go(func() error {

@@ -20,17 +20,9 @@ func TestCostFollowsWorkAndTheTypicalMedian(t *testing.T) {
 	}
 }
 
-func TestStartedCostIsPaid(t *testing.T) {
-	t.Setenv(variable, "")
-	if err := Start(0, time.Second); err != nil {
-		t.Fatal(err)
-	}
-	var used time.Duration
-	clock := func() time.Duration { used += time.Millisecond; return used }
-	if Pay(1, 100, true, clock); used != 0 {
-		t.Errorf("a stage with no cost took %v", used)
-	}
-	if Pay(2, 100, true, clock); used != time.Second {
-		t.Errorf("the median event took %v", used)
+func TestStartedCostIsDue(t *testing.T) {
+	Start(0, time.Second)
+	if first, second := Due(1, 100, true), Due(2, 100, true); first != 0 || second != time.Second {
+		t.Errorf("the median event takes %v and %v", first, second)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"os"
 
+	"valmont.example/kestrel/internal/selection/builtin"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -22,7 +23,7 @@ const (
 )
 
 func init() {
-	trigger.Register(trigger.Spec{
+	builtin.Register(trigger.Spec{
 		Name: "trap", Version: 1, Stage: 1, Columns: []string{"none"}, Drill: true,
 		StartBoards: func(int) []int { return []int{Board} },
 		New:         func(trigger.Setup) trigger.Algorithm { return trigger.Func(spring) },

@@ -25,6 +25,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -48,9 +49,10 @@ type Builder struct {
 	spotChecker *judge.SpotChecker
 
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
-	menus   atomic.Pointer[map[string]*knownMenu]
-	reading sync.Mutex // held while menus are read, so that none is read twice
-	parsed  parsedMenus
+	menus    atomic.Pointer[map[string]*knownMenu]
+	reading  sync.Mutex // held while menus are read, so that none is read twice
+	parsed   parsedMenus
+	preparer *preparer
 
 	showing      sync.Mutex
 	shownRefused []string
@@ -68,8 +70,8 @@ type Builder struct {
 	stageUs                         [wire.Stages]*telemetry.Histogram
 }
 
-// New makes a builder with so many stage-one workers, and starts their processes.
-func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
+// New makes a builder with so many stage-one workers, which get their releases from engines.
+func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
 		start: time.Now(), summonses: make(chan *summons),
@@ -86,12 +88,13 @@ func New(env node.Env, workers int, fetcher *fetch.Fetcher, stores *storeclient.
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
-		Arena: b.slots.arena, Workers: workers, Metrics: env.Metrics,
+		Arena: b.slots.arena, Host: engines, Workers: workers, Metrics: env.Metrics,
 	})
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())
 	}
-	b.spotChecker = judge.NewSpotChecker(workers, func(c judge.Case, o parcel.Outcome) { tally.SpotCheck(env.Metrics, c.Setting, o) })
+	b.preparer = newPreparer(b.pool.Prepare)
+	b.spotChecker = judge.NewSpotChecker(engines, workers, func(c judge.Case, o parcel.Outcome) { tally.SpotCheck(env.Metrics, c.Setting, o) })
 	b.writer = stores.NewWriter(timing.SealAfter(len(env.Site.Of(site.Farm))))
 	return b, nil
 }

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -61,10 +61,12 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
 	c.session = NewSession(b.now(), b.limits.Timing, Link{
 		Able: c.able, BufferFill: b.writer.Fill, Last: &b.last,
-		Close:     func() { silent.Store(true); c.out.Close() },
-		Obstacles: func() wire.Obstacles { return wire.Obstacles{Menus: c.refused, Unreached: b.fetcher.Unreached()} },
-		Hinder:    func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
-		Ping:      func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
+		Close: func() { silent.Store(true); c.out.Close() },
+		Obstacles: func() wire.Obstacles {
+			return wire.Obstacles{Menus: c.lackingMenus(), Unreached: b.fetcher.Unreached()}
+		},
+		Hinder: func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
+		Ping:   func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
 		Send: func(r wire.Report) {
 			c.offering.Store(r.Credit > 0)
 			c.out.Post(r.Append(nil))
@@ -94,7 +96,8 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 }
 
 func (c *connection) able() bool {
-	return c.setup != nil && (len(c.refused) == 0 || len(c.refused) < len(c.setup.Menus)) &&
+	lacking := len(c.lackingMenus())
+	return c.setup != nil && (lacking == 0 || lacking < len(c.setup.Menus)) &&
 		MayTake(c.orders.Load(), c.Node.Index, c.setup.Fill) && c.fetcher.Connected(c.setup.Skipped)
 }
 
@@ -139,7 +142,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		c.waiting = append(c.waiting, assign)
 		return
 	}
-	if c.setup == nil || c.setup.menus[assign.Setting.Menu] == nil && !assign.Dead {
+	if c.setup == nil || !c.setup.menus[assign.Setting.Menu].ready() && !assign.Dead {
 		c.session.Report(now, wire.Result{Attempt: assign.Attempt, Ending: wire.Dropped})
 		return
 	}
@@ -156,7 +159,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		c.locked(func(time.Duration) { delete(c.cancels, assign.Attempt) })
 		if w.record(err); errors.Is(err, fetch.ErrDeposed) {
 			c.out.Close()
-		} else if errors.As(err, new(menu.ChangedError)) { // the next connection reads the menus again, and refuses that one
+		} else if errors.As(err, new(judge.CannotRunError)) { // the next connection sets the menus up again
 			c.menus.Store(nil)
 			c.out.Close()
 		}

@@ -40,7 +40,7 @@ func TestAMenuThatASetupOnlyNamesIsFetchedFromAReadout(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &connection{Builder: &Builder{Env: env, readouts: env.Site.Nodes, fetcher: fetch.New(env)}}
+	c := &connection{Builder: &Builder{preparer: preparedAtOnce(), Env: env, readouts: env.Site.Nodes, fetcher: fetch.New(env)}}
 	if s, refused, err := c.prepare(t.Context(), body); err != nil || len(refused) > 0 || s.menus[m.Version] == nil {
 		t.Errorf("the setup gave %v, refused %v", err, refused)
 	}

@@ -30,13 +30,13 @@ func TestABuilderHoldsOnlySomeMenusOfABacklogInMemory(t *testing.T) {
 		Site:        &site.Site{Nodes: []site.Node{{Role: site.Readout, Host: "127.0.0.1"}}},
 		Credentials: &credentials.Set{}, Metrics: telemetry.NewSet(), Log: slog.Default(),
 	}
-	c := &connection{Builder: &Builder{Env: env, readouts: env.Site.Nodes, fetcher: fetch.New(env)}}
+	c := &connection{Builder: &Builder{preparer: preparedAtOnce(), Env: env, readouts: env.Site.Nodes, fetcher: fetch.New(env)}}
 	s, _, err := c.prepare(t.Context(), body)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(s.costs()) != switches || len(s.fresh) > 0 {
-		t.Errorf("it knows the costs of %d menus, and the setup holds %d", len(s.costs()), len(s.fresh))
+	if len(s.costs()) != switches {
+		t.Errorf("it knows the costs of %d menus", len(s.costs()))
 	}
 	for version, text := range texts {
 		if m, err := c.loadMenu(t.Context(), version, text); err != nil || m.Version != version || c.parsed.cache().Len() > mostParsed {

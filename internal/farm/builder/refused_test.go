@@ -20,7 +20,7 @@ import (
 func TestABuilderGoesOnWithItsOtherMenusWhileItReadsOrRefusesOne(t *testing.T) {
 	m := menutest.Parse(t, menutest.Text)
 	env := node.Env{Site: &site.Site{Nodes: []site.Node{{Role: site.Readout}}}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)}
-	c := &connection{Builder: &Builder{Env: env, fetcher: fetch.New(env), start: time.Now()}}
+	c := &connection{Builder: &Builder{preparer: preparedAtOnce(), Env: env, fetcher: fetch.New(env), start: time.Now()}}
 	c.readouts = []site.Node{{Boards: menutest.Boards}}
 	var last wire.Report
 	c.session = NewSession(0, timing.For(1, time.Second), Link{Able: c.able, BufferFill: func() float64 { return 0 }, Last: &c.last, Send: func(r wire.Report) { last = r }})

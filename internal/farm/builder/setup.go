@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -24,7 +22,6 @@ type setup struct {
 	wire.Setup
 	menus    map[string]*knownMenu // those that this node can run
 	unread   bool                  // some of the others have yet to be tried
-	fresh    []*menu.Menu          // those that were read for this setup, if they are few
 	readouts []site.Node           // with the run's boards
 }
 
@@ -70,8 +67,9 @@ func (c *connection) decode(body []byte) (s *setup, err error) {
 
 // knownMenu is all that is kept of each menu that this node can run. A backlog can have any number of them.
 type knownMenu struct {
-	boards int // of the detector that costs is for
-	costs  wire.MenuCosts
+	boards   int // of the detector that costs is for
+	costs    wire.MenuCosts
+	prepared chan struct{} // closed once its algorithms are set up
 }
 
 func (b *Builder) knownMenu(version string, readouts []site.Node) *knownMenu {
@@ -81,16 +79,11 @@ func (b *Builder) knownMenu(version string, readouts []site.Node) *knownMenu {
 	return nil
 }
 
-// checkWait is how long a setup waits for its menus' fingerprints. Only a difference that is found by then saves this
-// node from taking slices that it must give back, since no judging process uses an algorithm that differs.
-const checkWait = 300 * time.Millisecond
-
 // readMenus returns a copy of a setup with all the menus that this node can run, and lists the others.
 func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, refused []string, err error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	s = &setup{Setup: partial.Setup, menus: map[string]*knownMenu{}, readouts: partial.readouts}
-	patience := checkWait
 	for version, text := range s.Menus {
 		if m := cmp.Or(partial.menus[version], c.knownMenu(version, s.readouts)); m != nil {
 			s.menus[version] = m
@@ -103,37 +96,19 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 			}
 		}
 		m, err := menu.ParseStored(version, text)
-		if err == nil {
-			err = changeFound(ctx, m, &patience)
-		}
 		if err != nil {
 			c.Log.Error("refusing work: this program cannot run the menu", "menu", version, "error", err)
 			refused = append(refused, version)
 			continue
 		}
-		s.menus[version] = &knownMenu{boardsOf(s.readouts), costsOf(m, boardsOf(s.readouts))}
-		if c.parsed.offer(m, carried); len(s.fresh) <= mostPrepared {
-			s.fresh = append(s.fresh, m)
-		}
-	}
-	if len(s.fresh) > mostPrepared {
-		s.fresh = nil
+		s.menus[version] = &knownMenu{boardsOf(s.readouts), costsOf(m, boardsOf(s.readouts)), make(chan struct{})}
+		c.parsed.offer(m, carried)
+		go c.keepPreparing(ctx, m, s.menus[version])
 	}
 	slices.Sort(refused)
 	c.menus.Store(&s.menus)
+	s.awaitPrepared()
 	return s, refused, nil
-}
-
-// changeFound is a [menu.ChangedError] or nil. The time that it waits is taken from patience.
-func changeFound(ctx context.Context, m *menu.Menu, patience *time.Duration) error {
-	deadline := time.Now().Add(*patience)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	err := judge.Check(ctx, m)
-	if *patience = time.Until(deadline); errors.As(err, new(menu.ChangedError)) {
-		return err
-	}
-	return nil
 }
 
 // takeSetup follows a setup. A wide menu takes longer to read than a builder may be silent, so one that is at work
@@ -163,9 +138,6 @@ func (c *connection) takeSetup(ctx context.Context, body []byte, attempts *sync.
 	return nil
 }
 
-// mostPrepared is how many new menus a pool's children read ahead. With more they would only forget the first again.
-const mostPrepared = 2
-
 // follow puts a setup in place, unless it completes an earlier one that has since been replaced.
 func (c *connection) follow(ctx context.Context, completes, s *setup, refused []string, attempts *sync.WaitGroup) {
 	costs := s.costs()
@@ -187,9 +159,6 @@ func (c *connection) follow(ctx context.Context, completes, s *setup, refused []
 			c.begin(ctx, now, assign, attempts)
 		}
 	})
-	for _, m := range s.fresh {
-		attempts.Go(func() { _ = c.pool.Prepare(ctx, m, boardsOf(s.readouts)) }) // a slice would meet the same error
-	}
 }
 
 // showRefused tells control of the menus that slices may be waiting for.

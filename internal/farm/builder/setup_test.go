@@ -23,7 +23,7 @@ func TestARunIsBuiltWithItsOwnCabling(t *testing.T) {
 }
 
 func TestANewConnectionDoesNotReadItsMenusAgain(t *testing.T) {
-	m, b := menutest.Parse(t, menutest.Text), &Builder{fetcher: new(fetch.Fetcher), readouts: []site.Node{{Boards: menutest.Boards}}}
+	m, b := menutest.Parse(t, menutest.Text), &Builder{preparer: preparedAtOnce(), fetcher: new(fetch.Fetcher), readouts: []site.Node{{Boards: menutest.Boards}}}
 	body, err := json.Marshal(wire.Setup{Menus: map[string][]byte{m.Version: m.Text}})
 	if err != nil {
 		t.Fatal(err)

@@ -8,7 +8,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/timing"
-	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
@@ -20,7 +20,7 @@ type slot struct {
 
 // slots hands out the slot that was used last, which is likeliest to be in cache.
 type slots struct {
-	arena *judge.Arena
+	arena *engine.Arena
 	count *semaphore.Weighted
 	mu    sync.Mutex
 	free  []*slot
@@ -31,7 +31,7 @@ type slots struct {
 func newSlots(sliceBytes, usualBytes int) (*slots, error) {
 	const count = timing.Depth + 1 // a cancelled slice may linger
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
-	arena, err := judge.NewArena(count * size)
+	arena, err := engine.NewArena(count * size)
 	if err != nil {
 		return nil, err
 	}

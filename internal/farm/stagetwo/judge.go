@@ -95,7 +95,7 @@ func (j *judging) open(ctx context.Context) (undecided byFill, err error) {
 		if len(waiting) == 0 {
 			continue
 		}
-		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); j.task.Partial && errors.As(err, new(refusalError)) {
+		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); j.task.Partial && errors.As(err, new(judge.CannotRunError)) {
 			j.left[i], refusal = true, err
 			continue
 		} else if err != nil {

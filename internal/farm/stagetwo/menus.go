@@ -1,13 +1,16 @@
 package stagetwo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"k8s.io/utils/lru"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -19,33 +22,63 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// menus caches the menus that this node has met, and whether it can run each.
+const (
+	// refusalTime is how long a node refuses a menu before it tries again. A failed fetch or set-up may not recur.
+	refusalTime = 30 * time.Second
+	// answerWait is how long a node waits for a set-up before it calls control again, with no answer yet.
+	answerWait = time.Second
+)
+
+// Preparer sets a menu's algorithms up ahead of its events, as a [judge.Pool] does.
+type Preparer interface {
+	Prepare(ctx context.Context, m *menu.Menu, boards int) error
+}
+
+// menus caches the menus that this node has met, and remembers those that it cannot run.
 type menus struct {
 	control Ledger
 	metrics *telemetry.Set
-
-	runnable *lru.Cache // of *menu.Menu, by version
+	boards  int
+	stages  []Preparer
+	parsed  *lru.Cache // of *menu.Menu, by version
 
 	mu       sync.Mutex
-	refusals map[string]string // by version: why the menu cannot be run, or "" if it can
-	accepted int
+	refusals map[string]refusal // by version; an expired one stays until the menu has run
 }
 
-// maxAnswers is how many accepted menus are remembered. It is many more than control asks about at once.
-const maxAnswers = 256
+type refusal struct {
+	judge.CannotRunError
+	until time.Time
+}
 
-// refusalError says that this program can never run a menu.
-type refusalError struct{ version, reason string }
-
-func (r refusalError) Error() string { return r.reason }
+func newMenus(config Config, stages ...Preparer) *menus {
+	return &menus{
+		control: config.Control, metrics: config.Metrics, boards: config.Boards, stages: stages,
+		parsed: lru.New(2 * menu.CachedMenus), refusals: map[string]refusal{},
+	}
+}
 
 func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 	ms.mu.Lock()
-	refusal, answered := ms.refusals[version]
+	last, refused := ms.refusals[version]
 	ms.mu.Unlock()
-	if refusal != "" {
-		return nil, refusalError{version, refusal}
-	} else if m, ok := ms.runnable.Get(version); ok && answered && judge.Check(ctx, m.(*menu.Menu)) == nil { // a model file may have changed
+	if time.Now().Before(last.until) {
+		return nil, last.CannotRunError
+	}
+	m, err := ms.parse(ctx, version)
+	if err == nil && refused { // take no more of its events until it is known to run
+		if err = ms.setUp(ctx, m); errors.Is(err, context.DeadlineExceeded) {
+			return nil, last.CannotRunError
+		}
+	}
+	if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {
+		ms.Refuse(cannot)
+	}
+	return m, err
+}
+
+func (ms *menus) parse(ctx context.Context, version string) (*menu.Menu, error) {
+	if m, ok := ms.parsed.Get(version); ok {
 		return m.(*menu.Menu), nil
 	}
 	stored, err := ms.control.Menu(ctx, version)
@@ -53,54 +86,92 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 		return nil, err
 	}
 	m, err := menu.ParseStored(version, stored.Text)
-	if err == nil {
-		if err = judge.Check(ctx, m); err != nil && !errors.As(err, new(menu.ChangedError)) {
-			return nil, err
-		}
-	}
-	ms.mu.Lock()
-	defer ms.mu.Unlock()
 	if err != nil {
-		slog.Error("this program cannot run a menu", "menu", version, "error", err)
-		ms.metrics.Gauge(telemetry.Labelled(model.MenuRefused, version)).Set(1)
-		ms.refusals[version] = err.Error()
-		return nil, refusalError{version, err.Error()}
+		return nil, judge.CannotRunError{Menu: version, Cause: err}
 	}
-	if ms.accepted++; ms.accepted%maxAnswers == 0 { // control asks again about those that still matter
-		maps.DeleteFunc(ms.refusals, func(_, refusal string) bool { return refusal == "" })
-	}
-	ms.runnable.Add(version, m)
-	ms.refusals[version] = ""
+	ms.parsed.Add(version, m)
 	return m, nil
 }
 
-func (ms *menus) answers() map[string]string {
+// setUp has both stages set a menu up. It gives up after answerWait, and the set-up then goes on.
+func (ms *menus) setUp(ctx context.Context, m *menu.Menu) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	var both errgroup.Group
+	for _, stage := range ms.stages {
+		both.Go(func() error { return stage.Prepare(ctx, m, ms.boards) })
+	}
+	if err := both.Wait(); err != nil {
+		return err
+	}
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	return maps.Clone(ms.refusals)
+	if _, refused := ms.refusals[m.Version]; refused {
+		delete(ms.refusals, m.Version)
+		ms.metrics.Gauge(telemetry.Labelled(model.MenuRefused, m.Version)).Set(0)
+	}
+	return nil
 }
 
-// Refused lists the versions that this node cannot run.
-func (ms *menus) Refused() (versions []string) {
-	for version, refusal := range ms.answers() {
-		if refusal != "" {
-			versions = append(versions, version)
+func (ms *menus) Refuse(err judge.CannotRunError) {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	slog.Error("this node cannot run a menu", "menu", err.Menu, "error", err)
+	ms.metrics.Gauge(telemetry.Labelled(model.MenuRefused, err.Menu)).Set(1)
+	ms.refusals[err.Menu] = refusal{err, time.Now().Add(refusalTime)}
+}
+
+// reasons says why this node refuses each menu that it does.
+func (ms *menus) reasons() map[string]string {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	reasons := map[string]string{}
+	for version, r := range ms.refusals {
+		if time.Now().Before(r.until) {
+			reasons[version] = r.Error()
 		}
 	}
-	return versions
+	return reasons
 }
 
-// answerControl tries each menu that control asks about, until ctx ends.
+func (ms *menus) Refused() []string { return slices.Sorted(maps.Keys(ms.reasons())) }
+
+// answerControl sets up each menu that control asks about, until ctx ends. The node says that it can run a menu only in
+// the calls that directly follow a question. So control keeps asking about the menus that it wants, which keeps those set
+// up, and it never holds an answer about a menu that the node has since put away.
 func (ms *menus) answerControl(ctx context.Context, node string) {
+	var asked []string
 	for ctx.Err() == nil {
-		asked, err := ms.control.TryMenus(ctx, nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: ms.answers()})
-		for i := 0; i < len(asked) && err == nil; i++ {
-			if _, err = ms.Get(ctx, asked[i]); errors.As(err, new(refusalError)) {
-				err = nil
-			}
-		}
-		if err != nil {
+		answers, err := ms.try(ctx, asked)
+		more, callErr := ms.control.TryMenus(ctx, nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: answers})
+		asked = append(slices.DeleteFunc(asked, func(version string) bool {
+			_, answered := answers[version]
+			return !answered || len(more) == 0
+		}), more...)
+		if cmp.Or(err, callErr) != nil {
 			pace.Sleep(ctx, time.Second)
 		}
 	}
+}
+
+// try returns the node's refusals, and an empty reason for each of the given menus that is now set up.
+func (ms *menus) try(ctx context.Context, versions []string) (answers map[string]string, trouble error) {
+	answers = map[string]string{}
+	for _, version := range versions {
+		m, err := ms.Get(ctx, version)
+		if errors.As(err, new(judge.CannotRunError)) {
+			continue
+		} else if err == nil {
+			err = ms.setUp(ctx, m)
+		}
+		if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {
+			ms.Refuse(cannot)
+		} else if err == nil {
+			answers[version] = ""
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			trouble = err
+		}
+	}
+	maps.Copy(answers, ms.reasons())
+	return answers, trouble
 }

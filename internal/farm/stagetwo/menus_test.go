@@ -2,14 +2,19 @@ package stagetwo
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
-
-	"k8s.io/utils/lru"
+	"testing/synctest"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // storedMenus is a ledger that answers only for menus' texts, by version.
@@ -22,22 +27,48 @@ func (s storedMenus) Menu(_ context.Context, version string) (model.Menu, error)
 	return model.Menu{Text: s.texts[version]}, nil
 }
 
+type preparer func(context.Context, *menu.Menu) error
+
+func (p preparer) Prepare(ctx context.Context, m *menu.Menu, _ int) error { return p(ctx, m) }
+
 func TestANodeThatMeetsManyMenusKeepsFewAndStillAnswersForEach(t *testing.T) {
 	stored := storedMenus{texts: map[string][]byte{}}
-	ms := &menus{control: stored, runnable: lru.New(menu.CachedMenus), refusals: map[string]string{"unknown": "no such algorithm"}}
-	var before string
-	for gain := range 2*maxAnswers + 1 {
+	ms := newMenus(Config{Control: stored})
+	for gain := range 100 {
 		m := menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain))
 		stored.texts[m.Version] = m.Text
-		for _, version := range []string{m.Version, before}[:min(gain+1, 2)] {
-			got, err := ms.Get(t.Context(), version)
-			if refusal, answered := ms.answers()[version]; err != nil || got.Version != version || !answered || refusal != "" {
-				t.Fatalf("menu %d is answered: %v, with %q and %v", gain, answered, refusal, err)
+		if answers, err := ms.try(t.Context(), []string{m.Version}); err != nil || !maps.Equal(answers, map[string]string{m.Version: ""}) {
+			t.Fatalf("menu %d is answered with %q and %v", gain, answers, err)
+		}
+	}
+	if ms.parsed.Len() > 2*menu.CachedMenus {
+		t.Errorf("it keeps %d menus", ms.parsed.Len())
+	}
+}
+
+func TestANodeAnswersForAMenuOnlyOnceItsSetUpHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, metrics := menutest.Parse(t, menutest.Text), telemetry.NewSet()
+		var setUp func(context.Context) error
+		ms := newMenus(Config{Control: storedMenus{texts: map[string][]byte{m.Version: m.Text}}, Metrics: metrics},
+			preparer(func(context.Context, *menu.Menu) error { return nil }), preparer(func(ctx context.Context, _ *menu.Menu) error { return setUp(ctx) }))
+		slow, sound := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, func(context.Context) error { return nil }
+		broken := func(context.Context) error {
+			return judge.CannotRunError{Menu: m.Version, Cause: errors.New("damaged")}
+		}
+		for i, step := range []struct {
+			after   time.Duration
+			setUp   func(context.Context) error
+			answers []string
+			alarm   float64
+		}{{0, slow, nil, 0}, {0, sound, []string{""}, 0}, {0, broken, []string{"damaged"}, 1}, {0, sound, []string{"damaged"}, 1}, {refusalTime, slow, nil, 1}, {0, sound, []string{""}, 0}} {
+			time.Sleep(step.after)
+			setUp = step.setUp
+			answers, err := ms.try(t.Context(), []string{m.Version})
+			alarm := metrics.Snapshot().Gauges[telemetry.Labelled(model.MenuRefused, m.Version)]
+			if err != nil || !slices.Equal(slices.Collect(maps.Values(answers)), step.answers) || alarm != step.alarm {
+				t.Errorf("step %d gave %q and %v, with the gauge at %v", i, answers, err, alarm)
 			}
 		}
-		before = m.Version
-	}
-	if len(ms.answers()) > maxAnswers+1 || len(ms.Refused()) != 1 {
-		t.Errorf("it keeps %d answers, and refuses %v", len(ms.answers()), ms.Refused())
-	}
+	})
 }

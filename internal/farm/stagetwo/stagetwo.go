@@ -16,14 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"k8s.io/utils/lru"
-
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
@@ -67,7 +66,13 @@ type Config struct {
 	Control Ledger
 	Stores  Stores
 	Workers int
-	Metrics *telemetry.Set
+	// Boards is the number in the site's detector.
+	Boards int
+	// Engines supplies the releases.
+	Engines *engine.Host
+	// StageOne sets up the menus that control asks about too, before the node says that it can run them.
+	StageOne Preparer
+	Metrics  *telemetry.Set
 	// AwaitTurn, if set, is called before each request for an ordinary lease.
 	AwaitTurn func(context.Context)
 }
@@ -75,6 +80,7 @@ type Config struct {
 // Menus gives a node the menus that it can run, and lists those that it cannot.
 type Menus interface {
 	Get(ctx context.Context, version string) (*menu.Menu, error)
+	Refuse(judge.CannotRunError)
 	Refused() (versions []string)
 }
 
@@ -96,15 +102,15 @@ type Runner struct {
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it
-// cannot start its judging processes.
+// cannot get the memory for its events.
 func Run(ctx context.Context, config Config) error {
 	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, tasksAtOnce), 1)
-	pipelines, err := judge.NewPipelines(judge.PoolConfig{Workers: config.Workers, Idle: true, Metrics: config.Metrics}, chunks...)
+	pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: config.Engines, Workers: config.Workers, Idle: true, Metrics: config.Metrics}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)
 	}
 	pipelines.All[tasksAtOnce].Isolate = true
-	ms := &menus{control: config.Control, metrics: config.Metrics, runnable: lru.New(menu.CachedMenus), refusals: map[string]string{}}
+	ms := newMenus(config, config.StageOne, pipelines.Pool)
 	var running sync.WaitGroup
 	running.Go(func() { ms.answerControl(ctx, config.Node.Name()) })
 	renewals := &Renewals{Control: config.Control, Clock: pace.System}
@@ -161,11 +167,10 @@ func (r *Runner) doLeased(ctx context.Context, task *nodeapi.Task) error {
 		failure.Crashes = crashes
 		return r.Control.Fail(ctx, failure)
 	}
-	if refusal, ok := errors.AsType[refusalError](err); ok {
-		failure.Menu = refusal.version
-	} else if changed, ok := errors.AsType[menu.ChangedError](err); ok {
-		failure.Menu = changed.Menu
-		_, _ = r.Menus.Get(ctx, changed.Menu) // which records the refusal
+	if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {
+		if failure.Menu = cannot.Menu; !slices.Contains(r.Menus.Refused(), cannot.Menu) {
+			r.Menus.Refuse(cannot)
+		}
 	}
 	return errors.Join(fmt.Errorf("%s task %x: %w", task.Kind, task.Lease, err), r.Control.Fail(ctx, failure))
 }

@@ -106,6 +106,8 @@ func (r *runner) Fail(_ context.Context, failure nodeapi.Failure) error {
 
 func (r *runner) Get(context.Context, string) (*menu.Menu, error) { return nil, nil }
 
+func (r *runner) Refuse(judge.CannotRunError) {}
+
 func (r *runner) Refused() []string { return nil }
 
 func (r *runner) note(err error) error {

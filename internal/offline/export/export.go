@@ -158,7 +158,7 @@ type exporter struct {
 	columns      []column
 	algorithms   []string        // that the columns need
 	marks        bool            // some say which candidates fired
-	examiner     *judge.Examiner // runs them
+	examiner     *judge.Replayer // runs them
 	joined       *table
 	whyNarrow    error        // of the last file that was passed over
 	moves        []model.Move // of the run, for a sample of parked events

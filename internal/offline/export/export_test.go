@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
 func TestMain(m *testing.M) {
@@ -66,7 +67,7 @@ func readROOT(path string) (records []record, err error) {
 
 func expected(b archivetest.Block, m *menu.Menu) (records []record) {
 	d0 := slices.IndexFunc(m.Lines, func(l menu.Line) bool { return l.Name == "d0" })
-	evaluator := menu.NewEvaluator(m, 24)
+	evaluator := menutest.NewEvaluator(m, 24)
 	for _, stored := range b.Events {
 		v, _ := b.Sheet.Find(stored.ID)
 		r := record{Event: stored.ID, Menu: m.Version, Debug: v.Reason == parcel.Debug, D0: v.Fired.Has(d0), Prescale: m.Prescale(m.Lines[d0].Streams[0], b.Cut.Level)}

@@ -3,25 +3,14 @@ package export
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/uvarint"
-	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/trigger"
 )
-
-// The export and its judging children run one program and have one menu, so their messages need no version
-// or names. A message is numbers and byte strings, each string after its length. A gob for each event cost
-// more than the algorithms did: see journal/readers-at-speed.md.
-//
-//	question: the wanted algorithms, as a set of places in the menu; the lines whose candidates are to be marked
-//	answer:   for each marked line: the number of algorithms, and each one's place and marked rows;
-//	          for each wanted algorithm: why it failed; its number of rows; its values, a column after another
 
 // valueBytes is the size of a candidate's value.
 const valueBytes = 8
@@ -45,68 +34,54 @@ type reconstruction struct {
 	marks []mark
 }
 
-// reconstruct runs in a judging child, so algorithms meet the same conditions as under beam, and none can end the export.
-var reconstruct = judge.NewExamination(func(dst []byte, ev *menu.Evaluator, question []byte) ([]byte, error) {
-	m, in := ev.Menu(), uvarint.Reader{Rest: question}
-	algorithms, lines := parcel.Set(in.Bytes()), parcel.Set(in.Bytes())
+// reconstruct finds the candidates of some algorithms in an evaluator's event, and marks those that pass some lines.
+func reconstruct(ev *menu.Evaluator, algorithms, lines parcel.Set) (r reconstruction) {
+	m := ev.Menu()
 	place := func(name string) int {
 		return slices.IndexFunc(m.Algorithms, func(s trigger.Spec) bool { return s.Name == name })
 	}
-	failures := make([]string, len(m.Algorithms))
 	for i := range algorithms.All() {
-		if name := m.Algorithms[i].Name; ev.Table(name) == nil {
-			failures[i] = causeOf(ev, name)
+		ev.Table(m.Algorithms[i].Name)
+	}
+	for line := range lines.All() {
+		for _, name := range m.Lines[line].Algorithms() {
+			ev.Table(name)
+		}
+	}
+	if ev.Waiting() { // nearly all that is needed has now been asked for, in one round
+		return r
+	}
+	r.found = make([]found, len(m.Algorithms))
+	for i := range algorithms.All() {
+		if t := ev.Table(m.Algorithms[i].Name); t != nil {
+			r.found[i] = found{rows: t.Len(), values: byColumn(t)}
+		} else {
+			r.found[i].failure = causeOf(ev, m.Algorithms[i].Name)
 		}
 	}
 	for line := range lines.All() {
 		marks := ev.Candidates(line)
-		dst = binary.AppendUvarint(dst, uint64(len(marks)))
 		for name, rows := range marks {
-			dst = uvarint.AppendBytes(binary.AppendUvarint(dst, uint64(place(name))), rows)
+			r.marks = append(r.marks, mark{line, place(name), rows})
 		}
-		if marks == nil {
-			for _, name := range m.Lines[line].Algorithms() {
-				failures[place(name)] = cmp.Or(failures[place(name)], fmt.Sprintf("line %s fired under beam, and does not now", m.Lines[line].Name))
+		for _, name := range m.Lines[line].Algorithms() {
+			if f := &r.found[place(name)]; marks == nil && algorithms.Has(place(name)) {
+				f.failure = cmp.Or(f.failure, fmt.Sprintf("line %s fired under beam, and does not now", m.Lines[line].Name))
 			}
 		}
 	}
-	for i := range algorithms.All() {
-		dst = appendTable(uvarint.AppendBytes(dst, failures[i]), cmp.Or(ev.Table(m.Algorithms[i].Name), &noCandidates))
-	}
-	return dst, nil
-})
-
-var noCandidates trigger.Table
-
-func appendTable(dst []byte, t *trigger.Table) []byte {
-	rows := t.Len()
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(rows)), uint64(rows*t.Width*valueBytes))
-	for column := range t.Width {
-		for row := range rows {
-			dst = binary.BigEndian.AppendUint64(dst, math.Float64bits(t.Values[row*t.Width+column]))
-		}
-	}
-	return dst
+	return r
 }
 
-// readAnswer takes the answer to a question about these algorithms and lines of m. It shares the answer's memory.
-func readAnswer(answer []byte, m *menu.Menu, algorithms, lines parcel.Set) (reconstruction, error) {
-	r, in := reconstruction{found: make([]found, len(m.Algorithms))}, uvarint.Reader{Rest: answer}
-	for line := range lines.All() {
-		for range in.Length() {
-			r.marks = append(r.marks, mark{line, int(in.Number()), parcel.Set(in.Bytes())})
+func byColumn(t *trigger.Table) []byte {
+	rows := t.Len()
+	values := make([]byte, 0, rows*t.Width*valueBytes)
+	for column := range t.Width {
+		for row := range rows {
+			values = binary.BigEndian.AppendUint64(values, math.Float64bits(t.Values[row*t.Width+column]))
 		}
 	}
-	for i := range algorithms.All() {
-		f := found{string(in.Bytes()), int(in.Number()), in.Bytes()}
-		if r.found[i] = f; len(f.values) != f.rows*len(m.Algorithms[i].Columns)*valueBytes {
-			return r, fmt.Errorf("algorithm %s has changed the width of its table", m.Algorithms[i].Name)
-		}
-	}
-	if in.Bad {
-		return r, errors.New("a judging process gave a malformed answer")
-	}
-	return r, nil
+	return values
 }
 
 // causeOf describes the failure of an algorithm, or else of one that it needs. It is empty if there is none.

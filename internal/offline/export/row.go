@@ -8,7 +8,6 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/uvarint"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
@@ -127,7 +126,7 @@ func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, sh
 		}
 		return ""
 	}
-	produce := func(ask func(judge.Case, []byte) error) error {
+	produce := func(ask func(judge.Case) error) error {
 		return e.Reader.Scan(ctx, contents, share.Sheet.IDs())(func(stored parcel.Stored) error {
 			r := &row{block: &contents.Block, sheet: &share.Sheet, menu: m, id: stored.ID, offsetNs: e.offsetNs}
 			rows, stored = append(rows, r), r.sheet.AsBuilt(stored)
@@ -135,20 +134,15 @@ func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, sh
 				return err
 			}
 			c := judge.Case{Stored: stored, Fill: r.sheet.Fill, Menu: m.Menu, Setting: r.sheet.Setting, Boards: e.boards}
-			return ask(c, uvarint.AppendBytes(uvarint.AppendBytes(nil, algorithms), toMark(r)))
+			c.Examine = func(ev *menu.Evaluator) { r.reconstruction = reconstruct(ev, algorithms, toMark(r)) }
+			return ask(c)
 		})
 	}
 	if algorithms.Empty() {
 		err = produce(nil)
 		return rows, err
 	}
-	answered := 0
-	err = reconstruct.Ask(ctx, e.examiner, produce, func(answer []byte) (err error) {
-		r := rows[answered]
-		answered++
-		r.reconstruction, err = readAnswer(slices.Clone(answer), m.Menu, algorithms, toMark(r))
-		return err
-	})
+	err = e.examiner.Judge(ctx, produce, func(judge.Judged) {})
 	return rows, err
 }
 

@@ -66,7 +66,7 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 		if run.Ended {
 			blocks = blocks.Clip(ids.Range{End: run.Blocks})
 		}
-		if e.examiner, err = judge.NewExaminer(int(max(1, min(blocks.Len(), uint64(e.Workers), uint64(runtime.GOMAXPROCS(0)))))); err != nil {
+		if e.examiner, err = judge.NewReplayer(nil, int(max(1, min(blocks.Len(), uint64(e.Workers), uint64(runtime.GOMAXPROCS(0)))))); err != nil {
 			return err
 		}
 	}

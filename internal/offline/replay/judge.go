@@ -110,7 +110,7 @@ type batch struct {
 // NewJudge starts the workers for a detector with that many boards.
 func NewJudge(boards int, o Options) (*Judge, error) {
 	o.Workers, o.Batch = cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), cmp.Or(o.Batch, DefaultBatch)
-	replayer, err := judge.NewReplayer(o.Workers)
+	replayer, err := judge.NewReplayer(nil, o.Workers)
 	if err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Ru
 			return Shift{}, err
 		}
 	}
-	if m.replayer, err = judge.NewReplayer(runtime.GOMAXPROCS(0)); err != nil {
+	if m.replayer, err = judge.NewReplayer(nil, runtime.GOMAXPROCS(0)); err != nil {
 		return Shift{}, err
 	}
 	if err = m.tryRun(ctx, reader, run, m.suits); err == nil {

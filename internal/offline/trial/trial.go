@@ -6,10 +6,8 @@
 package trial
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
 	"runtime"
 	"slices"
@@ -91,7 +89,7 @@ type Class struct {
 // The program must call judge.ChildMain first.
 type Trial struct {
 	menu     *menu.Menu
-	examiner *judge.Examiner
+	examiner *judge.Replayer
 	idle     chan *[]byte // a buffer for each event that may be under way
 	running  sync.WaitGroup
 	fatal    atomic.Int64 // events that have killed or hung a process
@@ -118,7 +116,7 @@ func New(m *menu.Menu) (_ *Trial, err error) {
 	for range cap(t.idle) {
 		t.idle <- new([]byte)
 	}
-	t.examiner, err = judge.NewExaminer(runtime.GOMAXPROCS(0))
+	t.examiner, err = judge.NewReplayer(nil, runtime.GOMAXPROCS(0))
 	return t, err
 }
 
@@ -152,32 +150,26 @@ type finding struct {
 	Fatal      bool
 }
 
-var examination = judge.NewExamination(func(dst []byte, ev *menu.Evaluator, _ []byte) ([]byte, error) {
-	answer := bytes.NewBuffer(dst)
-	err := gob.NewEncoder(answer).Encode(find(ev))
-	return answer.Bytes(), err
-})
-
-// examine has a judging child find what the menu does with an event.
+// examine finds what the menu does with an event.
 func (t *Trial) examine(ctx context.Context, c judge.Case) (f finding, err error) {
-	err = examination.Ask(ctx, t.examiner, func(ask func(judge.Case, []byte) error) error { return ask(c, nil) },
-		func(answer []byte) error { return gob.NewDecoder(bytes.NewReader(answer)).Decode(&f) })
+	c.Examine = func(ev *menu.Evaluator) { f = find(ev) }
+	_, err = t.examiner.Replay(ctx, []judge.Case{c})
 	return f, err
 }
 
 func find(ev *menu.Evaluator) (f finding) {
-	ev.Timed = true
-	m, clock := ev.Menu(), ev.Supervisor.Clock
-	start := clock()
+	m := ev.Menu()
 	first := ev.Passing(1, m.AllLines())
-	between := clock()
+	between := ev.Spent()
 	second := ev.Passing(2, first)
-	end := clock()
+	if ev.Waiting() {
+		return f
+	}
 	f.Passed, f.Fired = slices.Collect(first.All()), slices.Collect(second.All())
 	for i := range m.Lines {
 		f.Costs = append(f.Costs, ev.Cost(i))
 	}
-	f.Costs = append(f.Costs, [2]time.Duration{between - start, end - between})
+	f.Costs = append(f.Costs, [2]time.Duration{between, ev.Spent() - between})
 	for board := range ev.Event().Offsets {
 		f.BoardBytes = append(f.BoardBytes, len(ev.Event().Fragment(board)))
 	}

@@ -76,6 +76,9 @@ func (p *Program) Holds() (holds, ok bool) {
 	return holds, p.machine.steps <= MaxSteps
 }
 
+// Steps is the number of steps that the last call of Holds was charged.
+func (p *Program) Steps() int { return p.machine.steps }
+
 // run evaluates the program, or returns its remembered result. It charges a remembered result's steps again, so that
 // whether a formula runs out of steps does not depend on which other lines have seen the event. A part of a cut that is
 // about the whole event is not charged for each candidate, but has its own limit on steps.

@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/util/telemetry"
 	"valmont.example/kestrel/trigger"
 )
@@ -34,10 +35,14 @@ func init() {
 			panic("no table for these constants")
 		}
 	})
-	// The helper holds the pipe for replies, as one from an init function does, until the pool stops reading it.
+	// The helper holds all the worker's pipes, as a forked helper does, for longer than the test may take.
 	register("helped", nil, func(trigger.Setup, *trigger.Table) {
-		helper := exec.Command("sh", "-c", "cat <&3")
-		helper.ExtraFiles = []*os.File{os.NewFile(ordersFD, ""), os.NewFile(repliesFD, "")}
+		helper := exec.Command("tail", "--pid", fmt.Sprint(os.Getppid()), "-f", os.DevNull)
+		for fd := 3; fd < 64; fd++ {
+			if target, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); strings.HasPrefix(target, "pipe:") {
+				helper.ExtraFiles = append(helper.ExtraFiles, os.NewFile(uintptr(fd), ""))
+			}
+		}
 		if helper.Start() != nil {
 			panic("no helper")
 		}
@@ -99,10 +104,10 @@ func TestFormulasThatTakeLongTogetherAreNoHang(t *testing.T) {
 			t.Fatalf("under %d lines the event is %v, with %d fired", lines, got.Reason, got.Fired.Len())
 		}
 		took := time.Duration(r.measures.stageNs[1].Distribution().Max)
-		if took > CPULimit*9/8 || lines == menu.MaxLines {
+		if took > release.DefaultLimits.Event*9/8 || lines == menu.MaxLines {
 			return
 		}
-		lines = min(lines*int(CPULimit*3/2)/int(took), menu.MaxLines)
+		lines = min(lines*int(release.DefaultLimits.Event*3/2)/int(took), menu.MaxLines)
 	}
 }
 

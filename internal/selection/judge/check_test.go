@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"strings"
@@ -49,7 +48,7 @@ func TestANodeMeetsNoEventThatWasFatalWhenTheMenuWasStored(t *testing.T) {
 	for _, algorithm := range []string{"foreign", "foreign_with_example"} {
 		write := newModel(t)
 		m := stored(t, "{algorithm: "+algorithm+"}")
-		forgetFingerprints()
+		confirmed.Clear()
 		write("")
 		if err := Check(t.Context(), m); err != nil {
 			t.Fatal(err)
@@ -86,18 +85,5 @@ func TestAChangeOfLinesTakesNoFingerprintAgain(t *testing.T) {
 	}
 	if err != nil || marks() > 0 {
 		t.Errorf("the check gave %v, after %d set-ups", err, marks())
-	}
-}
-
-func TestTheBeamDoesNotWaitForTheCheck(t *testing.T) {
-	newModel(t)
-	m := stored(t, "{algorithm: marks_set_up}")
-	forgetFingerprints()
-	release := make(chan struct{})
-	defer close(release)
-	fingerprinting.DoChan(fmt.Sprint(comparing(m)), func() (any, error) { <-release; return nil, os.ErrDeadlineExceeded })
-	defer fingerprinting.Forget(fmt.Sprint(comparing(m)))
-	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Parked || err != nil {
-		t.Errorf("got %v and %v", got, err)
 	}
 }

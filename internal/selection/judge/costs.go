@@ -5,68 +5,45 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// To time every algorithm on every event would slow stage one by 2 to 13%, so children take a sample.
-// journal/cost-by-algorithm.md has the measurements.
 const (
-	// timingGap is the CPU time between timed events. Each timed event stands for all the events since the previous
-	// one.
-	timingGap = 200 * time.Microsecond
 	// gapForEachLine is the CPU time, for each line of the menu, between the events whose cost is apportioned among the
-	// lines. That takes longer than timing does.
+	// lines. To apportion every event would slow a wide menu down (journal/cost-by-algorithm.md).
 	gapForEachLine = 20 * time.Microsecond
 	// costPeriod is how often a pool passes its costs on to the node's heartbeats.
 	costPeriod = 500 * time.Millisecond
 )
 
-// slotCosts is what children have measured on a slot's events, in nanoseconds.
-type slotCosts struct {
-	total      atomic.Int64
-	lines      [menu.MaxLines]atomic.Int64
-	algorithms [parcel.MaxMember + 1]atomic.Int64
+// laneCosts is what a lane has measured on its current events, in nanoseconds.
+type laneCosts struct {
+	total             int64
+	algorithms, lines []int64
+	apportioned       bool // some of lines are not 0
+	unapportioned     time.Duration
 }
 
-// clear zeroes the entries that a menu uses, where an abandoned batch may have left counts.
-func (c *slotCosts) clear(m *menu.Menu) {
-	c.total.Store(0)
-	clear(c.lines[:len(m.Lines)])
-	clear(c.algorithms[:len(m.Algorithms)])
-}
-
-// sampler chooses the events that an evaluator times. It chooses each before it is judged, so the sample is unbiased.
-// It then picks the events to apportion by their cost, so that no expensive line is missed.
-type sampler struct {
-	events        int64         // since the last timed one
-	spent         time.Duration // on them
-	unapportioned time.Duration
-}
-
-// noteCost is called after each event is judged, with the time that it took.
-func (ev *evaluator) noteCost(took time.Duration, costs *slotCosts) {
-	s := &ev.sampler
-	if s.events++; !ev.Timed {
-		s.spent += took
-		ev.Timed = s.spent >= timingGap
-		return
+// note is called after each event is judged, with the time that it took. It picks the events to apportion by their cost,
+// so that no expensive line is missed.
+func (c *laneCosts) note(ev *menu.Evaluator, took time.Duration) {
+	m := ev.Menu()
+	if len(c.algorithms) < len(m.Algorithms) || len(c.lines) < len(m.Lines) {
+		c.algorithms, c.lines = make([]int64, len(m.Algorithms)), make([]int64, len(m.Lines))
 	}
-	costs.total.Add(s.events * int64(took))
+	c.total += int64(took)
 	for algorithm, took := range ev.Times {
-		costs.algorithms[algorithm].Add(s.events * int64(took))
+		c.algorithms[algorithm] += int64(took)
 	}
-	if s.unapportioned += time.Duration(s.events) * took; s.unapportioned > gapForEachLine*time.Duration(len(ev.menu.Lines)) {
-		weight := float64(s.unapportioned) / float64(took)
-		ev.Apportion(func(line int, part time.Duration) { costs.lines[line].Add(int64(weight * float64(part))) })
-		s.unapportioned = 0
+	if c.unapportioned += took; took > 0 && c.unapportioned > gapForEachLine*time.Duration(len(m.Lines)) {
+		weight := float64(c.unapportioned) / float64(took)
+		ev.Apportion(func(line int, part time.Duration) { c.lines[line] += int64(weight * float64(part)) })
+		c.unapportioned, c.apportioned = 0, true
 	}
-	s.events, s.spent, ev.Timed = 0, took, took >= timingGap
 }
 
 // costs gathers a pool's measured costs until they are next reported.
@@ -82,9 +59,9 @@ type menuCosts struct {
 	algorithms, lines []int64
 }
 
-func (c *costs) add(from *slotCosts, m *menu.Menu) {
-	total := from.total.Load()
-	if total == 0 {
+// add takes a lane's costs, and zeroes them.
+func (c *costs) add(from *laneCosts, m *menu.Menu) {
+	if from.total == 0 {
 		return
 	}
 	c.mu.Lock()
@@ -97,13 +74,14 @@ func (c *costs) add(from *slotCosts, m *menu.Menu) {
 		to = &menuCosts{m, make([]int64, len(m.Algorithms)), make([]int64, len(m.Lines))}
 		c.byMenu[m.Version] = to
 	}
-	c.total += total
+	c.total += from.total
 	for i := range to.algorithms {
-		to.algorithms[i] += from.algorithms[i].Load()
+		to.algorithms[i], from.algorithms[i] = to.algorithms[i]+from.algorithms[i], 0
 	}
-	for i := range to.lines {
-		to.lines[i] += from.lines[i].Load()
+	for i := 0; i < len(to.lines) && from.apportioned; i++ {
+		to.lines[i], from.lines[i] = to.lines[i]+from.lines[i], 0
 	}
+	from.total, from.apportioned = 0, false
 }
 
 // report passes on what has been gathered, unless the last report is more recent than gap.

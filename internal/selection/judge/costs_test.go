@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/util/cputime"
 	"valmont.example/kestrel/internal/util/profiler"
 	"valmont.example/kestrel/trigger"
 )
@@ -19,7 +20,7 @@ import (
 //
 //go:noinline
 func burn(cpu time.Duration) {
-	for until := ownCPU() + cpu; ownCPU() < until; {
+	for until := cputime.Own() + cpu; cputime.Own() < until; {
 	}
 }
 

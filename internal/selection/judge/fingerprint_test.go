@@ -75,6 +75,7 @@ func TestChangedAlgorithmJudgesNothing(t *testing.T) {
 		t.Fatalf("got %v and %v: %v", own, other, err)
 	}
 	for want, stored := range map[string]map[string]string{"": own, "toy_particles": other} {
+		r := newRig(t, PoolConfig{Workers: 1})
 		b, out := r.load(toy{}), make([]parcel.Outcome, 1)
 		if b.Menu, err = r.menu.WithFingerprints("another program", stored); err != nil || b.Menu.Version != r.menu.Version {
 			t.Fatal(err)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -36,29 +37,29 @@ func (m *measures) record(r *result, b *Batch) {
 		m.stageNs[stage].Record(int64(r.cpu[stage]), 1)
 		m.judged[stage].Add(1)
 	}
-	for _, f := range r.failures.all() {
+	for _, f := range r.failures {
 		switch {
-		case int(f.stage) < first && !b.alone:
+		case f.stage < first && !b.alone:
 		case f.kind == menu.Panicked:
-			m.count(model.AlgorithmPanics[f.stage], b.Menu, int(f.algorithm))
+			m.count(model.AlgorithmPanics[f.stage], b.Menu, f.algorithm)
 		case f.kind == menu.Exhausted:
-			m.count(model.AlgorithmExhausted, b.Menu, int(f.algorithm))
+			m.count(model.AlgorithmExhausted, b.Menu, f.algorithm)
 		}
 	}
 }
 
-// recordDeath counts a child's death against the algorithm that it was in. One on part of an event may be due to a
+// recordDeath counts a worker's death against the algorithm that it was in. One on part of an event may be due to a
 // board that was not fetched. That event is built whole, and shows then whether the failure is real.
 func (m *measures) recordDeath(r *result, b *Batch) {
-	if r.culprit == noAlgorithm || b.Partly {
+	if b.Partly {
 		return
 	}
-	algorithm := b.Menu.AlgorithmOf(int(r.culprit))
+	algorithm := b.Menu.AlgorithmOf(r.culprit)
 	if b.alone {
 		m.count(model.AlgorithmFatal, b.Menu, algorithm)
 		return
 	}
-	if m.count(model.AlgorithmStops, b.Menu, algorithm); r.death == crashed {
+	if m.count(model.AlgorithmStops, b.Menu, algorithm); r.death == engine.Crashed {
 		m.count(model.AlgorithmCrashes[b.countedStage()], b.Menu, algorithm)
 	}
 }

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -26,12 +27,25 @@ func init() {
 	trigger.Register(trigger.Spec{Name: "modelled_in_new", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm { return load() }})
 }
 
+// Alignment 1 is built in, alignment 2 is the model file, and there are no others.
+func init() {
+	trigger.Register(trigger.Spec{Name: "aligned", Version: 1, Stage: 1, Columns: []string{"x"}, Calibration: map[string]float64{"alignment": 0}, New: func(s trigger.Setup) trigger.Algorithm {
+		file, _ := os.ReadFile(os.Getenv(modelVariable))
+		if number := s.Calibration["alignment"]; number == 1 {
+			file = nil
+		} else if number != 2 || len(file) == 0 {
+			panic(fmt.Sprint("there is no alignment ", number))
+		}
+		return trigger.Func(func(in *trigger.Input, out *trigger.Table) { out.Add(float64(len(file) + in.Event.Size())) })
+	}})
+}
+
 // newModel gives a function that writes the model file. Nothing is known of it yet.
 func newModel(t *testing.T) (write func(text string)) {
 	path := filepath.Join(t.TempDir(), "model")
 	t.Setenv(modelVariable, path)
-	forgetFingerprints()
-	t.Cleanup(forgetFingerprints)
+	confirmed.Clear()
+	t.Cleanup(confirmed.Clear)
 	return func(text string) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -68,6 +82,8 @@ func TestAModelThatChangesUnderARunningNodeIsNoticed(t *testing.T) {
 	write := newModel(t)
 	m := stored(t, "{algorithm: modelled, cuts: [x == 0]}")
 	before := newRig(t, PoolConfig{Workers: 1})
+	before.menu = m
+	before.prepare(t)
 	write("retrained")
 	if got, err := before.stageOneOf(m); got != parcel.Parked || err != nil {
 		t.Errorf("a process that has the old model gave %v and %v", got, err)
@@ -88,29 +104,32 @@ func TestAModelThatALaterSetUpLoadsIsNoticed(t *testing.T) {
 	if got, err := r.stageOneOf(first); got != parcel.Parked || err != nil {
 		t.Fatalf("got %v and %v", got, err)
 	}
-	r.dropInstances()
+	r.menu = first
+	r.prepare(t)
 	write("retrained")
+	for _, w := range r.idleWorkers() {
+		w.Dismiss()
+	}
 	if got, err := r.stageOneOf(next); got != parcel.Unjudged || !errors.As(err, new(menu.ChangedError)) {
 		t.Errorf("got %v and %v", got, err)
 	}
 }
 
-func TestAProcessWithAnOutdatedModelIsReplaced(t *testing.T) {
+func TestAWrongModelUnderStageTwosConstantsJudgesNothing(t *testing.T) {
 	write := newModel(t)
-	r := newRig(t, PoolConfig{Workers: 2})
-	write("retrained")
-	if got, err := r.stageOneOf(stored(t, "{algorithm: modelled, cuts: [x == 9]}")); got != parcel.Parked || err != nil {
-		t.Errorf("got %v and %v", got, err)
+	write("right")
+	m := menutest.Parse(t, "{name: m, calibration: {alignment: 1}, stage2_calibration: {alignment: 2}, streams: {s: {priority: protected}},"+
+		"lines: [{name: l, stream: s, sample: 1, stage2: [{algorithm: aligned}]}]}")
+	own, err := Fingerprints(t.Context(), m)
+	if err == nil {
+		m, err = m.WithFingerprints("control", own)
 	}
-}
-
-func TestControlSeesThatAModelHasChangedSinceAnEarlierMenu(t *testing.T) {
-	write := newModel(t)
-	first := stored(t, "{algorithm: modelled, cuts: [x == 0]}")
-	write("retrained")
-	stored(t, "{algorithm: modelled, cuts: [x == 9]}")
-	if own, err := Fingerprints(t.Context(), first); err != nil || len(first.Changed(own)) != 1 {
-		t.Errorf("got %v and %v", own, err)
+	if err != nil || Check(t.Context(), m) != nil {
+		t.Fatal("the right model is refused: ", err)
+	}
+	write("a wrong copy")
+	if got, err := newRig(t, PoolConfig{Workers: 1}).stageOneOf(m); got != parcel.Unjudged || !errors.As(err, new(menu.ChangedError)) {
+		t.Errorf("got %v and %v", got, err)
 	}
 }
 

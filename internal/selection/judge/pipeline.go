@@ -9,11 +9,13 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
-// A chunk is sent off once it has ChunkEvents events or chunkFill bytes, or its table is full.
+// A chunk is sent off once it has ChunkEvents events or chunkFill bytes, or its table is full. If an algorithm wants larger
+// batches, the chunk takes as many events as fit.
 const (
 	ChunkEvents = 32
 	chunkFill   = hugepage.Bytes - 2*tableBytes // so that ordinary events stay on its first page
@@ -29,12 +31,14 @@ type Case struct {
 	Setting parcel.Setting
 	// Boards is the number in the fill's detector.
 	Boards int
-	// Suspect sends the event straight to a child of its own.
+	// Suspect sends the event straight to a worker of its own.
 	Suspect bool
 	// Failing holds the algorithms that fail without running, by their indexes in the menu.
 	Failing parcel.Set
-
-	paper int64 // unless 0, the number of a question to answer instead
+	// Examine, unless it is nil, is called in place of judging the event, for tools that need more than an outcome. It gets
+	// an evaluator with the event loaded. If it asks for a table that has yet to be computed, it is called again later, so
+	// only its last call counts. An algorithm that kills or hangs its process on the event is among the evaluator's failures.
+	Examine func(*menu.Evaluator)
 }
 
 // Judged is the outcome of a Case. The verdict is the menu's judgement of the boards that are present, and its Boards
@@ -44,7 +48,7 @@ type Judged struct {
 	Fill  ids.Fill
 	Menu  *menu.Menu
 	Bytes int // of the event
-	// Fatal means that an algorithm killed or hung a child that had done nothing else.
+	// Fatal means that an algorithm killed or hung a worker that had done nothing else.
 	// The verdict is the one that holds if that algorithm is to blame.
 	Fatal bool
 	// Panicked means that an algorithm panicked on the event. The same holds for the verdict.
@@ -55,7 +59,7 @@ type Judged struct {
 // into a chunk in the arena, and keeps several chunks with the pool at once.
 // One goroutine may use it at a time.
 type Pipeline struct {
-	// Isolate makes the pipeline judge an event again, alone, if it kills or holds up its child. Each chunk does so for
+	// Isolate makes the pipeline judge an event again, alone, if it kills or holds up its worker. Each chunk does so for
 	// one event at a time. Without Isolate, such an event stays Suspect. Its events have been judged before, so only those
 	// that are judged alone count in the metrics.
 	Isolate bool
@@ -80,7 +84,7 @@ type chunk struct {
 // Pipelines is a pool with an arena of its own, divided among pipelines.
 type Pipelines struct {
 	All  []*Pipeline
-	pool *Pool
+	Pool *Pool
 }
 
 // NewPipelines makes its own arena, and ignores the one in config. Each chunk reserves about 10 MB, of which events of
@@ -90,19 +94,19 @@ func NewPipelines(config PoolConfig, chunksOfEach ...int) (_ *Pipelines, err err
 	for _, chunks := range chunksOfEach {
 		total += chunks
 	}
-	if config.Arena, err = NewArena(total * chunkBytes); err != nil {
+	if config.Arena, err = engine.NewArena(total * chunkBytes); err != nil {
 		return nil, err
 	}
 	for i := range total {
 		config.Arena.Populate(i*chunkBytes, hugepage.Bytes)
 	}
 	ps := &Pipelines{}
-	if ps.pool, err = newPool(config, 0); err != nil {
+	if ps.Pool, err = newPool(config, 0); err != nil {
 		return nil, errors.Join(err, config.Arena.Close())
 	}
 	at := 0
 	for _, chunks := range chunksOfEach {
-		p := &Pipeline{pool: ps.pool, chunks: make([]chunk, chunks)}
+		p := &Pipeline{pool: ps.Pool, chunks: make([]chunk, chunks)}
 		for j := range p.chunks {
 			c := &p.chunks[j]
 			c.OffsetsAt, c.Full, c.Progress, at = at, true, &p.Progress, at+chunkBytes
@@ -113,12 +117,12 @@ func NewPipelines(config PoolConfig, chunksOfEach ...int) (_ *Pipelines, err err
 	return ps, nil
 }
 
-// Close ends the children. No pipeline may be in use.
-func (ps *Pipelines) Close() error { return errors.Join(ps.pool.Close(), ps.pool.config.Arena.Close()) }
+// Close ends the workers. No pipeline may be in use.
+func (ps *Pipelines) Close() error { return errors.Join(ps.Pool.Close(), ps.Pool.config.Arena.Close()) }
 
 func (c *chunk) empty() {
 	c.IDs, c.Skip, c.out, c.judged = c.IDs[:0], c.Skip[:0], c.out[:0], c.judged[:0]
-	c.papers = c.papers[:0]
+	c.examine = c.examine[:0]
 	c.end, c.done = c.OffsetsAt+tableBytes, nil
 }
 
@@ -160,12 +164,13 @@ func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error)
 	return err
 }
 
-// Waiting reports whether Judge is waiting for the children, and not for events. Any goroutine may call it.
+// Waiting reports whether Judge is waiting for the workers, and not for events. Any goroutine may call it.
 func (p *Pipeline) Waiting() bool { return p.waiting.Load() }
 
 func (c *chunk) takes(next *Case) bool {
 	n := len(c.IDs)
-	return n == 0 || n < ChunkEvents && 4*c.Boards*(n+1) <= tableBytes && c.end < c.OffsetsAt+tableBytes+chunkFill &&
+	wanted := n < ChunkEvents && c.end < c.OffsetsAt+tableBytes+chunkFill || n < next.Menu.Batch
+	return n == 0 || wanted && 4*c.Boards*(n+1) <= tableBytes && c.end+len(next.Data) <= c.OffsetsAt+chunkBytes &&
 		c.Fill == next.Fill && c.Menu == next.Menu && c.Setting == next.Setting && c.Boards == next.Boards && c.fatal == next.Menu.Instances(next.Failing)
 }
 
@@ -177,8 +182,8 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 	event.Index(arena.Bytes, from, to, uint32(next.Fill), next.ID, 0, offsets)
 	missing := next.Setting.Mask(offsets)
 	c.Fill, c.Menu, c.Setting, c.Boards = next.Fill, next.Menu, next.Setting, next.Boards
-	if c.fatal = next.Menu.Instances(next.Failing); next.paper != 0 {
-		c.papers = append(c.papers, next.paper)
+	if c.fatal = next.Menu.Instances(next.Failing); next.Examine != nil {
+		c.examine = append(c.examine, next.Examine)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
 	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data)})

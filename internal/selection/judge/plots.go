@@ -2,13 +2,9 @@ package judge
 
 import (
 	"math"
-	"sync/atomic"
 
 	"valmont.example/kestrel/internal/selection/menu"
 )
-
-// slotPoints gives a chunk of saved events room for 8,192 plotted rows each. Memory that no point is written to costs nothing.
-const slotPoints = ChunkEvents << 13
 
 // point is a value for an algorithm's plot.
 type point struct {
@@ -16,31 +12,11 @@ type point struct {
 	value     int32
 }
 
-// plotPoints holds the points of a slot's events.
-type plotPoints struct {
-	used   atomic.Int64
-	points [slotPoints]point
-}
-
-// pointSpan is where one event's points are.
-type pointSpan struct{ from, to int32 }
-
-// add stores an event's points. It stores none unless all fit, so that no plot favours an event's first rows.
-func (p *plotPoints) add(points []point) pointSpan {
-	to := p.used.Add(int64(len(points)))
-	if to > slotPoints {
-		return pointSpan{}
-	}
-	span := pointSpan{int32(to) - int32(len(points)), int32(to)}
-	copy(p.points[span.from:], points)
-	return span
-}
-
 // appendPoints collects the plots' values from the tables that the menu has already filled. It runs no algorithm
 // itself, because one that hung would change the decision.
-func (ev *evaluator) appendPoints(points []point) []point {
-	for i := range ev.menu.Algorithms {
-		plot, table := ev.menu.Algorithms[i].Plot, ev.Filled(i)
+func appendPoints(points []point, ev *menu.Evaluator) []point {
+	for i := range ev.Menu().Algorithms {
+		plot, table := ev.Menu().Algorithms[i].Plot, ev.Filled(i)
 		if plot.Name == "" || table == nil {
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +16,11 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/boundary"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/util/cputime"
 	"valmont.example/kestrel/internal/util/telemetry"
 	"valmont.example/kestrel/trigger"
 )
@@ -37,10 +39,11 @@ func TestMain(m *testing.M) {
 		},
 	})
 	// An event that claims over a million steps takes a nanosecond for each.
-	AfterStage = func(_ int, work uint64, _ bool, used func() time.Duration) {
-		for work > 1e6 && used() < time.Duration(work) {
-			runtime.Gosched()
+	LeastTime = func(_ int, work uint64, _ bool) time.Duration {
+		if work > 1e6 {
+			return time.Duration(work)
 		}
+		return 0
 	}
 	ChildMain()
 	os.Exit(m.Run())
@@ -55,7 +58,7 @@ type rig struct {
 
 func newRig(t testing.TB, config PoolConfig) *rig {
 	t.Helper()
-	arena, err := NewArena(8 << 20)
+	arena, err := engine.NewArena(8 << 20)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +99,7 @@ func (r *rig) deaths() int64 { return r.config.Metrics.Counter("judge_deaths").V
 
 // expected judges events in this process, with Suspect for those that would end it.
 func expected(m *menu.Menu, events []toy) (out []parcel.Outcome) {
-	ev := menu.NewEvaluator(m, menutest.Boards)
+	ev := menutest.NewEvaluator(m, menutest.Boards)
 	for id, e := range events {
 		if e.Fault != 0 && e.Fault != menutest.Panic {
 			out = append(out, parcel.Outcome{Reason: parcel.Suspect})
@@ -134,7 +137,7 @@ func nearThreshold(n int) []toy {
 // Field reports 7 and 8: decisions near a threshold, and prescales, must not
 // depend on how the work is split, nor on restarts.
 func TestSameDecisionsForAnyBatchSizeAndWorkers(t *testing.T) {
-	events := nearThreshold(slotEntries + 500)
+	events := nearThreshold(4596)
 	for i := 700; i < len(events); i += 1500 {
 		events[i].Fault = menutest.Exit
 	}
@@ -200,19 +203,29 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// claimedBy waits until a child is on an entry of the oldest job, and returns it.
-func (r *rig) claimedBy(t *testing.T, index int) (w *worker) {
-	eventually(t, fmt.Sprint("a child is on event ", index), func() bool {
-		r.queue.mu.Lock()
-		defer r.queue.mu.Unlock()
-		for _, busy := range r.queue.busy {
-			if busy.job.slot.entries[index].state.Load() == claimant(busy.number) {
-				w = busy
+// claimedBy waits until a lane has one of its batch's events, and returns that lane's worker.
+func (r *rig) claimedBy(t *testing.T, index int) (w *engine.Worker) {
+	eventually(t, fmt.Sprint("a worker has event ", index), func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, j := range r.jobs {
+			for _, l := range j.lanes {
+				if slices.ContainsFunc(l.events, func(e boundary.Event) bool { return e.ID == uint64(index) }) {
+					w = l.workers[0]
+				}
 			}
 		}
 		return w != nil
 	})
 	return w
+}
+
+// prepare waits until the rig's menu has all its workers, and its spare.
+func (r *rig) prepare(t *testing.T) {
+	if err := r.Prepare(t.Context(), r.menu, menutest.Boards); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the workers are idle", func() bool { return len(r.idleWorkers()) == r.config.Workers+1 })
 }
 
 func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
@@ -229,11 +242,11 @@ func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
 			cancel()
 			checkOutcomes(t, <-result, append(expected(r.menu, events[:1]), parcel.Outcome{}, parcel.Outcome{}))
 
-			for range 2 * r.shared.settings.slots {
+			for range 20 {
 				events = nearThreshold(4)
 				checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
 			}
-			eventually(t, "every slot is free", func() bool { return len(r.free) == cap(r.free) })
+			eventually(t, "every worker is idle", func() bool { return len(r.idleWorkers()) == 2 })
 		})
 	}
 }
@@ -241,6 +254,7 @@ func TestAbandonedBatchLeavesNoTrace(t *testing.T) {
 func TestWorkersShareOneBatch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, PoolConfig{Workers: 3})
+	r.prepare(t)
 	stuck := toy{Fault: menutest.Sleep}
 	b, result := r.load(stuck, stuck, stuck), make(chan error)
 	go func() {
@@ -260,7 +274,7 @@ func TestSkipMenusAndStages(t *testing.T) {
 	b := r.load(toy{Fault: menutest.Exit}, toy{Pt: []float64{15}}, toy{Fault: menutest.Panic})
 	b.Skip, b.Full = []bool{true, false, false}, false
 	kept, parked := parcel.Outcome{Reason: parcel.Incomplete}, parcel.Outcome{Reason: parcel.Parked, Failed: menutest.Hard.Union(menutest.Soft)}
-	for gain := range 3 * keptEvaluators {
+	for gain := range 3 * mostPlans {
 		b.Menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain*(gain%2)))
 		want := []parcel.Outcome{{Reason: parcel.Stage1}, {Reason: parcel.Parked, Passed: menutest.Hard}}[gain%2]
 		got := []parcel.Outcome{kept, kept, kept}
@@ -271,15 +285,6 @@ func TestSkipMenusAndStages(t *testing.T) {
 	}
 	b.Menu = menutest.Parse(t, string(menu.None))
 	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{}, {Reason: parcel.NoMenu}, {Reason: parcel.NoMenu}})
-}
-
-func TestMenuThatChildrenLackIsAnErrorAndBlamesNothing(t *testing.T) {
-	r := newRig(t, PoolConfig{Workers: 1})
-	b, out := r.load(toy{}), make([]parcel.Outcome, 1)
-	b.Menu = &menu.Menu{Version: "other", Lines: r.menu.Lines, Text: []byte(menutest.Text + "algorithms: {toy_sum: 2}")}
-	if _, err := r.Judge(t.Context(), b, out); err == nil || out[0].Reason != parcel.Unjudged {
-		t.Errorf("got %v and %v", out[0], err)
-	}
 }
 
 func TestAddedTimeIsMeasuredButMeetsNoLimit(t *testing.T) {
@@ -296,14 +301,14 @@ func TestAddedTimeIsMeasuredButMeetsNoLimit(t *testing.T) {
 	}
 }
 
-func TestWideSetsCrossSharedMemory(t *testing.T) {
+func TestTheWidestMenuGivesTheSameOutcomesInBatches(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 2})
 	r.menu = menutest.Parse(t, menutest.Wide())
-	events := make([]toy, 700) // more than one slot has room for
+	events := make([]toy, 700)
 	for i := range events {
 		events[i].Pt = []float64{float64(i % 2 * 6 * i)}
 	}
-	b, ev := r.load(events...), menu.NewEvaluator(r.menu, menutest.Boards)
+	b, ev := r.load(events...), menutest.NewEvaluator(r.menu, menutest.Boards)
 	b.Setting.Early = true
 	var want []parcel.Outcome
 	for id, e := range events {
@@ -315,9 +320,12 @@ func TestWideSetsCrossSharedMemory(t *testing.T) {
 func TestPartOfAnEventIsRejectedOrNeededWhole(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1})
 	b := r.load(toy{}, toy{Pt: []float64{30}}, toy{})
-	b.Full, b.Partly = false, true
+	b.Full, b.Partly, b.Asked = false, true, make([]parcel.Set, 3)
 	r.config.Arena.Offsets(0, 3*menutest.Boards)[2*menutest.Boards] = event.Unfetched
 	checkOutcomes(t, r.judge(t.Context(), b), []parcel.Outcome{{Reason: parcel.Stage1, Partly: true}, {}, {}})
+	if want := []parcel.Set{"", "", parcel.SetOf(0)}; !slices.Equal(b.Asked, want) {
+		t.Errorf("the events asked for the boards %q", b.Asked)
+	}
 }
 
 // The beam waits for stage one, so a hang costs it a fraction of the limit that quarantines.
@@ -354,9 +362,9 @@ func BenchmarkBatch(b *testing.B) {
 			batch, out := r.load(make([]toy, size)...), make([]parcel.Outcome, size)
 			batch.Full = false
 			cpu := func() time.Duration {
-				total := ownCPU()
-				for _, w := range r.idleChildren() {
-					total += cpuOf(w.process.Pid)
+				total := cputime.Own()
+				for _, w := range r.idleWorkers() {
+					total += cputime.Of(w.Pid())
 				}
 				return total
 			}

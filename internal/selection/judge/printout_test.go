@@ -49,7 +49,7 @@ func stallStderr(t *testing.T) {
 		}
 		_ = from.SetReadDeadline(time.Time{})
 		_, _ = io.Copy(io.Discard, from) // a write that is still under way
-		closeFiles(from)
+		_ = from.Close()
 	})
 }
 
@@ -65,7 +65,7 @@ func TestAnAlgorithmThatPrintsIsNotHeldUpByAStalledLog(t *testing.T) {
 func TestACheckThatHangsIsTriedAgain(t *testing.T) {
 	write := newModel(t)
 	m := stored(t, "{algorithm: stalling}")
-	forgetFingerprints()
+	confirmed.Clear()
 	write("stall")
 	if err := Check(t.Context(), m); !errors.Is(err, errUnfinished) {
 		t.Errorf("during the stall the check gave %v", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -14,7 +15,7 @@ const (
 	// probeMemory is how soon a suspect must follow the last to be probed.
 	probeMemory = 20 * time.Second
 	// longestProbePause leaves a hang's probes a fifth of one core.
-	longestProbePause = 4 * CPULimit
+	longestProbePause = 8 * time.Second
 )
 
 // probes tries a few of stage one's suspects alone, at once. That decides nothing. It only tells control whether an
@@ -32,7 +33,7 @@ type probe struct {
 
 // offerProbe copies a suspect, if one is wanted.
 func (p *Pool) offerProbe(b Batch) {
-	if b.task() != stageOne || !p.probes.wanted.CompareAndSwap(true, false) {
+	if !b.judgesWhole() || b.Full || !p.probes.wanted.CompareAndSwap(true, false) {
 		return
 	}
 	arena := p.config.Arena
@@ -64,12 +65,12 @@ func (p *Pool) runProbes() {
 
 func (p *Pool) try(next probe) error {
 	table := (4*next.Boards + 7) &^ 7
-	arena, err := NewArena(table + len(next.fragments))
+	arena, err := engine.NewArena(table + len(next.fragments))
 	if err != nil {
 		return err
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
 	event.Index(arena.Bytes, table, end, uint32(next.Fill), next.IDs[0], 0, arena.Offsets(0, next.Boards))
-	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
+	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,18 +13,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
-func (r *rig) idleChildren() []*worker {
-	r.queue.mu.Lock()
-	defer r.queue.mu.Unlock()
-	return slices.Clone(r.queue.idle)
+func (r *rig) idleWorkers() (idle []*engine.Worker) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.crews {
+		idle = append(idle, c.idle...)
+	}
+	return idle
 }
 
-func send(t *testing.T, w *worker, signal syscall.Signal) {
+func send(t *testing.T, w *engine.Worker, signal syscall.Signal) {
 	t.Helper()
-	if err := w.process.Signal(signal); err != nil {
+	if err := syscall.Kill(w.Pid(), signal); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -34,10 +37,11 @@ func send(t *testing.T, w *worker, signal syscall.Signal) {
 func TestFrozenChildrenAreReplaced(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, PoolConfig{Workers: 1})
+	r.prepare(t)
 	events := []toy{{Pt: []float64{30}, Work: uint32(300 * time.Millisecond)}, {}}
 	b, result := r.load(events...), make(chan []parcel.Outcome)
 	go func() { result <- r.judge(t.Context(), b) }()
-	for _, w := range append(r.idleChildren(), r.claimedBy(t, 0)) {
+	for _, w := range append(r.idleWorkers(), r.claimedBy(t, 0)) {
 		for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGSTOP} {
 			send(t, w, signal)
 		}
@@ -45,37 +49,12 @@ func TestFrozenChildrenAreReplaced(t *testing.T) {
 	checkOutcomes(t, <-result, expected(r.menu, events))
 }
 
-func TestStallCountsOnlyTheCurrentAlgorithm(t *testing.T) {
-	const round = stateLooks * watchPeriod
-	var s stall
-	for i, c := range []struct {
-		progress      uint64
-		cpu           time.Duration
-		state         processState
-		used, stopped time.Duration
-	}{
-		{1, 9 * time.Second, runnable, 0, 0},
-		{1, 10 * time.Second, runnable, time.Second, 0},
-		{1, 10 * time.Second, runnable, time.Second, 0}, // starved
-		{1, 10 * time.Second, stopped, time.Second, round},
-		{1, 10 * time.Second, asleep, time.Second + round, round},
-		{2, 11 * time.Second, runnable, 0, 0},
-	} {
-		for range stateLooks {
-			s.look(c.progress, c.cpu, func() processState { return c.state })
-		}
-		if s.used != c.used || s.stopped != c.stopped {
-			t.Errorf("round %d charges %v and %v stopped, want %v and %v", i, s.used, s.stopped, c.used, c.stopped)
-		}
-	}
-}
-
 func TestDeathOfIdleChildrenBlamesNothing(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 2})
-	eventually(t, "the children are idle", func() bool { return len(r.idleChildren()) == 3 })
+	r.prepare(t)
 	events := nearThreshold(20)
 	b := r.load(events...)
-	for _, w := range r.idleChildren() {
+	for _, w := range r.idleWorkers() {
 		send(t, w, syscall.SIGKILL)
 	}
 	checkOutcomes(t, r.judge(t.Context(), b), expected(r.menu, events))
@@ -83,12 +62,12 @@ func TestDeathOfIdleChildrenBlamesNothing(t *testing.T) {
 
 func TestIdleChildrenYieldButStayInTheGroup(t *testing.T) {
 	r := newRig(t, PoolConfig{Workers: 1, Idle: true})
-	eventually(t, "a child is idle", func() bool { return len(r.idleChildren()) > 0 })
-	pid := r.idleChildren()[0].process.Pid
+	r.prepare(t)
+	pid := r.idleWorkers()[0].Pid()
 	if group, err := unix.Getpgid(pid); err != nil || group != unix.Getpgrp() {
 		t.Errorf("the child is in group %d: %v", group, err)
 	}
-	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, pid); err != nil || 20-priority < idleNice {
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, pid); err != nil || 20-priority < 15 {
 		t.Errorf("the child is at nice %d: %v", 20-priority, err)
 	}
 }
@@ -98,7 +77,7 @@ func TestHungChildDiesWithItsParent(t *testing.T) {
 	if os.Getenv(asParent) != "" {
 		r := newRig(t, PoolConfig{Workers: 1})
 		go r.judge(t.Context(), r.load(toy{Fault: menutest.Sleep}))
-		fmt.Println(r.claimedBy(t, 0).process.Pid)
+		fmt.Println(r.claimedBy(t, 0).Pid())
 		time.Sleep(time.Minute)
 		return
 	}

@@ -1,207 +1,220 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 )
 
-// maxBlamelessDeaths is how many children may die between a job's events before the job fails.
-const maxBlamelessDeaths = 8
+const (
+	// maxBlamelessDeaths is how many workers may die between a job's events before the job fails.
+	maxBlamelessDeaths = 8
+	// leavingGrace is how long an abandoned job waits for its workers. It is longer than nearly all events take, and too
+	// short to matter to a slice.
+	leavingGrace = 2 * time.Millisecond
+	// longestClaim bounds the expected time of the events that a lane takes at once, unless an algorithm wants batches.
+	longestClaim = 20 * time.Millisecond
+)
 
-// leavingGrace is how long an abandoned job waits for its children. It is longer than nearly all events take, and too
-// short to matter to a slice.
-const leavingGrace = 2 * time.Millisecond
+var errKeepDying = errors.New("judging processes keep dying with no event to blame")
 
-// job is the parent's side of a slot. The queue's lock guards it.
+// job is a batch while it is in the pool.
 type job struct {
-	number  int
-	slot    *slot
-	batch   *Batch
-	only    *worker // unless nil, the one child that may take it, which then does not count as busy judging
-	wanted  int     // children
-	workers int     // children on it now
-	claimed bool    // a child has found every entry claimed
-	left    bool    // its caller has returned
-	deaths  int
-	err     error
-	done    chan struct{}
+	Batch
+	plan *plan
+	done chan struct{}
+	// abandoned means that no lane may take any more of its events.
+	abandoned atomic.Bool
+
+	// The pool's lock guards these.
+	todo     []int // the events that no lane has
+	singly   []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
+	events   int
+	wanted   int // lanes
+	lanes    []*lane
+	deaths   int
+	err      error
+	finished bool
+
+	// results guards these, and the caller's memory that the batch refers to.
+	results sync.RWMutex
+	left    bool // its caller has returned
+	out     []parcel.Outcome
+	cpu     time.Duration
 }
 
-// wantsWorker is true for a job with no child even if every entry is claimed,
-// since only a child's reply ends a job.
-func (j *job) wantsWorker() bool {
-	return !j.claimed && (j.workers == 0 || j.workers < j.wanted && j.slot.next.Load() < j.slot.count)
+func (j *job) hasWork() bool {
+	return len(j.todo)+len(j.singly) > 0 && j.err == nil && !j.abandoned.Load()
 }
 
-// queue matches jobs with idle children.
-type queue struct {
-	limit    int // of busy children; any others are spares
-	free     chan<- int
-	watchdog pace.Chore
-
-	mu      sync.Mutex
-	jobs    []*job    // oldest first
-	idle    []*worker // the last to finish, whose caches are warm, is last
-	busy    []*worker
-	reading int // those of busy that only read a menu
+func (p *Pool) add(j *job) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if j.plan, err = p.planFor(j.Menu, j.Boards, len(j.examine) > 0); err != nil {
+		return err
+	}
+	j.events = len(j.todo)
+	j.wanted = min(1+int(time.Duration(p.eventCPU.Load())*time.Duration(j.events)/workerShare), p.config.Workers)
+	p.jobs, p.latest = append(p.jobs, j), j.plan
+	p.settle(j)
+	p.assign()
+	return nil
 }
 
-func (q *queue) add(j *job) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.jobs = append(q.jobs, j)
-	q.assign()
+// spread lets a job have every worker that is free. It reports whether the job's menu has any workers yet.
+func (p *Pool) spread(j *job) (ready bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	j.wanted = p.config.Workers
+	p.assign()
+	return j.plan.has(func(c *crew) bool { return c.alive > 0 })
 }
 
-// spread lets a job have every child that is free.
-func (q *queue) spread(j *job) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	j.wanted = q.limit
-	q.assign()
-}
-
-// leave abandons whatever is left of a job. It gives the children a moment to finish their current events, because a
-// child whose event may have been overwritten must set its algorithms up again.
-func (q *queue) leave(j *job) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	j.slot.abandoned.Store(true)
-	q.jobs = without(q.jobs, j)
-	if j.claimed = true; j.workers > 0 {
-		q.mu.Unlock()
+// leave abandons whatever is left of a job. It gives the workers a moment to finish their current events, because a
+// worker whose event may have been overwritten must set that algorithm up again.
+func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
+	p.mu.Lock()
+	j.abandoned.Store(true)
+	j.eachWorker((*engine.Worker).Stop)
+	p.settle(j)
+	finished, err := j.finished, j.err
+	p.mu.Unlock()
+	if grace := leavingGrace; !finished {
+		if len(j.Menu.Releases()) > 0 { // its calls may be long, and its set-ups far longer
+			grace = setAsideLimit
+		}
 		select {
 		case <-j.done:
-		case <-time.After(leavingGrace):
+		case <-time.After(grace):
 		}
-		q.mu.Lock()
 	}
-	j.slot.overwritten.Store(true)
-	if j.left = true; j.workers == 0 {
-		q.free <- j.number
+	p.mu.Lock()
+	j.eachWorker((*engine.Worker).Overwritten)
+	j.plan.users--
+	p.mu.Unlock()
+	j.results.Lock()
+	defer j.results.Unlock()
+	j.left = true
+	return j.cpu, err
+}
+
+func (j *job) eachWorker(do func(*engine.Worker)) {
+	for _, l := range j.lanes {
+		for _, w := range l.workers {
+			do(w)
+		}
 	}
 }
 
-// ready takes a child's reply.
-func (q *queue) ready(w *worker, reply byte) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if j := w.job; j != nil {
-		j.claimed = true
-		if reply == replyBadMenu {
-			j.err = errors.New("a judging process refused the menu; algorithms must be registered from an init function")
+// assign gives free lanes to the oldest jobs that want them.
+func (p *Pool) assign() {
+	for _, j := range p.jobs {
+		if len(p.lanes) == 0 {
+			return
 		}
-		q.release(w)
-	}
-	q.idle = append(q.idle, w)
-	q.assign()
-}
-
-// died records a child's death. It gives the result r to the event that the child was judging, if any, and returns that
-// event.
-func (q *queue) died(w *worker, r result) (fill ids.Fill, id uint64, blamed bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.idle, w.dead = without(q.idle, w), true
-	if j := w.job; j != nil {
-		if r.death == differed {
-			if j.claimed, j.err = true, errDiffered; w.differences >= mostDifferences {
-				stateful.Store(j.batch.Menu.Algorithms[r.culprit].Name, true)
+		for len(p.lanes) > 0 && len(j.lanes) < j.wanted && j.hasWork() && j.plan.has(func(c *crew) bool { return len(c.idle) > 0 }) {
+			l := pop(&p.lanes)
+			l.job, j.lanes = j, append(j.lanes, l)
+			for _, c := range j.plan.crews {
+				l.workers = append(l.workers, pop(&c.idle)) // the last to finish, whose caches are warm
 			}
-		} else if !j.left {
-			fill = j.slot.fill
-			if id, blamed = j.slot.finishFor(w.number, r); !blamed && r.death != frozen {
-				j.deaths++
-			}
+			p.claim(l)
+			p.running.Go(l.work)
 		}
-		if j.deaths > maxBlamelessDeaths {
-			j.claimed, j.err = true, errors.New("judging processes keep dying with no event to blame")
-		}
-		q.release(w)
 	}
-	q.assign()
-	return fill, id, blamed
 }
 
-func (q *queue) release(w *worker) {
-	j := w.job
-	if w.job, q.busy = nil, without(q.busy, w); j.only != nil {
-		q.reading--
+// settle ends a job if it is finished, or can never be.
+func (p *Pool) settle(j *job) {
+	if j.hasWork() {
+		j.err = cmp.Or(p.whyClosed(), j.plan.failure())
 	}
-	switch j.workers--; {
-	case j.workers > 0:
-	case j.left:
-		q.free <- j.number
-	case j.claimed:
+	if !j.finished && !j.hasWork() && len(j.lanes) == 0 {
+		at := slices.Index(p.jobs, j)
+		j.finished, p.jobs = true, slices.Delete(p.jobs, at, at+1)
 		close(j.done)
 	}
 }
 
-func (q *queue) assign() {
-	for _, j := range q.jobs {
-		for len(q.idle) > 0 && j.wantsWorker() {
-			w := q.workerFor(j)
-			if w == nil {
-				break
-			}
-			q.idle, q.busy = without(q.idle, w), append(q.busy, w)
-			if w.job = j; j.only != nil {
-				q.reading++
-			}
-			j.workers++
-			w.order(j.number)
-			q.watchdog.Rouse()
+// claim gives a lane its next events. Each round costs two switches between processes, so a claim should be large. But
+// the job waits for its last claim, so claims shrink as the job nears its end.
+func (p *Pool) claim(l *lane) {
+	j, each := l.job, max(time.Duration(p.eventCPU.Load()), 1)
+	from, evenShare := &j.todo, (j.events+j.wanted-1)/j.wanted
+	count := min(max(int(workerShare/each), min(len(j.todo)/(2*j.wanted), int(longestClaim/each)), 1), evenShare)
+	if l.singly = len(j.singly) > 0; l.singly {
+		from = &j.singly
+	}
+	limit := len(*from)
+	for _, w := range l.workers {
+		wanted, most := w.BatchSizes()
+		if limit = min(limit, most); wanted > 1 && !l.singly {
+			count = max(count, (evenShare+wanted-1)/wanted*wanted)
+		}
+	}
+	count = min(count, limit)
+	l.begin((*from)[:count])
+	*from = (*from)[count:]
+}
+
+// next takes back the events that a lane has not finished, and reports whether it has given the lane more. If it has not,
+// the lane is free.
+func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	j := l.job
+	for _, at := range l.pending {
+		if l.singly || death != nil && slices.Contains(death.Events, at) {
+			j.singly = append(j.singly, l.entries[at].index)
+		} else {
+			j.todo = append(j.todo, l.entries[at].index)
+		}
+	}
+	if death != nil && len(death.Events) == 0 && death.Death != engine.Frozen && death.Death != engine.Dismissed {
+		if j.deaths++; j.deaths > maxBlamelessDeaths+p.config.Workers {
+			j.err = errKeepDying
+		}
+	}
+	if death == nil && j.hasWork() {
+		p.claim(l)
+		return true
+	}
+	for i, w := range l.workers {
+		j.plan.crews[i].takeBack(w)
+	}
+	j.lanes = slices.DeleteFunc(j.lanes, func(other *lane) bool { return other == l })
+	l.job, l.workers, p.lanes = nil, l.workers[:0], append(p.lanes, l)
+	p.settle(j)
+	p.assign()
+	return false
+}
+
+// showProgress tells every job that has workers that they are at work on it, or on those before it.
+func (p *Pool) showProgress() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, j := range p.jobs {
+		if j.plan.has(func(c *crew) bool { return c.alive > 0 }) {
+			j.showProgress()
 		}
 	}
 }
 
-// workerFor picks one of the idle children, of which there must be some, or nil.
-func (q *queue) workerFor(j *job) *worker {
-	switch {
-	case j.only != nil && slices.Contains(q.idle, j.only):
-		return j.only
-	case j.only != nil && !j.only.dead, len(q.busy)-q.reading >= q.limit:
-		return nil
+func (p *Pool) whyClosed() error {
+	if p.closed.Err() != nil {
+		return ErrClosed
 	}
-	return q.idle[len(q.idle)-1]
+	return nil
 }
 
-// assignment is a busy child, as the watchdog sees it.
-type assignment struct {
-	*worker
-	batch     *Batch
-	abandoned bool
-}
-
-func (q *queue) assignments(dst []assignment) []assignment {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, w := range q.busy {
-		dst = append(dst, assignment{w, w.job.batch, w.job.left})
-	}
-	return dst
-}
-
-func (q *queue) children() []*worker {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return slices.Concat(q.busy, q.idle)
-}
-
-// showProgress tells every job that children are at work on it, or on those before it.
-func (q *queue) showProgress() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, j := range q.jobs {
-		j.batch.showProgress()
-	}
-}
-
-func without[T comparable](list []T, item T) []T {
-	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+func pop[T any](list *[]T) T {
+	last := (*list)[len(*list)-1]
+	*list = (*list)[:len(*list)-1]
+	return last
 }

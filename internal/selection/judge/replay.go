@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 )
 
 // Replayer judges stored events again, isolated as they are in the farm.
@@ -14,13 +15,11 @@ type Replayer struct {
 	idle      chan *Pipeline
 }
 
-// NewReplayer starts that many children.
-func NewReplayer(workers int) (*Replayer, error) { return newReplayer(PoolConfig{Workers: workers}, 2) }
-
-// newReplayer gives each of its pipelines that many chunks.
-func newReplayer(config PoolConfig, chunks int) (*Replayer, error) {
-	config.Quiet = true
-	pipelines, err := NewPipelines(config, slices.Repeat([]int{chunks}, min(2*max(config.Workers, 1), 96))...)
+// NewReplayer returns a replayer with that many workers. Twice as many calls at once keep them busy. The host may be nil,
+// as in a [PoolConfig].
+func NewReplayer(host *engine.Host, workers int) (*Replayer, error) {
+	const chunksOfEach = 2
+	pipelines, err := NewPipelines(PoolConfig{Host: host, Workers: workers, Quiet: true}, slices.Repeat([]int{chunksOfEach}, min(2*max(workers, 1), 96))...)
 	if err != nil {
 		return nil, err
 	}
@@ -33,10 +32,10 @@ func newReplayer(config PoolConfig, chunks int) (*Replayer, error) {
 }
 
 // Replay returns a verdict on each event, as a [Judged] has it. An algorithm that
-// kills or hangs a fresh child alone has failed on that event.
+// kills or hangs a fresh worker alone has failed on that event.
 func (r *Replayer) Replay(ctx context.Context, cases []Case) ([]parcel.Verdict, error) {
 	out := make([]parcel.Verdict, 0, len(cases))
-	err := r.judge(ctx, func(add func(Case) error) error {
+	err := r.Judge(ctx, func(add func(Case) error) error {
 		for _, c := range cases {
 			if err := add(c); err != nil {
 				return err
@@ -50,8 +49,8 @@ func (r *Replayer) Replay(ctx context.Context, cases []Case) ([]parcel.Verdict, 
 	return out, nil
 }
 
-// judge is [Pipeline.Judge] on the first pipeline to be idle.
-func (r *Replayer) judge(ctx context.Context, produce func(add func(Case) error) error, consume func(Judged)) error {
+// Judge is [Pipeline.Judge] on the first pipeline to be idle.
+func (r *Replayer) Judge(ctx context.Context, produce func(add func(Case) error) error, consume func(Judged)) error {
 	select {
 	case pipeline := <-r.idle:
 		defer func() { r.idle <- pipeline }()
@@ -61,5 +60,5 @@ func (r *Replayer) judge(ctx context.Context, produce func(add func(Case) error)
 	}
 }
 
-// Close ends the children. No call of Replay may be under way.
+// Close ends the workers. No call of Replay may be under way.
 func (r *Replayer) Close() error { return r.pipelines.Close() }

@@ -37,7 +37,7 @@ func TestReplayIsolatesAndKeepsOrder(t *testing.T) {
 	cases[41].Setting.Masked = parcel.SetOf(0)
 	want[40], want[41] = parcel.Outcome{Reason: parcel.Stage1}, parcel.Outcome{Reason: parcel.Stage1}
 
-	r, err := NewReplayer(2)
+	r, err := NewReplayer(nil, 2)
 	if err != nil {
 		t.Fatal(err)
 	}

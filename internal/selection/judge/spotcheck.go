@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -21,25 +22,26 @@ const (
 	// spotRest is how many times as long as it has worked the checker of a node with one worker rests. So it takes 1% of
 	// the workers' time at most.
 	spotRest = 100
-	// spotOverhead stands for the cost of copying an event and waking the child.
+	// spotOverhead stands for the cost of copying an event and waking the worker.
 	spotOverhead = 100 * time.Microsecond
 	spotQueue    = 8
-	// spotLinger is how long the child is kept without an event.
+	// spotLinger is how long the worker is kept without an event.
 	spotLinger = time.Minute
 )
 
 // SpotChecker runs stage one on a small sample of the events that a builder parks unjudged. That decides nothing. It
 // only shows the control room whether each line still passes events, which stage two would show hours later if it lags
-// or is held. The checker has a child of its own, while it needs one, so no slice ever waits for it.
+// or is held. The checker has a worker of its own, while it needs one, so no slice ever waits for it.
 type SpotChecker struct {
+	host    *engine.Host
 	workers int
 	report  func(Case, parcel.Outcome)
 	next    chan Case
 }
 
 // NewSpotChecker returns a checker for a node with that many workers. It gives report each outcome of stage one.
-func NewSpotChecker(workers int, report func(Case, parcel.Outcome)) *SpotChecker {
-	return &SpotChecker{workers, report, make(chan Case, spotQueue)}
+func NewSpotChecker(host *engine.Host, workers int, report func(Case, parcel.Outcome)) *SpotChecker {
+	return &SpotChecker{host, workers, report, make(chan Case, spotQueue)}
 }
 
 // Offer copies the event if it is in the sample and the checker has room. It never waits. Neither condition depends on
@@ -71,14 +73,14 @@ func (s *SpotChecker) Run(ctx context.Context) {
 	}
 }
 
-// checkFrom starts a child, and checks events until none has come for spotLinger.
+// checkFrom starts a worker, and checks events until none has come for spotLinger.
 func (s *SpotChecker) checkFrom(ctx context.Context, c Case) (err error) {
-	arena, err := NewArena(tableBytes + event.MaxEventBytes)
+	arena, err := engine.NewArena(tableBytes + event.MaxEventBytes)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, arena.Close()) }()
-	pool, err := newPool(PoolConfig{Arena: arena, Workers: 1, Quiet: true}, 0)
+	pool, err := newPool(PoolConfig{Arena: arena, Host: s.host, Workers: 1, Quiet: true}, 0)
 	if err != nil {
 		return err
 	}
@@ -110,7 +112,7 @@ func (s *SpotChecker) check(ctx context.Context, pool *Pool, c Case) (time.Durat
 	var out [1]parcel.Outcome
 	cpu, err := pool.Judge(ctx, Batch{Menu: c.Menu, Setting: c.Setting, Fill: c.Fill, Boards: c.Boards, IDs: []uint64{c.ID}}, out[:])
 	switch out[0].Reason {
-	case parcel.Suspect: // the child has died on it, and its time was not measured
+	case parcel.Suspect: // the worker has died on it, and its time was not measured
 		cpu = max(time.Since(began), setAsideLimit)
 	case parcel.Unjudged:
 	default:

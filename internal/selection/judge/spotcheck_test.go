@@ -13,7 +13,7 @@ import (
 func TestSpotChecksJudgeTheirSampleAndSurviveACrash(t *testing.T) {
 	t.Parallel()
 	m, outcomes := menutest.Parse(t, menutest.Text), make(chan parcel.Outcome, spotQueue)
-	s := NewSpotChecker(1000, func(_ Case, o parcel.Outcome) { outcomes <- o })
+	s := NewSpotChecker(nil, 1000, func(_ Case, o parcel.Outcome) { outcomes <- o })
 	var offered uint64
 	for e := (toy{Fault: menutest.Exit}); len(s.next) < spotQueue; offered++ {
 		if s.Offer(Case{Stored: parcel.Stored{ID: offered, Data: e.Bytes(1, offered)}, Fill: 1, Menu: m, Boards: menutest.Boards}); len(s.next) > 0 {

@@ -10,7 +10,6 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/trigger"
 )
 
 // Constant is a number for an algorithm, which may have other values for some boards.
@@ -52,7 +51,7 @@ func (p *parser) calibrate(root, both, stageTwo *yaml.Node) {
 
 func (p *parser) constants(n *yaml.Node, section string) map[string]Constant {
 	known, given := map[string]float64{}, map[string]Constant{}
-	for _, spec := range trigger.All() {
+	for _, spec := range slices.Concat(p.catalogs[0].specs, p.catalogs[1].specs) {
 		maps.Copy(known, spec.Calibration)
 	}
 	for _, e := range p.entries(n, section) {
@@ -61,6 +60,7 @@ func (p *parser) constants(n *yaml.Node, section string) map[string]Constant {
 			p.unknownConstants = append(p.unknownConstants, name)
 			continue
 		} else if !ok {
+			p.metUnknown = true
 			p.failf(e.key, "no algorithm has a constant %q; there are: %s", name, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
 		}
 		if value := resolve(e.value); value != nil && value.Kind == yaml.MappingNode {
@@ -142,21 +142,4 @@ func (m *Menu) constantIn(stage int, name string) Constant {
 		return c
 	}
 	return m.Calibration[name]
-}
-
-func (m *Menu) setup(spec *trigger.Spec, stage, boards int) trigger.Setup {
-	setup := trigger.Setup{Boards: boards, Calibration: map[string]float64{}, ByBoard: map[string][]float64{}}
-	for name := range spec.Calibration {
-		c := m.constantIn(stage, name)
-		if setup.Calibration[name] = c.Value; len(c.Boards) > 0 {
-			table := setup.PerBoard(name)
-			for board, value := range c.Boards {
-				if board < boards { // fingerprints are taken on a small detector
-					table[board] = value
-				}
-			}
-			setup.ByBoard[name] = table
-		}
-	}
-	return setup
 }

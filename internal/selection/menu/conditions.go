@@ -8,7 +8,6 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/selection/formula"
-	"valmont.example/kestrel/trigger"
 )
 
 var (
@@ -25,7 +24,7 @@ func (p *parser) readDefinitions(n *yaml.Node) {
 	p.formulas.Stored = p.stored
 	for _, e := range p.entries(n, "define") {
 		name := e.key.Value
-		if _, taken := trigger.Lookup(name); taken && !p.stored {
+		if taken := len(p.catalogs[0].versions(name))+len(p.catalogs[1].versions(name)) > 0; taken && !p.stored {
 			p.failf(e.key, "%s is the name of an algorithm, so it cannot be defined", name)
 		} else if !definitionPattern.MatchString(name) {
 			p.failf(e.key, "the definition %q must be a letter followed by letters, digits or `_`", name)

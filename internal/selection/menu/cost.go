@@ -2,7 +2,7 @@ package menu
 
 import "time"
 
-// Cost returns the time, by the Supervisor's clock, that each of a line's stages has taken on the current event, as if
+// Cost returns the processor time that each of a line's stages has taken on the current event, as if
 // no other line shared its algorithms. It runs nothing.
 func (ev *Evaluator) Cost(line int) (stages [2]time.Duration) {
 	ev.costings++
@@ -34,7 +34,7 @@ func (ev *Evaluator) eachTable(all []*table, visit func(*effort)) {
 
 // Times gives the time that each algorithm has taken on the current event, by its place in the menu's Algorithms.
 func (ts *tables) Times(yield func(algorithm int, took time.Duration) bool) {
-	for _, t := range ts.ran {
+	for _, t := range ts.reached {
 		if !yield(t.index, t.took) {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/trigger"
 )
@@ -15,7 +14,7 @@ func TestEarlyPrescalesKeepTheSameEventsWithAllTheirLines(t *testing.T) {
 	late, early := parcel.Setting{Level: 2}, parcel.Setting{Level: 2, Early: true}
 	for _, text := range []string{menutest.Text, edited(t, "protected", "low, prescales: [1, 2]")} {
 		m := menutest.Parse(t, text)
-		ev := menu.NewEvaluator(m, menutest.Boards)
+		ev := menutest.NewEvaluator(m, menutest.Boards)
 		for id := range uint64(400) {
 			// What a stream's prescale does with this ID shows on an event that only it selects.
 			var dropping parcel.Set
@@ -76,12 +75,12 @@ func TestAlgorithmThatTouchesAnUnfetchedBoardNeedsTheWholeEvent(t *testing.T) {
 	e.Offsets[0] = event.Unfetched
 	for name := range prying {
 		m := menutest.Parse(t, fmt.Sprintf(text, "zz_"+name))
-		if got := menu.NewEvaluator(m, menutest.Boards).Screen(e, setting).Outcome(); got != (parcel.Outcome{}) || !m.StartBoards(setting, 2).Empty() {
+		if got := menutest.NewEvaluator(m, menutest.Boards).Screen(e, setting).Outcome(); got != (parcel.Outcome{}) || !m.StartBoards(setting, 2).Empty() {
 			t.Errorf("by %s it gave %+v", name, got)
 		}
 	}
 	m := menutest.Parse(t, fmt.Sprintf(text, "toy_fragile"))
-	got := menu.NewEvaluator(m, menutest.Boards).Screen(e, setting).Outcome()
+	got := menutest.NewEvaluator(m, menutest.Boards).Screen(e, setting).Outcome()
 	if start := m.StartBoards(setting, 2); got != (parcel.Outcome{Reason: parcel.Stage1, Partly: true}) || start != parcel.SetOf(1) {
 		t.Errorf("one that starts from boards %v, and reads no others, gave %+v", start, got)
 	}

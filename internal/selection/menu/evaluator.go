@@ -8,9 +8,8 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// Evaluator judges one event after another under one menu, in the calling
-// goroutine. Once warm it allocates nothing. It survives an algorithm's panic
-// but not its exit or hang: package judge guards against those.
+// Evaluator judges one event after another under one menu, from the tables in each event's [Workings]. Once warm it
+// allocates nothing.
 type Evaluator struct {
 	tables
 	lines     []line
@@ -19,7 +18,6 @@ type Evaluator struct {
 	whole     []int     // lines that need most events whole
 	prescales []lottery // by stream
 	routes    []*route
-	start     []boardRange
 	early     bool // some route may be dropped
 	result    Result
 	costings  uint64
@@ -66,9 +64,9 @@ func (r *Result) reset(reason parcel.Reason) *Result {
 	return r
 }
 
-// NewEvaluator prepares to judge events of a detector with that many boards.
-func NewEvaluator(m *Menu, boards int) *Evaluator {
-	ev := &Evaluator{tables: newTables(m, boards), start: rangesOf(m.StartBoards(parcel.Setting{}, boards))}
+// NewEvaluator prepares to judge events.
+func NewEvaluator(m *Menu) *Evaluator {
+	ev := &Evaluator{tables: newTables(m)}
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
 	}
@@ -147,7 +145,7 @@ func (ev *Evaluator) StageOne(e *event.Event, setting parcel.Setting) *Result {
 func (ev *Evaluator) Screen(e *event.Event, setting parcel.Setting) *Result {
 	ev.Load(e)
 	for _, i := range ev.whole { // work that is begun would only be done again
-		if ev.samples(i) && ev.keeps(ev.lines[i].route, setting.Level) {
+		if setting.Early && ev.samples(i) && ev.keeps(ev.lines[i].route, setting.Level) {
 			return ev.result.reset(parcel.Unjudged)
 		}
 	}

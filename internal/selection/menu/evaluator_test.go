@@ -17,7 +17,7 @@ import (
 type toy = menutest.Event
 
 func evaluator(t testing.TB, text string) *menu.Evaluator {
-	return menu.NewEvaluator(menutest.Parse(t, text), menutest.Boards)
+	return menutest.NewEvaluator(menutest.Parse(t, text), menutest.Boards)
 }
 
 func TestOutcomes(t *testing.T) {

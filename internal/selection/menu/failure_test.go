@@ -38,7 +38,7 @@ func TestStoredMenusKeepTheirVersionAndRules(t *testing.T) {
 	if err != nil || m.Rules != 1 || menutest.Parse(t, string(text)).Version == m.Version {
 		t.Fatalf("got %+v: %v", m, err)
 	}
-	ev, passing := menu.NewEvaluator(m, menutest.Boards), []float64{3, 3}
+	ev, passing := menutest.NewEvaluator(m, menutest.Boards), []float64{3, 3}
 	if got := ev.Full(toy{Pt: passing, Fault: menutest.Panic, InStageTwo: true}.View(1, 1), parcel.Setting{}); got != (parcel.Outcome{Reason: parcel.Debug}) {
 		t.Errorf("a panic gave %+v", got)
 	}
@@ -56,7 +56,7 @@ func TestSwitchedOffLineCountsAsUnexamined(t *testing.T) {
 	if err != nil || !slices.Equal(menu.Diff(on, off), []menu.Change{{What: "line fragile enabled", New: "false"}}) {
 		t.Fatalf("switching off changed %v: %v", menu.Diff(on, off), err)
 	}
-	got := menu.NewEvaluator(off, menutest.Boards).Full(toy{Fault: menutest.Exit, InFragile: true}.View(1, 1), parcel.Setting{})
+	got := menutest.NewEvaluator(off, menutest.Boards).Full(toy{Fault: menutest.Exit, InFragile: true}.View(1, 1), parcel.Setting{})
 	if got != (parcel.Outcome{Reason: parcel.Stage1, Unexamined: menutest.Extra}) {
 		t.Errorf("got %+v", got)
 	}

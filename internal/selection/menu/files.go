@@ -12,9 +12,12 @@ import (
 
 const maxFiles = 1024
 
-// ReadFile returns a menu as one self-contained document. If its file includes other files, they are checked while they
+// ReadFile is ReadFileWith for a caller that has no releases.
+func ReadFile(path string) ([]byte, error) { return ReadFileWith(path, nil) }
+
+// ReadFileWith returns a menu as one self-contained document. If its file includes other files, they are checked while they
 // are put together, so that errors can name the file and the line.
-func ReadFile(path string) ([]byte, error) {
+func ReadFileWith(path string, find Finder) ([]byte, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -23,8 +26,21 @@ func ReadFile(path string) ([]byte, error) {
 	if err != nil || valueOf(document.Content[0], "include") == nil {
 		return text, nil // Parse will say what is wrong with it
 	}
+	m, err := withDefaultRelease(find, func(p *parser) (*Menu, error) { return assemble(p, path, text) })
+	if err != nil {
+		return nil, err
+	}
+	return m.Text, nil
+}
+
+func assemble(p *parser, path string, text []byte) (*Menu, error) {
+	document, err := loadDocument(text, false)
+	if err != nil {
+		return nil, err
+	}
 	root := document.Content[0]
-	a := assembly{parser: parser{reader: reader{files: map[*yaml.Node]string{}}}, root: root, bytes: len(text)}
+	a := assembly{parser: p, root: root, bytes: len(text)}
+	a.files = map[*yaml.Node]string{}
 	a.note(root, path, "")
 	for _, n := range a.list(valueOf(root, "include"), "include", maxFiles) {
 		name := a.text(n, "a file to include")
@@ -39,14 +55,14 @@ func ReadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	if m, err = pinned(m, document); err == nil {
-		return m.Text, nil
+		return m, nil
 	}
 	return nil, fmt.Errorf("%s: %w", path, err)
 }
 
 // assembly is a menu's document while the parts of other files are added to it.
 type assembly struct {
-	parser
+	*parser
 	root     *yaml.Node
 	bytes    int
 	included []string

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -27,9 +26,6 @@ func (p *parser) readFingerprints(n *yaml.Node) {
 
 // WithFingerprints is the menu with these fingerprints in its text, in place of any that it had.
 func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) (*Menu, error) {
-	quoted := func(value string) *yaml.Node {
-		return &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: value}
-	}
 	algorithms := &yaml.Node{Kind: yaml.MappingNode}
 	for _, name := range slices.Sorted(maps.Keys(fingerprints)) {
 		algorithms.Content = append(algorithms.Content, scalar(name), quoted(fingerprints[name]))
@@ -49,6 +45,10 @@ func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) 
 func columnsFingerprint(spec *trigger.Spec) (key, value string) {
 	return spec.Name + " columns", strings.Join(spec.Columns, " ")
 }
+
+// WithBorrowed is the [Fingerprint.Events] of a fingerprint that covers a whole sample with borrowed examples. Empty
+// Events leave borrowed examples out.
+const WithBorrowed = "all"
 
 // Fingerprint is what an instance gives on its sample.
 type Fingerprint struct {
@@ -87,20 +87,6 @@ func (f Fingerprint) AddTo(fingerprints map[string]string, name string) {
 // Binding reports whether the fingerprint says anything of the algorithm's rows.
 func (f Fingerprint) Binding() bool { return f.Hash != "" && f.Hash != FatalFingerprint }
 
-// Basis is all in the menu on which an instance's fingerprint depends: its algorithm's version and constants, and
-// those of the algorithms that it needs.
-func (m *Menu) Basis(instance int) xxh3.Uint128 {
-	var text []byte
-	for _, i := range m.withNeeds(m.Algorithms[m.AlgorithmOf(instance)].Name) {
-		spec := &m.Algorithms[i]
-		text = fmt.Appendf(text, "%s %d\n", spec.Name, spec.Version)
-		for _, name := range slices.Sorted(maps.Keys(spec.Calibration)) {
-			text = fmt.Appendf(text, "%s = %v\n", name, m.constantIn(m.stageOf(instance), name))
-		}
-	}
-	return xxh3.Hash128(text)
-}
-
 // FatalFingerprint is the fingerprint of an algorithm that killed or hung its process on every event tried. It
 // says nothing about the algorithm's rows. Earlier versions of Kestrel also gave it for one such event, or a set-up of over 2 s.
 const FatalFingerprint = "fatal"
@@ -130,6 +116,9 @@ func (e ChangedError) Error() string {
 // out an instance that needs a changed one, since that alone may explain the difference.
 func (m *Menu) Changed(fingerprints map[string]string) (changed []ChangedError) {
 	for _, instance := range m.AllInstances() {
+		if m.ReleaseOf(instance) != "" {
+			continue
+		}
 		differs := func(algorithm int) bool {
 			if key, columns := columnsFingerprint(&m.Algorithms[algorithm]); cmp.Or(m.Fingerprints[key], columns) != columns {
 				return true

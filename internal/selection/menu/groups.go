@@ -131,8 +131,9 @@ func (ev *Evaluator) examineGroup(g *group, dropped bool) {
 			return
 		}
 	}
-	candidates, good := ev.fillAll(g.first)
-	if good && (candidates < g.least || ev.shut(g.gate)) {
+	candidates, state := ev.fillAll(g.first)
+	good := state == usable
+	if state == awaited || good && (candidates < g.least || ev.shut(g.gate)) {
 		return
 	}
 	safe := good && g.first != nil && candidates <= g.safe

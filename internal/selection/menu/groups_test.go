@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
@@ -18,13 +17,13 @@ const oneStream = "name: m\nstreams: {s: {priority: protected}}\nlines:\n"
 // expectAsAlone fails unless each line does with each event what it would in a menu of its own.
 func expectAsAlone(t *testing.T, lines []string, events []menutest.Event) (passed, failed int) {
 	t.Helper()
-	together := menu.NewEvaluator(menutest.Parse(t, oneStream+strings.Join(lines, "")), menutest.Boards)
+	together := menutest.NewEvaluator(menutest.Parse(t, oneStream+strings.Join(lines, "")), menutest.Boards)
 	var outcomes []parcel.Outcome
 	for id, e := range events {
 		outcomes = append(outcomes, together.StageOne(e.View(1, uint64(id)), parcel.Setting{}).Outcome())
 	}
 	for i, line := range lines {
-		alone := menu.NewEvaluator(menutest.Parse(t, oneStream+line), menutest.Boards)
+		alone := menutest.NewEvaluator(menutest.Parse(t, oneStream+line), menutest.Boards)
 		for id, e := range events {
 			want := alone.StageOne(e.View(1, uint64(id)), parcel.Setting{}).Outcome()
 			if got := outcomes[id]; got.Passed.Has(i) != want.Passed.Has(0) || got.Failed.Has(i) != want.Failed.Has(0) {

@@ -3,14 +3,14 @@ package menu
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/boundary"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // An instance is an algorithm together with the constants that it was set up with. Each of a menu's algorithms has an
-// instance with stage one's constants, whose number is the algorithm's index. If stage2_calibration affects the
-// algorithm, it has a second instance, whose number is that index plus len(Algorithms).
+// instance with stage one's constants, whose number is the algorithm's index. If stage2_calibration or
+// stage2_release affects the algorithm, it has a second instance, whose number is that index plus len(Algorithms).
 
 // Instances returns both instance numbers of each of the given algorithms, whether or not the second is in use.
 func (m *Menu) Instances(algorithms parcel.Set) parcel.Set {
@@ -29,7 +29,8 @@ func (m *Menu) stageOf(instance int) int { return 1 + instance/len(m.Algorithms)
 
 // instanceIn returns the instance of an algorithm that a stage uses.
 func (m *Menu) instanceIn(stage, algorithm int) int {
-	if stage == 2 && m.recalibrated(m.Algorithms[algorithm].Name) {
+	name := m.Algorithms[algorithm].Name
+	if stage == 2 && (m.split() && m.uses(2, name) || !m.split() && m.recalibrated(name)) {
 		return len(m.Algorithms) + algorithm
 	}
 	return algorithm
@@ -37,8 +38,11 @@ func (m *Menu) instanceIn(stage, algorithm int) int {
 
 // AllInstances lists the instances that the menu has.
 func (m *Menu) AllInstances() (instances []int) {
-	for i := range m.Algorithms {
-		instances = append(instances, i, m.instanceIn(2, i))
+	for i, spec := range m.Algorithms {
+		if !m.split() || m.uses(1, spec.Name) {
+			instances = append(instances, i)
+		}
+		instances = append(instances, m.instanceIn(2, i))
 	}
 	return slices.Compact(instances)
 }
@@ -46,17 +50,10 @@ func (m *Menu) AllInstances() (instances []int) {
 // JudgingInstances lists the instances that some line uses, even a line that is switched off. For example, an
 // algorithm that only stage two uses, under constants of its own, never judges with stage one's constants.
 func (m *Menu) JudgingInstances() []int {
-	var used [2][]string
-	for _, l := range m.Lines {
-		for s, requirements := range [2][]Requirement{l.Stage1, l.Stage2} {
-			for _, r := range requirements {
-				used[s] = append(used[s], r.Algorithms()...)
-			}
-		}
-	}
 	var instances []int
-	for s, names := range used {
-		for _, i := range m.withNeeds(names...) {
+	for s, used := range m.used {
+		for name := range used {
+			i, _ := m.algorithmIndex(name)
 			instances = append(instances, m.instanceIn(s+1, i))
 		}
 	}
@@ -64,32 +61,56 @@ func (m *Menu) JudgingInstances() []int {
 	return slices.Compact(instances)
 }
 
-// DescribeInstance names an instance in a message.
-func (m *Menu) DescribeInstance(instance int) string {
-	name := m.Algorithms[m.AlgorithmOf(instance)].Name
-	if m.stageOf(instance) == 2 {
-		return name + " (under stage2_calibration)"
+// ExportedInstances lists the instances whose tables [Evaluator.Table] returns.
+func (m *Menu) ExportedInstances() (instances []int) {
+	for i := range m.Algorithms {
+		instances = append(instances, m.instanceIn(2, i))
 	}
-	return name
+	return instances
 }
 
-// ShareInstances makes a new evaluator use an earlier one's instances wherever they would be set up alike, and have the
-// same stored fingerprint. A change of cuts then loads no model again. One goroutine must use both evaluators.
-func (ev *Evaluator) ShareInstances(earlier *Evaluator) {
-	if ev.boards != earlier.boards {
-		return
+// ReleaseOf returns the release that runs an instance. It is empty if the running program does.
+func (m *Menu) ReleaseOf(instance int) release.Hash { return m.Release[m.stageOf(instance)-1] }
+
+// SampleOf returns what an instance's algorithm gave on its release's sample.
+func (m *Menu) SampleOf(instance int) release.Sample { return m.usedBy(instance).sample }
+
+func (m *Menu) usedBy(instance int) usedAlgorithm {
+	name, stage := m.Algorithms[m.AlgorithmOf(instance)].Name, m.stageOf(instance)
+	if !m.uses(stage, name) {
+		stage = 3 - stage
 	}
-	type identity struct {
-		basis  xxh3.Uint128
-		stored Fingerprint
-	}
-	holders := map[identity]*holder{}
-	for _, i := range earlier.menu.AllInstances() {
-		holders[identity{earlier.menu.Basis(i), earlier.menu.StoredFingerprint(i)}] = earlier.tableOf(i).holder
-	}
-	for _, i := range ev.menu.AllInstances() {
-		if shared := holders[identity{ev.menu.Basis(i), ev.menu.StoredFingerprint(i)}]; shared != nil {
-			ev.tableOf(i).holder = shared
+	return m.used[stage-1][name]
+}
+
+// DescribeInstances returns, by their numbers, all that is needed to set up each of AllInstances.
+func (m *Menu) DescribeInstances() map[int]*boundary.Instance {
+	all := map[int]*boundary.Instance{}
+	var describe func(instance int) *boundary.Instance
+	describe = func(instance int) *boundary.Instance {
+		if all[instance] != nil {
+			return all[instance]
 		}
+		spec, stage := &m.Algorithms[m.AlgorithmOf(instance)], m.stageOf(instance)
+		i := boundary.Instance{
+			Name: spec.Name, Version: m.usedBy(instance).version, Columns: spec.Columns,
+			Constants: map[string]float64{}, ByBoard: map[string]map[int]float64{},
+		}
+		for name := range spec.Calibration {
+			c := m.constantIn(stage, name)
+			if i.Constants[name] = c.Value; len(c.Boards) > 0 {
+				i.ByBoard[name] = c.Boards
+			}
+		}
+		for _, name := range spec.Needs {
+			need, _ := m.algorithmIndex(name)
+			i.Needs = append(i.Needs, describe(m.instanceIn(stage, need)))
+		}
+		all[instance] = boundary.NewInstance(i)
+		return all[instance]
 	}
+	for _, instance := range m.AllInstances() {
+		describe(instance)
+	}
+	return all
 }

@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/formula"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -40,12 +41,14 @@ type Menu struct {
 	// earlier versions of Kestrel stored, whose decisions must replay unchanged. Under Rules 1, a failing algorithm takes the
 	// event away from every line, and running out of steps is not a failure.
 	Rules int
-	// Fingerprints has the hash of each instance's output on its sample, as the
+	// Release has the release that each stage takes its algorithms from. An empty hash stands for the running program.
+	Release [2]release.Hash
+	// Fingerprints is for the algorithms that belong to no release. It has the hash of each instance's output on its sample, as the
 	// program named in FingerprintedBy found it. They are no part of the version.
 	Fingerprints    map[string]string
 	FingerprintedBy string
 	// Text is the menu as it is to be stored: as written, plus the version of
-	// each algorithm and each calibration constant that was left to default.
+	// each algorithm, each calibration constant that was left to default, and the hash of each release.
 	// Any binary either parses it to the same Version or refuses it.
 	Text []byte
 	// Doubts says where a stored menu may not mean what its author wrote. A new menu
@@ -58,12 +61,18 @@ type Menu struct {
 	// Algorithms holds those that the lines use, and those that they need in
 	// turn, sorted by name.
 	Algorithms []trigger.Spec
+	// Batch is the largest batch of events that any of those algorithms takes in one call, or 0.
+	Batch int
 	// Calibration has every constant of those algorithms, and StageTwoCalibration
 	// those that have another value in stage two.
 	Calibration, StageTwoCalibration map[string]Constant
 
 	// gainedConstants names those that the algorithms have gained since the menu was stored. They are no part of its version.
 	gainedConstants []string
+	// used has the algorithms that each stage's lines need, by name.
+	used [2]map[string]usedAlgorithm
+	// catalogs is kept only until a new menu is pinned.
+	catalogs [2]*catalog
 }
 
 // Stream is a named share of the saved events.

@@ -9,17 +9,47 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/selection/formula"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
-// Parse reads and checks a menu against the algorithms in this binary.
+// Parse is ParseWith for a caller that has no releases.
+func Parse(name string, text []byte) (*Menu, error) { return ParseWith(name, text, nil) }
+
+// ParseWith reads a new menu, and checks it against the algorithms of its releases, or else against those in this binary.
 // Errors begin with name, which is usually the file's, and give the line.
-func Parse(name string, text []byte) (*Menu, error) {
-	m, err := parsePinned(text)
+func ParseWith(name string, text []byte, find Finder) (*Menu, error) {
+	m, err := withDefaultRelease(find, func(p *parser) (*Menu, error) {
+		m, document, err := p.parse(text)
+		if err != nil {
+			return nil, err
+		}
+		return pinned(m, document)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return m, nil
+}
+
+// withDefaultRelease reads a menu. If the menu names no release and the built-in algorithms are not enough for it, it
+// reads the menu again with the default release. An error of find's is returned as it is, so that callers can test it.
+func withDefaultRelease(find Finder, read func(*parser) (*Menu, error)) (*Menu, error) {
+	p := &parser{finder: find}
+	m, err := read(p)
+	if find == nil || p.namesRelease || err == nil && !m.NeedsRelease() || err != nil && !p.metUnknown {
+		return m, err
+	}
+	hash, manifest, findErr := find("")
+	if findErr != nil || hash == "" {
+		return m, cmp.Or(findErr, err)
+	}
+	return read(&parser{defaultRelease: hash, finder: func(name string) (release.Hash, *release.Manifest, error) {
+		if name == string(hash) {
+			return hash, manifest, nil
+		}
+		return find(name)
+	}})
 }
 
 // ParseStored parses the text that was stored under a version, and fails unless it means the same to this binary.
@@ -62,14 +92,19 @@ func Outline(version string, text []byte) (*Menu, error) {
 
 type parser struct {
 	reader
-	outline    bool
-	menu       *Menu
-	pins       map[string]int // versions, by algorithm
-	usableFrom map[string]int // the earliest stage in which each algorithm has been used
-	formulas   *formula.Parser
-	lines      map[string]*yaml.Node // by name
-	cuts       map[[2]string][]Cut   // by algorithm and text
-	stored     bool                  // the text was checked when it was stored, by the rules and algorithms of its day
+	outline  bool
+	menu     *Menu
+	pins     map[string]int // versions, by algorithm
+	formulas *formula.Parser
+	lines    map[string]*yaml.Node // by name
+	cuts     map[[2]string][]Cut   // by algorithm and text
+	stored   bool                  // the text was checked when it was stored, by the rules and algorithms of its day
+
+	finder         Finder // if it is nil, releases are known only by the text's own descriptions
+	defaultRelease release.Hash
+	catalogs       [2]*catalog // by stage
+	namesRelease   bool
+	metUnknown     bool // the text names an algorithm or a constant that the catalogs lack
 
 	unknownConstants  []string // that a stored text sets, and no algorithm has
 	unlistedConstants []string // that an algorithm in use has, and the text does not set
@@ -103,8 +138,12 @@ func (p *parser) doubtf(at *yaml.Node, format string, args ...any) {
 
 func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 	p.menu, p.lines, p.cuts = &Menu{Rules: 2, Text: text}, map[string]*yaml.Node{}, map[[2]string][]Cut{}
+	p.menu.used = [2]map[string]usedAlgorithm{{}, {}}
 	if p.document(root); p.err != nil {
 		return nil, p.err
+	}
+	if !p.stored {
+		p.menu.catalogs = p.catalogs
 	}
 	if !p.outline {
 		p.menu.Version = p.menu.hash()
@@ -113,12 +152,14 @@ func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 }
 
 func (p *parser) document(root *yaml.Node) {
-	fields := p.fields(root, "the menu", "name", "algorithms", "calibration", "stage2_calibration", "include", "streams", "define", "lines", "fingerprints")
+	fields := p.fields(root, "the menu", "name", releaseKeys[0], releaseKeys[1], "algorithms", "calibration", "stage2_calibration", "include", "streams", "define", "lines",
+		"fingerprints", descriptionsKey)
 	if fields["include"] != nil {
 		p.failf(fields["include"], "only a menu that is read from a file can include others")
 	}
 	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
-	if !p.outline {
+	p.namesRelease = fields[releaseKeys[0]] != nil
+	if p.readReleases(root, fields); !p.outline {
 		p.readPins(fields["algorithms"])
 		p.readDefinitions(fields["define"])
 	}

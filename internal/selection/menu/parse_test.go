@@ -163,7 +163,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || !bytes.Equal(again.Text, m.Text) {
 			t.Fatalf("the stored text is not stable: %v", err)
 		}
-		if o := menu.NewEvaluator(m, menutest.Boards).Full(menutest.Event{Pt: []float64{3, 30}}.View(1, 1), parcel.Setting{Level: 1}); !o.Reason.Final() {
+		if o := menutest.NewEvaluator(m, menutest.Boards).Full(menutest.Event{Pt: []float64{3, 30}}.View(1, 1), parcel.Setting{Level: 1}); !o.Reason.Final() {
 			t.Fatalf("outcome %v", o)
 		}
 	})

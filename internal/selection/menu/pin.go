@@ -9,16 +9,6 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
-// parsePinned parses text, and writes into it whatever this binary supplied
-// by default. Otherwise a later binary could give the stored text a new meaning.
-func parsePinned(text []byte) (*Menu, error) {
-	m, document, err := new(parser).parse(text)
-	if err != nil {
-		return nil, err
-	}
-	return pinned(m, document)
-}
-
 // pinned returns m with its defaults written into its document. If m has no text, it gets the document's.
 // Any fingerprints are taken out: they came with a copy of a stored menu, whose constants or algorithms may have been edited.
 func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
@@ -31,10 +21,14 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	}
 	root := document.Content[0]
 	remove(root, "fingerprints")
-	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil {
+	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil &&
+		len(m.Releases()) == 0 {
 		return m, nil
 	}
-	stored, err := new(parser).reparse(document)
+	if err := m.pinReleases(root); err != nil {
+		return nil, err
+	}
+	stored, err := (&parser{stored: true}).reparse(document)
 	if errors.Is(err, errTooLong) {
 		return nil, err
 	} else if err != nil || stored.Version != m.Version {
@@ -112,6 +106,10 @@ func valueOf(mapping *yaml.Node, key string) *yaml.Node {
 		}
 	}
 	return nil
+}
+
+func quoted(value string) *yaml.Node {
+	return &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Value: value}
 }
 
 func scalar(value string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: value} }

@@ -2,6 +2,7 @@ package menu
 
 import (
 	"math"
+	"time"
 
 	"valmont.example/kestrel/internal/selection/formula"
 )
@@ -19,6 +20,9 @@ type requirement struct {
 	serial uint64 // of the event that answer is about
 	answer answer
 	effort // of its formula
+
+	worked    formulaResult
+	workedFor uint64 // the serial of the judgement whose workings had that result
 }
 
 // answer is what a requirement says of an event.
@@ -70,17 +74,6 @@ func (ts *tables) bind(stage int, r Requirement) *requirement {
 	return bound
 }
 
-// fillAll reports whether all the tables are good, and how many candidates they have.
-func (ts *tables) fillAll(all []*table) (candidates int, good bool) {
-	for _, t := range all {
-		if !ts.fill(t) {
-			return 0, false
-		}
-		candidates += t.Len()
-	}
-	return candidates, true
-}
-
 // ask answers a line's requirement for the current event.
 func (ts *tables) ask(r *requirement, line int) answer {
 	if r.serial != ts.serial {
@@ -91,39 +84,56 @@ func (ts *tables) ask(r *requirement, line int) answer {
 }
 
 func (ts *tables) workOut(r *requirement, line int) answer {
-	candidates, good := ts.fillAll(r.tables)
+	candidates, state := ts.fillAll(r.tables)
 	switch {
-	case !good:
+	case state == unusable:
 		return failed
-	case candidates < r.least, ts.shut(r.gate):
+	case state == awaited, candidates < r.least, ts.shut(r.gate):
 		return unmet
 	case r.formula == nil:
 		return r.count()
 	}
-	start := ts.now()
-	holds, ok := ts.holds(r.formula)
-	switch r.took = ts.now() - start; {
-	case !ok:
-		ts.failures = append(ts.failures, Failure{r.tables[0].index, r.tables[0].instance, Exhausted, r.tables[0].spec.Name, nil, ts.menu.Lines[line].Name})
+	if r.workedFor != ts.serial {
+		if ts.gaveUp = ts.FormulaLimit > 0 && ts.Workings.formulaTime > ts.FormulaLimit; ts.gaveUp {
+			return unmet
+		}
+		ts.workOutFormula(r)
+	}
+	switch r.took, ts.spent = r.worked.took, ts.spent+r.worked.took; {
+	case !r.worked.inSteps:
+		f := r.tables[0].failure(Exhausted)
+		f.line = ts.menu.Lines[line].Name
+		ts.failures = append(ts.failures, f)
 		return failed
-	case holds:
+	case r.worked.holds:
 		return met
 	}
 	return unmet
 }
 
-func (ts *tables) holds(p *formula.Program) (holds, ok bool) {
-	if ts.BeforeFormula != nil {
-		ts.BeforeFormula()
-	}
-	return p.Holds()
+// A goroutine has no clock for its processor time, and the wall clock also runs while the node is stopped or waits for a
+// core. So a formula is charged no more than its steps could have taken.
+const (
+	slowestFormula = 20 * time.Microsecond
+	slowestStep    = 20 * time.Nanosecond
+)
+
+var clockOrigin = time.Now()
+
+func (ts *tables) workOutFormula(r *requirement) {
+	began := time.Since(clockOrigin)
+	holds, inSteps := r.formula.Holds()
+	took := min(time.Since(clockOrigin)-began, slowestFormula+slowestStep*time.Duration(r.formula.Steps()))
+	r.worked = formulaResult{holds, inSteps, took}
+	ts.Workings.formulas = append(ts.Workings.formulas, workedFormula{r, r.worked})
+	ts.Workings.formulaTime += took
 }
 
 func (ts *tables) shut(gate *formula.Program) bool {
 	if gate == nil {
 		return false
 	}
-	holds, ok := ts.holds(gate)
+	holds, ok := gate.Holds()
 	return ok && !holds
 }
 

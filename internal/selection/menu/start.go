@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/boundary"
 )
 
 // StartBoards returns the boards to fetch first when events are built in two steps. They are the boards that the lines'
@@ -39,6 +40,18 @@ func (m *Menu) StartBoards(setting parcel.Setting, boards int) parcel.Set {
 		}
 	}
 	return start.Minus(setting.Masked)
+}
+
+// PrefetchHints returns the boards that the menu reads in nearly every event.
+func (m *Menu) PrefetchHints(boards int) (ranges []boundary.BoardRange) {
+	for board := range m.StartBoards(parcel.Setting{}, boards).All() {
+		if n := len(ranges); n > 0 && int(ranges[n-1].Last) == board-1 {
+			ranges[n-1].Last++
+		} else {
+			ranges = append(ranges, boundary.BoardRange{First: uint32(board), Last: uint32(board)})
+		}
+	}
+	return ranges
 }
 
 // EarlyShares estimates the work that is left when a level's prescales act early. examined is the mean share of events

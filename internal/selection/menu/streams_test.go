@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
 func TestALineOfTwoStreamsSurvivesByEither(t *testing.T) {
 	const n = 20000
 	m := menutest.Parse(t, edited(t, "protected", "low, prescales: [1, 4]", "stream: extra", "stream: [physics, extra]"))
-	ev, e, kept := menu.NewEvaluator(m, menutest.Boards), toy{Pt: []float64{3, 3}}.View(1, 0), 0
+	ev, e, kept := menutest.NewEvaluator(m, menutest.Boards), toy{Pt: []float64{3, 3}}.View(1, 0), 0
 	for e.ID = range n {
 		late, early := ev.Full(e, parcel.Setting{Level: 1}), ev.Full(e, parcel.Setting{Level: 1, Early: true})
 		switch {

@@ -49,8 +49,14 @@ func (m *Menu) WithOff(lines parcel.Set) (*Menu, error) {
 }
 
 // Deciding returns the version of the menu that can decide the events which another has parked: the one with the same
-// lines off. It fails if their stage one differs in anything else.
+// lines off, and the same release in stage one. It fails if their stage one differs in anything else.
 func (m *Menu) Deciding(parked *Menu) (*Menu, error) {
+	if m.Release[0] != parked.Release[0] {
+		var err error
+		if m, err = m.withStageOneOf(parked); err != nil {
+			return nil, fmt.Errorf("its stage one is not that of %s: %w", parked.Version, err)
+		}
+	}
 	changes := DiffStageOne(parked, m)
 	if len(changes) > 0 && !slices.ContainsFunc(changes, func(c Change) bool { return !strings.HasSuffix(c.What, enabledFact) }) {
 		var err error

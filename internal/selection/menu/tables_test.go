@@ -30,7 +30,7 @@ func init() {
 
 func evaluatorOf(t *testing.T, stageOne string) *menu.Evaluator {
 	text := "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [" + stageOne + "]}]}"
-	return menu.NewEvaluator(menutest.Parse(t, text), menutest.Boards)
+	return menutest.NewEvaluator(menutest.Parse(t, text), menutest.Boards)
 }
 
 func TestAnEmptyTableGivesNoEarlierEventsRow(t *testing.T) {

@@ -23,6 +23,12 @@ func (m *Menu) facts() map[string]string {
 	for i := range m.Algorithms {
 		m.addAlgorithm(facts, i)
 	}
+	if m.split() {
+		facts[releaseKeys[1]] = cmp.Or(string(m.Release[1]), BuiltIn)
+		for name, used := range m.used[1] {
+			facts["stage2 algorithm "+name] = "version " + strconv.Itoa(used.version)
+		}
+	}
 	for name, value := range m.StageTwoCalibration {
 		facts["stage2_calibration "+name] = value.String()
 	}
@@ -52,6 +58,9 @@ func addRequirements(facts map[string]string, line string, stage int, requiremen
 // stageOneFacts returns the facts on which stage one's outcome depends.
 func (m *Menu) stageOneFacts() map[string]string {
 	facts := map[string]string{}
+	if m.Release[0] != "" {
+		facts[releaseKeys[0]] = string(m.Release[0])
+	}
 	var algorithms []string
 	for _, s := range m.Streams {
 		facts["stream "+s.Name] = s.Priority()

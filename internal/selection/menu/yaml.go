@@ -30,7 +30,7 @@ func (r *reader) place(n *yaml.Node) string {
 
 func (r *reader) failf(at *yaml.Node, format string, args ...any) {
 	if r.err == nil {
-		r.err = fmt.Errorf("%s: %s", r.place(at), fmt.Sprintf(format, args...))
+		r.err = fmt.Errorf("%s: %w", r.place(at), fmt.Errorf(format, args...))
 	}
 }
 

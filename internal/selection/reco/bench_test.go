@@ -12,7 +12,9 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/hugepage"
+	"valmont.example/kestrel/internal/util/prefetch"
 )
 
 var menuFile = flag.String("menu", "", "a `file` to benchmark in place of the reference menu, such as what examples/large-menu writes")
@@ -77,12 +79,15 @@ func draw(s sample, n int, wanted func(collision int) bool) (collisions []int) {
 // measure judges the events in turn. Its ns/op is the mean. The other figures take
 // each event's least time in any pass, so other work on the machine moves them less.
 func measure(b *testing.B, s sample, collisions []int, judge func(ev *menu.Evaluator, e *event.Event)) {
-	ev := menu.NewEvaluator(benchedMenu(b), s.Detector.Boards)
-	events := coldEvents(b, s, collisions)
+	ev := menutest.NewEvaluator(benchedMenu(b), s.Detector.Boards)
+	events, hints := coldEvents(b, s, collisions), ev.Menu().PrefetchHints(s.Detector.Boards)
 	least := slices.Repeat([]float64{math.Inf(1)}, len(events))
 	timed := func(i int) {
 		start := time.Now()
-		ev.Prefetch(&events[(i+1)%len(events)], events[(i+2)%len(events)].Offsets)
+		prefetch.Slice(events[(i+2)%len(events)].Offsets)
+		for _, boards := range hints {
+			events[(i+1)%len(events)].Prefetch(int(boards.First), int(boards.Last))
+		}
 		judge(ev, &events[i])
 		least[i] = min(least[i], float64(time.Since(start))/float64(time.Microsecond))
 	}
@@ -112,7 +117,7 @@ func BenchmarkStageOne(b *testing.B) {
 // BenchmarkStageTwo judges the events that pass stage one. As on the farm, that includes stage one again.
 func BenchmarkStageTwo(b *testing.B) {
 	s := fullSample(b)
-	ev := menu.NewEvaluator(benchedMenu(b), s.Detector.Boards)
+	ev := menutest.NewEvaluator(benchedMenu(b), s.Detector.Boards)
 	var e event.Event
 	parked := make([]bool, s.Len())
 	for i := range parked {

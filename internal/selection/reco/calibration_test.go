@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
@@ -15,8 +14,8 @@ func TestABoardsEnergyScaleChangesOnlyTheClustersThatItSeeds(t *testing.T) {
 	layout, _ := detector.NewLayout(s.Detector.Boards)
 	board, _ := layout.Boards(detector.ECal)
 	const text = "{name: m, streams: {s: {priority: low}}, lines: [{name: l, stream: s, stage1: [{algorithm: clusters}]}], calibration: {%s}}"
-	plain := menu.NewEvaluator(menutest.Parse(t, fmt.Sprintf(text, "")), s.Detector.Boards)
-	scaled := menu.NewEvaluator(menutest.Parse(t, fmt.Sprintf(text, fmt.Sprintf("energy_scale: {default: 1, boards: {%d: 2}}", board))), s.Detector.Boards)
+	plain := menutest.NewEvaluator(menutest.Parse(t, fmt.Sprintf(text, "")), s.Detector.Boards)
+	scaled := menutest.NewEvaluator(menutest.Parse(t, fmt.Sprintf(text, fmt.Sprintf("energy_scale: {default: 1, boards: {%d: 2}}", board))), s.Detector.Boards)
 	ratios := map[float64]int{}
 	for i := range s.Len() {
 		e := s.event(new(event.Event), i)

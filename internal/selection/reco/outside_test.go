@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
 // craftMuonPair follows docs/detector.md, and uses nothing from package detector.
@@ -38,7 +38,7 @@ func craftMuonPair(boards int) [][]byte {
 func TestPairCraftedFromTheDocsIsSaved(t *testing.T) {
 	m := referenceMenu(t, 0, false)
 	for _, boards := range []int{11, 48, 480} {
-		payloads, ev := craftMuonPair(boards), menu.NewEvaluator(m, boards)
+		payloads, ev := craftMuonPair(boards), menutest.NewEvaluator(m, boards)
 		got := ev.Full(build(new(event.Event), boards, func(board int) []byte { return payloads[board] }), parcel.Setting{})
 		if got.Reason != parcel.Saved || !slices.Equal(m.LineNames(got.Fired), []string{"z"}) {
 			t.Fatalf("with %d boards the pair gave %+v", boards, got)
@@ -55,7 +55,7 @@ func expectPeaks(t *testing.T, files []string, peaks ...peak) {
 	sc := smallScenario()
 	sc.Signal = files
 	s := newSample(t, sc)
-	ev := menu.NewEvaluator(referenceMenu(t, 0, false), sc.Detector.Boards)
+	ev := menutest.NewEvaluator(referenceMenu(t, 0, false), sc.Detector.Boards)
 	var e event.Event
 	var masses []float64
 	for i := range s.Len() {

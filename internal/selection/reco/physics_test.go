@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -26,7 +27,7 @@ func wantNear(t *testing.T, what string, got, want, tolerance float64) {
 func TestEachProcessMeetsItsFate(t *testing.T) { forBothSizes(t, checkFates) }
 
 func checkFates(t *testing.T, s sample) {
-	ev := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
+	ev := menutest.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
 	var e event.Event
 	total, right := map[collision.Process]float64{}, map[collision.Process]float64{}
 	for i := range s.Len() {
@@ -56,7 +57,7 @@ func checkFates(t *testing.T, s sample) {
 
 func TestSavedMassesPeakAtTheTrueOnes(t *testing.T) {
 	forBothSizes(t, func(t *testing.T, s sample) {
-		ev := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
+		ev := menutest.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
 		var e event.Event
 		for process, want := range map[collision.Process]float64{collision.JPsi: 3.0969, collision.Upsilon: 9.4604, collision.Z: 91.1876} {
 			var masses []float64
@@ -72,7 +73,7 @@ func TestSavedMassesPeakAtTheTrueOnes(t *testing.T) {
 
 func TestTracksMatchTheirParticles(t *testing.T) {
 	forBothSizes(t, func(t *testing.T, s sample) {
-		ev := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
+		ev := menutest.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
 		var e event.Event
 		var charged, found, tracks float64
 		for i := 0; i < s.Len(); i += 16 {
@@ -107,7 +108,7 @@ type menuShares struct{ passed, saved, lowPriority, busyPassed float64 }
 
 func measureShares(t *testing.T, s sample, variant int, weights []float64) (got menuShares) {
 	m := referenceMenu(t, variant, false)
-	ev := menu.NewEvaluator(m, s.Detector.Boards)
+	ev := menutest.NewEvaluator(m, s.Detector.Boards)
 	got.passed, got.saved = reco.UnbiasedShare, reco.UnbiasedShare
 	var e event.Event
 	var busy float64
@@ -179,7 +180,7 @@ func checkBusyFactor(t *testing.T, s sample) {
 }
 
 func workInMedians(s sample, m *menu.Menu) (busyFactor, mean float64) {
-	ev := menu.NewEvaluator(m, s.Detector.Boards)
+	ev := menutest.NewEvaluator(m, s.Detector.Boards)
 	var e event.Event
 	var all, busy []float64
 	for id := uint64(0); len(busy) < 100; id++ {
@@ -217,7 +218,7 @@ func TestVariantsHaveTheirOwnVersions(t *testing.T) {
 func TestCheapRequirementsChangeNoOutcomeAndSpareTheTracker(t *testing.T) {
 	forBothSizes(t, func(t *testing.T, s sample) {
 		m, boards := referenceMenu(t, 0, false), s.Detector.Boards
-		released, ev := menu.NewEvaluator(releasedMenu(t), boards), menu.NewEvaluator(m, boards)
+		released, ev := menutest.NewEvaluator(releasedMenu(t), boards), menutest.NewEvaluator(m, boards)
 		short := parcel.Setting{Level: m.Levels() - 1, Early: true}
 		start, whole := m.StartBoards(short, boards), 0.0
 		var e event.Event
@@ -249,7 +250,7 @@ func TestNoWorkIsBegunOnPartOfAnEventThatCharmWillExamine(t *testing.T) {
 	if start := m.StartBoards(parcel.Setting{Early: true}, boards); !start.Empty() {
 		t.Errorf("at level 0 it starts from %d boards, though every event is needed whole", start.Len())
 	}
-	ev, half := menu.NewEvaluator(m, boards), parcel.Setting{Level: 1, Early: true}
+	ev, half := menutest.NewEvaluator(m, boards), parcel.Setting{Level: 1, Early: true}
 	var e event.Event
 	for id := range uint64(200) {
 		s.event(&e, s.Pick(id)).ID = id

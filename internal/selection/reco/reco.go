@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/selection/builtin"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -87,7 +88,7 @@ var stageTwo = []trigger.Spec{
 
 func init() {
 	for _, spec := range slices.Concat(stageOne, stageTwo, []trigger.Spec{stubSpec}) {
-		trigger.Register(spec)
+		builtin.Register(spec)
 	}
 }
 

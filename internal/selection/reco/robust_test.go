@@ -7,14 +7,18 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/boundary"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
+	fixed "valmont.example/kestrel/internal/selection/sample"
 )
 
 // The digests hold on amd64 v1 and v3 and on arm64. If the first changes, old
@@ -32,7 +36,7 @@ func TestSameBitsOnEveryProcessor(t *testing.T) {
 func testDigests(t *testing.T) {
 	s := smallSample(t)
 	m := releasedMenu(t)
-	ev := menu.NewEvaluator(m, s.Detector.Boards)
+	ev := menutest.NewEvaluator(m, s.Detector.Boards)
 	collisions, tables := sha256.New(), sha256.New()
 	var e event.Event
 	for i := range s.Len() {
@@ -56,7 +60,7 @@ func testDigests(t *testing.T) {
 func TestNothingIsRememberedOrAllocated(t *testing.T) {
 	s := smallSample(t)
 	m := referenceMenu(t, 0, true)
-	used := menu.NewEvaluator(m, s.Detector.Boards)
+	used := menutest.NewEvaluator(m, s.Detector.Boards)
 	var e event.Event
 	judgeMany := func() {
 		for i := 0; i < s.Len(); i += 13 {
@@ -73,7 +77,7 @@ func TestNothingIsRememberedOrAllocated(t *testing.T) {
 		t.Errorf("a warm evaluator allocated %v times", allocations)
 	}
 	for i := 0; i < s.Len(); i += 101 {
-		fresh := menu.NewEvaluator(m, s.Detector.Boards)
+		fresh := menutest.NewEvaluator(m, s.Detector.Boards)
 		fresh.Load(s.event(&e, i))
 		used.Load(&e)
 		for _, a := range m.Algorithms {
@@ -86,7 +90,7 @@ func TestNothingIsRememberedOrAllocated(t *testing.T) {
 
 // runAll fails if any algorithm panics, or does not stop near its limit of work.
 func runAll(t *testing.T, m *menu.Menu, e *event.Event) (work uint64) {
-	ev := menu.NewEvaluator(m, len(e.Offsets))
+	ev := menutest.NewEvaluator(m, len(e.Offsets))
 	ev.Load(e)
 	for _, a := range m.Algorithms {
 		before := ev.Work()
@@ -111,7 +115,7 @@ func TestAbsentBoardsAreEmpty(t *testing.T) {
 	}
 	for _, boards := range []int{1, 4, 48} {
 		nothing := event.Event{Fill: 1, ID: 1, Offsets: slices.Repeat([]uint32{event.Absent}, boards)}
-		if got := menu.NewEvaluator(m, boards).Full(&nothing, parcel.Setting{}); got.Reason != parcel.Stage1 {
+		if got := menutest.NewEvaluator(m, boards).Full(&nothing, parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("an event with none of its %d boards gave %v", boards, got.Reason)
 		}
 	}
@@ -132,7 +136,7 @@ func TestWorkIsLimited(t *testing.T) {
 		t.Errorf("the event took only %d of work, which tests no limit", work)
 	}
 	m := referenceMenu(t, 0, false)
-	if got := menu.NewEvaluator(m, detector.MinBoards).Full(e, parcel.Setting{}); got.Reason != parcel.Debug || !slices.Contains(m.LineNames(got.Failed), "z") {
+	if got := menutest.NewEvaluator(m, detector.MinBoards).Full(e, parcel.Setting{}); got.Reason != parcel.Debug || !slices.Contains(m.LineNames(got.Failed), "z") {
 		t.Errorf("a search that was cut short gave %+v", got)
 	}
 }
@@ -162,10 +166,10 @@ func TestTrapBreaksOnlyAMenuThatAsksForIt(t *testing.T) {
 			return s.Payload(0, board)
 		})
 	}
-	if got := menu.NewEvaluator(referenceMenu(t, 0, true), s.Detector.Boards).Full(trapped(collision.TrapPanic), parcel.Setting{}); got.Reason != parcel.Debug {
+	if got := menutest.NewEvaluator(referenceMenu(t, 0, true), s.Detector.Boards).Full(trapped(collision.TrapPanic), parcel.Setting{}); got.Reason != parcel.Debug {
 		t.Errorf("a poisoned event gave %v", got.Reason)
 	}
-	plain := menu.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
+	plain := menutest.NewEvaluator(referenceMenu(t, 0, false), s.Detector.Boards)
 	for _, kind := range []collision.TrapKind{collision.TrapPanic, collision.TrapExit, collision.TrapHang} {
 		if got := plain.Full(trapped(kind), parcel.Setting{}); got.Reason != parcel.Stage1 {
 			t.Errorf("without the trap algorithm, %q gave %v", kind, got.Reason)
@@ -176,8 +180,15 @@ func TestTrapBreaksOnlyAMenuThatAsksForIt(t *testing.T) {
 // Stored menus hold these, and are refused by a program or processor that gives others.
 func TestFingerprintsNeverChange(t *testing.T) {
 	m, got := referenceMenu(t, 0, false), map[string]uint64{}
+	ev := menutest.NewEvaluator(m, fixed.FixedBoards)
 	for i, spec := range m.Algorithms {
-		got[spec.Name] = menu.NewEvaluator(m, menu.FixedBoards).Sample(i, "", false).Hash
+		var tables []boundary.Table
+		for _, e := range fixed.Fixed() {
+			ev.Load(&e)
+			ev.Table(spec.Name)
+			tables = append(tables, boundary.Table{Status: ev.Workings.Tables[i].Status, Values: slices.Clone(ev.Workings.Tables[i].Values)})
+		}
+		got[spec.Name], _ = strconv.ParseUint(fixed.Hash(tables), 16, 64)
 	}
 	if want := (map[string]uint64{
 		"cluster_tracks": 0x6a4dc63bcc827576, "clusters": 0x43ca0ed9a724ab85, "dimuons": 0xd4bb9a8af19b6b33,

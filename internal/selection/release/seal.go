@@ -1,6 +1,7 @@
 package release
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -22,6 +23,7 @@ import (
 type Sealed struct {
 	Contents
 	sources map[string]string // each file's place on this machine, by its path in the release
+	added   map[string][]byte // the files that Kestrel has made
 }
 
 // Seal lists and hashes the files in a folder, together with the shared libraries that its programs need.
@@ -40,6 +42,15 @@ func Seal(ctx context.Context, folder string) (*Sealed, error) {
 	if err := s.addFolder([]string{root}, ""); err != nil {
 		return nil, err
 	}
+	return s.seal(ctx)
+}
+
+// SealProgram is Seal for a folder that would hold only one executable file, under the given name.
+func SealProgram(ctx context.Context, place, name string) (*Sealed, error) {
+	return (&Sealed{sources: map[string]string{name: place}}).seal(ctx)
+}
+
+func (s *Sealed) seal(ctx context.Context) (*Sealed, error) {
 	libraries, err := gatherLibraries(ctx, s.sources)
 	if err != nil {
 		return nil, err
@@ -67,7 +78,23 @@ func Seal(ctx context.Context, folder string) (*Sealed, error) {
 }
 
 // Open reads one of the release's files from the author's folder.
-func (s *Sealed) Open(f File) (io.ReadCloser, error) { return os.Open(s.sources[f.Path]) }
+func (s *Sealed) Open(f File) (io.ReadCloser, error) {
+	if data, added := s.added[f.Path]; added {
+		return io.NopCloser(bytes.NewReader(data)), nil
+	}
+	return os.Open(s.sources[f.Path])
+}
+
+// Complete adds the manifest and the sample, which gives the release its final hash.
+func (s *Sealed) Complete(manifest, sample []byte) error {
+	s.added = map[string][]byte{ManifestPath: manifest, SamplePath: sample}
+	for name, data := range s.added {
+		hash, size, _ := hashOf(bytes.NewReader(data)) // reading memory cannot fail
+		s.Contents = append(s.Contents, File{Path: name, Bytes: size, Hash: hash})
+	}
+	slices.SortFunc(s.Contents, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
+	return s.check()
+}
 
 // addFolder adds the files of the last folder in trail, under the given path. The trail is the real folders through
 // which the walk has come, beginning with the release's own.
@@ -83,8 +110,8 @@ func (s *Sealed) addFolder(trail []string, under string) error {
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", name, err)
-		case name == libraryFolder:
-			return fmt.Errorf("%s is where Kestrel puts the libraries that it gathers: give yours another name", name)
+		case name == libraryFolder || name == ManifestPath || name == SamplePath:
+			return fmt.Errorf("%s is a name that Kestrel uses for what it adds to a release: give yours another name", name)
 		case slices.Contains(trail, source):
 			return fmt.Errorf("%s is a link to a folder that contains it", name)
 		case !strings.HasPrefix(source, trail[0]+"/"):
@@ -111,10 +138,10 @@ func resolve(place string) (target string, info fs.FileInfo, err error) {
 	return target, info, err
 }
 
-func hashOf(r io.Reader) (hash Hash, bytes int64, err error) {
+func hashOf(r io.Reader) (hash Hash, size int64, err error) {
 	sum := sha256.New()
-	bytes, err = io.Copy(sum, r)
-	return Hash(hex.EncodeToString(sum.Sum(nil))), bytes, err
+	size, err = io.Copy(sum, r)
+	return Hash(hex.EncodeToString(sum.Sum(nil))), size, err
 }
 
 // eachFile calls do for every file, on all cores, until one call fails.

@@ -7,10 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-
-	"valmont.example/kestrel/internal/selection/sandbox"
 )
 
 // ErrDamaged means that a copy of a release differs from the release.
@@ -94,23 +91,4 @@ func (c Contents) Verify(ctx context.Context, folder string) error {
 		defer func() { _ = copied.Close() }() // only read
 		return f.verify(copied)
 	})
-}
-
-// Command prepares to run one of the programs in an unpacked copy of the release, with the release's own libraries.
-// The program starts in that folder, and can open nothing outside it but the given devices.
-func (c Contents) Command(ctx context.Context, folder, program string, devices []string, arguments ...string) (*exec.Cmd, error) {
-	if f, listed := c.find(program); !listed || !f.Executable {
-		return nil, fmt.Errorf("the release has no executable file %q", program)
-	}
-	// All paths are relative, so that the code does not behave differently in differently named folders.
-	words := append([]string{"./" + program}, arguments...)
-	if needed, _ := neededLibraries(filepath.Join(folder, program)); len(needed) > 0 {
-		words = append([]string{libraryFolder + "/" + loaderName, "--inhibit-cache", "--library-path", libraryFolder}, words...)
-	}
-	cmd, err := sandbox.Command(ctx, sandbox.Access{Folders: []string{"."}, Devices: devices}, words[0], words[1:]...)
-	if err != nil {
-		return nil, err
-	}
-	cmd.Dir = folder
-	return cmd, nil
 }

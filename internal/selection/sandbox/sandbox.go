@@ -16,10 +16,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
 	landlockcall "github.com/landlock-lsm/go-landlock/landlock/syscall"
+	"golang.org/x/sys/unix"
 )
 
 // accessVariable carries the Access from Command to Main.
@@ -37,12 +39,16 @@ type Access struct {
 	Folders []string
 	// Devices, such as an accelerator's, may be read, written and controlled.
 	Devices []string
+	// Environment has all the program's environment variables, each as NAME=value.
+	Environment []string
+	// MayRunUnconfined lets the program run with no confinement on a kernel that cannot confine it.
+	MayRunUnconfined bool
 }
 
-// Command is like exec.CommandContext, for a program that is confined to the given access. The program gets an empty
-// environment, so the caller must not replace the command's Env.
+// Command is like exec.CommandContext, for a program that is confined to the given access. The caller must not
+// replace the command's Env.
 func Command(ctx context.Context, access Access, program string, arguments ...string) (*exec.Cmd, error) {
-	if version, err := landlockcall.LandlockGetABIVersion(); err != nil || version < landlockVersion {
+	if !supported() && !access.MayRunUnconfined {
 		return nil, ErrUnsupported
 	}
 	text, err := json.Marshal(access)
@@ -51,10 +57,12 @@ func Command(ctx context.Context, access Access, program string, arguments ...st
 	}
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{program}, arguments...)...)
 	cmd.Env = []string{accessVariable + "=" + string(text)}
-	// The filter keeps the program's children in its process group, so one signal ends them all.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	return cmd, nil
+}
+
+func supported() bool {
+	version, err := landlockcall.LandlockGetABIVersion()
+	return err == nil && version >= landlockVersion
 }
 
 // Main must be called first in main, and in TestMain, by any program that uses Command. It returns at once, unless
@@ -76,12 +84,17 @@ func confineAndRun(accessText string, command []string) error {
 	if err := json.Unmarshal([]byte(accessText), &access); err != nil {
 		return err
 	}
-	err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
-	if err != nil {
+	if supported() || !access.MayRunUnconfined {
+		err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
+		if err = errors.Join(err, limitSystemCalls(len(access.Devices) > 0)); err != nil {
+			return err
+		}
+	}
+	// The program must end with its parent. Linux keeps that setting for each thread, and only this thread survives exec.
+	runtime.LockOSThread()
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return err
 	}
-	if err := limitSystemCalls(len(access.Devices) > 0); err != nil {
-		return err
-	}
-	return syscall.Exec(command[0], command, nil)
+	lastOfEachName := (&exec.Cmd{Env: append([]string{}, access.Environment...)}).Environ()
+	return syscall.Exec(command[0], command, lastOfEachName)
 }

@@ -18,6 +18,8 @@ var allowedCalls = slices.Concat(
 	// Files. Landlock decides which ones can be opened.
 	strings.Fields("open openat close close_range read readv pread64 preadv write writev pwrite64 lseek ftruncate fadvise64 getdents64 dup dup2 dup3"),
 	strings.Fields("stat lstat fstat newfstatat statx fstatfs access faccessat faccessat2 readlink readlinkat getcwd chdir fchdir"),
+	// Descriptors arrive on a socket that the program inherits. It can make no socket of its own.
+	strings.Fields("recvmsg"),
 	// Threads and child processes.
 	strings.Fields("clone fork vfork execve exit exit_group wait4 waitid futex set_tid_address set_robust_list rseq arch_prctl prctl sched_yield"),
 	// Waiting.

@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -93,7 +94,7 @@ type taker struct {
 func (t *taker) block(cut model.BlockCut, m *menu.Menu) Block {
 	b := Block{Cut: cut}
 	b.Sheet = parcel.Sheet{Fill: Number, Block: cut.Block, Setting: parcel.Setting{Menu: cut.Menu, Level: cut.Level}}
-	evaluator := menu.NewEvaluator(m, t.boards)
+	evaluator := menutest.NewEvaluator(m, t.boards)
 	var data []byte
 	for id := cut.First; id < cut.End; id++ {
 		data = t.source.Append(data[:0], Number, id, t.schedule.TimeOf(id))

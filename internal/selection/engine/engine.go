@@ -1,0 +1,157 @@
+// Package engine starts and supervises the processes in which algorithms run.
+//
+// An [Engine] is one release with some of its algorithms set up. A [Worker] is one of an engine's processes, which
+// computes tables for batches of events. A worker's death or hang affects only the events of one call, and the worker
+// says which those were. The running program's own algorithms are an engine too, with an empty hash for their release.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"k8s.io/utils/lru"
+
+	"valmont.example/kestrel/internal/selection/boundary"
+	"valmont.example/kestrel/internal/selection/release"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// Host keeps a node's engines. Stage one and stage two share it, so that a release is set up only once for both.
+type Host struct {
+	source     release.Source
+	reproduced *lru.Cache // of each checkedAlgorithm's error
+
+	mu      sync.Mutex
+	engines []*Engine
+}
+
+// NewHost returns a host that gets its releases from source. If source is nil, the host runs only this program's own
+// algorithms.
+func NewHost(source release.Source) *Host {
+	return &Host{source: source, reproduced: lru.New(4 * release.MaxAlgorithms)}
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	host      *Host
+	release   release.Hash
+	boards    int
+	instances []*boundary.Instance // each after those that it needs
+	numbers   map[boundary.Key]int // places in instances
+	users     int                  // guarded by the host's lock
+
+	life      context.Context // its cause says why the engine has ended
+	end       context.CancelCauseFunc
+	running   sync.WaitGroup
+	processes sync.RWMutex // is shared by each process that is alive
+
+	loaded chan struct{} // closed once the next three are set
+	copy   *release.Copy // nil for the running program
+	limits release.Limits
+	calls  []call // by instance
+
+	forking   chan struct{} // a lock on the next two
+	parent    *process      // has been set up, and is forked for each worker
+	separate  bool          // the program has threads, so each worker is set up by itself
+	reproduce func() error
+}
+
+// Get returns an engine that has at least the given instances, for a detector with that many boards. It does not wait
+// for the release to arrive. The caller must Close the engine.
+func (h *Host) Get(hash release.Hash, boards int, instances []*boundary.Instance) *Engine {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, e := range h.engines {
+		if e.release == hash && e.boards == boards && e.life.Err() == nil && !slices.ContainsFunc(instances, e.lacks) {
+			e.users++
+			return e
+		}
+	}
+	e := &Engine{
+		host: h, release: hash, boards: boards, instances: boundary.WithNeeds(instances...), numbers: map[boundary.Key]int{}, users: 1,
+		loaded: make(chan struct{}), forking: make(chan struct{}, 1), separate: hash == "",
+	}
+	for number, instance := range e.instances {
+		e.numbers[instance.Key()] = number
+	}
+	e.life, e.end = context.WithCancelCause(context.Background())
+	e.reproduce = sync.OnceValue(e.checkSample)
+	e.running.Go(func() { e.end(e.keepLoaded()) })
+	h.engines = append(h.engines, e)
+	return e
+}
+
+func (e *Engine) lacks(instance *boundary.Instance) bool {
+	_, has := e.numbers[instance.Key()]
+	return !has
+}
+
+// Number is what workers call one of the engine's instances.
+func (e *Engine) Number(instance *boundary.Instance) int { return e.numbers[instance.Key()] }
+
+// Close gives the engine back. The last user's Close ends the engine's processes.
+func (e *Engine) Close() {
+	e.host.mu.Lock()
+	e.users--
+	last := e.users == 0
+	if last {
+		e.host.engines = slices.DeleteFunc(e.host.engines, func(other *Engine) bool { return other == e })
+	}
+	e.host.mu.Unlock()
+	if last {
+		e.end(errors.New("the engine is closed"))
+		e.running.Wait()
+	}
+}
+
+// Err says why the engine can start no more workers, or is nil.
+func (e *Engine) Err() error { return context.Cause(e.life) }
+
+// touchPeriod is how often a running release's files are checked for changes. A release with very many files is checked
+// less often, so that the checks take at most a hundredth of a core.
+const touchPeriod = time.Second
+
+// keepLoaded fetches the release, and returns when the engine ends or the release's files change.
+func (e *Engine) keepLoaded() (err error) {
+	if e.limits = release.DefaultLimits; e.release != "" {
+		if e.host.source == nil {
+			return fmt.Errorf("this command cannot fetch release %.12s", e.release)
+		}
+		if e.copy, err = e.host.source.Fetch(e.life, e.release); err != nil {
+			return fmt.Errorf("cannot fetch release %.12s: %w", e.release, err)
+		}
+		if e.limits = e.copy.Manifest.Limits; e.copy.Done != nil {
+			defer e.copy.Done()
+		}
+	}
+	if e.calls, err = e.planCalls(); err != nil {
+		return err
+	}
+	if close(e.loaded); e.copy == nil {
+		<-e.life.Done()
+		return nil
+	}
+	for pause := touchPeriod; err == nil && pace.Sleep(e.life, pause); {
+		began := time.Now()
+		err = e.copy.Untouched()
+		pause = max(touchPeriod, 100*time.Since(began))
+	}
+	e.end(err)
+	e.processes.Lock() // the copy is given back only once they have all ended
+	defer e.processes.Unlock()
+	return err
+}
+
+func (e *Engine) awaitLoaded(ctx context.Context) error {
+	select {
+	case <-e.loaded:
+	case <-e.life.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return e.Err()
+}

@@ -1,0 +1,68 @@
+package judge
+
+import (
+	"sync/atomic"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// Batch is events in the arena, to be judged under one setting. Boards that are
+// missing or masked must be Absent in their offsets.
+type Batch struct {
+	Menu    *menu.Menu
+	Setting parcel.Setting
+	Fill    ids.Fill
+	// Boards is the number in the fill's detector.
+	Boards int
+	// Partly says that some offsets are [event.Unfetched]. An event that stage one does not reject from that part must
+	// be built further and judged again.
+	Partly bool
+	// Asked, unless nil, has a place for each ID. If an event of a Partly batch is left Unjudged because its algorithms asked
+	// for unfetched boards, its place gets those boards. Otherwise its place is emptied.
+	Asked []parcel.Set
+	// Full asks for both stages, and not only the first.
+	Full bool
+	IDs  []uint64
+	// OffsetsAt is the place in the arena, a multiple of 4, of a table with a
+	// row for each ID: the event's Offsets, as places in the arena.
+	OffsetsAt int
+	// Skip, unless nil, marks events to leave out. Their outcomes are not written.
+	Skip []bool
+	// Progress, unless nil, rises every few hundredths of a second while workers
+	// are on this batch or on those ahead of it.
+	Progress *atomic.Uint64
+
+	alone    bool                    // its worker has done nothing else, and gets its full time
+	repeated bool                    // the events have been counted before
+	fatal    parcel.Set              // instances that fail without running
+	examine  []func(*menu.Evaluator) // unless empty, each event's [Case.Examine]
+	onResult func(i int, r *result)
+}
+
+// judgesWhole reports whether the batch's events are judged with all the boards that they will ever have.
+func (b *Batch) judgesWhole() bool { return !b.Partly && len(b.examine) == 0 }
+
+func (b *Batch) showProgress() {
+	if b.Progress != nil {
+		b.Progress.Add(1)
+	}
+}
+
+func (b *Batch) skips(i int) bool { return b.Skip != nil && b.Skip[i] }
+
+// offsetsAt is the place in the arena of event i's offsets.
+func (b *Batch) offsetsAt(i int) int { return b.OffsetsAt + 4*b.Boards*i }
+
+// part is the batch of events from up to to.
+func (b Batch) part(from, to int) Batch {
+	b.IDs, b.OffsetsAt = b.IDs[from:to], b.offsetsAt(from)
+	if b.Skip != nil {
+		b.Skip = b.Skip[from:to]
+	}
+	if len(b.examine) > 0 {
+		b.examine = b.examine[from:to]
+	}
+	return b
+}

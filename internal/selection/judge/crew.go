@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/engine"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// restartPause follows a worker that could not start.
+const restartPause = time.Second
+
+// crew is a pool's workers of one engine. All menus that need only that engine's instances share the crew, so a change
+// of cuts sets nothing up again. The pool's lock guards it.
+type crew struct {
+	engine *engine.Engine
+	life   context.Context // its cause says why the crew has ended
+	end    context.CancelCauseFunc
+	plans  int
+	alive  int
+	// established means that the crew has had all its workers. It then counts as set up, even while they keep dying.
+	established bool
+	idle        []*engine.Worker
+}
+
+// crewFor returns the crew of an engine, and takes over the caller's use of that engine. If unsealed is not nil, its
+// algorithms may read any file, so its fingerprints are checked again after each worker's set-up.
+func (p *Pool) crewFor(e *engine.Engine, unsealed *menu.Menu) *crew {
+	c := p.crews[e]
+	if c != nil && c.life.Err() == nil {
+		c.plans++
+		p.running.Go(e.Close)
+		return c
+	}
+	c = &crew{engine: e, plans: 1}
+	c.life, c.end = context.WithCancelCause(p.closed)
+	p.crews[e] = c
+	p.running.Go(func() {
+		defer e.Close()
+		var places sync.WaitGroup
+		for range p.config.Workers + p.spares {
+			places.Go(func() { p.keepWorker(c, unsealed) })
+		}
+		places.Wait()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.crews[e] == c {
+			delete(p.crews, e)
+		}
+		p.changed()
+	})
+	return c
+}
+
+// keepWorker keeps one of a crew's places filled, until the crew ends.
+func (p *Pool) keepWorker(c *crew, unsealed *menu.Menu) {
+	for failures := 0; c.life.Err() == nil; {
+		w, err := c.engine.Start(c.life, p.config.Arena, p.config.Idle)
+		if err == nil && unsealed != nil {
+			if err = checkAfresh(c.life, unsealed); err != nil {
+				w.Close()
+			}
+		}
+		if err == nil {
+			failures = 0
+			p.employ(c, w)
+			continue
+		}
+		// One failure may be chance, and the workers that the crew has are worth keeping.
+		p.mu.Lock()
+		if failures++; failures > 1 && (c.alive == 0 || !c.established) || c.engine.Err() != nil || errors.As(err, new(menu.ChangedError)) {
+			c.end(err)
+		}
+		p.mu.Unlock()
+		if c.life.Err() == nil && failures > 1 {
+			slog.Warn("cannot start a judging process", "error", err)
+			pace.Sleep(c.life, restartPause)
+		}
+	}
+}
+
+// employ offers a worker to jobs, and returns once the worker has ended.
+func (p *Pool) employ(c *crew, w *engine.Worker) {
+	p.mu.Lock()
+	c.alive, c.idle = c.alive+1, slices.Insert(c.idle, 0, w)
+	c.established = c.established || c.alive >= p.config.Workers
+	p.changed()
+	p.mu.Unlock()
+	select {
+	case <-w.Exited():
+	case <-c.life.Done():
+		w.Dismiss()
+	}
+	if w.Death() == engine.Frozen {
+		p.measures.Counter(model.FrozenChildren).Add(1)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.alive--
+	if at := slices.Index(c.idle, w); at >= 0 { // otherwise a lane has it, and will give it to takeBack
+		c.idle = slices.Delete(c.idle, at, at+1)
+		w.Close()
+	}
+}
+
+// takeBack takes a worker from a lane.
+func (c *crew) takeBack(w *engine.Worker) {
+	if w.Death() == engine.Alive {
+		c.idle = append(c.idle, w)
+	} else {
+		w.Close()
+	}
+}

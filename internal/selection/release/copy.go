@@ -1,0 +1,103 @@
+package release
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"valmont.example/kestrel/internal/selection/sandbox"
+)
+
+// Source supplies releases to the processes that run them.
+type Source interface {
+	// Fetch returns a copy on this machine, which it has just unpacked or verified.
+	Fetch(ctx context.Context, hash Hash) (*Copy, error)
+}
+
+// Copy is a release that is unpacked on this machine.
+type Copy struct {
+	Contents
+	Manifest *Manifest
+	Folder   string
+	// Done, unless it is nil, is called once nothing runs from the copy any more.
+	Done func()
+	// MayRunUnconfined lets the release run on a machine whose kernel cannot confine it.
+	MayRunUnconfined bool
+
+	changed map[string]syscall.Timespec // when each file and folder had last changed, as the copy was opened
+}
+
+// OpenCopy reads the manifest in a folder that has just been unpacked or verified.
+func OpenCopy(folder string, contents Contents) (*Copy, error) {
+	text, err := os.ReadFile(filepath.Join(folder, ManifestPath))
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := ParseManifest(text)
+	if err != nil {
+		return nil, err
+	}
+	return NewCopy(folder, contents, manifest)
+}
+
+// NewCopy is OpenCopy for a release that is still being sealed, and whose manifest is not yet a file.
+func NewCopy(folder string, contents Contents, manifest *Manifest) (*Copy, error) {
+	changed, err := changeTimes(folder)
+	return &Copy{Contents: contents, Manifest: manifest, Folder: folder, changed: changed}, err
+}
+
+// Untouched fails with ErrDamaged if any file has been written, added or removed since the copy was opened. It reads no
+// file's contents, so it is far cheaper than Verify.
+func (c *Copy) Untouched() error {
+	changed, err := changeTimes(c.Folder)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !maps.Equal(changed, c.changed) {
+		return fmt.Errorf("%s has been changed: %w", c.Folder, ErrDamaged)
+	}
+	return err
+}
+
+func changeTimes(folder string) (map[string]syscall.Timespec, error) {
+	times := map[string]syscall.Timespec{}
+	return times, fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			times[name] = info.Sys().(*syscall.Stat_t).Mtim
+		}
+		return err
+	})
+}
+
+// Command prepares to run the release's program, with the release's own libraries. The program starts in the copy's
+// folder, and can open nothing outside it but the manifest's devices. Its environment is the given variables, followed
+// by the manifest's.
+func (c *Copy) Command(ctx context.Context, environment []string, arguments ...string) (*exec.Cmd, error) {
+	program := c.Manifest.Program
+	if f, listed := c.find(program); !listed || !f.Executable {
+		return nil, fmt.Errorf("the release has no executable file %q", program)
+	}
+	// All paths are relative, so that the code does not behave differently in differently named folders.
+	words := append([]string{"./" + program}, arguments...)
+	if needed, _ := neededLibraries(filepath.Join(c.Folder, program)); len(needed) > 0 {
+		words = append([]string{libraryFolder + "/" + loaderName, "--inhibit-cache", "--library-path", libraryFolder}, words...)
+	}
+	access := sandbox.Access{
+		Folders: []string{"."}, Devices: c.Manifest.Devices, Environment: slices.Concat(environment, c.Manifest.Environment),
+		MayRunUnconfined: c.MayRunUnconfined,
+	}
+	cmd, err := sandbox.Command(ctx, access, words[0], words[1:]...)
+	if err != nil {
+		return nil, err
+	}
+	cmd.Dir = c.Folder
+	return cmd, nil
+}
