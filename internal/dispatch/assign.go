@@ -102,23 +102,23 @@ func (d *Dispatcher) roomInFlight(b *Builder) bool {
 	elsewhere := min(f.typical-f.waited, longest/2)
 	for _, l := range c.limits {
 		var allowed time.Duration
-		switch {
-		case l.resource == theFarm:
+		switch l.resource {
+		case theFarm:
 			continue
-		case l.resource == theStores:
+		case theStores:
 			allowed = longest/2 + f.typical - f.writing
-		case c.machines.all[l.machine].queues(): // a machine sends less when it has many connections to serve at once
-			allowed = longest/3 + elsewhere
-		default: // the wait may be a delay and no queue, and holding work back would then only lower the throughput
-			allowed = longest + elsewhere + d.delay()
+		default:
+			// A readout machine sends less when it has many connections to serve at once, so its queue is kept short. A delay is
+			// allowed for generously, because holding work back from a readout that only answers late lowers the throughput.
+			allowed = min(longest/3+3*d.delay(), longest+d.delay()) + elsewhere
 		}
 		if c.seconds(l, d.inFlight) > allowed.Seconds() {
 			return false
 		}
 	}
 	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
-	if len(c.limits) == 0 && f.waited+f.writing > d.timing.Patience/4 && c.flowing() {
-		return d.inFlight.events < c.eventsPerS()*(longest+d.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
+	if !d.ladder.overloaded && f.waited+f.writing > d.timing.Patience/8 && c.flowing() {
+		return d.inFlight.events < min(c.eventsPerS(), d.trend.eventsPerS())*(longest+d.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
 	}
 	// A limit that is not yet known is not met with more than the site has been seen to take.
 	return d.rate == 0 || d.inFlight.events < max(d.rate, c.eventsPerS())*(longest+d.delay()+f.typical-f.waited).Seconds()

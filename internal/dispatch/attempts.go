@@ -126,7 +126,8 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 		}
 		asked = judged.work(d.ladder.levels).times(events-float64(r.Unjudged)).plus(float64(r.Unjudged), unjudgedEvent)
 		done, f.newest = asked, max(f.newest, a.given)
-		if d.buffer.written += d.capacity.prices.stores(done); a.step.parking == parkNone {
+		d.trend.note(now, events)
+		if d.buffer.written += d.capacity.prices.stores(done); a.step.parking != parkAll {
 			d.capacity.prices.learn(done, r)
 		}
 		if d.copies.earn(d.sharedBusy); !a.backlog {
@@ -140,7 +141,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 	}
 	if d.sizer.learn(a, r, done, d.capacity.prices.judging.of(done.judged, done.examined)); a.from != fromTrial {
 		d.capacity.note(now, a, r, done)
-		d.waits.learn(waitSample{min(r.Waited, d.timing.Buffer), d.capacity.cost(d.capacity.slowestReadout(), a.ahead)})
+		d.learnWait(a, r.Waited)
 	}
 	if a.silenced && a.from != fromTrial {
 		return

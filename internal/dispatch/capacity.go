@@ -15,8 +15,11 @@ const (
 	leastSlices = 4
 	// A measurement that differs from a limit by over this factor is a change, and replaces it. Others are averaged into it over Timing.Buffer.
 	abrupt = 1.5
-	// forgetting is how fast a limit that is no longer being met is taken to rise, as a share of it each second.
-	forgetting = 0.05
+	// A smaller difference of over this share is a drift, which the limit follows eight times as fast.
+	drift = 0.15
+	// forgetting is how fast a limit that is no longer being met is taken to rise, as a share of it each second. The
+	// speed grows by as much with every second for which the limit stays unmet, up to mostForgetting times.
+	forgetting, mostForgetting = 0.05, 6
 )
 
 // resource is one thing that can be short. machine matters only for a readout.
@@ -35,8 +38,8 @@ var (
 type limit struct {
 	resource
 	perS float64
-	// measured is the seconds over which it is averaged.
-	measured float64
+	// measured is the seconds over which it is averaged, and unmet is the seconds since it last held work up.
+	measured, unmet float64
 }
 
 // sums describes a stretch of time and the attempts that ended in it. Times are in seconds.
@@ -92,8 +95,8 @@ type capacity struct {
 
 	// blocked is how long there has been work and no result.
 	blocked time.Duration
-	// flowed is how long ago that last passed Timing.Patience.
-	flowed time.Duration
+	// flowed is how long ago that last passed Timing.Patience, and paused is the length that it then reached.
+	flowed, paused time.Duration
 	// Attempts that were given before resumed lived through an outage, and are not measured.
 	resumed time.Duration
 	// The next result begins a measurement if resuming, and that is not used until it has its full length if settling.
@@ -147,7 +150,7 @@ func (c *capacity) tick(elapsed, typical time.Duration, builders float64, workin
 		c.blocked += elapsed
 	}
 	if c.flowed += elapsed; c.blocked > c.timing.Patience {
-		c.flowed = 0
+		c.flowed, c.paused = 0, c.blocked
 	}
 	if working || f.elapsed < memory {
 		f.elapsed, f.staffed = f.elapsed+elapsed.Seconds(), f.staffed+elapsed.Seconds()*builders
@@ -177,16 +180,36 @@ func (c *capacity) revise(elapsed float64, overloaded bool) {
 		c.limits = append(c.limits, limit{resource: bottleneck})
 	}
 	for i := range c.limits {
-		switch l, delivered := &c.limits[i], c.delivered(c.limits[i].resource); {
-		case !met || l.resource != bottleneck:
-			l.perS = max(l.perS*(1+forgetting*elapsed), delivered)
-		case delivered > l.perS*abrupt || delivered < l.perS/abrupt:
-			l.perS, l.measured = delivered, 0
-		default: // a new limit follows the measurements closely, since the first of them may be from the middle of a change
-			l.measured = min(l.measured+elapsed/4, c.timing.Buffer.Seconds())
-			l.perS += (delivered - l.perS) * min(ratio(elapsed, l.measured), 1)
+		if l := &c.limits[i]; met && l.resource == bottleneck {
+			l.follow(c.delivered(bottleneck), elapsed, c.timing.Buffer.Seconds())
+		} else {
+			l.unmet += elapsed
+			l.perS = max(l.perS*(1+forgetting*min(1+l.unmet, mostForgetting)*elapsed), c.shown(l.resource))
 		}
 	}
+}
+
+// follow moves a limit towards what its resource has delivered while work waited. It averages over longest seconds at most.
+func (l *limit) follow(delivered, elapsed, longest float64) {
+	if l.unmet = 0; delivered > l.perS*abrupt || delivered < l.perS/abrupt {
+		l.perS, l.measured = delivered, 0
+		return
+	}
+	if math.Abs(delivered-l.perS) > drift*l.perS {
+		longest /= 8
+	}
+	// A new limit follows the measurements closely, since the first of them may be from the middle of a change.
+	l.measured = min(l.measured+elapsed/4, longest)
+	l.perS += (delivered - l.perS) * min(ratio(elapsed, l.measured), 1)
+}
+
+// shown is the least that a resource has lately shown that it can deliver, in the units of a limit.
+// Builders that were idle for half of the time could deliver twice what they did.
+func (c *capacity) shown(r resource) float64 {
+	if s := &c.recent; r == theFarm && s.busy > 0 {
+		return c.delivered(r) / min(s.busy/s.staffed+ratio(s.unseen, s.took), 1)
+	}
+	return c.delivered(r)
 }
 
 // pressed reports whether work has lately been waiting for the site most of the time.

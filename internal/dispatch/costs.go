@@ -32,6 +32,14 @@ type step struct {
 	parking parking
 }
 
+// rounds is how many times an attempt waits for the readouts.
+func (s step) rounds() int {
+	if s.early {
+		return 2
+	}
+	return 1
+}
+
 // work describes some events by what they ask of the site. Each field is a number of events, so works can be added.
 type work struct {
 	events float64

@@ -2,14 +2,22 @@ package dispatch
 
 import "time"
 
-// apart is the factor by which two amounts of work in flight must differ for their waits to be compared.
-const apart = 1.25
+const (
+	// apart is the factor by which two amounts of work in flight must differ for their waits to be compared.
+	apart = 1.25
+	// farApart is the factor by which the work in flight must have fallen, with no change in the wait, to show a delay
+	// while a queue is suspected.
+	farApart = 4
+)
 
 // waits tells a delay at a readout from a queue. A queue's wait grows with the work in flight, and a delay's does not.
+// All its times are for one round of grants.
 type waits struct {
 	recent, earlier waitSample
 	// fixed is the wait that would be left with nothing in flight.
 	fixed time.Duration
+	// proven is the part of fixed that was there while the site kept up with the beam. Only a shorter wait disproves it.
+	proven time.Duration
 }
 
 // waitSample is the mean wait of some attempts, and the work that was in flight when they were given, in whole events.
@@ -18,20 +26,47 @@ type waitSample struct {
 	ahead float64
 }
 
-// learn takes an attempt that has ended. A wrong estimate changes the work in flight, which soon corrects it.
-func (w *waits) learn(s waitSample) {
+// learn takes an attempt that has ended. queueSuspected means that the site has fallen behind although results never paused.
+//
+// A port that keeps slowing looks like a delay: the dispatcher gives it less and less, and the wait stays the same. Taking
+// that for a delay would lengthen the port's queue. So while a queue is suspected, the estimate rises only on stronger evidence.
+func (w *waits) learn(s waitSample, queueSuspected bool) {
 	w.recent = waitSample{smooth(w.recent.wait, s.wait), smooth(w.recent.ahead, s.ahead)}
 	if a, b := w.earlier, w.recent; b.ahead > apart*a.ahead || a.ahead > apart*b.ahead {
 		perEvent := float64(b.wait-a.wait) / (b.ahead - a.ahead)
-		w.fixed, w.earlier = max(min(b.wait-time.Duration(perEvent*b.ahead), a.wait), 0), b
+		fixed := max(min(b.wait-time.Duration(perEvent*b.ahead), a.wait), 0)
+		switch steady := (b.wait - a.wait).Abs() < a.wait/8; {
+		case !steady && queueSuspected:
+			w.fixed, w.earlier = min(w.fixed, fixed), b
+		case !steady:
+			w.fixed, w.earlier = fixed, b
+		case !queueSuspected || b.ahead > a.ahead || a.ahead > farApart*b.ahead:
+			w.fixed, w.earlier = max(w.fixed, fixed), b
+		}
 	}
-	w.fixed = min(w.fixed, w.recent.wait)
+	w.proven = min(w.proven, w.recent.wait)
+	w.fixed = max(min(w.fixed, w.recent.wait), w.proven)
 }
 
-// delay is the part of the attempts' wait for a readout that holding work back would not shorten.
+// learnWait takes the time for which an attempt waited for its slowest readout.
+func (d *Dispatcher) learnWait(a *attempt, waited time.Duration) {
+	c := &d.capacity
+	behind := len(c.limits) > 0 || d.trend.eventsPerS() < d.rate/apart
+	sample := waitSample{min(waited, d.timing.Buffer) / time.Duration(a.step.rounds()), c.cost(c.slowestReadout(), a.ahead)}
+	// A delay begins with a pause in the results, and a queue does not.
+	if d.waits.learn(sample, behind && c.flowing()); !behind {
+		d.waits.proven = d.waits.fixed
+	}
+}
+
+// delay is the part of the next attempt's wait for a readout that holding work back would not shorten.
 func (d *Dispatcher) delay() time.Duration {
 	if m := &d.capacity.machines; m.all[m.slowest].queues() {
 		return 0
 	}
-	return d.waits.fixed
+	each := d.waits.fixed
+	if c := &d.capacity; !c.flowing() && c.paused <= d.timing.Park && c.waiting() > 0.5 { // a readout that keeps pausing
+		each = max(each, c.paused)
+	}
+	return each * time.Duration(d.step().rounds())
 }

@@ -110,6 +110,7 @@ type Dispatcher struct {
 	numbered uint64
 	flow     flow
 	waits    waits
+	trend    trend
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
 	inFlight         work
 	flying, backlogs int
@@ -182,8 +183,7 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	t, c := d.timing, &d.capacity
 	d.rate = d.beam.rate(now, t.Park)
 	b := d.backlog(now)
-	// The live beam presses if more of it is queued than is gathered for a slice, or if the site has had it for long.
-	pressed := d.rate > 0 && (b.queued > 2*d.rate*t.Gather.Seconds() || b.unfinished > d.rate*(t.Park+d.delay()).Seconds())
+	pressed := d.pressed(elapsed, b)
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
 	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
 	d.sharedBusy = c.sharedBusy()

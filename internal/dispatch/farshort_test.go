@@ -3,8 +3,6 @@ package dispatch
 import (
 	"fmt"
 	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // onlyJudges is a site whose builders each judge a seventh of the beam. Its top level carries 0.4 of the beam on one, and parking carries all.
@@ -58,5 +56,7 @@ func TestADispatcherThatTakesOverAtTheTopLevelStillParks(t *testing.T) {
 func TestAFarmThatIsTenTimesShortParksThoughItsSlicesAreQuick(t *testing.T) {
 	r := newRig(onlyJudges(1, 0).with(func(sh *shape) { sh.nominal, sh.farm, sh.protected = 20_000, 0.1, 0.15 }))
 	r.run(20 * s)
-	openbug.Expect(t, r.lost() > 0, "the round trips of two steps are taken for the cost of fetching, so parking seems to carry less than the top level")
+	if r.lost() > 0 {
+		t.Error(r)
+	}
 }

@@ -11,10 +11,14 @@ import (
 
 // These backlogs are shares of the events that the readouts' memory holds.
 const (
-	// The ladder is first climbed when the backlog reaches back over leastBacklog, and would pass mostBacklog before a step could take effect.
-	leastBacklog, mostBacklog = 0.45, 0.65
+	// The ladder is climbed when the backlog is expected to pass allowedBacklog, which is what a healthy site may use.
+	allowedBacklog = 0.5
+	// The backlog must also reach back over leastBacklog, or over sureBacklog if a pause has made the measurements doubtful.
+	leastBacklog, sureBacklog = 0.2, 0.45
 	// From then on the backlog is steered towards heldBacklog. That keeps the bottleneck busy, and leaves room for the next fault.
-	heldBacklog = 0.4
+	heldBacklog = 0.25
+	// Past mostBacklog dead time is near, and the best step is taken whatever the estimates say.
+	mostBacklog = 0.65
 )
 
 const (
@@ -166,8 +170,6 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 		l.inherited, l.overloaded = Rung{}, true
 	}
 	d.weighSpill(now, b, whole)
-	// A step acts only on new slices, so the backlog that counts is the one left when the builders have finished those that they have.
-	coming := b.queued + d.rate*min(max(d.capacity.time(d.inFlight)-d.delay().Seconds(), 0), t.Live.Seconds())
 	losing := now+t.Park < d.memory.losingUntil
 	switch {
 	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement
@@ -175,9 +177,7 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	case l.overloaded:
 		l.overloaded = whole < d.rate*(1+tolerance)
 	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !d.spills.absorbs:
-		// Where slices are slow, the latest of them need more of the memory, and so does a retry.
-		allowed := min(mostBacklog*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
-		l.overloaded = b.reach > leastBacklog*b.room && max(coming, b.reach)+(d.rate-whole)*t.Park.Seconds() > allowed
+		l.overloaded = d.outgrowsMemory(b, d.rate-whole, now-l.shortSince)
 	}
 	switch {
 	case !l.overloaded:
@@ -185,19 +185,58 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	case losing:
 		l.at = d.lowestStep(math.Inf(1), most)
 	default:
-		// The last step soon uses up the room on which parking the busy events could go on for minutes. So it is kept for when dead time is near.
-		open := l.steps
-		if last := len(open) - 1; open[last].parking == parkAll && coming < mostBacklog*b.room {
-			open = open[:last]
-		}
-		needed := d.rate + (coming-heldBacklog*b.room)/(t.Buffer/2).Seconds()
-		// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
-		if d.buffer.fill > heldFill && d.capacity.limitOf(theFarm) != nil {
-			needed = math.Inf(1)
-		}
-		l.at = d.lowestStep(needed, d.mostOf(open))
+		l.at = d.lowestStep(d.needed(b), d.mostOf(d.openSteps(b)))
 	}
 	d.holdSpill(b, most)
+}
+
+// coming is the backlog that will be left when the builders have finished the slices that they have. A step acts only on that.
+func (d *Dispatcher) coming(b backlog) float64 {
+	return b.queued + d.rate*min(max(d.capacity.time(d.inFlight)-d.delay().Seconds(), 0), d.timing.Live.Seconds())
+}
+
+// allowed is the backlog that is safe. Where slices are slow, the latest of them need more of the memory, and so does a retry.
+func (d *Dispatcher) allowed(b backlog) float64 {
+	return min(allowedBacklog*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
+}
+
+// outgrowsMemory reports whether a shortfall of so many events a second is expected to take the backlog past what is safe.
+// A shortage is expected to go on for as long as it has lasted, and a step then needs Timing.Park to take effect.
+func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
+	least := leastBacklog
+	if !d.capacity.flowing() {
+		least = sureBacklog
+	}
+	expected := max(d.coming(b), b.unfinished) + shortfall*(lasted+d.timing.Park).Seconds()
+	return b.reach > least*b.room && expected > d.allowed(b)
+}
+
+// needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
+func (d *Dispatcher) needed(b backlog) float64 {
+	// A step that waits for a late readout once more adds that wait to the age of every event.
+	if b.reach+d.rate*max(d.delay()-d.flow.waited, 0).Seconds() > mostBacklog*b.room {
+		return math.Inf(1)
+	}
+	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
+	if d.buffer.fill > heldFill && d.capacity.limitOf(theFarm) != nil {
+		return math.Inf(1)
+	}
+	return d.rate + (d.coming(b)-min(heldBacklog*b.room, d.allowed(b)))/(d.timing.Buffer/2).Seconds()
+}
+
+// openSteps is the steps to choose from. The last one parks everything, and soon uses up the room on which parking only the busy
+// events could go on for minutes. So it is left out unless the others would let the backlog come near to dead time within a few seconds.
+func (d *Dispatcher) openSteps(b backlog) []step {
+	steps := d.ladder.steps
+	last := len(steps) - 1
+	if steps[last].parking != parkAll {
+		return steps
+	}
+	shortfall := max(d.rate*(1-tolerance)-d.mostOf(steps[:last]), 0)
+	if d.coming(b)+shortfall*2*d.timing.Buffer.Seconds() < mostBacklog*b.room {
+		return steps[:last]
+	}
+	return steps
 }
 
 // mostOf is the events a second that the best of some steps carries.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"testing"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -16,4 +17,19 @@ func TestAFarmAFifthOfTheNeededSizeHasALoadOfAboutFive(t *testing.T) {
 			t.Errorf("%+v", r.Loads())
 		}
 	})
+}
+
+func TestTheLoadOfAFarmThatParksItsBusyEventsDoesNotDrift(t *testing.T) {
+	r := newRig(small(4, len(charmPrescales), 1/0.46, 0).with(costlyProtectedLines))
+	r.run(3 * s)
+	r.farm /= 10
+	r.run(5 * s)
+	var mean float64 // the control room smooths the load too
+	for range 15 {
+		r.run(s)
+		mean += r.loadOf(model.FarmResource).Need() / 15
+	}
+	if math.Abs(mean/4.6-1) > 0.13 {
+		t.Errorf("the beam needs 460%% of the farm, and the load is %.0f%%", 100*mean)
+	}
 }

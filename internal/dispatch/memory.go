@@ -172,7 +172,7 @@ func (d *Dispatcher) feasibleFrom(now time.Duration) uint64 {
 	switch {
 	case d.spills.keepsUp() && d.spills.absorbs:
 		from = d.beam.idAt(now - t.Live + lead)
-	case d.ladder.overloaded && (d.ladder.spent || now < m.losingUntil) && !math.IsInf(m.room, 1):
+	case d.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
 		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)
 	default:
 		return d.inMemoryFrom(now)

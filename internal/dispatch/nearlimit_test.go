@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // These are the speeds that the rig's beam needs at the top level: of the stores, and of the port of a machine that two steps relieve.
@@ -44,7 +42,9 @@ func TestPastAPortsLimitOnlyTheShortfallIsLost(t *testing.T) {
 	if settled := r.measure(5 * s); settled.built < 0.95*0.9*5 || r.readout.overflow {
 		t.Fatalf("once it had settled, it built %.1f s of 5: %v", settled.built, r)
 	}
-	openbug.Expect(t, lost > 2*1.25, "the whole slices that a port already has when it slows are lost on top of the shortfall")
+	if lost > 2*1.25 {
+		t.Error(r)
+	}
 }
 
 func TestAPortThatKeepsSlowingCausesNoDeadTimeWhileALevelCarriesTheBeam(t *testing.T) {
@@ -57,7 +57,9 @@ func TestAPortThatKeepsSlowingCausesNoDeadTimeWhileALevelCarriesTheBeam(t *testi
 	if r.run(6 * s); r.measure(4*s).built < 0.95*4 {
 		t.Fatalf("no level carries this beam: %v", r)
 	}
-	openbug.Expect(t, r.lost() > 0, "the queue at a port that keeps slowing is taken for a delay, and its measured limit lags")
+	if r.lost() > 0 {
+		t.Error(r)
+	}
 }
 
 func TestAShortFarmCausesNoDeadTimeThoughAReadoutAnswersHalfASecondLate(t *testing.T) {
@@ -69,5 +71,7 @@ func TestAShortFarmCausesNoDeadTimeThoughAReadoutAnswersHalfASecondLate(t *testi
 	}
 	r.farm = 0.6
 	r.run(10 * s)
-	openbug.Expect(t, r.lost() > 0, "the wait hides the farm's shortage, and two steps then wait twice")
+	if r.lost() > 0 {
+		t.Error(r)
+	}
 }

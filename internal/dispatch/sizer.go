@@ -58,10 +58,12 @@ func (s *sizer) learn(a *attempt, r wire.Result, done work, judged float64) {
 		s.eventJudgingNs = smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy/judged)
 	}
 	if !a.silenced {
-		s.mostFetchingNs = smooth(s.mostFetchingNs, ratio(float64(r.Fetching), done.fetching(0)))
+		sample := ratio(float64(min(r.Fetching, r.Busy)), done.fetching(0))
+		s.mostFetchingNs = smooth(cmp.Or(s.mostFetchingNs, sample), sample)
 	}
 	if !a.silenced && done.judged > done.unjudged {
-		s.leastJudgingNs = smooth(s.leastJudgingNs, ratio(float64(max(r.Busy-r.Fetching, 0)), judged))
+		sample := ratio(float64(max(r.Busy-r.Fetching, 0)), judged)
+		s.leastJudgingNs = smooth(cmp.Or(s.leastJudgingNs, sample), sample)
 	}
 	if !a.step.early {
 		s.eventBytes = smooth(s.eventBytes, bytes)

@@ -93,6 +93,6 @@ func (d *Dispatcher) holdSpill(b backlog, most float64) {
 		s.held, s.lagged = s.competes, s.lagged && l.short
 		return
 	}
-	straggler := !l.spent && b.unfinished <= leastBacklog*b.room && b.reach >= mostBacklog*b.room
+	straggler := !l.spent && b.unfinished <= sureBacklog*b.room && b.reach >= mostBacklog*b.room
 	s.held = (s.competes || s.lagged && most >= d.rate/2) && !straggler
 }

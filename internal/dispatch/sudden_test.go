@@ -3,8 +3,6 @@ package dispatch
 import (
 	"fmt"
 	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // In these tests a part of a healthy site loses most of its speed at once, and a prescale level still carries the beam.
@@ -50,7 +48,9 @@ func TestAReadoutThatFallsToAnEighthOfTheBeamCausesNoDeadTime(t *testing.T) {
 	if r.run(4 * s); r.lost() > settled {
 		t.Fatalf("no level carries this beam: %v", r)
 	}
-	openbug.Expect(t, settled > 0, "the whole slices that a readout already has when it slows that much outlast the buffer")
+	if settled > 0 {
+		t.Error(r)
+	}
 }
 
 func TestALightBeamIsNotShedHoweverSlowItsReadoutIs(t *testing.T) {

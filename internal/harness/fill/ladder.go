@@ -4,6 +4,8 @@ import (
 	"math"
 	"sort"
 	"time"
+
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // These constants are deliberately not shared with the dispatcher, because they are there to check it.
@@ -13,8 +15,10 @@ const (
 	// Prescales must be back at level 0 when the fill is down to shedBelow. Control reports the mean fill, so this
 	// leaves room for stores that are fuller than the mean.
 	shedBelow = 0.45
-	// earlyAbove is the share of the readout buffer that events must have used before prescales act early.
-	earlyAbove = 0.4
+	// The readouts show that the site was short if an event used waitedAbove of their buffer. They also show it if an event
+	// used queuedAbove of it behind a queue, in which at least queueLength of the beam used half as much.
+	waitedAbove, queuedAbove = 0.4, 0.2
+	queueLength              = 100 * time.Millisecond
 	// A level may lag behind the buffer by levelLag, and control must have answered at least that often.
 	levelLag = 4 * time.Second
 )
@@ -45,10 +49,21 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 		before = level
 	}
 	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
-	f.unless(!early || r.ResidenceMs.Max > earlyAbove*e.site.ReadoutBuffer.Seconds()*1000,
-		"prescales acted early, though no event waited more than %.0f ms", r.ResidenceMs.Max)
+	f.unless(!early || e.fellBehind(r),
+		"prescales acted early, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
 	f.unless(early || r.PartlyBuilt == 0 || len(e.blocks) == 0, "%d events were partly built, under no setting that allows it", r.PartlyBuilt)
 	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
+}
+
+// fellBehind reports whether the readouts' own measurements show that the site could not keep up with the beam.
+func (e evidence) fellBehind(r *Report) bool {
+	bufferMs := e.site.ReadoutBuffer.Seconds() * 1000
+	var residence telemetry.Distribution
+	for _, seen := range e.seen {
+		residence = residence.Plus(seen.Metrics.Histograms["residence_us"])
+	}
+	queueMs := float64(residence.Quantile(max(1-queueLength.Seconds()/r.BeamS, 0))) / 1000
+	return r.ResidenceMs.Max > waitedAbove*bufferMs || r.ResidenceMs.Max > queuedAbove*bufferMs && queueMs > queuedAbove/2*bufferMs
 }
 
 // mostFill returns the buffer's highest fill between two times, and whether the fill fell at every sample. known is
