@@ -39,7 +39,9 @@ func TestABuilderLacksAMenuUntilItsSetUpSucceeds(t *testing.T) {
 		}
 		body, _ := json.Marshal(wire.Setup{Menus: map[string][]byte{m.Version: m.Text}})
 		var err error
-		if c.setup, _, err = c.prepare(t.Context(), body); err != nil {
+		connected, hangUp := context.WithCancel(t.Context())
+		c.setup, _, err = c.prepare(connected, body)
+		if hangUp(); err != nil { // another dispatcher takes over, and the set-up must go on
 			t.Fatal(err)
 		}
 		expect("during the set-up", true, 0)

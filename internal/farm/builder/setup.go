@@ -103,7 +103,7 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 		}
 		s.menus[version] = &knownMenu{boardsOf(s.readouts), costsOf(m, boardsOf(s.readouts)), make(chan struct{})}
 		c.parsed.offer(m, carried)
-		go c.keepPreparing(ctx, m, s.menus[version])
+		go c.keepPreparing(context.WithoutCancel(ctx), m, s.menus[version]) // the menu stays known after this connection has ended
 	}
 	slices.Sort(refused)
 	c.menus.Store(&s.menus)
