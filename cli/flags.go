@@ -19,7 +19,8 @@ type idleFlags struct {
 }
 
 var idleFlagRules = []idleFlags{
-	{[]string{"scenario show", "scenario random", "menu algorithms", "menu vet"}, []string{"dir", "site"}, nil, "it uses no site"},
+	{[]string{"scenario show", "scenario random", "menu vet"}, []string{"dir", "site"}, nil, "it uses no site"},
+	{[]string{"menu algorithms"}, []string{"dir", "site"}, hasNoArguments, "it uses no site unless you name a release"},
 	{[]string{"search"}, []string{"dir"}, unset("host"), "without --site and --host, each fill takes a temporary folder"},
 	{[]string{"site init"}, []string{"dir"}, nil, "the site file says where everything goes"},
 	{[]string{"site init", "site check"}, []string{"site", "dir"}, namesAnotherSite, "the argument names the site file"},
@@ -46,7 +47,7 @@ var idleFlagRules = []idleFlags{
 // onlyCallTheSite is the commands and groups that have no use for the nodes' folder, which --dir replaces when --site is given too.
 var onlyCallTheSite = []string{
 	"acknowledge", "block", "blocks", "board", "decisions", "events", "export", "history", "lumi", "menu",
-	"node", "plan", "recover", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer",
+	"node", "plan", "recover", "release", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer",
 }
 
 // refuseIdleFlags fails if a flag on the command line would be ignored.
@@ -95,6 +96,8 @@ func hasOwnBoards(o *options, _ *cobra.Command, _ []string) bool {
 	s, err := o.loadSite()
 	return err == nil && !s.Synthetic()
 }
+
+func hasNoArguments(_ *options, _ *cobra.Command, args []string) bool { return len(args) == 0 }
 
 func namesNoStore(_ *options, _ *cobra.Command, args []string) bool {
 	return !strings.HasPrefix(args[0], "store-")

@@ -20,6 +20,8 @@ import (
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
@@ -45,7 +47,7 @@ func (o *options) menuText(ctx context.Context, argument string) (model.Menu, er
 	version := argument
 	switch {
 	case fileErr == nil:
-		text, err := menu.ReadFile(argument)
+		text, err := o.readMenuFile(ctx, argument)
 		return model.Menu{Text: text}, err
 	case argument == "reference":
 		return model.Menu{Text: reco.ReferenceMenu(0, false)}, nil
@@ -66,24 +68,67 @@ func (o *options) menuText(ctx context.Context, argument string) (model.Menu, er
 	return stored, err
 }
 
-// storeMenu stores the menu that an argument stands for, unless it is stored already.
+// storeMenu stores the menu that an argument stands for, unless it is stored already. If the menu uses this program's
+// own algorithms, storeMenu first stores the program as a release.
 func (o *options) storeMenu(ctx context.Context, c *connection, argument string) (model.Menu, error) {
 	found, err := o.menuText(ctx, argument)
 	if err != nil || found.Version != "" {
 		return found, err
 	}
-	return c.Control.PutMenu(ctx, argument, found.Text)
+	file := userapi.MenuFile{Name: argument, Text: found.Text}
+	program, err := o.programFor(ctx, found.Text)
+	if program != nil {
+		file.Release = string(program.Hash())
+		err = o.storeProgram(ctx, c, file, program)
+	}
+	if err != nil {
+		return model.Menu{}, err
+	}
+	return c.Control.PutMenuFile(ctx, file)
 }
 
-// chooseMenu fills in the menu of a request to start a run, storing the menu first if need be.
-// No name means the menu in force, or else the one of the site's scenario.
-func (o *options) chooseMenu(ctx context.Context, c *connection, name string, request *userapi.StartRun) error {
-	if request.DefaultMenu = c.Site.GivesScenario; name == "" {
-		return launch.OfferMenu(ctx, c.Control, c.Site)
+// storeProgram stores this program as the release of a menu. Releases are kept forever, so it first checks here what
+// control will check.
+func (o *options) storeProgram(ctx context.Context, c *connection, file userapi.MenuFile, program *releasestore.Named) error {
+	m, err := o.parseNewMenu(ctx, file.Name, file.Text)
+	if err == nil {
+		_, err = judge.Admit(m, !c.Site.Synthetic())
 	}
-	stored, err := o.storeMenu(ctx, c, name)
-	request.Menu = stored.Version
+	if err == nil {
+		_, err = releasestore.PutOnSite(ctx, c.Control, c.Site.Site, c.Credentials, program.Name, program.Local)
+	}
 	return err
+}
+
+// chooseMenu fills in the menu of a request to start a run, storing the menu first if need be, and waits for the farm to
+// set up its releases. No name means the menu in force, or else the one of the site's scenario.
+func (o *options) chooseMenu(cmd *cobra.Command, c *connection, name string, request *userapi.StartRun) (err error) {
+	var chosen model.Menu
+	if request.DefaultMenu = c.Site.GivesScenario; name != "" {
+		chosen, err = o.storeMenu(cmd.Context(), c, name)
+		request.Menu = chosen.Version
+	} else if err = launch.OfferMenu(cmd.Context(), c.Control, c.Site); err == nil {
+		chosen, _ = c.Control.Menu(cmd.Context(), "") // if none is in force, the start's refusal says so
+	}
+	if err != nil {
+		return err
+	}
+	return awaitFarm(cmd, c, chosen)
+}
+
+// loadMenus is loadMenu for a command that has the flag --release.
+func (o *options) loadMenus(cmd *cobra.Command, arguments ...string) (menus []*menu.Menu, _ error) {
+	if err := o.sealGiven(cmd); err != nil {
+		return nil, err
+	}
+	for _, argument := range arguments {
+		m, err := o.loadMenu(cmd.Context(), argument)
+		if err != nil {
+			return nil, err
+		}
+		menus = append(menus, m)
+	}
+	return menus, o.releases.checkGivenAreUsed(menus...)
 }
 
 func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, error) {
@@ -98,14 +143,14 @@ func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, er
 		}
 		return m, err
 	}
-	return parseNewMenu(argument, found.Text)
+	return o.parseNewMenu(ctx, argument, found.Text)
 }
 
 func init() { control.CheckForReaders = export.CheckNames }
 
 // parseNewMenu also refuses names that export could not tell apart.
-func parseNewMenu(name string, text []byte) (*menu.Menu, error) {
-	m, err := menu.Parse(name, text)
+func (o *options) parseNewMenu(ctx context.Context, name string, text []byte) (*menu.Menu, error) {
+	m, err := o.parseMenu(ctx, name, text)
 	if err != nil {
 		return nil, err
 	}
@@ -118,19 +163,19 @@ func parseNewMenu(name string, text []byte) (*menu.Menu, error) {
 func newMenuCheckCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "check MENU",
-		Short: "Check a menu against this binary, and print its version",
-		Long:  "Check a menu against this binary's algorithms, and print its version." + menuArgumentHelp,
+		Short: "Check a menu against its algorithms, and print its version",
+		Long:  "Check a menu against the algorithms of its release, or else of this program, and print its version." + menuArgumentHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			m, err := o.loadMenu(cmd.Context(), args[0])
+			menus, err := o.loadMenus(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			ownBoards := false
+			m, ownBoards := menus[0], false
 			if namesSite(cmd) {
 				s, err := o.loadSite()
 				if err == nil {
-					err = cmp.Or(m.Fits(s.Boards()), judge.TrySetUp(cmd.Context(), nil, m, s.Boards()))
+					err = cmp.Or(m.Fits(s.Boards()), judge.TrySetUp(cmd.Context(), engine.NewHost(o.releaseSource()), m, s.Boards()))
 				}
 				if err != nil {
 					return err
@@ -186,7 +231,7 @@ func newMenuShowCommand(o *options) *cobra.Command {
 				return err
 			}
 			if found.Version == "" { // a stored menu is shown even if this binary lacks its algorithms
-				m, err := menu.Parse(argument, found.Text)
+				m, err := o.parseMenu(cmd.Context(), argument, found.Text)
 				if err != nil {
 					return err
 				}
@@ -202,10 +247,14 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "switch MENU",
 		Short: "Put a menu in force, from a coming block boundary",
-		Long:  "Store a menu and put it in force, from a coming block boundary. Events already parked keep their menu." + menuArgumentHelp,
-		Args:  cobra.ExactArgs(1),
+		Long: "Store a menu and put it in force, from a coming block boundary. Events already parked keep their menu.\n" +
+			"If the menu has a release, the command first waits for the farm to set that up, while the old menu goes on judging." + menuArgumentHelp,
+		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			found, err := o.storeMenu(cmd.Context(), c, args[0])
+			if err == nil {
+				err = awaitFarm(cmd, c, found)
+			}
 			if err == nil {
 				found, err = c.Control.SwitchMenu(cmd.Context(), found.Version)
 			}
@@ -258,11 +307,15 @@ func diffLine(sign, text string) string {
 
 func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 	return &cobra.Command{
-		Use:   "algorithms",
-		Short: "List this binary's algorithms, with their columns",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			for _, s := range slices.DeleteFunc(trigger.All(), func(s trigger.Spec) bool { return s.Drill }) {
+		Use:   "algorithms [RELEASE]",
+		Short: "List the algorithms of a stored release, or of this program, with their columns",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			specs, err := o.algorithmsOf(cmd.Context(), cmp.Or(args...))
+			if err != nil {
+				return err
+			}
+			for _, s := range slices.DeleteFunc(specs, func(s trigger.Spec) bool { return s.Drill }) {
 				value := map[string]any{
 					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
 					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration, "ranges": s.Ranges, "by_board": s.ByBoard,
@@ -274,6 +327,21 @@ func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// algorithmsOf lists the algorithms of a stored release, or this program's if the name is empty.
+func (o *options) algorithmsOf(ctx context.Context, nameOrHash string) (specs []trigger.Spec, _ error) {
+	if nameOrHash == "" {
+		return trigger.All(), nil
+	}
+	_, manifest, err := o.releaseFinder(ctx, noDefaultRelease)(nameOrHash)
+	if err != nil {
+		return nil, fmt.Errorf("release %s: %w", nameOrHash, err)
+	}
+	for _, a := range manifest.Algorithms {
+		specs = append(specs, a.Spec())
+	}
+	return specs, nil
 }
 
 func describeAlgorithm(s trigger.Spec) string {

@@ -39,11 +39,11 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			if sample.limit < 1 || !(rate >= 0 && rate <= 1e12) {
 				return errors.New("--events and --rate must be positive numbers")
 			}
-			m, err := o.loadMenu(cmd.Context(), args[0])
+			menus, err := o.loadMenus(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			report, err := sample.try(cmd, o, m)
+			report, err := sample.try(cmd, o, menus[0])
 			if err != nil {
 				return err
 			}
@@ -79,7 +79,8 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Re
 		if err != nil {
 			return trial.Report{}, err
 		}
-		return trial.Files(ctx, m, paths, s.limit)
+		o.releases.lookBeside(paths)
+		return trial.Files(ctx, o.releaseSource(), m, paths, s.limit)
 	case s.recorded:
 		return s.tryRun(cmd, o, m)
 	case fromScenario:
@@ -87,17 +88,17 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Re
 		if err != nil {
 			return trial.Report{}, err
 		}
-		return trial.Generated(ctx, m, sc)
+		return trial.Generated(ctx, o.releaseSource(), m, sc)
 	}
 	notice(cmd, "The sample is the toy detector's generated collisions. For your own events, give raw files or --run.")
 	if !namesSite(cmd) {
-		return trial.Generated(ctx, m, scenario.Default())
+		return trial.Generated(ctx, o.releaseSource(), m, scenario.Default())
 	}
 	at, err := o.loadSite()
 	if err != nil {
 		return trial.Report{}, err
 	}
-	report, err := trial.Generated(ctx, m, at.Scenario)
+	report, err := trial.Generated(ctx, o.releaseSource(), m, at.Scenario)
 	report.Rate = at.Rate
 	return report, err
 }

@@ -27,13 +27,24 @@ func (b *beamFlags) add(cmd *cobra.Command) {
 // apply puts the flags' events and menus into a fill's configuration. builtIn means that the scenario is not the
 // user's, so it may be adapted to the played events.
 func (b *beamFlags) apply(cmd *cobra.Command, o *options, config *fill.Config, builtIn bool) error {
-	for _, name := range b.menus {
-		m, err := o.loadMenu(cmd.Context(), name)
-		if err != nil {
-			return err
-		}
+	if err := b.applyPlay(cmd, o, config, builtIn); err != nil {
+		return err
+	}
+	o.releases.boards = config.Scenario.Detector.Boards
+	menus, err := o.loadMenus(cmd, b.menus...)
+	if err != nil {
+		return err
+	}
+	for _, m := range menus {
 		config.Menus = append(config.Menus, m.Text)
 	}
+	config.UnconfinedReleases = o.releases.unconfined
+	config.Releases, err = o.releasesOf(cmd.Context(), config.Menus)
+	return err
+}
+
+// applyPlay adapts a fill to the events that it is to play, if any. Their own menu is used unless the flags give others.
+func (b *beamFlags) applyPlay(cmd *cobra.Command, o *options, config *fill.Config, builtIn bool) error {
 	sc := config.Scenario
 	if b.play == "" && !sc.Plays() {
 		return nil
@@ -46,14 +57,15 @@ func (b *beamFlags) apply(cmd *cobra.Command, o *options, config *fill.Config, b
 	if err != nil {
 		return fmt.Errorf("--play: %w", err)
 	}
-	if len(config.Menus) == 0 && !sc.Menu.None {
+	o.releases.tarFolders = append(o.releases.tarFolders, folder)
+	if len(b.menus) == 0 && !sc.Menu.None {
 		config.Menus = [][]byte{r.Menu}
 	}
 	played := sc.Playing(r.Play)
 	if builtIn || sc.Cluster.Readout == scenario.Default().Cluster.Readout {
 		played.Cluster.Readout = min(sc.Cluster.Readout, played.Detector.Boards)
 	}
-	if builtIn && len(config.Menus) < 2 {
+	if builtIn && len(b.menus) < 2 {
 		played.Steps = slices.DeleteFunc(slices.Clone(sc.Steps), func(step scenario.Step) bool { return step.Do == scenario.SwitchMenu })
 	}
 	if builtIn && config.Site == nil && !cmd.Flags().Changed("rate") { // no more bytes a second than the machine was sized for

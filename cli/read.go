@@ -67,6 +67,7 @@ func (o *options) withSource(cmd *cobra.Command, chosen *selection, fn func(*arc
 		return err
 	}
 	defer r.Close()
+	o.releases.adapt(r.Releases)
 	// Readers keep little and discard much, so the garbage collector would run constantly. This ballast makes it wait
 	// for more garbage. It is never touched, so it uses no memory.
 	defer runtime.KeepAlive(make([]byte, 128<<20))

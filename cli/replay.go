@@ -29,7 +29,7 @@ func newReplayCommand(o *options) *cobra.Command {
 reason, lines and streams with the record. It fails if any differ.
 
 The events come from a cluster, or from raw files that export wrote. Those carry
-their menus, and need no cluster.`,
+their menus, and have their releases beside them, so they need no cluster.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if spread.Workers < 0 || spread.Workers > maxWorkers || spread.Batch < 1 || spread.Batch > maxBatch {
 				return fmt.Errorf("--workers must be at most %d, and --batch from 1 to %d", maxWorkers, maxBatch)
@@ -64,6 +64,8 @@ func replayChosen(cmd *cobra.Command, o *options, chosen *selection, args []stri
 	if err != nil {
 		return tally, err
 	}
+	o.releases.lookBeside(paths)
+	spread.Releases = o.releaseSource()
 	return replay.Files(cmd.Context(), paths, spread)
 }
 

@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand(o))
 	}
 	addCost(root, o)
+	addReleaseFlags(root, o)
 	addUsageToArgumentErrors(root)
 	takeSingleValues(root)
 	return root
@@ -99,6 +100,8 @@ type options struct {
 	dir      string
 	siteFile string
 	json     bool
+
+	releases commandReleases
 }
 
 // defaultDir is where `up` keeps a cluster, and other commands look for one,

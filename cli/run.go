@@ -38,7 +38,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 			var run model.Run
 			giveUp := time.Now().Add(wait)
 			err = pollUntil(cmd.Context(), func() (bool, error) {
-				if err = o.chooseMenu(cmd.Context(), c, menuName, &request); err == nil { // storing it needs the stores too
+				if err = o.chooseMenu(cmd, c, menuName, &request); err == nil { // storing it needs the stores too
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
 				if !time.Now().Before(giveUp) {

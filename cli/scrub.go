@@ -34,6 +34,9 @@ func newScrubCommand(o *options) *cobra.Command {
 			} else if storage.GoneFreed > 0 {
 				return errors.New(storage.FreedLoss())
 			}
+			if err := checkNoReleaseLost(cmd.Context(), c); err != nil {
+				return err
+			}
 			return o.say(cmd, storage, "all %d segments are intact on two racks", storage.Segments)
 		}),
 	}

@@ -14,7 +14,9 @@ import (
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -64,6 +66,9 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			if err != nil && !errors.Is(err, errNoSample) { // control may know why there is none, and refuses too
 				return err
 			}
+			if err := awaitFarm(cmd, c, stored); err != nil {
+				return err
+			}
 			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil}) // control need not try it again
 			if err != nil {
 				return err
@@ -96,8 +101,11 @@ func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version strin
 		return notTried(err)
 	}
 	defer reader.Close()
+	reader.Releases.Origin = func(context.Context, release.Hash, *releasestore.Draft) error { return errControlRunsNoRelease }
 	return tryMove(ctx, reader, run, version, func(string) {})
 }
+
+var errControlRunsNoRelease = errors.New("control runs no release, so only the command `kestrel stage2 move` can try this move")
 
 var errNoSample = errors.New("no event that it would reach has been parked or saved yet")
 

@@ -5,16 +5,16 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"valmont.example/kestrel/trigger"
 )
 
-// asCommand makes the test binary act as the example's command.
-const asCommand = "HT_TEST_AS_COMMAND"
-
+// TestMain makes the test binary act as the example's command, unless `go test` has started it. A variable could not
+// tell it that, since Kestrel runs a release's processes in an environment of their own.
 func TestMain(m *testing.M) {
-	if os.Getenv(asCommand) != "" {
+	if len(os.Args) < 2 || !strings.HasPrefix(os.Args[1], "-test.") {
 		main()
 	}
 	os.Exit(m.Run())
@@ -31,7 +31,7 @@ func TestSumLeavesOutSoftClusters(t *testing.T) {
 
 func TestLineSavesJets(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "menu", "try", "ht.yaml", "--json")
-	cmd.Env, cmd.Stderr = append(os.Environ(), asCommand+"=1"), os.Stderr
+	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()
 	var report struct{ Total struct{ Saved float64 } }
 	if err == nil {
@@ -44,7 +44,6 @@ func TestLineSavesJets(t *testing.T) {
 
 func TestItDecidesAlikeOnEveryMachine(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "menu", "vet")
-	cmd.Env = append(os.Environ(), asCommand+"=1")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}

@@ -2,15 +2,12 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -21,6 +18,16 @@ import (
 // maxAsked bounds the menus that the farm is being asked about.
 const maxAsked = 16
 
+// askedFor is how long the farm is asked about a menu after the last command that wanted it. A node that restarts would
+// otherwise fetch and set up the releases of menus that nothing uses any more.
+const askedFor = 10 * time.Second
+
+// question is the leader's wish that the farm try one menu.
+type question struct {
+	first, last time.Time // when a command asked
+	enoughSince time.Time // when enough nodes were first ready to run it, or zero
+}
+
 // A node with control's own program can differ only in the files that its algorithms load. Those can take minutes to
 // load, so while no node has answered, a call is held for firstAnswerWait and then told to come again. After the first
 // answer the others get lastAnswerWait, so that a hung node holds up no command for long.
@@ -29,25 +36,51 @@ const firstAnswerWait, lastAnswerWait = userapi.MenuWait / 2, time.Second
 // farmMenus records which menus the leader has asked the farm to try, and the answers. Until a node has given its own,
 // that of another with the same program holds for it.
 type farmMenus struct {
-	mu      sync.Mutex
-	asked   []string                        // versions, oldest first
-	news    chan struct{}                   // closed when a version is added to asked
-	answers map[[2]string]string            // the reason for refusing, by program and version; "" if the menu can be run
-	own     map[[2]string]map[string]string // the same by node and program, and then by version, from each node's last call
+	mu        sync.Mutex
+	asked     []string                        // versions, oldest first
+	inForce   string                          // the one of asked that is in force
+	questions map[string]*question            // for each of asked
+	news      chan struct{}                   // closed when a version is added to asked
+	answers   map[[2]string]string            // the reason for refusing, by program and version; "" if the menu can be run
+	own       map[[2]string]map[string]string // the same by node and program, and then by version, from each node's last call
 }
 
 func (f *farmMenus) ask(version string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	now := time.Now()
+	f.asked = slices.DeleteFunc(f.asked, func(v string) bool { return now.Sub(f.questions[v].last) > askedFor })
 	if slices.Contains(f.asked, version) {
+		f.questions[version].last = now
 		return
 	}
-	f.asked = append(f.asked[max(len(f.asked)-maxAsked, 0):], version)
+	if f.questions == nil {
+		f.questions = map[string]*question{}
+	}
+	f.asked, f.questions[version] = append(f.asked[max(len(f.asked)-maxAsked, 0):], version), &question{first: now, last: now}
+	maps.DeleteFunc(f.questions, func(v string, _ *question) bool { return !slices.Contains(f.asked, v) })
 	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return !slices.Contains(f.asked, key[1]) })
 	if f.news != nil {
 		close(f.news)
 		f.news = nil
 	}
+}
+
+// askInForce is ask for the menu in force. The farm is no longer asked about the menu that it has replaced, since a node
+// keeps only a few menus set up.
+func (f *farmMenus) askInForce(version string) {
+	f.mu.Lock()
+	if replaced := f.inForce; replaced != version {
+		f.asked, f.inForce = slices.DeleteFunc(f.asked, func(v string) bool { return v == replaced }), version
+	}
+	f.mu.Unlock()
+	f.ask(version)
+}
+
+func (f *farmMenus) wanted() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.asked)
 }
 
 // hear records a node's answers, and returns the versions that it has yet to answer for.
@@ -111,12 +144,12 @@ func (l *leader) tryMenus(c caller, answers nodeapi.MenuAnswers) ([]string, erro
 	for timeout := time.After(userapi.MenuWait); ; {
 		unanswered, news := l.algorithms.farm.hear(answers)
 		if len(unanswered) > 0 {
-			return unanswered, nil
+			return l.algorithms.farm.wanted(), nil
 		}
 		select {
 		case <-news:
 		case <-timeout:
-			return nil, nil
+			return l.algorithms.farm.wanted(), nil
 		case <-l.ended:
 			return nil, rpc.ErrNotLeader
 		case <-c.ctx.Done():
@@ -152,14 +185,10 @@ func (l *leader) askFarm(ctx context.Context, version string, hasAlgorithms bool
 		if len(unanswered) > 0 {
 			byReason["no answer, from a program other than control's"] = unanswered
 		}
-		var objections []string
-		for _, reason := range slices.Sorted(maps.Keys(byReason)) {
-			objections = append(objections, fmt.Sprintf("%s (%s)", view.SomeOf(byReason[reason]), reason))
-		}
-		if len(objections) == 0 {
+		if len(byReason) == 0 {
 			return nil
 		}
 		return rpc.ErrConflict.With("menu %s cannot run on %s; restart those nodes with the right program and models, or retire them",
-			version, strings.Join(objections, ", nor on "))
+			version, describeRefusals(byReason))
 	}
 }

@@ -22,7 +22,12 @@ import (
 var CheckForReaders = func(*menu.Menu) error { return nil }
 
 func (l *leader) putMenu(c caller, file userapi.MenuFile) (model.Menu, error) {
-	return l.storeMenu(c, file, CheckForReaders)
+	return l.storeMenu(c, file, func(m *menu.Menu) error {
+		if m.NeedsRelease() {
+			return errNeedsRelease
+		}
+		return CheckForReaders(m)
+	})
 }
 
 // storeMenu stores a text under the present rules, if check allows it.
@@ -30,9 +35,9 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	if len(file.Text) > menu.MaxTextBytes {
 		return model.Menu{}, rpc.ErrInvalid.With("%s has %d bytes, and a menu may have %d", file.Name, len(file.Text), menu.MaxTextBytes)
 	}
-	parsed, err := l.algorithms.uploaded.of(file.Name, file.Text, func() (*menu.Menu, error) { return menu.Parse(cmp.Or(file.Name, "menu"), file.Text) })
+	parsed, err := l.parseUploaded(c, file)
 	if err != nil {
-		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
+		return model.Menu{}, err
 	}
 	for _, spec := range parsed.Algorithms {
 		if spec.Drill && !l.site.Synthetic() {
@@ -99,6 +104,9 @@ func refusal(ctx context.Context, err error) error {
 
 func toStore(m *menu.Menu) model.Menu {
 	stored := model.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m)}
+	for _, hash := range m.Releases() {
+		stored.Releases = append(stored.Releases, string(hash))
+	}
 	if len(m.Streams) > 0 {
 		stored.Streams = m.StreamNames(m.AllStreams())
 	}
@@ -154,6 +162,9 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 	if err := l.readmitMenu(c.ctx, m); err != nil {
 		return "", err
 	}
+	if len(m.Releases()) > 0 {
+		return m.Version, l.checkSetUp(c.ctx, m.Version)
+	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
 }
 
@@ -161,6 +172,11 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 	if ref.Version == "" { // that would mean the menu in force, and end a move
 		return model.Menu{}, rpc.ErrInvalid.With(`a switch needs a "version"`)
 	}
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { // switches can follow each other faster than watchAlgorithms looks
+		if inForce, err := lg.Menu(""); err == nil {
+			l.algorithms.farm.askInForce(inForce.Version)
+		}
+	})
 	version, err := l.runnable(c, ref.Version)
 	if err != nil {
 		return model.Menu{}, err

@@ -70,7 +70,7 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 			movedTo = lg.MovedTo(now)
 		})
 		if inForce.Version != "" {
-			l.algorithms.farm.ask(inForce.Version) // so that a node which joins with another program is named
+			l.algorithms.farm.askInForce(inForce.Version) // so that a node which joins with another program is named
 		}
 		if inForce.Version != warnedOf {
 			warnedOf = inForce.Version

@@ -37,7 +37,7 @@ func Run(ctx context.Context, env node.Env) error {
 		return err
 	}
 	defer func() { _ = peers.Close() }()
-	engines := engine.NewHost(nil)
+	engines := engine.NewHost(newReleaseSource(env, stores))
 	b, err := builder.New(env, workers, engines, fetcher, stores)
 	if err != nil {
 		return err

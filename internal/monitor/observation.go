@@ -19,6 +19,7 @@ var rules = []func(*observation){
 	storageAlarms, silenceAlarms, taskAlarms,
 	disputeAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm,
 	boardAlarms, spoilerAlarm,
+	releaseAlarms,
 	clockAlarm,
 	stuckBoardAlarm,
 	feederAlarms,

@@ -17,6 +17,8 @@ type Config struct {
 	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
 	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
 	BoardProgram []string
+	// UnconfinedReleases lets releases of physics code run on a machine whose kernel cannot confine them.
+	UnconfinedReleases bool
 	// ScenarioCabling is how many boards each readout would have for the scenario's sizes. It is nil if the site file
 	// states the cabling.
 	ScenarioCabling []int

@@ -1,8 +1,8 @@
 package system
 
 import (
-	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -15,22 +15,36 @@ import (
 	"valmont.example/kestrel/trigger"
 )
 
-// A copy of the test binary under one of these names stands for another build of a user's program.
+// A copy of the test binary with one of these names appended stands for another build of a user's program.
 const lacksAlgorithm, changedAlgorithm = "kestrel-lacking", "kestrel-changed"
 
+// isBuild looks at the end of the executable, and not at its name, which a release does not keep.
+func isBuild(name string) bool {
+	self, err := os.Open(os.Args[0])
+	if err != nil {
+		return false
+	}
+	defer func() { _ = self.Close() }() // it was only read
+	if _, err := self.Seek(-int64(len(name)), io.SeekEnd); err != nil {
+		return false
+	}
+	end, _ := io.ReadAll(self)
+	return string(end) == name
+}
+
 func init() {
-	if strings.HasSuffix(os.Args[0], lacksAlgorithm) {
+	if isBuild(lacksAlgorithm) {
 		return
 	}
 	scale := 1.0
-	if strings.HasSuffix(os.Args[0], changedAlgorithm) {
+	if isBuild(changedAlgorithm) {
 		scale = 1.001
 	}
 	trigger.Register(trigger.Spec{
-		Name: "first_muon", Version: 1, Stage: 1, Columns: []string{"pt"}, Needs: []string{"muons"},
+		Name: "first_muon", Version: 1, Stage: 1, Columns: []string{"pt", "scale"}, Needs: []string{"muons"},
 		New: func(trigger.Setup) trigger.Algorithm {
 			// It panics on an event without a muon.
-			return trigger.Func(func(in *trigger.Input, out *trigger.Table) { out.Add(scale * in.Needs[0].Values[0]) })
+			return trigger.Func(func(in *trigger.Input, out *trigger.Table) { out.Add(scale*in.Needs[0].Values[0], scale) })
 		},
 	})
 }
@@ -115,50 +129,58 @@ func joinAs(s rig.Scratch, name string, index int) *rig.Program {
 	return node
 }
 
-func TestFarmNodesThatCannotRunAMenuAreNamedAndGetNoneOfItsWork(t *testing.T) {
+// The farm runs the program that gave the command, as a release. So it does not matter which algorithms a node's or a
+// reader's own program has.
+func TestAProgramsOwnAlgorithmsBecomeAReleaseThatEveryNodeAndReaderUses(t *testing.T) {
 	s := rig.New(t) // not parallel: a file that any process has open for writing cannot be run
 	defer s.UpWith(rig.Small)()
-	s.Write("menu.yaml", strings.Replace(firstMuonMenu("protected"), "stage1: [{algorithm: first_muon", "stage1: [{algorithm: muons}, {algorithm: first_muon", 1))
+	text := `name: own
+streams: {all: {priority: protected}, scaled: {priority: protected}}
+lines:
+  - {name: muon, stream: all, stage1: [{algorithm: muons}, {algorithm: first_muon, cuts: [pt > 0]}]}
+  - {name: scaled, stream: scaled, stage1: [{algorithm: muons}, {algorithm: first_muon, cuts: [scale > 1]}]}
+`
+	s.Write("menu.yaml", text)
+	s.Write("cut.yaml", strings.Replace(text, "pt > 0", "pt > 0.001", 1))
 	s.Run("run start --dir data", 0)
 	others := []*rig.Program{joinAs(s, lacksAlgorithm, 7), joinAs(s, changedAlgorithm, 8)}
-	versions := map[string]bool{}
-	for _, n := range s.StatusNow().Nodes {
-		versions[n.Version] = true
+	as := func(program, command string, status int) string {
+		return s.Finish(s.StartAs(s.Path(program), command+" --dir data"), status)
 	}
-	if len(versions) != 3 || versions[""] {
-		t.Errorf("the nodes have versions %v", versions)
-	}
-	out := s.Run("menu switch menu.yaml --dir data", 1)
-	for _, want := range []string{"farm-7 (", `no algorithm "first_muon"`, "farm-8 (version 1 of algorithm first_muon gives other rows"} {
-		if !strings.Contains(out, want) || strings.Contains(out, "farm-0") {
-			t.Errorf("the refusal lacks %q: %s", want, out)
-		}
+	releases := func() int { return len(rig.JSONRows[model.ReleaseInfo](s, "release list")) }
+	// savedTo counts the events that the menu in force has saved to a stream, once it has saved twenty in all.
+	savedTo := func(stream string) int {
+		under := `"menu":"` + s.StatusNow().Menu
+		s.Eventually("events saved under the new menu", func() bool { return strings.Count(s.Run("events --json --dir data", 0), under) > 20 })
+		return strings.Count(s.Run("events --json --dir data --stream "+stream, 0), under)
 	}
 
-	s.Run("node retire farm-7 --dir data", 0)
-	s.Run("node retire farm-8 --dir data", 0)
+	checked := s.Run("menu check menu.yaml --dir data", 0)
+	if out := as(lacksAlgorithm, "menu switch menu.yaml", 1); !strings.Contains(out, "with the program that registers them") || releases() != 0 {
+		t.Errorf("with no release in force, a program that lacks the algorithm gives %s", out)
+	}
 	s.Run("menu switch menu.yaml --dir data", 0)
-	s.Run("node present farm-7 --dir data", 0)
-	s.Run("node present farm-8 --dir data", 0)
-	s.AwaitAlarmOn("menu_unrunnable", model.Party{Kind: model.PartyNode, Name: "farm-8"})
-	switched := s.StatusNow()
-	s.Eventually("decisions under the new menu", func() bool { return len(rejectedUnder(s, switched.Menu)) > 20 })
-	s.StopAndAudit()
-	for line := range strings.Lines(s.Run("blocks --programs --json --dir data", 0)) {
-		var b struct {
-			Menu             string
-			Events           int
-			Programs, Shares []any
-		}
-		if err := json.Unmarshal([]byte(line), &b); err != nil || b.Menu == switched.Menu && b.Events > 0 && b.Shares == nil && !slices.Equal(b.Programs, []any{switched.Nodes[0].Version}) {
-			t.Errorf("%v: %s", err, line)
-		}
+	if !strings.Contains(checked, s.StatusNow().Menu) {
+		t.Errorf("menu %s is in force, and the check said %s", s.StatusNow().Menu, checked)
 	}
-	for _, command := range []string{"replay", "export"} {
-		if out := s.Finish(s.StartAs(s.Path(changedAlgorithm), command+" --dir data"), 1); !strings.Contains(out, "gives other rows") {
-			t.Errorf("%s by the changed program gave %s", command, out)
-		}
+	s.Run("node retire farm-0 --dir data", 0)
+	s.Run("node retire farm-1 --dir data", 0)
+	as(lacksAlgorithm, "menu switch cut.yaml", 0)
+	if savedTo("scaled") > 0 || releases() != 1 {
+		t.Error("a node has used its own algorithm, or a change of cuts has not kept the release in force")
 	}
+	before := s.StatusNow().Menu
+	as(changedAlgorithm, "menu switch cut.yaml", 0)
+	if s.StatusNow().Menu == before || savedTo("scaled") < 20 || releases() != 2 {
+		t.Error("the changed program's command has not given a new release and a new version")
+	}
+	if totals := s.StopAndAudit().Totals; totals.Debug > 0 {
+		t.Errorf("the totals are %+v", totals)
+	}
+	for _, program := range []string{lacksAlgorithm, changedAlgorithm} {
+		as(program, "audit", 0)
+	}
+	as(lacksAlgorithm, "export", 0)
 	for _, node := range others {
 		s.Signal(node, syscall.SIGTERM)
 		s.Finish(node, 0)

@@ -83,6 +83,9 @@ func (rs *releases) PutRelease(who string, release model.Release, now time.Time)
 	return receipt, nil
 }
 
+// ReleasesStored counts the times that a name has been given to a release.
+func (rs *releases) ReleasesStored() int { return len(rs.records) }
+
 func withoutBulk(release model.Release) model.Release {
 	release.Manifest, release.Segments = nil, nil
 	return release

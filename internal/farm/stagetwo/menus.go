@@ -143,11 +143,8 @@ func (ms *menus) answerControl(ctx context.Context, node string) {
 	var asked []string
 	for ctx.Err() == nil {
 		answers, err := ms.try(ctx, asked)
-		more, callErr := ms.control.TryMenus(ctx, nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: answers})
-		asked = append(slices.DeleteFunc(asked, func(version string) bool {
-			_, answered := answers[version]
-			return !answered || len(more) == 0
-		}), more...)
+		var callErr error
+		asked, callErr = ms.control.TryMenus(ctx, nodeapi.MenuAnswers{Node: node, Program: program.ID(), Refusals: answers})
 		if cmp.Or(err, callErr) != nil {
 			pace.Sleep(ctx, time.Second)
 		}

@@ -24,6 +24,7 @@ import (
 	"valmont.example/kestrel/internal/launch/janitor"
 	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -41,6 +42,10 @@ type Config struct {
 	KeepFailed bool
 	// Menus, if there are any, are the texts that take the place of the reference menu and its variants, in turn.
 	Menus [][]byte
+	// Releases are those that the menus name. The fill stores them on its site before the run starts.
+	Releases []releasestore.Named
+	// UnconfinedReleases lets them run on a kernel that cannot confine them, as the site file's key of that name does.
+	UnconfinedReleases bool
 	// StartWait is how long all nodes may take to be ready, and Patience how long
 	// the drain or repair may make no progress. Zero takes a default, which is
 	// longer on a site, where people start the machines.
@@ -137,6 +142,7 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 	if !s.Synthetic() {
 		return errOwnBoards
 	}
+	s.UnconfinedReleases = s.UnconfinedReleases || f.config.UnconfinedReleases
 	if f.plan, err = fault.NewPlan(s.Scenario, s.Site); err != nil {
 		return err
 	}

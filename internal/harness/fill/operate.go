@@ -59,6 +59,9 @@ func (l *lead) switchMenus(ctx context.Context) {
 		var stored model.Menu
 		err := insist(ctx, func() (err error) {
 			if stored, err = l.putMenu(ctx, i+1, l.config.Menus...); err == nil {
+				err = l.Control.AwaitFarm(ctx, stored, func(userapi.FarmProgress) {})
+			}
+			if err == nil {
 				_, err = l.Control.SwitchMenu(ctx, stored.Version)
 			}
 			return err

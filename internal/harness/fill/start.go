@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
 )
 
 // startOrResume starts the fill's run once every node is ready, unless this
@@ -83,7 +84,15 @@ func (f *fill) startRun(ctx context.Context, status model.Status, request userap
 			return model.Run{}, err
 		}
 	}
+	for _, r := range f.config.Releases {
+		if _, err := releasestore.PutOnSite(ctx, f.Control, f.Layout.Site, f.Credentials, r.Name, r.Local); err != nil {
+			return model.Run{}, err
+		}
+	}
 	stored, err := f.putMenu(ctx, 0, f.config.Menus...)
+	if err == nil {
+		err = f.Control.AwaitFarm(ctx, stored, func(p userapi.FarmProgress) { f.screen.Progress("starting", "%s", p.Summary) })
+	}
 	if err != nil {
 		return model.Run{}, err
 	}

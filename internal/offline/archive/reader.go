@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -37,6 +38,8 @@ type Reader struct {
 	Site   *site.Site
 	Ledger Ledger
 	Stores *storeclient.Client
+	// Releases fetches the physics code that the menus name, into a temporary folder that Close removes.
+	Releases *releasestore.Cache
 	// OfCopy means that it reads a transferred run. A block that is open there, or beyond its end, may only be lacking.
 	OfCopy bool
 
@@ -67,6 +70,8 @@ func Open(ctx context.Context, s *site.Site) (*Reader, error) {
 // NewReader makes a Reader that owns ledger and stores, and closes them if it fails.
 func NewReader(ctx context.Context, s *site.Site, ledger Ledger, stores *storeclient.Client) (*Reader, error) {
 	r := &Reader{Site: s, Ledger: ledger, Stores: stores, menus: lru.New(keptOutlines)}
+	locator, _ := ledger.(releasestore.Locator)
+	r.Releases = releasestore.NewCache(releasestore.CacheConfig{Origin: releasestore.FromStores(locator, stores), MayRunUnconfined: s.UnconfinedReleases})
 	stores.SetLookUp(r.findStores)
 	if err := r.findStores(ctx); err != nil {
 		r.Close()
@@ -75,8 +80,9 @@ func NewReader(ctx context.Context, s *site.Site, ledger Ledger, stores *storecl
 	return r, nil
 }
 
-// Close drops the connections.
+// Close drops the connections, and the copies of releases.
 func (r *Reader) Close() {
+	r.Releases.Close()
 	r.Ledger.Close()
 	r.Stores.Close()
 }

@@ -135,7 +135,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		}
 		a.Source = a.Source.WithFaults(a.run.Faults, a.schedule)
 	}
-	if a.judge, err = replay.NewJudge(a.detector.Boards, replay.Options{Workers: c.Workers}); err != nil {
+	if a.judge, err = replay.NewJudge(a.detector.Boards, replay.Options{Workers: c.Workers, Releases: c.Reader.Releases}); err != nil {
 		return Result{}, err
 	}
 	defer a.judge.Close()

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -148,7 +149,8 @@ type exporter struct {
 	done     ids.Set
 	known    uint64 // wanted blocks that the run has so far
 	result   Result
-	waiting  bool // for the end of an outage
+	waiting  bool     // for the end of an outage
+	releases sync.Map // for raw files: a function for each release, which writes it once
 
 	// These are for tables.
 	menus        map[string]*indexedMenu
@@ -319,8 +321,11 @@ func (e *exporter) report(f File, joined bool) error {
 // block makes sure that a closed block's file is there, or reads the rows that are to be joined.
 func (e *exporter) block(ctx context.Context, b model.Block, there bool) (*outcome, error) {
 	o := &outcome{File: File{Run: b.Run, Block: b.Block, Blocks: 1, State: b.State, Resumed: there && b.State != model.Open}, block: b}
-	if b.State == model.Open || there || destroyed(b) {
+	if b.State == model.Open || destroyed(b) {
 		return o, nil
+	}
+	if err := e.writeReleases(ctx, b); err != nil || there {
+		return o, err
 	}
 	if o.Path = e.path(ids.One(b.Block)); e.Format == Raw {
 		return o, e.writeRaw(ctx, b, &o.File)

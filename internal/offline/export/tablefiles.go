@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -66,7 +67,7 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 		if run.Ended {
 			blocks = blocks.Clip(ids.Range{End: run.Blocks})
 		}
-		if e.examiner, err = judge.NewReplayer(nil, int(max(1, min(blocks.Len(), uint64(e.Workers), uint64(runtime.GOMAXPROCS(0)))))); err != nil {
+		if e.examiner, err = judge.NewReplayer(engine.NewHost(e.Reader.Releases), int(max(1, min(blocks.Len(), uint64(e.Workers), uint64(runtime.GOMAXPROCS(0)))))); err != nil {
 			return err
 		}
 	}

@@ -15,14 +15,18 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // Options spread the work. They must not change any outcome.
 type Options struct {
 	Workers int // processes; 0: one for each core
 	Batch   int // events handed over at a time; 0: DefaultBatch
+	// Releases supplies the releases that the menus name. Cluster takes them from its reader instead.
+	Releases release.Source
 }
 
 // DefaultBatch is few enough events to stay in a core's cache.
@@ -110,7 +114,7 @@ type batch struct {
 // NewJudge starts the workers for a detector with that many boards.
 func NewJudge(boards int, o Options) (*Judge, error) {
 	o.Workers, o.Batch = cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), cmp.Or(o.Batch, DefaultBatch)
-	replayer, err := judge.NewReplayer(nil, o.Workers)
+	replayer, err := judge.NewReplayer(engine.NewHost(o.Releases), o.Workers)
 	if err != nil {
 		return nil, err
 	}

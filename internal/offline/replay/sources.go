@@ -23,6 +23,7 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 	if err != nil {
 		return total, err
 	}
+	o.Releases = r.Releases
 	j, err := NewJudge(detector.Boards, o)
 	if err != nil {
 		return total, err

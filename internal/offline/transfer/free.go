@@ -41,6 +41,11 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 	if err := t.lossError(); err != nil {
 		return err
 	}
+	releases, err := t.checkReleasesKept(ctx)
+	if err != nil {
+		return fmt.Errorf("not freeing: %w", err)
+	}
+	names = append(names, releases...)
 	if err := retry(ctx, func() error { return errors.Join(t.to.CheckKeeps(ctx, names...), t.writer.Held(ctx)) }); err != nil {
 		return fmt.Errorf("not freeing: %w", err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 const (
@@ -31,6 +32,8 @@ type Manifest struct {
 	Run      model.RunInfo     `json:"run"`
 	Menus    map[string]string `json:"menus"` // texts, by version
 	Blocks   []Entry           `json:"blocks"`
+	// Releases names the tar file of each release that the menus use, by the release's hash.
+	Releases map[release.Hash]string `json:"releases,omitempty"`
 	// Pending is the run's other blocks, which the folder lacks.
 	Pending []model.BlockCut `json:"pending,omitempty"`
 	// Withdrawn is the earlier entries of some of those, which may yet prove to have more than the stores.
@@ -183,6 +186,7 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 	t.tell(func() { m, news, changed, t.news, t.changed = t.manifest(), t.news, t.changed, nil, false })
 	if changed {
 		if err = retry(ctx, func() error { return t.fetchMenus(ctx, &m, news) }); err == nil {
+			t.placeReleases(ctx, &m)
 			err = t.writeManifest(ctx, m)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -54,7 +55,7 @@ func Open(ctx context.Context, url string, run ids.Run) (*Copy, error) {
 		}
 	}
 	if c.Reader, err = archive.NewReader(ctx, &site.Site{}, l, storeclient.New(storeclient.Config{})); err == nil {
-		c.OfCopy = true
+		c.OfCopy, c.Releases.Origin = true, releasestore.FromTars(folder.ReadBack)
 	}
 	return c, err
 }

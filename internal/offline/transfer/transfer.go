@@ -25,6 +25,7 @@ import (
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -92,8 +93,9 @@ type transfer struct {
 	settled ids.Set // visited blocks that need no further look while the run's Revisions stay the same
 
 	// These belong to the goroutine that writes the manifest.
-	fetched map[string]bool // menus
-	watched uint64          // the block from which the next look for lost files starts
+	fetched  map[string]bool // menus
+	watched  uint64          // the block from which the next look for lost files starts
+	releases releaseFiles
 
 	mu        sync.Mutex
 	run       model.RunInfo
@@ -154,6 +156,9 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	}
 	if err == nil && len(t.failures) == 0 {
 		err = t.accountForFiles(ctx)
+	}
+	if err == nil {
+		_, err = t.checkReleases(ctx)
 	}
 	var failures []error
 	for _, block := range slices.Sorted(maps.Keys(t.failures))[:min(len(t.failures), maxFailures)] {
@@ -219,6 +224,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		return err
 	}
 	maps.Copy(t.menus, earlier.Menus)
+	t.releases = newReleaseFiles(earlier.Releases)
 	for _, e := range earlier.Blocks {
 		t.entries[e.Block] = e
 	}
@@ -443,7 +449,7 @@ func retry(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := step()
 		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) ||
-			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit)
+			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit) || errors.Is(err, releasestore.ErrLost)
 		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -102,7 +103,7 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Ru
 			return Shift{}, err
 		}
 	}
-	if m.replayer, err = judge.NewReplayer(nil, runtime.GOMAXPROCS(0)); err != nil {
+	if m.replayer, err = judge.NewReplayer(engine.NewHost(reader.Releases), runtime.GOMAXPROCS(0)); err != nil {
 		return Shift{}, err
 	}
 	if err = m.tryRun(ctx, reader, run, m.suits); err == nil {

@@ -56,7 +56,7 @@ func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Files(t.Context(), m, []string{path}, 10)
+	r, err := Files(t.Context(), nil, m, []string{path}, 10)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,8 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // Event is one member of a sample.
@@ -104,7 +106,7 @@ type Trial struct {
 const maxFatal = 10
 
 // New starts a trial of a menu. The caller must call Finish.
-func New(m *menu.Menu) (_ *Trial, err error) {
+func New(releases release.Source, m *menu.Menu) (_ *Trial, err error) {
 	t := &Trial{menu: m, sums: Report{Menu: m.Version, Total: Line{Name: "all"}, ParkedByLevel: make([]float64, m.Levels())}}
 	for _, l := range m.Lines {
 		t.sums.Lines = append(t.sums.Lines, Line{Name: l.Name, Owner: l.Owner})
@@ -116,7 +118,7 @@ func New(m *menu.Menu) (_ *Trial, err error) {
 	for range cap(t.idle) {
 		t.idle <- new([]byte)
 	}
-	t.examiner, err = judge.NewReplayer(nil, runtime.GOMAXPROCS(0))
+	t.examiner, err = judge.NewReplayer(engine.NewHost(releases), runtime.GOMAXPROCS(0))
 	return t, err
 }
 

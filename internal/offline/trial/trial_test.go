@@ -30,7 +30,7 @@ func toyCase(e menutest.Event) judge.Case {
 
 func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
 	t.Parallel()
-	trial, err := New(menutest.Parse(t, menutest.Text))
+	trial, err := New(nil, menutest.Parse(t, menutest.Text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
 }
 
 func TestSharesWorkedByHand(t *testing.T) {
-	trial, err := New(menutest.Parse(t, withBlindLine))
+	trial, err := New(nil, menutest.Parse(t, withBlindLine))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +96,7 @@ func TestGeneratedSampleGivesTheScenariosMix(t *testing.T) {
 	}
 	sc := scenario.Default()
 	sc.Detector.Boards, sc.Detector.EventBytes = 48, 12000
-	r, err := Generated(t.Context(), menutest.Parse(t, string(reco.ReferenceMenu(0, false))), sc)
+	r, err := Generated(t.Context(), nil, menutest.Parse(t, string(reco.ReferenceMenu(0, false))), sc)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -143,7 +143,7 @@ func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r, err := Files(t.Context(), m, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
+	if r, err := Files(t.Context(), nil, m, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
 		t.Errorf("got %v and\n%s", err, r)
 	}
 }

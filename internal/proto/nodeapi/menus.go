@@ -15,7 +15,8 @@ type MenuAnswers struct {
 	Refusals map[string]string `json:"refusals,omitempty"`
 }
 
-// TryMenus waits up to MenuWait for menus that control wants the node to try, and returns their versions.
+// TryMenus returns the versions of all the menus that control wants the node to have set up. If the node has answered
+// for each of them, the call first waits up to MenuWait for another.
 func (c *Client) TryMenus(ctx context.Context, answers MenuAnswers) ([]string, error) {
 	return rpc.Do(ctx, c.conn, CallTryMenus, answers, userapi.MenuWait)
 }

@@ -26,6 +26,9 @@ func (c *Client) SwitchLines(ctx context.Context, request SwitchLines) (model.Me
 type MenuFile struct {
 	Name string `json:"name"` // for error messages
 	Text []byte `json:"text"`
+	// Release is the stored release to use if the text names none, and needs more than the built-in algorithms. The
+	// default is the release of the menu in force.
+	Release string `json:"release,omitempty"`
 }
 
 // MenuRef names a stored menu by its version, or by a prefix that only it has.
@@ -38,7 +41,12 @@ type MenuRef struct {
 
 // PutMenu checks and stores a menu, without putting it in force.
 func (c *Client) PutMenu(ctx context.Context, name string, text []byte) (model.Menu, error) {
-	return rpc.Do(ctx, c.conn, CallPutMenu, MenuFile{name, text}, MenuWait)
+	return c.PutMenuFile(ctx, MenuFile{Name: name, Text: text})
+}
+
+// PutMenuFile is PutMenu with all the request's fields.
+func (c *Client) PutMenuFile(ctx context.Context, file MenuFile) (model.Menu, error) {
+	return rpc.Do(ctx, c.conn, CallPutMenu, file, MenuWait)
 }
 
 // SwitchMenu puts a stored menu in force from a coming block boundary.

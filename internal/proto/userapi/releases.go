@@ -58,3 +58,40 @@ func (c *Client) Release(ctx context.Context, nameOrHash string) (LocatedRelease
 func (c *Client) Releases(ctx context.Context) ([]model.ReleaseInfo, error) {
 	return rpc.Do(ctx, c.conn, CallReleases, rpc.None{}, 0)
 }
+
+// FarmProgress says how far the farm has got with fetching a menu's releases and setting up its algorithms.
+type FarmProgress struct {
+	Version string `json:"version"`
+	// Nodes counts the farm nodes that are at work, and Ready those of them that can judge events under the menu.
+	Nodes int `json:"nodes"`
+	Ready int `json:"ready"`
+	// Waiting names the nodes that are still preparing.
+	Waiting []string `json:"waiting,omitempty"`
+	// Refusals names the nodes that cannot run the menu, by their reason.
+	Refusals map[string][]string `json:"refusals,omitempty"`
+	// Enough means that the menu may take effect now.
+	Enough bool `json:"enough"`
+	// Summary says all this in a sentence.
+	Summary string `json:"summary"`
+}
+
+// PrepareMenu has the farm prepare a stored menu, without putting it in force. Repeat the call until the reply says
+// Enough. It fails with rpc.ErrConflict if too many nodes cannot run the menu.
+func (c *Client) PrepareMenu(ctx context.Context, version string) (FarmProgress, error) {
+	return rpc.Do(ctx, c.conn, CallPrepareMenu, MenuRef{Version: version}, MenuWait)
+}
+
+// AwaitFarm returns once enough of the farm has set up a menu's releases, however long that takes. It calls show
+// with each reply, which is about once a second. It fails with rpc.ErrNotReady if no farm node is at work.
+func (c *Client) AwaitFarm(ctx context.Context, menu model.Menu, show func(FarmProgress)) error {
+	for len(menu.Releases) > 0 {
+		progress, err := c.PrepareMenu(ctx, menu.Version)
+		if err != nil {
+			return err
+		}
+		if show(progress); progress.Enough {
+			break
+		}
+	}
+	return nil
+}

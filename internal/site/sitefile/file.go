@@ -45,6 +45,8 @@ type document struct {
 	Store       []group   `yaml:"store"`
 	Control     []group   `yaml:"control"`
 	Scenario    yaml.Node `yaml:"scenario,omitempty"`
+
+	UnconfinedReleases bool `yaml:"unconfined_releases,omitempty"`
 }
 
 // group is one entry of a role's list: like nodes on one or more hosts.
@@ -108,6 +110,7 @@ func Parse(path string, text []byte) (*File, error) {
 	if !s.Synthetic() {
 		s.given = given
 	}
+	s.UnconfinedReleases = f.UnconfinedReleases
 	s.ScenarioText, s.GivesScenario = s.Scenario.Text(), !f.Scenario.IsZero()
 	return s, nil
 }
@@ -162,6 +165,7 @@ func (s *File) Text(path string) ([]byte, error) {
 		return nil, err
 	}
 	f := document{stated: s.stated, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	f.UnconfinedReleases = s.UnconfinedReleases
 	if s.Synthetic() {
 		err = f.Scenario.Encode(s.Scenario)
 	} else if f.stated = s.stateAll(); s.GivesScenario { // the first releases cabled by it

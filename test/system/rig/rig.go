@@ -22,6 +22,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/cli"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -32,6 +33,7 @@ const CoresPerSite = 4
 // Main is the TestMain of a package of system tests. In the processes that the tests start, the test binary stands in
 // for the program, so the race detector sees the nodes too, and they have the algorithms that the tests register.
 func Main(m *testing.M) {
+	judge.ChildMain() // a process of a release does not inherit the variable
 	if os.Getenv(scratchVariable) != "" {
 		cli.Main()
 	}

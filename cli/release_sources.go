@@ -1,0 +1,293 @@
+package cli
+
+// Many commands need a release of physics code, to read a menu or to judge events. They look for it first on this
+// machine, and then on the site.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/selection/builtin"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
+	"valmont.example/kestrel/internal/selection/sealing"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/trigger"
+)
+
+// commandReleases is what one command knows about releases.
+type commandReleases struct {
+	unconfined bool     // the flag --unconfined
+	given      []string // the values of the flag --release
+	boards     int      // of the detector to seal for, if that is not the site's
+
+	sealed     []releasestore.Named // the releases that this command has sealed
+	program    *releasestore.Named  // the one of them that is this program, once a menu has needed it
+	tarFolders []string             // folders that may have releases as tar files
+	cache      *releasestore.Cache  // made when it is first needed
+}
+
+// These commands can run a release that is not this program, and these can take one from a folder.
+var (
+	commandsThatRunReleases  = []string{"audit", "export", "fill", "menu check", "menu try", "plan", "release check", "release put", "replay", "search", "stage2 move"}
+	commandsThatSealReleases = []string{"fill", "menu check", "menu try", "search"}
+)
+
+// addReleaseFlags gives those commands their flags, and has them remove their copies of releases when they end.
+func addReleaseFlags(parent *cobra.Command, o *options) {
+	for _, cmd := range parent.Commands() {
+		addReleaseFlags(cmd, o)
+		name, run := strings.TrimPrefix(cmd.CommandPath(), cmd.Root().Name()+" "), cmd.RunE
+		if !slices.Contains(commandsThatRunReleases, name) {
+			continue
+		}
+		cmd.Flags().BoolVar(&o.releases.unconfined, "unconfined", false,
+			"run releases even if this kernel cannot confine them, which lets their code do all that you can")
+		if slices.Contains(commandsThatSealReleases, name) {
+			cmd.Flags().StringArrayVar(&o.releases.given, "release", nil, "take the release of that name from a folder, as `NAME=FOLDER`, and not from a site")
+		}
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			defer o.releases.close()
+			return run(cmd, args)
+		}
+	}
+}
+
+func (r *commandReleases) close() {
+	if r.cache != nil {
+		r.cache.Close()
+	}
+}
+
+// sealGiven seals the folders that the flag --release names.
+func (o *options) sealGiven(cmd *cobra.Command) error {
+	for _, value := range o.releases.given {
+		name, folder, named := strings.Cut(value, "=")
+		if !named {
+			name, folder = nameAfter(value), value
+		}
+		if err := releasestore.CheckName(name); err != nil {
+			return fmt.Errorf("--release: %w", err)
+		}
+		local, err := o.sealOrUnpack(cmd, folder)
+		if err != nil {
+			return fmt.Errorf("--release %s: %w", value, err)
+		}
+		o.releases.sealed = append(o.releases.sealed, releasestore.Named{Name: name, Local: local})
+	}
+	return nil
+}
+
+// sealingOptions describes the site, or the default detector if the command has no site.
+func (o *options) sealingOptions() sealing.Options {
+	options := sealing.Options{Boards: scenario.Default().Detector.Boards, MayRunUnconfined: o.releases.unconfined}
+	if s, err := o.loadSite(); err == nil {
+		options.Boards, options.MayRunUnconfined = s.Boards(), options.MayRunUnconfined || s.UnconfinedReleases
+	}
+	options.Boards = cmp.Or(o.releases.boards, options.Boards)
+	return options
+}
+
+// hasOwnAlgorithms reports whether this program has registered algorithms besides the built-in ones.
+func hasOwnAlgorithms() bool {
+	return slices.ContainsFunc(trigger.All(), func(s trigger.Spec) bool { return !builtin.Has(s.Name, s.Version) })
+}
+
+// programFor returns this program as a release, if a menu's text names no release and uses this program's own
+// algorithms. Otherwise it returns nil.
+func (o *options) programFor(ctx context.Context, text []byte) (*releasestore.Named, error) {
+	if !hasOwnAlgorithms() {
+		return nil, nil
+	}
+	m, err := menu.ParseWith("", text, o.releaseFinder(ctx, noDefaultRelease))
+	if err != nil || !m.NeedsRelease() { // whoever reads the menu next reports any error
+		return nil, nil
+	}
+	if o.releases.program == nil {
+		sealed, err := sealing.Program(ctx, o.sealingOptions())
+		if err != nil {
+			return nil, fmt.Errorf("cannot make a release of this program's algorithms: %w", err)
+		}
+		o.releases.program = &releasestore.Named{Name: "program-" + model.ShortHash(sealed.Hash()), Local: releasestore.OfSealed(sealed)}
+		o.releases.sealed = append(o.releases.sealed, *o.releases.program)
+	}
+	return o.releases.program, nil
+}
+
+// parseMenu reads a new menu as control would, if this command stored it.
+func (o *options) parseMenu(ctx context.Context, name string, text []byte) (*menu.Menu, error) {
+	return menu.ParseWith(name, text, o.releaseFinder(ctx, func() (string, error) {
+		program, err := o.programFor(ctx, text)
+		if err != nil {
+			return "", err
+		} else if program != nil {
+			return program.Name, nil
+		}
+		return o.releaseInForce(ctx), nil
+	}))
+}
+
+// readMenuFile returns the text of a menu's file, joined with any files that it includes. If this program has the
+// menu's algorithms, the text gets no release yet, so that it is then treated like the text of a single file.
+func (o *options) readMenuFile(ctx context.Context, path string) ([]byte, error) {
+	if text, err := menu.ReadFileWith(path, o.releaseFinder(ctx, noDefaultRelease)); err == nil || errors.Is(err, rpc.ErrUnavailable) {
+		return text, err
+	}
+	return menu.ReadFileWith(path, o.releaseFinder(ctx, func() (string, error) { return o.releaseInForce(ctx), nil }))
+}
+
+func noDefaultRelease() (string, error) { return "", nil }
+
+// releaseInForce returns the hash of the release that stage one uses on the site. It is empty if there is none, or no
+// site answers soon: the likelier reason for asking is a misspelt algorithm, which the user should hear of at once.
+func (o *options) releaseInForce(ctx context.Context) string {
+	c, err := o.connect()
+	if err != nil {
+		return ""
+	}
+	defer c.Control.Close()
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	inForce, _ := c.Control.Menu(ctx, "")
+	return cmp.Or(inForce.Releases...)
+}
+
+// releaseFinder looks releases up among those that this command has sealed, and then on the site. byDefault names
+// the release of a menu that names none, or returns "" if there is no such release.
+func (o *options) releaseFinder(ctx context.Context, byDefault func() (string, error)) menu.Finder {
+	return func(nameOrHash string) (_ release.Hash, _ *release.Manifest, err error) {
+		if nameOrHash == "" {
+			if nameOrHash, err = byDefault(); nameOrHash == "" {
+				return "", nil, err
+			}
+		}
+		hash, text, err := o.findManifest(ctx, nameOrHash)
+		if err != nil {
+			return "", nil, err
+		}
+		manifest, err := release.ParseManifest(text)
+		return hash, manifest, err
+	}
+}
+
+func (o *options) findManifest(ctx context.Context, nameOrHash string) (release.Hash, []byte, error) {
+	for _, sealed := range o.releases.sealed {
+		if sealed.Name == nameOrHash || string(sealed.Hash()) == nameOrHash {
+			text, err := sealed.Manifest()
+			return sealed.Hash(), text, err
+		}
+	}
+	c, err := o.connect()
+	if err != nil {
+		return "", nil, fmt.Errorf("it is looked up on a site, and there is %w", err)
+	}
+	defer c.Control.Close()
+	found, err := c.Control.Release(ctx, nameOrHash)
+	return release.Hash(found.Hash), found.Manifest, err
+}
+
+// releaseSource supplies releases to a command that judges events without an archive.Reader.
+func (o *options) releaseSource() *releasestore.Cache {
+	fromSite := func(ctx context.Context, hash release.Hash, into *releasestore.Draft) error {
+		s, err := o.loadSite()
+		if err != nil {
+			return fmt.Errorf("there is no file %s beside the events, and %w", releasestore.TarName(hash), err)
+		}
+		reader, err := archive.Open(ctx, s.Site)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		return reader.Releases.Origin(ctx, hash, into)
+	}
+	if o.releases.cache == nil {
+		o.releases.cache = releasestore.NewCache(releasestore.CacheConfig{Origin: fromSite, MayRunUnconfined: o.sealingOptions().MayRunUnconfined})
+		o.releases.adapt(o.releases.cache)
+	}
+	return o.releases.cache
+}
+
+// adapt has a cache prefer the releases on this machine, and heed the flag --unconfined.
+func (r *commandReleases) adapt(cache *releasestore.Cache) {
+	elsewhere := cache.Origin
+	cache.MayRunUnconfined = cache.MayRunUnconfined || r.unconfined
+	cache.Origin = func(ctx context.Context, hash release.Hash, into *releasestore.Draft) error {
+		for _, sealed := range r.sealed {
+			if sealed.Hash() == hash {
+				return sealed.CopyTo(ctx, into)
+			}
+		}
+		for _, folder := range r.tarFolders {
+			if _, err := os.Stat(filepath.Join(folder, releasestore.TarName(hash))); err == nil {
+				return releasestore.FromTars(releasestore.InFolders(folder))(ctx, hash, into)
+			}
+		}
+		return elsewhere(ctx, hash, into)
+	}
+}
+
+// lookBeside has the command look for releases in the folders of some raw files.
+func (r *commandReleases) lookBeside(rawFiles []string) {
+	for _, file := range rawFiles {
+		if folder := filepath.Dir(file); !slices.Contains(r.tarFolders, folder) {
+			r.tarFolders = append(r.tarFolders, folder)
+		}
+	}
+}
+
+// localRelease gets a release onto this machine, where it stays until the command ends.
+func (o *options) localRelease(ctx context.Context, hash release.Hash) (releasestore.Local, error) {
+	fetched, err := o.releaseSource().Fetch(ctx, hash)
+	if err != nil {
+		return releasestore.Local{}, fmt.Errorf("cannot fetch release %s: %w", model.ShortHash(hash), err)
+	}
+	return releasestore.OfCopy(fetched), nil
+}
+
+// releasesOf gathers the releases that some menus' stored texts name, so that a fill can store them on its own site.
+func (o *options) releasesOf(ctx context.Context, menus [][]byte) ([]releasestore.Named, error) {
+	var needed []releasestore.Named
+	for _, text := range menus {
+		outline, err := menu.Outline("of the fill", text)
+		if err != nil {
+			return nil, err
+		}
+		for _, hash := range outline.Releases() {
+			isIt := func(r releasestore.Named) bool { return r.Hash() == hash }
+			if slices.ContainsFunc(needed, isIt) {
+				continue
+			}
+			found := releasestore.Named{Name: "recorded-" + model.ShortHash(hash)}
+			if at := slices.IndexFunc(o.releases.sealed, isIt); at >= 0 {
+				found = o.releases.sealed[at]
+			} else if found.Local, err = o.localRelease(ctx, hash); err != nil {
+				return nil, err
+			}
+			needed = append(needed, found)
+		}
+	}
+	return needed, nil
+}
+
+// checkGivenAreUsed refuses a value of --release that none of the menus names.
+func (r *commandReleases) checkGivenAreUsed(menus ...*menu.Menu) error {
+	for _, given := range r.sealed[:len(r.given)] {
+		if !slices.ContainsFunc(menus, func(m *menu.Menu) bool { return slices.Contains(m.Releases(), given.Hash()) }) {
+			return fmt.Errorf("--release would have no effect, since no menu says `release: %s`", given.Name)
+		}
+	}
+	return nil
+}

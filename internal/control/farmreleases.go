@@ -1,0 +1,145 @@
+package control
+
+// A farm node can take minutes to fetch a release and set it up, and meanwhile it goes on judging under the old menu.
+// A menu with a release therefore takes effect only once enough nodes are ready to carry the beam. Control cannot wait
+// for all of them, since on a large farm some node is always restarting or broken.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+const (
+	// loadOfReadyNodes is the highest load that the present beam may put on the nodes that are ready.
+	loadOfReadyNodes = 0.8
+	// shareWithoutBeam is the share of the farm that must be ready while no load is known.
+	shareWithoutBeam = 0.9
+	// highestShare bounds the share that must be ready. An overloaded farm may need the new menu to cure its overload.
+	highestShare = 0.98
+	// Once enough nodes are ready, the others get as long again as those took, within these bounds.
+	leastStragglerWait, mostStragglerWait = 2 * time.Second, 30 * time.Second
+	// progressPeriod is how long a call of PrepareMenu is held while the farm is not ready.
+	progressPeriod = time.Second
+)
+
+// nodesNeeded returns how many of the working farm nodes must be ready. That is always more than half of them.
+func nodesNeeded(farm []*nodeapi.Heartbeat) int {
+	share := 0.0
+	for _, beat := range farm { // only the dispatcher's host reports loads
+		for _, load := range beat.Loads {
+			if load.Resource == model.FarmResource {
+				share = max(share, load.Need()/loadOfReadyNodes)
+			}
+		}
+	}
+	if share == 0 {
+		share = shareWithoutBeam
+	}
+	return max(len(farm)/2+1, int(math.Ceil(min(share, highestShare)*float64(len(farm)))))
+}
+
+// progress sorts the working farm nodes by their answers on a menu. Each node answers for itself, since each has its own
+// copy of the release and its own processor.
+func (f *farmMenus) progress(version string, farm []*nodeapi.Heartbeat) userapi.FarmProgress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := userapi.FarmProgress{Version: version, Nodes: len(farm), Refusals: map[string][]string{}}
+	for _, beat := range farm {
+		node := beat.Node.Name()
+		switch refusal, answered := f.own[[2]string{node, beat.Program}][version]; {
+		case !answered:
+			p.Waiting = append(p.Waiting, node)
+		case refusal != "":
+			p.Refusals[refusal] = append(p.Refusals[refusal], node)
+		default:
+			p.Ready++
+		}
+	}
+	q := f.questions[version]
+	if q == nil || p.Ready < nodesNeeded(farm) {
+		return p
+	}
+	if q.enoughSince.IsZero() {
+		q.enoughSince = time.Now()
+	}
+	stragglerWait := min(max(q.enoughSince.Sub(q.first), leastStragglerWait), mostStragglerWait)
+	p.Enough = len(p.Waiting) == 0 || time.Since(q.enoughSince) >= stragglerWait
+	return p
+}
+
+// describeRefusals gives text such as "farm-1, farm-2 (a reason), nor on farm-3 (another)".
+func describeRefusals(byReason map[string][]string) string {
+	const mostReasons = 4 // a reason can name a node's own folder, so every node may have another
+	var parts []string
+	for _, reason := range slices.Sorted(maps.Keys(byReason))[:min(len(byReason), mostReasons)] {
+		parts = append(parts, fmt.Sprintf("%s (%s)", view.SomeOf(byReason[reason]), reason))
+	}
+	if len(byReason) > mostReasons {
+		parts = append(parts, "some others")
+	}
+	return strings.Join(parts, ", nor on ")
+}
+
+func summarize(p userapi.FarmProgress) string {
+	text := fmt.Sprintf("%d of %d farm nodes have set up menu %s", p.Ready, p.Nodes, p.Version)
+	if len(p.Waiting) > 0 {
+		text += "; still fetching or setting up its release: " + view.SomeOf(p.Waiting)
+	}
+	if len(p.Refusals) > 0 {
+		text += "; it cannot run on " + describeRefusals(p.Refusals)
+	}
+	return text
+}
+
+// awaitSetUp asks the farm to prepare a menu that has releases. It returns once enough nodes are ready, or else after
+// the given time. It fails if the nodes that have not refused the menu are too few.
+func (l *leader) awaitSetUp(ctx context.Context, version string, wait time.Duration) (userapi.FarmProgress, error) {
+	for began := time.Now(); ; {
+		l.algorithms.farm.ask(version)
+		farm, unheard := l.farmAtWork()
+		p := l.algorithms.farm.progress(version, farm)
+		knowsFarm := !unheard || time.Since(l.roster.began) > l.roster.lateAfter // a new leader has yet to hear all nodes
+		p.Enough, p.Summary = p.Enough && knowsFarm, summarize(p)
+		switch over := time.Since(began) >= wait; {
+		case knowsFarm && p.Nodes == 0 && over:
+			return p, rpc.ErrNotReady.With("no farm node is at work, so none can set up the release of menu %s", version)
+		case knowsFarm && len(p.Refusals) > 0 && p.Ready+len(p.Waiting) < nodesNeeded(farm):
+			return p, rpc.ErrConflict.With("menu %s cannot run on %s. It needs %d of the %d farm nodes, so mend or retire those",
+				version, describeRefusals(p.Refusals), nodesNeeded(farm), p.Nodes)
+		case p.Enough || over:
+			return p, nil
+		case !pace.Sleep(ctx, min(time.Since(began)/2+5*time.Millisecond, ledger.TickPeriod)): // a change of cuts is ready almost at once
+			return p, ctx.Err()
+		}
+	}
+}
+
+// checkSetUp fails unless enough of the farm has set up a menu that has releases.
+func (l *leader) checkSetUp(ctx context.Context, version string) error {
+	p, err := l.awaitSetUp(ctx, version, firstAnswerWait)
+	if err == nil && !p.Enough {
+		return rpc.ErrNotReady.With("%s. They carry on, so try again", p.Summary)
+	}
+	return err
+}
+
+func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgress, error) {
+	stored, err := l.menu(c, ref)
+	if err != nil {
+		return userapi.FarmProgress{}, err
+	}
+	return l.awaitSetUp(c.ctx, stored.Version, progressPeriod)
+}

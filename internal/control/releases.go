@@ -1,0 +1,110 @@
+package control
+
+// Control records releases of physics code and reads their manifests. It never holds their files, and never runs them.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
+)
+
+func (l *leader) releases(c caller, _ rpc.None) ([]model.ReleaseInfo, error) {
+	return read(l, c, (*ledger.Ledger).Releases)
+}
+
+func (l *leader) release(c caller, ref userapi.ReleaseRef) (userapi.LocatedRelease, error) {
+	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (userapi.LocatedRelease, error) {
+		return lg.LocateRelease(ref.Release)
+	})
+}
+
+func (l *leader) putRelease(c caller, request userapi.NewRelease) (userapi.ReleaseReceipt, error) {
+	record, err := checkRelease(request)
+	if err != nil {
+		return userapi.ReleaseReceipt{}, err
+	}
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.ReleaseReceipt, error) {
+		return lg.PutRelease(c.who, record, now)
+	})
+}
+
+// checkRelease makes a release's record, once it has checked that the parts of the request belong together.
+func checkRelease(request userapi.NewRelease) (model.Release, error) {
+	contents, err := release.Decode(request.Contents, release.Hash(request.Hash))
+	if err == nil {
+		err = releasestore.CheckName(request.Name)
+	}
+	if err == nil {
+		_, err = release.ParseManifest(request.Manifest)
+	}
+	sum := sha256.Sum256(request.Manifest)
+	isManifest := func(f release.File) bool {
+		return f.Path == release.ManifestPath && string(f.Hash) == hex.EncodeToString(sum[:])
+	}
+	otherKind := func(id segment.ID) bool { return id.Kind != segment.Release }
+	switch {
+	case err != nil:
+		return model.Release{}, rpc.ErrInvalid.With("%v", err)
+	case !slices.ContainsFunc(contents, isManifest):
+		return model.Release{}, rpc.ErrInvalid.With("the manifest is not the one that the release's list of files has")
+	case slices.ContainsFunc(request.Segments, otherKind) || !slices.Contains(request.Segments, releasestore.AnchorID(contents.Hash())):
+		return model.Release{}, rpc.ErrInvalid.With("the segments are not those of this release")
+	}
+	return model.Release{
+		Name: request.Name, Hash: request.Hash, Files: len(contents), Bytes: releasestore.TotalBytes(contents),
+		Manifest: request.Manifest, Segments: request.Segments,
+	}, nil
+}
+
+var errNeedsRelease = errors.New("the menu uses algorithms that are not built in, and names no release. " +
+	"Give `run start --menu` or `menu switch` with the program that registers them, which then stores itself as a release; or name a stored release")
+
+// parseUploaded reads a new menu, and resolves the releases that it names.
+func (l *leader) parseUploaded(c caller, file userapi.MenuFile) (*menu.Menu, error) {
+	// The same text means another menu once a name has passed to another release, or the default has changed.
+	var meaning string
+	l.apply(func(lg *ledger.Ledger, _ time.Time) {
+		inForce, _ := lg.Menu("")
+		file.Release = cmp.Or(file.Release, cmp.Or(inForce.Releases...))
+		meaning = fmt.Sprint(file.Name, " ", file.Release, " ", lg.ReleasesStored())
+	})
+	parsed, err := l.algorithms.uploaded.of(meaning, file.Text, func() (*menu.Menu, error) {
+		return menu.ParseWith(cmp.Or(file.Name, "menu"), file.Text, func(nameOrHash string) (release.Hash, *release.Manifest, error) {
+			return l.findRelease(cmp.Or(nameOrHash, file.Release))
+		})
+	})
+	if err == nil {
+		return parsed, nil
+	}
+	if errors.Is(err, rpc.ErrNotFound) { // a ledger that may be stale must not say that a release does not exist
+		if _, doubt := l.releases(c, rpc.None{}); doubt != nil {
+			return nil, doubt
+		}
+	}
+	return nil, rpc.ErrInvalid.With("%v", err)
+}
+
+func (l *leader) findRelease(nameOrHash string) (_ release.Hash, _ *release.Manifest, err error) {
+	if nameOrHash == "" {
+		return "", nil, nil
+	}
+	var found model.Release
+	if l.apply(func(lg *ledger.Ledger, _ time.Time) { found, err = lg.Release(nameOrHash) }); err != nil {
+		return "", nil, err
+	}
+	manifest, err := release.ParseManifest(found.Manifest)
+	return release.Hash(found.Hash), manifest, err
+}
