@@ -19,7 +19,7 @@ type idleFlags struct {
 }
 
 var idleFlagRules = []idleFlags{
-	{[]string{"scenario show", "scenario random", "menu vet"}, []string{"dir", "site"}, nil, "it uses no site"},
+	{[]string{"scenario show", "scenario random", "menu vet", "disk format", "disk show"}, []string{"dir", "site"}, nil, "it uses no site"},
 	{[]string{"menu algorithms"}, []string{"dir", "site"}, hasNoArguments, "it uses no site unless you name a release"},
 	{[]string{"search"}, []string{"dir"}, unset("host"), "without --site and --host, each fill takes a temporary folder"},
 	{[]string{"site init"}, []string{"dir"}, nil, "the site file says where everything goes"},

@@ -14,20 +14,22 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/readout"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/store"
 )
 
 func init() {
 	commands = append(commands,
-		nodeCommand(site.Readout, readout.Run, "Run one readout node, which holds fragments until their events are judged"),
-		nodeCommand(site.Farm, farm.Run, "Run one farm node, which builds and judges events"),
-		nodeCommand(site.Store, store.Run, "Run one store, which keeps parked and saved events"),
-		nodeCommand(site.Control, control.Run, "Run one control node, which keeps the ledger and serves the control room"),
+		nodeCommand(site.Readout, alone(readout.Run), "Run one readout node, which holds fragments until their events are judged"),
+		nodeCommand(site.Farm, alone(farm.Run), "Run one farm node, which builds and judges events"),
+		nodeCommand(site.Store, store.Run, "Run one store, which keeps parked and saved events, with the other disks of its entry"),
+		nodeCommand(site.Control, alone(control.Run), "Run one control node, which keeps the ledger and serves the control room"),
 		newJanitorCommand)
 }
 
-func nodeCommand(role site.Role, run func(context.Context, node.Env) error, short string) func(*options) *cobra.Command {
+// process runs a node until ctx ends.
+type process func(context.Context, *site.Site, site.Node) error
+
+func nodeCommand(role site.Role, run process, short string) func(*options) *cobra.Command {
 	return func(o *options) *cobra.Command {
 		asked := site.Node{Role: role}
 		cmd := &cobra.Command{
@@ -48,7 +50,7 @@ func nodeCommand(role site.Role, run func(context.Context, node.Env) error, shor
 				if !placed {
 					n = node.BesideItsNeighbours(s.Site, n)
 				}
-				return runNode(cmd.Context(), s, n, run)
+				return run(cmd.Context(), s.Site, n)
 			},
 		}
 		cmd.Flags().IntVar(&asked.Index, "index", 0, "which node of this role to be, from 0")
@@ -90,28 +92,35 @@ func findNode(s *site.Site, asked site.Node, placed bool) (site.Node, error) {
 	return s.Join(asked)
 }
 
-func runNode(ctx context.Context, s *sitefile.File, n site.Node, run func(context.Context, node.Env) error) error {
-	env, err := node.Start(s.Site, n)
+// alone returns the process of a role that has one node in each.
+func alone(run func(context.Context, node.Env) error) process {
+	return func(ctx context.Context, s *site.Site, n site.Node) error { return runNode(ctx, s, n, run) }
+}
+
+// renumbered stops a farm node at an address that control knows under another number.
+type renumbered int
+
+func (r renumbered) Error() string {
+	return fmt.Sprintf("the node at this address must run under the index %d", int(r))
+}
+
+func runNode(ctx context.Context, s *site.Site, n site.Node, run func(context.Context, node.Env) error) error {
+	env, err := node.Start(s, n)
 	if err != nil {
 		return err
 	}
 	slog.SetDefault(env.Log)
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	env.Renumber = func(index int) { stop(node.RenumberedError{Index: index}) }
+	env.Renumber = func(index int) { stop(renumbered(index)) }
 	if err = run(running, env); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil // being asked to stop is a node's normal end
 	}
 	closing := env.Close()
-	if renumbered, ok := errors.AsType[node.RenumberedError](context.Cause(running)); ok {
-		env.Log.Info("starting again under another number", "why", renumbered)
-		if n.Role == site.Farm { // which has no disk to take along
-			n.Index = renumbered.Index
-			return runNode(ctx, s, n, run)
-		}
-		if n, err = node.Renumber(s.Site, env.Node, renumbered.Index); err == nil {
-			return runNode(ctx, s, n, run)
-		}
+	if index, ok := errors.AsType[renumbered](context.Cause(running)); ok {
+		env.Log.Info("starting again under another number", "why", index)
+		n.Index = int(index)
+		return runNode(ctx, s, n, run)
 	}
 	return errors.Join(err, closing)
 }

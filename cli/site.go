@@ -80,7 +80,9 @@ func newSiteCheckCommand(o *options) *cobra.Command {
 				return err
 			}
 			if nodes || o.json {
-				err = printRows(o, cmd, s.Nodes, "NODE\tHOST\tPORTS\tRACK\tBOARDS", layoutRow)
+				err = printRows(o, cmd, s.Nodes, "NODE\tHOST\tPORTS\tRACK\tBOARDS\tDISK", func(n site.Node) []any {
+					return append(layoutRow(n), s.Disks[n.DataAddr()].Folder)
+				})
 			} else {
 				err = printSiteSummary(o, cmd, s)
 			}
@@ -90,7 +92,7 @@ func newSiteCheckCommand(o *options) *cobra.Command {
 			return checkCredentials(s.Credentials)
 		},
 	}
-	cmd.Flags().BoolVar(&nodes, "nodes", false, "list every node with its ports, rack and boards")
+	cmd.Flags().BoolVar(&nodes, "nodes", false, "list every node with its ports, rack, boards and disk")
 	return cmd
 }
 

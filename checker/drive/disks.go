@@ -27,7 +27,15 @@ func (c *cluster) whileDown(nodes []record.Node, change func(record.Node) error)
 }
 
 func (c *cluster) wipe(nodes []record.Node) error {
-	return c.whileDown(nodes, c.empty)
+	return c.whileDown(nodes, func(n record.Node) error { return errors.Join(c.empty(n), c.format(n)) })
+}
+
+// format is the operator's step after replacing a store's disk. A store in an ordinary folder needs none.
+func (c *cluster) format(n record.Node) error {
+	if n.Role != "store" || !c.hasImage(n) {
+		return nil
+	}
+	return execute(c.binary, "disk", "format", c.folder(n))
 }
 
 // empty leaves the folder itself, which may be a mount point.

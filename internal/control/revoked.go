@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -60,9 +61,12 @@ func (l *leader) withRevocations(lg *ledger.Ledger, beat *nodeapi.Heartbeat, ord
 		behind = beat.Revocations.Behind(list)
 	}
 	reply := model.Orders{Protocol: nodeapi.Protocol}
-	if orders != nil {
+	switch {
+	case orders != nil && beat.Node.Role == site.Store: // which follows nothing else in them, and they list every store
+		reply.Version = orders.Version
+	case orders != nil:
 		reply = *orders
-	} else if !behind {
+	case !behind:
 		return nil
 	}
 	reply.Revocations = list

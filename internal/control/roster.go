@@ -46,6 +46,12 @@ func (p pulse) alive(now time.Time) bool {
 	return p.Heartbeat != nil && now.Sub(p.at) < model.SilentAfter
 }
 
+// diskOutOfOrder reports whether a store says that its disk is missing, failing or hung. An alarm names such a disk.
+func (p pulse) diskOutOfOrder() bool {
+	gauges := p.Metrics.Gauges
+	return gauges["disk_missing"] > 0 || gauges["disk_refusing"] > 0 || gauges["disk_hung"] > 0
+}
+
 // pulses returns the members' pulses, which are zero for those never heard.
 func (r *roster) pulses(members []ledger.Member) []pulse {
 	r.mu.Lock()
@@ -58,7 +64,7 @@ func (r *roster) pulses(members []ledger.Member) []pulse {
 }
 
 // checkReady says which nodes keep a run from starting. Nodes that joined without
-// being in the site file, and those not present, are never waited for.
+// being in the site file, and those not present, are never waited for. Nor is a store that reports a bad disk.
 func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time) error {
 	var missing []string
 	var explained error
@@ -71,6 +77,7 @@ func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time
 			farms++
 		case ready && m.Node.Role == site.Store:
 			racks[m.Node.Rack] = true
+		case m.Node.Role == site.Store && p.alive(now) && p.diskOutOfOrder():
 		case !ready && m.Listed && (!partial || m.Node.Role == site.Readout):
 			missing = append(missing, m.Node.Name())
 			if p.alive(now) && p.Obstacle != nil && (explained == nil || p.Obstacle.Lasting) {

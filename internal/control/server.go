@@ -60,6 +60,9 @@ func (s *server) routes() http.Handler {
 	route(mux, s, nodeapi.CallFail, (*leader).fail)
 	route(mux, s, nodeapi.CallTryMenus, (*leader).tryMenus)
 	route(mux, s, nodeapi.CallRevoked, (*leader).revoked)
+	route(mux, s, rpc.BatchOf(nodeapi.CallHeartbeat), inBatch((*leader).heartbeat))
+	route(mux, s, rpc.BatchOf(nodeapi.CallStoreSync), inBatch((*leader).storeSync))
+	route(mux, s, rpc.BatchOf(nodeapi.CallRevoked), inBatch((*leader).revoked))
 
 	route(mux, s, userapi.CallStatus, (*leader).status)
 	route(mux, s, userapi.CallPast, (*leader).past)
@@ -125,7 +128,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		}
 		l := s.leader.Load()
 		if l == nil {
-			if call.Path == nodeapi.CallHeartbeat.Path {
+			if strings.HasPrefix(call.Path, nodeapi.CallHeartbeat.Path) {
 				s.callers.note(body)
 			}
 			return nil, rpc.ErrNotLeader

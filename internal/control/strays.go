@@ -38,11 +38,12 @@ type callers struct {
 	names map[string]bool
 }
 
-func (c *callers) note(heartbeat []byte) {
-	var beat struct {
+// note takes the text of one heartbeat, or of a batch of them.
+func (c *callers) note(text []byte) {
+	beats := make([]struct {
 		Node site.Node `json:"node"`
-	}
-	if json.Unmarshal(heartbeat, &beat) != nil {
+	}, 1)
+	if json.Unmarshal(text, &beats[0]) != nil && json.Unmarshal(text, &beats) != nil {
 		return
 	}
 	c.mu.Lock()
@@ -50,8 +51,10 @@ func (c *callers) note(heartbeat []byte) {
 	if c.names == nil {
 		c.names = map[string]bool{}
 	}
-	if len(c.names) < mostCallers {
-		c.names[beat.Node.Name()] = true
+	for _, beat := range beats {
+		if len(c.names) < mostCallers {
+			c.names[beat.Node.Name()] = true
+		}
 	}
 }
 

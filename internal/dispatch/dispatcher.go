@@ -56,7 +56,7 @@ func ConfigFor(s *site.Site) Config {
 	readouts := s.Of(site.Readout)
 	return Config{
 		Timing: timing.For(len(readouts), s.ReadoutBuffer), Readouts: len(readouts), EventBytes: s.EventBytes(),
-		SpillBytes: s.UsableSpillBytes(readouts), BufferBytes: int64(len(s.Of(site.Store))) * s.BufferBytes / 2, Nodes: s.Nodes,
+		SpillBytes: s.UsableSpillBytes(readouts), BufferBytes: s.TotalBuffer() / 2, Nodes: s.Nodes,
 	}
 }
 

@@ -34,7 +34,7 @@ type Machine struct {
 	Credentials *credentials.Set
 	Control     *userapi.Client
 	Own         []site.Node
-	Processes   map[site.Node]*supervise.Process
+	Processes   map[site.Node]*supervise.Process // the stores of one process share theirs
 	// Boards is the readouts' board programs. They end with a local cluster. On a site the
 	// other machines go on, and this one may be back in time, so they are left to end by themselves.
 	Boards supervise.Detached
@@ -72,7 +72,7 @@ func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine,
 	if err := s.Save(place.File(s, site.FileName)); err != nil {
 		return nil, err
 	}
-	for _, n := range m.Own {
+	for _, n := range m.FirstOfEachProcess() {
 		if err := m.startNode(n); err != nil {
 			return nil, fmt.Errorf("start %s: %w", n.Name(), err)
 		}
@@ -107,7 +107,9 @@ func (m *Machine) startNode(n site.Node) error {
 		},
 	})
 	if err == nil {
-		m.Processes[n] = process
+		for _, served := range m.Layout.Process(n) {
+			m.Processes[served] = process
+		}
 	}
 	return err
 }
@@ -119,7 +121,12 @@ func (m *Machine) environment(role site.Role) []string {
 		name, _, _ := strings.Cut(setting, "=")
 		return name == "KESTREL_SITE" || name == "KESTREL_DIR" || name == "GOMAXPROCS"
 	})
-	return append(env, "GOMAXPROCS="+strconv.Itoa(shareOfCores(role, Cores(), m.Own)))
+	return append(env, "GOMAXPROCS="+strconv.Itoa(shareOfCores(role, Cores(), m.FirstOfEachProcess())))
+}
+
+// FirstOfEachProcess returns one node for each of this machine's processes. Its folder has the process's log.
+func (m *Machine) FirstOfEachProcess() []site.Node {
+	return slices.DeleteFunc(slices.Clone(m.Own), func(n site.Node) bool { return !m.Layout.LeadsProcess(n) })
 }
 
 // OwnOf returns this machine's nodes of one role.

@@ -51,7 +51,7 @@ func (p Place) LayOut(sc scenario.Scenario) (*sitefile.File, error) {
 	return withScenario(*old, sc)
 }
 
-// Recognize gives this machine's nodes the numbers that their disks have.
+// Recognize gives this machine's nodes the numbers of their folders.
 func (p Place) Recognize(s *sitefile.File) (err error) {
 	for i, n := range s.Nodes {
 		if err == nil && (p.Site == nil || n.Host == p.Host) {
@@ -88,8 +88,12 @@ func sameRacks(a, b *sitefile.File) bool {
 // DescribeCluster gives a scenario's numbers of boards, nodes and racks in words.
 func DescribeCluster(sc scenario.Scenario) string {
 	c := sc.Cluster
-	return fmt.Sprintf("%d boards with %d readout, %d farm, %d store and %d control nodes in %d racks",
+	text := fmt.Sprintf("%d boards with %d readout, %d farm, %d store and %d control nodes in %d racks",
 		sc.Detector.Boards, c.Readout, c.Farm, c.Store, c.Control, c.Racks)
+	if c.Disks > 0 {
+		text += fmt.Sprintf(", with %d disks for each store node", c.Disks)
+	}
+	return text
 }
 
 // Name returns this machine's name among the cluster's hosts.

@@ -25,7 +25,8 @@ func diskAlarms(o *observation) {
 	full, _ := o.flagged("disk_full", site.Store)
 	failing, _ := o.flagged("disk_refusing", site.Store)
 	hung, _ := o.flagged("disk_hung", site.Store)
-	unwritable := slices.Concat(full, failing, hung)
+	missing, vacant := o.flagged("disk_missing", site.Store)
+	unwritable := slices.Concat(full, failing, hung, missing)
 	racks := o.racks(func(n model.NodeStatus) bool { return n.Alive && !slices.Contains(unwritable, n.Name) })
 	severity, effect := model.Warning, ""
 	if racks < 2 {
@@ -35,12 +36,17 @@ func diskAlarms(o *observation) {
 	o.blame(full, model.Alarm{Name: "store_full", Severity: severity, Losing: losing, Message: "Disk full" + effect, Action: makeRoom})
 	o.blame(failing, model.Alarm{
 		Name: "store_failing", Severity: severity, Losing: losing, Message: "Disk refusing writes" + effect,
-		Action: "The store's log has the error, and it tries again by itself. If that lasts, `kestrel node retire` it and replace the disk.",
+		Action: "The store's log has the error, and it tries again by itself. If that lasts, replace the disk, and give `kestrel disk format FOLDER`.",
 	})
 	o.blame(hung, model.Alarm{
 		Name: "store_hung", Severity: severity, Losing: losing, Message: "Disk not answering" + effect,
 		Action: "Its data is not written off, and it is used again once it answers. If that lasts, reboot its machine, or `kestrel node retire` it.",
 	})
+	action := "Mount the disk. If it is lost, mount a new one and give `kestrel disk format FOLDER` on its machine."
+	if len(vacant) > 0 && vacant[0].last.Obstacle != nil {
+		action += fmt.Sprintf(" On %s, %s.", vacant[0].last.Node.Host, vacant[0].last.Obstacle.Cause)
+	}
+	o.blame(missing, model.Alarm{Name: "store_disk_missing", Severity: severity, Losing: losing, Message: "Disk missing" + effect, Action: action})
 
 	filling, pulses := o.flagged("disk_filling", site.Store)
 	free, soonest := math.Inf(1), math.Inf(1)

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -17,7 +18,7 @@ func outdatedFileAlarm(o *observation) {
 		if m.Node.Role != site.Readout {
 			continue
 		}
-		if listed = append(listed, m.Node); o.Nodes[i].Alive {
+		if listed = append(listed, cmp.Or(m.Entry, m.Node)); o.Nodes[i].Alive {
 			running = append(running, o.pulses[i].last.Node)
 		} else if !silent(o.Nodes[i]) {
 			return // a new leader has yet to hear where it runs

@@ -41,6 +41,8 @@ type Snapshot struct {
 
 // Member is a node that the ledger knows.
 type Member struct {
+	// Entry is a readout as control's site file has it. Node has the address of the spare, if one holds its place.
+	Entry    site.Node
 	Node     site.Node
 	Standing model.Standing
 	Segments int      // how many it holds, if it is a store

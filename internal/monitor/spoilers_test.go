@@ -99,3 +99,15 @@ func TestAPauseBetweenTasksIsNoStalledBlock(t *testing.T) {
 		t.Error("a block is not called stalled three seconds after stage two's last task")
 	}
 }
+
+func TestASpareMakesNoSiteFileOutdated(t *testing.T) {
+	r := newRig(t)
+	for _, n := range r.nodes {
+		n.readoutsSum = nodeapi.SumOfReadouts(r.site.Of(site.Readout))
+	}
+	m := &r.ledger.Members[0]
+	m.Entry = m.Node
+	m.Node.Host, r.site.Nodes[0].Host = "spare", "spare"
+	r.pass(1, nil)
+	r.shows(takingData, view.Good)
+}

@@ -35,7 +35,11 @@ func (e Env) startMetricsFile() (stop func() error) {
 				}
 				_ = e.writeMetrics(&written) // a full disk keeps the last snapshot, and must not stop the node
 			case <-quit:
-				done <- e.writeMetrics(&written)
+				err := e.writeMetrics(&written)
+				if errors.Is(err, fs.ErrNotExist) { // the folder has gone with its disk
+					err = nil
+				}
+				done <- err
 				return
 			}
 		}

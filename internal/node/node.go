@@ -2,7 +2,7 @@
 package node
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,8 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"valmont.example/kestrel/internal/node/disks"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -30,7 +29,7 @@ type Env struct {
 	Dir  string // the node's own folder, which exists
 	// FormerDir is the folder that a readout at this address had under another number, if no other has taken it.
 	FormerDir   string
-	Mount       nodeapi.Mount // of a store's folder, at its start
+	Place       disks.Place // where a store keeps its data
 	Credentials *credentials.Set
 	Metrics     *telemetry.Set
 	Log         *slog.Logger
@@ -38,7 +37,7 @@ type Env struct {
 	// Boot differs for each start of the process: it is the start's Unix time in
 	// microseconds, which JSON readers can hold exactly.
 	Boot uint64
-	// Renumber stops the node, so that it starts again under the number that control knows it by.
+	// Renumber stops a farm node, so that it starts again under the number that control knows it by.
 	Renumber func(index int)
 
 	peers *peers
@@ -47,22 +46,55 @@ type Env struct {
 	close   func() error
 }
 
-// Start prepares this process to be node n, under the number that its disk has. Until Close it writes the node's
-// metrics to its folder, and a CPU profile to the folder that KESTREL_PROFILE
-// names, if any. KESTREL_LOG may be "json", or a level such as "debug".
-func Start(s *site.Site, n site.Node) (_ Env, err error) {
+// Process is what the nodes that run in one process share. Only stores are ever several.
+type Process struct {
+	site    *site.Site
+	first   site.Node
+	control *nodeapi.Client // nil unless it is shared
+}
+
+// NewProcess prepares this process to be some nodes, until ctx ends.
+func NewProcess(ctx context.Context, s *site.Site, nodes []site.Node) (*Process, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return Env{}, os.NewSyscallError("getrlimit", err)
+		return nil, os.NewSyscallError("getrlimit", err)
 	}
-	if err := checkDescriptors(s, n, limit.Cur); err != nil {
-		return Env{}, err
+	if err := checkDescriptors(s, nodes, limit.Cur); err != nil {
+		return nil, err
 	}
-	creds, err := credentials.Load(s.Credentials, credentials.Node)
+	p := &Process{site: s, first: nodes[0]}
+	if len(nodes) > 1 {
+		creds, err := credentials.Load(s.Credentials, credentials.Node)
+		if err != nil {
+			return nil, err
+		}
+		p.control = nodeapi.NewClient(s, creds, p.first)
+		p.control.ShareAmongStores(ctx, len(nodes))
+	}
+	return p, nil
+}
+
+// Start prepares this process to be the one node n. Until Close it writes the node's
+// metrics to its folder, and a CPU profile to the folder that KESTREL_PROFILE
+// names, if any. KESTREL_LOG may be "json", or a level such as "debug".
+func Start(s *site.Site, n site.Node) (Env, error) {
+	p, err := NewProcess(context.Background(), s, []site.Node{n})
 	if err != nil {
 		return Env{}, err
 	}
-	lock, err := lockDisks(s)
+	return p.Start(n, disks.Unnumbered)
+}
+
+// Start is like the function Start, for one of the process's nodes. It may be called again after Close. A store runs
+// under the given number, or with disks.Unnumbered under that of its folder. Start never touches a disk that the site
+// file lists.
+func (p *Process) Start(n site.Node, number int) (Env, error) {
+	s := p.site
+	creds, err := credentials.Load(s.Credentials, credentials.Node) // each node follows the revoked users by itself
+	if err != nil {
+		return Env{}, err
+	}
+	lock, err := lockFolders(s)
 	if err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
 	}
@@ -71,74 +103,50 @@ func Start(s *site.Site, n site.Node) (_ Env, err error) {
 		return Env{}, err
 	}
 	e := Env{
-		Site: s, Node: n, Dir: s.NodeDir(n), Credentials: creds,
+		Site: s, Node: n, Dir: s.NodeDir(n), FormerDir: formerDir(s, n), Credentials: creds,
 		Metrics:  telemetry.NewSet(),
-		Log:      newLogger(os.Getenv("KESTREL_LOG")).With("node", n.Name()),
-		Control:  nodeapi.NewClient(s, creds, n),
+		Control:  p.control,
 		Renumber: func(int) {},
 		peers:    newPeers(s),
 		Boot:     uint64(time.Now().UnixMicro()),
 	}
-	e.FormerDir = formerDir(s, n)
-	leave, err := e.enterFolder()
-	if err != nil {
-		return Env{}, err
+	if n.Role == site.Store {
+		e.Place = disks.PlaceOf(s, n)
 	}
-	defer func() {
-		if err != nil {
-			leave()
-		}
-	}()
+	if number != disks.Unnumbered {
+		e.Node.Index = number
+	}
+	if e.Control == nil {
+		e.Control = nodeapi.NewClient(s, creds, n)
+	}
+	e.Log = newLogger(os.Getenv("KESTREL_LOG")).With("node", e.Node.Name())
+	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
+		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
+	}
+	e.warnOfUnserved()
 	if err := recordOwnAddress(s, n); err != nil { // a full disk must not keep a store down
 		e.Log.Warn("cannot record which node runs at this address", "error", err)
 	}
 	if e.revoked, err = e.loadRevoked(); err != nil { // a bad sector must not keep a store down
 		e.Log.Warn("cannot read the list of revoked users; it comes from control", "error", err)
 	}
-	stopProfile, err := e.startProfile(os.Getenv("KESTREL_PROFILE"))
+	profiles := os.Getenv("KESTREL_PROFILE")
+	if !n.SameAddress(p.first) { // a process has one profile
+		profiles = ""
+	}
+	stopProfile, err := e.startProfile(profiles)
 	if err != nil {
 		return Env{}, fmt.Errorf("KESTREL_PROFILE: %w", err)
 	}
 	stopMetrics, stopServing := e.startMetricsFile(), e.serveProfiles()
 	e.close = sync.OnceValue(func() error {
-		defer leave()
-		e.Control.Close()
+		if p.control == nil {
+			e.Control.Close()
+		}
 		stopServing()
 		return errors.Join(stopMetrics(), stopProfile())
 	})
 	return e, nil
-}
-
-// enterFolder makes the node's folder. A store takes it only with its disk mounted, and keeps others out until it leaves.
-func (e *Env) enterFolder() (leave func(), _ error) {
-	var mounts []mount
-	if e.Node.Role == site.Store {
-		var err error
-		if mounts, err = readMounts(); err != nil {
-			e.Log.Warn("cannot tell whether the store's disk is mounted", "error", err)
-		} else if err := cmp.Or(checkMounted(e.Site, e.Node, pointsOf(mounts)), checkBound(e.Site, e.Node, mounts)); err != nil {
-			return nil, err
-		}
-	}
-	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
-		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
-	}
-	if e.Node.Role != site.Store {
-		return func() {}, nil
-	}
-	lock, err := lockFolder(e.Dir, unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("%s is already in use by a running store; stop that one first", e.Dir)
-	} else if err != nil {
-		return nil, fmt.Errorf("folder of %s: %w", e.Node.Name(), err)
-	}
-	if points := pointsOf(mounts); points != nil {
-		e.Mount = points.mountOf(e.Dir)
-		if err := errors.Join(noteMount(e.Site, e.Node, points), noteBound(e.Site, e.Node, mounts)); err != nil { // credentials may well be read-only
-			e.Log.Info("cannot note in every place where the store's disk is mounted", "error", err)
-		}
-	}
-	return func() { _ = lock.Close() }, nil // only locked
 }
 
 // Close writes the last metrics and finishes the profile.
@@ -154,11 +162,11 @@ func (e Env) Close() error {
 // raised the soft limit to the hard one.
 //
 // Any two nodes have up to three connections between them.
-func checkDescriptors(s *site.Site, n site.Node, limit uint64) error {
+func checkDescriptors(s *site.Site, nodes []site.Node, limit uint64) error {
 	const files, perNode = 256, 3
-	need := uint64(files + perNode*len(s.Nodes))
+	need := uint64(len(nodes) * (files + perNode*len(s.Nodes)))
 	if limit < need {
-		return fmt.Errorf("%s needs at least %d open files on this site, and may have %d: raise `ulimit -Hn`, or LimitNOFILE under systemd", n.Name(), need, limit)
+		return fmt.Errorf("%s needs at least %d open files on this site, and may have %d: raise `ulimit -Hn`, or LimitNOFILE under systemd", nodes[0].Name(), need, limit)
 	}
 	link.Spare(limit - need + files/2)
 	return nil

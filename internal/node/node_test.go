@@ -51,17 +51,17 @@ func TestTooFewDescriptorsForTheSiteAreRefused(t *testing.T) {
 	for i := range 2000 {
 		s.Nodes = append(s.Nodes, site.Node{Role: site.Farm, Index: i})
 	}
-	if checkDescriptors(s, s.Nodes[0], 4096) == nil {
+	if checkDescriptors(s, []site.Node{s.Nodes[0]}, 4096) == nil {
 		t.Error("a readout with two connections from each of 2,000 builders starts with 4,096 descriptors")
 	}
-	if checkDescriptors(s, s.Nodes[1], 4096) == nil {
+	if checkDescriptors(s, []site.Node{s.Nodes[1]}, 4096) == nil {
 		t.Error("a farm node, which may come to host the dispatcher for 2,000 builders, starts with 4,096 descriptors")
 	}
 	leader := site.Node{Role: site.Control}
-	if checkDescriptors(s, leader, 4096) == nil {
+	if checkDescriptors(s, []site.Node{leader}, 4096) == nil {
 		t.Error("control starts with too few descriptors for each node's connection and the one that replaces it")
 	}
-	if err := checkDescriptors(s, leader, 8192); err != nil {
+	if err := checkDescriptors(s, []site.Node{leader}, 8192); err != nil {
 		t.Error(err)
 	}
 }

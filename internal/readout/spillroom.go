@@ -37,7 +37,7 @@ func diskSharers(env node.Env) (reserve, spills int64) {
 			continue
 		}
 		shares := n.Host == env.Node.Host // it may have yet to start, or have been given another folder
-		if syscall.Stat(env.Site.NodeDir(n), &other) == nil {
+		if syscall.Stat(env.Site.DiskDir(n), &other) == nil {
 			shares = other.Dev == own.Dev
 		}
 		if shares && n.Role == site.Readout {

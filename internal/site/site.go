@@ -36,7 +36,7 @@ const PortsPerNode = 4
 // a node that is restarting.
 var DefaultPort = map[Role]int{Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
 
-// Node is one process. It listens on Host's address only, and dials from it.
+// Node is one process, or one disk of a process that serves several stores. It listens on Host's address only, and dials from it.
 type Node struct {
 	Role  Role   `json:"role"`
 	Index int    `json:"index"`
@@ -99,6 +99,8 @@ type Site struct {
 	Path string
 	// Dir holds one folder for each node on this machine.
 	Dir string
+	// Disks has, by DataAddr, the stores of whose disks the site file says something.
+	Disks map[string]Disk
 	// Credentials is the folder of certificates and keys.
 	Credentials string
 }
@@ -140,8 +142,14 @@ func (s *Site) At(n Node) (Node, bool) {
 	return Node{}, false
 }
 
-// NodeDir is the folder in which n keeps its files.
-func (s *Site) NodeDir(n Node) string { return filepath.Join(s.Dir, n.Name()) }
+// NodeDir is the folder in which n keeps its files. A store whose disk is listed keeps only its log and such there, so
+// that those outlast the disk.
+func (s *Site) NodeDir(n Node) string {
+	if s.ListsDisk(n) {
+		return filepath.Join(s.Dir, "stores", n.Name())
+	}
+	return filepath.Join(s.Dir, n.Name())
+}
 
 // Join completes and checks a farm node or store that the file does not list, so
 // that it can join a running cluster. An empty Host means loopback, and Port 0 the

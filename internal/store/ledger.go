@@ -33,22 +33,34 @@ func (s *Store) reportToLedger(ctx context.Context) {
 			s.Log.Warn("an exchange with the ledger failed; carrying on", "error", err)
 		}
 		if failing = err != nil; urgent && !failing {
-			s.Clock.Wait(ctx, mirrorGap, nil)
+			s.Clock.Wait(ctx, s.until(mirrorGap), nil)
 			continue
 		}
-		for waited := time.Duration(0); waited == 0 || waited < nodeapi.SyncPeriod && (failing || !s.syncState.News()); waited += newsGap {
-			if !s.Clock.Wait(ctx, newsGap, nil) {
+		due := s.until(nodeapi.SyncPeriod) - newsGap/2
+		for waited := time.Duration(0); waited == 0 || waited < due && (failing || !s.syncState.News()); {
+			gap := s.until(newsGap)
+			if !s.Clock.Wait(ctx, gap, nil) {
 				return
 			}
+			waited += gap
 		}
 	}
+}
+
+// until is how long to wait for a period to pass. Stores that call in step all wait for its next multiple.
+func (s *Store) until(period time.Duration) time.Duration {
+	if s.CallsInStep {
+		return s.Clock.UntilBeat(period)
+	}
+	return period
 }
 
 // syncOnce makes one call to the ledger, and reports whether the ledger is waiting for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request := s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
-	request.Mount, request.Mirror, request.Manifests = s.Mount, s.mirror.Report(), s.manifests
+	request.Disk, request.OnRoot = s.Disk, s.OnRoot
+	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
 		s.Renumber(*orders.Renumber)
@@ -70,10 +82,6 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 
 // ledger is the ID of the ledger that the disk belongs to, if any.
 func (s *Store) ledger() string { return *s.ledgerID.Load() }
-
-// unvetted reports whether the folder is empty, and the ledger has yet to agree that no disk is missing from it.
-// Whatever the store took until then could be hidden when that disk is mounted.
-func (s *Store) unvetted() bool { return s.ledger() == "" && s.Mount.MayBeBare() }
 
 // belongTo ties the store to the first ledger that answers, and refuses any other.
 func (s *Store) belongTo(ledger string) error {

@@ -72,8 +72,6 @@ func (c *session) serve(ctx context.Context) error {
 			return c.reply(storewire.Refused, 0)
 		case !request.To.Is(c.Node, c.ledger()):
 			return c.reply(storewire.Misdirected, 0)
-		case c.unvetted():
-			return c.refuse(segfiles.ErrFull)
 		case request.Op == storewire.Append:
 			return c.append(request)
 		default:

@@ -6,69 +6,23 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/store/syncstate"
 	"valmont.example/kestrel/internal/storeclient"
-	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
-
-// Run is the store node. It returns when ctx ends, with its open segments sealed.
-func Run(ctx context.Context, env node.Env) error {
-	// Listening comes first: a second process for this node must not touch the folder.
-	data, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
-	if err != nil {
-		return err
-	}
-	users, err := link.ListenTLS(env.Node.TLSAddr(), env.Credentials.ServerTLS())
-	if err != nil {
-		return errors.Join(err, data.Close())
-	}
-	peers := storeclient.New(storeclient.ForCopies(env))
-	defer peers.Close()
-	s, err := Open(Config{
-		Node: env.Node, Boot: env.Boot, FS: disk.Folder(env.Dir), Mount: env.Mount, BufferBytes: env.Site.BufferBytes,
-		RepairShare: repairShare(env.Site.Of(site.Store), env.Node.Rack), StoresOnDisk: env.StoresOnDisk,
-		Ledger: env.Control, Peers: peers, Metrics: env.Metrics, Log: env.Log,
-		Renumber: env.Renumber, Dismissed: sync.OnceFunc(env.GiveWay),
-	})
-	if err != nil {
-		return errors.Join(err, data.Close(), users.Close())
-	}
-	beating := s.Clock.Group()
-	defer beating.Wait()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	beating.Go(func() {
-		env.Heartbeats(ctx, s.Ready, nil, func(beat *nodeapi.Heartbeat) {
-			if beat.Ledger = s.ledger(); s.unvetted() && env.Remounted() {
-				stop(errRemounted)
-			}
-		})
-	})
-	s.Serve(ctx, data, env.Credentials.Admitting(users))
-	if errors.Is(context.Cause(ctx), errRemounted) {
-		return errRemounted
-	}
-	return nil
-}
-
-var errRemounted = errors.New("a disk has been mounted over the store's empty folder; start the store again")
 
 // Ledger is the part of control that a store talks to.
 type Ledger interface {
@@ -80,7 +34,8 @@ type Config struct {
 	Node        site.Node
 	Boot        uint64
 	FS          disk.FS
-	Mount       nodeapi.Mount
+	Disk        string // the ID on the disk's label
+	OnRoot      bool   // as in nodeapi.StoreSync
 	BufferBytes int64
 	RepairShare float64 // of the buffer, which the disk must hold beside it
 	// StoresOnDisk, if set, counts the stores that share the disk's free room.
@@ -90,7 +45,9 @@ type Config struct {
 	Metrics      *telemetry.Set
 	Log          *slog.Logger
 	Clock        pace.Clock // by default the system's
-	// Renumber is called if the disk is empty, and the ledger knows the store's address under another index.
+	// CallsInStep makes the store call the ledger at the same moments as the other stores of its process.
+	CallsInStep bool
+	// Renumber is called if the ledger knows the store under another index.
 	Renumber func(index int)
 	// Dismissed, if set, is called while the store is retired and can be switched off.
 	Dismissed func()

@@ -87,6 +87,8 @@ func TestStoresKeepTheirNumbersWhenTheSiteFileChanges(t *testing.T) {
 	// An emptied machine gets its number back from control, and a new one whose place has a number in use gets another.
 	stop()
 	must(os.RemoveAll(m.Path("machine4")))
+	must(os.Mkdir(m.Path("machine4"), 0o750))
+	m.Run("disk format machine4/store-2", 0)
 	restart(map[string]int{"store-1": 3, "store-2": 4, "store-3": 5, "store-4": 6}, 3, 4, 5, 6)
 	check("added")
 

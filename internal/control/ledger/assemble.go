@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/membership"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -15,7 +16,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}}}
 	l.commits = commitlog.New(now)
 	l.fills = &fills{txn: l.txn, commits: l.commits}
-	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}}
+	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}, table: membership.Table{}}
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
 	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}

@@ -64,7 +64,7 @@ func TestAStoresNumberDoesNotFollowItsPlace(t *testing.T) {
 		{"b c d e f", "0a-retired 1b 2c 3d 4e 5f"},
 		{"f e d c b", "0a-retired 1b 2c 3d 4e 5f"},
 		{"new b c d e f", "0a-retired 1b 2c 3d 4e 5f 6new"},
-		{"a b moved d e f", "0a-retired 1b 2moved 3d 4e 5f"},
+		{"a b moved d e f", "0a-retired 1b 2c 3d 4e 5f 6moved"},
 		{"b c d e f new", "0a-retired 1b 2c 3d 4e 5f 6new"},
 	} {
 		if got := r.relist(site.Store, step[0]); got != step[1] {
@@ -108,7 +108,7 @@ func TestAStoresOldMachineNeverOustsIt(t *testing.T) {
 		r.pass(time.Second)
 	}
 	at("a b c d e f")
-	old := nodeapi.StoreSync{Node: r.disks[0].node, Ledger: "test", Boot: 9, Mirror: r.disks[0].replica.Report()}
+	old := nodeapi.StoreSync{Node: r.disks[0].node, Disk: r.disks[0].id, Ledger: "test", Boot: 9, Mirror: r.disks[0].replica.Report()}
 	at("new b c d e f")
 	knock := func(when string) {
 		t.Helper()
@@ -196,13 +196,13 @@ func TestAnEmptyDiskNeverTakesTheNumberOfAStoreThatIsMoving(t *testing.T) {
 	}
 }
 
-func TestAnEmptyDiskReplacesAStoreIfOnlyItsHostHasChanged(t *testing.T) {
+func TestAnEmptyDiskAtANewAddressIsANewStore(t *testing.T) {
 	r := newRig(t, 1)
 	r.placeStores("a b c d e f")
 	r.disks[1].silent = true
 	r.relist(site.Store, "a new c d e f")
 	r.pass(2 * SilentAfter)
-	if got := r.startEmpty(1, "new"); got != 1 {
+	if got := r.startEmpty(1, "new"); got != 6 {
 		t.Errorf("it is store-%d", got)
 	}
 }
@@ -213,7 +213,7 @@ func TestANewEntryNeverTakesTheNumberOfAStoreThatJoinedAnEarlierRelease(t *testi
 	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "joined", Port: 1})
 	r.pass(time.Second)
 	joined := r.members.byName["store-6"]
-	joined.whereabouts = whereabouts{}
+	joined.RanAt = ""
 	r.members.save(joined)
 	if got := r.relist(site.Store, "a b c d e f new"); got != "0a 1b 2c 3d 4e 5f 6joined 7new" {
 		t.Errorf("the stores are %s", got)
@@ -254,18 +254,5 @@ func TestWritersAreToldOfANewStoreOnlyOnceItHasCalled(t *testing.T) {
 	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "g", Port: 1})
 	if r.pass(time.Second); len(r.Orders().Stores) != 7 {
 		t.Errorf("once one has called, they are told of %v", r.Orders().Stores)
-	}
-}
-
-func TestTheOperatorIsToldWhichOfTwoDisksStartedEmpty(t *testing.T) {
-	r := newRig(t, 1)
-	r.placeStores("a b c d e f")
-	r.disks[1].wipe()
-	r.pass(time.Second)
-	r.relist(site.Store, "a b c d e f moved")
-	r.pass(2 * SilentAfter)
-	_, err := r.StoreSync(nodeapi.StoreSync{Node: site.Node{Role: site.Store, Index: 1, Host: "moved", Port: 1}, Ledger: "test", Boot: 99}, r.clock)
-	if err == nil || !strings.Contains(err.Error(), "at b:1 has started with an empty or old disk") {
-		t.Errorf("the real disk is told %v", err)
 	}
 }

@@ -23,6 +23,7 @@ func (l *Ledger) CheckInvariants() error {
 	c.checkSegments()
 	c.checkCopies()
 	c.checkTasks()
+	c.checkDisks()
 	for _, f := range l.fills.list {
 		c.checkBlockRanges(f)
 		c.checkClosedBlocks(f)
@@ -290,5 +291,16 @@ func (c *invariantCheck) checkOpenBlocks(f *fill) {
 			c.violated("open block %d of fill %d has IDs that are both decided and dead time", number, f.Number)
 		}
 		c.checkClaimed(f, decided)
+	}
+}
+
+// checkDisks verifies that no disk is two stores, since its one copy of a segment could then count twice.
+func (c *invariantCheck) checkDisks() {
+	holders := map[string]*store{}
+	for _, st := range c.ledger.members.stores {
+		if other := holders[st.Disk]; other != nil && st.Disk != "" {
+			c.violated("%s and %s are both disk %s", other.Node.Name(), st.Node.Name(), st.Disk)
+		}
+		holders[st.Disk] = st
 	}
 }

@@ -18,16 +18,14 @@ const maxMembers = 50_000
 // member is a node that is in the site file, or has joined.
 type member struct {
 	memberRecord
-	listed bool   // its address is in the site file
-	store  *store // nil for other roles
+	store *store // nil for other roles
 	// beatAt is when this leader last had a heartbeat from it, or first knew of it.
 	beatAt time.Time
 }
 
 type memberRecord struct {
-	Node     site.Node      `json:"node"`
-	Standing model.Standing `json:"standing"`
-	Scrubbed uint64         `json:"scrubbed,omitempty"`
+	membership.Member
+	Scrubbed uint64 `json:"scrubbed,omitempty"`
 	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
 	// A sweep of all stores clears it.
@@ -48,14 +46,17 @@ type memberRecord struct {
 	// LeftOutFrom is the first fill whose list lacks the store, or 0 while builders may write to it (storelists.go).
 	LeftOutFrom ids.Fill `json:"left_out_from,omitempty"`
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
-	Keeps bool             `json:"keeps,omitempty"`
-	Place membership.Place `json:"place,omitzero"`
-	whereabouts
+	Keeps bool `json:"keeps,omitempty"`
+}
+
+func newMember(node site.Node) memberRecord {
+	return memberRecord{Member: membership.Member{Node: node, Standing: model.Present}}
 }
 
 // Member is what the ledger knows of a node.
 type Member struct {
 	Node     site.Node
+	Entry    site.Node // a readout's in the site file, which differs from Node while a spare holds its place
 	Standing model.Standing
 	Listed   bool // in the site file
 	Place    membership.Place
@@ -68,7 +69,8 @@ type members struct {
 	fills *fills
 
 	byName map[string]*member
-	stores []*store // by index
+	table  membership.Table // points into the same members
+	stores []*store         // by index
 	loaded []memberRecord
 	// strangers has the refusals of stores at addresses where there is no member.
 	strangers map[string]*refusal
@@ -76,13 +78,21 @@ type members struct {
 
 func (ms *members) add(record memberRecord) *member {
 	m := &member{memberRecord: record, beatAt: ms.now}
-	ms.byName[m.Node.Name()] = m
+	ms.byName[m.Node.Name()], ms.table[m.Node.Name()] = m, &m.Member
 	if m.Node.Role == site.Store {
 		m.store = newStore(m, ms.now)
 		at, _ := ms.storeIndex(m.Node.Index)
 		ms.stores = slices.Insert(ms.stores, at, m.store)
 	}
 	return m
+}
+
+// remove forgets a store that has never had a disk.
+func (ms *members) remove(st *store) {
+	ms.stores = slices.DeleteFunc(ms.stores, func(other *store) bool { return other == st })
+	delete(ms.byName, st.Node.Name())
+	delete(ms.table, st.Node.Name())
+	ms.dirty[memberPrefix+st.Node.Name()] = nil
 }
 
 func (ms *members) save(m *member) { ms.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
@@ -207,10 +217,10 @@ func (ms *members) noteChangedDisk(st *store) {
 func (ms *members) Members() []Member {
 	list := make([]Member, 0, len(ms.byName))
 	for name, m := range ms.byName {
-		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.listed})
+		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.Listed})
 		if at, isReadout := ms.ReadoutAt(name); isReadout {
 			node := &list[len(list)-1].Node
-			node.Host, node.Port = at.Host, at.Port
+			node.Host, node.Port, list[len(list)-1].Entry = at.Host, at.Port, m.Node
 		}
 		if m.store != nil {
 			list[len(list)-1].Segments = m.store.segments()

@@ -39,9 +39,9 @@ func (pr *presence) Join(node site.Node, now time.Time) error {
 	case m != nil && node.Role == site.Readout:
 		pr.givePlace("readout", m, node)
 		return nil
-	case m != nil && (m.listed || m.Node == node):
+	case m != nil && (m.Listed || m.Node == node):
 		return nil
-	case node.Role == site.Store && pr.members.numberForEmpty(node) != node.Index: // StoreSync will give this store its number
+	case node.Role == site.Store && pr.members.table.NumberAt(node) != node.Index: // StoreSync will give this store its number
 		return nil
 	case node.Role != site.Farm && node.Role != site.Store:
 		return rpc.ErrNotFound.With("%s is not in the site file, and only farm nodes and stores can join without that", node.Name())
@@ -55,7 +55,7 @@ func (pr *presence) Join(node site.Node, now time.Time) error {
 	case len(pr.members.byName) >= maxMembers:
 		return rpc.ErrConflict.With("the cluster already has %d nodes", maxMembers)
 	default:
-		if m = pr.members.add(memberRecord{Node: node, Standing: model.Present}); m.store != nil {
+		if m = pr.members.add(newMember(node)); m.store != nil {
 			m.RanAt = node.DataAddr()
 		}
 	}
@@ -139,7 +139,6 @@ func (pr *presence) checkStanding(m *member, to model.Standing) error {
 func (pr *presence) applyStanding(st *store) {
 	if st.Standing == model.Absent {
 		pr.allClear.noteLoss(st)
-		pr.members.giveUpMount(st)
 	}
 	// An emptied store that is taken back holds nothing until it calls, since no writer is told of it before.
 	st.Emptied, st.refusing = st.Emptied && st.Standing == model.Present, 0

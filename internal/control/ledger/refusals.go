@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/membership"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -21,9 +22,8 @@ type refusal struct {
 	name    string // that it gave
 	cause   error
 	foreign bool // it holds the data of another ledger
-	// unmounted means that its disk may be missing.
-	unmounted bool
-	at        time.Time
+	vacant  bool // its place has no disk
+	at      time.Time
 }
 
 // identify returns the store that a report comes from, or refuses it.
@@ -32,10 +32,10 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 	if err := pr.checkLedger(node, sync.Ledger); err != nil {
 		return nil, pr.refuse(node, refusal{cause: err, foreign: true})
 	}
-	if err := ms.checkMount(sync); err != nil {
-		return nil, pr.refuse(node, refusal{cause: err, unmounted: true})
+	if err := ms.checkVacancy(sync); err != nil {
+		return nil, pr.refuse(node, refusal{cause: err, vacant: true})
 	}
-	err := cmp.Or(ms.checkMachine(node), ms.checkDisk(sync), ms.checkReplacement(sync))
+	err := cmp.Or(ms.checkMachine(node), ms.table.CheckMove(diskOf(sync), ms.activity(node.Name())))
 	if err == nil {
 		pr.followDisk(node)
 		err = pr.Join(node, pr.now)
@@ -51,7 +51,6 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack)})
 	}
 	pr.noteRan(st)
-	ms.noteMount(st, sync.Mount)
 	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
 		st.refusal = nil
 		pr.orders.revise()
@@ -67,18 +66,24 @@ func (pr *presence) checkLedger(node site.Node, ledger string) error {
 	return rpc.ErrConflict.With("%s holds data of ledger %s, but this is ledger %s; take it to its own site, or empty its disk", node.Name(), ledger, pr.head.ID)
 }
 
-// checkMachine refuses a store that would join on a machine that has a store of another rack. On loopback each node
-// stands in for a machine.
-func (ms *members) checkMachine(node site.Node) error {
-	if m := ms.byName[node.Name()]; node.Port == 0 || m != nil && m.Node == node || ms.listedAt(node) != nil || node.Loopback() {
+// checkVacancy refuses a place that has had a disk, and now has none. That disk may only be unmounted, and whatever was
+// written under its mount point would be hidden once it is back. A folder on the root file system is no such place.
+func (ms *members) checkVacancy(sync nodeapi.StoreSync) error {
+	if sync.Vacancy == "" {
 		return nil
 	}
-	for _, st := range ms.stores {
-		if other := st.Node; other.Host == node.Host && other.Port != node.Port && other.Index != node.Index && other.Rack != node.Rack && st.takesWrites() {
-			return rpc.ErrConflict.With("%s is in rack %d, and %s on the same machine in rack %d; give them their real rack", node.Name(), node.Rack, other.Name(), other.Rack)
-		}
+	if st := ms.storeFor(sync.Node); sync.Vacancy == nodeapi.SeemsNew && (st == nil || !st.hasHadDisk() || st.OnRoot && sync.OnRoot) {
+		return nil
 	}
-	return nil
+	return nodeapi.ErrDiskMissing
+}
+
+// checkMachine refuses a store that would make one machine count as two racks. It looks once in each session.
+func (ms *members) checkMachine(node site.Node) error {
+	if m := ms.byName[node.Name()]; m != nil && m.Node == node && m.store.begun {
+		return nil
+	}
+	return ms.table.CheckMachine(node, func(m *membership.Member) bool { return ms.storeOf(m).takesWrites() })
 }
 
 // refuse records a refusal, and returns its cause. The member at that address is evidently not running.
@@ -103,14 +108,6 @@ func (pr *presence) refuse(node site.Node, r refusal) error {
 	return r.cause
 }
 
-// storeFor returns the member that is expected at a store's address, or nil.
-func (ms *members) storeFor(node site.Node) *store {
-	if m := ms.byName[node.Name()]; m != nil && m.Node.SameAddress(node) {
-		return m.store
-	}
-	return ms.listedAt(node)
-}
-
 // CheckStore says why the store that sent a heartbeat is refused, if it is. own means that the heartbeat speaks for
 // the member of its name, and not for another process that uses the name.
 func (pr *presence) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
@@ -119,7 +116,7 @@ func (pr *presence) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
 		r = st.refusal
 	}
 	err := pr.checkLedger(beat.Node, beat.Ledger)
-	if err == nil && r != nil && !r.foreign {
+	if err == nil && r != nil && !r.foreign && !r.vacant { // a store says by itself that its disk is missing
 		err = r.cause
 	}
 	return st != nil && st.Node.Index == beat.Node.Index, err

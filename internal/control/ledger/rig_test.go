@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -44,6 +45,7 @@ type rig struct {
 // disk is a model store.
 type disk struct {
 	node      site.Node
+	id        string
 	files     map[segment.ID]*file
 	mirror    *mirrortest.Memory
 	replica   *mirror.Replica
@@ -90,7 +92,7 @@ func (r *rig) read(key string) ([]byte, error) {
 }
 
 func (r *rig) addDisk(node site.Node) {
-	d := &disk{node: node, files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: nodeapi.StoreSync{Boot: 1, Room: model.Room{BufferBytes: 1000}}}
+	d := &disk{node: node, id: fmt.Sprint("disk-", len(r.disks)), files: map[segment.ID]*file{}, mirror: &mirrortest.Memory{}, next: nodeapi.StoreSync{Boot: 1, Room: model.Room{BufferBytes: 1000}}}
 	d.replica, r.disks = d.mirror.Open(), append(r.disks, d)
 }
 
@@ -174,7 +176,7 @@ func (d *disk) sorted() []segment.ID {
 func (r *rig) call(d *disk) nodeapi.StoreOrders {
 	d.next.Seq++
 	sync := d.next
-	sync.Node, sync.Mirror = d.node, d.replica.Report()
+	sync.Node, sync.Disk, sync.Mirror = d.node, d.id, d.replica.Report()
 	for _, id := range d.sorted() {
 		if f := d.files[id]; f.damaged {
 			sync.Damaged = append(sync.Damaged, id)
@@ -303,6 +305,7 @@ func (d *disk) restart() {
 
 func (d *disk) wipe() {
 	clear(d.files)
+	d.id += "+"
 	d.mirror, d.next.Ledger = &mirrortest.Memory{}, ""
 	d.restart()
 }

@@ -89,11 +89,8 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	if err := checkSync(sync); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
-	if sync.Ledger == "" {
-		sy.presence.dropGuess(sync.Node)
-	}
-	if number := sy.members.numberForEmpty(sync.Node); sync.Ledger == "" && number != sync.Node.Index {
-		return nodeapi.StoreOrders{Held: true, Renumber: &number}, nil
+	if number := sy.presence.renumbering(sync); number != nil {
+		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
 	}
 	st, err := sy.presence.identify(sync)
 	if err != nil {
@@ -106,9 +103,16 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		}
 		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
+	if number := sy.presence.renumbering(sync); number != nil { // this very call has made the ledger current
+		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
+	}
+	if sync.Vacancy != "" {
+		return nodeapi.StoreOrders{Held: true, Format: true}, nil
+	}
 	if err := sy.presence.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
+	sy.presence.noteDisk(st, sync)
 	reply := nodeapi.StoreOrders{Ledger: sy.head.ID}
 	if sync.Seq < st.seq {
 		return reply, nil

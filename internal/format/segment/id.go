@@ -48,8 +48,17 @@ type ID struct {
 }
 
 // WithStandby changes a buffer segment's random name so that it identifies one store, by its index, as the holder of
-// the standby copy.
-func WithStandby(name uint64, store int) uint64 { return name&^0xff | uint64(uint8(store)) }
+// the standby copy. The index is in the name's low eight bits, as in earlier versions, or in its low sixteen if the
+// name has the mark wideStandby.
+func WithStandby(name uint64, store int) uint64 {
+	if store > 0xff || name&wideStandby == wideStandby {
+		return name&^0xffff | wideStandby | uint64(uint16(store))
+	}
+	return name&^0xff | uint64(store)
+}
+
+// wideStandby marks a name that has sixteen bits of a store's index.
+const wideStandby = 0xff << 16
 
 // Standby reports whether a store holds the standby copy, which is read last. Stage two needs only one copy, so the
 // standby copy is written without the page cache. Both copies hold the same records, so the choice affects only speed.

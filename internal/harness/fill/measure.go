@@ -39,14 +39,15 @@ func (c cpuSeconds) plus(sign float64, other cpuSeconds) cpuSeconds {
 
 // cpu returns what the nodes have used since they were first started.
 func (a *agent) cpu() cpuSeconds {
-	processes := make([]*supervise.Process, len(a.Own))
-	for i, n := range a.Own {
+	nodes := a.FirstOfEachProcess()
+	processes := make([]*supervise.Process, len(nodes))
+	for i, n := range nodes {
 		processes[i] = a.Processes[n]
 	}
 	times, _ := supervise.CPU(processes) // none without /proc
 	seconds := cpuSeconds{generator: a.Boards.CPU().Seconds()}
 	for i, spent := range times {
-		seconds[a.Own[i].Role] += spent.Seconds()
+		seconds[nodes[i].Role] += spent.Seconds()
 	}
 	return seconds
 }
@@ -126,7 +127,7 @@ func (m *measurements) addNodes(a *agent, start time.Time, before map[site.Node]
 	for n, metrics := range all {
 		metrics = since(metrics, before[n])
 		m.Metrics.Merge(metrics)
-		if deaths := a.Processes[n].Deaths(); len(deaths) > 0 {
+		if deaths := a.Processes[n].Deaths(); len(deaths) > 0 && a.Layout.LeadsProcess(n) {
 			m.Deaths[n.Name()] = deaths
 		}
 		if n.Role == site.Readout {

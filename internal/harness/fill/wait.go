@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -126,7 +127,7 @@ func (l *lead) unsettled(s model.Status) string {
 		}
 	}
 	for _, n := range s.Nodes {
-		if expected[n.Name] && !n.Alive {
+		if expected[n.Name] && (!n.Alive || n.Role == site.Store && n.Obstacle != nil) {
 			return n.Name + " has not returned"
 		}
 	}

@@ -24,8 +24,9 @@ func startStore(p *process) {
 	p.listener = &listener{process: p}
 	p.spawn(func() {
 		n := &storeNode{Handler: slog.DiscardHandler, process: p}
+		files := p.mountStoreDisk()
 		s, err := store.Open(store.Config{
-			Node: p.node, Boot: p.id, FS: p.mountStoreDisk(), BufferBytes: p.bufferBytes,
+			Node: p.node, Boot: p.id, FS: files, Disk: p.storeDisk.id, BufferBytes: p.bufferBytes,
 			Ledger: n, Peers: p.storeClient(), Log: slog.New(n), Clock: n,
 		})
 		switch {

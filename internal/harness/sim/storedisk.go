@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"path"
 	"slices"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 
 // storeDisk is a store's files. The zero value is an empty disk.
 type storeDisk struct {
+	id      string // on its label; a new disk gets it when a store first starts on it
 	files   *disktest.Memory
 	sealed  map[segment.ID]bool // those whose names have been durable, and that are still there
 	renamed []segment.ID        // those whose names are not yet known to be durable
@@ -48,7 +50,7 @@ func (m *machine) afterPowerCut() storeDisk {
 	if d.files == nil {
 		return d
 	}
-	after := storeDisk{files: d.files.PowerCut(m.random), sealed: map[segment.ID]bool{}}
+	after := storeDisk{id: d.id, files: d.files.PowerCut(m.random), sealed: map[segment.ID]bool{}}
 	for kind := segment.Buffer; kind.Valid(); kind++ {
 		for _, e := range after.list(kind) {
 			if id, ok := sealedAs(e.Name); ok && (d.sealed[id] || m.damaged && m.checker.segments[id] != nil) {
@@ -131,6 +133,9 @@ type watchedDisk struct {
 func (p *process) mountStoreDisk() disk.FS {
 	if p.storeDisk.files == nil {
 		p.storeDisk = storeDisk{files: disktest.New(), sealed: map[segment.ID]bool{}}
+	}
+	if p.storeDisk.id == "" {
+		p.storeDisk.id = fmt.Sprint("disk-", p.id)
 	}
 	if p.storeDisk.hasUnsealedParcels() {
 		p.seen["salvage"]++

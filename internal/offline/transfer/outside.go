@@ -51,6 +51,9 @@ func nodeFolders(s *site.Site, joined []site.Node, dirs []string) (folders []str
 func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 	for _, n := range slices.Concat(s.Nodes, joined) {
 		folders = append(folders, s.NodeDir(n))
+		if s.ListsDisk(n) {
+			folders = append(folders, s.DiskDir(n))
+		}
 	}
 	entries, _ := os.ReadDir(s.Dir) // there is none on a machine that runs no node
 	for _, e := range entries {

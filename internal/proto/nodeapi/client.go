@@ -6,8 +6,10 @@
 package nodeapi
 
 import (
+	"context"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
@@ -21,6 +23,11 @@ type Client struct {
 	*userapi.Client
 	conn                   *rpc.Client
 	leaseWait, renewPeriod time.Duration
+
+	// These are nil unless the client is shared by several stores.
+	heartbeats *rpc.Batcher[Heartbeat, *model.Orders]
+	syncs      *rpc.Batcher[StoreSync, StoreOrders]
+	revoked    *rpc.Batcher[rpc.None, *model.Revocations]
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the address of the node from.
@@ -31,3 +38,14 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 
 // Silence is how long no leader has answered this client.
 func (c *Client) Silence() time.Duration { return c.conn.Silence() }
+
+// ShareAmongStores makes the client gather the calls that the stores of one process make at the same moment, and send
+// them in one request. It must be called before any call is made. Those calls end when ctx does.
+func (c *Client) ShareAmongStores(ctx context.Context, stores int) {
+	c.heartbeats = rpc.NewBatcher[Heartbeat, *model.Orders](ctx, stores)
+	c.syncs = rpc.NewBatcher[StoreSync, StoreOrders](ctx, stores)
+	c.revoked = rpc.NewBatcher[rpc.None, *model.Revocations](ctx, stores)
+}
+
+// Shared reports whether several stores use the client. They should then call at the same moments (pace.UntilBeat).
+func (c *Client) Shared() bool { return c.syncs != nil }

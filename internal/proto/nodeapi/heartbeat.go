@@ -5,7 +5,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -63,5 +62,5 @@ type Heartbeat struct {
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
 func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*model.Orders, error) {
 	beat.Protocol = Protocol
-	return rpc.Do(ctx, c.conn, CallHeartbeat, beat, 0)
+	return c.heartbeats.Do(ctx, c.conn, CallHeartbeat, beat)
 }

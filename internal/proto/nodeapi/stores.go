@@ -53,7 +53,12 @@ type StoreSync struct {
 	// in which case it learns that it is stale.
 	Ledger string     `json:"ledger"`
 	Room   model.Room `json:"room"`
-	Mount  Mount      `json:"mount,omitzero"`
+	// Disk is the ID on the disk's label. It is empty for a disk of an earlier version that cannot be written.
+	Disk string `json:"disk,omitempty"`
+	// OnRoot means that the store's place is an ordinary folder on its machine's root file system.
+	OnRoot bool `json:"on_root,omitempty"`
+	// Vacancy is set if the store's place has no disk. The call then has only Node, Boot and OnRoot besides.
+	Vacancy Vacancy `json:"vacancy,omitempty"`
 
 	Mirror    mirrorwire.Report `json:"mirror,omitzero"`
 	Manifests []Manifest        `json:"manifests,omitempty"` // answers the last reply's ReadManifests
@@ -79,14 +84,19 @@ type StoreSync struct {
 	Scrubbed uint64 `json:"scrubbed,omitempty"`
 }
 
-// Mount says where a store's folder is. It is zero if the store cannot tell.
-type Mount struct {
-	Folder string `json:"folder"` // an absolute path without links
-	Point  string `json:"point"`  // where the file system that has the folder is mounted
-}
+// Vacancy is what a machine knows about a store's place that has no disk.
+type Vacancy string
 
-// MayBeBare reports whether the folder could lie under the mount point of a disk that is missing.
-func (m Mount) MayBeBare() bool { return m.Point != m.Folder }
+// The kinds of vacancy.
+const (
+	// SeemsNew asks for leave to format the place, since the machine remembers no disk there.
+	SeemsNew Vacancy = "new"
+	// DiskMissing says that the place's disk is gone, or cannot be opened.
+	DiskMissing Vacancy = "missing"
+)
+
+// ErrDiskMissing refuses a call with a Vacancy, for a place that has had a disk.
+var ErrDiskMissing = rpc.NewConflict("disk_missing", "the store has had a disk, and now has none")
 
 // Offer says that a sealed segment is synced here, and intact as far as is known.
 type Offer struct {
@@ -145,8 +155,10 @@ type StoreOrders struct {
 	// Held means that the ledger is stale, or cannot tell yet. Only Mirror is set, and
 	// the rest of the request counts as never sent.
 	Held bool `json:"held,omitempty"`
-	// Renumber comes with Held, to a store whose disk belongs to no ledger yet. It is the store's right index.
+	// Renumber comes with Held. It is the number under which the store must start again.
 	Renumber *int `json:"renumber,omitempty"`
+	// Format comes with Held, and answers SeemsNew: the ledger is current, and remembers no disk there either.
+	Format bool `json:"format,omitempty"`
 
 	Ledger   string            `json:"ledger"`
 	Accepted []segment.ID      `json:"accepted,omitempty"` // from this call's offers and inventory page
@@ -181,5 +193,5 @@ type StoreOrders struct {
 
 // StoreSync reports a store's state and returns what it is to do.
 func (c *Client) StoreSync(ctx context.Context, sync StoreSync) (StoreOrders, error) {
-	return rpc.Do(ctx, c.conn, CallStoreSync, sync, 0)
+	return c.syncs.Do(ctx, c.conn, CallStoreSync, sync)
 }

@@ -9,5 +9,5 @@ import (
 
 // Revoked returns the list, or nil while the leader is not yet sure of it. It answers a node that control refuses too.
 func (c *Client) Revoked(ctx context.Context) (*model.Revocations, error) {
-	return rpc.Do(ctx, c.conn, CallRevoked, rpc.None{}, 0)
+	return c.revoked.Do(ctx, c.conn, CallRevoked, rpc.None{})
 }

@@ -34,6 +34,11 @@ var (
 	ErrUnavailable = &Error{Code: "unavailable", Message: "no control leader answers", status: http.StatusServiceUnavailable}
 )
 
+// NewConflict makes a further kind of refusal for which the cluster's state is the cause.
+func NewConflict(code, message string) *Error {
+	return &Error{Code: code, Message: message, status: http.StatusConflict}
+}
+
 func (e *Error) Error() string { return e.Message }
 
 // Is reports whether target is an Error of the same kind.

@@ -88,6 +88,7 @@ func (s Scenario) checkCluster(c *yamlfile.Checker) {
 	yamlfile.Within(c, "cluster.farm", n.Farm, 1, maxNodes)
 	c.Require(n.Store >= 2, "cluster.store", "two copies need at least 2 stores")
 	yamlfile.Within(c, "cluster.store", n.Store, 2, maxNodes)
+	yamlfile.Within(c, "cluster.disks", n.Disks, 0, MaxDisks)
 	c.Require(n.Control == 1 || n.Control == 3 || n.Control == 5, "cluster.control", "a quorum has 1, 3 or 5 nodes, not %d", n.Control)
 	c.Require(n.Racks >= 2, "cluster.racks", "two copies need at least 2 racks")
 	yamlfile.Within(c, "cluster.racks", n.Racks, 2, maxNodes)
@@ -124,5 +125,6 @@ func (s Scenario) checkStep(c *yamlfile.Checker, key string, step Step) {
 	c.Require(!step.Leader || step.Role == "control" || step.Role == "farm", key+".leader", "only control and the farm have a leader")
 	c.Require(!step.Leader || step.Count <= 1 && step.Rack == nil, key+".leader", "names one node, so it takes no count or rack")
 	c.Require(step.Do != Slow || step.Factor > 1 && step.Factor <= 1000, key+".factor", "slow needs a factor above 1, up to 1000")
+	c.Require(step.Do != KillDisk || step.Role == "store", key+".role", "kill_disk is only for stores")
 	c.Require(step.Do != CorruptDisk || step.Role != "farm", key+".role", "a farm node has no data files to corrupt")
 }

@@ -88,7 +88,12 @@ type Cluster struct {
 	Store   int `yaml:"store"`
 	Control int `yaml:"control"`
 	Racks   int `yaml:"racks"`
+	// Disks, unless it is 0, is how many disks each store process serves. Each disk is a store.
+	Disks int `yaml:"disks,omitempty"`
 }
+
+// MaxDisks is the most disks that one process serves. Their default ports then end below the readouts'.
+const MaxDisks = 150
 
 // Expect is what must hold at the end of a fill, beyond the promises.
 type Expect struct {

@@ -19,6 +19,7 @@ const (
 	Rollback     Action = "rollback"
 	FillDisk     Action = "fill_disk"
 	CorruptDisk  Action = "corrupt_disk"
+	KillDisk     Action = "kill_disk"
 	SilenceBoard Action = "silence_board"
 	GarbleBoard  Action = "garble_board"
 	SlipBoard    Action = "slip_board"
@@ -26,7 +27,7 @@ const (
 	SwitchMenu   Action = "switch_menu"
 )
 
-var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, FillDisk, CorruptDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
+var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, FillDisk, CorruptDisk, KillDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
 
 // HitsNodes reports whether the action needs a role.
 func (a Action) HitsNodes() bool { return a != HoldStage2 && a != SwitchMenu && !a.HitsBoard() }

@@ -57,6 +57,9 @@ type group struct {
 	Rack       *int   `yaml:"rack,omitempty"`
 	Workers    int    `yaml:"workers,omitempty"`
 	Dispatcher bool   `yaml:"dispatcher,omitempty"`
+	// These are for stores.
+	Disks       *folders        `yaml:"disks,omitempty,flow"`
+	BufferBytes *yamlfile.Bytes `yaml:"buffer_bytes,omitempty"`
 	// These are for readouts.
 	Boards        int     `yaml:"boards,omitempty"`
 	FragmentBytes float64 `yaml:"fragment_bytes,omitempty"`
@@ -176,7 +179,19 @@ func (s *File) Text(path string) ([]byte, error) {
 	}
 	groups := f.groups()
 	for _, n := range s.Nodes {
+		disk := s.Disks[n.DataAddr()]
+		if !s.LeadsProcess(n) {
+			listed := f.Store[len(f.Store)-1].Disks
+			*listed = append(*listed, disk.Folder)
+			continue
+		}
 		g := group{Hosts: n.Host, Port: n.Port, Rack: &n.Rack, Workers: n.Workers, Dispatcher: n.Dispatcher}
+		if disk.Folder != "" {
+			g.Disks = &folders{disk.Folder}
+		}
+		if disk.BufferBytes != 0 {
+			g.BufferBytes = new(yamlfile.Bytes(disk.BufferBytes))
+		}
 		if n.RackByTurn {
 			g.Rack = nil
 		}

@@ -12,17 +12,30 @@ import (
 const maxNodes = 50_000
 
 // expandHosts turns a pattern such as "farm[0-3,07-09].example" into its hosts.
-// A pattern has at most one pair of brackets; leading zeros set the width.
 func expandHosts(pattern string) ([]string, error) {
+	hosts, err := expand("host", pattern)
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		err = site.CheckHost(hosts[i])
+	}
+	return hosts, err
+}
+
+// expand lists the names of a pattern for hosts or disks. A pattern has at most one pair of brackets; leading zeros set
+// the width.
+func expand(kind, pattern string) ([]string, error) {
+	const maxPatternBytes = 1024
 	prefix, rest, found := strings.Cut(pattern, "[")
 	if !found {
 		return []string{pattern}, nil
 	}
 	spans, suffix, closed := strings.Cut(rest, "]")
 	if !closed {
-		return nil, fmt.Errorf("host pattern %q lacks its closing bracket", pattern)
+		return nil, fmt.Errorf("%s pattern %q lacks its closing bracket", kind, pattern)
 	}
-	var hosts []string
+	if len(prefix)+len(suffix) > maxPatternBytes {
+		return nil, fmt.Errorf("%s pattern %.40q... is too long", kind, pattern)
+	}
+	var names []string
 	for span := range strings.SplitSeq(spans, ",") {
 		from, to, isRange := strings.Cut(strings.TrimSpace(span), "-")
 		if !isRange {
@@ -31,18 +44,15 @@ func expandHosts(pattern string) ([]string, error) {
 		first, err1 := strconv.ParseUint(from, 10, 31)
 		last, err2 := strconv.ParseUint(to, 10, 31)
 		if err1 != nil || err2 != nil || last < first || len(from) > 10 {
-			return nil, fmt.Errorf("host pattern %q: %q is not a number or a rising range such as 0-479", pattern, span)
+			return nil, fmt.Errorf("%s pattern %q: %q is not a number or a rising range such as 0-479", kind, pattern, span)
 		}
-		if len(hosts)+int(last-first) >= maxNodes {
-			return nil, fmt.Errorf("host pattern %q names more than %d hosts", pattern, maxNodes)
+		if len(names)+int(last-first) >= maxNodes {
+			return nil, fmt.Errorf("%s pattern %q names more than %d", kind, pattern, maxNodes)
 		}
 		for i := first; i <= last; i++ {
-			host := fmt.Sprintf("%s%0*d%s", prefix, len(from), i, suffix)
-			if err := site.CheckHost(host); err != nil {
-				return nil, err
-			}
-			hosts = append(hosts, host)
+			name := fmt.Sprintf("%s%0*d%s", prefix, len(from), i, suffix)
+			names = append(names, name)
 		}
 	}
-	return hosts, nil
+	return names, nil
 }

@@ -20,6 +20,9 @@ type layout struct {
 	rackOf map[string]int
 	// turn counts the machines of each role that took a default rack.
 	turn map[site.Role]int
+
+	disks     map[string]site.Disk // as in site.Site
+	foldersOn map[string][]string  // the disks that are listed for each host
 }
 
 // layOut fills in s.Nodes from the file, and makes the scenario's cluster agree.
@@ -27,7 +30,7 @@ func (s *File) layOut(f *document, lines yamlfile.Lines) error {
 	if f.Racks < 1 {
 		return errors.New("racks must be at least 1")
 	}
-	l := layout{racks: f.Racks, ports: site.Ports{}, count: map[site.Role]int{}, rackOf: map[string]int{}, turn: map[site.Role]int{}}
+	l := layout{racks: f.Racks, ports: site.Ports{}, count: map[site.Role]int{}, rackOf: map[string]int{}, turn: map[site.Role]int{}, foldersOn: map[string][]string{}}
 	groups := f.groups()
 	for _, role := range site.Roles {
 		if len(*groups[role]) == 0 {
@@ -43,14 +46,16 @@ func (s *File) layOut(f *document, lines yamlfile.Lines) error {
 		}
 	}
 	slices.SortStableFunc(l.nodes, func(a, b site.Node) int { return slices.Index(site.Roles, a.Role) - slices.Index(site.Roles, b.Role) })
-	if s.Nodes = l.nodes; slices.ContainsFunc(s.Nodes, func(n site.Node) bool { return n.RackByTurn }) {
+	s.Nodes, s.Disks = l.nodes, l.disks
+	if slices.ContainsFunc(s.Nodes, func(n site.Node) bool { return n.RackByTurn }) {
 		s.racks = f.Racks
 	}
 	if role, err := s.check(); err != nil {
 		return lines.Errorf(string(role)+"[0]", "%v", err)
 	}
 	c := &s.Scenario.Cluster
-	c.Readout, c.Farm, c.Store, c.Control = l.count[site.Readout], l.count[site.Farm], l.count[site.Store], l.count[site.Control]
+	c.Readout, c.Farm, c.Control = l.count[site.Readout], l.count[site.Farm], l.count[site.Control]
+	c.Store, c.Disks = s.storeProcesses()
 	c.Racks = 1
 	for _, n := range s.Nodes {
 		c.Racks = max(c.Racks, n.Rack+1)
@@ -72,7 +77,11 @@ func (l *layout) add(role site.Role, g group) error {
 	if role != site.Readout && role != site.Farm && g.Dispatcher {
 		return errors.New("only a farm node or a readout can be the dispatcher")
 	}
-	each := 1
+	disks, err := g.diskFolders(role)
+	if err != nil {
+		return err
+	}
+	each := max(1, len(disks))
 	if g.Nodes != nil {
 		each = *g.Nodes
 	}
@@ -80,6 +89,12 @@ func (l *layout) add(role site.Role, g group) error {
 		return fmt.Errorf("nodes must be from 1 to 1000 on a host, and at most %d in all", maxNodes)
 	}
 	for _, host := range hosts {
+		if disks != nil {
+			if err := l.addDisks(host, g, disks); err != nil {
+				return err
+			}
+			continue
+		}
 		for k := range each {
 			n := site.Node{Role: role, Index: l.count[role], Host: host, Workers: g.Workers, Dispatcher: g.Dispatcher}
 			if g.Port != 0 {
@@ -88,6 +103,7 @@ func (l *layout) add(role site.Role, g group) error {
 			if err := l.place(n, g.Rack); err != nil {
 				return err
 			}
+			l.describeDisk(g, site.Disk{})
 			if role == site.Readout {
 				l.cabling = append(l.cabling, cable{g.Boards, g.FragmentBytes})
 			}

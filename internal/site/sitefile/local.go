@@ -21,19 +21,36 @@ func Local(sc scenario.Scenario, dir string) *File {
 	c := sc.Cluster
 	counts := map[site.Role]int{site.Readout: c.Readout, site.Farm: c.Farm, site.Store: c.Store, site.Control: c.Control}
 	a, b := 1+rand.IntN(254), rand.IntN(256)
+	k := 0 // processes so far
 	for _, role := range site.Roles {
 		for i := range counts[role] {
-			k := len(s.Nodes)
 			n := site.Node{Role: role, Index: i, Port: site.DefaultPort[role], Rack: i % max(c.Racks, 1)}
 			n.Host = fmt.Sprintf("127.%d.%d.%d", a, (b+k/254)%256, 1+k%254)
 			if role == site.Farm {
 				// One more than its share lets a node take up the slack of a dead one.
 				n.Workers = (runtime.GOMAXPROCS(0)+c.Farm-1)/c.Farm + 1
 			}
-			s.Nodes = append(s.Nodes, n)
+			k++
+			if role == site.Store && c.Disks > 0 {
+				s.addLocalDisks(n, c.Disks)
+			} else {
+				s.Nodes = append(s.Nodes, n)
+			}
 		}
 	}
 	s.Config = ConfigOf(sc)
 	s.cableByScenario(s.Nodes[:c.Readout])
 	return s
+}
+
+// addLocalDisks adds the stores of one process, each with a folder that has its name.
+func (s *File) addLocalDisks(process site.Node, disks int) {
+	if s.Disks == nil {
+		s.Disks = map[string]site.Disk{}
+	}
+	for k := range disks {
+		n := process
+		n.Index, n.Port = process.Index*disks+k, process.Port+k*site.PortsPerNode
+		s.Nodes, s.Disks[n.DataAddr()] = append(s.Nodes, n), site.Disk{Folder: n.Name(), FirstPort: process.Port}
+	}
 }

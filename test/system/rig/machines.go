@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,13 +24,27 @@ type Machines struct {
 // StartMachines starts three readouts, of which readout-1 is the first in line to dispatch, and the fewest other nodes.
 // It returns once run 1 has a block. If fed, the boards are on machines of their own, and know of a spare readout.
 func StartMachines(t *testing.T, scenario string, fed bool) *Machines {
+	return startMachines(t, scenario, fed, 0)
+}
+
+// StartMachinesWithDisks is StartMachines with so many disks in each of the two store processes. Each disk is a store
+// with its files in data/store-N, and Programs has a process under the name of its first.
+func StartMachinesWithDisks(t *testing.T, scenario string, disks int) *Machines {
+	return startMachines(t, scenario, false, disks)
+}
+
+func startMachines(t *testing.T, scenario string, fed bool, disks int) *Machines {
+	stores := "[N5, N6]"
+	if disks > 0 {
+		stores = fmt.Sprintf(`[{hosts: N5, disks: "store-[0-%d]"}, {hosts: N6, disks: "store-[%d-%d]"}]`, disks-1, disks, 2*disks-1)
+	}
 	m := &Machines{Scratch: New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*Program{}}
 	m.Write("scenario.yaml", scenario)
 	m.Write("site.yaml", strings.ReplaceAll(`
 dir: data
 readout: [N1, {hosts: N2, dispatcher: true}, N3]
 farm: [{hosts: N4, workers: 1}]
-store: [N5, N6]
+store: `+stores+`
 control: [N7]
 scenario: scenario.yaml
 `, "N", m.Net)+map[bool]string{true: "board_program: []"}[fed])
@@ -39,7 +54,7 @@ scenario: scenario.yaml
 			_ = p.Wait() // the test's context has ended them
 		}
 	})
-	for _, name := range []string{"control-0", "store-0", "store-1", "farm-0", "readout-0", "readout-1", "readout-2"} {
+	for _, name := range []string{"control-0", "store-0", fmt.Sprint("store-", max(disks, 1)), "farm-0", "readout-0", "readout-1", "readout-2"} {
 		m.StartNode(name, "")
 	}
 	if fed {
@@ -78,6 +93,15 @@ func (m *Machines) ReplaceDisk(name, backup string) {
 		m.Fatal(err)
 	}
 	m.StartNode(name, "")
+}
+
+// KillDisk takes a store's disk away while its process runs, and leaves a bare mount point. `disk format data/NAME`
+// puts a new disk there.
+func (m *Machines) KillDisk(name string) {
+	place, away := m.Path("data/"+name), m.Path("killed-"+name)
+	if err := errors.Join(os.RemoveAll(away), os.Rename(place, away), os.MkdirAll(place, 0o750)); err != nil {
+		m.Fatal(err)
+	}
 }
 
 // Segments lists the files of results and archives on all the stores.

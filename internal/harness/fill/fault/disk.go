@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"valmont.example/kestrel/internal/node/disks"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -19,9 +21,9 @@ const (
 )
 
 // observed reports whether a file in a node's folder is the fill's record of the
-// node and none of its state. Faults leave such files alone.
+// node, or the file system's own, and none of the node's state. Faults leave such files alone.
 func observed(name string) bool {
-	return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "metrics")
+	return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "metrics") || name == "lost+found"
 }
 
 // wipe empties the disk of a node that is down.
@@ -33,6 +35,34 @@ func wipe(dir string) error {
 		}
 	}
 	return err
+}
+
+// format gives a store's disk an identity if it has none, as an operator does after replacing it.
+func format(dir string) error {
+	if _, err := disks.Format(dir); !errors.Is(err, disks.ErrFormatted) {
+		return err
+	}
+	return nil
+}
+
+// killDisk destroys a disk under its running store, which may be adding files until it notices.
+func killDisk(dir string) (err error) {
+	const tries = 20
+	for range tries {
+		if err = wipe(dir); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// replaceDisk puts a new disk in the place of one that was killed, as soon as its store has let go of the old one.
+func replaceDisk(dir string) error {
+	for giveUp := time.Now().Add(5 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if err := errors.Join(wipe(dir), format(dir)); err == nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
 
 // dataSuffixes says which of a role's files hold its data.

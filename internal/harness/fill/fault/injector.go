@@ -128,12 +128,18 @@ func (in *Injector) apply(ctx context.Context, f Fault, copies map[site.Node]*sn
 	case scenario.CorruptDisk:
 		detail, err = in.corrupt(f)
 		return nil, detail, err
+	case scenario.KillDisk:
+		return func() error { return in.eachDisk(f, replaceDisk) }, "", in.eachDisk(f, killDisk)
 	}
-	undos := make([]func(), len(f.Nodes))
+	first := slices.DeleteFunc(slices.Clone(f.Nodes), func(n site.Node) bool { return !in.Site.LeadsProcess(n) })
+	undos := make([]func(), len(first))
 	var group errgroup.Group
-	for i, n := range f.Nodes {
+	for i, n := range first {
 		group.Go(func() (err error) {
-			undos[i], err = hit(ctx, f, in.Processes[n], in.Site.NodeDir(n), copies[n])
+			undos[i], err = hit(ctx, f, in.Processes[n])
+			for _, served := range in.Site.Process(n) {
+				err = errors.Join(err, in.changeDisk(f, served, copies[served]))
+			}
 			return err
 		})
 	}
@@ -145,7 +151,7 @@ func (in *Injector) apply(ctx context.Context, f Fault, copies map[site.Node]*sn
 	}, "", group.Wait()
 }
 
-func hit(ctx context.Context, f Fault, p *supervise.Process, dir string, earlier *snapshot) (undo func(), err error) {
+func hit(ctx context.Context, f Fault, p *supervise.Process) (undo func(), err error) {
 	switch f.Do {
 	case scenario.Pause:
 		return p.Pause(), nil
@@ -156,14 +162,30 @@ func hit(ctx context.Context, f Fault, p *supervise.Process, dir string, earlier
 	case scenario.FillDisk:
 		return p.FillDisk()
 	}
-	undo = p.Kill()
-	if f.Do != scenario.Kill {
-		err = wipe(dir)
+	return p.Kill(), nil
+}
+
+// changeDisk gives a node that has been killed the disk with which it is to return.
+func (in *Injector) changeDisk(f Fault, n site.Node, earlier *snapshot) error {
+	if f.Do != scenario.Wipe && f.Do != scenario.Rollback {
+		return nil
 	}
+	dir := in.Site.DiskDir(n)
+	err := wipe(dir)
 	if err == nil && earlier != nil {
 		err = earlier.restore(dir)
 	}
-	return undo, err
+	if err == nil && n.Role == site.Store {
+		err = format(dir)
+	}
+	return err
+}
+
+func (in *Injector) eachDisk(f Fault, change func(dir string) error) (err error) {
+	for _, n := range f.Nodes {
+		err = errors.Join(err, change(in.Site.DiskDir(n)))
+	}
+	return err
 }
 
 // slow lets the process run one part in factor, in turns short enough that it
@@ -184,7 +206,7 @@ func (in *Injector) cut(nodes []site.Node) (undo func() error, err error) {
 	for _, n := range nodes {
 		hosts = append(hosts, n.Host)
 	}
-	if undo, err = in.Firewall.Cut(hosts); err != nil {
+	if undo, err = in.Firewall.Cut(slices.Compact(hosts)); err != nil {
 		undo = func() error { return nil }
 	}
 	return undo, err
@@ -194,7 +216,7 @@ func (in *Injector) corrupt(f Fault) (detail string, err error) {
 	random := rand.New(rand.NewPCG(in.Site.Scenario.Seed, uint64(f.Number)))
 	total := 0
 	for _, n := range f.Nodes {
-		files, nodeErr := corrupt(in.Site.NodeDir(n), n.Role, random)
+		files, nodeErr := corrupt(in.Site.DiskDir(n), n.Role, random)
 		total, err = total+files, errors.Join(err, nodeErr)
 	}
 	if total == 0 && err == nil {
@@ -214,7 +236,7 @@ func (p Plan) CheckCuts(s *sitefile.File, wall *firewall.Firewall) error {
 			if _, err := firewall.Address(n.Host); err != nil {
 				return fmt.Errorf("cannot `cut` %s: %w", n.Name(), err)
 			}
-			if len(s.OnHost(n.Host)) > 1 {
+			if len(s.OnHost(n.Host)) > len(s.Process(n)) {
 				return fmt.Errorf("cannot `cut` %s: it shares %s with other nodes", n.Name(), n.Host)
 			}
 		}

@@ -34,7 +34,7 @@ func (f Fault) InForce(t time.Duration) bool {
 
 // Halts reports whether the nodes can do no work under the fault.
 func (f Fault) Halts() bool {
-	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut
+	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.KillDisk
 }
 
 // Plan is a fill's faults, in order of time.
@@ -68,17 +68,32 @@ func NewPlan(sc scenario.Scenario, s *site.Site) (Plan, error) {
 		inForce = slices.DeleteFunc(inForce, func(earlier Fault) bool { return !earlier.InForce(f.At) })
 		if f.Do.HitsNodes() && !f.Leader {
 			f.Nodes = draw(*f, inForce, rand.NewPCG(sc.Seed, uint64(i)))
+			if f.Do != scenario.KillDisk {
+				f.Nodes = wholeProcesses(f.Nodes, s)
+			}
 			inForce = append(inForce, *f)
 		}
 	}
 	return plan, nil
 }
 
+// wholeProcesses adds the other disks that the processes of some stores serve.
+func wholeProcesses(nodes []site.Node, s *site.Site) (all []site.Node) {
+	for _, n := range nodes {
+		all = append(all, s.Process(n)...)
+	}
+	return all
+}
+
+// candidates lists the disks that kill_disk may hit, or for any other step the first node of each process.
 func candidates(step scenario.Step, s *site.Site) ([]site.Node, error) {
 	if !step.Do.HitsNodes() {
 		return nil, nil
 	}
 	nodes, where := s.Of(site.Role(step.Role)), "the cluster"
+	if step.Do != scenario.KillDisk {
+		nodes = slices.DeleteFunc(nodes, func(n site.Node) bool { return !s.LeadsProcess(n) })
+	}
 	if step.Rack != nil {
 		where = fmt.Sprintf("rack %d", *step.Rack)
 		nodes = slices.DeleteFunc(nodes, func(n site.Node) bool { return n.Rack != *step.Rack })
@@ -97,6 +112,9 @@ func draw(f Fault, inForce Plan, random rand.Source) []site.Node {
 	}
 	halted, limping := map[site.Node]bool{}, map[site.Node]bool{}
 	for _, earlier := range inForce {
+		if earlier.Do == scenario.KillDisk && f.Do != scenario.KillDisk { // the disk's process runs on
+			continue
+		}
 		for _, n := range earlier.Nodes {
 			halted[n], limping[n] = halted[n] || earlier.Halts(), true
 		}

@@ -36,7 +36,7 @@ func (in *Injector) snapshots(f Fault) (map[site.Node]*snapshot, error) {
 		s := &snapshot{dir: filepath.Join(in.Scratch, fmt.Sprintf("%s.%d", n.Name(), f.Number)), lengths: map[string]int64{}}
 		copies[n] = s
 		thaw := in.Processes[n].Freeze(time.Second)
-		err := s.take(in.Site.NodeDir(n))
+		err := s.take(in.Site.DiskDir(n))
 		thaw()
 		if err != nil {
 			return copies, fmt.Errorf("copy the disk of %s: %w", n.Name(), err)
@@ -53,6 +53,9 @@ func discard(copies map[site.Node]*snapshot) {
 
 func (s *snapshot) take(dir string) error {
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == "lost+found" {
+			return fs.SkipDir
+		}
 		if err != nil || observed(name) || entry.Type() == fs.ModeSocket {
 			return err
 		}

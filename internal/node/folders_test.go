@@ -1,14 +1,13 @@
 package node
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 // listing is a site whose nodes of one role share a folder, and are on hosts with these names.
@@ -90,31 +89,6 @@ func TestAStoreThatMovesAfterItsPlaceHasChangedFindsItsDisk(t *testing.T) {
 	}
 }
 
-func TestAStoreDoesNotStartEmptyBesideDataThatMayBeItsOwn(t *testing.T) {
-	was := listing(t.TempDir(), site.Store, "a b c")
-	for _, n := range was.Nodes {
-		fillDisk(t, was, n, "ledger-1")
-		fillDisk(t, was, n, "archive/1.seg")
-	}
-	s := listing(was.Dir, site.Store, "b moved")
-	n := s.Nodes[1]
-	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), addressFile(s, n)) || !strings.Contains(err.Error(), "store-4") {
-		t.Fatalf("it is %s, %v", got.Name(), err)
-	}
-	if err := os.Mkdir(filepath.Join(s.Dir, "store-4"), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	if got, err := Recognize(s, n); err != nil || got.Index != 4 {
-		t.Errorf("with a folder of its own it is %s, %v", got.Name(), err)
-	}
-	if err := os.WriteFile(addressFile(s, n), []byte("2\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if got, err := Recognize(s, n); err != nil || got.Index != 2 {
-		t.Errorf("with its number written it is %s, %v", got.Name(), err)
-	}
-}
-
 // sharing is a site with one machine, whose stores have the ports from 1 up.
 func sharing(dir string, stores int) *site.Site {
 	s := &site.Site{Dir: dir}
@@ -139,10 +113,6 @@ func TestTheStoreWithDataStaysWhenItsMachineListsFewer(t *testing.T) {
 		if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
 			t.Errorf("it is %s, %v", got.Name(), err)
 		}
-		fillStore(t, was, was.Nodes[2])
-		if got, err := Recognize(s, s.Nodes[0]); err == nil || !strings.Contains(err.Error(), "`port`") {
-			t.Errorf("beside two with data it is %s, %v", got.Name(), err)
-		}
 	}
 }
 
@@ -150,28 +120,12 @@ func TestAListedStoreNeverTakesTheFolderOfOneThatJoinedBesideIt(t *testing.T) {
 	s := sharing(t.TempDir(), 1)
 	joined := site.Node{Role: site.Store, Index: 30, Host: "a", Port: 9}
 	fillStore(t, s, joined)
-	if got, err := Recognize(s, s.Nodes[0]); err == nil {
+	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 0 {
 		t.Errorf("a new store is %s", got.Name())
 	}
 	fillDisk(t, s, s.Nodes[0], "")
 	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 0 {
 		t.Errorf("a wiped store is %s, %v", got.Name(), err)
-	}
-}
-
-func TestAMachineWhoseAddressHasGoneToAnotherStoreDoesNotStartEmpty(t *testing.T) {
-	was := listing(t.TempDir(), site.Store, "a b")
-	fillStore(t, was, was.Nodes[0])
-	s := listing(was.Dir, site.Store, "moved a")
-	old, n := addressFile(s, s.Nodes[1]), s.Nodes[0]
-	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), old) {
-		t.Fatalf("it is %s, %v", got.Name(), err)
-	}
-	if err := os.Rename(old, addressFile(s, n)); err != nil {
-		t.Fatal(err)
-	}
-	if got, err := Recognize(s, n); err != nil || got.Index != 0 {
-		t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
 	}
 }
 
@@ -184,26 +138,6 @@ func pairs(dir, hosts string) *site.Site {
 		}
 	}
 	return s
-}
-
-func TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty(t *testing.T) {
-	was := pairs(t.TempDir(), "a b")
-	fillStore(t, was, was.Nodes[0])
-	fillStore(t, was, was.Nodes[1])
-	s := pairs(was.Dir, "moved a")
-	for i, n := range s.Nodes[:2] { // the operator renames one file at a time
-		got, err := Recognize(s, n)
-		if err == nil {
-			t.Fatalf("%s starts empty, as %s", n.DataAddr(), got.Name())
-		}
-		advice := regexp.MustCompile(`rename (\S+) to (\S+)[,.] `).FindStringSubmatch(err.Error())
-		if advice == nil || os.Rename(advice[1], advice[2]) != nil {
-			t.Fatalf("the refusal is no help: %v", err)
-		}
-		if got, err := Recognize(s, n); err != nil || got.Index != i {
-			t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
-		}
-	}
 }
 
 func TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine(t *testing.T) {
@@ -220,31 +154,6 @@ func TestAnAddressThatStoresHaveLeftMayGoToAnotherMachine(t *testing.T) {
 	}
 }
 
-func TestAStoresFolderHasOneProcessAtATime(t *testing.T) {
-	was := listing(t.TempDir(), site.Store, "127.0.0.1")
-	was.Credentials = filepath.Join(was.Dir, "credentials")
-	if err := credentials.Create(was.Credentials); err != nil {
-		t.Fatal(err)
-	}
-	fillStore(t, was, was.Nodes[0])
-	first, err := Start(was, was.Nodes[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := listing(was.Dir, site.Store, "127.0.0.2")
-	s.Credentials = was.Credentials
-	if second, err := Start(s, s.Nodes[0]); err == nil {
-		t.Errorf("a second process runs in %s: %v", second.Dir, second.Close())
-	}
-	if err := first.Close(); err != nil {
-		t.Fatal(err)
-	}
-	again, err := Start(was, was.Nodes[0])
-	if err != nil || again.Close() != nil {
-		t.Errorf("once the first has ended: %v", err)
-	}
-}
-
 func TestTheStoreThatStaysIsStartedByItsOwnNumber(t *testing.T) {
 	was := sharing(t.TempDir(), 2)
 	fillDisk(t, was, was.Nodes[0], "ledger-1")
@@ -258,13 +167,13 @@ func TestARetiredStoreThatKeepsItsSegmentsGivesItsPortToItsNeighbour(t *testing.
 	was := sharing(t.TempDir(), 2)
 	fillStore(t, was, was.Nodes[0])
 	fillStore(t, was, was.Nodes[1])
-	Env{Site: was, Node: was.Nodes[0], Renumber: func(int) { t.Error("it gives way to a store that has a port") }}.GiveWay()
+	if (Env{Site: was, Node: was.Nodes[0]}).GiveWay() {
+		t.Error("it gives way to a store that has a port")
+	}
 	s := sharing(was.Dir, 1)
-	Env{Site: s, Node: s.Nodes[0], Renumber: func(index int) {
-		if _, err := Renumber(s, s.Nodes[0], index); err != nil {
-			t.Error(err)
-		}
-	}}.GiveWay()
+	if !(Env{Site: s, Node: s.Nodes[0]}).GiveWay() {
+		t.Error("it keeps the port")
+	}
 	if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
 		t.Errorf("it is %s, %v", got.Name(), err)
 	}
@@ -297,13 +206,28 @@ func TestAnEmptyDiskAtAnUpgradeLeavesItsNeighbourItsFolder(t *testing.T) {
 	}
 }
 
-func TestStoresOnOneDiskAreCounted(t *testing.T) {
-	s := listing(t.TempDir(), site.Store, "a b c d")
-	for _, n := range s.Nodes[:3] {
-		fillDisk(t, s, n, "ledger-1")
+func TestAllOfAMachinesFoldersAreServedAfterItsAddressAndPlaceHaveChanged(t *testing.T) {
+	was := pairs(t.TempDir(), "a b c")
+	fillStore(t, was, was.Nodes[4])
+	fillStore(t, was, was.Nodes[5])
+	s := pairs(was.Dir, "moved b")
+	for i, n := range s.Nodes[:2] {
+		got, err := Recognize(s, n)
+		if err != nil || got.Index != 4+i {
+			t.Fatalf("%s takes the folder %s, %v", n.DataAddr(), got.Name(), err)
+		}
+		fillStore(t, s, got)
 	}
-	s.Nodes = s.Nodes[1:] // the first is retired
-	if got := (Env{Site: s, Node: s.Nodes[0], Dir: s.NodeDir(s.Nodes[0])}).StoresOnDisk(); got != 2 {
-		t.Errorf("%d stores share the disk", got)
+}
+
+func TestAMachineWhoseAddressHasGoneToAnotherNamesTheDataThatItLeavesUnserved(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b")
+	fillStore(t, was, was.Nodes[0])
+	s := listing(was.Dir, site.Store, "moved a")
+	n, _ := Recognize(s, s.Nodes[0])
+	var log strings.Builder
+	Env{Site: s, Node: n, Dir: s.NodeDir(n), Log: slog.New(slog.NewTextHandler(&log, nil))}.warnOfUnserved()
+	if !strings.Contains(log.String(), was.NodeDir(was.Nodes[0])) {
+		t.Errorf("it starts in %s, and logs %q", n.Name(), log.String())
 	}
 }

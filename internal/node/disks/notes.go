@@ -1,0 +1,170 @@
+package disks
+
+// A machine keeps a *note* for each place that has had a disk. The note lies outside the place, so that it is still
+// there when the disk is not. Control remembers such places too, for a machine that has lost its notes.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/durable"
+)
+
+const (
+	noteFolder = "places-v1" // in the site's folder
+	notePrefix = "place-v1-"
+)
+
+type note struct {
+	Place   string `json:"place"`
+	Address string `json:"address"` // of the store that served it
+	Disk    string `json:"disk"`
+	// Mounted means that the place was on another mount than this note, and so can be unmounted without it.
+	Mounted bool `json:"mounted"`
+	// Device is the kernel's number for the place's file system, which holds until the machine restarts.
+	Device uint64 `json:"device"`
+}
+
+func readNote(path string) (n note, found bool) {
+	text, err := os.ReadFile(path)
+	if err == nil && json.Unmarshal(text, &n) != nil {
+		n = note{Mounted: true} // a damaged note still says that there has been a disk
+	}
+	return n, err == nil
+}
+
+// mount identifies a mounted file system. Kernels before 5.8 give no id.
+type mount struct{ device, id uint64 }
+
+// mountOf returns the mount that a path is on, or would be on if it were made. It is zero if that cannot be told.
+func mountOf(path string) mount {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &stat); err == nil {
+		return mount{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id}
+	}
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+		return mountOf(filepath.Dir(path))
+	}
+	return mount{} // as for a link that leads nowhere
+}
+
+func sameMount(a, b string) bool {
+	m := mountOf(a)
+	return m != mount{} && m == mountOf(b)
+}
+
+// Place is where one store of this machine keeps its data.
+type Place struct {
+	Folder string
+
+	site    *site.Site
+	address string
+	listed  bool // the site file names it as a disk
+	// The note is in the site's folder. That may itself be on the disk, so there is a second among the credentials,
+	// without which no node starts.
+	note, secondNote string
+}
+
+// PlaceOf returns a store's place.
+func PlaceOf(s *site.Site, store site.Node) Place {
+	folder := s.DiskDir(store)
+	key := folder
+	if within(folder, s.Dir) { // so that the site's folder can be moved whole
+		key, _ = filepath.Rel(s.Dir, folder)
+	}
+	name := fmt.Sprintf("%s%016x", notePrefix, xxh3.HashString(store.Host+":"+key))
+	return Place{
+		Folder: folder, site: s, address: store.DataAddr(), listed: s.ListsDisk(store),
+		note: filepath.Join(s.Dir, noteFolder, name), secondNote: filepath.Join(s.Credentials, name),
+	}
+}
+
+// OnRoot reports whether the place is an ordinary folder on the root file system, which cannot be unmounted.
+func (p Place) OnRoot() bool {
+	return !p.listed && sameMount(p.Folder, "/")
+}
+
+// Past is what a machine remembers of a place that is blank now.
+type Past int
+
+// The kinds of past.
+const (
+	// Unknown means that the machine has no note of the place.
+	Unknown Past = iota
+	// HadDisk means that there has been a disk, which may only be unmounted.
+	HadDisk
+	// Emptied means that the store was an ordinary folder on the file system that has the note. That file system is
+	// evidently mounted, so the store's files have been deleted.
+	Emptied
+)
+
+// Past reads the place's notes.
+func (p Place) Past() Past {
+	first, noted := readNote(p.note)
+	second, notedTwice := readNote(p.secondNote)
+	switch {
+	case !noted && !notedTwice:
+		return Unknown
+	case noted && !first.Mounted && !p.listed && sameMount(p.Folder, p.note) && (!notedTwice || second.Disk == first.Disk):
+		return Emptied
+	}
+	return HadDisk
+}
+
+// Check refuses a label that has come to light under the mount point of a later disk, which is evidently not mounted.
+func (p Place) Check(found Label) error {
+	for _, path := range []string{p.note, p.secondNote} {
+		last, _ := readNote(path)
+		if last.Mounted && last.Disk != "" && last.Disk != found.ID && found.Store != Unnumbered && sameMount(p.Folder, path) {
+			return fmt.Errorf("disk %s is not mounted at %s, which has the files of another store. To serve those, remove %s", last.Disk, p.Folder, path)
+		}
+	}
+	return nil
+}
+
+// Remember notes that the place has a disk. An error concerns the first note, since credentials may well be read-only.
+func (p Place) Remember(label Label) error {
+	own := mountOf(p.Folder)
+	save := func(path string) error {
+		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device})
+		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
+			return err
+		}
+		return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, text, 0o640))
+	}
+	if own != mountOf(p.secondNote) && own == mountOf(p.note) {
+		_ = save(p.secondNote)
+	} else {
+		_ = os.Remove(p.secondNote) // there is seldom one
+	}
+	return save(p.note)
+}
+
+// Sharers counts the listed stores whose places are on this one's file system, itself included. It reads only notes,
+// since a look at another disk could hang.
+func (p Place) Sharers() int {
+	own, _ := readNote(p.note)
+	onDevice := map[string]bool{}
+	entries, _ := os.ReadDir(filepath.Dir(p.note)) // without notes the store counts as alone
+	for _, e := range entries {
+		if other, _ := readNote(filepath.Join(filepath.Dir(p.note), e.Name())); other.Device == own.Device {
+			onDevice[other.Address] = true
+		}
+	}
+	count := 1
+	for _, n := range p.site.Nodes {
+		if n.Role == site.Store && len(onDevice) > 1 && onDevice[n.DataAddr()] && n.DataAddr() != p.address {
+			count++
+		}
+	}
+	return count
+}
