@@ -261,6 +261,7 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			noticeOtherBuild(cmd, c, found)
 			found.Text = nil
 			return o.sayDone(cmd, found, "menu "+found.Version+" is in force", "menu %s (%s) is in force for coming blocks", found.Version, found.Name)
 		}),

@@ -106,6 +106,21 @@ func hasOwnAlgorithms() bool {
 	return slices.ContainsFunc(trigger.All(), func(s trigger.Spec) bool { return !builtin.Has(s.Name, s.Version) })
 }
 
+// programPrefix begins the name of each release that a program has made of itself.
+const programPrefix = "program-"
+
+// noticeOtherBuild tells a user who has rebuilt this program that a menu still runs an earlier build.
+func noticeOtherBuild(cmd *cobra.Command, c *connection, m model.Menu) {
+	if len(m.Releases) == 0 || !hasOwnAlgorithms() {
+		return
+	}
+	stored, err := c.Control.Release(cmd.Context(), m.Releases[0])
+	if err == nil && strings.HasPrefix(stored.Name, programPrefix) && !releasestore.HasRunningProgram(stored) {
+		notice(cmd, "Note: menu %s runs the algorithms of release %s, which is another build than this program. "+
+			"To use this build, switch to the menu's file, without any `release:` line.", m.Version, stored.Name)
+	}
+}
+
 // programFor returns this program as a release, if a menu's text names no release and uses this program's own
 // algorithms. Otherwise it returns nil.
 func (o *options) programFor(ctx context.Context, text []byte) (*releasestore.Named, error) {
@@ -121,7 +136,7 @@ func (o *options) programFor(ctx context.Context, text []byte) (*releasestore.Na
 		if err != nil {
 			return nil, fmt.Errorf("cannot make a release of this program's algorithms: %w", err)
 		}
-		o.releases.program = &releasestore.Named{Name: "program-" + model.ShortHash(sealed.Hash()), Local: releasestore.OfSealed(sealed)}
+		o.releases.program = &releasestore.Named{Name: programPrefix + model.ShortHash(sealed.Hash()), Local: releasestore.OfSealed(sealed)}
 		o.releases.sealed = append(o.releases.sealed, *o.releases.program)
 	}
 	return o.releases.program, nil

@@ -57,6 +57,10 @@ func newRunStartCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if hasOwnAlgorithms() {
+				inForce, _ := c.Control.Menu(cmd.Context(), run.Menu) // the run has started, whatever this call does
+				noticeOtherBuild(cmd, c, inForce)
+			}
 			return o.say(cmd, run, "run %d starts at %s with menu %s", run.Number, run.Start.Local().Format(time.TimeOnly), run.Menu)
 		}),
 	}

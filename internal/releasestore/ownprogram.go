@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/selection/sandbox"
 )
@@ -24,4 +26,17 @@ func isRunningProgram(ctx context.Context, c *release.Copy) bool {
 	own, err := release.SealProgram(ctx, fmt.Sprintf("/proc/%d/exe", os.Getpid()), c.Manifest.Program)
 	code := slices.DeleteFunc(slices.Clone(c.Contents), func(f release.File) bool { return f.Path == release.ManifestPath || f.Path == release.SamplePath })
 	return err == nil && len(c.Manifest.Environment) == 0 && slices.Equal(code, own.Contents)
+}
+
+// HasRunningProgram reports whether this very executable is one of a stored release's files. It fetches nothing, since
+// the executable's pieces would be among the release's segments.
+func HasRunningProgram(stored userapi.LocatedRelease) bool {
+	executable, err := os.ReadFile("/proc/self/exe")
+	for piece := range slices.Chunk(executable, maxPieceBytes) {
+		id := referenceTo(piece).segment()
+		if !slices.ContainsFunc(stored.Sources, func(s model.Source) bool { return s.Segment == id }) {
+			return false
+		}
+	}
+	return err == nil
 }

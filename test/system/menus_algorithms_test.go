@@ -170,7 +170,10 @@ lines:
 		t.Error("a node has used its own algorithm, or a change of cuts has not kept the release in force")
 	}
 	before := s.StatusNow().Menu
-	as(changedAlgorithm, "menu switch cut.yaml", 0)
+	const note = "another build than this program"
+	if !strings.Contains(as(changedAlgorithm, "menu switch "+before, 0), note) || strings.Contains(as(changedAlgorithm, "menu switch cut.yaml", 0), note) {
+		t.Error("a rebuilt program must say so exactly if the menu runs an earlier build")
+	}
 	if s.StatusNow().Menu == before || savedTo("scaled") < 20 || releases() != 2 {
 		t.Error("the changed program's command has not given a new release and a new version")
 	}

@@ -97,6 +97,7 @@ func (c *invariantCheck) checkSegments() {
 			listedIn(sg.deferring, s, "deferring verdicts")
 		}
 		c.checkBlocksOf(s)
+		c.checkReleaseSegment(s)
 	}
 	found, listed := [...]int{offered, gone, deferring, unjudged}, [...]int{len(sg.offers), len(sg.gone), len(sg.deferring), sg.unjudged}
 	if found != listed {

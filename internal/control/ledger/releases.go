@@ -196,3 +196,10 @@ func (sg *segments) loseReleaseSegment(s *seg) {
 	sg.releaseChanges++
 	sg.history.record("ledger", "release damaged", fmt.Sprintf("no copy of %v can be read; `kestrel release list` shows which releases must be stored again", s.id))
 }
+
+// checkReleaseSegment checks that a release's segment has none of the states from which a segment can be deleted.
+func (c *invariantCheck) checkReleaseSegment(s *seg) {
+	if s.id.Kind == segment.Release && (s.Gone || s.Kept != nil || len(s.Blocks)+len(s.IDs) > 0) {
+		c.violated("%v is part of a release, but is on record as if it had verdicts", s.id)
+	}
+}
