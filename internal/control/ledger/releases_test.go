@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -148,5 +150,62 @@ func TestANameBelongsToTheReleaseThatWasLastStoredUnderIt(t *testing.T) {
 	r.PutMenu("op", model.Menu{Version: "v2", Releases: []string{strings.Repeat("a", 64)}}, r.clock)
 	if list := r.Releases(); len(list) != 2 || !list[0].Superseded || !slices.Equal(list[0].Menus, []string{"v2"}) || list[1].Superseded || len(list[1].Menus) > 0 {
 		t.Errorf("the list is %+v", list)
+	}
+}
+
+// Releases are stored while the stores of rack 0 fail in every way, replies are lost, and control loses its leader or its disks.
+func TestEveryConfirmedReleaseOutlivesRandomFaults(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := newRig(t, 1), rand.New(rand.NewPCG(seed, 0))
+			var sent, confirmed []model.Release
+			for range 300 {
+				victim := r.disks[3*random.IntN(2)]
+				switch roll := random.IntN(100); {
+				case roll < 8:
+					id, first := segment.ID{Kind: segment.Release, Name: random.Uint64(), Bytes: 9}, random.IntN(6)
+					r.write(id, nil, first, (first+1+random.IntN(2))%6)
+					sent = append(sent, model.Release{Name: id.String(), Hash: fmt.Sprintf("%064x", id.Name), Segments: []segment.ID{id}})
+				case roll < 24 && len(sent) > 0:
+					var receipt userapi.ReleaseReceipt
+					given, refusal := r.answer(func() { receipt, _ = r.PutRelease("op", sent[0], r.clock) })
+					if given && refusal == nil && receipt.Stored != nil {
+						sent, confirmed = sent[1:], append(confirmed, sent[0])
+					}
+				case roll < 32:
+					r.call(r.disks[random.IntN(6)])
+				case roll < 34:
+					r.elect()
+				case roll < 35:
+					r.restore(nil)
+					r.recover()
+				case roll < 38:
+					victim.wipe()
+				case roll < 40:
+					victim.silent = true
+					r.pass(time.Duration(random.IntN(7)) * time.Second)
+				case roll < 43:
+					r.disks[random.IntN(6)].restart()
+				case roll < 46 && len(victim.files) > 0:
+					victim.files[victim.sorted()[random.IntN(len(victim.files))]].rotten = true
+				default:
+					r.pass(TickPeriod)
+				}
+			}
+			r.disks[0].silent, r.disks[3].silent = false, false
+			r.pass(time.Second)
+			r.Scrub("op", r.clock)
+			if r.pass(20 * time.Second); len(confirmed) == 0 {
+				t.Fatal("no release was confirmed")
+			}
+			for _, release := range confirmed {
+				located, err := r.LocateRelease(release.Name)
+				if r.must(err); len(located.Sources[0].Stores) != 2 {
+					t.Errorf("the ledger has %+v", located.Sources)
+				}
+				r.wantTwoRacks(release.Segments[0])
+			}
+		})
 	}
 }
