@@ -157,7 +157,7 @@ func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
 	attempts.Go(func() { b.spotChecker.Run(ctx) })
 	b.findWork(ctx, &attempts)
-	b.menus.Store(nil) // so that no set-up is tried again
+	b.preparer.stopped.Store(true)
 	b.writer.Close()
 	attempts.Wait()
 	return errors.Join(b.pool.Close(), b.slots.arena.Close())

@@ -3,6 +3,7 @@ package builder
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -30,11 +31,12 @@ func (b *Builder) Prepare(ctx context.Context, m *menu.Menu, boards int) error {
 type preparer struct {
 	prepare func(ctx context.Context, m *menu.Menu, boards int) error
 	turns   chan struct{}
+	stopped atomic.Bool // the node is ending, so a set-up that fails is no news
 }
 
 func newPreparer(prepare func(context.Context, *menu.Menu, int) error) *preparer {
 	const atOnce = 2
-	return &preparer{prepare, make(chan struct{}, atOnce)}
+	return &preparer{prepare: prepare, turns: make(chan struct{}, atOnce)}
 }
 
 func (p *preparer) inTurn(ctx context.Context, m *menu.Menu, boards int) error {
@@ -50,7 +52,7 @@ func (b *Builder) keepPreparing(ctx context.Context, m *menu.Menu, known *knownM
 		if err == nil {
 			close(known.prepared)
 		}
-		if err == nil || ctx.Err() != nil {
+		if err == nil || b.preparer.stopped.Load() {
 			return
 		}
 		if failures == 0 {
