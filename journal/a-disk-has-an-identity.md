@@ -22,6 +22,21 @@ None of the rejected options was built.
 | Is an emptied ordinary folder a missing disk? | Yes. That is the simplest rule, but it breaks every local cluster and script that empties a folder, and protects nothing | No, if the note about it is on the same mount, or control knows that it was on the root file system |
 | Tell file systems apart by `f_fsid`? | From memory, XFS derives it from the device number, which can change at a reboot | Compare two mounts only at one moment, and record the answer |
 
+## 2,400 stores
+
+A site of 200 machines with 12 disks each has twelve times the stores that anything had been tried with. They make 12,000 reports a second, in 1,000 requests, since the disks of a process wait for the same multiples of the period and their calls are sent as one. `BenchmarkManyStores` has the ledger take those reports. The figures are of single runs on a busy machine.
+
+| What grew with the stores | Before | Change | After |
+|---|---|---|---|
+| Each report counted the racks of all stores | 52 µs a report, or 62% of the leader's lock | Stop at the second rack | 2.5 to 4.2 µs |
+| The orders list every store twice, and go to every node | 372 KB | Write a machine's disks as one item; send stores no lists | 39 KB |
+| Each store that joined or left revised the orders | 2.7 ms a store | Revise once for each commit | Once for each machine at most |
+| A new leader looked at every store for each report, until it was current | 1.4 to 1.7 s in all | Look at each tick | Not seen in the total |
+
+Together the last two took the first second of a new leader, with 2,400 stores joining, from 13 s of processor time to 1.3 s. Part of that gain is the batching itself, since the first benchmark committed after every report.
+
+A segment's name had eight bits for its standby store, so one pair in 256 would have had both copies bypass the cache. It now has sixteen where they are needed.
+
 ## What stayed
 
 - The look at `/etc/fstab`. Nothing else protects a place at its very first start.

@@ -34,7 +34,7 @@ func (l *leader) menus(c caller, _ rpc.None) ([]model.Menu, error) {
 }
 
 func (l *leader) stores(c caller, _ rpc.None) (userapi.StoreList, error) {
-	return read(l, c, func(lg *ledger.Ledger) userapi.StoreList { return lg.Orders().AllStores })
+	return read(l, c, func(lg *ledger.Ledger) userapi.StoreList { return userapi.StoreList(lg.Orders().AllStores) })
 }
 
 func (l *leader) history(c caller, query userapi.HistoryQuery) ([]model.Change, error) {

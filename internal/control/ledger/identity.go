@@ -128,7 +128,7 @@ func (pr *presence) noteRan(st *store) {
 	st.RanAt = address
 	pr.members.save(st.member)
 	if wasUnused {
-		pr.orders.revise()
+		pr.orders.storesChanged()
 	}
 }
 
@@ -157,5 +157,5 @@ func (pr *presence) moveStore(st *store, to site.Node) {
 	st.Node = to
 	pr.members.save(st.member)
 	pr.reviewAll(st)
-	pr.orders.revise()
+	pr.orders.storesChanged()
 }

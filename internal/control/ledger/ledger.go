@@ -142,6 +142,7 @@ func (l *Ledger) Pending() int {
 // Changes returns the records that have changed since the last call. They must be stored atomically before the next
 // call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
+	l.orders.catchUp()
 	l.claims.save()
 	l.deletions.record()
 	puts = make(map[string][]byte, len(l.dirty))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,11 +19,31 @@ func BenchmarkManyStores(b *testing.B) {
 		r.addDisk(n)
 	}
 	r.elect()
+	round := func() { // in which each machine makes one batch of calls, and waits for one commit
+		r.clock = r.clock.Add(TickPeriod)
+		r.Tick(r.clock)
+		for machine := range slices.Chunk(r.disks, disks) {
+			for _, d := range machine {
+				d.next.Seq++
+				sync := d.next
+				sync.Node, sync.Disk, sync.Mirror = d.node, d.id, d.replica.Report()
+				orders, err := r.StoreSync(sync, r.clock)
+				r.must(err)
+				r.obey(d, orders)
+			}
+			r.flush()
+		}
+	}
 	began := time.Now()
-	r.pass(time.Second)
+	for range 10 {
+		round()
+	}
+	if !r.commits.Established() || len(r.Orders().Stores) != machines*disks {
+		b.Fatalf("%d stores take writes", len(r.Orders().Stores))
+	}
 	joining := time.Since(began)
 	for b.Loop() {
-		r.pass(TickPeriod)
+		round()
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(r.disks)), "µs/call")
 	b.ReportMetric(joining.Seconds(), "s/joining")

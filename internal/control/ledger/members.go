@@ -118,9 +118,23 @@ func (ms *members) racks(want func(*store) bool) int {
 	return len(racks)
 }
 
-// racksWithout counts the racks that have a store present, other than this one.
+// racksWithout counts the racks that have a store present, other than this one. It stops at two, since it runs for every
+// call of every store.
 func (ms *members) racksWithout(leaving *store) int {
-	return ms.racks(func(st *store) bool { return st != leaving && st.Standing == model.Present })
+	var first *store
+	for _, st := range ms.stores {
+		switch {
+		case st == leaving || st.Standing != model.Present:
+		case first == nil:
+			first = st
+		case st.Node.Rack != first.Node.Rack:
+			return 2
+		}
+	}
+	if first == nil {
+		return 0
+	}
+	return 1
 }
 
 // mirrorRacks is how many racks make a commit safe: two, unless the others are written off.

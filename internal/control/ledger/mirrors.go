@@ -72,6 +72,10 @@ func (mr *mirrors) commit(at mirrorwire.Position, puts map[string][]byte, delete
 	return deletes
 }
 
+// checkEachCallUpTo is the most stores with which a new leader checks at every call whether it is current. The check
+// looks at every store, so a larger site leaves it to the next Tick.
+const checkEachCallUpTo = 256
+
 // hear records a store's report on its mirror, and reports whether the ledger is current.
 func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
 	word := storeReport{sync.Mirror, sync.Ledger, sync.Boot}
@@ -83,7 +87,9 @@ func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
 	}
 	if !mr.commits.Current() {
 		mr.staleCheck.note(st, word)
-		mr.checkCurrent()
+		if len(mr.members.stores) <= checkEachCallUpTo {
+			mr.checkCurrent()
+		}
 	}
 	return mr.commits.Current()
 }

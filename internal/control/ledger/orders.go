@@ -22,12 +22,29 @@ type orders struct {
 	beats     heartbeats
 	told      model.Revocations // the latest that a node has reported
 	current   *model.Orders
+	outdated  bool   // the list of stores has changed since current was made
 	changedIn uint64 // the commit in which this leader last changed the orders
 	withheld  uint64 // the value of withholdsFrom when the orders were made
 }
 
 // Orders returns the current orders for the nodes.
-func (od *orders) Orders() *model.Orders { return od.current }
+func (od *orders) Orders() *model.Orders {
+	od.catchUp()
+	return od.current
+}
+
+// storesChanged has the orders revised before the next commit. Hundreds of disks come and go together with their rack,
+// and a revision takes milliseconds on a large site.
+func (od *orders) storesChanged() {
+	od.outdated = true
+	od.saveHead()
+}
+
+func (od *orders) catchUp() {
+	if od.outdated {
+		od.revise()
+	}
+}
 
 // OrdersFor returns the orders to send to a node that has seen the given version, or nil if there is nothing to send.
 func (od *orders) OrdersFor(seen uint64) *model.Orders {
@@ -66,7 +83,7 @@ func (od *orders) supersede(held uint64) {
 // revise rebuilds the orders. Their version rises whenever their content changes, as when a new leader has another site
 // file. The version also follows the clock, so a ledger restored from a backup does not reuse one.
 func (od *orders) revise() {
-	od.withheld = od.withholdsFrom()
+	od.withheld, od.outdated = od.withholdsFrom(), false
 	orders := &model.Orders{
 		Protocol:     nodeapi.Protocol,
 		Menu:         od.head.Menu,

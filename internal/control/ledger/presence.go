@@ -62,7 +62,7 @@ func (pr *presence) Join(node site.Node, now time.Time) error {
 	pr.members.save(m)
 	if m.store != nil {
 		pr.reviewAll(m.store)
-		pr.orders.revise()
+		pr.orders.storesChanged()
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 	pr.noteRan(st)
 	if delete(ms.strangers, node.DataAddr()); st.refusal != nil {
 		st.refusal = nil
-		pr.orders.revise()
+		pr.orders.storesChanged()
 	}
 	return st, nil
 }
@@ -103,7 +103,7 @@ func (pr *presence) refuse(node site.Node, r refusal) error {
 	if st.refusal = &r; first {
 		st.heard = time.Time{}
 		pr.noticeSilence()
-		pr.orders.revise()
+		pr.orders.storesChanged()
 	}
 	return r.cause
 }

@@ -40,6 +40,6 @@ func (ms *members) putOnLists(st *store) {
 func (pr *presence) rejoinLists(st *store) {
 	if st.leftOut() && !st.faulty {
 		pr.members.putOnLists(st)
-		pr.orders.revise()
+		pr.orders.storesChanged()
 	}
 }

@@ -39,10 +39,10 @@ type Orders struct {
 	Moved []site.Node `json:"moved,omitempty"`
 	// Stores take writes. A silent store stays listed, since writers notice
 	// silence sooner than control does, and may reach what control cannot.
-	Stores []site.Node `json:"stores"`
+	Stores site.StoreList `json:"stores"`
 	// AllStores adds those being retired, which are still read from.
-	AllStores []site.Node `json:"all_stores"`
-	Absent    []int       `json:"absent,omitempty"`  // readouts that an operator recorded absent
-	Retired   []int       `json:"retired,omitempty"` // farm nodes that are to be given no work
+	AllStores site.StoreList `json:"all_stores"`
+	Absent    []int          `json:"absent,omitempty"`  // readouts that an operator recorded absent
+	Retired   []int          `json:"retired,omitempty"` // farm nodes that are to be given no work
 	Revocations
 }

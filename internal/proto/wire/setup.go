@@ -15,7 +15,7 @@ type Setup struct {
 	Cabling []int `json:"cabling,omitempty"`
 	// Menus has, by version, those that a slice may yet be stamped with. Texts beyond an model.MenuBudget are empty.
 	Menus  map[string][]byte `json:"menus,omitempty"`
-	Stores []site.Node       `json:"stores"`
+	Stores site.StoreList    `json:"stores"`
 	Ledger string            `json:"ledger,omitempty"` // that the stores belong to
 	// Epoch is that of the orders from which the stores and Moved were taken.
 	Epoch model.Epoch `json:"epoch,omitzero"`
