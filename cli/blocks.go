@@ -88,6 +88,7 @@ func blockDetail(s archive.Summary) string {
 	if len(s.Shares) == 0 {
 		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))
 		d.add(s.Early, "early prescales")
+		d.add(!s.FetchedLast.Empty(), "boards "+archive.BoardSetText(s.FetchedLast)+" fetched last")
 	}
 	d.add(s.Revision > 0 && len(s.IDs) == 0, fmt.Sprint("revision ", s.Revision))
 	d.add(s.KeptEvents > 0, fmt.Sprint("kept results for ", s.KeptEvents, " events"))

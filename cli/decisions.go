@@ -164,6 +164,7 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run ids.
 	add(len(d.Unexamined) > 0, "not examined by", listCell(d.Unexamined))
 	add(d.Partly, "built", "only from the boards that its lines needed")
 	add(!d.Masked.Empty(), "masked boards", archive.BoardSetText(d.Masked))
+	add(!d.FetchedLast.Empty(), "fetched last", "boards "+archive.BoardSetText(d.FetchedLast))
 	add(len(d.Boards) > 0, "missing boards", archive.BoardsText(d.Boards))
 	add(d.Quarantined, "quarantine", "holds what did arrive")
 	add(true, "block", d.Block)

@@ -76,7 +76,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		return fromFresh, r
 	}
 	switch old := (ids.Range{End: inMemory}); {
-	case d.DeferBacklog || d.ladder.at > 0 || b.free() < timing.Depth || !d.roomForBacklog():
+	case d.DeferBacklog || d.ladder.at > 0 && !d.step().last || b.free() < timing.Depth || !d.roomForBacklog():
 	case len(again) > 0:
 		return fromAgain, again[0]
 	case len(fresh) > 0 && old.Has(fresh[0].First):
@@ -171,9 +171,11 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 	if !assign.Dead {
 		d.follow(d.menus[stamp.Menu])
 		a.step, a.backlog = d.step(), r.First < d.inMemoryFrom(now)
+		d.fetchLastOrProbe(a)
 		a.each = a.step.work(d.ladder.levels)
 		a.parkAfter = d.parkAfter(now, a.step, assign)
 		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
+		assign.Setting.FetchedLast = a.last
 		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.early && a.step.parking != parkNone
 		size = d.sliceEvents(b, a.each)
 	}
@@ -198,6 +200,9 @@ func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Ord
 	}
 	a.ahead = d.inFlight
 	d.dequeue(a.slice)
+	if a.probing && a.from == fromFresh {
+		d.ladder.probe.left -= float64(a.slice.Len())
+	}
 	if a.from == fromAgain {
 		d.Retried += a.slice.Len()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -15,9 +16,11 @@ type attempt struct {
 	builder   *Builder
 	from      queue
 	step      step
-	each      work // what one of its events is expected to ask of the site
-	ahead     work // all that was in flight once it was given
+	last      parcel.Set // the boards that it fetches last
+	each      work       // what one of its events is expected to ask of the site
+	ahead     work       // all that was in flight once it was given
 	parkAfter time.Duration
+	probing   bool // it is built whole to see whether the slow readouts have recovered
 	halved    bool // it is half of a retry
 	backlog   bool // its events had been spilled
 
@@ -142,6 +145,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 	if d.sizer.learn(a, r, done, d.capacity.prices.judging.of(done.judged, done.examined)); a.from != fromTrial {
 		d.capacity.note(now, a, r, done)
 		d.learnWait(a, r.Waited)
+		d.noteProbe(a, r)
 	}
 	if a.silenced && a.from != fromTrial {
 		return

@@ -128,10 +128,12 @@ func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work)
 	}
 	if c.resuming {
 		c.fresh, c.resuming, c.settling, c.measuredSince = sums{}, false, true, now
+		c.machines.forgetFresh()
 		return
 	}
 	f, took := &c.fresh, min(now-a.given, c.timing.Buffer/2).Seconds()
 	f.slices, f.done, f.took = f.slices+1, f.done.plus(1, done), f.took+took
+	c.machines.noteLast(a.last, done.last)
 	if a.silenced {
 		f.unseen += took
 		return
@@ -180,9 +182,12 @@ func (c *capacity) revise(elapsed float64, overloaded bool) {
 		c.limits = append(c.limits, limit{resource: bottleneck})
 	}
 	for i := range c.limits {
-		if l := &c.limits[i]; met && l.resource == bottleneck {
+		switch l := &c.limits[i]; {
+		case met && l.resource == bottleneck:
 			l.follow(c.delivered(bottleneck), elapsed, c.timing.Buffer.Seconds())
-		} else {
+		case l.kind == model.ReadoutResource && c.machines.all[l.machine].spared > c.recent.done.events/8:
+			l.perS = max(l.perS, c.shown(l.resource)) // a probe will show when it has recovered
+		default:
 			l.unmet += elapsed
 			l.perS = max(l.perS*(1+forgetting*min(1+l.unmet, mostForgetting)*elapsed), c.shown(l.resource))
 		}
@@ -242,15 +247,21 @@ func (c *capacity) cost(r resource, w work) float64 {
 	case model.StoresResource:
 		return c.prices.stores(w)
 	}
-	return w.fetching(c.machines.all[r.machine].firstStep)
+	m := &c.machines.all[r.machine]
+	return w.fetching(m.firstStep) - w.last*m.last*c.prices.savedByLast(m)
 }
 
 // delivered is the cost that a resource has lately met each second, in the units of a limit.
 func (c *capacity) delivered(r resource) float64 {
-	if r == theFarm {
+	switch r {
+	case theFarm:
 		return ratio(c.cost(r, c.recent.done), c.recent.staffed)
+	case theStores:
+		return ratio(c.cost(r, c.recent.done), c.recent.elapsed)
 	}
-	return ratio(c.cost(r, c.recent.done), c.recent.elapsed)
+	// The recent attempts may have fetched other machines last than the next will.
+	m := &c.machines.all[r.machine]
+	return ratio(c.recent.done.fetching(m.firstStep)-m.spared*c.prices.savedByLast(m), c.recent.elapsed)
 }
 
 // eventsPerS is the rate at which events have lately become durable.

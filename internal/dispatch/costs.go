@@ -30,11 +30,13 @@ type step struct {
 	level   int
 	early   bool
 	parking parking
+	// last means that the boards of slow readouts are fetched last.
+	last bool
 }
 
-// rounds is how many times an attempt waits for the readouts.
+// rounds is how many times an attempt waits for its slowest readout.
 func (s step) rounds() int {
-	if s.early {
+	if s.early || s.last {
 		return 2
 	}
 	return 1
@@ -49,13 +51,15 @@ type work struct {
 	judged, unjudged float64
 	// The low-priority lines run on the examined events, and their prescales would keep the kept ones.
 	examined, kept float64
+	// last is the events for which the slow readouts are fetched last.
+	last float64
 }
 
 // plus returns w with so many times more added.
 func (w work) plus(times float64, more work) work {
 	return work{
 		w.events + times*more.events, w.fetched + times*more.fetched, w.granted + times*more.granted, w.judged + times*more.judged,
-		w.unjudged + times*more.unjudged, w.examined + times*more.examined, w.kept + times*more.kept,
+		w.unjudged + times*more.unjudged, w.examined + times*more.examined, w.kept + times*more.kept, w.last + times*more.last,
 	}
 }
 
@@ -70,6 +74,9 @@ func (s step) work(levels []wire.LevelCost) work {
 	w := work{events: 1, fetched: 1, granted: 1, judged: 1, examined: 1, kept: cost.Examined}
 	if s.early {
 		w.fetched, w.examined = cost.Fetched, cost.Examined
+	}
+	if s.last {
+		w.last = 1
 	}
 	w.granted /= enlarged(w.fetched)
 	switch s.parking {
@@ -93,6 +100,8 @@ type prices struct {
 	// judging is of stage one's processor time, and parked is of the bytes that stage one passes.
 	judging, parked split
 	eventBytes      float64
+	// lastShare is the share of the last boards' fragments that attempts fetch. It is 0 until one has ended.
+	lastShare float64
 }
 
 // fetching is the cost to a builder's port or to a readout, in whole events. firstStep is the share of the boards that every event needs.
@@ -102,7 +111,7 @@ func (w work) fetching(firstStep float64) float64 {
 
 // farm is the cost to the builders, in whole events. An event that is parked unjudged is also sent to two stores.
 func (p *prices) farm(w work) float64 {
-	return p.fetchShare*(w.fetching(0)+2*w.unjudged) + (1-p.fetchShare)*p.judging.of(w.judged, w.examined)
+	return p.fetchShare*(w.fetching(0)+2*w.unjudged) + (1-p.fetchShare)*(p.judging.of(w.judged, w.examined)+judgedAgain*w.last)
 }
 
 // stores is the cost to the stores, in bytes of one copy. Every event has at least a verdict.
@@ -113,7 +122,9 @@ func (p *prices) stores(w work) float64 {
 // learn takes the result of a slice that was to be judged in full. One that was cut short counts too:
 // a price that is too low makes slices so large that every one of them is.
 func (p *prices) learn(w work, r wire.Result) {
-	if w.judged > w.unjudged {
+	if w.last > 0 {
+		p.learnLast(r.LastShare)
+	} else if w.judged > w.unjudged {
 		p.judging.learn(float64(r.JudgingCPU), w.judged, w.examined)
 	}
 	if r.Unjudged == 0 {

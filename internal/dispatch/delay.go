@@ -18,6 +18,8 @@ type waits struct {
 	fixed time.Duration
 	// proven is the part of fixed that was there while the site kept up with the beam. Only a shorter wait disproves it.
 	proven time.Duration
+	// pause is how long a readout kept pausing for while the site kept up. Its waits vary too much to show in fixed.
+	pause time.Duration
 }
 
 // waitSample is the mean wait of some attempts, and the work that was in flight when they were given, in whole events.
@@ -55,7 +57,10 @@ func (d *Dispatcher) learnWait(a *attempt, waited time.Duration) {
 	sample := waitSample{min(waited, d.timing.Buffer) / time.Duration(a.step.rounds()), c.cost(c.slowestReadout(), a.ahead)}
 	// A delay begins with a pause in the results, and a queue does not.
 	if d.waits.learn(sample, behind && c.flowing()); !behind {
-		d.waits.proven = d.waits.fixed
+		d.waits.proven, d.waits.pause = d.waits.fixed, 0
+		if !c.flowing() && c.paused <= d.timing.Park && c.waiting() > 0.5 {
+			d.waits.pause = c.paused
+		}
 	}
 }
 
@@ -64,9 +69,8 @@ func (d *Dispatcher) delay() time.Duration {
 	if m := &d.capacity.machines; m.all[m.slowest].queues() {
 		return 0
 	}
-	each := d.waits.fixed
-	if c := &d.capacity; !c.flowing() && c.paused <= d.timing.Park && c.waiting() > 0.5 { // a readout that keeps pausing
-		each = max(each, c.paused)
-	}
-	return each * time.Duration(d.step().rounds())
+	return max(d.waits.fixed, d.waits.pause) * time.Duration(d.step().rounds())
 }
+
+// provenDelay is the wait for one round of grants that was there before the site fell behind.
+func (w *waits) provenDelay() time.Duration { return max(w.proven, w.pause) }

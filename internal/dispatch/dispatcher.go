@@ -9,6 +9,7 @@
 //   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time. delay.go says how much of that time is no queue.
 //   - hedge.go pays for copies of slices from what the beam leaves of the shared resources.
 //   - ladder.go and buffer.go compute the lowest step at which the backlog stays within its room, and spill.go whether the spill can be counted on first.
+//   - last.go chooses the slow readouts that one of those steps fetches last.
 //
 // It is a state machine with no I/O and no clock: times are passed in, counted
 // from the run's start and negative before it. It keeps nothing durable, and a slice given out twice

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -42,6 +43,9 @@ type ladder struct {
 	levels     []wire.LevelCost
 	steps      []step
 	at         int // the step in use
+	// last is the boards that the step for slow readouts fetches last, and probe finds out when those readouts have recovered.
+	last  parcel.Set
+	probe probe
 	// short means that the site cannot carry the beam with every event built whole and judged.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
@@ -63,6 +67,7 @@ func (d *Dispatcher) follow(costs wire.MenuCosts) {
 	}
 	l.declared, l.undeclared, l.levels, l.steps = costs, 0, slices.Clone(costs.Levels), stepsOf(costs.Levels)
 	l.at = min(l.at, len(l.steps)-1)
+	d.capacity.prices.lastShare = 0
 	d.capacity.machines.startFrom(costs.Start)
 }
 
@@ -83,11 +88,11 @@ func stepsOf(levels []wire.LevelCost) []step {
 	if len(levels) == 0 {
 		return []step{{}}
 	}
-	steps, top := []step{{}, {parking: parkAll}}, len(levels)-1
+	steps, top := []step{{}, {last: true}, {parking: parkAll}}, len(levels)-1
 	for level := range levels {
 		steps = append(steps, step{level: level, early: true})
 	}
-	return append(steps, step{top, true, parkBusy}, step{top, true, parkAll})
+	return append(steps, step{level: top, early: true, parking: parkBusy}, step{level: top, early: true, parking: parkAll})
 }
 
 // withBuffer is a step, with the prescales that the buffer needs if those are higher.
@@ -102,23 +107,34 @@ func (d *Dispatcher) step() step {
 	if l.inherited.Early && len(l.levels) > 0 {
 		return d.withBuffer(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
 	}
+	if !l.inherited.FetchedLast.Empty() {
+		return d.withBuffer(step{last: true})
+	}
 	return d.withBuffer(l.steps[l.at])
 }
 
 // inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
 // with whole events would use up the readouts' memory before it found that the site is short. A fill that has yet to begin inherits nothing.
 func (d *Dispatcher) inherit(now time.Duration, recent Rung) {
-	if l := &d.ladder; recent.Early && recent.Level >= l.inherited.Level && !d.capacity.measured && now > 0 {
-		l.inherited, l.inheritedUntil = recent, now+d.timing.Buffer/2
+	l := &d.ladder
+	higher := recent.Early && recent.Level >= l.inherited.Level || !recent.FetchedLast.Empty() && !l.inherited.Early
+	if higher && !d.capacity.measured && now > 0 {
+		l.inherited, l.inheritedUntil, l.last = recent, now+d.timing.Buffer/2, recent.FetchedLast
 	}
 }
 
 // Ladder is the setting that the next slice would get.
-func (d *Dispatcher) Ladder() Rung { return Rung{Level: d.step().level, Early: d.step().early} }
+func (d *Dispatcher) Ladder() Rung {
+	s := d.step()
+	if s.last {
+		return Rung{Level: s.level, FetchedLast: d.ladder.last}
+	}
+	return Rung{Level: s.level, Early: s.early}
+}
 
 // carries is the events a second that the site can take at a step. It is 0 if the step is not open now.
 func (d *Dispatcher) carries(s step) float64 {
-	if s.parking != parkNone && !d.mayPark(s) {
+	if s.parking != parkNone && !d.mayPark(s) || s.last && d.ladder.last.Empty() {
 		return 0
 	}
 	return 1 / max(d.capacity.time(d.withBuffer(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
@@ -160,14 +176,17 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 // climb computes the step from the capacities and the backlog.
 func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
+	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
+		d.assumeSlow(l.inherited.FetchedLast)
+		l.inherited, l.overloaded = Rung{}, true
+	}
+	d.judgeProbe(now)
+	d.chooseLast()
 	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
 	working := d.capacity.workingFor(now)
 	if !l.short || working == 0 || d.capacity.settling {
 		l.shortSince = now
-	}
-	if l.inherited.Early && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
-		l.inherited, l.overloaded = Rung{}, true
 	}
 	d.weighSpill(now, b, whole)
 	losing := now+t.Park < d.memory.losingUntil
@@ -214,7 +233,8 @@ func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Du
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
 func (d *Dispatcher) needed(b backlog) float64 {
 	// A step that waits for a late readout once more adds that wait to the age of every event.
-	if b.reach+d.rate*max(d.delay()-d.flow.waited, 0).Seconds() > mostBacklog*b.room {
+	added := max(d.waits.provenDelay()*time.Duration(d.step().rounds())-d.flow.waited, 0)
+	if b.reach+d.rate*added.Seconds() > mostBacklog*b.room {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
@@ -255,7 +275,14 @@ func (d *Dispatcher) lowestStep(needed, most float64) int {
 		if i < l.at {
 			margin = 1 + tolerance
 		}
-		if carried := d.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
+		enough := needed
+		switch {
+		case s.last && !math.IsInf(needed, 1): // it loses no event, so the backlog may take its time
+			enough = min(needed, d.rate)
+		case i == 0 && !l.last.Empty(): // whole slices would only keep a queue at the slow readouts
+			enough = max(needed, d.rate)
+		}
+		if carried := d.carries(s); carried > 0 && carried >= min(enough*margin, most*(1-sameCapacity)) {
 			return i
 		}
 	}

@@ -26,6 +26,10 @@ type machine struct {
 	catchingUp bool
 	// waited is the seconds that recent attempts have waited for it, and fresh is the part that is still to be folded in.
 	waited, fresh float64
+	// last is the share of its boards that the step for slow readouts fetches last.
+	last float64
+	// spared is the recent events for which it was fetched last, and freshSpared is the part that is still to be folded in.
+	spared, freshSpared float64
 }
 
 // saturated reports whether its processors have no time to spare.
@@ -39,6 +43,7 @@ type machines struct {
 	all     []machine
 	of      []int // by readout
 	slowest int
+	boards  int
 }
 
 func newMachines(c Config) machines {
@@ -55,7 +60,7 @@ func newMachines(c Config) machines {
 			at, hosts[node.Host] = len(m.all), len(m.all)
 			m.all = append(m.all, machine{dedicated: node.Host != "" && !shared && !node.Loopback()})
 		}
-		m.of[readout] = at
+		m.of[readout], m.boards = at, m.boards+node.Boards
 		on := &m.all[at]
 		on.names, on.boards = append(on.names, node.Name()), on.boards.Union(parcel.SetBelow(node.FirstBoard+node.Boards).Minus(parcel.SetBelow(node.FirstBoard)))
 	}
@@ -66,7 +71,7 @@ func newMachines(c Config) machines {
 func (m *machines) startFrom(start parcel.Set) {
 	for i := range m.all {
 		if each := &m.all[i]; each.dedicated {
-			each.firstStep = ratio(float64(each.boards.Intersect(start).Len()), float64(each.boards.Len()))
+			each.firstStep = each.shareOf(start)
 		}
 	}
 }
@@ -82,6 +87,7 @@ func (m *machines) fold(kept float64) {
 	m.slowest = 0
 	for i := range m.all {
 		each := &m.all[i]
+		each.spared, each.freshSpared = kept*each.spared+each.freshSpared, 0
 		if each.waited, each.fresh = kept*each.waited+each.fresh, 0; each.waited > m.all[m.slowest].waited {
 			m.slowest = i
 		}

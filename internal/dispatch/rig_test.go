@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type shape struct {
 	trains float64
 	// hidden is the share of an attempt's wait for a readout that its builder takes for its own work, as it does behind a full window.
 	hidden float64
+	// asksForABoard is the share of the events whose algorithms ask for a given tracker board, if it is not 2%.
+	asksForABoard float64
 	// fillIn is the share of the buffer that a second of beam takes at level 0.
 	fillIn float64
 }
@@ -102,6 +105,8 @@ type tally struct {
 	built, deadTime, early, unjudged, dropped, sent float64
 	deadRanges                                      ids.Set
 	peakFill                                        float64
+	// early counts all that was built in several steps, and fetchedLast is the part of it for which slow readouts were fetched last.
+	fetchedLast float64
 	// worst is the oldest that an event has been in memory.
 	worst time.Duration
 	// atLevel has the events that were built at each level, counting whole events as level 0.
@@ -314,7 +319,10 @@ func (r *rig) fetch(j *job) {
 	var sum time.Duration
 	for i := range r.ports {
 		bytes := r.bytesOf(j.Assign)
+		last := j.Setting.FetchedLast.Has(i * r.readouts / r.machines)
 		switch {
+		case last:
+			bytes = r.lastShare(j.Assign)
 		case !j.Setting.Early || r.machines == 1:
 		case i >= r.machines*7/8:
 			bytes = 1
@@ -326,7 +334,7 @@ func (r *rig) fetch(j *job) {
 			r.sent += cost / r.nominal
 		}
 		at := r.serve(&r.ports[i], cost)
-		if j.Setting.Early { // the second step waits for a late answer again
+		if j.Setting.Early || last { // the second step waits for a late answer again
 			at += r.ports[i].delay + r.ports[i].stallEvery
 		}
 		if sum += at - r.now; at > j.arrives {
@@ -335,6 +343,12 @@ func (r *rig) fetch(j *job) {
 	}
 	waited := j.arrives - r.now
 	j.Result.Waited = time.Duration((1 - r.hidden) * float64(waited-(sum-waited)/time.Duration(max(r.machines-1, 1))))
+}
+
+// lastShare is the share of a slice's events that need the boards which are fetched last. As with the reference menu, 3.4% of
+// the events pass stage one, and 2% ask for any one board.
+func (r *rig) lastShare(a wire.Assign) float64 {
+	return 1 - (1-0.034)*math.Pow(1-cmp.Or(r.asksForABoard, 0.02), float64(a.Setting.FetchedLast.Len()))
 }
 
 // bytesOf is the share of a slice's bytes that are fetched.
@@ -367,7 +381,10 @@ func (r *rig) count(j *job) {
 	}
 	r.built, r.dropped = r.built+seconds, r.dropped+seconds*(1-1/charmPrescales[j.Setting.Level])
 	r.atLevel[j.Setting.Level] += seconds
-	if r.unjudged += float64(j.Result.Unjudged) / r.nominal; j.Setting.Early {
+	if r.unjudged += float64(j.Result.Unjudged) / r.nominal; j.Setting.AllowsPartly() {
 		r.early += seconds
+	}
+	if !j.Setting.FetchedLast.Empty() {
+		r.fetchedLast += seconds
 	}
 }

@@ -85,6 +85,10 @@ func (n *node) obey(o Order) {
 	if protected := cmp.Or(n.protected, startShare); o.Setting.Early {
 		stageOne = protected + min(n.lowLine/(1-startShare), 1)*(1-protected)/charmPrescales[o.Setting.Level]
 	}
+	if !o.Setting.FetchedLast.Empty() {
+		j.Result.LastShare = n.lastShare(o.Assign)
+		stageOne += j.Result.LastShare
+	}
 	if n.trains > 0 && n.random.IntN(8) == 0 {
 		stageOne *= 1 + 8*n.trains
 	}

@@ -65,10 +65,10 @@ func (s *sizer) learn(a *attempt, r wire.Result, done work, judged float64) {
 		sample := ratio(float64(max(r.Busy-r.Fetching, 0)), judged)
 		s.leastJudgingNs = smooth(cmp.Or(s.leastJudgingNs, sample), sample)
 	}
-	if !a.step.early {
+	if a.step.rounds() == 1 {
 		s.eventBytes = smooth(s.eventBytes, bytes)
 	}
-	if !a.step.early && r.Unjudged == 0 {
+	if a.step.rounds() == 1 && r.Unjudged == 0 {
 		s.fetching, s.judging, s.waiting = smooth(s.fetching, r.Fetching), smooth(s.judging, r.Judging), smooth(s.waiting, r.Waited)
 	}
 }

@@ -43,6 +43,13 @@ func (o *observation) crashingAlgorithms() []model.Party {
 // headroomAlarms warns before anything is lost.
 func headroomAlarms(o *observation) {
 	headroomAlarm(o)
+	if slow := nodeParties(o.FetchedLast); len(slow) > 0 {
+		o.raise(model.Alarm{
+			Name: "fetching_last", Severity: model.Warning, Size: float64(len(slow)), Parties: slow,
+			Message: fmt.Sprintf("The boards of %s are fetched only for the events that need them, because they cannot be sent fast enough", view.SomeOf(o.FetchedLast)),
+			Action:  "No event is lost, but faults on those boards go unseen in most rejected events. Check that machine's network link and processor.",
+		})
+	}
 	if perS := o.Rates.Unjudged; perS > 0 {
 		o.raise(model.Alarm{
 			Name: "parking_unjudged", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding,

@@ -303,3 +303,11 @@ func TestControlsAbsenceIsNoAllClear(t *testing.T) {
 		}
 	}
 }
+
+func TestReadoutsThatAreFetchedLastAreNamed(t *testing.T) {
+	r := newRig(t)
+	r.dispatcher().Gauge("readout_fetched_last/readout-1").Set(1)
+	r.pass(3, nil)
+	r.shows(takingData, view.Warning, "fetching_last")
+	r.recorded("fetching_last", "The boards of readout-1 are fetched only")
+}

@@ -40,6 +40,7 @@ func (m *Monitor) describe(o *observation) {
 	if level, told := o.Metrics.Gauges["prescale_level"]; told {
 		o.Level, o.EarlyPrescales = int(level), o.Metrics.Gauges["early_prescales"] > 0
 	}
+	o.FetchedLast, _ = o.dispatcherSays("readout_fetched_last")
 	m.loads.describe(o)
 }
 

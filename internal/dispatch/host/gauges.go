@@ -44,6 +44,7 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	g.flag(env, "readout_skipped", readoutNames(h.Skipped))
 	g.flag(env, "readout_out_of_step", readoutNames(h.OutOfStep))
 	g.flag(env, "readout_slow", h.Slow)
+	g.flag(env, "readout_fetched_last", n.FetchedLast())
 	g.flag(env, "builder_slow", n.SlowBuilders())
 }
 

@@ -57,6 +57,14 @@ func (n *Node) Loads() []model.Load {
 	return n.lead.session.dispatcher.Loads()
 }
 
+// FetchedLast names the slow readouts that this node's dispatcher has builders fetch last.
+func (n *Node) FetchedLast() []string {
+	if n.lead == nil {
+		return nil
+	}
+	return n.lead.session.dispatcher.FetchedLast()
+}
+
 // SlowBuilders names the farm nodes that this node's dispatcher finds slow.
 func (n *Node) SlowBuilders() []string {
 	if n.lead == nil {

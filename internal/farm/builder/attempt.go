@@ -44,7 +44,7 @@ type Scratch struct {
 	held     []byte // the parcel's events, end to end
 }
 
-// Attempt is this builder's try at one slice: fetch and judge, perhaps twice, and write. It is a state
+// Attempt is this builder's try at one slice: fetch and judge, perhaps in several steps, and write. It is a state
 // machine with no I/O and no clock. Begin and Next return the stage that its user is to carry out:
 //
 //   - Fetching: run the Job's step.
@@ -56,8 +56,10 @@ type Attempt struct {
 	Job      fetch.Job
 	Outcomes []parcel.Outcome
 	Skip     []bool
-	// Partly means that the events have only the boards that their lines start from.
-	Partly   bool
+	// Partly means that some of the events' boards have not been fetched.
+	Partly bool
+	// Asked, unless it is nil, must get the unfetched boards that each event's algorithms asked for.
+	Asked    []parcel.Set
 	JudgeFor time.Duration
 	// Judged must rise while stage one works for the slice.
 	Judged atomic.Uint64
@@ -69,6 +71,7 @@ type Attempt struct {
 	room    Room
 	built   *slice // once nothing more is to be fetched
 	busy    []int  // the events that are parked without being looked at
+	last    lastBoards
 	stage   wire.Stage
 	since   time.Duration
 	took    [wire.Stages]time.Duration
@@ -109,9 +112,12 @@ func (a *Attempt) Begin(now time.Duration, room Room, start parcel.Set) wire.Sta
 	a.room, j.Data, j.From, j.To, j.Offsets = room, room.Data, room.From+(4*entries+63)&^63, room.To, room.Table(entries)
 	room.outcomes = append(room.outcomes[:0], make([]parcel.Outcome, a.Range.Len())...)
 	a.Outcomes, a.Skip = room.outcomes, make([]bool, a.Range.Len())
-	if a.Setting.Early && !start.Empty() {
+	switch {
+	case a.Setting.Early && !start.Empty():
 		a.Partly = j.AskFor(start)
-	} else {
+	case !a.Setting.FetchedLast.Empty():
+		a.Partly = a.askForOtherBoards()
+	default:
 		j.AskAll()
 	}
 	return a.enter(now, wire.Fetching)
@@ -168,7 +174,7 @@ func (a *Attempt) fetched() wire.Stage {
 			if !a.Setting.Masked.Empty() { // a line that starts from a masked board must find it absent, and not wait for it
 				a.Setting.Mask(e.Offsets)
 			}
-			a.Skip[i] = !j.Clocks[i].Agrees() && outOfStep(e)
+			a.Skip[i] = a.last.skipsInSecondStep(i) || !j.Clocks[i].Agrees() && outOfStep(e)
 		}
 		for _, f := range j.Flaws {
 			a.Skip[f.ID-a.Range.First] = true
@@ -176,7 +182,7 @@ func (a *Attempt) fetched() wire.Stage {
 	} else {
 		a.built = newSlice(j, j.Readouts, a.heading)
 		for i, lost := range a.built.unjudgeable() {
-			a.Skip[i] = lost || a.Setting.Early && a.Outcomes[i].Reason.Final() // a first step may have rejected it
+			a.Skip[i] = lost || a.Outcomes[i].Reason.Final() // an earlier step may have rejected it
 		}
 	}
 	if a.ParkBusy && a.Partly {
@@ -188,6 +194,9 @@ func (a *Attempt) fetched() wire.Stage {
 	if a.ParkAfter > 0 {
 		left := a.ParkAfter - a.took[wire.Judging]
 		if left < a.took[wire.Judging] { // the second step would queue as long as the first, and stage two starts afresh anyway
+			if a.Partly {
+				return a.fetchRest()
+			}
 			return a.pack()
 		}
 		// Parking writes the whole slice twice, which is no quicker than fetching it twice.
@@ -215,10 +224,13 @@ func (a *Attempt) judged(took time.Duration) wire.Stage {
 			return wire.Judging
 		}
 	}
-	if a.Partly {
-		return a.fetchRest()
+	switch {
+	case !a.Partly:
+		return a.pack()
+	case a.askForWantedBoards():
+		return wire.Fetching
 	}
-	return a.pack()
+	return a.fetchRest()
 }
 
 func (a *Attempt) pack() wire.Stage {
@@ -243,6 +255,7 @@ func (a *Attempt) fetchRest() wire.Stage {
 		}
 	}
 	a.Partly = false
+	a.countLast(int(wanted.Len()) * a.Setting.FetchedLast.Len())
 	if a.Job.AskRest(wanted); len(wanted) == 0 {
 		return a.fetched()
 	}

@@ -112,7 +112,7 @@ func (d *driver) judge() {
 			return
 		}
 		switch {
-		case d.Partly && (i == 3 || i == 4):
+		case d.Partly && (i == 3 || i == 4 || d.asksForABoard(i)):
 		case i == 3:
 			d.Outcomes[i] = parcel.Outcome{Reason: parcel.Parked, Passed: parcel.SetOf(0)}
 		default:

@@ -18,7 +18,7 @@ func (l *LastSlice) note(now time.Duration, a *Attempt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !a.Dead {
-		l.rung, l.given = wire.Rung{Level: a.Setting.Level, Early: a.Setting.Early}, now
+		l.rung, l.given = wire.Rung{Level: a.Setting.Level, Early: a.Setting.Early, FetchedLast: a.Setting.FetchedLast}, now
 	}
 }
 

@@ -110,7 +110,7 @@ func (s *Session) credit(now time.Duration) int {
 	}
 	waiting, second := 0, 0
 	for _, o := range s.open {
-		if o.Setting.Early { // it waits for the readouts twice, and one more slice fills the gaps
+		if o.Setting.AllowsPartly() { // it waits for the readouts more than once, and one more slice fills the gaps
 			second = 1
 		}
 		if o.stage == wire.Writing {

@@ -80,7 +80,7 @@ func (w *work) judge(ctx context.Context) error {
 	}
 	defer cancel()
 	batch := judge.Batch{
-		Menu: w.menu, Setting: w.Setting, Fill: w.Job.Fill, Boards: w.Boards(), Partly: w.Partly,
+		Menu: w.menu, Setting: w.Setting, Fill: w.Job.Fill, Boards: w.Boards(), Partly: w.Partly, Asked: w.Asked,
 		OffsetsAt: w.slot.from, Skip: w.Skip, Progress: &w.Judged,
 	}
 	batch.IDs = make([]uint64, len(w.Outcomes))

@@ -20,6 +20,9 @@ type receiver struct {
 	*Fetcher
 	source *source
 	in     *wire.Reader
+	// trickled is how long the present piece's bytes have kept the receiver waiting, after its frame had come.
+	trickled time.Duration
+
 	socket *link.Socket
 	loss   lossWatch
 	piece  wire.Piece
@@ -87,7 +90,7 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 		whole := staging.Get().(*[]byte)
 		defer staging.Put(whole)
 		*whole = slices.Grow((*whole)[:0], r.piece.PackedBytes)[:r.piece.PackedBytes]
-		if err := r.in.Fill(*whole); err != nil {
+		if err := r.read(*whole); err != nil {
 			return nil, nil, err
 		}
 		unpacker.Rest = *whole
@@ -101,7 +104,7 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 		*memory = slices.Grow((*memory)[:0], bytes)[:bytes]
 		if r.piece.PackedBytes > 0 {
 			unpack(&unpacker, *memory, index[:records])
-		} else if err := r.in.Fill(*memory); err != nil {
+		} else if err := r.read(*memory); err != nil {
 			return nil, nil, err
 		}
 		v.take(*memory, index[:records])
@@ -160,6 +163,7 @@ func (r *receiver) place() (asked Request, at int, err error) {
 
 func (r *receiver) answered() {
 	s := r.source
+	r.chargeTrickle(s.granted[0].job)
 	r.window.give(s.granted[0].bytes)
 	s.granted, s.owingSince = s.granted[1:], time.Now()
 }

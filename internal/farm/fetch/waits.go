@@ -45,3 +45,21 @@ func (f *Fetcher) chargeUnanswered(j *Job) {
 		}
 	}
 }
+
+// read fills memory with a piece's bytes. A readout whose port is slow sends a frame at once and its bytes slowly, so the
+// time beyond what copying them can take is a wait for that readout.
+func (r *receiver) read(memory []byte) error {
+	const slowestCopy = 5 * time.Nanosecond // for a byte
+	began := time.Now()
+	err := r.in.Fill(memory)
+	r.trickled += max(time.Since(began)-time.Duration(len(memory))*slowestCopy, 0)
+	return err
+}
+
+// chargeTrickle adds that wait to the job of a piece that has ended. The caller holds the lock.
+func (r *receiver) chargeTrickle(j *Job) {
+	if r.trickled > 0 && !j.step.over {
+		j.waits[r.source.Index].sum += r.trickled
+	}
+	r.trickled = 0
+}

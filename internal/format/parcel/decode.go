@@ -47,7 +47,7 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 	if d.v1 = src[len(magic)] == 1; d.v1 {
 		d.tagBits = v1TagBits
 	}
-	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered) | flag(d.v4, hasBuilder))
+	flags := d.next(isProvisional | isEarly | hasPrograms | flag(src[len(magic)] >= 3, isCovered) | flag(d.v4, hasBuilder|hasFetchedLast))
 	s := Sheet{Provisional: flags&isProvisional != 0, Covered: flags&isCovered != 0, Fill: ids.Fill(d.next(math.MaxUint32)), Block: d.next(math.MaxUint64)}
 	s.Setting = Setting{Early: flags&isEarly != 0, Level: int(d.next(math.MaxInt32)), Menu: string(d.bytes(d.next(math.MaxUint8)))}
 	if !d.v1 {
@@ -60,6 +60,9 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 	}
 	if flags&hasBuilder != 0 {
 		s.Builder = string(d.bytes(d.next(uint64(d.left()))))
+	}
+	if flags&hasFetchedLast != 0 {
+		s.FetchedLast = SetOf(d.members()...)
 	}
 	d.count = d.next(uint64(d.left()))
 	return s, d, nil

@@ -9,8 +9,8 @@ import (
 
 // An encoded sheet; every number without a size is a uvarint.
 //
-//	"KSHT" | version u8 | hasBuilder<<4 | covered<<3 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
-//	[count, and len, name of each program] | [len, builder] | count | verdicts | CRC-32C u32
+//	"KSHT" | version u8 | hasFetchedLast<<5 | hasBuilder<<4 | covered<<3 | hasPrograms<<2 | early<<1 | provisional | run | block | level | len, menu | masked |
+//	[count, and len, name of each program] | [len, builder] | [fetched last] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
 //	         [timedOut<<8 | disputed<<7 | reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
@@ -23,15 +23,15 @@ const (
 	magic   = "KSHT"
 	version = 4 // the newest; see [Sheet.leastVersion]
 
-	isProvisional, isEarly   = 1, 2
-	hasPrograms, isCovered   = 4, 8
-	hasBuilder               = 16
-	hasLength, hasGap        = 1, 2
-	tagBits                  = 2
-	isLate, isHeld, isPartly = 1, 2, 4
-	flagBits                 = 3
-	reasonMask               = 15
-	isDisputed, isTimedOut   = 128, 256
+	isProvisional, isEarly     = 1, 2
+	hasPrograms, isCovered     = 4, 8
+	hasBuilder, hasFetchedLast = 16, 32
+	hasLength, hasGap          = 1, 2
+	tagBits                    = 2
+	isLate, isHeld, isPartly   = 1, 2, 4
+	flagBits                   = 3
+	reasonMask                 = 15
+	isDisputed, isTimedOut     = 128, 256
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -77,7 +77,7 @@ func flag(set bool, bit uint64) uint64 {
 
 // leastVersion is the oldest version of the format that can hold the sheet, which is the one that it is written in.
 func (s *Sheet) leastVersion() byte {
-	needs4 := s.Builder != ""
+	needs4 := s.Builder != "" || !s.FetchedLast.Empty()
 	for i := 0; i < len(s.Verdicts) && !needs4; i++ {
 		needs4 = s.Verdicts[i].Disputed || s.Verdicts[i].TimedOut
 	}
@@ -95,7 +95,7 @@ func (s *Sheet) Append(dst []byte) []byte {
 	start := len(dst)
 	dst = append(append(dst, magic...), s.leastVersion(),
 		byte(flag(s.Provisional, isProvisional)|flag(s.Early, isEarly)|flag(len(s.Programs) > 0, hasPrograms)|flag(s.Covered, isCovered)|
-			flag(s.Builder != "", hasBuilder)))
+			flag(s.Builder != "", hasBuilder)|flag(!s.FetchedLast.Empty(), hasFetchedLast)))
 	dst = appendUvarints(dst, uint64(s.Fill), s.Block, uint64(s.Level), uint64(len(s.Menu)))
 	dst = appendSet(append(dst, s.Menu...), s.Masked)
 	if len(s.Programs) > 0 {
@@ -106,6 +106,9 @@ func (s *Sheet) Append(dst []byte) []byte {
 	}
 	if s.Builder != "" {
 		dst = uvarint.AppendBytes(dst, s.Builder)
+	}
+	if !s.FetchedLast.Empty() {
+		dst = appendSet(dst, s.FetchedLast)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(s.Verdicts)))
 	kinds := &kinds{numbers: map[kind]uint64{}}

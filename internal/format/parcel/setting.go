@@ -11,7 +11,13 @@ type Setting struct {
 	Early bool `json:"early_prescales,omitempty"`
 	// Masked holds the boards that are not counted as part of the detector.
 	Masked Set `json:"masked,omitempty"`
+	// FetchedLast holds the boards of slow readouts. They were fetched only for the events whose algorithms asked for
+	// them, or that stage one did not reject. Every line still saw every event.
+	FetchedLast Set `json:"fetched_last,omitempty"`
 }
+
+// AllowsPartly reports whether an event may be rejected without being built whole.
+func (s Setting) AllowsPartly() bool { return s.Early || !s.FetchedLast.Empty() }
 
 // Describe is the setting in words, for messages.
 func (s Setting) Describe() string {
@@ -21,6 +27,9 @@ func (s Setting) Describe() string {
 	}
 	if !s.Masked.Empty() {
 		text += fmt.Sprintf(", boards %v masked", s.Masked)
+	}
+	if !s.FetchedLast.Empty() {
+		text += fmt.Sprintf(", boards %v fetched last", s.FetchedLast)
 	}
 	return text
 }

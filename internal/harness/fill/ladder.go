@@ -32,12 +32,13 @@ type fillSample struct {
 // checkPrescales compares the settings that the blocks record with what the stores and readouts measured. The wait for
 // the drain has already checked that the level returns to 0.
 func (e evidence) checkPrescales(f *findings, r *Report) {
-	var early, late bool
+	var early, late, fetchedLast bool
 	before := 0 // the highest level of the block before
 	for _, b := range e.blocks {
 		raised, level := false, 0
 		for _, share := range b.EveryShare() {
 			early, raised, level = early || share.Early, raised || share.Level > 0 && !share.Early, max(level, share.Level)
+			fetchedLast = fetchedLast || !share.FetchedLast.Empty()
 		}
 		// Spilled events are judged long after their block, under the setting of that time.
 		if late = late || raised; raised && r.SpilledEvents == 0 {
@@ -51,7 +52,9 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
 	f.unless(!early || e.fellBehind(r),
 		"prescales acted early, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
-	f.unless(early || r.PartlyBuilt == 0 || len(e.blocks) == 0, "%d events were partly built, under no setting that allows it", r.PartlyBuilt)
+	f.unless(!fetchedLast || e.fellBehind(r),
+		"boards were fetched last, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
+	f.unless(early || fetchedLast || r.PartlyBuilt == 0 || len(e.blocks) == 0, "%d events were partly built, under no setting that allows it", r.PartlyBuilt)
 	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
 }
 

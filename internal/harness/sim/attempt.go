@@ -21,6 +21,7 @@ type work struct {
 }
 
 func (c *connection) begin(assign wire.Assign) {
+	assign.Setting.FetchedLast = c.fetchedLast(assign)
 	w := &work{connection: c, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
 	c.works = append(c.works, w)
 	c.session.Open(c.now, w.Attempt)
@@ -133,7 +134,7 @@ func (w *work) judgeFrom(i int) {
 	begins := max(w.workerFreeAt, w.hungUntil, w.now)
 	w.workerFreeAt = begins + w.stageOneCost(begins, w.Job.Fill, id, w.Setting)
 	w.later(w.workerFreeAt-w.now, func() {
-		w.Outcomes[i] = stageOne(w.Job.Fill, id, w.Setting, w.Partly)
+		w.Outcomes[i] = w.judgeFetched(i)
 		w.Judged.Add(1)
 		w.judgeFrom(i + 1)
 	})
@@ -143,7 +144,7 @@ func (w *work) write() {
 	p := w.Parcel
 	w.logf("built %v of run %d block %d (%s), provisional %v, flaws %d, absent %v, unjudged %d, given up %v",
 		w.Range, p.Sheet.Fill, w.Block, w.Setting.Describe(), p.Sheet.Provisional, len(w.Job.Flaws), w.Job.Absent, w.Result.Unjudged, w.Dead)
-	for what, taken := range map[string]bool{"given up": w.Dead, "parked unjudged": w.Result.Unjudged > 0, "built in two steps": p.Sheet.Counts().PartlyBuilt > 0} {
+	for what, taken := range map[string]bool{"given up": w.Dead, "parked unjudged": w.Result.Unjudged > 0, "built in two steps": w.Setting.Early && p.Sheet.Counts().PartlyBuilt > 0} {
 		if taken {
 			w.seen[what]++
 		}

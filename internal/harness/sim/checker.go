@@ -162,6 +162,9 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 	c.eachEvent(s, func(_ uint64, v parcel.Verdict, e *history) {
 		e.noteBuilt(s, v)
+		if v.Partly && !s.AllowsPartly() {
+			c.w.failf("unrecorded setting: events %v of run %d were partly built under %s", v.Range, s.Fill, s.Describe())
+		}
 		if e.lacksAbsent = e.lacksAbsent || len(c.absent) > 0 && lossOf(v) == fragmentsLost; !e.released {
 			e.worst = max(e.worst, lossOf(v))
 		} else if lossOf(v) > e.worst {

@@ -20,6 +20,7 @@ var plantedBugs = []plantedBug{
 	{"dead time is never recorded", "dispatch/memory.go", "d.dead.AddSet(queued)", "_ = queued"},
 	{"given up is taken for released", "farm/fetch/job.go", "j.GivenUp = p.Gone", "j.Released = p.Gone"},
 	{"an event is kept after its first step", "farm/builder/attempt.go", "if a.Job.AskRest(wanted); len(wanted) == 0 {", "if a.Job.AskRest(nil); true {"},
+	{"boards fetched last are not recorded", "farm/builder/last.go", "a.Asked = make([]parcel.Set, a.Range.Len())", `a.Asked, a.heading.FetchedLast = make([]parcel.Set, a.Range.Len()), ""`},
 	{"early prescales are not recorded", "farm/builder/attempt.go", "Block: a.Block, Setting: a.Setting}", "Block: a.Block, Setting: parcel.Setting{Menu: a.Setting.Menu, Level: a.Setting.Level, Masked: a.Setting.Masked}}"},
 	{"a lost builder keeps its slices", "dispatch/builders.go", "d.end(a)", "a.ended = true"},
 	{"a batch is freed by a part of its releases", "readout/buffer/eventindex/index.go", "if from < to && !covered(ix.batches[to-1].Range) {", "if false {"},

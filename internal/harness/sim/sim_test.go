@@ -29,7 +29,7 @@ var rarePaths = []string{
 	"block with shares", "buffer full", "check of filed archives", "commit of unknown outcome", "complete block", "damaged block",
 	"deposed grant", "takeover by a farm node", "takeover by a readout node", "fed beam", "grant of released events", "overflow", "raised level",
 	"manifest read", "rack lost after an all-clear", "recovery", "recovery cut short", "released event reported lost", "repair", "retry", "ring read again", "events sent again", "salvage", "spill",
-	"built in two steps", "given up", "grant of events given up", "hung stage one", "parked unjudged",
+	"built in two steps", "board fetched on request", "given up", "grant of events given up", "hung stage one", "parked unjudged",
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "run that follows on", "freed block",
 	"tail", "loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",

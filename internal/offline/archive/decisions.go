@@ -25,6 +25,8 @@ type Decision struct {
 	Level    int             `json:"prescale_level"`
 	Early    bool            `json:"early_prescales,omitempty"`
 	Masked   parcel.Set      `json:"masked_boards,omitempty"`
+	// FetchedLast is as in a Summary.
+	FetchedLast parcel.Set `json:"boards_fetched_last,omitempty"`
 
 	Stage       int      `json:"stage,omitempty"`        // that made the decision, if one did
 	Passed      []string `json:"stage1_lines,omitempty"` // lines that passed stage one
@@ -212,6 +214,7 @@ func (w *walk) describe(v *parcel.Verdict, share *Share, destroyed bool) *Decisi
 	m := share.Menu
 	d := w.outcome(v.Reason.Decision(), v.Reason.String())
 	d.Menu, d.Level, d.Early, d.Masked = share.Sheet.Menu, share.Sheet.Level, share.Sheet.Early, share.Sheet.Masked
+	d.FetchedLast = share.Sheet.FetchedLast
 	d.Failed, d.Unexamined, d.Partly, d.Boards = m.LineNames(v.Failed), m.StreamNames(v.Unexamined), v.Partly, v.Boards
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
 	d.Disputed, d.TimedOut = v.Disputed, v.TimedOut

@@ -25,6 +25,8 @@ type Summary struct {
 	Level  int              `json:"prescale_level"`
 	Early  bool             `json:"early_prescales,omitempty"`
 	Masked parcel.Set       `json:"masked_boards,omitempty"`
+	// FetchedLast is the boards of slow readouts, which were fetched only for the events that needed them.
+	FetchedLast parcel.Set `json:"boards_fetched_last,omitempty"`
 	// Revision counts the times that the block has changed after it had closed. See model.Block.
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
@@ -63,6 +65,11 @@ type Summary struct {
 	Shares []Summary `json:"shares,omitempty"`
 }
 
+// Setting is the setting under which the events were judged, or that of the first share.
+func (s *Summary) Setting() parcel.Setting {
+	return parcel.Setting{Menu: s.Menu, Level: s.Level, Early: s.Early, Masked: s.Masked, FetchedLast: s.FetchedLast}
+}
+
 // IDRange is consecutive events.
 type IDRange struct {
 	First uint64 `json:"first"`
@@ -74,8 +81,8 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 	c := &share.Counts
 	s := Summary{
 		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
-		Revision: b.Revision,
-		Events:   c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
+		FetchedLast: share.FetchedLast, Revision: b.Revision,
+		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]float64{},

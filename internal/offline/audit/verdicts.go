@@ -22,8 +22,8 @@ func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 		b.violate("events %v are %v, and the boards that they lack are %s", v.Range, v.Reason, archive.BoardsText(v.Boards))
 	case v.Reason == parcel.Incomplete && selected(v) && !v.Held:
 		b.violate("events %v are incomplete and selected, but not in quarantine", v.Range)
-	case v.Partly && (v.Held || !b.sheet.Early):
-		b.violate("events %v are partly built, which only those rejected under early prescales may be", v.Range)
+	case v.Partly && (v.Held || !b.sheet.AllowsPartly()):
+		b.violate("events %v are partly built, which only those rejected under early prescales or with boards fetched last may be", v.Range)
 	case v.Reason == parcel.NoMenu && len(b.menu.Lines) > 0:
 		b.violate("events %v were rejected unseen, though the menu has lines", v.Range)
 	case v.Reason == parcel.Prescaled:

@@ -68,7 +68,7 @@ func recordedRevision(summaries ...archive.Summary) revision {
 			return recordedRevision(s.Shares...)
 		}
 		shares = append(shares, model.Share{
-			Setting: parcel.Setting{Menu: s.Menu, Level: s.Level, Early: s.Early, Masked: s.Masked},
+			Setting: s.Setting(),
 			Counts:  parcel.Counts{Rejected: s.Rejected, Saved: s.Saved, Incomplete: s.Incomplete, Debug: s.Debug},
 		})
 	}

@@ -26,6 +26,8 @@ type Status struct {
 	MaxLevel int        `json:"max_prescale_level"`
 	// EarlyPrescales means that the prescales act before their lines run, and that events are built in two steps.
 	EarlyPrescales bool `json:"early_prescales"`
+	// FetchedLast names the slow readouts whose boards are fetched only for the events that need them.
+	FetchedLast []string `json:"readouts_fetched_last,omitempty"`
 
 	Rates    Rates    `json:"rates"`
 	LiveTime LiveTime `json:"live_time"`

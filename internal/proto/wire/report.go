@@ -54,6 +54,8 @@ type Result struct {
 	// Slowest is the readout that answered last, and Waited is how much longer it took than the others.
 	Slowest int
 	Waited  time.Duration
+	// LastShare is the share of the fragments of the boards that are fetched last which the attempt fetched.
+	LastShare float64
 	// Unjudged is how many events stage one did not reach.
 	Unjudged int
 	// Released and GivenUp are the events that a readout said were already released or given up.
@@ -84,6 +86,8 @@ type MenuCosts struct {
 type Rung struct {
 	Level int
 	Early bool
+	// FetchedLast is the boards of the slow readouts, as in a setting.
+	FetchedLast parcel.Set
 }
 
 // Report is a builder's message to the dispatcher.
@@ -107,7 +111,8 @@ type Report struct {
 // Append frames the report onto dst.
 func (r *Report) Append(dst []byte) []byte {
 	return appendFrame(dst, KindReport, func(b []byte) []byte {
-		b = appendNumbers(b, uint64(r.Credit), share(r.BufferFill), uint64(r.Busy), uint64(r.Recent.Level), bit(r.Recent.Early), uint64(len(r.Menus)))
+		b = appendNumbers(b, uint64(r.Credit), share(r.BufferFill), uint64(r.Busy), uint64(r.Recent.Level), bit(r.Recent.Early))
+		b = appendNumbers(appendText(b, string(r.Recent.FetchedLast)), uint64(len(r.Menus)))
 		for _, m := range r.Menus {
 			b = appendNumbers(appendText(appendText(b, m.Menu), string(m.Start)), uint64(len(m.Levels)))
 			for _, l := range m.Levels {
@@ -121,7 +126,7 @@ func (r *Report) Append(dst []byte) []byte {
 		for _, e := range r.Results {
 			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes),
 				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Busy), uint64(e.JudgingCPU),
-				uint64(e.Slowest), uint64(e.Waited), uint64(e.Unjudged), bit(e.Masked))
+				uint64(e.Slowest), uint64(e.Waited), share(e.LastShare), uint64(e.Unjudged), bit(e.Masked))
 			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
 		}
 		return b
@@ -131,7 +136,7 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport reads a report's body.
 func DecodeReport(body []byte) (Report, error) {
 	f := fieldsOf(body)
-	r := Report{Credit: f.count(), BufferFill: f.share(), Busy: f.duration(), Recent: Rung{f.count(), f.flag()}}
+	r := Report{Credit: f.count(), BufferFill: f.share(), Busy: f.duration(), Recent: Rung{f.count(), f.flag(), parcel.SetOfBytes([]byte(f.text()))}}
 	for range f.Length() {
 		m := MenuCosts{Menu: f.text(), Start: parcel.SetOfBytes([]byte(f.text()))}
 		for range f.Length() {
@@ -146,7 +151,7 @@ func DecodeReport(body []byte) (Report, error) {
 		r.Results = append(r.Results, Result{
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)),
 			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
-			Slowest: f.count(), Waited: f.duration(), Unjudged: f.count(), Masked: f.flag(),
+			Slowest: f.count(), Waited: f.duration(), LastShare: f.share(), Unjudged: f.count(), Masked: f.flag(),
 			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(),
 		})
 	}

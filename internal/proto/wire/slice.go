@@ -39,6 +39,7 @@ func (a *Assign) Append(dst []byte) []byte {
 	return appendFrame(dst, KindAssign, func(b []byte) []byte {
 		b = appendNumbers(b, a.Attempt, a.Range.First, a.Range.Len(), a.Block, bit(a.Dead), uint64(a.Age), uint64(a.ParkAfter), bit(a.ParkBusy), bit(a.HoldSpill))
 		b = appendNumbers(appendText(b, a.Setting.Menu), uint64(a.Setting.Level), bit(a.Setting.Early))
+		b = appendText(b, string(a.Setting.FetchedLast))
 		b = appendNumbers(appendText(appendText(b, string(a.Setting.Masked)), string(a.Cover)), uint64(len(a.Skip)))
 		for _, readout := range a.Skip {
 			b = appendNumbers(b, uint64(readout))
@@ -53,8 +54,11 @@ func DecodeAssign(body []byte) (Assign, error) {
 	a := Assign{
 		Attempt: f.Number(), Range: f.slice(), Block: f.Number(), Dead: f.flag(), Age: f.duration(), ParkAfter: f.duration(), ParkBusy: f.flag(),
 		HoldSpill: f.flag(),
-		Setting:   parcel.Setting{Menu: f.text(), Level: f.count(), Early: f.flag(), Masked: parcel.SetOfBytes([]byte(f.text()))},
-		Cover:     parcel.SetOfBytes([]byte(f.text())),
+		Setting: parcel.Setting{
+			Menu: f.text(), Level: f.count(), Early: f.flag(),
+			FetchedLast: parcel.SetOfBytes([]byte(f.text())), Masked: parcel.SetOfBytes([]byte(f.text())),
+		},
+		Cover: parcel.SetOfBytes([]byte(f.text())),
 	}
 	for range f.Length() {
 		a.Skip = append(a.Skip, f.count())

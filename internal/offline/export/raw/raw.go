@@ -172,7 +172,7 @@ func (r *Reader) readFront() error {
 	if r.Sheet, err = parcel.DecodeSheet(records[2]); err != nil {
 		return err
 	}
-	if h, s := &r.Header, &r.Sheet; h.Run != s.Fill.FirstRun() || h.Block != s.Block || s.Setting != (parcel.Setting{Menu: h.Menu, Level: h.Level, Early: h.Early, Masked: h.Masked}) {
+	if h, s := &r.Header, &r.Sheet; h.Run != s.Fill.FirstRun() || h.Block != s.Block || s.Setting != h.Setting() {
 		return errors.New("the header and the sheet disagree on run, block or setting")
 	}
 	return nil

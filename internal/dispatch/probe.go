@@ -1,0 +1,81 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// probe finds out whether the readouts that are fetched last have recovered. Fetching them last hides their speed, and
+// simply going back to whole events would give a readout that is still slow a long queue.
+//
+// So each round of Timing.Park begins with a short stretch of whole slices. If those slices wait no longer for the slow
+// readouts than other slices do, the next stretch is longer. Once a whole round has passed that test, the readouts have recovered.
+type probe struct {
+	// The present round lasts until ends. It begins with stretch of beam in whole slices, of which so many events are left.
+	ends, stretch time.Duration
+	left          float64
+	// wholeWaits adds up the waits of the whole slices that have ended in the round, and otherWaits those of the others.
+	wholeWaits, otherWaits waitSum
+}
+
+type waitSum struct {
+	total    time.Duration
+	attempts int
+}
+
+func (s waitSum) mean() time.Duration { return s.total / time.Duration(max(s.attempts, 1)) }
+
+// fetchLastOrProbe settles whether an attempt at the step for slow readouts fetches them last, or is built whole as a probe.
+func (d *Dispatcher) fetchLastOrProbe(a *attempt) {
+	switch {
+	case !a.step.last:
+	case a.from == fromFresh && d.ladder.probe.left > 0:
+		a.step.last, a.probing = false, true
+	default:
+		a.last = d.ladder.last
+	}
+}
+
+// noteProbe takes an attempt that has ended.
+func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
+	sum, machines := &d.ladder.probe.otherWaits, &d.capacity.machines
+	if a.probing {
+		sum = &d.ladder.probe.wholeWaits
+	}
+	if sum.attempts++; r.Slowest < len(machines.of) && machines.all[machines.of[r.Slowest]].last > 0 {
+		sum.total += r.Waited
+	}
+}
+
+// judgeProbe ends a round when its time is up, and begins the next.
+func (d *Dispatcher) judgeProbe(now time.Duration) {
+	p, c, round := &d.ladder.probe, &d.capacity, d.timing.Park
+	if !d.step().last || c.pressed() || !c.measured { // a probe must not add to a queue
+		*p = probe{ends: now + round}
+	}
+	if now < p.ends {
+		return
+	}
+	// The other slices' wait is the readouts' usual one, unless they queued behind the whole slices.
+	waited, tolerated := p.wholeWaits.mean(), round/16
+	excess := waited - min(p.otherWaits.mean(), d.waits.provenDelay())
+	stretch, rest := p.stretch, round
+	switch {
+	case p.wholeWaits.attempts == 0:
+	case excess > tolerated:
+		stretch, rest = stretch/2, min(max(round, 8*excess), d.timing.Buffer)
+	case stretch >= round:
+		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
+			return l.kind == model.ReadoutResource && c.machines.all[l.machine].last > 0
+		})
+	case excess < tolerated/4:
+		stretch *= 4
+	default:
+		stretch *= 2
+	}
+	stretch = min(max(stretch, round/32), round)
+	*p = probe{ends: now + rest, stretch: stretch, left: d.rate * stretch.Seconds()}
+}
