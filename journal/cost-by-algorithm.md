@@ -23,3 +23,7 @@ Weighed and not built: letting the watchdog note what each child is in. That cos
 Each child has a socket to its parent, and profiles itself on request; the parent merges the parts. A running node is asked through an abstract Unix socket, which only its own user and root may use. That opens no port and works with control down, but the command must run on the node's machine.
 
 A test that spun for 60 µs by the process's CPU clock took about ten times as long while it was being profiled. I take it that the kernel then advances that clock only by ticks, so stage times are coarse during a profile.
+
+## Since algorithms run in rounds
+
+A worker now times every call, because an event's calls are spread over [several rounds](running-a-release.md), and the evaluator times each formula that gets past its gate. Only the division among lines is still sampled. Profiles cover the built-in algorithms, and not a release's processes.

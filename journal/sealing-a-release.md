@@ -4,7 +4,7 @@
 
 Kestrel recognises an algorithm by its results on a few fixed events. That misses any change that leaves those events alone, so a node with another model file can decide differently under the same menu version. The cure is to identify code by the hash of everything that it can read. That needs two things: a complete list of its files, and certainty that it reads no other.
 
-`internal/selection/release` and `internal/selection/sandbox` provide those. No command or node uses them yet.
+`internal/selection/release` and `internal/selection/sandbox` provide those.
 
 ## Identity
 

@@ -2,7 +2,9 @@
 //
 // An algorithm reads one event and fills a table of candidates, such as muons
 // or jets. A menu's lines then cut on the table's columns. To add one, call
-// [Register] from an init function of a program that runs cli.Main.
+// [Register] from an init function of a program that runs cli.Main. The program
+// stores itself as a release when it first puts such a menu in force, and then
+// runs confined: it can open no file, so embed any model in it.
 //
 // A decision must come out the same on every machine, years later. So an
 // algorithm must not use the clock, random numbers, map order or anything it
@@ -23,9 +25,8 @@ import (
 type Spec struct {
 	// Name is what menus call it: lower-case letters, digits and underscores.
 	Name string
-	// Version starts at 1, and must rise whenever the output for any event
-	// may change. Menus pin it. Several versions can be registered side by
-	// side, which keeps old menus replayable.
+	// Version starts at 1. Several versions can be registered side by side, and a menu takes the newest unless it
+	// names another. Any change to the program gives a new release, whether or not the version rises.
 	Version int
 	// Stage is 1 if the algorithm is cheap enough for either stage, and 2 if
 	// only stage two may use it.
@@ -54,23 +55,19 @@ type Spec struct {
 	NeedsWhole bool
 	// Plot, if it has a name, is a histogram that the farm keeps of saved events.
 	Plot Plot
-	// Examples returns events of your detector in which the algorithm finds something. Every node runs the algorithm on
-	// them, and on some events of the synthetic detector, and judges nothing unless it gets the same rows as control
-	// did. That detects a wrong model file, or a change that was made without a new Version. Package recording makes
+	// Examples returns events of your detector in which the algorithm finds something. A node judges nothing with the
+	// algorithm unless it gets the same rows from them as the machine that stored the release did. Package recording makes
 	// examples from exported events.
 	//
-	// If Examples is nil, the algorithm is checked on the examples of the algorithms that it needs. A site with its own
-	// boards refuses an algorithm that gives no rows, or only zeros, on all those events. Adding or changing examples
-	// needs a new Version, also for the algorithms that borrow them.
+	// If Examples is nil, the algorithm is checked on the examples of the algorithms that it needs, or else on some events
+	// of the synthetic detector. A site with its own boards refuses an algorithm that gives no rows, or only zeros, on all
+	// those events.
 	Examples func() []event.Event
 	// Drill marks an algorithm that fails on purpose. Only a site with the synthetic detector accepts it.
 	Drill bool
-	// New makes an instance, which only one goroutine will use. It may take up to a minute,
-	// and that time is charged to no event. Each judging process calls it when an event
-	// first needs the algorithm, and again after the instance has panicked. The first time,
-	// and whenever New has read a file, it checks the fingerprint with an instance for another
-	// detector, and then calls New with the true Setup once more. An instance outlives a change
-	// of menu that leaves its constants, and those of the algorithms that it needs, as they were.
+	// New makes an instance, which only one goroutine will use. Each worker process calls it before its first event, and
+	// again after the instance has panicked. It may take up to ten minutes, and that time is charged to no event. An
+	// instance outlives a change of menu that leaves all constants as they were, and needs no further algorithm.
 	New func(Setup) Algorithm
 }
 

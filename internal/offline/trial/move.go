@@ -39,8 +39,10 @@ const (
 
 // Yield counts a sample's events that are selected only before a move of the backlog, only after it, and both times.
 type Yield struct {
-	Of                 string
-	Lost, Gained, Kept int
+	Of     string `json:"of"`
+	Lost   int    `json:"lost"`
+	Gained int    `json:"gained"`
+	Kept   int    `json:"kept"`
 }
 
 func (y *Yield) add(before, after bool) {

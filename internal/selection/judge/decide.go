@@ -158,7 +158,7 @@ func (l *lane) publish() {
 			j.onResult(i, r)
 		}
 	}
-	j.Batch.showProgress()
+	j.showProgress()
 }
 
 // incomplete reports whether an event lacks a board that is not masked. No line could save it, and the

@@ -26,8 +26,8 @@ const (
 	maxWorkers = 1024
 	// workerShare is the expected work for which one more worker is worth waking.
 	// A batch that is still unfinished after spreadAfter gets every idle worker.
-	workerShare = 2 * time.Millisecond
-	spreadAfter = 5 * time.Millisecond
+	workerShare = 4 * time.Millisecond
+	spreadAfter = 8 * time.Millisecond
 	// progressPeriod is how often a batch of stage two shows progress while its algorithms are being set up.
 	progressPeriod = 100 * time.Millisecond
 )

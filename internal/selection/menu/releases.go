@@ -3,6 +3,7 @@ package menu
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -199,4 +200,19 @@ func (m *Menu) NeedsRelease() bool {
 		}
 	}
 	return false
+}
+
+// WithRelease is the menu with the newest algorithms of another release in both stages.
+func (m *Menu) WithRelease(name string, find Finder) (*Menu, error) {
+	document, err := loadDocument(m.Text, true)
+	if err != nil {
+		return nil, err
+	}
+	remove(document.Content[0], "algorithms")
+	writeReleases(document.Content[0], [2]release.Hash{release.Hash(name), release.Hash(name)}, nil)
+	changed, err := (&parser{finder: find}).read(document.Content[0], nil)
+	if err != nil {
+		return nil, fmt.Errorf("menu %s does not fit release %s: %w", m.Version, name, err)
+	}
+	return pinned(changed, document)
 }
