@@ -11,12 +11,10 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// serveManifests writes and reads the manifests that the ledger asks for. A manifest is kept as a segment with one
+// serveManifests writes and reads the manifests and pages that the ledger asks for. Each is kept as a segment with one
 // record, so that it is scrubbed, copied and mended like any other segment.
 func (s *Store) serveManifests(orders nodeapi.StoreOrders) (err error) {
-	if m := orders.WriteManifest; m != nil {
-		err = s.writeWhole(segment.Manifest, m.Name, segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}}))
-	}
+	err = errors.Join(s.writeIndex(segment.Manifest, orders.WriteManifest), s.writeIndex(segment.Page, orders.Pages.Write))
 	s.manifests = nil
 	for _, id := range orders.ReadManifests {
 		err = errors.Join(err, s.inspect(context.Background(), id, urgent, func(r *segment.Reader) error {
@@ -29,4 +27,11 @@ func (s *Store) serveManifests(orders nodeapi.StoreOrders) (err error) {
 		}))
 	}
 	return err
+}
+
+func (s *Store) writeIndex(kind segment.Kind, m *nodeapi.Manifest) error {
+	if m == nil {
+		return nil
+	}
+	return s.writeWhole(kind, m.Name, segment.AppendParcel(nil, &parcel.Parcel{Events: []parcel.Stored{{Data: m.Text}}}))
 }

@@ -67,6 +67,8 @@ type Store struct {
 
 	ledgerID atomic.Pointer[string]
 
+	pageListsSaved uint64 // the version on the disk, which only savePageLists uses
+
 	// These are used only by the goroutine that calls the ledger.
 	mirror      *mirror.Replica
 	mirrorFiles *mirrorFiles
@@ -89,6 +91,7 @@ func Open(c Config) (*Store, error) {
 	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
+	s.restorePageLists()
 	ledger, err := s.files.Ledger()
 	if err != nil {
 		return nil, fmt.Errorf("reading which ledger the store belongs to: %w", err)
@@ -123,7 +126,7 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	running.Go(func() { s.accept(ctx, users, false) })
 	running.Go(func() { s.reportToLedger(ctx) })
 	running.Go(func() { s.scrubInBackground(ctx) })
-	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.scrubAfterErrors, s.checkSuspects}
+	chores := []func(context.Context) error{s.tend, s.publishHealth, s.deleteDoomed, s.describe, s.scrub, s.scrubAfterErrors, s.checkSuspects, s.savePageLists}
 	if s.StoresOnDisk != nil {
 		chores = append(chores, s.followNeighbours)
 	}

@@ -46,6 +46,7 @@ type allClear struct {
 	repairQueue *repairQueue
 	segments    *segments
 	volumes     *volumes
+	pages       *pages
 	rounds      *rounds
 	claims      *claims
 	mirrors     *mirrors
@@ -204,7 +205,7 @@ func (ac *allClear) noteEmptied() {
 		if ac.commits.Established() {
 			ac.noteKeeper(st)
 		}
-		if st.Standing != model.Retired || st.Emptied || st.segments() > 0 {
+		if st.Standing != model.Retired || st.Emptied || st.segments() > 0 || ac.pages.concern(st) {
 			continue
 		}
 		needless := ac.fills.allClaimed() && !st.Keeps && (len(ac.segments.gone) == 0 || ac.members.unused(st))
@@ -262,6 +263,7 @@ func (ac *allClear) storage() model.Storage {
 		}
 	}
 	ac.volumes.countFiled(&s)
+	ac.pages.describe(&s)
 	unknown := ac.unswept()
 	if !ac.members.allInventoried() {
 		unknown = max(unknown, 1)

@@ -35,6 +35,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.releases = &releases{txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
+	l.pages = &pages{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments, volumes: l.volumes, byName: map[uint64]*page{}}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
 		segments: l.segments,
@@ -60,7 +61,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
-		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
+		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, pages: l.pages, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
 	}
 	l.schedules = &schedules{txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
 	l.runControl = &runControl{
@@ -76,6 +77,10 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		volumeBlocks: cmp.Or(config.VolumeBlocks, defaultVolumeBlocks), resting: map[blockKey]time.Time{},
 		deletions: l.deletions,
 	}
+	l.paging = &paging{
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, repairQueue: l.repairQueue, segments: l.segments,
+		pages: l.pages, deletions: l.deletions, size: cmp.Or(config.PageSegments, defaultPageSegments), overdue: map[*store]bool{},
+	}
 	l.repairs = &repairs{
 		txn: l.txn, members: l.members, tasks: l.tasks, repairQueue: l.repairQueue, segments: l.segments, deletions: l.deletions, blocks: l.blocks,
 		later: newTimers[*seg](),
@@ -90,7 +95,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.presence = &presence{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,
-		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, allClear: l.allClear, runControl: l.runControl, filing: l.filing,
+		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, pages: l.pages, allClear: l.allClear, runControl: l.runControl, filing: l.filing,
 	}
 	l.recovery = &recovery{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
@@ -99,11 +104,11 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.storeSync = &storeSync{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, leases: l.leases,
 		deletions: l.deletions, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors, allClear: l.allClear, filing: l.filing, repairs: l.repairs,
-		freeing: l.freeing, presence: l.presence, recovery: l.recovery,
+		freeing: l.freeing, presence: l.presence, recovery: l.recovery, pages: l.pages, paging: l.paging,
 	}
 	l.queries = &queries{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
-		volumes: l.volumes, leases: l.leases, blocks: l.blocks, allClear: l.allClear, releases: l.releases,
+		volumes: l.volumes, pages: l.pages, leases: l.leases, blocks: l.blocks, allClear: l.allClear, releases: l.releases,
 	}
 	return l
 }

@@ -117,7 +117,11 @@ func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
 	if f.expects(number) && len(f.unanswered(f.block(number))) > 0 {
 		return nil, false
 	}
-	destroyed := !f.expects(number)
+	pages := f.pagesOf(number)
+	if slices.ContainsFunc(pages, (*page).awaitsJudging) {
+		return nil, false
+	}
+	destroyed := !f.expects(number) || len(pages) > 0
 	for _, s := range w.segments {
 		if s.awaitsJudging() {
 			return nil, false

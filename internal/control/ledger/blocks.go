@@ -131,7 +131,7 @@ func (bl *blocks) reopen(f *fill, b *block, why string) {
 func (bl *blocks) revive() {
 	for _, old := range slices.SortedFunc(maps.Keys(bl.segments.gone), byOrder) {
 		isInput := old.Kept == nil && (old.id.Kind == segment.Buffer || len(old.IDs) > 0)
-		if !slices.ContainsFunc(old.copies, replica.usable) || old.id.Kind != segment.Manifest && !bl.volumes.unfiled(old.Blocks...) {
+		if !slices.ContainsFunc(old.copies, replica.usable) || !old.id.Kind.IsIndex() && !bl.volumes.unfiled(old.Blocks...) {
 			continue
 		}
 		// Queued tasks may still point at the old entry. It stays marked as gone, which makes those tasks void.

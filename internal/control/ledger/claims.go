@@ -24,6 +24,7 @@ type offer struct {
 	provisional bool         // some part has provisional verdicts
 	compared    bool         // it has lost, and adds nothing to the winners; see comparisons.go
 	deferred    []model.Part // see deferred.go
+	pages       []*page      // those that may list the segment; see awaitsPages
 	firstFill   ids.Fill     // the oldest fill among its parts; set only if it is provisional
 }
 
@@ -111,9 +112,10 @@ func (cl *claims) canWin(o *offer) bool {
 	return slices.ContainsFunc(o.parts, func(p model.Part) bool { return len(cl.winnable(p)) > 0 })
 }
 
-// canClaim reports whether every block in which an offer could win IDs is unfiled. It queues a filed one to be unfiled.
+// canClaim reports whether every block in which an offer could win IDs is unfiled, and no page can have the segment.
+// It queues a filed block to be unfiled, and such a page to be loaded.
 func (cl *claims) canClaim(s *seg) bool {
-	return !slices.ContainsFunc(s.offer.parts, func(p model.Part) bool {
+	return !s.offer.awaitsPages() && !slices.ContainsFunc(s.offer.parts, func(p model.Part) bool {
 		return cl.fills.get(p.Fill).volumeOf(p.Block) != nil && len(cl.winnable(p)) > 0 && !cl.volumes.unfiled(keyOf(p.Fill, p.Block))
 	})
 }
@@ -143,6 +145,7 @@ func (cl *claims) openOffer(o nodeapi.Offer) *seg {
 		cl.rounds.askAfter(s.Order)
 		s.offer.firstFill = slices.MinFunc(o.Parts, func(a, b model.Part) int { return cmp.Compare(a.Fill, b.Fill) }).Fill
 	}
+	cl.notePages(s)
 	cl.segments.addOffer(s)
 	return s
 }
@@ -158,6 +161,9 @@ func (cl *claims) relocate() {
 // settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
 // the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
+	if s.offer.awaitsPages() {
+		return
+	}
 	cl.freeUnaccounted(s.offer)
 	switch cl.placeStrays(s.offer); {
 	case !cl.canWin(s.offer):
@@ -252,7 +258,7 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	for _, p := range s.offer.parts {
 		if p.IDs = p.IDs.Minus(won[blockOf(p)]); len(p.IDs) > 0 {
 			s.lose(p.Fill, p.IDs)
-			s.Contested = s.Contested || cl.mayBeatWinner(p)
+			s.Contested = s.Contested || cl.mayBeatWinner(p) || s.offer.mayBeInDestroyedPage()
 		}
 	}
 	if s.Blocks, s.WonSum = won.keys(), won.sum(); len(won) == 0 {

@@ -3,8 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-
-	"valmont.example/kestrel/internal/format/segment"
 )
 
 // danger ranks segments for repair. Higher ones go first.
@@ -32,7 +30,7 @@ func (c replica) lasting() bool { return c.usable() && c.store.keepsCopies() }
 
 // wanted is the number of copies to keep. That is two, except that a manifest keeps all that last.
 func (s *seg) wanted() int {
-	if s.id.Kind != segment.Manifest {
+	if !s.id.Kind.IsIndex() {
 		return 2
 	}
 	lasting := 0

@@ -6,6 +6,7 @@ package ledger
 //   - a buffer segment that has lost: a winner for each of its IDs (losers.go)
 //   - a result or an archive: the archives of its blocks
 //   - a manifest: other records of all its blocks (standins.go)
+//   - a page: the ordinary records of its segments (pagein.go)
 //   - a surplus copy: two verified copies (trim.go)
 //
 // That the ledger has no record of a file proves nothing.
@@ -152,6 +153,8 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 	switch o.Segment.Kind {
 	case segment.Manifest:
 		return dl.manifestReplaced(o.Segment)
+	case segment.Page: // it was loaded, or was given up before it replaced any record
+		return proven
 	case segment.Result:
 		o.Parts = dl.fills.locate(o.Parts)
 	case segment.Archive:
@@ -201,13 +204,16 @@ func (dl *deletions) takeOrphan(st *store, o nodeapi.Offer) (kept bool) {
 	switch {
 	case dl.leases.byNumber[id.Name] != nil:
 		return false
+	case id.Kind == segment.Page && dl.mayBeOfLostCommits(id):
+		dl.keepAWhile(id, func() bool { return true }, []*store{st})
+		return true
 	case id.Name > dl.serial || id.Kind == segment.Manifest && dl.mayBeOfLostCommits(id):
 		dl.keep(id, func() bool { return true }, st) // it may belong to commits that this ledger has lost
 		return true
 	case id.Kind == segment.Manifest && dl.standIns[id].sum == 0:
 		dl.keepAWhile(id, func() bool { return dl.standIns[id].sum == 0 }, []*store{st}) // until it has been read
 		return true
-	case id.Kind == segment.Manifest:
+	case id.Kind.IsIndex():
 	case !o.Described:
 		st.askAbout(id)
 		return false
@@ -224,7 +230,7 @@ func (dl *deletions) takeOrphan(st *store, o nodeapi.Offer) (kept bool) {
 	return verdict == wanting
 }
 
-// mayBeOfLostCommits reports whether a manifest with no record may list blocks that this ledger does not know.
+// mayBeOfLostCommits reports whether an index with no record may list blocks or segments that this ledger does not know.
 func (dl *deletions) mayBeOfLostCommits(id segment.ID) bool {
 	return id.Name > dl.serial || dl.commits.Lossy && id.Name>>termShift != dl.head.Term
 }
@@ -269,6 +275,10 @@ func (dl *deletions) cannotMatter(id segment.ID) bool {
 	switch {
 	case id.Kind == segment.Manifest:
 		return !dl.mayBeOfLostCommits(id) && dl.superseded(id) == proven
+	case id.Kind == segment.Page:
+		return !dl.mayBeOfLostCommits(id)
+	case id.Kind == segment.Buffer && slices.ContainsFunc(dl.fills.list, func(f *fill) bool { return len(f.pages) > 0 }):
+		return false
 	case !dl.fills.allClaimed() || len(dl.segments.gone) > 0 || dl.commits.Lossy || dl.kept[id] != nil:
 		return false
 	}

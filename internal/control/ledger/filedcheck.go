@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -45,8 +46,29 @@ func (vs *volumes) mayBeFiled(id segment.ID) (may bool) {
 // with archives that were unreachable.
 func (vs *volumes) reviewHolding(v *volume, st *store) {
 	if held, ok := v.Holdings[st.Node.Index]; ok && (!st.keepsCopies() || held.Rack != st.Node.Rack || v.Unreachable > 0) {
-		vs.queue(v)
+		if !st.mayBeBackSoon(vs.now, vs.archives) || held.Rack != st.Node.Rack || v.Unreachable > 0 {
+			vs.queue(v)
+		} else if !v.isDue {
+			vs.queue(v)
+			v.waitsUntil = st.silentAt.Add(rewriteWait(vs.archives))
+		}
 	}
+}
+
+// dropNeedless takes the volumes out of the queue whose stores have all returned, with inventories that agree.
+func (vs *volumes) dropNeedless() {
+	vs.due = slices.DeleteFunc(vs.due, func(v *volume) bool {
+		if v.waitsUntil.IsZero() {
+			return false
+		}
+		for index := range v.Holdings {
+			if st := vs.members.storeAt(index); !st.keepsCopies() || !st.inventoried {
+				return false
+			}
+		}
+		v.isDue, v.waitsUntil = false, time.Time{}
+		return true
+	})
 }
 
 // checkFiled compares the unrecorded archives in a store's inventory with those that the

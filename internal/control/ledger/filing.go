@@ -82,7 +82,7 @@ func (fi *filing) step() {
 		blocks += next.Len()
 	}
 	mayUnfile := func(v *volume) bool {
-		return (v.isUrgent || blocks < uint64(maxUnfiled*fi.volumeBlocks)) && (v.manifest != nil || fi.volumes.canFetch(v))
+		return !fi.now.Before(v.waitsUntil) && (v.isUrgent || blocks < uint64(maxUnfiled*fi.volumeBlocks)) && (v.manifest != nil || fi.volumes.canFetch(v))
 	}
 	if at := slices.IndexFunc(fi.volumes.due, mayUnfile); at >= 0 && fi.volumes.manifestOf(fi.volumes.due[at]) != nil {
 		fi.unfile(fi.volumes.due[at])

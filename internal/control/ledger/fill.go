@@ -71,6 +71,9 @@ type fill struct {
 	reach   map[uint64]uint64 // for blocks whose range is not known: where their claimed IDs end
 	open    map[uint64]*work  // by block, whether its range is known or not
 
+	fillPages
+	packedBlocks
+
 	// asked is the serial at which the stores were asked to offer all that they hold, so that the fill or a block could
 	// end. heard means that they have done so.
 	asked uint64

@@ -24,6 +24,7 @@ func (l *Ledger) CheckInvariants() error {
 	c.checkCopies()
 	c.checkTasks()
 	c.checkDisks()
+	c.checkPages()
 	for _, f := range l.fills.list {
 		c.checkBlockRanges(f)
 		c.checkClosedBlocks(f)

@@ -90,7 +90,7 @@ func (dl *deletions) keepsOn(st *store) bool {
 func (ac *allClear) noteKeeper(st *store) {
 	switch keeps := ac.claims.deletions.keepsOn(st); {
 	case keeps == st.Keeps:
-	case keeps || st.offered != 0 && len(st.unknown) == 0:
+	case keeps || st.offered != 0 && len(st.unknown) == 0 && !ac.pages.concern(st):
 		st.Keeps = keeps
 		ac.members.save(st.member)
 	case ac.rounds.asked == 0:

@@ -34,6 +34,8 @@ type Config struct {
 	NewID string
 	// VolumeBlocks is how many blocks are filed together; 0 for the default.
 	VolumeBlocks int
+	// PageSegments is how many waiting segments are filed in one page; 0 for the default.
+	PageSegments int
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -57,6 +59,7 @@ type Ledger struct {
 	segments    *segments      // segments and their copies
 	*releases                  // stored physics code
 	volumes     *volumes       // blocks whose records have moved to the stores
+	pages       *pages         // waiting segments whose records have moved to the stores
 
 	// These parts take an event from its claim to its archive.
 	*leases                // work that is given out
@@ -70,6 +73,7 @@ type Ledger struct {
 	*runControl            // starting and stopping runs
 	*endings               // blocks' ranges and fills' ends
 	filing      *filing    // moves closed blocks into volumes, and back
+	paging      *paging    // moves waiting segments into pages, and back
 	repairs     *repairs   // makes lost copies again
 	*freeing               // drops transferred events
 	*results               // accepts the output of tasks
@@ -122,6 +126,8 @@ func (l *Ledger) Tick(now time.Time) {
 	l.endings.settle()
 	l.leases.expire()
 	l.filing.step()
+	l.fills.packOpenBlocks(min(uint64(l.filing.volumeBlocks), packedAtOnce))
+	l.paging.step()
 	l.freeing.step()
 	l.repairs.step()
 	l.allClear.presumeWrites()

@@ -67,6 +67,8 @@ func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 		{reachPrefix, loads(l.fills.loadReach)},
 		{volumePrefix, loads(l.volumes.load)},
 		{blockPrefix, loads(l.fills.loadBlock)},
+		{rangesPrefix, loads(l.fills.loadRanges)},
+		{pagePrefix, loads(l.pages.load)},
 		{lostPrefix, loads(func(_ string, id *segment.ID) error { l.deletions.forGood[*id] = true; return nil })},
 	}
 }
@@ -120,6 +122,9 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		if err := l.segments.load(s.key, s.value); err != nil {
 			return fmt.Errorf("ledger record %s: %w", s.key, err)
 		}
+	}
+	if err := l.pages.resume(); err != nil {
+		return err
 	}
 	l.claims.inherit(stored)
 	for _, f := range l.fills.list {

@@ -210,7 +210,7 @@ func (ms *members) allInventoried() bool {
 
 func (ms *members) askInventory(st *store) {
 	st.inventory, st.nextPage, st.inventoried = ms.next(), 0, false
-	st.unrecorded = nil
+	st.unrecorded, st.unrecordedBuffers = nil, 0
 }
 
 // unsettle records that a store may have lost parcels of the runs so far.

@@ -42,8 +42,8 @@ func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, 
 			versions = append(versions, change.Menu)
 		}
 	}
-	for number := range f.open {
-		if b := f.block(number); b != nil && b.Menu != "" && f.runOfBlock(number) == r {
+	for number, b := range f.blocks {
+		if b.Menu != "" && !slices.Contains(versions, b.Menu) && (f.open[number] != nil || f.paged.Has(number)) && f.runOfBlock(number) == r {
 			versions = append(versions, b.Menu)
 		}
 	}

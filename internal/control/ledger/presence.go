@@ -25,6 +25,7 @@ type presence struct {
 	repairQueue *repairQueue
 	segments    *segments
 	volumes     *volumes
+	pages       *pages
 	allClear    *allClear
 	runControl  *runControl
 	filing      *filing
@@ -253,4 +254,5 @@ func (pr *presence) reviewAll(st *store) {
 	for v := range pr.fills.volumes() {
 		pr.volumes.reviewHolding(v, st)
 	}
+	pr.pages.reviewRack(st)
 }

@@ -21,6 +21,7 @@ type queries struct {
 	menus    *menus
 	segments *segments
 	volumes  *volumes
+	pages    *pages
 	leases   *leases
 	blocks   *blocks
 	allClear *allClear
@@ -145,6 +146,11 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 	}
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
+	}
+	if !b.closed() && withSources {
+		paged, err := qu.pages.sourcesIn(f, number)
+		out.Sources = append(out.Sources, paged...)
+		return out, err
 	}
 	if !b.closed() {
 		return out, nil

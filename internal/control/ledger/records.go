@@ -14,8 +14,10 @@ package ledger
 //	claimed/FILL/N        some of the IDs that have been won in a fill
 //	reach/FILL/N          where the claims end in a block whose range is not known
 //	block/FILL/N          a block whose range is known, until it is filed
+//	ranges/FILL/N         the ranges of many open blocks from the Nth on, in place of their own records
 //	volume/FILL/N         the sums of filed blocks from the Nth on, and their manifest
-//	segment/ID            an accepted segment, until it is deleted or filed
+//	segment/ID            an accepted segment, until it is deleted, filed or paged
+//	page/N                the summary of a page of waiting segments
 //	replacing             there only while a recovery replaces the others
 //
 // Numbers in keys are 16 hex digits, so that keys sort. Each value is

@@ -118,7 +118,7 @@ type repairs struct {
 
 	later     timers[*seg]
 	underBeam bool
-	spreadAt  time.Time // when manifests were last spread
+	spreadAt  time.Time // when manifests and pages were last spread
 	movedAt   time.Time // when kept segments were last moved
 }
 
@@ -149,7 +149,7 @@ func (rp *repairs) step() {
 	}
 	rp.tasks.reorder()
 	rp.recheckGone()
-	rp.spreadManifests()
+	rp.spreadIndexes()
 	rp.moveKept()
 }
 
@@ -168,28 +168,6 @@ func (rp *repairs) recheckGone() {
 
 func (c replica) awaitsCheck(scrub uint64) bool {
 	return c.damaged && c.store.live && c.checked != [2]uint64{c.store.inventory, scrub}
-}
-
-// spreadManifests gives every store a copy of every manifest. No block of a volume can be found without its manifest,
-// so that must outlive any loss of stores which some of the volume's archives outlive.
-func (rp *repairs) spreadManifests() {
-	if rp.now.Sub(rp.spreadAt) < repairPause {
-		return
-	}
-	rp.spreadAt = rp.now
-	writable := 0
-	for _, st := range rp.members.stores {
-		if st.keepsCopies() {
-			writable++
-		}
-	}
-	for v := range rp.members.fills.volumes() {
-		if s := rp.segments.byID[v.Manifest]; s.danger == safe && !s.Gone && s.copier == nil && len(s.copies) < writable {
-			if st := rp.target(s); st != nil && len(st.copying) < copiesPerStore/4 { // most of its turns are kept for repair
-				s.orderCopy(st)
-			}
-		}
-	}
 }
 
 // postpone reviews a segment again at the given time, or sooner if its copies change.

@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/store/pagelists"
 )
 
 // blockIDs is the number of IDs in a test's block.
@@ -39,22 +40,25 @@ type rig struct {
 	// readoutsUnheard means that the readouts do not say by themselves which fills they know to have ended.
 	readoutsUnheard bool
 	readoutCutOff   bool // readout-1 alone does not
+	tooLargeToCheck bool // the invariants are not checked at every commit
 	pageSegments    int  // in a page of an inventory; 0 for all
 }
 
 // disk is a model store.
 type disk struct {
-	node      site.Node
-	id        string
-	files     map[segment.ID]*file
-	mirror    *mirrortest.Memory
-	replica   *mirror.Replica
-	next      nodeapi.StoreSync
-	inventory uint64
-	unlisted  []segment.ID // of that inventory
-	silent    bool
-	unsealed  bool // it has an open file, and so finishes no round
-	failing   bool // its disk takes no copy
+	node        site.Node
+	id          string
+	files       map[segment.ID]*file
+	mirror      *mirrortest.Memory
+	replica     *mirror.Replica
+	next        nodeapi.StoreSync
+	lists       pagelists.Lists
+	unconfirmed []uint64 // pages of the backlog, in that inventory
+	inventory   uint64
+	unlisted    []segment.ID // of that inventory
+	silent      bool
+	unsealed    bool // it has an open file, and so finishes no round
+	failing     bool // its disk takes no copy
 }
 
 type file struct {
@@ -113,7 +117,7 @@ func (r *rig) start(token string) model.Fill {
 func (r *rig) flush() {
 	puts, deletes := r.Changes()
 	Batch{puts, deletes}.Apply(r.stored)
-	if _, timed := r.TB.(*testing.B); len(puts)+len(deletes) > 0 && !timed {
+	if _, timed := r.TB.(*testing.B); len(puts)+len(deletes) > 0 && !timed && !r.tooLargeToCheck {
 		r.must(r.CheckInvariants())
 	}
 }
@@ -168,6 +172,8 @@ func (d *disk) count(kinds ...segment.Kind) int {
 	return len(slices.DeleteFunc(d.sorted(), func(id segment.ID) bool { return !slices.Contains(kinds, id.Kind) }))
 }
 
+func (d *disk) has(id segment.ID) bool { return d.files[id] != nil }
+
 func (d *disk) sorted() []segment.ID {
 	return slices.SortedFunc(maps.Keys(d.files), segment.ID.Compare)
 }
@@ -187,6 +193,7 @@ func (r *rig) call(d *disk) nodeapi.StoreOrders {
 			}
 		}
 	}
+	sync.Pages = d.lists.Report(d.has, sync.Damaged)
 	orders, err := r.StoreSync(sync, r.clock)
 	r.must(err)
 	r.flush()
@@ -215,7 +222,9 @@ func (r *rig) obey(d *disk, orders nodeapi.StoreOrders) {
 		r.copyTo(d, order)
 	}
 	if orders.Inventory != 0 && orders.Inventory != d.inventory {
-		d.inventory, d.unlisted = orders.Inventory, d.sorted()
+		var paged map[segment.ID]bool
+		paged, d.unconfirmed = d.lists.Confirm(orders.Pages.Held, d.has)
+		d.inventory, d.unlisted = orders.Inventory, slices.DeleteFunc(d.sorted(), func(id segment.ID) bool { return paged[id] })
 		r.nextPage(d, 0)
 	} else if sent != nil && !sent.Last {
 		r.nextPage(d, sent.Page+1)
@@ -242,6 +251,10 @@ func (r *rig) obeyRarely(d *disk, orders nodeapi.StoreOrders) {
 	if m := orders.WriteManifest; m != nil && !d.failing {
 		d.files[segment.ID{Kind: segment.Manifest, Name: m.Name, Bytes: 1}] = &file{text: m.Text, unsettled: true}
 	}
+	if m := orders.Pages.Write; m != nil && !d.failing {
+		d.files[segment.ID{Kind: segment.Page, Name: m.Name, Bytes: 1}] = &file{text: m.Text, unsettled: true}
+	}
+	d.lists.Apply(orders.Pages)
 	for _, id := range orders.ReadManifests {
 		if f := d.files[id]; f != nil && f.rotten {
 			f.damaged = true
@@ -255,7 +268,7 @@ func (r *rig) obeyRarely(d *disk, orders nodeapi.StoreOrders) {
 func (r *rig) nextPage(d *disk, number int) {
 	d.unlisted = slices.DeleteFunc(d.unlisted, func(id segment.ID) bool { return d.files[id] == nil })
 	size := min(cmp.Or(r.pageSegments, len(d.unlisted)), len(d.unlisted))
-	d.next.Inventory = &nodeapi.InventoryPage{Number: d.inventory, Page: number, Segments: d.unlisted[:size], Last: size == len(d.unlisted)}
+	d.next.Inventory = &nodeapi.InventoryPage{Number: d.inventory, Page: number, Segments: d.unlisted[:size], Last: size == len(d.unlisted), Unconfirmed: d.unconfirmed}
 	d.unlisted = d.unlisted[size:]
 }
 
@@ -306,6 +319,7 @@ func (d *disk) restart() {
 func (d *disk) wipe() {
 	clear(d.files)
 	d.id += "+"
+	d.lists = pagelists.Lists{}
 	d.mirror, d.next.Ledger = &mirrortest.Memory{}, ""
 	d.restart()
 }

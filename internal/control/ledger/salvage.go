@@ -80,7 +80,7 @@ func (bl *blocks) salvage(s *seg, found *nodeapi.Salvage) bool {
 	b := f.blocks[s.Blocks[0].block()]
 	closesBlock := s.id.Kind == segment.Archive && len(s.IDs) == 0
 	switch {
-	case found == nil || s.id.Kind == segment.Manifest:
+	case found == nil || s.id.Kind.IsIndex():
 		return false
 	case s.id.Kind == segment.Buffer:
 		found = &nodeapi.Salvage{Spoiled: bl.fills.locate(found.Spoiled)}

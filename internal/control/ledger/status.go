@@ -61,7 +61,8 @@ func (qu *queries) buffer() (b model.Buffer) {
 }
 
 func (qu *queries) backlog(now time.Time) model.Backlog {
-	b := model.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
+	b := model.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged + qu.pages.count, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
+	b.Pages = len(qu.pages.list)
 	qu.leases.describe(&b)
 	for _, r := range qu.fills.runs {
 		b.OpenBlocks += r.openBlocks()

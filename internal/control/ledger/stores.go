@@ -23,6 +23,7 @@ type store struct {
 	*member
 	held  map[*seg]struct{}
 	filed holding // its archives in volumes, which are not in held
+	paged int     // its copies of paged segments, which are not in held either
 	heard time.Time
 	live  bool
 	room  model.Room
@@ -50,12 +51,13 @@ type session struct {
 	// unproven means that the store has restarted, and its inventory has yet to show whether its disk has lost files.
 	unproven bool
 
-	inventory   uint64 // serial of the newest inventory asked for
-	nextPage    int
-	unrecorded  []segment.ID // the archives in its pages so far that have no record, and may be filed
-	inventoried bool
-	began       uint64 // serial of the session's start
-	refusing    uint64 // serial at which it was first heard to refuse writes
+	inventory         uint64 // serial of the newest inventory asked for
+	nextPage          int
+	unrecorded        []segment.ID // the archives in its pages so far that have no record, and may be filed
+	unrecordedBuffers int          // the buffer segments in them that have no record, and may be paged
+	inventoried       bool
+	began             uint64 // serial of the session's start
+	refusing          uint64 // serial at which it was first heard to refuse writes
 
 	round, offered uint64    // serials of the round last asked for, and of the one last finished
 	asked          time.Time // when the round was asked for
@@ -70,6 +72,9 @@ type session struct {
 	copying    []*seg
 	// keptCopies is the orders to copy kept segments (keptmove.go).
 	keptCopies []model.CopyOrder
+
+	inNoPage   map[segment.ID]bool // segments that it is to offer again, now that the pages have been searched for them
+	endedPages []uint64            // pages whose lists it has yet to be told to forget
 
 	doomedBytes int64 // of the buffer segments in toDelete
 }
@@ -92,7 +97,7 @@ func (st *store) writable() bool {
 // It takes no writes until then, so that a segment of a new run with the same number cannot be mistaken for one of those.
 func (st *store) mayBringLostRuns() bool { return st.LostFrom > 0 }
 
-func (st *store) segments() int { return len(st.held) + st.filed.Count }
+func (st *store) segments() int { return len(st.held) + st.filed.Count + st.paged }
 
 func (st *store) isToDelete(id segment.ID) bool {
 	_, ordered := st.toDelete[id]

@@ -69,6 +69,7 @@ type storeSync struct {
 	repairQueue *repairQueue
 	segments    *segments
 	volumes     *volumes
+	pages       *pages
 	leases      *leases
 	deletions   *deletions
 	rounds      *rounds
@@ -76,6 +77,7 @@ type storeSync struct {
 	mirrors     *mirrors
 	allClear    *allClear
 	filing      *filing
+	paging      *paging
 	repairs     *repairs
 	freeing     *freeing
 	presence    *presence
@@ -160,8 +162,9 @@ func (sy *storeSync) takeReport(st *store, sync nodeapi.StoreSync, page *nodeapi
 		accepted = append(accepted, sy.takeInventory(st, page)...)
 	}
 	deferred := false // a scrub is not finished until all the damage that it found is on record
+	paged := sy.pages.takeReport(st, sync.Pages)
 	for _, id := range sync.Damaged {
-		deferred = sy.takeDamage(st, id) || deferred
+		deferred = slices.Contains(paged, id) || sy.takeDamage(st, id) || deferred
 	}
 	for _, failure := range sync.Failed {
 		sy.repairs.takeCopyFailure(st, failure)
@@ -194,13 +197,15 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		return false // the store will offer it again
 	case o.Segment.Kind == segment.Release:
 		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
+	case sy.paging.takeDraftCopy(st, o.Segment):
+		return false
 	case o.Segment.Kind != segment.Buffer:
 		kept := sy.deletions.takeOrphan(st, o)
 		if kept {
 			sy.deletions.kept[o.Segment].takeOffer(st)
 		}
 		return kept
-	case sy.deletions.keepIfOfLostFill(st, o):
+	case sy.deletions.keepIfOfLostFill(st, o) || sy.claims.searchPagesFor(st, o):
 		return true
 	default:
 		if s = sy.claims.openOffer(o); s == nil {
@@ -227,6 +232,7 @@ func (sy *storeSync) takeInventory(st *store, page *nodeapi.InventoryPage) (acce
 		return nil
 	}
 	var unrecorded []segment.ID
+	unrecordedBuffers := 0
 	for _, id := range page.Segments {
 		switch s := sy.segments.known(st, id); {
 		case s != nil:
@@ -235,12 +241,14 @@ func (sy *storeSync) takeInventory(st *store, page *nodeapi.InventoryPage) (acce
 			}
 		case id.Kind == segment.Archive && !st.isToDelete(id) && sy.leases.byNumber[id.Name] == nil:
 			unrecorded = append(unrecorded, id)
+		case id.Kind == segment.Buffer:
+			unrecordedBuffers++
 		}
 	}
 	if page.Page == st.nextPage && !st.inventoried {
 		st.nextPage, st.unrecorded = st.nextPage+1, append(st.unrecorded, unrecorded...)
-		if page.Last {
-			sy.finishInventory(st)
+		if st.unrecordedBuffers += unrecordedBuffers; page.Last {
+			sy.finishInventory(st, page.Unconfirmed)
 		}
 	}
 	return append(accepted, unrecorded...) // the store is asked later about the archives that turn out not to be filed
@@ -255,7 +263,7 @@ func (sy *storeSync) takeListed(s *seg, st *store) {
 }
 
 // finishInventory forgets the copies that a store with an empty or old disk lacks.
-func (sy *storeSync) finishInventory(st *store) {
+func (sy *storeSync) finishInventory(st *store, unconfirmedPages []uint64) {
 	unrecorded := slices.DeleteFunc(st.unrecorded, func(id segment.ID) bool {
 		s := sy.segments.known(st, id) // it may have been unfiled since it was listed
 		if s != nil {
@@ -265,6 +273,7 @@ func (sy *storeSync) finishInventory(st *store) {
 	})
 	sy.volumes.checkFiled(st, unrecorded)
 	st.inventoried, st.unrecorded = true, nil
+	sy.volumes.dropNeedless()
 	var missing []*seg
 	for s := range st.held {
 		if s.replicaOn(st).seen != st.inventory {
@@ -274,7 +283,8 @@ func (sy *storeSync) finishInventory(st *store) {
 	for _, s := range missing {
 		sy.segments.forgetCopy(s, st)
 	}
-	if len(missing) > 0 && st.unproven {
+	lacksPaged := sy.pages.takeUnconfirmed(st, unconfirmedPages) > st.unrecordedBuffers
+	if (len(missing) > 0 || lacksPaged) && st.unproven {
 		sy.members.noteChangedDisk(st)
 		sy.allClear.noteLoss(st)
 	}
@@ -308,7 +318,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 	} else if sy.deletions.cannotMatter(id) {
 		sy.deletions.setAside(st, id)
 	}
-	return false
+	return id.Kind == segment.Buffer && sy.pages.mayLackLists(st)
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
@@ -318,6 +328,8 @@ func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
 	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), nodeapi.MaxOffers)]
 	sy.filing.orderDraft(st, reply)
+	sy.paging.orderDraft(st, &reply.Pages)
+	sy.pages.giveOrders(st, &reply.Pages)
 	sy.volumes.orderFetches(st, reply)
 	for _, s := range st.copying {
 		reply.Copy = append(reply.Copy, model.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside, Unblocks: s.offer != nil})

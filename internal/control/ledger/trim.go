@@ -69,7 +69,7 @@ func (s *seg) copiesToKeep() (keep []replica) {
 		copies = slices.Concat(copies[:at], copies[at+1:], copies[at:at+1]) // that store has failed to verify its copy
 	}
 	for _, c := range copies {
-		sameRack := func(o replica) bool { return o.store.Node.Rack == c.store.Node.Rack && s.id.Kind != segment.Manifest }
+		sameRack := func(o replica) bool { return o.store.Node.Rack == c.store.Node.Rack && !s.id.Kind.IsIndex() }
 		if c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
 			keep = append(keep, c)
 		}
@@ -88,7 +88,7 @@ func (c replica) turnsUntilVerified() int {
 // listed its own.
 func (rp *repairs) cancelNeedless(returned *store) {
 	for s := range returned.held {
-		if s.copier != nil && s.replicaOn(s.copier) == nil && s.id.Kind != segment.Manifest && s.onTwoRacks(replica.lasting) {
+		if s.copier != nil && s.replicaOn(s.copier) == nil && !s.id.Kind.IsIndex() && s.onTwoRacks(replica.lasting) {
 			s.cancelCopy()
 			rp.repairQueue.review(s)
 		}

@@ -23,14 +23,18 @@ type volume struct {
 	isDue    bool
 	isUrgent bool  // a block in it is to be reopened
 	failure  error // why its manifest cannot be read
+	// waitsUntil is set while it is due only because stores are silent. It is not unfiled before then, and not at all if
+	// they return with all their archives.
+	waitsUntil time.Time
 }
 
-// fetch is a pending request for a manifest.
+// fetch is a pending request for a manifest or a page.
 type fetch struct {
 	id      segment.ID
 	volume  *volume // nil for a stand-in, which has holders and gets content instead
 	holders []*store
 	content *manifest
+	take    func(text []byte) // set for a page, which has none of the three fields above
 	asked   time.Time
 	got     []byte // the pieces so far
 }
@@ -51,6 +55,8 @@ type volumes struct {
 	due     []*volume // to be unfiled, oldest request first
 	kept    []*volume // the volumes whose manifests are in memory, least recently used first
 	fetches []*fetch
+
+	archives int // in all volumes
 }
 
 func (vs *volumes) add(v *volume) {
@@ -67,6 +73,7 @@ func (vs *volumes) remove(v *volume) {
 }
 
 func (vs *volumes) countHoldings(v *volume, sign int) {
+	vs.archives += sign * v.Archives
 	for index, held := range v.Holdings {
 		st := vs.members.storeAt(index)
 		st.filed.Count += sign * held.Count
@@ -75,7 +82,7 @@ func (vs *volumes) countHoldings(v *volume, sign int) {
 }
 
 func (vs *volumes) queue(v *volume) {
-	if !v.isDue {
+	if v.waitsUntil = (time.Time{}); !v.isDue {
 		v.isDue, vs.due = true, append(vs.due, v)
 	}
 }
@@ -144,6 +151,10 @@ func (vs *volumes) takeManifest(sent nodeapi.Manifest) {
 		return
 	}
 	vs.fetches = slices.Delete(vs.fetches, at, at+1)
+	if wanted.take != nil {
+		wanted.take(text)
+		return
+	}
 	m, err := decodeManifest(text)
 	if v == nil {
 		if err == nil {

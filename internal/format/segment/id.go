@@ -23,12 +23,16 @@ const (
 	Archive              // one complete block
 	Manifest             // the ledger's records of closed blocks, in place of an event
 	Release              // a part of one or more releases of physics code, in place of events
+	Page                 // the ledger's records of segments that wait for stage two, in place of an event
 )
 
-var kindNames = []string{"buffer", "result", "archive", "manifest", "release"}
+var kindNames = []string{"buffer", "result", "archive", "manifest", "release", "page"}
 
 // Valid reports whether k is one of the kinds above.
 func (k Kind) Valid() bool { return int(k) < len(kindNames) }
+
+// IsIndex reports whether the ledger writes this kind, to list other segments.
+func (k Kind) IsIndex() bool { return k == Manifest || k == Page }
 
 // String is also the name of the folder in which a store keeps this kind.
 func (k Kind) String() string {

@@ -168,10 +168,8 @@ func (d *disks) sync(s *store, call func(nodeapi.StoreSync) (nodeapi.StoreOrders
 	}
 	s.syncState.Apply(request, orders)
 	s.ledger, s.manifests = cmp.Or(s.ledger, orders.Ledger), nil
-	if m := orders.WriteManifest; m != nil {
-		id := segment.ID{Kind: segment.Manifest, Name: m.Name, Bytes: int64(len(m.Text))}
-		d.write(id, cmp.Or(d.read(id), &file{text: m.Text}), s)
-	}
+	d.writeIndex(s, segment.Manifest, orders.WriteManifest)
+	d.writeIndex(s, segment.Page, orders.Pages.Write)
 	for _, id := range orders.ReadManifests {
 		s.manifests = append(s.manifests, nodeapi.Manifest{Name: id.Name, Text: d.read(id).text})
 	}
@@ -191,6 +189,13 @@ func (d *disks) sync(s *store, call func(nodeapi.StoreSync) (nodeapi.StoreOrders
 		s.syncState.CopyEnded(order.Segment, failure)
 	}
 	return len(orders.Mirror.Frame)+len(s.manifests) > 0 || orders.Mirror.Read != nil, s.replica.Apply(orders.Mirror)
+}
+
+func (d *disks) writeIndex(s *store, kind segment.Kind, m *nodeapi.Manifest) {
+	if m != nil {
+		id := segment.ID{Kind: kind, Name: m.Name, Bytes: int64(len(m.Text))}
+		d.write(id, cmp.Or(d.read(id), &file{text: m.Text}), s)
+	}
 }
 
 // perform does a task as a farm node would, up to its commit. An archive counts

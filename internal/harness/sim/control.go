@@ -59,7 +59,7 @@ func (w *world) elect() {
 	l := &leader{process: p, elected: w.now, clockWasSet: p.clockStep != 0}
 	config := ledger.Config{
 		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
-		VolumeBlocks: w.volumeBlocks,
+		VolumeBlocks: w.volumeBlocks, PageSegments: w.pageSegments,
 	}
 	var err error
 	if l.Ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {

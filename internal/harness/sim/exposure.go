@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"slices"
 
+	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -11,7 +14,8 @@ import (
 )
 
 // This file checks what Kestrel promises when stores in two racks lose data (tworacks.go). An event is *exposed* if a
-// parcel or segment with a verdict on it was left on no disk that is in use. The rules are:
+// parcel or segment with a verdict on it was left on no disk that is in use, or if the same befell the page that has
+// the only record of such a segment. The rules are:
 //
 //  1. Every promise holds for every event that is not exposed.
 //  2. An exposed event may be shown as dead time, and its block may turn from complete to damaged.
@@ -43,12 +47,32 @@ func (c *checker) noteExposed() {
 		}, func(id segment.ID) {
 			if s := c.segments[id]; s != nil && !segments[id] {
 				c.manifestExposed = c.manifestExposed || id.Kind == segment.Manifest
-				for _, p := range s.content {
-					c.expose(&p.Sheet)
-				}
+				c.exposeSegment(id)
 			}
 			segments[id] = true
 		})
+	}
+}
+
+// exposeSegment exposes the events on which a segment has verdicts. For a page that the ledger relies on, or is about to,
+// those are the events of the segments that it lists.
+func (c *checker) exposeSegment(id segment.ID) {
+	for _, p := range c.segments[id].content {
+		c.expose(&p.Sheet)
+	}
+	if id.Kind != segment.Page {
+		return
+	}
+	r := &segment.Reader{ID: id, Copies: []io.ReaderAt{bytes.NewReader(c.segments[id].file)}}
+	err := r.Scan(ids.Of(segment.Everything), func(_ ids.Fill, page parcel.Stored) error {
+		entries, err := pagefile.Decode(page.Data)
+		for _, entry := range entries {
+			c.exposeSegment(entry.ID)
+		}
+		return err
+	})
+	if c.w.seen["page exposed"]++; err != nil {
+		c.w.failf("%v cannot be read: %v", id, err)
 	}
 }
 
@@ -73,9 +97,7 @@ func (c *checker) noteSurplusDeleted(id segment.ID) {
 		}
 	}
 	if believed.two() {
-		for _, p := range c.segments[id].content {
-			c.expose(&p.Sheet)
-		}
+		c.exposeSegment(id)
 	}
 }
 

@@ -53,6 +53,14 @@ var plantedBugs = []plantedBug{
 	{"a damaged copy is taken for a repair", "store/repair.go", "if err := r.Verify(); err != nil {", "if err := error(nil); err != nil {"},
 	{"a result goes to one rack", "storeclient/put.go", "c.store.Rack == byName[name].Rack", "c.store == byName[name]"},
 
+	// These matter only when the backlog is filed in pages.
+	{"a block closes without its paged segments", "control/ledger/block.go", "if slices.ContainsFunc(pages, (*page).awaitsJudging) {", "if false {"},
+	{"a paged winner is deleted as a loser", "control/ledger/losers.go", "if w == nil {\n\t\treturn set\n", "if w == nil || f.paged.Has(block) {\n\t\treturn nil\n"},
+	{"the pages are not searched for an offer", "control/ledger/pagechecks.go", "if len(candidates) == 0 || cl.canWin(located) {", "if true {"},
+	{"a page forgets which IDs a segment lost", "control/ledger/pagein.go", "s.Gone = pa.fills.anyClosed(s.Blocks)", "s.Gone, s.Lost = pa.fills.anyClosed(s.Blocks), nil"},
+	{"a wiped store confirms its pages", "store/pagelists/pagelists.go", "if !known || slices", "if known && slices"},
+	{"an all-clear ignores the pages", "control/ledger/allclear.go", "ac.pages.describe(&s)", ""},
+
 	// These matter only when stores in two racks lose data.
 	{"a better loser is never compared", "control/ledger/claims.go", "cl.noteLesser(blockOf(p))", "_ = p"},
 	{"a better loser is taken for an equal", "format/parcel/compare.go", "loserLacks.Len() < winnerLacks.Len():", "false:"},
@@ -136,5 +144,7 @@ var plantedBugs = []plantedBug{
 // plantedWith names, for a bug that a second check would hide, the bug that takes that check away.
 var plantedWith = map[string]string{
 	"a segment that is in no record is deleted": "a stale ledger goes on",
+	"a paged winner is deleted as a loser":      "the pages are not searched for an offer",
+	"the pages are not searched for an offer":   "a paged winner is deleted as a loser",
 	"a mask is ordered before it is mirrored":   "a mask is ordered once the mirrors stall",
 }

@@ -90,6 +90,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"restore-control":   func(w *world, lasts time.Duration) { w.restartControl(lasts, maps.Clone(backup)) },
 		"wipe-control":      func(w *world, lasts time.Duration) { w.restartControl(lasts, map[string][]byte{}) },
 		"elect":             changeLeader,
+		"hold-stage-two":    holdStageTwo,
 		"transfer":          transferAndFree,
 		"switch-menu":       switchMenu,
 		"shift-stop":        func(w *world, _ time.Duration) { w.orderStop() },

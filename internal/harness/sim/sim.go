@@ -13,6 +13,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -69,30 +70,38 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 	if err == nil && seed%10 == 5 {
 		err = playCounters(seed, outcome.Seen, trace)
 	}
+	if err == nil && seed%backlogEvery == 0 {
+		var again Outcome
+		again, err = playWithBacklog(seed, trace)
+		maps.Copy(outcome.Seen, again.Seen)
+	}
 	return outcome, err
 }
 
 func playDrawn(seed uint64, v variant, trace io.Writer) (Outcome, error) {
-	return play(seed, trace, func(w *world) {
-		w.variant, w.noAftermath = v, v != variant{}
-		w.extraBoard = w.fed && w.readoutCount > 1 && seed%2 == 0
-		switch w.family = familyOf(seed); w.family {
-		case ordinary:
-			w.build()
-			w.drawFeederFaults()
-			w.drawFaults()
-		case twoRacks:
-			w.noAftermath = true
-			w.drawTwoRackSchedule()
-		case steppedClocks:
-			w.runs = 1
-			w.build()
-			w.drawFeederFaults()
-			w.drawFaults()
-			w.drawClockSteps()
-		}
-		w.drawCommands()
-	})
+	return play(seed, trace, func(w *world) { w.draw(v) })
+}
+
+// draw builds the site, and plans the faults and commands of the seed's family.
+func (w *world) draw(v variant) {
+	w.variant, w.noAftermath = v, v != variant{}
+	w.extraBoard = w.fed && w.readoutCount > 1 && w.seed%2 == 0
+	switch w.family = familyOf(w.seed); w.family {
+	case ordinary:
+		w.build()
+		w.drawFeederFaults()
+		w.drawFaults()
+	case twoRacks:
+		w.noAftermath = true
+		w.drawTwoRackSchedule()
+	case steppedClocks:
+		w.runs = 1
+		w.build()
+		w.drawFeederFaults()
+		w.drawFaults()
+		w.drawClockSteps()
+	}
+	w.drawCommands()
 }
 
 // play draws a site, which begin may change before it builds it and plans the faults.
@@ -135,6 +144,7 @@ type shape struct {
 	fed                                 bool // the beam comes from feeders, whose marks lag the clock; or else from the synthetic detector
 	extraBoard                          bool // the last readout has a second board, with a feeder of its own
 	volumeBlocks                        int  // so few that the ledger files during the faults; or 0, its default
+	pageSegments                        int  // so few that any backlog is filed in pages
 }
 
 // demands is what a script requires beyond the promises, because its faults are mild.
@@ -196,6 +206,7 @@ func (w *world) drawShape() {
 		bufferBytes: pick[int64](w, 30_000, 1_000_000),
 	}
 	w.volumeBlocks, w.feedersResend = w.random.IntN(4), w.oneIn(4)
+	w.pageSegments = [...]int{1, 1, 2}[w.seed%3]
 	w.fed = w.feedersResend || w.oneIn(3)
 	w.readoutCount, w.farmCount, w.storeCount = pick(w, 1, 2, 3, 3, 3, 4), pick(w, 1, 2, 3), w.racks+w.random.IntN(3)
 }

@@ -17,7 +17,7 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
 	schedules = flag.Uint64("schedules", 2400, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
-	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks")
+	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or backlog, which plays so many schedules with stage two on hold")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
@@ -33,6 +33,7 @@ var rarePaths = []string{
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "run that follows on", "freed block",
 	"tail", "loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
+	"page loaded", "page read", "inventory with pages", "page unconfirmed",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"counter stands still", "counter jumps", "drivers guess boundaries",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
@@ -67,10 +68,13 @@ func TestSchedules(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= count && failed.Load() < *failures; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
+				run := Run
+				if family(*oneFamily) == withBacklog {
+					seed, run = *firstSeed/backlogEvery*backlogEvery+n*backlogEvery, playWithBacklog
+				} else if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
 					continue
 				}
-				outcome, err := Run(seed, nil)
+				outcome, err := run(seed, nil)
 				if err != nil {
 					failed.Add(1)
 					t.Errorf("%v\nreplay: go test ./internal/harness/sim -run TestSeed -v -seed %d", err, seed)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -61,10 +62,29 @@ func (n *storeNode) StoreSync(_ context.Context, sent nodeapi.StoreSync) (nodeap
 	if err == nil && !orders.Held && sent.Offered != 0 && !n.dead {
 		n.lossUnheard = false
 	}
-	if len(sent.Manifests) > 0 {
-		n.seen["manifest read"]++
+	for _, id := range orders.ReadManifests {
+		n.seen[id.Kind.String()+" read"]++
 	}
+	n.notePages(sent, orders.Pages)
 	return orders, err
+}
+
+// notePages counts the rare paths of the exchange about pages.
+func (n *storeNode) notePages(sent nodeapi.StoreSync, orders nodeapi.PageOrders) {
+	if len(orders.Lists)+len(orders.Ended)+len(sent.Pages.Missing)+len(sent.Pages.Damaged) > 0 {
+		n.logf("says of pages %+v; is sent the lists %+v; pages %d have ended", sent.Pages, orders.Lists, orders.Ended)
+	}
+	for path, taken := range map[string]bool{
+		"page loaded":          len(orders.Ended) > 0,
+		"inventory with pages": len(orders.Held) > 0,
+		"page unconfirmed":     sent.Inventory != nil && len(sent.Inventory.Unconfirmed) > 0,
+		"paged copy missing":   slices.ContainsFunc(sent.Pages.Missing, func(l nodeapi.PageList) bool { return len(l.Segments) > 0 }),
+		"paged copy damaged":   len(sent.Pages.Damaged) > 0,
+	} {
+		if taken {
+			n.seen[path]++
+		}
+	}
 }
 
 func (n *storeNode) Enabled(context.Context, slog.Level) bool { return !n.dead }

@@ -143,9 +143,10 @@ type Buffer struct {
 // Backlog is the work that is not finished, over all runs.
 type Backlog struct {
 	Held        bool    `json:"stage2_held"`
-	Offers      int     `json:"offers"`   // buffer segments that have not won or lost yet
-	Segments    int     `json:"segments"` // buffer segments that await stage two
-	Suspects    int     `json:"suspects"` // results whose suspect events await a node
+	Offers      int     `json:"offers"`          // buffer segments that have not won or lost yet
+	Segments    int     `json:"segments"`        // buffer segments that await stage two
+	Pages       int     `json:"pages,omitempty"` // files on the stores that hold the records of most of those segments, if they are many
+	Suspects    int     `json:"suspects"`        // results whose suspect events await a node
 	Leases      int     `json:"leases"`
 	OpenBlocks  uint64  `json:"open_blocks"`
 	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended

@@ -62,7 +62,8 @@ type StoreSync struct {
 
 	Mirror    mirrorwire.Report `json:"mirror,omitzero"`
 	Manifests []Manifest        `json:"manifests,omitempty"` // answers the last reply's ReadManifests
-	Refusing  bool              `json:"refusing,omitempty"`  // the last reply said Retired, so it takes no writes
+	Pages     PageReport        `json:"pages,omitzero"`
+	Refusing  bool              `json:"refusing,omitempty"` // the last reply said Retired, so it takes no writes
 
 	Offers    []Offer        `json:"offers,omitempty"`
 	Inventory *InventoryPage `json:"inventory,omitempty"`
@@ -108,7 +109,7 @@ type Offer struct {
 	Verified bool `json:"verified,omitempty"`
 }
 
-// Manifest is the content of a segment of that kind, which only the ledger reads.
+// Manifest is the content of a segment of that kind, or of a page. Only the ledger reads it.
 type Manifest struct {
 	Name uint64 `json:"name"`
 	Text []byte `json:"text"`
@@ -121,12 +122,14 @@ type Manifest struct {
 // unsettled ones too, that the store had when Number first arrived, less those
 // deleted since. The list is in the order of segment.ID.Compare. A page is sent
 // until a call that carries it is answered. An empty disk sends one empty page.
-// The ledger forgets every copy not listed.
+// The ledger forgets every copy not listed, except those in the pages of the backlog (see PageOrders.Held).
 type InventoryPage struct {
 	Number   uint64       `json:"number"`
 	Page     int          `json:"page"` // from 0
 	Segments []segment.ID `json:"segments"`
 	Last     bool         `json:"last"`
+	// Unconfirmed comes with Last, and names those of PageOrders.Held that the store cannot confirm.
+	Unconfirmed []uint64 `json:"unconfirmed,omitempty"`
 }
 
 // CopyFailure says that a CopyOrder was given up. The ledger will order another.
@@ -180,6 +183,8 @@ type StoreOrders struct {
 	ReadManifests []segment.ID `json:"read_manifests,omitempty"`
 	// ReadFrom has, by name, how many bytes of those manifests the ledger has already.
 	ReadFrom map[uint64]int `json:"read_from,omitempty"`
+
+	Pages PageOrders `json:"pages,omitzero"`
 
 	// Each number below asks for something when it is not 0, and differs from the
 	// one that the store last began. A new number replaces work on an old one.

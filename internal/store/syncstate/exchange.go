@@ -17,6 +17,8 @@ type inventory struct {
 	page   int
 	rest   []segment.ID // from that page on
 	due    bool
+
+	unconfirmed []uint64 // pages of the backlog
 }
 
 // round is the work of showing the ledger everything that the store held at one moment. First the files that were then
@@ -38,12 +40,14 @@ func (a *State) Request() nodeapi.StoreSync {
 	if a.losses > a.lossesTold {
 		losses = a.losses
 	}
-	return nodeapi.StoreSync{
+	request := nodeapi.StoreSync{
 		Seq: a.seq, Offers: a.offers(), Inventory: a.page(),
 		Damaged: a.next(damaged), Deleted: a.next(deleted), Losses: losses,
 		Failed:  slices.Clone(a.copies.failed[:min(len(a.copies.failed), nodeapi.MaxOffers)]),
 		Offered: a.round.finished, Scrubbed: a.scrubbed, Refusing: a.retired,
 	}
+	request.Pages = a.pages.Report(a.present, request.Damaged)
+	return request
 }
 
 // next returns the segments in a state that are next in turn to be sent, and marks them as sent.
@@ -81,6 +85,9 @@ func (a *State) page() *nodeapi.InventoryPage {
 	}
 	size := min(len(inv.rest), nodeapi.MaxInventoryPage)
 	page := &nodeapi.InventoryPage{Number: inv.number, Page: inv.page, Last: size == len(inv.rest)}
+	if page.Last {
+		page.Unconfirmed = inv.unconfirmed
+	}
 	for _, id := range inv.rest[:size] {
 		if a.present(id) {
 			page.Segments = append(page.Segments, id)
@@ -141,6 +148,7 @@ func (a *State) Apply(sent nodeapi.StoreSync, orders nodeapi.StoreOrders) {
 	}
 	a.orderCopies(sent, orders.Copy)
 	a.begin(orders)
+	a.pages.Apply(orders.Pages)
 }
 
 // answered records that the ledger has seen a request.
@@ -173,7 +181,7 @@ func (a *State) turnPage(page *nodeapi.InventoryPage, settled map[segment.ID]boo
 // begin starts an inventory, a round or a scrub, if the orders have a new number for it.
 func (a *State) begin(orders nodeapi.StoreOrders) {
 	if n := orders.Inventory; n != 0 && n != a.inventory.number {
-		a.inventory = inventory{number: n, rest: slices.SortedFunc(maps.Keys(a.segments), segment.ID.Compare), due: true}
+		a.inventory = a.takeStock(n, orders.Pages.Held)
 		a.news = true
 	}
 	if n := orders.Round; n != 0 && n != a.round.number {

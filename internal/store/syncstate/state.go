@@ -13,6 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/store/pagelists"
 )
 
 type state uint8
@@ -55,6 +56,7 @@ type State struct {
 	inventory inventory
 	round     round
 	copies    copies
+	pages     pagelists.Lists
 
 	scrub, scrubbed uint64
 }
