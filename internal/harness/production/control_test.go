@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch/dispatchtest"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -84,7 +85,8 @@ func usualMetrics() telemetry.Snapshot {
 	return set.Snapshot()
 }
 
-func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
+// startHeartbeats gives a node a client, with which it sends heartbeats from then on.
+func (l *load) startHeartbeats(n site.Node, metrics telemetry.Snapshot) *nodeapi.Client {
 	client := nodeapi.NewClient(l.site, l.creds, n)
 	context.AfterFunc(l.ctx, client.Close)
 	beat := nodeapi.Heartbeat{Node: n, Program: program.ID(), Ready: true, Metrics: metrics}
@@ -97,6 +99,11 @@ func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
 			return err
 		})
 	})
+	return client
+}
+
+func (l *load) startNode(n site.Node, metrics telemetry.Snapshot) {
+	client := l.startHeartbeats(n, metrics)
 	if n.Role == site.Store {
 		l.every(nodeapi.SyncPeriod*3/4, func() { l.timed("sync", func() error { return l.sync(client, n) }) })
 	}
@@ -143,6 +150,7 @@ func (l *load) lane(client *nodeapi.Client, n site.Node, lease *atomic.Uint64) {
 			continue
 		}
 		lease.Store(task.Lease)
+		l.metrics.Counter("leases").Add(1)
 		for end := time.Now().Add(sped(taskTime)); lease.Load() != 0 && task.Kind == nodeapi.Judge && time.Now().Before(end) && pace.Sleep(l.ctx, sped(time.Second)); {
 		}
 		if lease.Swap(0) == 0 {
@@ -157,14 +165,15 @@ func (l *load) lane(client *nodeapi.Client, n site.Node, lease *atomic.Uint64) {
 // startBeam starts a run with real-sized slices, and watches it as the control room does.
 func (l *load) startBeam(b *testing.B, client *nodeapi.Client) {
 	version := must(client.PutMenu(l.ctx, "none", menu.None)).Version
-	for tries := 0; ; tries++ {
-		if _, err := client.StartRun(l.ctx, userapi.StartRun{Menu: version}); err == nil {
-			break
+	var fill ids.Fill
+	for tries := 0; fill == 0; tries++ {
+		if run, err := client.StartRun(l.ctx, userapi.StartRun{Menu: version}); err == nil {
+			fill = ids.Fill(run.Number)
 		} else if pace.Sleep(l.ctx, 200*time.Millisecond); tries == 100 {
 			b.Fatal(err)
 		}
 	}
-	t := newTaking(1, dispatchtest.Config{
+	t := newTaking(fill, dispatchtest.Config{
 		Builders: production.Farm, EventBytes: dispatchtest.EventBytes, Step: 5 * time.Millisecond, FaultEvery: time.Second,
 	}, time.Hour, timing.SealAfter(production.Farm), l.disks)
 	began, told := time.Now(), uint64(0)

@@ -32,6 +32,7 @@ const (
 	outage = 15 * time.Second
 	// peakFill is how full the lag would make the buffer with no prescales.
 	peakFill = 0.66
+	ledgerID = "production"
 )
 
 // fills is two fills in simulated time, in steps of a second. Stage two stays a
@@ -248,7 +249,7 @@ func (f *fills) finish(task *nodeapi.Task, began time.Duration) {
 
 func (f *fills) open() {
 	var err error
-	f.ledger, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: "production"}, f.stored, f.clock())
+	f.ledger, err = ledger.Open(ledger.Config{Nodes: f.site.Nodes, NewID: ledgerID}, f.stored, f.clock())
 	f.must(err)
 }
 

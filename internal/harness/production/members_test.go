@@ -58,3 +58,9 @@ func cpuSeconds(pid int) float64 {
 }
 
 func openFiles(pid int) int { return len(must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)))) }
+
+// peakMB is the most memory that a process has had, mapped files included.
+func peakMB(pid int) float64 {
+	_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))), "VmHWM:")
+	return mb(1024 * must(strconv.Atoi(strings.Fields(rest)[0])))
+}

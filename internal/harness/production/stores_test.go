@@ -30,6 +30,7 @@ type disks struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	files  map[segment.ID]*file
+	pages  map[uint64]*pageImage // of a restored backlog
 }
 
 // file is a sealed segment, with IDs in place of verdicts and events.
@@ -52,6 +53,11 @@ type store struct {
 	restarted time.Duration // when it last did
 	used      int64
 	down      bool
+
+	// These fields are for a modelled backlog (backlogmodel_test.go).
+	backlogOffers []nodeapi.Offer // for the next call
+	pages         []uint64        // the pages that it confirms without an entry for each segment, in order
+	loaded        []segment.ID    // the segments of pages that have just been loaded
 }
 
 func newDisks(nodes []site.Node, blockIDs uint64, bufferBytes int64) *disks {
@@ -122,6 +128,9 @@ func (d *disks) read(id segment.ID) *file {
 	if f := d.files[id]; f != nil && slices.ContainsFunc(f.on, func(s *store) bool { return !s.down }) {
 		return f
 	}
+	if id.Kind == segment.Buffer && id.Bytes == backlogBytes {
+		return d.backlogFile(backlogSegmentOf(id))
+	}
 	return nil
 }
 
@@ -158,6 +167,7 @@ func (d *disks) restart(s *store, wiped bool) {
 // It reports whether the ledger waits for the next.
 func (d *disks) sync(s *store, call func(nodeapi.StoreSync) (nodeapi.StoreOrders, error)) (urgent bool, _ error) {
 	request := s.syncState.Request()
+	request.Offers, s.backlogOffers = append(request.Offers, s.backlogOffers...), nil
 	request.Mirror, request.Manifests, request.Ledger = s.replica.Report(), s.manifests, s.ledger
 	d.mu.Lock()
 	request.Node, request.Boot, request.Room = s.node, s.boot, model.Room{BufferBytes: d.bufferBytes, UsedBytes: s.used}
@@ -165,6 +175,14 @@ func (d *disks) sync(s *store, call func(nodeapi.StoreSync) (nodeapi.StoreOrders
 	orders, err := call(request)
 	if err != nil {
 		return false, err
+	}
+	if d.pages != nil {
+		d.followPages(s, &orders)
+	}
+	for i, list := range orders.Pages.Lists {
+		if d.pages == nil && list.Segments[0].Bytes == backlogBytes { // they are being parked, and have no entries
+			orders.Pages.Lists[i].Segments = nil
+		}
 	}
 	s.syncState.Apply(request, orders)
 	s.ledger, s.manifests = cmp.Or(s.ledger, orders.Ledger), nil
