@@ -99,7 +99,7 @@ func quorumAlarms(o *observation) {
 		o.raise(model.Alarm{
 			Name: "ledger_large", Severity: model.Warning, Parties: model.Parties(model.PartyRole, site.Control),
 			Message: fmt.Sprintf("Control's database has %s, and etcd is made for %s", humanize.IBytes(uint64(size)), humanize.IBytes(advisedLedgerBytes)),
-			Action:  "Elections and restarts grow slow. Let stage two finish its backlog, use longer blocks, and keep twice that size free on control's disks.",
+			Action:  "Elections and restarts grow slow. Check that stores in two racks have room for the records that control files, use longer blocks, and keep twice that size free on control's disks.",
 		})
 	}
 }

@@ -98,6 +98,9 @@ func (ms *members) remove(st *store) {
 func (ms *members) save(m *member) { ms.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
 
 func (ms *members) storeIndex(index int) (int, bool) {
+	if index >= 0 && index < len(ms.stores) && ms.stores[index].Node.Index == index { // as on most sites
+		return index, true
+	}
 	return slices.BinarySearchFunc(ms.stores, index, func(s *store, index int) int { return cmp.Compare(s.Node.Index, index) })
 }
 

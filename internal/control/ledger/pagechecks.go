@@ -248,7 +248,7 @@ func (pg *pages) concern(st *store) bool {
 // unless one of its stores no longer counts, or has not confirmed the page.
 func (pg *pages) describe(s *model.Storage) {
 	s.Segments += pg.count
-	if pg.count == 0 {
+	if len(pg.list) == 0 {
 		return
 	}
 	endangered := 0

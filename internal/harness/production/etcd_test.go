@@ -3,7 +3,6 @@ package production
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -84,13 +82,4 @@ func commitAll(ctx context.Context, store quorum.Store, records map[string][]byt
 		err = store.Commit(ctx, map[string][]byte{"scratch": {1}}, nil)
 	}
 	return err
-}
-
-// BenchmarkLoad reads as many records, of the same size, as four hours of backlog make.
-func BenchmarkLoad(b *testing.B) {
-	records, value := map[string][]byte{}, make([]byte, 68)
-	for range 1_750_000 {
-		records["segment/"+segment.ID{Name: rand.Uint64(), Bytes: 1e9}.String()] = value
-	}
-	throughEtcd(b, records)
 }

@@ -179,7 +179,7 @@ type Storage struct {
 	GoneBlocks      int `json:"gone_blocks"`      // of those, the archives of closed blocks
 	// GoneFreed counts the destroyed archives of freed blocks, which are not in Gone. Their destination still has all that they held.
 	GoneFreed int `json:"gone_freed,omitempty"`
-	// Unchecked counts the older archives that control has yet to look at after a store's silence or inventory. Until
+	// Unchecked counts the older archives and paged segments that control has yet to look at after a store's silence or inventory. Until
 	// it has, the counts above may be too low.
 	Unchecked int `json:"unchecked"`
 	// Chores counts copies, deletions and inventories that live stores still owe.
