@@ -19,10 +19,15 @@ type Config struct {
 	BoardProgram []string
 	// UnconfinedReleases lets releases of physics code run on a machine whose kernel cannot confine them.
 	UnconfinedReleases bool
+	// PageSegments is how many waiting segments control files in one page, or 0 for the default.
+	PageSegments int
 	// ScenarioCabling is how many boards each readout would have for the scenario's sizes. It is nil if the site file
 	// states the cabling.
 	ScenarioCabling []int
 }
+
+// MaxPageSegments keeps the commit that loads a page small.
+const MaxPageSegments = 16384
 
 // Boards is the number of boards in the detector.
 func (c *Config) Boards() int { return len(c.FragmentBytes) }

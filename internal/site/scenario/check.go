@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
@@ -29,6 +30,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	profile.Check(c, s.Rate, s.Block, s.Beam)
 	yamlfile.Within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
 	yamlfile.Within(c, "buffer_bytes", s.BufferBytes, Bytes(max(1<<20, 8*s.Detector.EventBytes)), 1<<50)
+	yamlfile.Within(c, "page_segments", s.PageSegments, 0, site.MaxPageSegments)
 	yamlfile.Within(c, "spill_bytes", s.SpillBytes, 0, 1<<50)
 	if s.Plays() {
 		s.checkPlay(c)

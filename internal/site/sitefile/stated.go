@@ -20,6 +20,7 @@ type stated struct {
 	EventBytes    *int            `yaml:"event_bytes,omitempty"`
 	Rate          *float64        `yaml:"rate,omitempty"`
 	ReadoutBuffer *time.Duration  `yaml:"readout_buffer,omitempty"`
+	PageSegments  *int            `yaml:"page_segments,omitempty"`
 	Block         *time.Duration  `yaml:"block,omitempty"`
 	BufferBytes   *yamlfile.Bytes `yaml:"buffer_bytes,omitempty"`
 	SpillBytes    *yamlfile.Bytes `yaml:"spill_bytes,omitempty"`
@@ -48,6 +49,7 @@ const maxBoards = 4096
 // ConfigOf is the configuration of a site that states none of its own.
 func ConfigOf(sc scenario.Scenario) site.Config {
 	return site.Config{
+		PageSegments:  sc.PageSegments,
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes),
 	}
@@ -56,7 +58,7 @@ func ConfigOf(sc scenario.Scenario) site.Config {
 // stateAll states all of the site's configuration, so that its file needs no scenario.
 func (s *File) stateAll() stated {
 	return stated{
-		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, &s.Block,
+		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, s.stated.PageSegments, &s.Block,
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
 	}
 }
@@ -79,6 +81,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	override(&sc.Detector.Boards, st.Boards)
 	override(&sc.Detector.EventBytes, st.EventBytes)
 	override(&sc.ReadoutBuffer, st.ReadoutBuffer)
+	override(&sc.PageSegments, st.PageSegments)
 	override(&sc.Block, st.Block)
 	override(&sc.BufferBytes, st.BufferBytes)
 	override(&sc.SpillBytes, st.SpillBytes)
@@ -130,6 +133,7 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 	profile.Check(c, s.Rate, s.Block, nil)
 	yamlfile.Within(c, "readout_buffer", s.ReadoutBuffer, 100*time.Millisecond, time.Hour)
 	yamlfile.Within(c, "buffer_bytes", yamlfile.Bytes(s.BufferBytes), yamlfile.Bytes(max(1<<20, 8*d.EventBytes)), 1<<50)
+	yamlfile.Within(c, "page_segments", s.PageSegments, 0, site.MaxPageSegments)
 	yamlfile.Within(c, "spill_bytes", yamlfile.Bytes(s.SpillBytes), 0, 1<<50)
 	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
