@@ -37,6 +37,21 @@ Code that overwrites memory and does *not* crash can still change the tables of 
 
 ONNX Runtime's own kernels have no switch for their instructions, as far as could be found. A tolerance in the comparison was rejected, because an event that lies on a cut would then be decided differently on two machines. The example instead keeps every input, weight and activation a whole number, and every sum below 2²⁴. Its checksum is the same natively with AVX-512, under QEMU as a Haswell and as a Nehalem, and for batches of 1 and 64. A version with ordinary floats was not tried.
 
+## A model's speed inside Kestrel
+
+The example's network takes 1,166 µs for one image, and 78 µs for each of a batch of 64 (one run each). Slices of 240 events of the full detector were then judged by a pool with two workers, in turn with `model_alone` on batches of 64, on two cores of a crowded machine. Kestrel's figure is the processor time of all its processes, and includes decoding the hits.
+
+| Microseconds for each event | 1 | 2 | 3 | 4 | 5 | Median |
+|---|---|---|---|---|---|---|
+| In Kestrel | 120 | 122 | 126 | 130 | 129 | 126 |
+| The model alone | 122 | 123 | 99 | 131 | 103 | 122 |
+
+The medians are 3% apart, and the two worst pairs 27%. `menu try` at first gave the network one event at a time, and so reported 1,007 µs. It now makes batches too.
+
+## A large release under beam
+
+In one run at 500 events/s with three farm nodes and stage two held, a release of 548 MB whose set-up slept for 90 s replaced the example. `release put` took 106 s and `menu switch` 115 s, during which a farm node was killed. A farm node and a control node were killed afterwards. There was no dead time and no prescale, and the worst residence until then was 229 ms. Both runs replayed identically from a transfer, with the site deleted.
+
 ## The queue
 
 The first queue looked at every waiting job at every event. A test with 4,596 batches of one event then did not end within three minutes, and now takes a few seconds. A job is settled only when it changes, and the search for work stops when no worker is free.

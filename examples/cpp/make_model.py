@@ -35,7 +35,7 @@ def layers() -> list[tuple[Array, int]]:
     # A unit of the second layer adds its own jet to the jets on the opposite side.
     opposite = np.tile(bell(PHI_CELLS / 2 - phi_apart, 1), (len(JET_WIDTHS), len(JET_WIDTHS)))
     pairs = np.eye(len(opposite)) / 2 + opposite / SCALE
-    return [(jets, 100), (pairs, 150)]
+    return [(jets, 60), (pairs, 30)]
 
 
 def network() -> onnx.ModelProto:

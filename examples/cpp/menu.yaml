@@ -7,9 +7,9 @@ lines:
   - name: dijet
     stream: jets
     stage1:
-      - {algorithm: dijet_network, cuts: [score > 0]}
+      - {algorithm: dijet_network, cuts: [score > 3000]}
     stage2:
-      - {algorithm: phi_jets, count: 2, cuts: [et > 30]}
+      - {algorithm: phi_jets, count: 2, cuts: [et > 15]}
   - name: any_crossing
     stream: unbiased
     sample: 1000

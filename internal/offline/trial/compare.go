@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	// comparedAtOnce is how many events are judged together, so that algorithms which take batches get them.
-	comparedAtOnce = 64
-	listedEvents   = 10
+	// judgedAtOnce is how many events are judged together, so that algorithms which take batches get them.
+	judgedAtOnce = 64
+	listedEvents = 10
 )
 
 // Comparison is what two menus with the same lines decide on one sample.
@@ -53,7 +54,7 @@ func Compare(ctx context.Context, before, after *menu.Menu, reader *archive.Read
 	}
 	for _, stream := range streams {
 		c := &comparing{menus: [2]*menu.Menu{before, after}, replayer: replayer}
-		c.Sample, c.Examples, c.Yields = cmp.Or(stream, "saved"), []uint64{}, []Yield{{Of: "debug"}}
+		c.Sample, c.Examples, c.Yields = cmp.Or(strings.Trim(stream, "()"), "saved"), []uint64{}, []Yield{{Of: "debug"}}
 		for _, l := range before.Lines {
 			c.Yields = append(c.Yields, Yield{Of: l.Name + ", stage one"}, Yield{Of: l.Name + ", both stages"})
 		}
@@ -93,7 +94,7 @@ func (c *comparing) read(ctx context.Context, reader *archive.Reader, run ids.Ru
 	}
 	s := &sample{left: uint64(limit), take: func(next judge.Case, _ parcel.Verdict) error {
 		next.Data, next.Setting = slices.Clone(next.Data), parcel.Setting{Masked: next.Setting.Masked} // with no prescales
-		send(comparedAtOnce, next)
+		send(judgedAtOnce, next)
 		return nil
 	}}
 	err := s.readRun(ctx, reader, run, stream)

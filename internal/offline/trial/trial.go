@@ -96,10 +96,11 @@ type Trial struct {
 	running  sync.WaitGroup
 	fatal    atomic.Int64 // events that have killed or hung a process
 
-	mu     sync.Mutex
-	weight float64
-	sums   Report // weights, not yet shares
-	err    error
+	mu      sync.Mutex
+	waiting []waitingEvent // too few for a batch so far
+	weight  float64
+	sums    Report // weights, not yet shares
+	err     error
 }
 
 // maxFatal cuts a trial short, since each event that hangs a process costs seconds.
@@ -114,7 +115,7 @@ func New(releases release.Source, m *menu.Menu) (_ *Trial, err error) {
 	for _, s := range m.Streams {
 		t.sums.Streams = append(t.sums.Streams, Share{Name: s.Name})
 	}
-	t.idle = make(chan *[]byte, 2*runtime.GOMAXPROCS(0))
+	t.idle = make(chan *[]byte, 2*runtime.GOMAXPROCS(0)*t.batchSize())
 	for range cap(t.idle) {
 		t.idle <- new([]byte)
 	}
@@ -131,14 +132,44 @@ func (t *Trial) start(ctx context.Context, buffer *[]byte, build func() Event) {
 		t.idle <- buffer
 		return
 	}
+	var batch []waitingEvent
+	t.mu.Lock()
+	if t.waiting = append(t.waiting, waitingEvent{ctx, buffer, build}); len(t.waiting) == t.batchSize() {
+		batch, t.waiting = t.waiting, nil
+	}
+	t.mu.Unlock()
+	t.judge(batch)
+}
+
+type waitingEvent struct {
+	ctx    context.Context
+	buffer *[]byte
+	build  func() Event
+}
+
+// batchSize is how many events are judged together. An algorithm that takes batches must get them, or its time would be
+// far longer than under beam.
+func (t *Trial) batchSize() int { return min(max(t.menu.Batch, 1), judgedAtOnce) }
+
+// judge finds what the menu does with some events, in the background.
+func (t *Trial) judge(batch []waitingEvent) {
+	if len(batch) == 0 {
+		return
+	}
 	t.running.Go(func() {
-		e := build()
-		e.Menu = t.menu
-		found, err := t.examine(ctx, e.Case)
-		if t.count(e, found, err); found.Fatal {
-			t.fatal.Add(1)
+		events, cases, found := make([]Event, len(batch)), make([]judge.Case, len(batch)), make([]finding, len(batch))
+		for i, waiting := range batch {
+			events[i] = waiting.build()
+			cases[i] = events[i].Case
+			cases[i].Menu, cases[i].Examine = t.menu, func(ev *menu.Evaluator) { found[i] = find(ev) }
 		}
-		t.idle <- buffer
+		_, err := t.examiner.Replay(batch[0].ctx, cases)
+		for i, waiting := range batch {
+			if t.count(events[i], found[i], err); found[i].Fatal {
+				t.fatal.Add(1)
+			}
+			t.idle <- waiting.buffer
+		}
 	})
 }
 
@@ -150,13 +181,6 @@ type finding struct {
 	BoardBytes []int
 	Failure    string
 	Fatal      bool
-}
-
-// examine finds what the menu does with an event.
-func (t *Trial) examine(ctx context.Context, c judge.Case) (f finding, err error) {
-	c.Examine = func(ev *menu.Evaluator) { f = find(ev) }
-	_, err = t.examiner.Replay(ctx, []judge.Case{c})
-	return f, err
 }
 
 func find(ev *menu.Evaluator) (f finding) {
@@ -327,6 +351,7 @@ func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 
 // Finish turns the sums into shares. The trial cannot be used afterwards.
 func (t *Trial) Finish() (Report, error) {
+	t.judge(t.waiting)
 	t.running.Wait()
 	r := t.sums
 	finish := func(l *Line) {
