@@ -18,7 +18,9 @@ func newScrubCommand(o *options) *cobra.Command {
 		Use:   "scrub",
 		Short: "Verify every stored byte, and wait for any repair",
 		Long: "Have every live store read and verify all that it holds, and wait until every segment is\n" +
-			"intact on two racks. Fails if some data cannot be read from any store, or if repair cannot go on.",
+			"intact on two racks. If the site keeps three copies and three racks can take them, also wait\n" +
+			"until the saved events, the decisions and the ledger are on three racks.\n" +
+			"Fails if some data cannot be read from any store, or if repair cannot go on.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			scrub, err := c.Control.Scrub(cmd.Context())
@@ -37,7 +39,11 @@ func newScrubCommand(o *options) *cobra.Command {
 			if err := checkNoReleaseLost(cmd.Context(), c); err != nil {
 				return err
 			}
-			return o.say(cmd, storage, "all %d segments are intact on two racks", storage.Segments)
+			third := ""
+			if storage.ArchiveRacks > 2 {
+				third = ", and the saved events and decisions on three"
+			}
+			return o.say(cmd, storage, "all %d segments are intact on two racks%s", storage.Segments, third)
 		}),
 	}
 }
@@ -58,9 +64,11 @@ func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage model.
 		switch {
 		case storage.Scrubbed < scrub && denied < 0: // reading a large disk may take hours
 			wait = newRepairWait()
-		case !wait.stuck(storage.UnderReplicated+storage.Unchecked, time.Now()):
+		case !wait.stuck(storage.UnderReplicated+storage.Unchecked+storage.ScrubAwaits, time.Now()):
 		case denied >= 0:
 			return true, fmt.Errorf("the scrub cannot be finished. %s. %s", status.Alarms[denied].Message, status.Alarms[denied].Action)
+		case storage.UnderReplicated+storage.Unchecked == 0:
+			return true, errors.New("every segment is on two racks, but the third copies of saved events are not being made; see `kestrel status` and the stores' logs")
 		default:
 			return true, fmt.Errorf("not every segment is on two racks, and repair is not advancing: %s", repairObstacle(status))
 		}

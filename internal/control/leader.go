@@ -57,7 +57,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	lg, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments}, stored, time.Now())
+	lg, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}, stored, time.Now())
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ type Config struct {
 	Block time.Duration
 	// BufferBytes is each store's room for parked events, and SpillBytes each readout's room on disk.
 	BufferBytes, SpillBytes int64
+	Keeping
 	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
 	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
 	BoardProgram []string

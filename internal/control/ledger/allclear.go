@@ -50,6 +50,7 @@ type allClear struct {
 	rounds      *rounds
 	claims      *claims
 	mirrors     *mirrors
+	thirdCopies *thirdCopies
 
 	sweep  sweep
 	riskAt time.Time // when this leader last withdrew the all-clear
@@ -264,6 +265,7 @@ func (ac *allClear) storage() model.Storage {
 	}
 	ac.volumes.countFiled(&s)
 	ac.pages.describe(&s)
+	ac.thirdCopies.describe(&s)
 	unknown := ac.unswept()
 	if !ac.members.allInventoried() {
 		unknown = max(unknown, 1)

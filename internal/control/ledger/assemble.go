@@ -27,7 +27,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst},
 		comparisons: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
-	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}}
+	l.repairQueue = &repairQueue{due: queue[repairEntry]{before: repairEntry.before}, shortOfThird: map[*seg]struct{}{}}
 	l.segments = &segments{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, repairQueue: l.repairQueue,
 		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{}, deferring: map[*seg]struct{}{},
@@ -36,6 +36,9 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.releases = &releases{txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.pages = &pages{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments, volumes: l.volumes, byName: map[uint64]*page{}}
+	l.thirdCopies = &thirdCopies{
+		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, wanted: config.ArchiveCopies,
+	}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
 		segments: l.segments,
@@ -62,6 +65,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, pages: l.pages, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
+		thirdCopies: l.thirdCopies,
 	}
 	l.schedules = &schedules{txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
 	l.runControl = &runControl{

@@ -36,6 +36,8 @@ type Config struct {
 	VolumeBlocks int
 	// PageSegments is how many waiting segments are filed in one page; 0 for the default.
 	PageSegments int
+	// ArchiveCopies is how many racks are to hold saved events and decisions. Anything below 3 means 2.
+	ArchiveCopies int
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -60,6 +62,8 @@ type Ledger struct {
 	*releases                  // stored physics code
 	volumes     *volumes       // blocks whose records have moved to the stores
 	pages       *pages         // waiting segments whose records have moved to the stores
+
+	thirdCopies *thirdCopies // how many racks are to hold saved events
 
 	// These parts take an event from its claim to its archive.
 	*leases                // work that is given out
@@ -103,6 +107,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	l.saveHead()
 	l.orders.revise()
 	l.allClear.beginSweep()
+	l.thirdCopies.step()
 	l.checkLoaded()
 	return l, nil
 }
@@ -125,6 +130,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.deletions.reviewKept()
 	l.endings.settle()
 	l.leases.expire()
+	l.thirdCopies.step()
 	l.filing.step()
 	l.fills.packOpenBlocks(min(uint64(l.filing.volumeBlocks), packedAtOnce))
 	l.paging.step()

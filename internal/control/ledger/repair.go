@@ -23,13 +23,18 @@ const (
 	busyPerTick = 64
 )
 
-// Copies of buffer segments leave the beam its room: they fill a store's buffer only to these percentages. The first is
-// where prescales would begin, and applies while the other copy is probably intact. The second applies once that copy is
-// known to be lost. Past them a copy goes beside the buffer, if the disk has room. If it has none, the copy may fill the
-// buffer only while there is no beam, and otherwise stage two ends the segment's danger by taking it first.
+// Repair must not bring prescales on. So the copy of a buffer segment goes *beside* the buffer, in room that each disk
+// keeps for that. It takes the buffer's room only in these cases:
+//
+//   - The store stays laggingPercent emptier than the stores are on average, as a new disk does. Filling it gives the
+//     buffer no more than it held before the loss, and leaves the room beside the buffers for the next loss.
+//   - No room is left beside the buffer, and the store stays within harmlessPercent, which is below any prescale.
+//   - No room is left beside the buffer, and there is no beam.
+//
+// If no store has room, stage two ends the segment's danger by taking it first.
 const (
-	spareCopiesPercent = 60
-	lostCopiesPercent  = 80
+	laggingPercent  = 5
+	harmlessPercent = 55
 )
 
 // place is where a store has room for a copy. The better ones come first.
@@ -59,10 +64,7 @@ func (rp *repairs) placeOn(st *store, s *seg) place {
 	case s.id.Kind != segment.Buffer:
 		return ordinaryUnless(st.room.DiskFull)
 	}
-	percent, used, beside := int64(spareCopiesPercent), st.room.UsedBytes+s.id.Bytes, s.id.Bytes
-	if !s.onTwoRacks(func(c replica) bool { return !c.damaged }) {
-		percent = lostCopiesPercent
-	}
+	used, beside := st.room.UsedBytes+s.id.Bytes, s.id.Bytes
 	for _, coming := range st.copying {
 		if coming.copyBeside {
 			beside += coming.id.Bytes
@@ -71,11 +73,11 @@ func (rp *repairs) placeOn(st *store, s *seg) place {
 		}
 	}
 	switch {
-	case !st.room.Full && used <= st.room.BufferBytes/100*percent:
+	case !st.room.Full && used <= st.room.BufferBytes/100*(rp.meanPercent-laggingPercent):
 		return ordinaryPlace
 	case !st.room.DiskFull && beside <= st.room.BesideBytes:
 		return besideBuffer
-	case !st.room.Full && !rp.underBeam:
+	case !st.room.Full && (!rp.underBeam || used <= st.room.BufferBytes/100*harmlessPercent):
 		return inBeamsRoom
 	}
 	return noPlace
@@ -106,7 +108,7 @@ func (rp *repairs) prefers(s *seg, a, b *store) bool {
 	return cmp.Or(cmp.Compare(rp.placeOn(a, s), rp.placeOn(b, s)), cmp.Compare(len(a.copying), len(b.copying)), cmp.Compare(a.room.UsedBytes, b.room.UsedBytes)) < 0
 }
 
-// repairs orders the copies and deletions that keep each segment on two racks.
+// repairs orders the copies and deletions that keep each segment on the right number of racks.
 type repairs struct {
 	*txn
 	members     *members
@@ -116,15 +118,16 @@ type repairs struct {
 	deletions   *deletions
 	blocks      *blocks
 
-	later     timers[*seg]
-	underBeam bool
-	spreadAt  time.Time // when manifests and pages were last spread
-	movedAt   time.Time // when kept segments were last moved
+	later       timers[*seg]
+	underBeam   bool
+	meanPercent int64     // of the buffers' room that is in use
+	spreadAt    time.Time // when manifests and pages were last spread
+	movedAt     time.Time // when kept segments were last moved
 }
 
 // step orders copies and deletions, for the most endangered segments first.
 func (rp *repairs) step() {
-	rp.underBeam = len(rp.members.fills.open()) > 0
+	rp.underBeam, rp.meanPercent = len(rp.members.fills.open()) > 0, rp.percentInUse()
 	rp.later.fire(rp.now, func(s *seg) {
 		if rp.segments.byID[s.id] == s {
 			s.queuedAs = safe
@@ -151,6 +154,17 @@ func (rp *repairs) step() {
 	rp.recheckGone()
 	rp.spreadIndexes()
 	rp.moveKept()
+}
+
+// percentInUse is how full the buffers are that can take copies.
+func (rp *repairs) percentInUse() int64 {
+	var used, all int64
+	for _, st := range rp.members.stores {
+		if st.keepsCopies() {
+			used, all = used+st.room.UsedBytes, all+st.room.BufferBytes
+		}
+	}
+	return used / max(all/100, 1)
 }
 
 // recheckGone has each store that holds a damaged copy of a destroyed segment read it again, after each of its

@@ -228,7 +228,8 @@ func TestUnderBeamRepairLeavesTheBufferItsRoom(t *testing.T) {
 	}{
 		"silent, with room":    {500, func(r *rig) { r.silence(0) }, true},
 		"silent, little room":  {680, func(r *rig) { r.silence(0) }, false},
-		"wiped, little room":   {680, func(r *rig) { r.disks[0].wipe() }, true},
+		"wiped, little room":   {680, func(r *rig) { r.disks[0].wipe() }, false},
+		"wiped and emptier":    {850, func(r *rig) { r.disks[0].wipe(); r.disks[0].next.Room.UsedBytes = 680 }, true},
 		"wiped, nearly full":   {850, func(r *rig) { r.disks[0].wipe() }, false},
 		"nearly full, no beam": {850, func(r *rig) { r.end(1); r.silence(0) }, true},
 	} {

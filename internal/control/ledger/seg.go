@@ -65,6 +65,7 @@ type replica struct {
 	store   *store
 	seen    uint64 // the inventory during or after which the store was known to have it
 	damaged bool
+	place   place // besideBuffer if this leader had the copy made there
 	// verifiedIn is the inventory during or after which the store wrote the copy, or checked all its bytes.
 	verifiedIn uint64
 	// checked is the inventory and the scrub after which the store last tried to read a copy of a segment that is gone.

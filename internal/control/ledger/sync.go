@@ -212,11 +212,14 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 			return false
 		}
 	}
+	beside := s.copier == st && s.copyBeside
 	if s.copier == st {
 		s.cancelCopy()
 		sy.repairQueue.review(s)
 	}
-	sy.segments.setCopy(s, st, false)
+	if sy.segments.setCopy(s, st, false); beside {
+		s.replicaOn(st).place = besideBuffer
+	}
 	if o.Verified {
 		s.replicaOn(st).verifiedIn = st.inventory
 	}

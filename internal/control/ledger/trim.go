@@ -23,14 +23,15 @@ func (c replica) verified() bool {
 // trim deletes a segment's surplus copies, or first has a copy verified that is to stay. It returns false if the store
 // that must verify is busy.
 func (rp *repairs) trim(s *seg) bool {
-	keep := s.copiesToKeep()
-	if len(keep) < s.wanted() {
+	least, most := rp.repairQueue.rule.racksFor(s)
+	keep := s.copiesToKeep(most)
+	if keep == nil {
 		rp.postpone(s, rp.now.Add(repairPause))
 		return true
 	}
 	extra := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return slices.Contains(keep, c) })
 	deletesAny := slices.ContainsFunc(extra, func(c replica) bool { return c.store.live })
-	if deletesAny && !s.onTwoRacks(func(c replica) bool { return c.verified() && slices.Contains(keep, c) }) {
+	if deletesAny && s.racksWith(func(c replica) bool { return c.verified() && slices.Contains(keep, c) }) < least {
 		at := slices.IndexFunc(keep, func(c replica) bool { return !c.verified() && len(c.store.copying) < verificationsPerStore })
 		if at >= 0 {
 			s.orderCopy(keep[at].store) // a store that has the segment verifies it, and mends it if necessary
@@ -49,19 +50,26 @@ func (rp *repairs) trim(s *seg) bool {
 	return true
 }
 
-// copiesToKeep chooses copies in different racks, or all the copies of a manifest. It returns too few while a store
-// that matters has yet to send its inventory.
+// copiesToKeep chooses copies in as many different racks as it may, or all the copies of a manifest. It returns nil
+// while a store that matters has yet to send its inventory.
 //
-// Of a buffer segment it chooses the copies on the emptiest stores. A write needs room in two racks, so the room that
-// repair took while a store was away must go back to the stores that gave it. Of other segments it chooses the copies
-// that can be verified soonest.
-func (s *seg) copiesToKeep() (keep []replica) {
+// Of a buffer segment it first gives up the copies beside the buffer, so that their room is ready for the next repair.
+// It then chooses the copies on the emptiest stores. A write needs room in two racks, so the room that repair took
+// while a store was away must go back to the stores that gave it. Of other segments it chooses the copies that can be
+// verified soonest.
+func (s *seg) copiesToKeep(most int) (keep []replica) {
 	copies := slices.DeleteFunc(slices.Clone(s.copies), func(c replica) bool { return !c.lasting() })
+	wanted := min(most, s.racksWith(replica.lasting))
+	if s.id.Kind.IsIndex() {
+		wanted = len(copies)
+	}
 	if s.id.Kind == segment.Buffer {
 		if slices.ContainsFunc(copies, func(c replica) bool { return !c.store.inventoried }) {
 			return nil
 		}
-		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(b.store.freeBytes(), a.store.freeBytes()) })
+		slices.SortStableFunc(copies, func(a, b replica) int {
+			return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(b.store.freeBytes(), a.store.freeBytes()))
+		})
 	} else {
 		slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(a.turnsUntilVerified(), b.turnsUntilVerified()) })
 	}
@@ -70,9 +78,12 @@ func (s *seg) copiesToKeep() (keep []replica) {
 	}
 	for _, c := range copies {
 		sameRack := func(o replica) bool { return o.store.Node.Rack == c.store.Node.Rack && !s.id.Kind.IsIndex() }
-		if c.store.inventoried && len(keep) < s.wanted() && !slices.ContainsFunc(keep, sameRack) {
+		if c.store.inventoried && len(keep) < wanted && !slices.ContainsFunc(keep, sameRack) {
 			keep = append(keep, c)
 		}
+	}
+	if len(keep) < wanted {
+		return nil
 	}
 	return keep
 }
@@ -88,7 +99,7 @@ func (c replica) turnsUntilVerified() int {
 // listed its own.
 func (rp *repairs) cancelNeedless(returned *store) {
 	for s := range returned.held {
-		if s.copier != nil && s.replicaOn(s.copier) == nil && !s.id.Kind.IsIndex() && s.onTwoRacks(replica.lasting) {
+		if s.copier != nil && s.replicaOn(s.copier) == nil && !s.id.Kind.IsIndex() && s.onTwoRacks(replica.lasting) && s.danger != shortOfThird {
 			s.cancelCopy()
 			rp.repairQueue.review(s)
 		}

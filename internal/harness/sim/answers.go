@@ -174,8 +174,8 @@ func (c *checker) closed(b model.Block) {
 	c.w.seen[string(b.State)+" block"]++
 }
 
-// untidy says how the disks differ from their required final state: every archive on two racks, exactly where the
-// ledger says, and nothing else left.
+// untidy says how the disks differ from their required final state: every archive on two racks, or on three
+// if three can take it, exactly where the ledger says, and nothing else left.
 func (c *checker) untidy(s survey) string {
 	archives := map[segment.ID]bool{}
 	for _, b := range s.blocks {
@@ -201,6 +201,9 @@ func (c *checker) untidy(s survey) string {
 		}
 		if !racks.two() {
 			return fmt.Sprintf("%v is not on two racks", b.Archive.Segment)
+		}
+		if s.storage.ArchiveRacks == 3 && !racks.three() {
+			return fmt.Sprintf("%v is not on three racks", b.Archive.Segment)
 		}
 		if !slices.Equal(holders, slices.Sorted(slices.Values(b.Archive.Stores))) {
 			return fmt.Sprintf("%v is on %v, and the ledger says %v", b.Archive.Segment, holders, b.Archive.Stores)

@@ -59,6 +59,8 @@ type rackSet uint
 
 func (r rackSet) two() bool { return bits.OnesCount(uint(r)) >= 2 }
 
+func (r rackSet) three() bool { return bits.OnesCount(uint(r)) >= 3 }
+
 type parcelHistory struct {
 	sheet *parcel.Sheet
 	racks rackSet

@@ -182,6 +182,13 @@ type Storage struct {
 	// Unchecked counts the older archives and paged segments that control has yet to look at after a store's silence or inventory. Until
 	// it has, the counts above may be too low.
 	Unchecked int `json:"unchecked"`
+	// ArchiveRacks is how many racks are to hold saved events and decisions now. It is the site's archive_copies, or 2
+	// while fewer than three racks can take a copy.
+	ArchiveRacks int `json:"archive_racks,omitempty"`
+	// ShortOfThird counts the segments that are on two racks and wait for their third copy. ScrubAwaits counts those of
+	// them that the last scrub waits for, plus one until the ledger is mirrored in three racks.
+	ShortOfThird int `json:"short_of_third,omitempty"`
+	ScrubAwaits  int `json:"scrub_awaits,omitempty"`
 	// Chores counts copies, deletions and inventories that live stores still owe.
 	Chores int `json:"chores"`
 	// ScrubAsked is the last scrub asked for, and Scrubbed the last that every
@@ -206,7 +213,7 @@ func (s Storage) FreedLoss() string {
 
 // Sound reports whether the given scrub, and all repair, are finished.
 func (s Storage) Sound(scrub uint64) bool {
-	return s.Scrubbed >= scrub && s.UnderReplicated == 0 && s.Unchecked == 0 && s.Chores == 0
+	return s.AllClear(scrub) && s.ShortOfThird+s.Chores == 0
 }
 
 // SilentAfter is how long a node may go unheard before control takes it for down.
@@ -243,7 +250,7 @@ type Obstacle struct {
 	Lasting bool `json:"lasting,omitempty"`
 }
 
-// AllClear reports whether a scrub has finished, and any one rack could now be lost.
+// AllClear reports whether a scrub has finished with its third copies, and any one rack could now be lost.
 func (s Storage) AllClear(scrub uint64) bool {
-	return s.Scrubbed >= scrub && s.UnderReplicated+s.Unchecked == 0
+	return s.Scrubbed >= scrub && s.UnderReplicated+s.Unchecked+s.ScrubAwaits == 0
 }

@@ -39,6 +39,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	}
 	s.checkEvents(c)
 	s.checkCluster(c)
+	s.CheckFor(c, min(s.Cluster.Racks, s.Cluster.Store))
 	for i, step := range s.Steps {
 		s.checkStep(c, fmt.Sprintf("steps[%d]", i), step)
 	}

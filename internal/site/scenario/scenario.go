@@ -31,6 +31,7 @@ type Scenario struct {
 	IgnoreWeights bool            `yaml:"ignore_weights,omitempty"` // of those collisions
 	PageSegments  int             `yaml:"page_segments,omitempty"`  // in a page of the backlog; 0 for the default
 	Play          Play            `yaml:"play,omitempty"`
+	Keeping       `yaml:",inline"`
 }
 
 // Detector gives the number of boards and the mean size of an event.

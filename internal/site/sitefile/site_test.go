@@ -164,6 +164,7 @@ control: [a]
 	want := site.Config{
 		FragmentBytes: append(slices.Repeat([]float64{40}, 20), 60000), Rate: 3e6, PeakRate: 3e6, ReadoutBuffer: 500 * time.Millisecond,
 		Block: time.Second, BufferBytes: 1 << 40, SpillBytes: 8 << 30, BoardProgram: []string{"/etc/kestrel/bin/driver", "--fast"},
+		Keeping: site.Keeping{ArchiveCopies: 3, ProtectedReserve: 2 * time.Hour, ScrubPeriod: 720 * time.Hour},
 	}
 	if calo := s.Nodes[2]; !reflect.DeepEqual(s.Config, want) || calo.FirstBoard != 20 || s.EventBytes() != 60800 || s.Of(site.Store)[0].Rack != 10 {
 		t.Errorf("got %+v and %+v", s.Config, s.Nodes)

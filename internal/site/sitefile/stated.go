@@ -25,6 +25,8 @@ type stated struct {
 	BufferBytes   *yamlfile.Bytes `yaml:"buffer_bytes,omitempty"`
 	SpillBytes    *yamlfile.Bytes `yaml:"spill_bytes,omitempty"`
 	BoardProgram  *command        `yaml:"board_program,omitempty,flow"`
+
+	scenario.Keeping `yaml:",inline"`
 }
 
 // command is a program and its arguments, or `none`.
@@ -51,7 +53,7 @@ func ConfigOf(sc scenario.Scenario) site.Config {
 	return site.Config{
 		PageSegments:  sc.PageSegments,
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
-		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes),
+		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes), Keeping: sc.WithDefaults(),
 	}
 }
 
@@ -60,6 +62,7 @@ func (s *File) stateAll() stated {
 	return stated{
 		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, s.stated.PageSegments, &s.Block,
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
+		s.stated.Or(s.Scenario.Keeping),
 	}
 }
 
@@ -89,6 +92,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 		return lines.Errorf("boards", "%d is not between 1 and %d", sc.Detector.Boards, maxBoards)
 	}
 	s.Config = ConfigOf(*sc)
+	s.Keeping = st.Or(sc.Keeping).WithDefaults()
 	if st.Rate != nil {
 		s.Rate, s.PeakRate = *st.Rate, *st.Rate
 	}
@@ -135,6 +139,11 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 	yamlfile.Within(c, "buffer_bytes", yamlfile.Bytes(s.BufferBytes), yamlfile.Bytes(max(1<<20, 8*d.EventBytes)), 1<<50)
 	yamlfile.Within(c, "page_segments", s.PageSegments, 0, site.MaxPageSegments)
 	yamlfile.Within(c, "spill_bytes", yamlfile.Bytes(s.SpillBytes), 0, 1<<50)
+	racks := map[int]bool{}
+	for _, store := range s.Of(site.Store) {
+		racks[store.Rack] = true
+	}
+	s.stated.Or(s.Scenario.Keeping).CheckFor(c, len(racks))
 	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
 	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)
