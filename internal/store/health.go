@@ -85,6 +85,7 @@ func (s *Store) publishHealth(context.Context) error {
 	s.Metrics.Gauge("disk_refusing").SetFlag(h.Failing)
 	s.Metrics.Gauge("disk_hung").SetFlag(hung)
 	s.Metrics.Gauge("disk_denied").SetFlag(s.files.Denied())
+	s.Metrics.Gauge("scrub_overdue").SetFlag(s.scrubLog.overdue(now, s.ScrubPeriod) > 0)
 	s.Metrics.Gauge("disk_damage").SetFlag(now.Sub(s.health.damagedAt) < damageShown)
 	return nil
 }

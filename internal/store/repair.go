@@ -80,7 +80,7 @@ func (s *Store) obtain(ctx context.Context, order model.CopyOrder) error {
 		return s.strip(ctx, order)
 	}
 	id, intact := order.Segment, false
-	err := s.inspect(ctx, id, ordered, func(r *segment.Reader) error {
+	err := s.inspect(ctx, id, repairing, func(r *segment.Reader) error {
 		if err := r.Verify(); err != nil {
 			return err
 		}
@@ -112,7 +112,7 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	switch own, err := s.files.Read(r.ID, disk.Cache); {
 	case err == nil:
 		defer func() { _ = own.Close() }() // only read
-		r.Copies = append(r.Copies, paced{ctx, s.throttle, ordered, disk.Unaligned{File: &disk.Rescue{File: own}}})
+		r.Copies = append(r.Copies, paced{ctx, s.throttle, repairing, disk.Unaligned{File: &disk.Rescue{File: own}}})
 	case !errors.Is(err, fs.ErrNotExist) && !disk.Damaged(err):
 		return err
 	}
@@ -126,17 +126,18 @@ func (s *Store) rebuild(ctx context.Context, r *segment.Reader, purpose segfiles
 	if err != nil {
 		return err
 	}
-	if err := s.copyRecords(ctx, r, open); err != nil {
+	steps := &stepwise{throttle: s.throttle, urgency: repairing, open: open}
+	if err := copyRecords(ctx, r, steps); err != nil {
 		if open.Discard(); errors.Is(err, errUnmendable) {
 			return survey(r, err)
 		}
 		return err
 	}
-	defer s.throttle.worked(s.Clock.Now(), 0) // the sync is most of what a copy costs this disk
-	if _, err := open.Seal(); err != nil {
+	if err := steps.seal(ctx); err != nil {
 		return err
 	}
 	s.Metrics.Counter("repaired_segments").Add(1)
+	s.Metrics.Counter("repaired_bytes").Add(r.ID.Bytes)
 	return nil
 }
 
@@ -155,7 +156,8 @@ func (b blankIfMissing) ReadAt(p []byte, offset int64) (int, error) {
 
 // copyRecords copies records into the open segment until sealing it would give the same ID as the reader's. The index
 // is thus rebuilt, and need not be intact on any store.
-func (s *Store) copyRecords(ctx context.Context, r *segment.Reader, open *segfiles.OpenSegment) error {
+func copyRecords(ctx context.Context, r *segment.Reader, steps *stepwise) error {
+	open := steps.open
 	if open.ID() == r.ID {
 		return nil // a segment with no parcel
 	}
@@ -164,7 +166,7 @@ func (s *Store) copyRecords(ctx context.Context, r *segment.Reader, open *segfil
 			return fmt.Errorf("%w: %w", errUnmendable, err)
 		}
 		if err == nil {
-			err = s.throttle.spend(ctx, len(record), func() error { _, err := open.Write(record); return err })
+			err = steps.write(ctx, record)
 		}
 		if err != nil || open.ID() == r.ID {
 			return err

@@ -7,16 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"sync"
-	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/util/disk"
 )
-
-// scrubRest is the pause before each pass of the background scrub.
-const scrubRest = 30 * time.Second
 
 var windows = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -100,22 +95,6 @@ func (s *Store) scrubAfterErrors(ctx context.Context) error {
 	}
 	s.health.readFailed.Store(false) // the errors that this pass has met call for no further one
 	return failure
-}
-
-// scrubInBackground reads every segment slowly, for ever. Its order is random, so that restarts do not
-// keep it from ever reaching some segments.
-func (s *Store) scrubInBackground(ctx context.Context) {
-	for s.Clock.Wait(ctx, scrubRest, nil) {
-		list := s.files.List()
-		rand.New(s.Clock).Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
-		for _, id := range list {
-			if err := s.verify(ctx, id, background); ctx.Err() != nil {
-				return
-			} else if err != nil {
-				s.Log.Warn("cannot verify a segment", "segment", id, "error", err)
-			}
-		}
-	}
 }
 
 // suspect queues a segment for checking. If the queue is full, the next reader reports it again.

@@ -65,7 +65,11 @@ func (c *session) serve(ctx context.Context) error {
 		switch {
 		case err != nil:
 		case request.Op == storewire.Read:
-			err = c.read(ctx, request)
+			err = c.read(ctx, request, ordered)
+		case request.Op == storewire.Copy && c.isNode:
+			err = c.read(ctx, request, repairing)
+		case request.Op == storewire.Room && c.isNode:
+			err = c.reply(storewire.OK, c.bufferOnOffer())
 		case request.Op == storewire.Check:
 			c.suspect(request.Segment)
 		case !c.isNode && (request.Segment.Kind != segment.Release || !c.isOperator()):
@@ -75,7 +79,7 @@ func (c *session) serve(ctx context.Context) error {
 		case request.Op == storewire.Append:
 			return c.append(request)
 		default:
-			return c.put(request)
+			return c.put(ctx, request)
 		}
 		if err != nil {
 			return err
@@ -113,13 +117,21 @@ func (c *session) refuse(cause error) error {
 	return errors.Join(cause, c.reply(status, 0))
 }
 
-func (c *session) read(ctx context.Context, request storewire.Request) error {
+// bufferOnOffer is the size of the store's buffer, or 0 if the store would refuse a parcel however empty it is.
+func (s *Store) bufferOnOffer() int64 {
+	if room := s.files.Room(); !room.Faulty && !s.syncState.Retired() && !s.unvetted() {
+		return room.BufferBytes
+	}
+	return 0
+}
+
+func (c *session) read(ctx context.Context, request storewire.Request, u urgency) error {
 	giveBack := func() {}
 	if !c.isNode {
 		c.userReads <- struct{}{}
 		giveBack = func() { <-c.userReads }
 	}
-	if err := c.throttle.admit(ctx, request.Length); err != nil {
+	if err := c.throttle.admit(ctx, u, request.Length); err != nil {
 		giveBack()
 		return err
 	}

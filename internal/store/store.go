@@ -37,7 +37,8 @@ type Config struct {
 	Disk        string // the ID on the disk's label
 	OnRoot      bool   // as in nodeapi.StoreSync
 	BufferBytes int64
-	RepairShare float64 // of the buffer, which the disk must hold beside it
+	RepairShare float64       // of the buffer, which the disk must hold beside it
+	ScrubPeriod time.Duration // by default site.DefaultScrubPeriod
 	// StoresOnDisk, if set, counts the stores that share the disk's free room.
 	StoresOnDisk func() int
 	Ledger       Ledger
@@ -59,6 +60,7 @@ type Store struct {
 	files     *segfiles.Files
 	syncState *syncstate.State
 	throttle  *throttle
+	scrubLog  *scrubLog
 	health    health
 	suspects  chan segment.ID // segments that readers have found bad, and that wait to be verified
 	// diskReads and userReads hold a token for each read in progress, which keeps
@@ -82,6 +84,7 @@ func Open(c Config) (*Store, error) {
 		Config: c, syncState: syncstate.New(), throttle: newThrottle(c.Clock), suspects: make(chan segment.ID, 256),
 		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
 	}
+	s.ScrubPeriod, s.scrubLog = cmp.Or(c.ScrubPeriod, site.DefaultScrubPeriod), newScrubLog(c.Clock.Now())
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {

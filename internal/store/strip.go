@@ -27,7 +27,16 @@ func (s *Store) strip(ctx context.Context, order model.CopyOrder) error {
 	if stream == nil {
 		return err
 	}
-	return s.writeWhole(segment.Archive, order.StripAs, stream)
+	open, err := s.files.Create(segment.Archive, order.StripAs, segfiles.Whole)
+	if err != nil {
+		return err
+	}
+	steps := stepwise{throttle: s.throttle, urgency: archiving, open: open}
+	if err := steps.write(ctx, stream); err != nil {
+		open.Discard()
+		return err
+	}
+	return steps.seal(ctx)
 }
 
 // writeWhole writes and seals a segment whose records are all in memory.

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/storeclient/placement"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -23,9 +25,14 @@ const (
 	memory = time.Second
 	// burstBytes may be moved at once after a pause.
 	burstBytes = 2 << 20
-	// scrubRate is the bytes a second of the background scrub, which is never in a hurry.
-	scrubRate = 8 << 20
 )
+
+// These shares of the disk's speed are reserved, whatever stage two and users ask for. They hold in full while the beam's
+// syncs take less than promptSync on average. From there they shrink, down to floorRate at lateSync, which is when
+// builders begin to look for another store.
+var reservedShares = [...]float64{repairing: model.RepairShare, archiving: 0.05, background: model.ScrubShare}
+
+const promptSync, lateSync = 40 * time.Millisecond, placement.MinPatience / 2
 
 // throttle gives stage two, repair and users one budget: the share of the disk's speed that the beam's writes leave.
 //
@@ -33,18 +40,29 @@ const (
 // always has a sync under way, which means that the disk is holding the beam up. The disk's speed is the bytes that
 // other work moves per second in which any of that work is at the disk. So a read from the page cache costs next to
 // nothing, and a read that has to seek costs the time that it takes.
+//
+// Requests queue for the budget in the order in which they come, so four copiers would get little beside twenty of stage
+// two's readers. Repair, archiving and the background scrub therefore each have a *reserve*, and take from it whenever
+// that is sooner than their turn in the queue. The budget is charged for that too, as far as its floor allows, so it is
+// stage two that yields.
 type throttle struct {
 	clock         pace.Clock
 	budget, scrub *rate.Limiter
+	reserves      [len(reservedShares)]*rate.Limiter
 
 	mu                 sync.Mutex
 	syncingS, writingS float64 // summed over the beam's writers
+	syncs              float64 // the number of the beam's
 	otherBytes, otherS float64
 	syncedAt, workedAt time.Time // when those two pairs last changed
 }
 
 func newThrottle(clock pace.Clock) *throttle {
-	return &throttle{clock: clock, budget: rate.NewLimiter(rate.Inf, burstBytes), scrub: rate.NewLimiter(scrubRate, burstBytes)}
+	p := &throttle{clock: clock, budget: rate.NewLimiter(rate.Inf, burstBytes), scrub: rate.NewLimiter(leastScrubRate, burstBytes)}
+	for u := range p.reserves {
+		p.reserves[u] = rate.NewLimiter(floorRate, burstBytes)
+	}
+	return p
 }
 
 // faded is the weight that is left of a measurement of that age.
@@ -56,31 +74,56 @@ func (p *throttle) liveSync(idleFrom, began, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := faded(now.Sub(p.syncedAt))
+	p.syncs = p.syncs*kept + 1
 	p.syncingS, p.writingS, p.syncedAt = p.syncingS*kept+now.Sub(began).Seconds(), p.writingS*kept+now.Sub(idleFrom).Seconds(), now
 }
 
-// limit is the bytes a second that other work may move.
-func (p *throttle) limit(now time.Time) rate.Limit {
+// reserve books up to burstBytes, and returns how long their mover must wait.
+func (p *throttle) reserve(now time.Time, u urgency, bytes int) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now.Sub(p.syncedAt) > memory || p.otherS == 0 || p.otherBytes == 0 {
-		return rate.Inf
+		return 0 // there is no beam to protect, or the disk's speed is not known yet
 	}
+	speed := p.otherBytes / p.otherS
 	beam := p.syncingS / max(p.writingS, memory.Seconds()) // a lone short segment does not fill the disk's time
-	return rate.Limit(max(max(1-beam, floorShare)*p.otherBytes/p.otherS, floorRate))
+	floor := max(floorShare*speed, floorRate)
+	budget := max((1-beam)*speed, floor)
+	p.budget.SetLimitAt(now, rate.Limit(budget))
+	if int(u) < len(p.reserves) {
+		health := (lateSync.Seconds() - p.syncingS/p.syncs) / (lateSync - promptSync).Seconds()
+		reserved, own := max(reservedShares[u]*speed*min(health, 1), floorRate), p.reserves[u]
+		own.SetLimitAt(now, rate.Limit(reserved))
+		if delayOf(own, now, bytes) < delayOf(p.budget, now, bytes) {
+			p.budget.ReserveN(now, int(float64(bytes)*min((budget-floor)/allReserved(speed), 1)))
+			return own.ReserveN(now, bytes).DelayFrom(now)
+		}
+	}
+	return p.budget.ReserveN(now, bytes).DelayFrom(now)
 }
 
-// admit waits until the budget allows the given number of bytes.
-func (p *throttle) admit(ctx context.Context, bytes int) error {
-	now := p.clock.Now()
-	p.budget.SetLimitAt(now, p.limit(now))
-	return p.wait(ctx, p.budget, bytes)
+// allReserved is the most bytes a second that the reserves can take together.
+func allReserved(speed float64) (sum float64) {
+	for _, share := range reservedShares {
+		sum += max(share*speed, floorRate)
+	}
+	return sum
 }
 
-func (p *throttle) wait(ctx context.Context, limiter *rate.Limiter, bytes int) error {
+// delayOf is the seconds until a limiter would allow the given bytes.
+func delayOf(limiter *rate.Limiter, now time.Time, bytes int) float64 {
+	return max(float64(bytes)-limiter.TokensAt(now), 0) / float64(limiter.Limit())
+}
+
+// admit waits until work of this urgency may move the given number of bytes.
+func (p *throttle) admit(ctx context.Context, u urgency, bytes int) error {
 	for ; bytes > 0 && ctx.Err() == nil; bytes -= burstBytes {
-		now := p.clock.Now()
-		if delay := limiter.ReserveN(now, min(bytes, burstBytes)).DelayFrom(now); delay > 0 {
+		now, part := p.clock.Now(), min(bytes, burstBytes)
+		delay := p.reserve(now, u, part)
+		if u == background {
+			delay = max(delay, p.scrub.ReserveN(now, part).DelayFrom(now))
+		}
+		if delay > 0 {
 			p.clock.Wait(ctx, delay, nil)
 		}
 	}
@@ -100,8 +143,8 @@ func (p *throttle) worked(began time.Time, bytes int) {
 }
 
 // spend calls move, which transfers the given number of bytes, within the budget.
-func (p *throttle) spend(ctx context.Context, bytes int, move func() error) error {
-	if err := p.admit(ctx, bytes); err != nil {
+func (p *throttle) spend(ctx context.Context, u urgency, bytes int, move func() error) error {
+	if err := p.admit(ctx, u, bytes); err != nil {
 		return err
 	}
 	defer p.worked(p.clock.Now(), bytes)
@@ -112,7 +155,9 @@ func (p *throttle) spend(ctx context.Context, bytes int, move func() error) erro
 type urgency int
 
 const (
-	background urgency = iota // the budget, and the background scrub's slow pace
+	background urgency = iota // the budget or its reserve, and the background scrub's pace
+	repairing                 // the budget or its reserve
+	archiving                 // the budget or its reserve
 	ordered                   // the budget
 	urgent                    // nothing
 )
@@ -126,15 +171,9 @@ type paced struct {
 }
 
 func (p paced) ReadAt(b []byte, offset int64) (n int, err error) {
-	switch p.urgency {
-	case urgent:
+	if p.urgency == urgent {
 		return p.file.ReadAt(b, offset)
-	case ordered:
-	case background:
-		if err := p.wait(p.ctx, p.scrub, len(b)); err != nil {
-			return 0, err
-		}
 	}
-	err = p.spend(p.ctx, len(b), func() (err error) { n, err = p.file.ReadAt(b, offset); return err })
+	err = p.spend(p.ctx, p.urgency, len(b), func() (err error) { n, err = p.file.ReadAt(b, offset); return err })
 	return n, err
 }

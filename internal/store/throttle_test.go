@@ -42,7 +42,7 @@ func (c contest) readShare(t *testing.T) (share float64) {
 		}
 		for range c.readers {
 			all.Go(func() {
-				for p.spend(ctx, readBytes, func() error {
+				for p.spend(ctx, ordered, readBytes, func() error {
 					disk <- struct{}{}
 					time.Sleep(time.Duration(readBytes / c.speed * float64(time.Second)))
 					<-disk
@@ -97,7 +97,7 @@ func TestOneStalledReadHoldsUpNoLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newThrottle(pace.System)
 		read := func(bytes int, takes time.Duration) {
-			if err := p.spend(t.Context(), bytes, func() error { time.Sleep(takes); return nil }); err != nil {
+			if err := p.spend(t.Context(), ordered, bytes, func() error { time.Sleep(takes); return nil }); err != nil {
 				t.Error(err)
 			}
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"os"
 	"time"
@@ -145,7 +146,7 @@ func (a *appender) sync(now time.Time) error {
 }
 
 // put takes a whole segment, and keeps it only if its end mark comes.
-func (c *session) put(request storewire.Request) error {
+func (c *session) put(ctx context.Context, request storewire.Request) error {
 	if c.syncState.Retired() {
 		return c.refuse(segfiles.ErrFull)
 	}
@@ -153,7 +154,7 @@ func (c *session) put(request storewire.Request) error {
 	if err != nil {
 		return c.refuse(err)
 	}
-	if err := c.receiveWhole(open); err != nil {
+	if err := c.receiveWhole(ctx, open); err != nil {
 		open.Discard()
 		return c.refuse(err)
 	}
@@ -164,11 +165,12 @@ func (c *session) put(request storewire.Request) error {
 	return c.reply(storewire.OK, id.Bytes)
 }
 
-func (c *session) receiveWhole(open *segfiles.OpenSegment) error {
+func (c *session) receiveWhole(ctx context.Context, open *segfiles.OpenSegment) error {
+	steps := stepwise{throttle: c.throttle, urgency: archiving, open: open}
 	err := c.reply(storewire.OK, c.files.Spare())
 	for err == nil && !open.Ended() {
 		if len(open.Space()) == 0 {
-			err = open.Flush()
+			err = steps.flush(ctx)
 			continue
 		}
 		c.readUntil(c.Clock.Now().Add(putTimeout))

@@ -43,8 +43,10 @@ type Config struct {
 	Admit func(ctx context.Context, bytes int) (done func(), err error)
 	// PieceBytes, if set, bounds a piece.
 	PieceBytes func() int
-	Metrics    *telemetry.Set
-	Clock      pace.Clock // by default the system's
+	// ForRepair means that its reads may use the share of a disk that is reserved for repair.
+	ForRepair bool
+	Metrics   *telemetry.Set
+	Clock     pace.Clock // by default the system's
 }
 
 // ForNode is the Config of a node of the cluster, which uses data links.
@@ -64,6 +66,7 @@ func ForNode(env node.Env) Config {
 func ForCopies(env node.Env) Config {
 	const pieceSegments = 10
 	config := ForNode(env)
+	config.ForRepair = true
 	var segmentBytes atomic.Int64 // of the newest connection
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, store site.Node) (net.Conn, error) {
@@ -101,9 +104,10 @@ type Client struct {
 
 // peer is any store that the client has been told of. It can be read from even if it takes no writes.
 type peer struct {
-	node     site.Node
-	failedAt time.Time
-	idle     []*conn // newest last
+	node      site.Node
+	failedAt  time.Time
+	freeBytes int64   // on its disk at the last Put, or 0 if there has been none
+	idle      []*conn // newest last
 }
 
 // New returns a client. It connects to nothing until it is used.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -83,14 +82,14 @@ func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add
 	return p.failure
 }
 
-// open asks stores in random order until two in different racks have made a file. A store that is down to its
+// open asks stores, the roomier more often first, until two in different racks have made a file. A store that is down to its
 // disk's reserve is used only if there is no other pair, since freeing it needs that room.
 func (p *put) open(ctx context.Context, timeout time.Duration) error {
 	writable, _ := p.client.stores()
 	byName := make(map[string]site.Node, len(writable))
 	names := make([]string, 0, len(writable))
-	for _, i := range rand.New(p.client.config.Clock).Perm(len(writable)) {
-		byName[writable[i].Name()], names = writable[i], append(names, writable[i].Name())
+	for _, store := range p.client.drawByRoom(writable) {
+		byName[store.Name()], names = store, append(names, store.Name())
 	}
 	failures := []error{errors.New("no two stores in different racks take writes")}
 	names = p.client.doubtedLast(names)
@@ -125,7 +124,10 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	store.allow(timeout)
 	if err = store.SendRequest(storewire.Request{Op: storewire.Put, To: p.client.addressee(node), Segment: p.id}); err == nil {
 		var reply storewire.Reply
-		if reply, err = store.Reply(); err == nil && reply.Bytes == 0 && !useReserve {
+		if reply, err = store.Reply(); err == nil {
+			p.client.noteFree(node, reply.Bytes)
+		}
+		if err == nil && reply.Bytes == 0 && !useReserve {
 			err = errInReserve
 		}
 	}

@@ -118,7 +118,11 @@ func (r remoteCopy) piece(p []byte, offset int64) error {
 			defer time.AfterFunc(placement.MinPatience, done).Stop()
 			store.allow(answerTimeout)
 		}
-		if err := store.SendRequest(storewire.Request{Op: storewire.Read, Segment: r.id, Offset: offset, Length: len(p)}); err != nil {
+		op := storewire.Read
+		if r.client.config.ForRepair {
+			op = storewire.Copy
+		}
+		if err := store.SendRequest(storewire.Request{Op: op, Segment: r.id, Offset: offset, Length: len(p)}); err != nil {
 			return err
 		}
 		reply, err := store.Reply()

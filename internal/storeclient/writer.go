@@ -45,6 +45,7 @@ type Writer struct {
 	storesVersion int
 	stores        map[int]site.Node
 	wroteTo       map[int]time.Duration // by store: when it last synced a parcel, if that was after the last call of WroteTo
+	asking        map[int]bool          // the stores whose room is being asked for
 	legs          map[placement.Leg]*leg
 	queued        map[uint64]queued
 	queuedBytes   map[bool]int // by whether the parcels park events
@@ -70,10 +71,11 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 		confirmUs: c.config.Metrics.Histogram("store_confirm_us"),
 		machine:   placement.New(sealAfter, seed),
 		wroteTo:   make(map[int]time.Duration),
+		asking:    make(map[int]bool),
 		legs:      make(map[placement.Leg]*leg),
 		queued:    make(map[uint64]queued), queuedBytes: make(map[bool]int),
 	}
-	w.space.L = &w.mu
+	w.space.L, w.machine.WallOffset = &w.mu, time.Duration(w.start.UnixNano())
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.running.Go(w.keepTime)
 	return w
@@ -105,7 +107,14 @@ func (w *Writer) Write(p *parcel.Parcel) <-chan error {
 	return q.done
 }
 
-// Fill is the buffer fill, from 0 to 1, of the fuller store in use. It is 1
+// BufferBytes estimates how many bytes of parked events the site's buffer can hold, or is 0 if that is not known yet.
+func (w *Writer) BufferBytes() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.machine.BufferBytes()
+}
+
+// Fill estimates how full the site's buffer is, from 0 to 1. It is 1
 // while a parcel waits because no pair of stores has room for it.
 func (w *Writer) Fill() float64 {
 	w.mu.Lock()
@@ -180,6 +189,8 @@ func (w *Writer) step(event func(now time.Duration)) {
 		switch a.Verb {
 		case placement.Open:
 			w.legs[a.Leg] = w.startLeg(a)
+		case placement.Ask:
+			w.askRoom(a.Store)
 		case placement.Send:
 			w.legs[a.Leg].push(w.queued[a.Parcel].records)
 		case placement.Close:

@@ -70,3 +70,6 @@ func (s Source) Counting(sheets []parcel.Sheet) []parcel.Sheet {
 	}
 	return counting
 }
+
+// RepairShare and ScrubShare are the shares of its disk's speed that a store reserves for repair and for its background scrub.
+const RepairShare, ScrubShare = 1.0 / 3, 0.05

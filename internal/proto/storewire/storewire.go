@@ -55,6 +55,11 @@ const (
 	// Check says that a segment gave bad bytes. The store verifies it for itself.
 	// There is no reply.
 	Check
+	// Copy is a Read for repair, which may use the share of the disk that is reserved for that. Only nodes may send it.
+	Copy
+	// Room asks only for a reply. Its Bytes is the size of the store's buffer, or 0 if the store takes no parcels now.
+	// Only nodes may send it.
+	Room
 )
 
 func (op Op) writes() bool { return op == Append || op == Put }
@@ -217,13 +222,16 @@ func (c *Conn) Request() (Request, error) {
 }
 
 func (r Request) valid() bool {
+	if r.Op == Room {
+		return true
+	}
 	if !r.Segment.Kind.Valid() || r.Segment.Bytes < 0 || r.Offset < 0 {
 		return false
 	}
 	switch r.Op {
 	case Append:
 		return r.Segment.Kind == segment.Buffer && r.Life > 0
-	case Read:
+	case Read, Copy:
 		return r.Length <= MaxReadBytes && r.Offset <= r.Segment.Bytes-int64(r.Length)
 	}
 	return r.Op == Put || r.Op == Check

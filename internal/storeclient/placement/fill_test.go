@@ -8,7 +8,7 @@ import (
 func TestFillIsThatOfTheRacksThatAWriteNeeds(t *testing.T) {
 	for _, c := range []struct {
 		racks []int      // of the stores
-		fills [2]float64 // of the two in use, in racks 0 and 1
+		fills [2]float64 // of racks 0 and 1; any other is like the fuller
 		want  float64
 	}{
 		{[]int{0, 1, 2}, [2]float64{0.5, 0.5}, 0.5},
@@ -25,6 +25,10 @@ func TestFillIsThatOfTheRacksThatAWriteNeeds(t *testing.T) {
 		m.SetStores(0, list)
 		for now := ms; now < 400*ms && m.Fill() == 0; now += ms {
 			for _, a := range append([]Action(nil), m.Take()...) {
+				if a.Verb == Ask {
+					fill := append(c.fills[:], max(c.fills[0], c.fills[1]))[c.racks[a.Store]]
+					m.Surveyed(now, a.Store, Room{Fill: fill, Bytes: 1 << 20}, 1<<30)
+				}
 				if a.Verb == Open && a.Store < 2 {
 					m.Acked(now, a.Leg, 0, Room{Fill: c.fills[a.Store], Bytes: 1 << 20})
 				}

@@ -54,6 +54,8 @@ const (
 	Close
 	// Confirm says that Parcel is synced on two racks. It is not named again.
 	Confirm
+	// Ask asks Store for its room. Report its answer, if one comes, with Surveyed.
+	Ask
 )
 
 // Action is an order to the shell, to be carried out in sequence.
@@ -118,6 +120,7 @@ type Machine struct {
 	sealAfter time.Duration
 	random    *rand.Rand
 	stores    stores
+	survey    survey
 	patience  patience
 	actions   []Action
 	lastLeg   Leg
@@ -127,10 +130,16 @@ type Machine struct {
 	unplaced int
 	held     int64 // the size of the oldest parcel that the current pair has no room for
 
+	wasHeld            bool // held was above 0 at the last Tick
+	heldSince, heldFor time.Duration
+
 	pairs   []*pair // oldest first
 	current *pair   // the last of pairs, or nil
 	next    *opening
+	inUse   [2]*leg // of the last pair that was current
 
+	// WallOffset turns the machine's times into times since 1970, on which all writers roughly agree.
+	WallOffset time.Duration
 	// RewrittenBytes counts what was sent to a second or later pair.
 	RewrittenBytes int64
 }
@@ -150,6 +159,7 @@ func (m *Machine) Take() []Action {
 // SetStores replaces the stores that take writes.
 func (m *Machine) SetStores(now time.Duration, list []Store) {
 	m.stores.set(list)
+	m.surveyNewGroup(now)
 	m.Tick(now)
 }
 
@@ -174,7 +184,7 @@ func (m *Machine) Acked(now time.Duration, id Leg, synced int64, room Room) {
 		return
 	}
 	g.ready, g.room = true, room
-	m.stores.heard(g.store, room.Fill)
+	m.stores.heard(now, g.store, room)
 	if synced > g.acked {
 		m.patience.observe(now, now-g.since)
 		g.acked, g.since = synced, now
@@ -196,14 +206,6 @@ func (m *Machine) Broke(now time.Duration, id Leg) {
 		m.end(l)
 	}
 	m.Tick(now)
-}
-
-// Fill is that of the racks that a write needs, or 1 while a parcel waits for room.
-func (m *Machine) Fill() float64 {
-	if m.held > 0 {
-		return 1
-	}
-	return m.stores.fill()
 }
 
 func (m *Machine) find(id Leg) (*pair, *leg) {

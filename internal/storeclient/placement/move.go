@@ -36,6 +36,16 @@ func (m *Machine) Tick(now time.Duration) {
 		}
 	}
 	m.retire(now)
+	m.resurvey(now)
+	m.timeHold(now)
+}
+
+// timeHold measures for how long a parcel has been waiting for room. A short wait means only that one store is full.
+func (m *Machine) timeHold(now time.Duration) {
+	if m.held == 0 || !m.wasHeld {
+		m.heldSince = now
+	}
+	m.wasHeld, m.heldFor = m.held > 0, now-m.heldSince
 }
 
 // expired reports whether the current pair is due to be replaced.
@@ -77,7 +87,8 @@ func (m *Machine) move(now time.Duration, a, b *leg, patience time.Duration) {
 		return g != a && g != b
 	})
 	m.pairs = append(m.pairs, m.current)
-	m.stores.moved(a.store, b.store)
+	m.inUse = [2]*leg{a, b}
+	m.surveyNewGroup(now)
 }
 
 // send gives unplaced parcels to the current pair. Those with events go in order
@@ -88,7 +99,6 @@ func (m *Machine) send(now time.Duration) {
 	if l == nil {
 		return
 	}
-	m.stores.inUse = [2]*leg(l.legs)
 	for i := 0; m.unplaced > 0 && i < len(m.parcels) && l.sent < SegmentBytes(m.sealAfter); i++ {
 		switch p := &m.parcels[i]; {
 		case p.confirmed || p.home != nil || p.parks && m.held > 0:

@@ -24,6 +24,7 @@ const (
 // one more after each hedge, and the first two in different racks to answer win.
 type opening struct {
 	pair
+	plan    []Store // the two that are asked first, if the last survey found such
 	asked   int
 	askedAt time.Duration
 	startAt time.Duration
@@ -39,7 +40,7 @@ func (o *opening) justResumed(now time.Duration) bool {
 // open carries the search on, and returns two ready legs once there are such.
 func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	if m.next == nil {
-		m.next = &opening{pair: pair{name: m.random.Uint64()}, startAt: now}
+		m.next = &opening{pair: pair{name: m.random.Uint64()}, startAt: now, plan: m.plan(now, need)}
 	}
 	o := m.next
 	m.dropLegs(&o.pair, func(g *leg) bool {
@@ -54,7 +55,7 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 	}
 	o.emptyAt = now
 	for len(o.legs) < maxOpeningLegs && (len(o.legs) < 2 && o.asked < eagerLegs || now-o.askedAt >= hedge) {
-		store, ok := m.stores.choose(now, o.legs, m.random)
+		store, ok := m.choose(now, o, need)
 		if !ok {
 			break
 		}
@@ -67,6 +68,17 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 		m.actions = append(m.actions, Action{Verb: Open, Leg: m.lastLeg, Store: store.Index, Name: o.name, Need: need})
 	}
 	return nil, nil
+}
+
+// plan draws the next pair. It prefers stores that have room for a segment like the last, and not only for need.
+func (m *Machine) plan(now time.Duration, need int64) []Store {
+	m.stores.forgive(now)
+	if m.current != nil {
+		if pair := m.planPair(max(m.current.sent, need)); pair != nil {
+			return pair
+		}
+	}
+	return m.planPair(need)
 }
 
 func (o *opening) ready() (a, b *leg) {

@@ -124,7 +124,11 @@ func (f *fakeWriter) serve(g *fakeLeg) {
 		f.racks[number][s.Rack] = true
 	}
 	g.open, g.queue, g.syncing = true, g.queue[g.syncing:], 0
-	f.Acked(now, g.id, g.acked, Room{min(1, float64(s.used)/float64(s.capacity)), max(0, s.capacity-s.used)})
+	f.Acked(now, g.id, g.acked, s.room())
+}
+
+func (s *fakeStore) room() Room {
+	return Room{min(1, float64(s.used)/float64(s.capacity)), max(0, s.capacity-s.used)}
 }
 
 func (f *fakeWriter) act() {
@@ -132,6 +136,10 @@ func (f *fakeWriter) act() {
 	for _, a := range f.Take() {
 		i := slices.IndexFunc(f.legs, func(g *fakeLeg) bool { return g.id == a.Leg })
 		switch a.Verb {
+		case Ask:
+			if s := w.stores[a.Store]; !s.paused && !s.dead {
+				f.Surveyed(w.now, a.Store, s.room(), s.capacity)
+			}
 		case Open:
 			s := w.stores[a.Store]
 			s.files++
