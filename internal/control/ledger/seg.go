@@ -128,7 +128,9 @@ func (s *seg) otherHolders(reader *store) (nodes []site.Node) {
 func (s *seg) source() model.Source {
 	source := model.Source{Segment: s.id}
 	for _, st := range s.bestFirst() {
-		source.Stores = append(source.Stores, st.Node.Name())
+		if st.live || !s.onTwoRacks(replica.usable) { // a third copy on a silent store is kept on record, but may be gone
+			source.Stores = append(source.Stores, st.Node.Name())
+		}
 	}
 	if len(s.Lost) > 0 {
 		source.Lost = map[ids.Fill]ids.Set{}
