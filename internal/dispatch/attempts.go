@@ -80,12 +80,13 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 	fillIsFresh := r.BufferFill == 1 || r.Recent != Rung{} // a recent slice was written for the last dispatcher
 	for _, result := range r.Results {
 		if a := d.attempts[result.Attempt]; a != nil && a.builder == b {
+			d.buffer.protected.learn(a.slice.Len(), result)
 			d.finish(now, a, result)
 			fillIsFresh = fillIsFresh || result.Ending == wire.Durable
 		}
 	}
 	if fillIsFresh {
-		d.buffer.observe(now, r.BufferFill)
+		d.buffer.observe(now, r.BufferFill, r.BufferBytes)
 	}
 	d.builders.reorder(b)
 }

@@ -1,8 +1,13 @@
 package dispatch
 
-import "time"
+import (
+	"time"
 
-// These are fills of the buffer, in the order in which it meets them.
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// These are fills of the buffer, in the order in which it meets them. They hold for a small buffer. In a large one
+// all but the last are higher (buffermarks.go).
 const (
 	// Parking unjudged takes 30 times the room, and only stage two frees any. So
 	// a short farm parks its excess only up to ParkAllBelow, which leaves a gap before prescales.
@@ -16,7 +21,7 @@ const (
 	// A straggler is parked up to parkStragglersBelow.
 	parkStragglersBelow = 0.85
 	// At bufferBlocked the writers wait, so the fill cannot be seen to rise.
-	bufferBlocked = 0.93
+	bufferBlocked = model.WritersWaitAt
 )
 
 const (
@@ -37,6 +42,8 @@ type buffer struct {
 	written float64
 	samples []fillSample // the newest, and those back to the first that is older than trendWindow
 	level   int
+
+	protected protectedInflow
 }
 
 type fillSample struct {
@@ -44,11 +51,15 @@ type fillSample struct {
 	fill, written float64
 }
 
-// observe takes a builder's report of the fill.
-func (b *buffer) observe(now time.Duration, fill float64) {
+// observe takes a builder's estimates of the fill and, unless that is 0, of the size. Disks can make the buffer smaller
+// than the site file says.
+func (b *buffer) observe(now time.Duration, fill float64, bytes int64) {
 	weight := min(max(float64(now-b.heard)/float64(fillSmoothing), 0), 1)
 	if !b.known {
 		weight = 1
+	}
+	if bytes > 0 {
+		b.bytes += weight * (float64(bytes) - b.bytes)
 	}
 	b.fill, b.heard, b.known = b.fill+weight*(fill-b.fill), now, true
 }
@@ -59,20 +70,21 @@ func (b *buffer) load() float64 { return b.fill / bufferBlocked }
 // steerBuffer computes the lowest prescale level at which the buffer stops filling in time.
 func (d *Dispatcher) steerBuffer(now time.Duration) {
 	b, levels := &d.buffer, d.ladder.levels
+	b.protected.tick(now, d.rate)
 	// Builders learn the fill only by writing, so after a pause in the beam the last report says nothing.
 	if !b.known || now-b.heard > d.timing.Buffer && len(d.attempts) == 0 {
-		*b = buffer{bytes: b.bytes}
+		*b = buffer{bytes: b.bytes, protected: b.protected}
 		return
 	}
 	b.samples = append(b.samples, fillSample{now, b.fill, b.written})
 	for len(b.samples) > 2 && now-b.samples[1].at >= trendWindow {
 		b.samples = b.samples[1:]
 	}
-	first, top := b.samples[0], max(len(levels)-1, 0)
+	first, top, marks := b.samples[0], max(len(levels)-1, 0), b.marks()
 	switch {
 	case b.fill >= bufferBlocked:
 		b.level = top
-	case b.fill < calmBelow:
+	case b.fill < marks.calmBelow:
 		b.level = 0
 	case now-first.at >= trendWindow/4:
 		seconds := (now - first.at).Seconds()
@@ -82,13 +94,13 @@ func (d *Dispatcher) steerBuffer(now time.Duration) {
 			return d.capacity.prices.stores(step{level: level}.work(levels)) * d.rate / b.bytes
 		}
 		// The fill is steered in the time that the beam takes to fill the band of the prescales, so a large buffer's level moves slowly.
-		steering := max((heldFill-ShedAbove)/inflow(0), trendWindow.Seconds())
-		allowed := freed + max((heldFill-b.fill)/steering, -tolerance*inflow(0))
+		steering := max((marks.heldFill-marks.shedAbove)/inflow(0), trendWindow.Seconds())
+		allowed := freed + max((marks.heldFill-b.fill)/steering, -tolerance*inflow(0))
 		level := 0
 		for level < top && inflow(level) > max(allowed, inflow(top)*(1+sameCapacity)) {
 			level++
 		}
-		if level < b.level || b.fill > ShedAbove && trend > 0 {
+		if level < b.level || b.fill > marks.shedAbove && trend > 0 {
 			b.level = level
 		}
 	}

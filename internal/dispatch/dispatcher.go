@@ -45,7 +45,10 @@ type Config struct {
 	// SpillBytes is what the readouts' disks hold together when the first of them is full.
 	SpillBytes int64
 	// BufferBytes is how many bytes of parked events the stores hold together, counting one copy of each.
+	// It is a first guess, which the builders' reports correct.
 	BufferBytes int64
+	// ProtectedReserve is the site's protected_reserve. With 0, prescales begin at ShedAbove however large the buffer is.
+	ProtectedReserve time.Duration
 	// Nodes tells which readouts share a machine, and with whom. Without it, each has its own.
 	Nodes []site.Node
 	// Stamp says how the IDs of a block are to be judged, from first on.
@@ -58,6 +61,7 @@ func ConfigFor(s *site.Site) Config {
 	return Config{
 		Timing: timing.For(len(readouts), s.ReadoutBuffer), Readouts: len(readouts), EventBytes: s.EventBytes(),
 		SpillBytes: s.UsableSpillBytes(readouts), BufferBytes: s.TotalBuffer() / 2, Nodes: s.Nodes,
+		ProtectedReserve: s.ProtectedReserve,
 	}
 }
 
@@ -146,7 +150,7 @@ func New(c Config) *Dispatcher {
 		sizer:    sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		copies:   copies{budget: copiesInHand},
 		memory:   memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
-		buffer:   buffer{bytes: float64(max(c.BufferBytes, 1))},
+		buffer:   buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
 		ladder:   ladder{steps: stepsOf(nil)},
 		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}

@@ -143,9 +143,9 @@ func (d *Dispatcher) carries(s step) float64 {
 // mayPark reports whether the stores have the speed and the room for a step's unjudged events.
 func (d *Dispatcher) mayPark(s step) bool {
 	unreported := (d.inFlight.unjudged + d.capacity.recent.done.unjudged) * d.capacity.prices.eventBytes / d.buffer.bytes
-	below := ParkAllBelow
+	below := d.buffer.marks().parkAllBelow
 	if s.early {
-		below = lastParkBelow
+		below = d.buffer.marks().lastParkBelow
 	}
 	return d.buffer.fill+unreported < below && d.capacity.storesBusy() < 0.5
 }
@@ -238,7 +238,7 @@ func (d *Dispatcher) needed(b backlog) float64 {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
-	if d.buffer.fill > heldFill && d.capacity.limitOf(theFarm) != nil {
+	if d.buffer.fill > d.buffer.marks().heldFill && d.capacity.limitOf(theFarm) != nil {
 		return math.Inf(1)
 	}
 	return d.rate + (d.coming(b)-min(heldBacklog*b.room, d.allowed(b)))/(d.timing.Buffer/2).Seconds()
@@ -293,7 +293,7 @@ func (d *Dispatcher) lowestStep(needed, most float64) int {
 // Unless the step parks everything, only a slice that takes far longer than the others is cut short.
 func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Duration {
 	switch {
-	case d.buffer.fill >= parkStragglersBelow, a.Range.First < d.inMemoryFrom(now):
+	case d.buffer.fill >= d.buffer.marks().parkStragglersBelow, a.Range.First < d.inMemoryFrom(now):
 		return 0
 	case s.parking == parkAll:
 		return time.Millisecond

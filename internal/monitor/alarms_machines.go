@@ -70,6 +70,12 @@ func diskAlarms(o *observation) {
 		Action: "The disk is sound. Give the store's folder, and all that is in it, to the user that the store runs as.",
 	})
 
+	overdue, _ := o.flagged("scrub_overdue", site.Store)
+	o.blame(overdue, model.Alarm{
+		Name: "scrub_overdue", Severity: model.Warning, Message: "Some files have not been read back within scrub_period",
+		Action: "The disk is too busy or too slow to read all that it holds in that time. Check the disk, add stores, or raise `scrub_period` in the site file.",
+	})
+
 	damaged, _ := o.flagged("disk_damage", site.Store)
 	o.blame(damaged, model.Alarm{
 		Name: "store_damage", Severity: model.Warning, Message: "Damaged or unreadable files found",

@@ -31,6 +31,7 @@ func TestDiskAlarmsNameTheStore(t *testing.T) {
 		"warning store_hung [store-2] Disk not answering: store-2":                                                   {nil, nil, {"disk_hung": 1}},
 		"warning store_permissions [store-0] Not permitted to read its own files: store-0":                           {{"disk_denied": 1}, nil, nil},
 		"warning store_damage [store-0] Damaged or unreadable files found: store-0":                                  {{"disk_damage": 1}, nil, nil},
+		"warning scrub_overdue [store-0] Some files have not been read back within scrub_period: store-0":            {{"scrub_overdue": 1}, nil, nil},
 		"warning store_filling [store-0] Disk filling, with as little as 1.0 GiB left, or 2h0m0s at this pace: store-0": {
 			{"disk_filling": 1, "disk_free_bytes": 1 << 30, "disk_full_in_s": 7200}, nil, nil,
 		},

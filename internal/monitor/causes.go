@@ -125,7 +125,7 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
 	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), model.Parties(model.PartyRole, site.Farm))
-	if o.Buffer.Fill > bufferCritical {
+	if o.Buffer.Fill > o.bufferMark(bufferCritical) {
 		buffer = stageTwo
 	}
 	remembered := justBefore

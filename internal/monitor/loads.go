@@ -33,7 +33,7 @@ func (r *recentLoads) describe(o *observation) {
 	for i, l := range samples {
 		// The ledger knows the buffer's level now, and the room that counts for headroom ends where prescales begin.
 		if l.Resource == model.BufferResource && o.Buffer.Bytes > 0 {
-			samples[i] = model.Load{Resource: l.Resource, Load: min(100*o.Buffer.Fill/model.PrescalesBeginAtPercent, 1)}
+			samples[i] = model.Load{Resource: l.Resource, Load: min(o.Buffer.Fill/o.bufferMark(bufferHigh), 1)}
 		}
 	}
 	o.Loads = model.LoadsExceededBy(0.5, samples)

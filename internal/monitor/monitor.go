@@ -51,11 +51,13 @@ type Monitor struct {
 	waking   time.Time // until then, control is catching up after a time away
 	unmasked time.Time // when boards were last put back
 	loads    recentLoads
-	buffer   slope
-	stageTwo progress
-	hadTasks time.Time // when stage two last had work, waiting or leased
-	judging  costs.Meter
-	causes   causes
+
+	prescalesAt prescalesAt
+	buffer      slope
+	stageTwo    progress
+	hadTasks    time.Time // when stage two last had work, waiting or leased
+	judging     costs.Meter
+	causes      causes
 
 	mu      sync.Mutex
 	inbox   []heard // since the last look

@@ -44,13 +44,13 @@ func (s *slope) forecast(o *observation) {
 	} else if watched := now.Sub(oldest.at); watched >= slopeWindow/3 && o.Backlog.OldestOpenS >= slopeWindow.Seconds()/3 && s.moved() {
 		b.FillPerS = (b.Fill - oldest.fill) / watched.Seconds()
 	}
-	const stopsAt, prescalesAt = model.ParkingStopsAtPercent / 100.0, model.PrescalesBeginAtPercent / 100.0
+	const stopsAt = model.ParkingStopsAtPercent / 100.0
 	// Writers stop when their next parcel does not fit, which is a little short of the mark.
 	switch b.Stopped = b.Fill >= stopsAt-0.001 || b.Fill >= stopsAt-0.01 && math.Abs(b.Fill-recent.fill) < 1e-9; {
 	case b.Stopped:
 	case b.FillPerS > 0:
 		if b.FullInS = (stopsAt - b.Fill) / b.FillPerS; o.Level == 0 {
-			b.PrescalesInS = max(prescalesAt-b.Fill, 0) / b.FillPerS
+			b.PrescalesInS = max(o.bufferMark(bufferHigh)-b.Fill, 0) / b.FillPerS
 		}
 	case b.FillPerS < 0:
 		b.EmptyInS = b.Fill / -b.FillPerS

@@ -41,6 +41,7 @@ func (m *Monitor) describe(o *observation) {
 		o.Level, o.EarlyPrescales = int(level), o.Metrics.Gauges["early_prescales"] > 0
 	}
 	o.FetchedLast, _ = o.dispatcherSays("readout_fetched_last")
+	m.prescalesAt.describe(o)
 	m.loads.describe(o)
 }
 

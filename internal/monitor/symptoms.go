@@ -96,9 +96,9 @@ func backlogAlarms(o *observation) {
 	} else if o.Buffer.FullInS > 0 {
 		fill += ", and at this pace " + view.BufferOutlook(o.Buffer)
 	}
-	if o.Buffer.Fill > bufferCritical {
+	if o.Buffer.Fill > o.bufferMark(bufferCritical) {
 		o.raise(model.Alarm{Name: "buffer_full", Severity: model.Critical, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
-	} else if o.Buffer.Fill > bufferHigh {
+	} else if o.Buffer.Fill > o.bufferMark(bufferHigh) {
 		o.raise(model.Alarm{Name: "buffer_high", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	} else if in := o.Buffer.PrescalesInS; in > 0 && in < prescalesSoonS && o.Buffer.Fill > bufferLeast && o.running() {
 		o.raise(model.Alarm{Name: "buffer_filling", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})

@@ -40,6 +40,9 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	} {
 		env.Metrics.Gauge(name).Set(value)
 	}
+	if h.PrescalesAt > 0 || !h.Dispatching { // between fills, the last fill's value stands
+		env.Metrics.Gauge("prescales_at").Set(h.PrescalesAt)
+	}
 	g.flag(env, "readout_awaited", readoutNames(h.Awaited))
 	g.flag(env, "readout_skipped", readoutNames(h.Skipped))
 	g.flag(env, "readout_out_of_step", readoutNames(h.OutOfStep))

@@ -16,6 +16,8 @@ type Health struct {
 	Slow []string
 	// Rate is the beam's rate, in events a second.
 	Rate float64
+	// PrescalesAt is the fill of the buffer above which prescales rise, or 0 if that is not known.
+	PrescalesAt float64
 }
 
 // Health tells how the readouts are doing.
@@ -25,6 +27,7 @@ func (n *Node) Health(now time.Time) Health {
 		return h
 	}
 	t := l.session.fill
+	h.PrescalesAt = l.session.dispatcher.PrescalesAt()
 	h.Rate, h.Slow = t.rate.perS, l.slow(now)
 	for i := range l.peers {
 		switch f := &t.readouts[i]; {

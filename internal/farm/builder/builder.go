@@ -118,7 +118,7 @@ func (b *Builder) noteAge(age time.Duration) {
 // Late reports whether slices have lately had to wait before they were given out.
 func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 
-// BufferFill is that of the fuller of the stores in use, from 0 to 1.
+// BufferFill estimates how full the buffer is, from 0 to 1.
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
 // Amend adds to a heartbeat the stores that take the builder's parcels.

@@ -32,13 +32,14 @@ type Session struct {
 // Link is a session's view of its node and its connection.
 type Link struct {
 	// Able reports whether the node can run the menus and reach the readouts.
-	Able       func() bool
-	Obstacles  func() wire.Obstacles
-	BufferFill func() float64
-	Hinder     func(wire.Obstacles)
-	Send       func(wire.Report)
-	Ping       func()
-	Close      func()
+	Able        func() bool
+	Obstacles   func() wire.Obstacles
+	BufferFill  func() float64
+	BufferBytes func() int64 // may be nil
+	Hinder      func(wire.Obstacles)
+	Send        func(wire.Report)
+	Ping        func()
+	Close       func()
 	// Last is shared by all of the node's sessions.
 	Last *LastSlice
 }
@@ -135,6 +136,9 @@ func (s *Session) Describe(now time.Duration, menus []wire.MenuCosts) {
 func (s *Session) send(now time.Duration, r wire.Report) {
 	s.charge(now)
 	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
+	if s.link.BufferBytes != nil && len(r.Results) > 0 {
+		r.BufferBytes = s.link.BufferBytes()
+	}
 	for _, o := range s.open {
 		r.Progress = append(r.Progress, wire.Progress{Attempt: o.Assign.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
 	}

@@ -99,6 +99,7 @@ func (w *work) write(ctx context.Context) error {
 	w.Parcel.Sheet.JudgedBy(program.ID())
 	if len(w.Parcel.Events) > 0 {
 		w.Parcel.Sheet.Builder = w.Node.Name()
+		w.Result.ProtectedBytes = protectedBytes(w.menu, w.Parcel.Events, w.Range.First, w.Outcomes)
 	}
 	w.offerSpotChecks()
 	durable := w.writer.Write(w.Parcel)

@@ -120,8 +120,18 @@ type Residence struct {
 	Limit  float64 `json:"limit"`  // what the readout's memory allows
 }
 
-// PrescalesBeginAtPercent is the fill of the buffer above which the dispatcher raises the prescales.
+// PrescalesBeginAtPercent is the fill of a small buffer above which the dispatcher raises the prescales.
 const PrescalesBeginAtPercent = 60
+
+// WritersWaitAt is the fill of the buffer at which builders begin to find no room for their parcels.
+const WritersWaitAt = 0.93
+
+// MovedMark takes a fill at which something happens in a small buffer. It returns the corresponding fill of a buffer
+// whose prescales begin at prescalesAt, which is as far along the way from there to WritersWaitAt.
+func MovedMark(mark, prescalesAt float64) float64 {
+	const small = PrescalesBeginAtPercent / 100.0
+	return mark + (WritersWaitAt-mark)*max(prescalesAt-small, 0)/(WritersWaitAt-small)
+}
 
 // ParkingStopsAtPercent is the fill of its buffer at which a store takes no more events.
 const ParkingStopsAtPercent = 94
@@ -134,6 +144,8 @@ type Buffer struct {
 	FillPerS  float64 `json:"fill_per_s"`
 	FullInS   float64 `json:"full_in_s,omitempty"`  // until parking stops, at this pace, if it is filling
 	EmptyInS  float64 `json:"empty_in_s,omitempty"` // if it is draining
+	// PrescalesAt is the fill above which prescales rise. It depends on the buffer's size and on the protected streams.
+	PrescalesAt float64 `json:"prescales_at,omitempty"`
 	// PrescalesInS is the time until prescales begin, at this pace, if it is filling and is still below that mark.
 	PrescalesInS float64 `json:"prescales_in_s,omitempty"`
 	// Stopped means that it is too full to take more events.

@@ -44,6 +44,8 @@ type Result struct {
 	Bytes int
 	// ParkedBytes is the size of the events in its parcel.
 	ParkedBytes int
+	// ProtectedBytes is the part of ParkedBytes that no prescale could have dropped.
+	ProtectedBytes int
 	// Fetching, Judging and Writing are how long those stages took.
 	Fetching, Judging, Writing time.Duration
 	// Busy is the attempt's part of the time in which its builder was fetching or judging.
@@ -95,8 +97,10 @@ type Report struct {
 	// Credit is how many attempts the builder will have open at once. It is
 	// absolute, so that none can leak.
 	Credit int
-	// BufferFill is how full the stores are that the builder writes to, from 0 to 1.
+	// BufferFill is the builder's estimate of how full the buffer is, from 0 to 1.
 	BufferFill float64
+	// BufferBytes is its estimate of what the buffer can hold, counting one copy of each event, or 0 if it has none.
+	BufferBytes int64
 	// Busy is how long the builder has been fetching or judging since its last report.
 	Busy time.Duration
 	// Menus describes the menus of a Setup, in the report that answers it.
@@ -111,7 +115,7 @@ type Report struct {
 // Append frames the report onto dst.
 func (r *Report) Append(dst []byte) []byte {
 	return appendFrame(dst, KindReport, func(b []byte) []byte {
-		b = appendNumbers(b, uint64(r.Credit), share(r.BufferFill), uint64(r.Busy), uint64(r.Recent.Level), bit(r.Recent.Early))
+		b = appendNumbers(b, uint64(r.Credit), share(r.BufferFill), uint64(r.BufferBytes), uint64(r.Busy), uint64(r.Recent.Level), bit(r.Recent.Early))
 		b = appendNumbers(appendText(b, string(r.Recent.FetchedLast)), uint64(len(r.Menus)))
 		for _, m := range r.Menus {
 			b = appendNumbers(appendText(appendText(b, m.Menu), string(m.Start)), uint64(len(m.Levels)))
@@ -124,7 +128,7 @@ func (r *Report) Append(dst []byte) []byte {
 			b = appendNumbers(b, p.Attempt, uint64(p.Stage), p.Bytes, p.Judged)
 		}
 		for _, e := range r.Results {
-			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes),
+			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes), uint64(e.ProtectedBytes),
 				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Busy), uint64(e.JudgingCPU),
 				uint64(e.Slowest), uint64(e.Waited), share(e.LastShare), uint64(e.Unjudged), bit(e.Masked))
 			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
@@ -136,7 +140,7 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport reads a report's body.
 func DecodeReport(body []byte) (Report, error) {
 	f := fieldsOf(body)
-	r := Report{Credit: f.count(), BufferFill: f.share(), Busy: f.duration(), Recent: Rung{f.count(), f.flag(), parcel.SetOfBytes([]byte(f.text()))}}
+	r := Report{Credit: f.count(), BufferFill: f.share(), BufferBytes: int64(f.UpTo(1<<63 - 1)), Busy: f.duration(), Recent: Rung{f.count(), f.flag(), parcel.SetOfBytes([]byte(f.text()))}}
 	for range f.Length() {
 		m := MenuCosts{Menu: f.text(), Start: parcel.SetOfBytes([]byte(f.text()))}
 		for range f.Length() {
@@ -149,7 +153,7 @@ func DecodeReport(body []byte) (Report, error) {
 	}
 	for len(f.Rest) > 0 && !f.Bad {
 		r.Results = append(r.Results, Result{
-			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)),
+			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)), ProtectedBytes: int(f.UpTo(1 << 40)),
 			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
 			Slowest: f.count(), Waited: f.duration(), LastShare: f.share(), Unjudged: f.count(), Masked: f.flag(),
 			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(),

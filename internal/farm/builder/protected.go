@@ -1,0 +1,28 @@
+package builder
+
+import (
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// protectedBytes adds up the parked events that no prescale could have dropped. outcomes begins with the event first.
+func protectedBytes(m *menu.Menu, parked []parcel.Stored, first uint64, outcomes []parcel.Outcome) (bytes int) {
+	for _, e := range parked {
+		if !onlyLowPriority(m, outcomes[e.ID-first].Passed) {
+			bytes += len(e.Data)
+		}
+	}
+	return bytes
+}
+
+// onlyLowPriority reports whether an event passed some lines, and none of them feeds a protected stream.
+func onlyLowPriority(m *menu.Menu, passed parcel.Set) bool {
+	for line := range passed.All() {
+		for _, stream := range m.Lines[line].Streams {
+			if m.Streams[stream].Protected {
+				return false
+			}
+		}
+	}
+	return !passed.Empty()
+}
