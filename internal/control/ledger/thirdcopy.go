@@ -9,6 +9,7 @@ package ledger
 import (
 	"slices"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -36,7 +37,7 @@ func (rule copyRule) racksFor(s *seg) (least, most int) {
 // thirdCopies keeps the copyRule up to date, and tells when a scrub has had all its third copies.
 type thirdCopies struct {
 	*txn
-	commits     *commits
+	commits     *commitlog.Log
 	members     *members
 	repairQueue *repairQueue
 	segments    *segments
@@ -64,8 +65,8 @@ func (tc *thirdCopies) step() {
 		tc.reviewAll()
 	}
 	scrubbing := func(st *store) bool { return st.live && !st.faulty && st.Scrubbed < tc.scrub }
-	if !tc.mirrored && tc.scrub > 0 && tc.commits.established() && !slices.ContainsFunc(tc.members.stores, scrubbing) {
-		tc.mirrored = tc.commits.sender.Racks() >= rule.least && tc.awaitedByScrub() == 0
+	if !tc.mirrored && tc.scrub > 0 && tc.commits.Established() && !slices.ContainsFunc(tc.members.stores, scrubbing) {
+		tc.mirrored = tc.commits.Racks() >= rule.least && tc.awaitedByScrub() == 0
 	}
 }
 
