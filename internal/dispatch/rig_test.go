@@ -367,6 +367,7 @@ func (r *rig) write(j *job) (durable time.Duration) {
 		parked = 0
 	}
 	j.Result.ParkedBytes, r.fill = int(parked*rigEventBytes/30), r.fill+parked*r.fillIn/r.nominal
+	j.Result.ProtectedBytes = min(int(0.2*events*rigEventBytes/30), j.Result.ParkedBytes)
 	r.storesFree = max(r.storesFree, r.now) + time.Duration(parked/r.stores/r.nominal*float64(s))
 	return r.storesFree + 5*ms
 }

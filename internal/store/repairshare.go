@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"time"
-
-	"valmont.example/kestrel/internal/site"
 )
 
 func (s *Store) leaveRoomForRepair() {
@@ -21,26 +19,4 @@ func (s *Store) followNeighbours(ctx context.Context) error {
 		s.leaveRoomForRepair()
 	}
 	return nil
-}
-
-// repairShare is how much a store in a rack may have to take on after one loss, as a share of what it holds. The other
-// racks share a lost one's copies. With only two racks, just a lost store can be made up for, by its neighbours.
-func repairShare(stores []site.Node, rack int) float64 {
-	sizes := map[int]int{}
-	for _, n := range stores {
-		sizes[n.Rack]++
-	}
-	lost, left := 1, sizes[rack]-1
-	if len(sizes) > 2 {
-		for other, size := range sizes {
-			if other != rack {
-				lost = max(lost, size)
-			}
-		}
-		left = len(stores) - lost
-	}
-	if left <= 0 {
-		return 0
-	}
-	return min(1, float64(lost)/float64(left))
 }

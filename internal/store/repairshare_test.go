@@ -23,7 +23,7 @@ func TestEveryDiskHasRoomForItsShareOfALostStoresBacklog(t *testing.T) {
 		for _, diskBytes := range []int64{bufferBytes / 2, bufferBytes, bufferBytes * 3 / 2, 3 * bufferBytes} {
 			memory := disktest.New()
 			memory.SetFree(segfiles.DiskReserveBytes + diskBytes)
-			s, err := Open(Config{FS: memory, BufferBytes: bufferBytes, RepairShare: repairShare(stores, 0), Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)})
+			s, err := Open(Config{FS: memory, BufferBytes: bufferBytes, RepairShare: site.RepairShare(stores, 0), Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler)})
 			if err != nil {
 				t.Fatal(err)
 			}

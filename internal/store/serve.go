@@ -168,8 +168,12 @@ func (c *session) read(ctx context.Context, request storewire.Request, u urgency
 // readSpan reads what a request asks for. The bytes stay in the kernel's cache if the client is on
 // plain TCP and all of them can be read, which saves two copies. Otherwise they are copied to buffer.
 func (c *session) readSpan(request storewire.Request, buffer *disk.Buffer) (copied []byte, cached *link.Span, err error) {
-	c.diskReads <- struct{}{}
-	defer func() { <-c.diskReads }()
+	tokens := c.diskReads
+	if request.Op == storewire.Copy {
+		tokens = c.repairReads
+	}
+	tokens <- struct{}{}
+	defer func() { <-tokens }()
 	defer c.throttle.worked(c.Clock.Now(), request.Length)
 	f, err := c.files.Read(request.Segment, disk.Cache)
 	if err != nil {

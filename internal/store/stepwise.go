@@ -27,7 +27,11 @@ func (w *stepwise) flush(ctx context.Context) error {
 		return w.open.Flush()
 	}
 	w.synced += unsynced
-	return w.spend(ctx, w.urgency, int(unsynced), w.open.Sync)
+	return w.spend(ctx, w.urgency, int(unsynced), func() error {
+		w.stepping <- struct{}{}
+		defer func() { <-w.stepping }()
+		return w.open.Sync()
+	})
 }
 
 // write adds records from memory.

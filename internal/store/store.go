@@ -63,9 +63,9 @@ type Store struct {
 	scrubLog  *scrubLog
 	health    health
 	suspects  chan segment.ID // segments that readers have found bad, and that wait to be verified
-	// diskReads and userReads hold a token for each read in progress, which keeps
+	// diskReads, repairReads and userReads hold a token for each read in progress, which keeps
 	// the disk's queue short for the live writes.
-	diskReads, userReads chan struct{}
+	diskReads, repairReads, userReads chan struct{}
 
 	ledgerID atomic.Pointer[string]
 
@@ -82,7 +82,7 @@ func Open(c Config) (*Store, error) {
 	c.Clock = cmp.Or(c.Clock, pace.System)
 	s := &Store{
 		Config: c, syncState: syncstate.New(), throttle: newThrottle(c.Clock), suspects: make(chan segment.ID, 256),
-		diskReads: make(chan struct{}, 4), userReads: make(chan struct{}, 16),
+		diskReads: make(chan struct{}, 4), repairReads: make(chan struct{}, copiers), userReads: make(chan struct{}, 16),
 	}
 	s.ScrubPeriod, s.scrubLog = cmp.Or(c.ScrubPeriod, site.DefaultScrubPeriod), newScrubLog(c.Clock.Now())
 	var err error

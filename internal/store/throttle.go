@@ -23,6 +23,8 @@ const (
 	floorRate = 8 << 20
 	// memory is the time over which the throttle's measurements fade.
 	memory = time.Second
+	// shortMemory is that of the length of the beam's syncs, so that a reserve shrinks before the beam has fallen behind.
+	shortMemory = 100 * time.Millisecond
 	// burstBytes may be moved at once after a pause.
 	burstBytes = 2 << 20
 )
@@ -30,7 +32,11 @@ const (
 // These shares of the disk's speed are reserved, whatever stage two and users ask for. They hold in full while the beam's
 // syncs take less than promptSync on average. From there they shrink, down to floorRate at lateSync, which is when
 // builders begin to look for another store.
-var reservedShares = [...]float64{repairing: model.RepairShare, archiving: 0.05, background: model.ScrubShare}
+var reservedShares = [...]float64{repairing: model.RepairShare / leftByPlannedBeam, archiving: 0.05, background: model.ScrubShare / leftByPlannedBeam}
+
+// leftByPlannedBeam allows for the fact that other work waits behind the beam's writes, and so measures less than the
+// disk's whole speed. In a site that `kestrel plan` has sized, those writes take up to 40% of a disk.
+const leftByPlannedBeam = 0.55
 
 const promptSync, lateSync = 40 * time.Millisecond, placement.MinPatience / 2
 
@@ -49,16 +55,18 @@ type throttle struct {
 	clock         pace.Clock
 	budget, scrub *rate.Limiter
 	reserves      [len(reservedShares)]*rate.Limiter
+	stepping      chan struct{} // holds a token while a step of a large segment is synced, so that the beam waits behind one at most
 
-	mu                 sync.Mutex
-	syncingS, writingS float64 // summed over the beam's writers
-	syncs              float64 // the number of the beam's
-	otherBytes, otherS float64
-	syncedAt, workedAt time.Time // when those two pairs last changed
+	mu                       sync.Mutex
+	syncingS, writingS       float64 // summed over the beam's writers
+	recentSyncs, recentSyncS float64 // the number and the length of the beam's last few syncs
+	otherBytes, otherS       float64
+	syncedAt, workedAt       time.Time // when the beam's sums, and the other work's, last changed
 }
 
 func newThrottle(clock pace.Clock) *throttle {
 	p := &throttle{clock: clock, budget: rate.NewLimiter(rate.Inf, burstBytes), scrub: rate.NewLimiter(leastScrubRate, burstBytes)}
+	p.stepping = make(chan struct{}, 1)
 	for u := range p.reserves {
 		p.reserves[u] = rate.NewLimiter(floorRate, burstBytes)
 	}
@@ -74,7 +82,8 @@ func (p *throttle) liveSync(idleFrom, began, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := faded(now.Sub(p.syncedAt))
-	p.syncs = p.syncs*kept + 1
+	recent := faded(now.Sub(p.syncedAt) * (memory / shortMemory))
+	p.recentSyncs, p.recentSyncS = p.recentSyncs*recent+1, p.recentSyncS*recent+now.Sub(began).Seconds()
 	p.syncingS, p.writingS, p.syncedAt = p.syncingS*kept+now.Sub(began).Seconds(), p.writingS*kept+now.Sub(idleFrom).Seconds(), now
 }
 
@@ -91,7 +100,7 @@ func (p *throttle) reserve(now time.Time, u urgency, bytes int) time.Duration {
 	budget := max((1-beam)*speed, floor)
 	p.budget.SetLimitAt(now, rate.Limit(budget))
 	if int(u) < len(p.reserves) {
-		health := (lateSync.Seconds() - p.syncingS/p.syncs) / (lateSync - promptSync).Seconds()
+		health := (lateSync.Seconds() - p.recentSyncS/p.recentSyncs) / (lateSync - promptSync).Seconds()
 		reserved, own := max(reservedShares[u]*speed*min(health, 1), floorRate), p.reserves[u]
 		own.SetLimitAt(now, rate.Limit(reserved))
 		if delayOf(own, now, bytes) < delayOf(p.budget, now, bytes) {

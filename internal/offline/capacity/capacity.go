@@ -40,6 +40,8 @@ type Needs struct {
 	Load float64
 	// MTU is the largest packet between readouts and the farm, in bytes.
 	MTU int
+	// StoreFailures and RackFailures are the shares of the stores and of the racks that a year destroys.
+	StoreFailures, RackFailures float64
 
 	Readout, Farm, Store Machine
 }
@@ -57,6 +59,7 @@ func DefaultNeeds() Needs {
 	return Needs{
 		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond, PackingSaves: 0.3,
 		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, MTU: 1500, Readout: server, Farm: server, Store: server,
+		StoreFailures: 0.02, RackFailures: 0.002,
 	}
 }
 
@@ -71,6 +74,8 @@ func (n Needs) check() error {
 		return fmt.Errorf("the load is %v, and must be above 0 and at most 1", n.Load)
 	case n.MTU < 576 || n.MTU > 65536:
 		return fmt.Errorf("the MTU is %d, and must be from 576 to 65536", n.MTU)
+	case !(min(n.StoreFailures, n.RackFailures) >= 0 && max(n.StoreFailures, n.RackFailures) <= 1):
+		return errors.New("the shares of stores and of racks that fail in a year must be from 0 to 1")
 	case n.Stage1 < 0 || n.Stage2 < 0:
 		return errors.New("a stage cannot take less than no time")
 	case n.Fill <= 0 || n.Lag < 0 || n.Lag > n.Fill:
@@ -110,6 +115,10 @@ type Plan struct {
 	// ReadoutMemoryBytes is the memory of the busiest readout, and BufferBytes is the buffer of each store.
 	ReadoutMemoryBytes float64 `json:"readout_memory_bytes"`
 	BufferBytes        float64 `json:"buffer_bytes"`
+	// DiskBytes is what each store needs for its buffer, the room for repair beside it, and one fill's saved events.
+	DiskBytes float64 `json:"disk_bytes"`
+	// PrescalesAt is the fill of the buffer above which prescales rise.
+	PrescalesAt float64 `json:"prescales_at"`
 	// BufferBytesPerS is how fast all buffers together fill while stage two is held.
 	BufferBytesPerS float64 `json:"buffer_bytes_per_s"`
 	SegmentsPerS    float64 `json:"segments_per_s"`
@@ -129,6 +138,8 @@ type Plan struct {
 	FullAfterS float64 `json:"full_after_s"`
 	// DrainS is how long the full lag takes to work off with no beam.
 	DrainS float64 `json:"drain_s"`
+
+	Repair Repair `json:"repair"`
 
 	// Basis says where the figures come from, if not from a scenario.
 	Basis []string `json:"basis,omitempty"`

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
@@ -36,7 +37,8 @@ const (
 	testedSegments   = 1_700_000
 	// packedBytesPerS is about what one readout packs in the quarter of its time that it gives to that.
 	packedBytesPerS = 0.6e9
-	// repairShare is the share of each disk's speed that a plan leaves for repair after a rack's loss.
+	// repairShare is the share of each disk's speed that a plan leaves for repair after a rack's loss, within its
+	// load. The rest of model.RepairShare comes from the slack above the load.
 	repairShare = 0.1
 	// mostNodes ends the search for a number of farm nodes or stores.
 	mostNodes = 50_000
@@ -91,6 +93,7 @@ func Make(n Needs) (Plan, error) {
 	m.addOutage(&p)
 	m.addFarmLoss(&p)
 	m.addBacklog(&p)
+	m.addRepair(&p)
 	m.warn(&p)
 	return p, nil
 }
@@ -259,7 +262,8 @@ func (m sizing) addBacklog(p *Plan) {
 	p.BufferBytesPerS = 2 * m.parkedBytes
 	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
 	p.WaitingSegments = p.SegmentsPerS * lagS
-	p.BufferBytes = p.BufferBytesPerS * (lagS + 3*sealS) / dispatch.ShedAbove / float64(p.Store.Nodes)
+	reserveBytes := p.BufferBytesPerS * (1 - m.Scenario.Menu.LowPriority) * m.Scenario.WithDefaults().ProtectedReserve.Seconds()
+	p.BufferBytes = dispatch.BufferToHold(p.BufferBytesPerS*(lagS+3*sealS), reserveBytes) / float64(p.Store.Nodes)
 	if m.Given {
 		p.BufferBytes = float64(m.Scenario.BufferBytes)
 	}
@@ -267,7 +271,8 @@ func (m sizing) addBacklog(p *Plan) {
 		return
 	}
 	p.FullAfterS = p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
-	p.ShedAfterS = dispatch.ShedAbove * p.FullAfterS
+	p.PrescalesAt = dispatch.PrescalesBeginAt(p.BufferBytes*float64(p.Store.Nodes), reserveBytes)
+	p.ShedAfterS = p.PrescalesAt * p.FullAfterS
 	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
 	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)
 	serving := max(p.Store.CPUShare/2, p.Store.LinkShare/2, p.Store.DiskShare/3) // the reads, without the beam's two writes
@@ -288,6 +293,7 @@ func (m sizing) warn(p *Plan) {
 	}
 	warn(m.parkedBytes > 0 && p.ShedAfterS < m.Lag.Seconds(), "prescales rise before stage two is %v behind", m.Lag)
 	warn(p.ReadoutMemoryBytes/site.RingLasts(m.Scenario.ReadoutBuffer).Seconds() > m.Readout.DiskMBS*1e6, "the busiest readout's disk is slower than its boards, so spill adds little")
+	warn(p.Repair.ScrubShare > model.ScrubShare, "the scrub needs %.0f%% of each disk to go round in scrub_period, and only %.0f%% is reserved for it", 100*p.Repair.ScrubShare, 100*model.ScrubShare)
 	warn(p.SlicesPerS > testedSlicesPerS, "the dispatcher is tested to %d slices a second; farm nodes with four cores or more take larger slices", testedSlicesPerS)
 	warn(p.WaitingSegments > 1.1*testedSegments, "the ledger is tested to %d waiting segments", testedSegments)
 }

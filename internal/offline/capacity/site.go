@@ -29,6 +29,7 @@ func (n *Needs) ForSite(s *sitefile.File) {
 	n.Scenario.Cluster = scenario.Cluster{
 		Readout: len(s.Of(site.Readout)), Farm: len(s.Of(site.Farm)), Store: len(s.Of(site.Store)), Control: len(s.Of(site.Control)), Racks: len(racks),
 	}
+	n.Scenario.Keeping = scenario.Keeping{ArchiveCopies: new(min(s.ArchiveCopies, len(racks))), ProtectedReserve: &s.ProtectedReserve, ScrubPeriod: &s.ScrubPeriod}
 	n.setBoards(s.FragmentBytes)
 	if !s.Synthetic() { // nothing is known of another detector's payloads
 		n.PackingSaves = 0

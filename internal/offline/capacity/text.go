@@ -19,6 +19,21 @@ func span(seconds float64) time.Duration {
 	return time.Duration(min(seconds, 1e9)) * time.Second
 }
 
+func repairTime(seconds float64) string {
+	if seconds == 0 {
+		return "waits for new hardware"
+	}
+	return "takes " + span(seconds).String()
+}
+
+// chance gives no figure that is so small that failures with a common cause would outweigh it.
+func chance(p float64) string {
+	if p < 1e-6 {
+		return "under 1 in a million"
+	}
+	return "1 in " + count(1/p)
+}
+
 // String is the plan for a person to read.
 func (p Plan) String() string {
 	var text strings.Builder
@@ -41,9 +56,13 @@ func (p Plan) String() string {
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
 	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", math.Floor(100*p.FarmSpare), math.Floor(100*p.FarmMayLose))
 	if p.BufferBytesPerS > 0 {
-		line("buffer", "%s on each store, with room for repair beside it; together they fill by %s a second", size(p.BufferBytes), size(p.BufferBytesPerS))
+		line("buffer", "%s on each store; together they fill by %s a second, and prescales begin at %.0f%%", size(p.BufferBytes), size(p.BufferBytesPerS), 100*p.PrescalesAt)
+		line("disk", "%s on each store, for its buffer, room for repair and one fill's saved events; the scrub takes %.1f%% of its speed", size(p.DiskBytes), 100*p.Repair.ScrubShare)
 		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))
 		line("drain", "%v for the full lag, which is %s segments", span(p.DrainS), count(p.WaitingSegments))
+		line("repair", "a lost store %s, and a lost rack %s", repairTime(p.Repair.StoreS), repairTime(p.Repair.RackS))
+		line("loss", "the chance in a year is %s for parked events, and %s for saved ones in %d copies",
+			chance(p.Repair.ParkedLossPerYear), chance(p.Repair.SavedLossPerYear), p.Repair.ArchiveCopies)
 	}
 	for _, basis := range p.Basis {
 		line("basis", "%s", basis)

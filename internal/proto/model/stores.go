@@ -72,4 +72,4 @@ func (s Source) Counting(sheets []parcel.Sheet) []parcel.Sheet {
 }
 
 // RepairShare and ScrubShare are the shares of its disk's speed that a store reserves for repair and for its background scrub.
-const RepairShare, ScrubShare = 1.0 / 3, 0.05
+const RepairShare, ScrubShare = 0.25, 0.05

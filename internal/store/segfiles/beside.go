@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -57,9 +58,6 @@ func (r *room) own() int64 {
 	return r.Disk - free + free/int64(max(r.stores, 1))
 }
 
-// resultsShare is the room, as a share of the buffer, that results keep once repair has used all of its own.
-const resultsShare = 0.1
-
 // LeaveRoomForRepair keeps the buffer so small that the disk can hold the given share of it again, beside it.
 // That room cannot be found later: by then it is the beam's. So many stores are on the disk.
 func (s *Files) LeaveRoomForRepair(share float64, stores int) {
@@ -71,6 +69,6 @@ func (s *Files) LeaveRoomForRepair(share float64, stores int) {
 
 func (r *room) spareForRepair() {
 	if r.repairShare > 0 {
-		r.Spared = max(0, r.Disk-int64(float64(r.own()+r.beside)/(1+r.repairShare+resultsShare)))
+		r.Spared = max(0, r.Disk-int64(float64(r.own()+r.beside)/site.DiskPerBufferByte(r.repairShare)))
 	}
 }
