@@ -45,7 +45,7 @@ func (s *seg) racksWith(counts func(replica) bool) (racks int) {
 
 // hasSurplus reports whether a segment that is on enough racks has a copy which trimming would delete or forget. A
 // manifest or page keeps every copy that lasts. Among the copies that another segment may keep, one on a silent or faulty store
-// keeps its place, since it may count again.
+// keeps its place if it is the only one in its rack, since it may count again.
 func (s *seg) hasSurplus(most int) bool {
 	switch {
 	case s.offer != nil || len(s.copies) == 2:
@@ -53,12 +53,7 @@ func (s *seg) hasSurplus(most int) bool {
 	case s.id.Kind.IsIndex():
 		return slices.ContainsFunc(s.copies, func(c replica) bool { return !c.lasting() })
 	}
-	useful := s.racksWith(replica.lasting)
-	for _, c := range s.copies {
-		if !c.damaged && c.store.Standing == model.Present && !c.store.keepsCopies() {
-			useful++
-		}
-	}
+	useful := s.racksWith(func(c replica) bool { return !c.damaged && c.store.Standing == model.Present })
 	return len(s.copies) > min(most, useful)
 }
 
