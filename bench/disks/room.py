@@ -37,4 +37,4 @@ with Lab(sys.argv[1], 4, STORES, KEYS) as lab:
     print("the lost rack was repaired under beam")
     for command in ("stage2 resume", "run stop --drain", "audit --run 1"):
         lab.run(command)
-    print("dead time:", sum(block["dead_time"] for block in lab.run("blocks --run 1")))
+    print("dead time:", sum(block.get("dead_time", 0) for block in lab.run("blocks --run 1")))

@@ -51,7 +51,7 @@ func TestSickBoardsCostOnlyThePhysicsThatNeedsThem(t *testing.T) {
 	}
 	kept := rig.JSONRows[archive.Event](s, "events --run 2 --quarantine")
 	for _, e := range kept {
-		if delete(lost, e.ID); !slices.Equal(e.Boards, []uint16{[]uint16{200, 75, 430}[e.ID/400]}) || len(e.Stores) != 2 || len(e.SelectedBy) == 0 {
+		if delete(lost, e.ID); !slices.Equal(e.Boards, []uint16{[]uint16{200, 75, 430}[e.ID/400]}) || len(e.Stores) != 3 || len(e.SelectedBy) == 0 {
 			t.Errorf("%+v", e)
 		}
 	}
