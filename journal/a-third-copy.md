@@ -30,7 +30,7 @@ Once a third rack is back, the ledger finds the filed archives that lack a copy 
 
 ## What the simulation found
 
-The simulation now runs with three copies, and demands three racks at its end. It found two mistakes of mine.
+Half of the simulation's schedules now run with three copies, and demand three racks at their end. The others keep two, since a third copy hides some mistakes that cost the second. The simulation found two mistakes of mine.
 
 - A copy on a destroyed store stayed on record, and was shown to readers as a place to read from. Readers are now told of a silent copy only if fewer than two racks answer.
 - A copy on a faulty disk kept its place, although repair had replaced it in the same rack. The archive was filed with three copies in two racks, and so passed for complete. A copy now keeps its place only if it is alone in its rack.

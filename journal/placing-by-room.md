@@ -41,5 +41,3 @@ These figures are from the tests in `internal/storeclient/placement`, which run 
 The number of events lost with a pair is the same, and so is the chance of such a loss. They now lie in fewer blocks. A site with no more builders than stores gains little, since it has few pairs in use anyway.
 
 With stores of sizes one and six, every writer's estimate stays within one point of the true fill up to 90%. On real processes, the site that used to drop 1,400 to 2,000 events before it was 55% full drops none.
-
-COSTRUNS

@@ -32,8 +32,6 @@ It took three tries:
 
 Parked segments used to be repaired oldest first, which copies what stage two is about to delete. Newest first would read from only the dead store's [latest partners](placing-by-room.md). They are now taken in the order of their random names. Results and archives go before them all.
 
-REPAIRRUNS
-
 ## A large archive held up the beam
 
 Once, while an archive of over a gigabyte was being written, residence passed 1 s and events were shed. The store wrote the whole archive to the page cache, outside the throttle, and synced it at the end. The beam's small syncs then waited behind all of it. Copies were synced in the same way.

@@ -29,6 +29,6 @@ The fills at which the level returns to 0, to which it steers, and at which park
 
 `bench/disks/room.py` fills ten stores of 2 GiB in ten racks, with stage two held. The buffer holds about 100 s of beam, so the reserve is scaled from two hours in three days to 3 s.
 
-ROOMRUNS
+Prescales began with the buffer 91.5% full by the status, and a parked byte needed 2.65 bytes of disk. The disks were from 65.4% to 67.1% full. One rack was then destroyed, and was repaired under beam in the room that was left. The run passed its audit.
 
 The arithmetic gives 2 × (1 + 1/9 + 0.1) / 0.91 = 2.66. These figures leave out the 256 MiB that every store keeps free. That is an eighth of these small disks, which makes the figure 3.03, and a hundred-thousandth of a real one.

@@ -12,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
-	"valmont.example/kestrel/internal/site"
 )
 
 // This file puts the product's term.Term on the simulated clock and network. It stands in for
@@ -60,7 +59,7 @@ func (w *world) elect() {
 	l := &leader{process: p, elected: w.now, clockWasSet: p.clockStep != 0}
 	config := ledger.Config{
 		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
-		VolumeBlocks: w.volumeBlocks, ArchiveCopies: site.DefaultArchiveCopies, PageSegments: w.pageSegments,
+		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments,
 	}
 	var err error
 	if l.Ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {

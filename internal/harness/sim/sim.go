@@ -86,6 +86,7 @@ func playDrawn(seed uint64, v variant, trace io.Writer) (Outcome, error) {
 func (w *world) draw(v variant) {
 	w.variant, w.noAftermath = v, v != variant{}
 	w.extraBoard = w.fed && w.readoutCount > 1 && w.seed%2 == 0
+	w.archiveCopies = 2 + int(w.seed/10%2) // a third copy would hide a mistake that costs the second
 	switch w.family = familyOf(w.seed); w.family {
 	case ordinary:
 		w.build()
@@ -157,6 +158,8 @@ func (d demands) mild() bool { return d.lossless || d.punctual }
 type world struct {
 	shape
 	clock
+	archiveCopies int // 0, as in the scripts, means 2
+
 	seed   uint64
 	family family
 	variant
