@@ -119,7 +119,7 @@ func (c *session) refuse(cause error) error {
 
 // bufferOnOffer is the size of the store's buffer, or 0 if the store would refuse a parcel however empty it is.
 func (s *Store) bufferOnOffer() int64 {
-	if room := s.files.Room(); !room.Faulty && !s.syncState.Retired() && !s.unvetted() {
+	if room := s.files.Room(); !room.Faulty && !s.syncState.Retired() {
 		return room.BufferBytes
 	}
 	return 0
