@@ -54,7 +54,7 @@ type thirdCopies struct {
 // step follows the racks that can take copies, and the scrubs that are asked for.
 func (tc *thirdCopies) step() {
 	rule := tc.repairQueue.rule
-	rule.most = max(min(tc.wanted, tc.members.racksWithout(nil)), 2)
+	rule.most = max(min(tc.wanted, tc.members.racks(func(st *store) bool { return st.Standing == model.Present })), 2)
 	rule.least = max(min(rule.most, tc.members.racks(func(st *store) bool { return st.keepsCopies() && !st.room.DiskFull })), 2)
 	if tc.scrub != tc.head.Scrub && tc.wanted > 2 {
 		rule.scrubbedAt = tc.next()
@@ -95,9 +95,8 @@ func (tc *thirdCopies) reviewAll() {
 	for v := range tc.members.fills.volumes() {
 		copies := 0
 		for index, held := range v.Holdings {
-			if tc.members.storeAt(index).keepsCopies() {
-				copies += held.Count
-			}
+			copies += held.Count
+			tc.volumes.reviewHolding(v, tc.members.storeAt(index)) // it may have been filed with a copy on a store that is still silent
 		}
 		if copies < least*(v.Archives-v.Unreachable) {
 			tc.volumes.queue(v)
