@@ -29,6 +29,8 @@ import (
 const (
 	// labelPeriod is how often a store checks that its disk is still in its place.
 	labelPeriod = 500 * time.Millisecond
+	// openPatience is how long listing a disk's files may take before the disk is reported as hung.
+	openPatience = 30 * time.Second
 	// stopPatience is how long a process that is asked to end waits for a disk that hangs.
 	stopPatience = 10 * time.Second
 )
@@ -169,7 +171,9 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 			stop()
 		}
 	})
+	answered := l.watchForHang(openPatience)
 	s, err := Open(config)
+	answered()
 	if err != nil {
 		return openError{fmt.Errorf("%s cannot be opened: %w", l.Place.Folder, err)}
 	}

@@ -32,10 +32,9 @@ type heldDisk struct {
 // awaitDisk returns once the store's place has a disk with the store's number.
 func (l *life) awaitDisk(ctx context.Context) (heldDisk, error) {
 	for {
-		hung := time.AfterFunc(model.SilentAfter, func() { l.Metrics.Gauge("disk_hung").SetFlag(true) })
+		answered := l.watchForHang(model.SilentAfter)
 		held, err := l.takeDisk()
-		hung.Stop()
-		l.Metrics.Gauge("disk_hung").SetFlag(false)
+		answered()
 		switch {
 		case err == nil && held.label.Store == l.Node.Index:
 			l.served = true
@@ -51,6 +50,16 @@ func (l *life) awaitDisk(ctx context.Context) (heldDisk, error) {
 		if err != nil {
 			return heldDisk{}, err
 		}
+	}
+}
+
+// watchForHang reports the disk as hung unless answered is called in time. An open store watches its disk by itself.
+func (l *life) watchForHang(patience time.Duration) (answered func()) {
+	hung := l.Metrics.Gauge("disk_hung")
+	timer := time.AfterFunc(patience, func() { hung.SetFlag(true) })
+	return func() {
+		timer.Stop()
+		hung.SetFlag(false)
 	}
 }
 

@@ -123,7 +123,32 @@ func use(t *testing.T, p Place) Label {
 	return label
 }
 
+func setRoot(t *testing.T, folder string) {
+	rootFolder = folder
+	t.Cleanup(func() { rootFolder = "/" })
+}
+
+func TestANoteFromUnderAMountPointDoesNotGetAPlaceFormatted(t *testing.T) {
+	for _, credentialsWritable := range []bool{true, false} {
+		s, disk := newSite(t, 1), otherFileSystem(t)
+		p := PlaceOf(s, s.Nodes[0])
+		label := use(t, p)
+		// The store's files move to a disk, which is mounted over the site's folder, and later is not.
+		must(t, os.CopyFS(disk+"/store-0", os.DirFS(p.Folder)), os.RemoveAll(p.Folder), os.Rename(s.Dir, s.Dir+".under"), os.Symlink(disk, s.Dir))
+		must(t, p.Remember(label), os.Remove(s.Dir), os.Rename(s.Dir+".under", s.Dir))
+		setRoot(t, "/proc")
+		if !credentialsWritable {
+			must(t, os.Remove(p.secondNote))
+			setRoot(t, s.Dir)
+		}
+		if p.Past() == Emptied {
+			t.Errorf("the bare mount point is formatted; credentials writable: %v", credentialsWritable)
+		}
+	}
+}
+
 func TestAMachineRemembersWhereItHasHadADisk(t *testing.T) {
+	setRoot(t, "/proc")
 	for mountPoint, want := range map[string]Past{"": Emptied, "data": HadDisk, "data/store-0": HadDisk, "listed": HadDisk} {
 		s := newSite(t, 1)
 		lost := filepath.Join(s.Dir, "store-0")

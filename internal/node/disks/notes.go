@@ -88,9 +88,12 @@ func PlaceOf(s *site.Site, store site.Node) Place {
 	}
 }
 
+// rootFolder is on the root file system. Tests change it.
+var rootFolder = "/"
+
 // OnRoot reports whether the place is an ordinary folder on the root file system, which cannot be unmounted.
 func (p Place) OnRoot() bool {
-	return !p.listed && sameMount(p.Folder, "/")
+	return !p.listed && sameMount(p.Folder, rootFolder)
 }
 
 // Past is what a machine remembers of a place that is blank now.
@@ -98,7 +101,7 @@ type Past int
 
 // The kinds of past.
 const (
-	// Unknown means that the machine has no note of the place.
+	// Unknown means that the machine has no note that settles the matter, so control must.
 	Unknown Past = iota
 	// HadDisk means that there has been a disk, which may only be unmounted.
 	HadDisk
@@ -114,10 +117,14 @@ func (p Place) Past() Past {
 	switch {
 	case !noted && !notedTwice:
 		return Unknown
-	case noted && !first.Mounted && !p.listed && sameMount(p.Folder, p.note) && (!notedTwice || second.Disk == first.Disk):
-		return Emptied
+	case !noted || first.Mounted || p.listed || !sameMount(p.Folder, p.note):
+		return HadDisk
+	case notedTwice && (second.Disk != first.Disk || second.Device != first.Device):
+		return HadDisk // the first note is an old one, which lay under the mount point of the site's folder
+	case first.Address != p.address || p.OnRoot():
+		return Unknown // the note may be such an old one too, and control knows better
 	}
-	return HadDisk
+	return Emptied
 }
 
 // Check refuses a label that has come to light under the mount point of a later disk, which is evidently not mounted.
