@@ -41,10 +41,12 @@ A segment's name had eight bits for its standby store, so one pair in 256 would 
 
 - The look at `/etc/fstab`. Nothing else protects a place at its very first start.
 - The check for a clone, which has its original's ID.
-- The choice of a folder for a store without `disks`, after the site file's numbers have shifted. Existing site files need it. It now only picks a folder, so a wrong choice leaves a store silent and confuses no identities. Its three refusals became one warning.
+- The choice of a folder for a store without `disks`, after the site file's numbers have shifted. Existing site files need it. It now only picks a folder, and still refuses to start empty beside data that may be its own.
 
 ## Wrong guesses
 
 I first took a note on the place's own mount as proof that the folder had been emptied. But if a disk is later mounted over the whole of `dir`, that note comes to light again whenever the disk is missing. So on the root file system, where nearly all bare mount points lie, the store asks control instead.
 
 I expected the check for clones to carry over unchanged. But an entry at a store's former address now gets a member of its own, so the address counted as listed, and the clone there was accepted once the real disk was down. `TestAStoresOldMachineNeverOustsIt` caught it. A leader that has heard the newer disk now refuses the clone.
+
+I also turned that refusal to start empty into a warning, since an unserved folder seemed only to make a store silent. A trial in which two machines of different racks handed their addresses to new ones showed otherwise: 28 of 74 saved events could be read, with every disk in place. The refusal is back.

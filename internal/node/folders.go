@@ -91,7 +91,10 @@ func Recognize(s *site.Site, n site.Node) (site.Node, error) {
 	d := readFolders(s, n.Role)
 	if n.Role == site.Store {
 		n.Index = d.storeFolder(n, listed)
-		return n, nil
+		if !listed {
+			return n, nil
+		}
+		return n, d.checkNewFolder(n)
 	}
 	if last, ran := d.indexAt[n.DataAddr()]; ran && last != n.Index && d.has(last, placeMatters[n.Role]) {
 		return n, fmt.Errorf("the site file makes %s %s, but that address ran %s-%d, whose data is in %s: put the entry back in its place, or move the folder to the machine that has that place now",

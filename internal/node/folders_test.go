@@ -1,9 +1,9 @@
 package node
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -220,14 +220,63 @@ func TestAllOfAMachinesFoldersAreServedAfterItsAddressAndPlaceHaveChanged(t *tes
 	}
 }
 
-func TestAMachineWhoseAddressHasGoneToAnotherNamesTheDataThatItLeavesUnserved(t *testing.T) {
+func TestAStoreDoesNotStartEmptyBesideDataThatMayBeItsOwn(t *testing.T) {
+	was := listing(t.TempDir(), site.Store, "a b c")
+	for _, n := range was.Nodes {
+		fillDisk(t, was, n, "ledger-1")
+		fillDisk(t, was, n, "archive/1.seg")
+	}
+	s := listing(was.Dir, site.Store, "b moved")
+	n := s.Nodes[1]
+	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), addressFile(s, n)) || !strings.Contains(err.Error(), "store-4") {
+		t.Fatalf("it is %s, %v", got.Name(), err)
+	}
+	if err := os.Mkdir(filepath.Join(s.Dir, "store-4"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 4 {
+		t.Errorf("with a folder of its own it is %s, %v", got.Name(), err)
+	}
+	if err := os.WriteFile(addressFile(s, n), []byte("2\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 2 {
+		t.Errorf("with its number written it is %s, %v", got.Name(), err)
+	}
+}
+
+func TestAMachineWhoseAddressHasGoneToAnotherStoreDoesNotStartEmpty(t *testing.T) {
 	was := listing(t.TempDir(), site.Store, "a b")
 	fillStore(t, was, was.Nodes[0])
 	s := listing(was.Dir, site.Store, "moved a")
-	n, _ := Recognize(s, s.Nodes[0])
-	var log strings.Builder
-	Env{Site: s, Node: n, Dir: s.NodeDir(n), Log: slog.New(slog.NewTextHandler(&log, nil))}.warnOfUnserved()
-	if !strings.Contains(log.String(), was.NodeDir(was.Nodes[0])) {
-		t.Errorf("it starts in %s, and logs %q", n.Name(), log.String())
+	old, n := addressFile(s, s.Nodes[1]), s.Nodes[0]
+	if got, err := Recognize(s, n); err == nil || !strings.Contains(err.Error(), old) {
+		t.Fatalf("it is %s, %v", got.Name(), err)
+	}
+	if err := os.Rename(old, addressFile(s, n)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Recognize(s, n); err != nil || got.Index != 0 {
+		t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
+	}
+}
+
+func TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty(t *testing.T) {
+	was := pairs(t.TempDir(), "a b")
+	fillStore(t, was, was.Nodes[0])
+	fillStore(t, was, was.Nodes[1])
+	s := pairs(was.Dir, "moved a")
+	for i, n := range s.Nodes[:2] { // the operator renames one file at a time
+		got, err := Recognize(s, n)
+		if err == nil {
+			t.Fatalf("%s starts empty, as %s", n.DataAddr(), got.Name())
+		}
+		advice := regexp.MustCompile(`rename (\S+) to (\S+)[,.] `).FindStringSubmatch(err.Error())
+		if advice == nil || os.Rename(advice[1], advice[2]) != nil {
+			t.Fatalf("the refusal is no help: %v", err)
+		}
+		if got, err := Recognize(s, n); err != nil || got.Index != i {
+			t.Errorf("with the file renamed it is %s, %v", got.Name(), err)
+		}
 	}
 }

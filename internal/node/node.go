@@ -123,7 +123,6 @@ func (p *Process) Start(n site.Node, number int) (Env, error) {
 	if err := durable.MakeDir(e.Dir, 0o750); err != nil {
 		return Env{}, fmt.Errorf("folder of %s: %w", n.Name(), err)
 	}
-	e.warnOfUnserved()
 	if err := recordOwnAddress(s, n); err != nil { // a full disk must not keep a store down
 		e.Log.Warn("cannot record which node runs at this address", "error", err)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -30,7 +31,7 @@ func (d folders) storeFolder(n site.Node, listed bool) int {
 	case !d.takenFrom(n, n.Index):
 		own = n.Index
 	default:
-		own = slices.Max(slices.AppendSeq(d.numbers(), maps.Values(d.indexAt))) + len(d.Of(site.Store))
+		own = slices.Max(slices.AppendSeq(append(d.unserved(n), n.Index), maps.Values(d.indexAt))) + len(d.Of(site.Store))
 	}
 	if disks.HasSegments(d.folder(own)) {
 		return own
@@ -97,18 +98,39 @@ func (d folders) shared(n site.Node) bool {
 	})
 }
 
-// warnOfUnserved names the folders beside a store's whose data no entry of the site file serves.
-func (e Env) warnOfUnserved() {
-	if e.Node.Role != site.Store || e.Site.ListsDisk(e.Node) || disks.HasData(e.Dir) {
-		return
+// checkNewFolder refuses to give a store at a new address an empty folder, beside segments that may be its own. Nobody
+// would serve those. An operator who means it to be a new store makes its folder.
+func (d folders) checkNewFolder(n site.Node) error {
+	_, ran := d.indexAt[n.DataAddr()]
+	if _, err := os.Stat(d.folder(n.Index)); err == nil || ran {
+		return nil
 	}
-	d := readFolders(e.Site, site.Store)
-	if !e.Node.Loopback() { // then the entries of other hosts serve nothing here
-		d.Site = &site.Site{Dir: d.Dir, Disks: d.Disks, Nodes: d.OnHost(e.Node.Host)}
+	hasSegments := func(index int) bool { return disks.HasSegments(d.folder(index)) }
+	if unserved := d.unserved(n); slices.ContainsFunc(unserved, hasSegments) {
+		return fmt.Errorf("no store has run at %s, and %s has data of stores %v, which the site file does not claim. If one of them is this store, "+
+			"write its number in %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, unserved, addressFile(d.Site, n), d.folder(n.Index))
 	}
-	for _, index := range d.unserved(e.Node) {
-		e.Log.Warn("this store's folder is empty, and one beside it has data. To serve that one, name it under `disks` in the site file", "folder", d.folder(index))
+	// Folders that are all on record for one other host may be this machine's, whose old address has gone to another.
+	var hosts, renames []string
+	withData := false
+	for _, other := range d.Of(site.Store) {
+		index, ran := d.indexAt[other.DataAddr()]
+		if !ran || other.Host == n.Host {
+			continue
+		}
+		here := other
+		here.Host = n.Host
+		if len(d.indexAt) == 1 {
+			here = n
+		}
+		hosts, withData = append(hosts, other.Host), withData || hasSegments(index)
+		renames = append(renames, addressFile(d.Site, other)+" to "+addressFile(d.Site, here))
 	}
+	if !withData || len(slices.Compact(hosts)) > 1 {
+		return nil
+	}
+	return fmt.Errorf("no store has run at %s, and %s has data of stores that last ran on %s, which the site file still lists. If this machine had that address, "+
+		"rename %s. If this is a new store, make the folder %s", n.DataAddr(), d.Dir, hosts[0], strings.Join(renames, ", and "), d.folder(n.Index))
 }
 
 // StoreThatRan returns the listed store that serves the folder with that number on this machine.
