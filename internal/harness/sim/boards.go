@@ -172,7 +172,7 @@ func (b *boards) noteEnd(end buffer.Head) {
 	switch {
 	case endedBefore || b.isDark(number):
 	case b.state.Load().Orders.Epoch().Over(number): // the end of a leftover says nothing about the fill's
-	case b.headNs%blockNs != 0 || block < b.fill.StopBlock:
+	case b.headNs%blockNs != 0 || block < b.fill.StopBlock || b.fill.StopBlock == 0 && !b.joined:
 		b.checker.endedWithoutFeeders(b, block)
 	default:
 		if end.BeamNs%blockNs != 0 { // an earlier process had marked this far
@@ -227,10 +227,10 @@ func (b *boards) noteDropped(id uint64) {
 	}
 }
 
-// wasEverSilent reports whether a machine has ever been down, paused, slowed or cut off.
-func (m *machine) wasEverSilent() bool {
-	cut := slices.ContainsFunc(m.machines, func(other *machine) bool { return other.cutUntil[m.number] > 0 || m.cutUntil[other.number] > 0 })
-	return cut || m.running == nil || max(m.downUntil, m.slowLinkUntil, m.running.pausedUntil) > 0
+// silentSince reports whether a machine has been down, paused, slowed or cut off at any time since the given one.
+func (m *machine) silentSince(then time.Duration) bool {
+	cut := slices.ContainsFunc(m.machines, func(other *machine) bool { return max(other.cutUntil[m.number], m.cutUntil[other.number]) > then })
+	return cut || m.running == nil || max(m.downUntil, m.slowLinkUntil, m.running.pausedUntil) > then
 }
 
 // checkUnmask fails if an event was built with a board unmasked, although the feed had dropped its fragment as masked.
@@ -240,12 +240,26 @@ func (c *checker) checkUnmask(s *parcel.Sheet) {
 		return
 	}
 	c.eachEvent(s, func(id uint64, v parcel.Verdict, e *history) {
+		lacked, other := extra, extra-1
+		if slices.Contains(v.Boards, uint16(other)) {
+			lacked, other = other, lacked
+		}
+		hadMasked := func(m model.MaskChange) bool { return m.FromID <= id && m.Boards.Has(lacked) }
 		switch {
-		case slices.Contains(v.Boards, uint16(extra)) == slices.Contains(v.Boards, uint16(extra-1)):
-		case e.dropped == droppedWhileMasked && c.w.readouts[extra-1].wasEverSilent(): // it could not say what it had dropped
+		case e.dropped == notDropped || !slices.Contains(v.Boards, uint16(lacked)) || slices.Contains(v.Boards, uint16(other)):
+		case !slices.ContainsFunc(c.masks[s.Fill], hadMasked): // the feed had another reason to go on without that board
+		case e.dropped == droppedWhileMasked && c.dropsMayBeForgotten(s.Fill, id):
 			c.w.seen["late unmask reached a silent readout's dropped packets"]++
-		case e.dropped != notDropped:
+		default:
 			c.w.failf("needless loss: the feed dropped a fragment of event %d of fill %d, whose board was unmasked", id, s.Fill)
 		}
 	})
+}
+
+// dropsMayBeForgotten reports whether no node may know that the readout with two feeders has dropped a fragment of an
+// event. That needs the readout to have fallen silent since the collision.
+func (c *checker) dropsMayBeForgotten(fill ids.Fill, id uint64) bool {
+	card := c.w.cards[len(c.w.cards)-1]
+	d := card.drivers[slices.IndexFunc(card.drivers, func(d *driver) bool { return d.fill.Number == fill })]
+	return card.at.silentSince(d.timeOf(c.schedule.TimeOf(id)))
 }

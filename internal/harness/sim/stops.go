@@ -15,6 +15,9 @@ import (
 // stopSkew is by how much a stop may seem early, because clocks differ and feeders lag a little.
 const stopSkew = time.Second / 2
 
+// stepDelaysStop is the most by which a clock that was set forward may keep the boards going after a stop.
+const stepDelaysStop = 30 * time.Second
+
 // stopDarkRun stops the run whose boards stay off. If that does not end the run, the operator forces the stop.
 func (o *operator) stopDarkRun() {
 	number := o.dark
@@ -33,20 +36,29 @@ func (o *operator) stopDarkRun() {
 
 // expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
 // commands, the stop must soon reach the boards, unless control or a node on its way has a fault. If the beam time is
-// lost the boards may go on, but stoppedInTime still checks the run's end.
+// lost the boards may go on for stepDelaysStop, but stoppedInTime still checks the run's end.
 func (c *checker) expectStop(fill ids.Fill) {
 	w, asked, leader := c.w, epoch.Add(c.w.now), c.w.quorum.leader
 	if len(c.sessions[fill]) == 0 { // the readouts may not have heard of the fill either
 		return
 	}
-	w.after(stopWithin, func() {
+	calm := func() bool {
 		troubled := func(m *machine) bool { return m.troubledSince(asked) || epoch.Add(m.slowDiskUntil).After(asked) }
-		if w.quorum.leader != leader || w.quorum.tampered || w.isDark(fill) || slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled) {
-			return
+		return w.quorum.leader == leader && !w.quorum.tampered && !w.isDark(fill) && !slices.ContainsFunc(slices.Concat(w.controls, w.readouts, w.farm), troubled)
+	}
+	wantEnded := func() {
+		if _, ended := c.firstStops[fill]; !ended && calm() {
+			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, epoch.Add(w.now).Sub(asked))
 		}
-		c.calmStops = append(c.calmStops, fill)
-		if _, ended := c.firstStops[fill]; !ended && !w.beamTimeMayBeLost() {
-			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, stopWithin)
+	}
+	w.after(stopWithin, func() {
+		if calm() {
+			c.calmStops = append(c.calmStops, fill)
+		}
+		if w.beamTimeMayBeLost() {
+			w.after(stepDelaysStop, wantEnded)
+		} else {
+			wantEnded()
 		}
 	})
 }
@@ -67,10 +79,11 @@ func (c *checker) ended(fill model.Fill, stop uint64) {
 	}
 }
 
-// lagMayPassForStep reports whether feeders have had a constant lag, and no readout may have kept the fill's time. Nobody
-// can tell such a lag from a clock that was set forward.
+// lagMayPassForStep reports whether feeders have had a constant lag since the readouts rebooted, so that none kept the
+// fill's time. Nobody can tell such a lag from a clock that was set forward.
 func (w *world) lagMayPassForStep() bool {
-	return w.seen["feeder lags"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
+	lagsAfterReboot := func(c *card) bool { return c.laggingUntil > c.at.darkUntil }
+	return slices.ContainsFunc(w.cards, lagsAfterReboot) && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
 }
 
 // endedWithoutFeeders is called when a readout ends a fill inside a block, because its feeders did not reach the stop.
