@@ -107,7 +107,7 @@ func (f *fill) work(number uint64) *work {
 // archivable reports whether a block has all the results that it will ever get, and returns the IDs that they lack. It
 // compares sets, because with counts a duplicate could hide a loss.
 func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
-	if number >= f.count() || !f.takes(number) {
+	if number >= f.count() || f.awaitingPages.Has(number) || !f.takes(number) {
 		return nil, false
 	}
 	w, span := cmp.Or(f.open[number], &work{}), f.block(number).Range()
@@ -117,11 +117,7 @@ func (f *fill) archivable(number uint64) (gone ids.Set, ok bool) {
 	if f.expects(number) && len(f.unanswered(f.block(number))) > 0 {
 		return nil, false
 	}
-	pages := f.pagesOf(number)
-	if slices.ContainsFunc(pages, (*page).awaitsJudging) {
-		return nil, false
-	}
-	destroyed := !f.expects(number) || len(pages) > 0
+	destroyed := !f.expects(number) || f.paged.Has(number) // its only pages are destroyed ones
 	for _, s := range w.segments {
 		if s.awaitsJudging() {
 			return nil, false

@@ -45,6 +45,9 @@ func (pa *paging) noteDestroyed() {
 				pa.members.askInventory(st)
 			}
 		}
+		for number := range p.blocks {
+			pa.fills.get(number).reviewPages()
+		}
 		for _, k := range file.Blocks {
 			pa.tasks.considerArchive(pa.fills.get(k.fill()), k.block())
 		}

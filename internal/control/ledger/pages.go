@@ -90,6 +90,22 @@ func decodePage(text []byte) (*pageContent, error) {
 type fillPages struct {
 	pages []*page // those with verdicts in the fill
 	paged ids.Set // the blocks in which they have verdicts
+	// awaitingPages is those of the blocks that have a page which is not destroyed, and so cannot close yet.
+	awaitingPages ids.Set
+}
+
+// reviewPages works out afresh which of the fill's blocks have pages.
+func (f *fill) reviewPages() {
+	f.paged, f.awaitingPages = nil, nil
+	for _, p := range f.pages {
+		f.includePage(p)
+	}
+}
+
+func (f *fill) includePage(p *page) {
+	if f.paged.AddSet(p.blocks[f.Number]); !p.destroyed {
+		f.awaitingPages.AddSet(p.blocks[f.Number])
+	}
 }
 
 // pagesOf lists the pages that have verdicts in a block.
@@ -168,10 +184,10 @@ func (pg *pages) add(p *page) {
 		blocks.Add(ids.One(k.block()))
 		p.blocks[k.fill()] = blocks
 	}
-	for number, blocks := range p.blocks {
+	for number := range p.blocks {
 		f := pg.fills.get(number)
 		f.pages = append(f.pages, p)
-		f.paged.AddSet(blocks)
+		f.includePage(p)
 	}
 	at := sort.Search(len(pg.list), func(i int) bool { return pg.list[i].Turn > p.Turn })
 	pg.list, pg.byName[p.File.Name] = slices.Insert(pg.list, at, p), p
@@ -188,12 +204,10 @@ func (fs *fills) anyClosed(blocks []blockKey) bool {
 // remove takes a page out of the table, and has its file deleted once the present commit is safe.
 func (pg *pages) remove(p *page) {
 	isIt := func(other *page) bool { return other == p }
-	for number, blocks := range p.blocks {
+	for number := range p.blocks {
 		f := pg.fills.get(number)
-		f.pages, f.paged = slices.DeleteFunc(f.pages, isIt), f.paged.Minus(blocks)
-		for _, other := range f.pages {
-			f.paged.AddSet(other.blocks[number])
-		}
+		f.pages = slices.DeleteFunc(f.pages, isIt)
+		f.reviewPages()
 	}
 	pg.list, pg.read = slices.DeleteFunc(pg.list, isIt), slices.DeleteFunc(pg.read, isIt)
 	delete(pg.byName, p.File.Name)

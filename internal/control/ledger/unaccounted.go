@@ -56,7 +56,7 @@ func (w *work) judging() bool {
 // yet, because a parked segment's record does not list its IDs.
 func (cl *claims) unaccounted(p model.Part) (_ ids.Set, known bool) {
 	f, set := cl.fills.get(p.Fill), cl.unproven(p)
-	if len(set) == 0 || f.open[p.Block].judging() || slices.ContainsFunc(f.pages, (*page).awaitsJudging) {
+	if len(set) == 0 || f.open[p.Block].judging() || len(f.awaitingPages) > 0 {
 		return nil, len(set) == 0
 	}
 	// The winner's sheet may have named another block, so the whole fill must do without one.

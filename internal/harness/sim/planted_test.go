@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 	{"a result goes to one rack", "storeclient/put.go", "c.store.Rack == byName[name].Rack", "c.store == byName[name]"},
 
 	// These matter only when the backlog is filed in pages.
-	{"a block closes without its paged segments", "control/ledger/block.go", "if slices.ContainsFunc(pages, (*page).awaitsJudging) {", "if false {"},
+	{"a block closes without its paged segments", "control/ledger/block.go", " || f.awaitingPages.Has(number)", ""},
 	{"a paged winner is deleted as a loser", "control/ledger/losers.go", "if w == nil {\n\t\treturn set\n", "if w == nil || f.paged.Has(block) {\n\t\treturn nil\n"},
 	{"the pages are not searched for an offer", "control/ledger/pagechecks.go", "if len(candidates) == 0 || cl.canWin(located) {", "if true {"},
 	{"a page forgets which IDs a segment lost", "control/ledger/pagein.go", "s.Gone = pa.fills.anyClosed(s.Blocks)", "s.Gone, s.Lost = pa.fills.anyClosed(s.Blocks), nil"},
