@@ -23,9 +23,6 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// boardLogName is the file in a readout's folder that holds its board program's output.
-const boardLogName = "boards.log"
-
 const (
 	// A board program that keeps exiting is restarted after pauses that double from programCheck up to
 	// programLastPause.
@@ -195,6 +192,9 @@ func (p *boardProgram) run(ctx context.Context, command []string) error {
 // lastWords returns the last few lines that a log has after an offset, joined into one line.
 func lastWords(log *os.File, from int64) string {
 	end, _ := log.Seek(0, io.SeekEnd)
+	if end < from { // the log has been emptied meanwhile
+		from = 0
+	}
 	text := make([]byte, min(max(end-from, 0), lastWordsBytes))
 	n, _ := log.ReadAt(text, end-int64(len(text)))
 	words := strings.TrimSpace(string(text[:n]))

@@ -84,6 +84,7 @@ func (in *intake) serve(ctx context.Context) error {
 	running.Go(func() {
 		in.program.keep(ctx, command, func() bool { return !in.ordered.Load() || len(*in.taking.Load()) > 0 })
 	})
+	running.Go(func() { in.program.boundLog(ctx) })
 	in.boards.Serve(ctx, listeners...)
 	return nil
 }
