@@ -160,6 +160,6 @@ func (f *Feeder) readRing(st *Stream, beamNs int64, below uint64) {
 		}
 	}
 	if st.checker.filled.id < below {
-		f.ring.starve(f.feed.config.Readout.Now(), st.Fill.Buffer.Lag(beamNs), st.Fill.Buffer.Depth()/2)
+		f.ring.starve(f.feed.config.Readout.Now(), beamNs, st.Fill.Buffer.Lag(beamNs), st.Fill.Buffer.Depth()/2)
 	}
 }

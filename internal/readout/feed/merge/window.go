@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -29,8 +30,10 @@ type Window struct {
 	// The marks have found no packet since starvedAt, when the ring's head was at starvedHead.
 	starvedAt   time.Time
 	starvedHead uint64
-	// condemned means that the packets before starvedHead are strays, unless the next mark covers them.
-	condemned bool
+	// condemned means that the packets before starvedHead are strays, unless the next mark covers them or their own
+	// beam time is sparedFromNs or later.
+	condemned    bool
+	sparedFromNs int64
 }
 
 // NewWindow begins to read a feeder's ring at its tail. All connections that bring the ring must share the Window.
@@ -61,7 +64,7 @@ func (w *Window) next(covered func(*board.PacketHead) bool, passOver func(error)
 			w.waiting = slices.Delete(w.waiting, at, at+1)
 			return earliest
 		}
-		if !w.condemned || !w.freeStrays(func(p ringPacket) bool { return p.lease.Before(w.starvedHead) }, passOver) {
+		if !w.condemned || !w.freeStrays(func(p ringPacket) bool { return p.lease.Before(w.starvedHead) && p.LastNs < w.sparedFromNs }, passOver) {
 			w.condemned = false
 			return earliest
 		}
@@ -135,7 +138,10 @@ func (w *Window) taken(lease *ring.Lease, passOver func(error)) {
 
 // starve records a mark whose packets are missing, and which lags the clock by so much. Packets that were already in
 // the ring patience before the mark's own time cannot belong to later events.
-func (w *Window) starve(now time.Time, lag, patience time.Duration) {
+//
+// If the mark is ahead of the clock, the clock may be wrong, and then nobody knows how late the mark is. Packets that say
+// that they come after the mark are believed in that case.
+func (w *Window) starve(now time.Time, markNs int64, lag, patience time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
@@ -144,7 +150,10 @@ func (w *Window) starve(now time.Time, lag, patience time.Duration) {
 	case w.starvedAt.IsZero():
 		w.starvedAt, w.starvedHead = now, w.Head()
 	case now.Sub(w.starvedAt)-max(lag, 0) >= patience:
-		w.starvedAt, w.condemned = time.Time{}, true
+		w.starvedAt, w.condemned, w.sparedFromNs = time.Time{}, true, math.MaxInt64
+		if lag < -patience/4 {
+			w.sparedFromNs = markNs
+		}
 	}
 }
 

@@ -1,0 +1,11 @@
+# A wrong clock made strays of sound packets
+
+**Found by** seed 502967 of the simulation, at commit `6bc0ac2`. It was a real loss.
+
+**Cause.** A packet that has lain in a ring for a second longer than the marks lag behind the clock cannot belong to a later mark, and is freed as a stray. A replaced readout had a clock that was 58 minutes behind, so the marks seemed not to lag at all. Its feeder did lag, and its first marks covered events from before the ring existed. The packets that were waiting for their own marks were freed.
+
+A real readout corrects its buffer's clock at a dispatcher's first call, which the simulated one does not do. So in the product this needed a readout that no dispatcher had called, or a dispatcher with the same wrong clock.
+
+**Fix.** If a mark is ahead of the clock, the clock proves nothing. A packet whose own beam time is after the mark is then kept.
+
+**Test.** `TestAClockThatIsFarBehindMakesNoStraysOfPacketsWhoseMarksAreLate`.
