@@ -40,4 +40,8 @@ begins the unmask after the dropped packets (`host/unmask.go`). An unmask that a
 I had assumed that only an unmask could meet dropped packets. Seed 9003242 showed that a late *mask* can too: a readout that lagged dropped packets from the ordered ID on, though the dispatcher had already given
 those events out unmasked. The feed now drops nothing until its marks are past the moment at which the dispatcher was seen to have the mask.
 
-A readout that is silent or has restarted cannot say what it dropped. To wait for it would stop the beam, and to save each drop would put a disk in the path of every event. That case is a stated limit.
+A readout that is silent or has restarted cannot say what it dropped. To wait for it would stop the beam, and to save each drop would put a disk in the path of every event. That case was at first left as a stated limit.
+
+The dispatcher can bound it by itself, though. A feed drops nothing once the dispatcher's calls have stopped, so it cannot have dropped anything from more than about half a second after its last answer. An unmask that the readout had not confirmed
+now begins after that time. An unmask that arrives on time is further ahead than that, and does not move. The loss needs waiting events too, and over 200 simulated schedules with a restart or a pause did not meet it.
+`TestALateUnmaskBeginsAfterAllThatARestartedReadoutMayHaveDropped` shows it on the dispatcher alone. What remains is a dispatcher that is replaced at the same moment. To cover that, readouts could save that they are dropping. That was not built, since an old disk would then postpone an unmask that began long ago.

@@ -129,5 +129,8 @@ func (n *Node) Unanswered(readout int, machineAnswered bool) {
 func (n *Node) Reconnected(readout int) {
 	if n.lead != nil {
 		n.lead.peers[readout].news = 0
+		for _, t := range n.lead.fills {
+			n.lead.assumeDrops(t, readout)
+		}
 	}
 }

@@ -41,3 +41,34 @@ func TestALateMaskStaysWhereItBeganThoughItsDispatcherNeverTellsControl(t *testi
 		}
 	}
 }
+
+// Readout 2 may drop the packets of its masked board until it hears of the unmask, and a restart makes it forget how far it did.
+func TestALateUnmaskBeginsAfterAllThatARestartedReadoutMayHaveDropped(t *testing.T) {
+	for _, down := range []time.Duration{100 * ms, 1500 * ms} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		r.run(500 * ms)
+		r.mask(true, 5)
+		r.run(2 * time.Second)
+		for _, m := range r.machines {
+			m.deaf = true
+		}
+		due := r.mask(false, 5).FromID
+		r.builder.unlinked = []int{0} // so the events wait
+		r.run(1500 * ms)
+		reached := r.machines[2].fills[1].NextID
+		r.kill(2)
+		for _, m := range r.machines {
+			m.deaf = false
+		}
+		r.builder.unlinked = nil
+		r.run(down)
+		r.start(2)
+		r.run(2 * time.Second)
+		span := r.finish(1)
+		masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() })
+		if reached <= due || !masked.Covers(ids.Range{First: due, End: reached}) || masked.Span().End > min(reached+1000, span.End-1) {
+			t.Errorf("down for %v: the unmask was due at %d, the readout had reached %d, and %v were masked", down, due, reached, masked)
+		}
+	}
+}

@@ -76,6 +76,7 @@ type follower struct {
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
 	dropped         wire.Missed   // likewise
+	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
@@ -317,6 +318,9 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	}
 	if ended && !awaited {
 		return t.vote.End(slices.DeleteFunc(t.ballots, func(b *marks.Ballot) bool { return !b.Ended || b.Mute }))
+	}
+	if t.late != nil && t.vote.Ended && furthestNs > t.vote.BeamNs { // a readout has opened the fill again for its feeders
+		return false
 	}
 	if t.vote.Count(t.ballots); !t.polled && len(t.vote.Boundaries) == 0 && furthestNs > 0 {
 		t.polled, l.node.out.CallAll = true, true

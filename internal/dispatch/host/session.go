@@ -109,7 +109,7 @@ func (s *session) dateOldest(at time.Duration) {
 // assign sends every order that has become due.
 func (s *session) assign(now time.Time) {
 	if s.fill != nil && s.lead.mayStamp(now, s.fill) {
-		s.fill.postponeUnmasks()
+		s.lead.postponeUnmasks(now, s.fill)
 		s.orders = s.dispatcher.Assign(s.beamTime(now), s.orders)
 	}
 	for _, o := range s.orders {
