@@ -143,6 +143,9 @@ func newRunStopCommand(o *options) *cobra.Command {
 			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
+			if info.CutShortNs > 0 {
+				notice(cmd, "no feeder has sent the last %v before the stop, so the run lacks those events", time.Duration(info.CutShortNs).Round(100*time.Millisecond))
+			}
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open%s",
 				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged, tail)
 		}),

@@ -70,6 +70,13 @@ func (b Buffers) HoldSpill(fill ids.Fill) {
 	}
 }
 
+// Reopen is part of follower.Buffers.
+func (b Buffers) Reopen(fill ids.Fill) {
+	if h := b(fill); h != nil {
+		h.Reopen()
+	}
+}
+
 // follow keeps a buffer open for each fill in the follower's state, until ctx ends.
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {

@@ -82,7 +82,7 @@ func (d *duty) ready() (ready bool) {
 func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	state := d.state.Load()
 	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
-	beat.HeldVersion = state.Orders.Version
+	beat.Awaited, beat.HeldVersion = state.Awaited(), state.Orders.Version
 }
 
 // step advances the follower's time and updates its gauges until ctx ends. It passes the dispatcher's view of this
@@ -171,5 +171,11 @@ func (d *duty) stopOf(fill ids.Fill, _ int64) (stopBlock uint64, mayMark bool) {
 // mayDrop implements MayDrop in feed.Config.
 func (d *duty) mayDrop(fill ids.Fill, knownMasks int, below uint64) (may bool) {
 	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayDrop(fill, knownMasks, below) })
+	return may
+}
+
+// mayEndUnfed implements MayEndUnfed in feed.Config.
+func (d *duty) mayEndUnfed(fill ids.Fill) (may bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayEndUnfed(fill) })
 	return may
 }

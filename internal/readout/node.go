@@ -34,6 +34,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop
+	r.intake.boards.MayEndUnfed = r.duty.mayEndUnfed
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}

@@ -12,4 +12,4 @@ A wrong mark on lanes, a counter that ran ahead or stood still, or one flipped b
 
 **Cost.** A mark on lanes can wait for the next message. On a site's only readout, the IDs that a counter skipped are dead time, and that is final. So it takes nothing until the corrected counter has passed them, and after a large jump only a new fill helps.
 
-**Why the only readout's jump stays open.** Once an event and a mark agree on the jump, it looks like a true jump of the trigger's counter, and nobody can outvote it. The IDs before it then become dead time in a block whose range is final. The true events come later with those same IDs and the times of later blocks, and an ID is part of its fragment's checksum, so they cannot be renumbered. Only a new fill gives them a place. `TestEventsAreTakenOnceACounterThatJumpedAheadIsCorrected` shows it.
+**Why the only readout's jump is a stated limit.** Once an event and a mark agree on the jump, it looks like a true jump of the trigger's counter, and nobody can outvote it. The IDs before it then become dead time in a block whose range is final. The true events come later with those same IDs and the times of later blocks, and an ID is part of its fragment's checksum, so they cannot be renumbered. Only a new fill gives them a place. `TestACorrectedCounterIsRefusedUntilItHasPassedItsJump` shows it.

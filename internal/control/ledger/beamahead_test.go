@@ -50,6 +50,11 @@ func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
 	r.end(0)
 	r.pass(time.Second)
 	r.wantInHistory("run cut short", "before the stop")
+	info := r.info(r.fills.run(1))
+	info.Drained = true
+	if f := model.RecordsOfFills([]model.RunInfo{info}, nil)[0]; f.Exact || f.Recorded == 1 {
+		t.Errorf("the fill's record is %+v", f)
+	}
 }
 
 func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {

@@ -63,7 +63,7 @@ func (od *orders) doneWith(f *fill) bool {
 
 func (od *orders) mayHold(readouts []int, f *fill) bool {
 	return slices.ContainsFunc(readouts, func(i int) bool {
-		return od.beats.fillsEnded[i] < f.Number || slices.Contains(od.beats.leftovers[i], f.Number)
+		return od.beats.fillsEnded[i] < f.Number || slices.Contains(od.beats.leftovers[i], f.Number) && od.beats.awaited[i] != f.Number
 	})
 }
 

@@ -23,6 +23,20 @@ type stopRecord struct {
 	// BoardsStopAt is the block at whose start the readouts are asked to end the fill. It is later than TailFrom only if
 	// the clock is in doubt.
 	BoardsStopAt uint64 `json:"boards_stop_at,omitempty"`
+	// CutShortNs is how long before StopNs the feeders' marks ended, if the fill ended without waiting for the feeders.
+	CutShortNs int64 `json:"cut_short_ns,omitempty"`
+}
+
+// cutShortNs is the beam time before the run's stop that is in no run. Feeders that come back may yet bring it for the tail.
+func (r *run) cutShortNs() int64 {
+	f := r.fill
+	if f.CutShortNs == 0 || r.unasked() || r.followedByNext() {
+		return 0
+	}
+	if f.lastRun().Late && f.count() > f.lastRun().First {
+		return min(max(f.StopNs-int64(f.marked(f.count()-1)+1)*int64(f.Block), 0), f.CutShortNs)
+	}
+	return f.CutShortNs
 }
 
 // StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes

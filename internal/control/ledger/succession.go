@@ -33,6 +33,7 @@ type heartbeats struct {
 	leftovers map[int][]ids.Fill
 	// fillsEnded has, by readout, the last of the fills whose end it knows of.
 	fillsEnded map[int]ids.Fill
+	awaited    map[int]ids.Fill // as in each readout's last heartbeat
 }
 
 // farmBeat is when a heartbeat came, and how many had come from the whole farm by then.
@@ -45,7 +46,7 @@ type farmBeat struct {
 func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	od.now = now
 	for _, number := range beat.Leftovers {
-		if f := od.fills.get(number); f != nil {
+		if f := od.fills.get(number); f != nil && number != beat.Awaited {
 			f.heldAt = now
 		}
 	}
@@ -53,7 +54,10 @@ func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 		if od.beats.fillsEnded == nil {
 			od.beats.fillsEnded = map[int]ids.Fill{}
 		}
-		od.beats.fillsEnded[beat.Node.Index] = beat.FillsEnded
+		if od.beats.awaited == nil {
+			od.beats.awaited = map[int]ids.Fill{}
+		}
+		od.beats.fillsEnded[beat.Node.Index], od.beats.awaited[beat.Node.Index] = beat.FillsEnded, beat.Awaited
 		od.supersede(beat.HeldVersion)
 	}
 	switch hb, index := &od.beats, beat.Node.Index; {

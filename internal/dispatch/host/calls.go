@@ -121,6 +121,7 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 func (n *Node) Unanswered(readout int, machineAnswered bool) {
 	if n.noteAnswer(readout, false); n.lead != nil {
 		n.lead.peers[readout].halted = machineAnswered
+		n.lead.assumeDrops(readout)
 	}
 }
 
@@ -129,8 +130,6 @@ func (n *Node) Unanswered(readout int, machineAnswered bool) {
 func (n *Node) Reconnected(readout int) {
 	if n.lead != nil {
 		n.lead.peers[readout].news = 0
-		for _, t := range n.lead.fills {
-			n.lead.assumeDrops(t, readout)
-		}
+		n.lead.assumeDrops(readout)
 	}
 }

@@ -50,6 +50,8 @@ type tracker struct {
 	ordered *model.OpenFill
 	// late is nil unless the fill has ended in the ledger.
 	late *model.LateFill
+	// lateIDsSince is when a readout was first seen to have IDs past a late fill's end.
+	lateIDsSince time.Time
 	dating
 	vote     marks.Vote
 	released ids.Set
@@ -176,6 +178,9 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 		if s = status.Fills[i]; !called.IsZero() {
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
+	}
+	if t.waitsInVain(now, &s) {
+		s = wire.FillStatus{FillProgress: wire.FillProgress{Ended: true}}
 	}
 	if !f.heard && f.Counts() {
 		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))

@@ -591,3 +591,5 @@ func (r *rig) wantAllWhole(run ids.Run) {
 func (m *machine) RecalledBoundaries(ids.Fill) []uint64 { return nil }
 
 func (m *machine) HoldSpill(ids.Fill) {}
+
+func (m *machine) Reopen(ids.Fill) {}

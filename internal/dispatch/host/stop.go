@@ -1,9 +1,13 @@
 package host
 
-// Control chooses where a fill stops, and the readouts learn that from the orders. This file has the two things that the
+// Control chooses where a fill stops, and the readouts learn that from the orders. This file has the things that the
 // dispatcher adds.
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
 
 // lastWords is the most beam time that a feeder is taken to lose by closing its connection too soon.
 const lastWords = 100 * time.Millisecond
@@ -53,4 +57,20 @@ func (l *lead) abandonedAt(now time.Time, t *tracker) (end time.Duration, abando
 		}
 	}
 	return end, still > 0 && ended >= still
+}
+
+// stragglersWithin is how long a late fill's IDs wait for the feeders of the readouts that lack them.
+const stragglersWithin = 30 * time.Second
+
+// waitsInVain reports whether a readout holds a late fill open for feeders that have not come back, although another
+// readout has long had IDs past the end. Those IDs are then built without it.
+func (t *tracker) waitsInVain(now time.Time, s *wire.FillStatus) bool {
+	switch {
+	case t.late == nil:
+	case s.NextID <= t.late.Released:
+		return !s.Ended && !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
+	case t.lateIDsSince.IsZero():
+		t.lateIDsSince = now
+	}
+	return false
 }

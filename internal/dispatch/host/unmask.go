@@ -20,13 +20,15 @@ type unreportedDrops struct {
 
 // assumeDrops is called when a readout's answers have broken off. A feed drops nothing once the dispatcher's calls have
 // stopped coming, so it cannot have gone on for long after its last answer.
-func (l *lead) assumeDrops(t *tracker, readout int) {
-	f, calls := &t.readouts[readout], l.node.calls
-	if !f.heard || len(t.ordered.Masks) == 0 {
-		return
+func (l *lead) assumeDrops(readout int) {
+	for _, t := range l.fills {
+		f, calls := &t.readouts[readout], l.node.calls
+		if !f.heard || len(t.ordered.Masks) == 0 {
+			continue
+		}
+		answered := max(l.peers[readout].answered.Sub(t.start), time.Duration(min(f.BeamNs, t.vote.BeamNs)))
+		f.unreported.knownMasks, f.unreported.untilNs = max(f.knownMasks, 1), int64(answered+calls.Silence+3*calls.Every)
 	}
-	answered := max(l.peers[readout].answered.Sub(t.start), time.Duration(min(f.BeamNs, t.vote.BeamNs)))
-	f.unreported.knownMasks, f.unreported.untilNs = max(f.knownMasks, 1), int64(answered+calls.Silence+3*calls.Every)
 }
 
 // postponeUnmasks moves each change of mask past the events that readouts have dropped without it, or may have. It moves a
@@ -44,7 +46,7 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 			t.stamps.inherit(dropped)
 		}
 		if l.silent(now, i) {
-			l.assumeDrops(t, i)
+			l.assumeDrops(i)
 		}
 		if u := &f.unreported; u.knownMasks > 0 {
 			id, _ := l.followed(t).marks.idAt(u.untilNs)

@@ -195,7 +195,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	beat := nodeapi.Heartbeat{Node: p.node}
 	if p.readout != nil {
 		state := p.readout.state.Load()
-		beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
+		beat.Leftovers, beat.Awaited, beat.FillsEnded = state.Leftovers(), state.Awaited(), state.Orders.Epoch().Ended
 		beat.HeldVersion = state.Orders.Version
 	}
 	if p.builder != nil {

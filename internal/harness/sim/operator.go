@@ -352,7 +352,7 @@ func (o *operator) unfinished(s survey) string {
 	if o.skipsAReadout() {
 		return "a readout is still skipped"
 	}
-	if slices.ContainsFunc(o.readouts, func(m *machine) bool { return m.running != nil && len(m.running.readout.state.Load().Fills) > 0 }) {
+	if slices.ContainsFunc(o.readouts, (*machine).holdsAFillInVain) {
 		return "a readout still holds a fill"
 	}
 	return cmp.Or(o.checker.stranded(), o.checker.unrestored(s.byFill().blocks), o.checker.untidy(s))

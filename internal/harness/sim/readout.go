@@ -103,6 +103,9 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 	return r.duty.MayDrop(fill, knownMasks, below)
 }
 
+// MayEndUnfed is part of merge.Readout.
+func (r *readoutNode) MayEndUnfed(fill ids.Fill) bool { return r.duty.MayEndUnfed(fill) }
+
 // Announce is part of merge.Readout. The simulated feeders look for news at each of their steps.
 func (r *readoutNode) Announce() {}
 

@@ -133,3 +133,17 @@ func (c *checker) stoppedInTime(fill ids.Fill) {
 		c.w.failf("two stops: run %d has %d blocks, though a readout ended its fill at block %d", run.Number, run.Blocks, firstStop)
 	}
 }
+
+// holdsAFillInVain is asked once the site has drained. A readout may then hold only the site's last fill, and only if no
+// feeder has joined that since the readout restarted, and it has no event of it in memory.
+func (m *machine) holdsAFillInVain() bool {
+	if m.running == nil {
+		return false
+	}
+	r := m.running.readout
+	state := r.state.Load()
+	if len(state.Fills) != 1 || len(r.fills) != 1 || state.Awaited() != state.Orders.Fill.Number {
+		return len(state.Fills) > 0
+	}
+	return r.fills[0].joined || r.fills[0].buffer.OldestAge() > 0
+}

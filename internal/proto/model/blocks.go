@@ -69,6 +69,9 @@ type RunInfo struct {
 	// Lost marks a run whose records `recover --lose-data` went on without. Its counts are zero because they are not
 	// known. The run may well have had events.
 	Lost bool `json:"lost,omitempty"`
+	// CutShortNs is the beam time before the run's stop for which no feeder has been heard. Nobody knows how many
+	// collisions it had.
+	CutShortNs int64 `json:"cut_short_ns,omitempty"`
 
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far

@@ -22,7 +22,8 @@ type FillRecord struct {
 	// PartlyBuilt counts the events of closed blocks that were rejected after only some boards had been fetched. Their
 	// other boards were never checked, so if there are any such events, Recorded is an upper bound.
 	PartlyBuilt uint64 `json:"partly_built,omitempty"`
-	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet.
+	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet. It
+	// includes the collisions before the stop that no feeder has reported.
 	Uncounted uint64 `json:"uncounted,omitempty"`
 	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
 	Exact bool `json:"exact"`
@@ -47,6 +48,12 @@ func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillR
 		f.PartlyBuilt += r.Totals.PartlyBuilt
 		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
 		f.Extend(r.IDs.Len(), 0)
+		if r.CutShortNs > 0 { // the beam is taken to have gone on at its mean rate
+			heardNs := max(r.OffsetNs+int64(r.Blocks)*int64(r.Block), 1)
+			unheard := max(uint64(float64(f.Events)*float64(r.CutShortNs)/float64(heardNs)), 1)
+			f.Exact = false
+			f.Extend(unheard, unheard)
+		}
 	}
 	slices.Reverse(fills)
 	return fills

@@ -26,6 +26,8 @@ type Heartbeat struct {
 	ClockNs int64 `json:"clock_ns,omitempty"`
 	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
 	Leftovers []ids.Fill `json:"leftovers,omitempty"`
+	// Awaited is one of the Leftovers, or 0. The readout has nothing more of that fill, and holds it only in case its feeders come back.
+	Awaited ids.Fill `json:"awaited,omitempty"`
 	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
 	FillsEnded ids.Fill `json:"fills_ended,omitempty"`
 	// HeldVersion is the version of the orders that a readout follows. Unlike Seen, it outlasts a restart.

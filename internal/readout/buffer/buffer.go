@@ -294,6 +294,16 @@ func (buf *Buffer) End() {
 	buf.wakeJournal.Ask()
 }
 
+// Reopen undoes End, in this process or an earlier one, so that marks can follow the last one.
+func (buf *Buffer) Reopen() {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.closed {
+		buf.index.Reopen()
+		buf.wakeJournal.Ask()
+	}
+}
+
 // Release frees the events in s for good. It may repeat earlier releases, and
 // may name events that have not arrived.
 func (buf *Buffer) Release(s ids.Set) {

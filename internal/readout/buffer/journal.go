@@ -75,7 +75,8 @@ func (j *journal) save(c checkpoint) (err error) {
 	if c.marks.Head == j.saved.marks.Head && slices.Equal(c.released, j.saved.released) {
 		return nil
 	}
-	if j.out == nil || j.size-j.rewritten > journalSlackBytes {
+	// After an end, the last boundary that was saved may have been taken back, so no entry can continue from it.
+	if j.out == nil || j.saved.marks.Head.Ended && c.marks.Head != j.saved.marks.Head || j.size-j.rewritten > journalSlackBytes {
 		err = j.rewrite(c)
 	} else {
 		err = j.writeSynced(appendEntry(nil, j.fill, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))

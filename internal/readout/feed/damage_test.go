@@ -319,3 +319,26 @@ func (p *piped) resend(all []byte, id uint64) {
 	}
 	p.wantHead(id)
 }
+
+// The feeder's marks are 3 s late, and the first of them cover events that were lost before the ring was made.
+func TestAClockThatIsFarBehindMakesNoStraysOfPacketsWhoseMarksAreLate(t *testing.T) {
+	const lost, events, ahead = 30, 40, int64(30 * time.Minute)
+	withPiped(t, func(p *piped) {
+		d := p.drive(4, 2, 1<<16)
+		d.mark(0, 0)
+		for id := uint64(lost); id < events; id++ {
+			beamNs := ahead + int64(id)*int64(laggingStep)
+			head := board.PacketHead{Range: ids.One(id), Fill: 3, StartUnixNs: p.fill.Start.UnixNano(), FirstNs: beamNs, LastNs: beamNs}
+			data := append(fragmentOf(id, 4), fragmentOf(id, 5)...)
+			message := make([]byte, board.PacketBytes(1, len(data)))
+			copy(head.Lay(message, []uint32{uint32(len(data))}), data)
+			d.write(message)
+		}
+		for id := uint64(1); id <= events; id++ {
+			time.Sleep(laggingStep)
+			d.mark(ahead+int64(id)*int64(laggingStep), id)
+		}
+		p.wantHead(events)
+		p.wantWhole(lost, events)
+	})
+}

@@ -39,8 +39,9 @@ type Config struct {
 	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
 	MasksOf func(fill ids.Fill) []model.MaskChange
-	// MayDrop is as in merge.Readout. It may be nil.
-	MayDrop func(fill ids.Fill, knownMasks int, below uint64) bool
+	// MayDrop and MayEndUnfed are as in merge.Readout. They may be nil.
+	MayEndUnfed func(fill ids.Fill) bool
+	MayDrop     func(fill ids.Fill, knownMasks int, below uint64) bool
 }
 
 // Server speaks the board protocol, for all the fills that a readout takes.
@@ -158,6 +159,10 @@ func (s surroundings) MasksOf(fill ids.Fill) []model.MaskChange {
 
 func (s surroundings) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
 	return s.server.MayDrop == nil || s.server.MayDrop(fill, knownMasks, below)
+}
+
+func (s surroundings) MayEndUnfed(fill ids.Fill) bool {
+	return s.server.MayEndUnfed == nil || s.server.MayEndUnfed(fill)
 }
 
 func (s surroundings) Announce() {

@@ -60,3 +60,19 @@ func TestAStopEndsAFillThatNoFeederHasJoined(t *testing.T) {
 		p.wantEnded(true)
 	})
 }
+
+// A readout that was paused hears of the stop while its feeder's marks still wait in the socket.
+func TestAForcedStopLetsASoundFeederReachTheStop(t *testing.T) {
+	for _, pausedBlocks := range []uint64{0, 3, 20} {
+		withPiped(t, func(p *piped) {
+			c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0))
+			stop := pausedBlocks + 2
+			p.forceStop(stop)
+			for id := range stop + 1 {
+				c.send(p.packet(id, id+1, 4, 5), mark2(3, int64(id+1)*int64(time.Hour), id+1))
+			}
+			p.wantHead(stop)
+			p.wantEnded(true)
+		})
+	}
+}

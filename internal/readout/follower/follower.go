@@ -33,6 +33,8 @@ type Buffers interface {
 	Free(fill ids.Fill, released, givenUp ids.Set)
 	// HoldSpill pauses the fill's spill for a moment.
 	HoldSpill(fill ids.Fill)
+	// Reopen takes back the fill's end, so that its feeders can go on from the last mark.
+	Reopen(fill ids.Fill)
 }
 
 // Config describes a readout and its site.
@@ -62,6 +64,7 @@ type Follower struct {
 	left       bool
 	regard     wire.Regard
 	wrongHead  *WrongHead
+	reopened   ids.Fill // the last fill that this process has opened again for its feeders
 	absence    absence
 	dropped    dropped
 	masksHeard masksHeard

@@ -22,6 +22,9 @@ func (s *State) Leftovers() (fills []ids.Fill) {
 // the next boundary.
 func (f *Follower) settleLeftovers() {
 	for _, number := range f.state.Leftovers() {
+		if f.holdForFeeders(number) {
+			continue
+		}
 		if f.owes(f.state.fill(number)) {
 			f.stopAt(number, 1)
 			f.abandon(number)

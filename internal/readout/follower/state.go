@@ -25,8 +25,12 @@ type Fill struct {
 	// Fill's StopBlock is the block at whose start the fill is to end here, or 0.
 	model.Fill
 	// End is set once the fill has ended here. No ID from it on is served.
-	End    *uint64 `json:"end,omitempty"`
-	Dating Dating  `json:"dating,omitzero"`
+	End *uint64 `json:"end,omitempty"`
+	// Unfed means that the fill was ended because no feeder had come back after a restart, and that none has ended it since.
+	Unfed bool `json:"unfed,omitempty"`
+	// Refed means that a feeder has since brought events past the fill's end.
+	Refed  bool   `json:"refed,omitempty"`
+	Dating Dating `json:"dating,omitzero"`
 }
 
 func (s *State) fill(number ids.Fill) *Fill {
@@ -78,7 +82,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		fill := Fill{Fill: open.Fill}
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
-			fill.StopBlock, fill.Abandoned, fill.End, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Dating
+			fill.StopBlock, fill.Abandoned, fill.End, fill.Unfed, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Unfed, old.Dating
 		}
 		fills = append(fills, fill)
 	}

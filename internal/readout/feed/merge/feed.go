@@ -37,6 +37,8 @@ type Readout interface {
 	// MayDrop is asked before masked feeders' packets below an ID are dropped, so that no unmask begins among them.
 	// knownMasks is how many changes MasksOf has returned.
 	MayDrop(fill ids.Fill, knownMasks int, below uint64) bool
+	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart.
+	MayEndUnfed(fill ids.Fill) bool
 	// Announce is called when feeders should hear at once that a fill has opened or ended.
 	Announce()
 }

@@ -27,6 +27,7 @@ type Fill struct {
 
 	confirmed bool // the fill has been allowed to take a mark
 	closed    bool // the fill takes no more packets or marks
+	retired   bool // the fill is closed, and the readout has given up its buffer
 	over      bool // the fill is closed, and no feeder will be asked to send any of it again
 }
 
@@ -52,10 +53,10 @@ func (f *Fill) take(l *lane, m mark) {
 
 // pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
 // board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
-// sending a backlog itself.
+// sending a backlog itself. What a masked lane loses is no event.
 func (f *Fill) pressed() bool {
 	return f.standing.Hurried || slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
-		return l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+		return !l.masked && l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
 	})
 }
 
@@ -96,7 +97,7 @@ func (f *Fill) retire(takenAfresh bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.close()
-	if !takenAfresh {
+	if f.retired = true; !takenAfresh {
 		f.over = !f.feed.frozen.Load()
 		return
 	}
@@ -112,21 +113,23 @@ func (f *Fill) retire(takenAfresh bool) {
 func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.closed {
+	if f.followReopening(); f.closed {
 		return 0, 0
 	}
 	f.now += elapsed
 	f.tickStop(elapsed)
 	f.advance(f.givesUpOnFeeders() || f.pressed()) // what the other lanes have sent is part of the fill
 	if f.givesUpOnFeeders() {
-		f.Buffer.End()
-		f.advance(true)
+		f.endWithoutFeeders()
 	}
 	for _, l := range f.merger.lanes {
 		if l.feeder != nil && l.stuck && !l.told {
 			l.told = true
 			l.feeder.passOver(board.Refuse(board.CodeOrder, "the marks stand still at ID %d while other boards have events, so the run goes on without these", l.last.id))
 		}
+	}
+	if f.stop.awaitsStragglers && len(f.merger.lanes) == 0 { // no alarm is due, since the boards may just be off
+		return 0, 0
 	}
 	return f.now - f.moved, f.merger.silentBoards()
 }

@@ -40,7 +40,9 @@ type lane struct {
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are
 	// lost. Events that it skips later found no room in its ring.
 	from uint64
-	late bool // the merger has stopped waiting for this lane
+	// late means that the merger has stopped waiting for this lane. It last did so at lateSince, when it had waited for so long.
+	late              bool
+	lateSince, waited time.Duration
 	// Until awaitedUntil, by the run's time, it may follow a sibling that has connected again. Its connection may be dead
 	// meanwhile, and its marks those of another deal of the packets, so the head stays where it is.
 	awaitedUntil time.Duration

@@ -105,7 +105,7 @@ func (m *merger) silentBoards() int {
 	return m.boards - m.boardsOf(func(l *lane) bool { return !l.late })
 }
 
-// mark queues a lane's mark. A late lane is waited for again once it has nearly caught up.
+// mark queues a lane's mark. A late lane is waited for again once its lag may be one that the readout can bear.
 func (m *merger) mark(l *lane, k mark) {
 	if l.last != nil && (k.beamNs < l.last.beamNs || k.beamNs == l.last.beamNs && !k.end) {
 		return
@@ -114,18 +114,30 @@ func (m *merger) mark(l *lane, k mark) {
 		return
 	}
 	l.marks, l.last, l.told = append(l.marks, k), &k, false
-	l.late = l.late && k.beamNs < m.head.BeamNs-int64(m.patience)/2
+	l.late = l.late && time.Duration(m.head.BeamNs-k.beamNs) > m.bearableLag(l, k.arrived)
+}
+
+// retrySpacing says how often the merger tries to wait again for a lane whose lag it could not bear. For each second by
+// which the lag is too long, it goes on without the lane for this many seconds.
+const retrySpacing = 32
+
+// bearableLag is the longest lag with which a late lane is waited for again. At first that is a little less than the
+// wait which the merger had to give up. It then grows, because what cut that wait short, such as a farm that was down,
+// may be over. A try that fails costs residence, and no event.
+func (m *merger) bearableLag(l *lane, now time.Duration) time.Duration {
+	return min(max(l.waited, m.patience)+(now-l.lateSince)/retrySpacing, max(m.patience, SilentPatience)) * 9 / 10
+}
+
+// goOnWithout stops waiting for a lane, which has held up a mark until now.
+func (l *lane) goOnWithout(held mark, now time.Duration) {
+	l.late, l.lateSince, l.waited = true, now, now-held.arrived
 }
 
 // advance passes each step that can be made to take, until take returns false. A step's batches stay pinned during that
 // call. pressed means that waiting longer for a late lane would lose events.
 func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) {
-	patience := m.patience
-	if !pressed {
-		patience = max(patience, SilentPatience)
-	}
 	for {
-		next, ok := m.next(now-patience, pressed)
+		next, ok := m.next(now, pressed)
 		if !ok {
 			break
 		}
@@ -143,9 +155,9 @@ func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) 
 	}
 }
 
-// next returns the earliest mark beyond the head, provided that every lane has reached it or that it arrived before
-// overdueAt. A masked lane is waited for only until the others are pressed, and its marks count only if no other lane has one.
-func (m *merger) next(overdueAt time.Duration, pressed bool) (next mark, ok bool) {
+// next returns the earliest mark beyond the head, provided that every lane has reached it or that it has waited long
+// enough. A masked lane is waited for only until the others are pressed, and its marks count only if no other lane has one.
+func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 	for _, l := range m.lanes {
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
 			l.marks = l.marks[1:]
@@ -161,7 +173,11 @@ func (m *merger) next(overdueAt time.Duration, pressed bool) (next mark, ok bool
 	if !ok {
 		return next, false
 	}
-	overdue := next.arrived <= overdueAt
+	patience := m.patience
+	if !pressed || !led { // to go on with only masked lanes would save no event
+		patience = max(patience, SilentPatience)
+	}
+	overdue := now-next.arrived >= patience
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
 		if m.short = overdue || pressed && m.unfedMasked; !m.short {
 			return next, false
@@ -172,19 +188,21 @@ func (m *merger) next(overdueAt time.Duration, pressed bool) (next mark, ok bool
 			return next, false
 		}
 		for _, l := range stuck {
-			l.marks, l.late, l.stuck = nil, true, true
+			l.marks, l.stuck = nil, true
+			l.goOnWithout(next, now)
 		}
-		return m.next(overdueAt, pressed)
+		return m.next(now, pressed)
 	}
 	for _, l := range m.lanes {
 		switch {
 		case counts(l) && !l.marks[0].end:
 			next.id = min(next.id, l.marks[0].id) // the lowest ID counts, so that a wrong mark cannot invent events
-		case len(l.marks) > 0 && l.last.beamNs >= next.beamNs || l.late || l.last != nil && l.last.end:
+		case len(l.marks) > 0 && l.last.beamNs >= next.beamNs || l.last != nil && l.last.end:
+		case l.late && (led || l.masked || overdue):
 		case !overdue && (!pressed || !l.masked):
 			return next, false
 		default:
-			l.late = true
+			l.goOnWithout(next, now)
 		}
 	}
 	for _, l := range m.lanes { // at the end, every event that any lane has counts

@@ -13,14 +13,20 @@ const (
 	SilentPatience = 30 * time.Second
 )
 
+// catchUpTime is how long a readout that was paused is given to take the marks that have waited for it.
+const catchUpTime = time.Second
+
 // stop is what a fill knows of its end. Its times are sums of ticks.
 type stop struct {
 	block uint64 // the block at whose start the fill is to end, or 0
 	// asked, forced and abandoned are Stop, Forced and Abandoned of the fill's newest order.
 	asked, forced, abandoned bool
+	// awaitsStragglers means that the fill is open only for feeders that may never come. See endWithoutFeeders.
+	awaitsStragglers bool
 
-	dueFor  time.Duration // for how long the fill has been due to end
-	lastFed time.Duration // when a feeder was last connected
+	dueFor    time.Duration // for how long the fill has been due to end
+	forcedFor time.Duration // for how long it has been able to take marks under a forced stop
+	lastFed   time.Duration // when a feeder was last connected
 }
 
 // obey takes what the fill's newest order says of its end.
@@ -33,12 +39,13 @@ func (f *Fill) obey(order model.Fill) {
 
 // heedStop reports whether the fill may take another mark. If the newest mark is the boundary of the stop's block, or
 // of a later block, it ends the fill there. It never goes back to a stop that it hears of late, since every marked
-// event must be decided. A forced stop ends the fill at any boundary.
+// event must be decided. A forced stop ends the fill at an earlier boundary if the feeders are too slow.
 func (f *Fill) heedStop() (mayMark bool) {
 	atNs, blockNs := f.merger.head.BeamNs, int64(f.Order.Block)
 	stopBlock, mayMark := f.readout().StopOf(f.Order.Number, atNs)
 	f.stop.block = max(f.stop.block, stopBlock)
 	if !mayMark {
+		f.stop.forcedFor = 0
 		return false
 	}
 	if !f.confirmed {
@@ -46,7 +53,7 @@ func (f *Fill) heedStop() (mayMark bool) {
 		f.readout().Announce()
 	}
 	due := f.stop.block != 0 && uint64(atNs/blockNs) >= f.stop.block
-	if f.stop.forced && atNs > 0 {
+	if f.stop.forced && atNs > 0 && f.tooSlowForStop() {
 		due = due || f.merger.head.NextID >= f.Buffer.Recalled() // below that, feeders are sending again what an earlier process had
 	}
 	if due && atNs%blockNs == 0 {
@@ -55,7 +62,17 @@ func (f *Fill) heedStop() (mayMark bool) {
 	return true
 }
 
+// tooSlowForStop reports whether the feeders would reach a forced stop more than AbsentPatience later than live ones.
+// Live feeders reach it within a block. They must be allowed to, or the readouts would end at different IDs.
+func (f *Fill) tooSlowForStop() bool {
+	toGo := max(time.Duration(f.stop.block)*f.Order.Block-time.Duration(f.merger.head.BeamNs), 0)
+	return f.stop.forcedFor >= catchUpTime && f.stop.forcedFor+toGo > f.Order.Block+AbsentPatience
+}
+
 func (f *Fill) tickStop(elapsed time.Duration) {
+	if f.stop.forced {
+		f.stop.forcedFor += elapsed
+	}
 	if _, hadEnded := f.Buffer.Resumed(); hadEnded || f.stop.asked || f.stop.block != 0 {
 		f.stop.dueFor += elapsed
 	}
@@ -78,4 +95,30 @@ func (f *Fill) givesUpOnFeeders() bool {
 		return still >= SilentPatience
 	}
 	return false
+}
+
+// endWithoutFeeders ends the fill at its last mark.
+//
+// If no feeder has come back to a restarted readout, that end is only a guess that they hold nothing. The readout is
+// told, so that it can open the buffer again once the site has finished the fill. No feeder is welcomed until then,
+// since it would hear that the fill has ended, and might throw its events away.
+func (f *Fill) endWithoutFeeders() {
+	if f.Order.External && f.merger.restarted && len(f.merger.lanes) == 0 && !f.stop.forced && !f.stop.abandoned {
+		if f.stop.awaitsStragglers = true; !f.readout().MayEndUnfed(f.Order.Number) {
+			return
+		}
+		f.confirmed = false
+	}
+	f.Buffer.End()
+	f.advance(true)
+}
+
+// followReopening has a closed fill take packets and marks again, if the readout has opened its buffer again.
+func (f *Fill) followReopening() {
+	if !f.closed || f.retired || len(f.merger.lanes) > 0 {
+		return
+	}
+	if head, _ := f.Buffer.Head(); !head.Ended {
+		f.closed, f.merger.head, f.stop.awaitsStragglers = false, head, true
+	}
 }

@@ -1,0 +1,70 @@
+package follower
+
+// After a power cut the boards often stay off, so a stop ends a fill even if no feeder has come back to a restarted
+// readout. But a feeder on another machine may only be cut off, and still hold events from before the stop. The readout
+// therefore opens such a fill again as soon as the ledger has ended it. Whatever a feeder then brings is built like any
+// other leftover, and goes into the fill's tail. The wait ends when the next fill starts.
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
+// the fill already, since waiting then holds up nothing.
+func (f *Follower) MayEndUnfed(number ids.Fill) bool {
+	fill := f.state.fill(number)
+	switch {
+	case fill == nil:
+	case f.state.Orders.Epoch().Over(number):
+		return !f.awaitsFeeders(fill)
+	case fill.End == nil && !fill.Unfed:
+		f.edit(number, func(fill *Fill) { fill.Unfed = true })
+	}
+	return true
+}
+
+// awaitsFeeders reports whether feeders may still bring events that belong in a leftover fill's tail. They cannot if
+// other readouts have carried the fill up to its stop, since those IDs then have their decisions.
+func (f *Follower) awaitsFeeders(fill *Fill) bool {
+	orders := &f.state.Orders
+	if !fill.Unfed || slices.Contains(orders.Lost, fill.Number) || orders.Fill == nil || orders.Fill.Number != fill.Number || !orders.Fill.Start.Equal(fill.Start) {
+		return false
+	}
+	late := orders.LateFill(fill.Number)
+	return late == nil || fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock
+}
+
+// holdForFeeders keeps a leftover fill open while it awaits its feeders, and reports whether it does.
+func (f *Follower) holdForFeeders(number ids.Fill) bool {
+	fill, late := f.state.fill(number), f.state.Orders.LateFill(number)
+	if !f.awaitsFeeders(fill) {
+		return false
+	}
+	own, open := f.Buffers.Progress(number, 0, 1)
+	switch {
+	case !open || late == nil:
+	case f.reopened != number: // this process has yet to open it
+		f.reopened = number
+		f.Buffers.Reopen(number)
+		f.Buffers.Free(number, ids.Of(ids.Range{End: late.Released}), nil)
+		f.edit(number, func(fill *Fill) { fill.End = nil })
+	case own.Ended: // the feeders have come, and have reached the stop
+		f.edit(number, func(fill *Fill) { fill.Unfed = false })
+		return false
+	case !fill.Refed && own.Filled > max(late.Released, own.Load.Recalled):
+		f.edit(number, func(fill *Fill) { fill.Refed = true })
+	}
+	return true
+}
+
+// Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.
+func (s *State) Awaited() ids.Fill {
+	for _, fill := range s.Fills {
+		if fill.Unfed && !fill.Refed && fill.End == nil {
+			return fill.Number
+		}
+	}
+	return 0
+}
