@@ -20,6 +20,7 @@ import (
 // A script in testdata tells how a bug came about. The site's first run starts at about 2 s.
 //
 //	site readouts=1 farm=2 stores=3 racks=3 beam=6s   store N is in rack N mod racks; with resend=1 feeders use TCP
+//	site extra-feeder=1                               the last readout has a second board, with a feeder of its own
 //	3s power store-0 readouts for 1.5s                a time, a verb, nodes or roles, and how long
 //	3s cut readout-0 from farm control for 2s         the one verb with two lists of nodes
 //	lossless                                          no event may be incomplete or dead time
@@ -74,6 +75,7 @@ var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
 		m.after(lasts, func() { m.wipeReadout(100 * time.Millisecond); m.stateFile = old })
 	},
 	"unplug":        func(m *machine, lasts time.Duration) { m.cardsOf(m)[0].unplug(lasts) },
+	"lag":           func(m *machine, lasts time.Duration) { m.cardsOf(m)[0].delay(harmlessLag, lasts) },
 	"clock-forward": (*machine).stepClock,
 	"clock-back":    func(m *machine, step time.Duration) { m.stepClock(-step) },
 	"mask":          func(m *machine, _ time.Duration) { m.orderMask(true) },
@@ -89,6 +91,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"backup-control":    func(w *world, _ time.Duration) { backup = maps.Clone(w.quorum.records) },
 		"restore-control":   func(w *world, lasts time.Duration) { w.restartControl(lasts, maps.Clone(backup)) },
 		"wipe-control":      func(w *world, lasts time.Duration) { w.restartControl(lasts, map[string][]byte{}) },
+		"mask-feeder-ahead": maskFeederAhead,
 		"elect":             changeLeader,
 		"hold-stage-two":    holdStageTwo,
 		"transfer":          transferAndFree,
@@ -160,8 +163,12 @@ func (s *script) begin(w *world) {
 	if w.feedersResend {
 		w.fed, w.extraBoard = true, false
 	}
+	extraFeeder := s.counts["extra-feeder"] > 0
+	if extraFeeder {
+		w.fed, w.extraBoard = true, true
+	}
 	w.build()
-	if w.demands = s.demands; s.lossless {
+	if w.demands = s.demands; s.lossless || extraFeeder {
 		w.spillEvents = 100 * w.memoryEvents
 	}
 	verbs := siteVerbs()
