@@ -41,3 +41,14 @@ These figures are from the tests in `internal/storeclient/placement`, which run 
 The number of events lost with a pair is the same, and so is the chance of such a loss. They now lie in fewer blocks. A site with no more builders than stores gains little, since it has few pairs in use anyway.
 
 With stores of sizes one and six, every writer's estimate stays within one point of the true fill up to 90%. On real processes, the site that used to drop 1,400 to 2,000 events before it was 55% full drops none.
+
+## What it costs
+
+A builder now asks up to 23 stores for their room for each segment. Four alternating pairs of fills compared commit `e3ffe42b` with that commit plus this change, the [third copy](a-third-copy.md) and the [changes to repair](repair-beside-the-beam.md). Each ran the reference workload for 17 s at 4,000 events a second, on six builders and six stores in memory, with a new seed for each pair.
+
+| Processor seconds | Before | After |
+|---|---|---|
+| Farm | 11.21, 10.99, 10.76, 11.04 | 11.20, 11.43, 10.49, 10.90 |
+| Stores | 5.13, 5.27, 4.95, 5.14 | 5.31, 5.46, 4.92, 4.81 |
+
+The means are the same, at 11.0 and 5.1. The worst residence was 58 to 67 ms before, and 63 to 74 ms after. The top rate itself was not measured here.

@@ -32,6 +32,8 @@ It took three tries:
 
 Parked segments used to be repaired oldest first, which copies what stage two is about to delete. Newest first would read from only the dead store's [latest partners](placing-by-room.md). They are now taken in the order of their random names. Results and archives go before them all.
 
+`bench/disks/repair.py` kills one of twelve real store processes under beam, with each disk modelled at 50 MB/s. In one run, 514 MB were repaired in 4.8 s, which is 39% of the other disks' speed, with nothing shed and a worst residence of 194 ms. Before the change, one run gave 40% and 658 ms. Stage two is held in that trial, so that it deletes nothing, and so it does not compete. The trial shows that the steps and the reserve cost repair no speed, and only the table above shows the starving.
+
 ## A large archive held up the beam
 
 Once, while an archive of over a gigabyte was being written, residence passed 1 s and events were shed. The store wrote the whole archive to the page cache, outside the throttle, and synced it at the end. The beam's small syncs then waited behind all of it. Copies were synced in the same way.

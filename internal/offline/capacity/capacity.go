@@ -27,6 +27,8 @@ type Needs struct {
 	BoardBytes []float64
 	// Cabling, unless nil, is how many boards each of the Given readouts serves.
 	Cabling []int
+	// DisksPerMachine is how many stores share a machine's cores and link. If it is 0, the scenario says.
+	DisksPerMachine int
 	// Basis says where the figures come from, if not from a scenario.
 	Basis []string
 

@@ -56,6 +56,7 @@ type sizing struct {
 
 func newModel(n Needs) sizing {
 	sc := n.Scenario
+	n.DisksPerMachine = cmp.Or(n.DisksPerMachine, sc.Cluster.Disks, 1)
 	m := sizing{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
 	m.bytes = m.rate * float64(sc.Detector.EventBytes)
 	if m.BoardBytes = slices.Clone(n.BoardBytes); m.BoardBytes == nil {
@@ -80,6 +81,7 @@ func Make(n Needs) (Plan, error) {
 		return Plan{}, err
 	}
 	m, nodes := newModel(n), n.Scenario.Cluster
+	nodes.Store *= max(nodes.Disks, 1) // each disk is a store
 	if !n.Given {
 		nodes = m.chooseNodes()
 	}
@@ -200,11 +202,11 @@ func (m sizing) farm(readouts, nodes int) Role {
 // far larger than a store's memory. The disks are sized to let stage two keep pace, so only the farm sets the lag.
 func (m sizing) stores(nodes int) Role {
 	read := m.parkedBytes / float64(nodes)
-	written := 2 * read
+	written, sharing := 2*read, float64(m.DisksPerMachine)
 	cores := storeCost.cores(written, 0, 1) // the fitted cost of a written byte includes reading it
 	return Role{
-		Nodes: nodes, Cores: cores * float64(nodes), CPUShare: cores / float64(m.Store.Cores),
-		LinkShare: written / (m.Store.LinkGbitS * bytesPerGbit), DiskShare: (written + read) / (m.Store.DiskMBS * 1e6),
+		Nodes: nodes, Cores: cores * float64(nodes), CPUShare: sharing * cores / float64(m.Store.Cores),
+		LinkShare: sharing * written / (m.Store.LinkGbitS * bytesPerGbit), DiskShare: (written + read) / (m.Store.DiskMBS * 1e6),
 	}
 }
 

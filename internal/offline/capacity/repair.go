@@ -65,7 +65,7 @@ func (l layout) exposedS(bytes, lifeS float64) (storeS, rackS float64) {
 func (m sizing) addRepair(p *Plan) {
 	keeping, disk := m.Scenario.WithDefaults(), m.Store.DiskMBS*1e6
 	l := layout{stores: float64(p.Store.Nodes), racks: float64(min(m.Scenario.Cluster.Racks, p.Store.Nodes))}
-	l.inRack, l.bytesPerS = math.Ceil(l.stores/l.racks), model.RepairShare*min(disk, 2*m.Store.LinkGbitS*bytesPerGbit)
+	l.inRack, l.bytesPerS = math.Ceil(l.stores/l.racks), model.RepairShare*min(disk, 2*m.Store.LinkGbitS*bytesPerGbit/float64(m.DisksPerMachine))
 
 	r := Repair{ArchiveCopies: min(keeping.ArchiveCopies, int(l.racks))}
 	parked, saved := min(p.BufferBytesPerS*m.Lag.Seconds()/l.stores, p.BufferBytes), 0.0

@@ -38,3 +38,10 @@ func TestDaysOfBacklogOnTenRacksNeedAtMost2Point7BytesOfDiskForEach(t *testing.T
 		t.Errorf("a parked byte needs %.2f bytes of disk, and prescales begin after %v", each, span(p.ShedAfterS))
 	}
 }
+
+func TestEachDiskIsAStoreThatSharesItsMachinesLink(t *testing.T) {
+	one, twelve := tenRacks(t, func(*Needs) {}), tenRacks(t, func(n *Needs) { n.Scenario.Cluster.Disks = 12 })
+	near(t, "the stores", float64(twelve.Store.Nodes), 2400, 0)
+	near(t, "a disk's load", twelve.Store.DiskShare, one.Store.DiskShare/12, 0.001)
+	near(t, "a link's load", twelve.Store.LinkShare, one.Store.LinkShare, 0.001)
+}

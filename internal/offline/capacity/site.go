@@ -23,6 +23,7 @@ func (n *Needs) ForSite(s *sitefile.File) {
 	racks := map[int]bool{}
 	for _, store := range s.Of(site.Store) {
 		racks[store.Rack] = true
+		n.DisksPerMachine = max(n.DisksPerMachine, len(s.Process(store)))
 	}
 	n.Scenario, n.Cabling = s.Scenario, model.DetectorOf(s.Site).Cabling
 	n.Scenario.Rate, n.Scenario.Beam = s.PeakRate, scenario.Default().Beam
