@@ -14,7 +14,7 @@ A new leader places a command only when one of these holds (`ledger/beamtime.go`
 
 | Evidence | Wait after an election | The command goes by |
 |---|---|---|
-| The dispatcher reports a monotonic clock that has run since the fill began, and the leader's clock agrees | Two reports, or five if the clock must be set back | That clock |
+| The dispatcher reports a monotonic clock that has run since the fill began, and the leader's clock agrees | Two reports, or five if the leader's clock must be corrected | That clock |
 | The feeders' marks have kept pace with time | 2 s | The later of the marks and the wall clocks, but at most 30 s after the marks |
 | The marks have been watched, and do not keep pace, as when the boards stay off | 3 s | The latest time that any clock or mark has implied |
 | The fill's stop is already placed | None | The stop, so the command changes no event of the stopped run |
@@ -28,6 +28,7 @@ I narrowed the simulation's excuse first, and then played the first 6,000 schedu
 - **Counting any report as news.** While the mirrors are stalled, a dispatcher sends the same report again and again. The leader took that for marks that stood still, and began a menu 5.6 s early.
 - **Counting any report that differs from the last.** Two dispatchers each repeated an old report, in turns. Menus began 2.3 and 2.6 s early. A report now counts only if its clock has advanced by as much as the leader's since the report before.
 - **Believing a dispatcher that hears no readout.** Its clock had been set back to just before the fill's start, so it claimed to have dated the fill at the start, and no mark could refute that. A leader with a true clock adopted the false one.
+- **Correcting a clock by two reports.** This passed those schedules, and failed one of some 40,000 later ones. Two dispatchers each repeated a report that an election had held up, and a run began 0.15 s before its command.
 
 Two options were rejected on paper.
 

@@ -25,6 +25,9 @@ const (
 	watchMarksFor = caughtUpAfter + time.Second
 	// reportsBreakAfter is the longest gap between two reports across which the marks still count as being watched.
 	reportsBreakAfter = 2 * time.Second
+	// leastAgreeing is how many reports in a row must agree with their predecessors, if the leader's wall clock does not
+	// bear them out. Fewer could be old reports of several dispatchers, which an election has held up alike.
+	leastAgreeing = 4
 	// longestHiddenLag is the longest constant lag of the feeders that is allowed for. Such a lag looks just like a
 	// wall clock that was set forward, so this is also the most by which such a clock can delay a command.
 	longestHiddenLag = 30 * time.Second
@@ -36,6 +39,10 @@ type beamEvidence struct {
 	// clockIsSound means that the fill's start on the monotonic clock comes from a wall clock that was read as the fill
 	// began, by this leader or by a node whose time the dispatcher has handed on. No later step can have moved it.
 	clockIsSound bool
+	// corrected means that a report has changed this leader's clock. agreeing counts the latest reports whose clocks
+	// agreed with the report before.
+	corrected bool
+	agreeing  int
 	// earliestStart is the earliest start of the fill that any clock or mark has implied.
 	earliestStart time.Time
 	// dispatchersStart is the start by the clock in the last report. dispatcherIsSound is like clockIsSound, for that clock.
@@ -53,13 +60,18 @@ func (f *fill) hearFront(report model.Front, now time.Time, lead time.Duration) 
 	f.start = e.clock.Start(now, f.start, reading, marks, clockSlack)
 	start := now.Add(-reading.Beam)
 	e.dispatcherIsSound = !report.Stale && datesFromStart(reading, lead, max(marks, f.marksReached()))
-	if e.dispatcherIsSound && e.clock.Checked && f.start.Sub(start) <= model.ClockTolerance {
+	// A report that was held up, or is being sent again, implies a later start than the one before it. It is no news.
+	if e.agreeing++; start.Sub(e.dispatchersStart).Abs() > paceTolerance {
+		e.agreeing = 0
+	}
+	e.corrected = e.corrected || !f.start.Equal(was)
+	checked := e.clock.Checked && (!e.corrected || e.agreeing >= leastAgreeing)
+	if e.dispatcherIsSound && checked && f.start.Sub(start) <= model.ClockTolerance {
 		e.clockIsSound = true
 	} else if !f.start.Equal(was) {
 		e.clockIsSound = false
 	}
-	// A report that was held up, or is being sent again, implies a later start than the one before it. It is no news.
-	if !report.Stale && start.Sub(e.dispatchersStart).Abs() <= paceTolerance {
+	if !report.Stale && e.agreeing > 0 {
 		e.watch(now)
 	}
 	e.dispatchersStart = start

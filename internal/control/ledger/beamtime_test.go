@@ -121,3 +121,18 @@ func TestAStopIgnoresTheLeadersClockIfTheMarksBearOutTheDispatchers(t *testing.T
 		t.Errorf("the boards stop %v after the command", late)
 	}
 }
+
+// Two dispatchers each repeat a report that the last leader did not answer. Both are equally old, so they agree.
+func TestTwoReportsThatWereHeldUpAlikeDoNotProveAClock(t *testing.T) {
+	r, beamTime := steppedRig(t, -40*time.Second)
+	for range 2 {
+		r.pass(400 * time.Millisecond)
+		made := beamTime() - 3*time.Second
+		r.report(frontAt(made, made, made))
+	}
+	for errors.Is(r.AwaitClock(r.clock), ErrAgain) {
+		r.pass(200 * time.Millisecond)
+		r.report(frontAt(beamTime(), beamTime(), beamTime()))
+	}
+	r.wantCommandsWithin(beamTime(), 2*time.Second)
+}
