@@ -9,3 +9,5 @@ A real readout corrects its buffer's clock at a dispatcher's first call, which t
 **Fix.** If a mark is ahead of the clock, the clock proves nothing. A packet whose own beam time is after the mark is then kept.
 
 **Test.** `TestAClockThatIsFarBehindMakesNoStraysOfPacketsWhoseMarksAreLate`.
+
+**A smaller step.** That fix was not enough. A later schedule set a clock back by 1.5 s, while a feeder lagged by more. The marks were then not ahead of the clock, and packets were freed again. A packet is now also kept if its time is after the mark and at most 30 s ahead of the clock. The cost is that a stray with such a time stays until the marks pass it, unless other packets overtake it first. The test is `TestAClockThatHidesALagMakesNoStrays`.

@@ -322,7 +322,15 @@ func (p *piped) resend(all []byte, id uint64) {
 
 // The feeder's marks are 3 s late, and the first of them cover events that were lost before the ring was made.
 func TestAClockThatIsFarBehindMakesNoStraysOfPacketsWhoseMarksAreLate(t *testing.T) {
-	const lost, events, ahead = 30, 40, int64(30 * time.Minute)
+	wantNoStraysOfLateMarks(t, int64(30*time.Minute))
+}
+
+// The clock has been set back by just as much as the marks are late, so they seem to be on time.
+func TestAClockThatHidesALagMakesNoStrays(t *testing.T) { wantNoStraysOfLateMarks(t, 0) }
+
+// wantNoStraysOfLateMarks is given how far the marks are ahead of the readout's clock.
+func wantNoStraysOfLateMarks(t *testing.T, ahead int64) {
+	const lost, events = 30, 40
 	withPiped(t, func(p *piped) {
 		d := p.drive(4, 2, 1<<16)
 		d.mark(0, 0)

@@ -31,9 +31,9 @@ type Window struct {
 	starvedAt   time.Time
 	starvedHead uint64
 	// condemned means that the packets before starvedHead are strays, unless the next mark covers them or their own
-	// beam time is sparedFromNs or later.
-	condemned    bool
-	sparedFromNs int64
+	// beam time lies from sparedFromNs to sparedToNs.
+	condemned                bool
+	sparedFromNs, sparedToNs int64
 }
 
 // NewWindow begins to read a feeder's ring at its tail. All connections that bring the ring must share the Window.
@@ -64,7 +64,7 @@ func (w *Window) next(covered func(*board.PacketHead) bool, passOver func(error)
 			w.waiting = slices.Delete(w.waiting, at, at+1)
 			return earliest
 		}
-		if !w.condemned || !w.freeStrays(func(p ringPacket) bool { return p.lease.Before(w.starvedHead) && p.LastNs < w.sparedFromNs }, passOver) {
+		if !w.condemned || !w.freeStrays(w.isCondemned, passOver) {
 			w.condemned = false
 			return earliest
 		}
@@ -136,11 +136,15 @@ func (w *Window) taken(lease *ring.Lease, passOver func(error)) {
 	}
 }
 
+func (w *Window) isCondemned(p ringPacket) bool {
+	return p.lease.Before(w.starvedHead) && (p.LastNs < w.sparedFromNs || p.LastNs > w.sparedToNs)
+}
+
 // starve records a mark whose packets are missing, and which lags the clock by so much. Packets that were already in
 // the ring patience before the mark's own time cannot belong to later events.
 //
-// If the mark is ahead of the clock, the clock may be wrong, and then nobody knows how late the mark is. Packets that say
-// that they come after the mark are believed in that case.
+// A clock that has been set back hides some of the lag. So a packet is kept if its own beam time is after the mark, and
+// at most SilentPatience ahead of the clock. If even the mark is ahead of the clock, any later time is believed.
 func (w *Window) starve(now time.Time, markNs int64, lag, patience time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -150,9 +154,10 @@ func (w *Window) starve(now time.Time, markNs int64, lag, patience time.Duration
 	case w.starvedAt.IsZero():
 		w.starvedAt, w.starvedHead = now, w.Head()
 	case now.Sub(w.starvedAt)-max(lag, 0) >= patience:
-		w.starvedAt, w.condemned, w.sparedFromNs = time.Time{}, true, math.MaxInt64
+		w.starvedAt, w.condemned = time.Time{}, true
+		w.sparedFromNs, w.sparedToNs = markNs, markNs+int64(lag+SilentPatience)
 		if lag < -patience/4 {
-			w.sparedFromNs = markNs
+			w.sparedToNs = math.MaxInt64
 		}
 	}
 }
