@@ -257,9 +257,9 @@ func (c *checker) checkUnmask(s *parcel.Sheet) {
 }
 
 // dropsMayBeForgotten reports whether no node may know that the readout with two feeders has dropped a fragment of an
-// event. That needs the readout to have fallen silent since the collision.
+// event. That needs the readout to have fallen silent since the collision, and the dispatcher to have been replaced.
 func (c *checker) dropsMayBeForgotten(fill ids.Fill, id uint64) bool {
 	card := c.w.cards[len(c.w.cards)-1]
 	d := card.drivers[slices.IndexFunc(card.drivers, func(d *driver) bool { return d.fill.Number == fill })]
-	return card.at.silentSince(d.timeOf(c.schedule.TimeOf(id)))
+	return card.at.silentSince(d.timeOf(c.schedule.TimeOf(id))) && len(c.sessions[fill]) > 1
 }
