@@ -85,19 +85,20 @@ type Order struct {
 
 // Dispatcher dispatches one run. It is not safe for concurrent use.
 type Dispatcher struct {
-	config   Config
-	timing   timing.Timing
-	sizer    sizer
-	beam     beam
-	builders farm
-	capacity capacity
-	copies   copies
-	memory   memory
-	spills   spills
-	buffer   buffer
-	ladder   ladder
-	losses   losses.Book
-	menus    map[string]wire.MenuCosts // by version, as the builders describe them
+	config    Config
+	timing    timing.Timing
+	sizer     sizer
+	sliceSize sliceSize
+	beam      beam
+	builders  farm
+	capacity  capacity
+	copies    copies
+	memory    memory
+	spills    spills
+	buffer    buffer
+	ladder    ladder
+	losses    losses.Book
+	menus     map[string]wire.MenuCosts // by version, as the builders describe them
 
 	menuRanges menuRanges
 
@@ -192,6 +193,7 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
 	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
 	d.sharedBusy = c.sharedBusy()
+	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)
 	d.steerBuffer(now)
 	if c.builders > 0 { // no step would help a site that has no builder
 		d.climb(now, b)

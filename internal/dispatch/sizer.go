@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -87,23 +86,4 @@ func (s *sizer) fetchShare() float64 {
 		share = min(share, s.mostFetchingNs/(s.mostFetchingNs+s.leastJudgingNs))
 	}
 	return share
-}
-
-// sliceEvents is the size of a full slice for a builder, if each event asks so much of it. Builders
-// that have slowed down get less, so that they still finish in time.
-func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
-	s, prices := &d.sizer, &d.capacity.prices
-	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
-	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
-	for _, l := range d.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
-		if l.kind == model.ReadoutResource && d.capacity.machines.all[l.machine].queues() {
-			fitting := (d.timing.Buffer / 2 / leastInFlight).Seconds() / d.capacity.seconds(l, each)
-			events = min(events, max(fitting, d.rate*d.timing.Gather.Seconds(), 1))
-		}
-	}
-	if d.sharedBusy == 1 { // smaller slices would cost the bottleneck more messages
-		return uint64(events)
-	}
-	inTime := float64(d.timing.Park/2) / max(d.flow.pace*prices.farm(each), 1)
-	return uint64(min(events, max(inTime, events/4, 1)))
 }

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/selection/engine"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
@@ -64,4 +65,12 @@ func (s *slots) give(taken *slot) {
 	s.free = append(s.free, taken)
 	s.mu.Unlock()
 	s.count.Release(1)
+}
+
+// UsualSliceBytes is the largest slice that a builder with so many workers gets while the site keeps up. A slice then
+// has no more events than the beam brings while they are gathered.
+func UsualSliceBytes(s *site.Site, workers int) int {
+	readouts := len(s.Of(site.Readout))
+	gathered := s.PeakRate * float64(s.EventBytes()) * timing.For(readouts, s.ReadoutBuffer).Gather.Seconds()
+	return min(timing.BuilderSliceBytes(workers), int(s.BufferBytes/4), timing.SliceBytes(readouts), max(int(gathered), timing.ModestSliceBytes))
 }

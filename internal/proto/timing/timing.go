@@ -1,7 +1,9 @@
 // Package timing holds the times and sizes on which the dispatcher and the builders must agree.
 package timing
 
-import "time"
+import (
+	"time"
+)
 
 // Depth is how many slices a builder builds and judges at once. Those that only
 // wait for their stores come on top.
@@ -42,25 +44,32 @@ func SpillAge(buffer time.Duration) time.Duration { return buffer * 55 / 100 }
 // SlowWrite is how long a builder's write may wait for the stores before the builder stops taking slices.
 func (t Timing) SlowWrite() time.Duration { return 2 * t.Patience }
 
+// SliceTime is how long a builder may take for a slice that is more than modest. A builder can fail at the end of that
+// time, be waited for, and have the slice built again, and its events still stay within half of the readouts' memory.
+func (t Timing) SliceTime() time.Duration { return t.Park / 3 }
+
 // NoteEvery is how often a builder with work speaks, even with nothing to say.
 func (t Timing) NoteEvery() time.Duration { return t.Patience * 2 / 5 }
 
 const (
-	// messageBytes is what one readout should send for a slice, so that the fixed cost of a message is small beside it.
-	// With few readouts it rises to fewMessageBytes, as long as the slice stays within fewSliceBytes.
-	messageBytes, fewMessageBytes, fewSliceBytes = 512 << 10, 3 << 20, 40 << 20
+	// MessageBytes is what one readout should send for a slice, so that the fixed cost of a message is small beside it.
+	MessageBytes = 512 << 10
+	// ModestSliceBytes is a slice that any builder can be expected to build in good time.
+	ModestSliceBytes = 40 << 20
+	// With few readouts, each sends up to fewMessageBytes, as long as the slice stays modest.
+	fewMessageBytes = 3 << 20
 	// leastSliceBytes keeps the cost of the slice itself small.
 	leastSliceBytes = 16 << 20
 )
 
-// SliceBytes is the size of a full slice, for a builder that can take it.
+// SliceBytes is the size of a full slice, for a builder that has the memory and the time for it.
 func SliceBytes(readouts int) int {
-	return max(readouts*messageBytes, min(readouts*fewMessageBytes, fewSliceBytes), leastSliceBytes)
+	return max(readouts*MessageBytes, min(readouts*fewMessageBytes, ModestSliceBytes), leastSliceBytes)
 }
 
-// BuilderSliceBytes is the largest slice for a builder with the given number of workers. It is what up to four cores
-// build in about a tenth of a second.
-func BuilderSliceBytes(workers int) int { return min(workers, 4) * 28 << 20 }
+// BuilderSliceBytes is the largest slice that a builder with the given number of workers has memory for. A builder
+// holds four slices, so this costs it about half a gigabyte for each of its first two workers.
+func BuilderSliceBytes(workers int) int { return min(workers, 2) * 120 << 20 }
 
 // SealAfter is how long a builder's segment stays open. It grows with the farm,
 // so that the ledger gets at most about 120 segments a second.

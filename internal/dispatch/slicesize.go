@@ -1,0 +1,56 @@
+package dispatch
+
+// A slice costs one message to and from every readout, whatever its size. With hundreds of readouts those messages cost
+// as much as the bytes do, so slices should be as large as possible. What limits them is residence: a slice's events
+// stay in the readouts until all of them are built (journal/larger-slices.md).
+
+import (
+	"cmp"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
+)
+
+// paceRecovery is how long it takes for slices to follow builders that have become slower for good.
+const paceRecovery = 10 * time.Second
+
+// sliceSize remembers how quickly the builders worked before the site became busy.
+//
+// A site that is short of processor time makes every slice slow. Smaller slices would bring more messages, which make
+// it shorter still. So slices keep the size that they had while the site was well.
+type sliceSize struct {
+	easyPace float64 // as flow.pace
+}
+
+// follow takes the builders' present pace. It believes a quicker pace at once, and a slower one only while the site is at ease.
+func (s *sliceSize) follow(pace float64, elapsed time.Duration, atEase bool) {
+	if s.easyPace = min(cmp.Or(s.easyPace, pace), pace); atEase {
+		s.easyPace += (pace - s.easyPace) * min(float64(elapsed)/float64(paceRecovery), 1)
+	}
+}
+
+// sliceEvents is the size of a full slice for a builder, if each event asks so much of it.
+func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
+	s, prices := &d.sizer, &d.capacity.prices
+	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
+	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
+	for _, l := range d.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
+		if l.kind == model.ReadoutResource && d.capacity.machines.all[l.machine].queues() {
+			fitting := (d.timing.Buffer / 2 / leastInFlight).Seconds() / d.capacity.seconds(l, each)
+			events = min(events, max(fitting, d.rate*d.timing.Gather.Seconds(), 1))
+		}
+	}
+	// The builder gets more than a modest slice only once it is known to have the time.
+	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
+	within := func(t time.Duration, pace float64) float64 { return float64(t) / max(pace*prices.farm(each), 1) }
+	modest, grown := min(events, eventsIn(timing.ModestSliceBytes)), 0.0
+	if d.flow.pace > 0 {
+		worthwhile := eventsIn(d.config.Readouts * timing.MessageBytes)
+		grown = min(within(d.timing.SliceTime(), cmp.Or(d.sliceSize.easyPace, d.flow.pace)), within(d.timing.Park, d.flow.pace), worthwhile)
+	}
+	if d.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
+		modest = max(min(modest, within(d.timing.Park/2, d.flow.pace)), modest/4)
+	}
+	return uint64(max(min(events, max(modest, grown)), 1))
+}

@@ -1,0 +1,66 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// sizingBench is a dispatcher for 480 readouts, with one builder that reports whatever times a test chooses.
+type sizingBench struct {
+	*Dispatcher
+	builder *Builder
+	now     time.Duration
+}
+
+func newSizingBench() *sizingBench {
+	d := New(Config{Timing: timing.For(480, 2*time.Second), Readouts: 480, EventBytes: rigEventBytes})
+	return &sizingBench{Dispatcher: d, builder: d.Join("farm", timing.BuilderSliceBytes(1))}
+}
+
+// settle builds slices for a minute, each at a fixed cost for its messages and a cost for each event. It returns the size that they end with.
+func (b *sizingBench) settle(messages, perEvent time.Duration, atEase bool) (events uint64) {
+	for end := b.now + time.Minute; b.now < end; {
+		events = b.sliceEvents(b.builder, wholeEvent)
+		took := messages + time.Duration(events)*perEvent
+		b.now += took
+		b.measure(b.now, &attempt{builder: b.builder, slice: ids.Range{End: events}, each: wholeEvent, given: b.now - took},
+			wire.Result{Ending: wire.Durable, Bytes: int(events) * rigEventBytes, Fetching: took, Busy: took})
+		b.sliceSize.follow(b.flow.pace, took, atEase)
+	}
+	return events
+}
+
+func TestSlicesGrowAsFarAsTheBuildersTimeAndMemoryAllow(t *testing.T) {
+	for name, c := range map[string]struct {
+		perEvent    time.Duration
+		least, most uint64
+	}{
+		"a quick builder, bound by its memory": {100 * time.Microsecond, 1048, 1048},
+		"a port of 400 MB/s":                   {300 * time.Microsecond, 450, 550},
+		"a port of 1 Gbit/s":                   {time.Millisecond, 200, 250},
+	} {
+		if got := newSizingBench().settle(20*ms, c.perEvent, true); got < c.least || got > c.most {
+			t.Errorf("%s: a slice has %d events", name, got)
+		}
+	}
+}
+
+func TestAnOverloadThatMessagesCauseDoesNotShrinkSlices(t *testing.T) {
+	b := newSizingBench()
+	before := b.settle(20*ms, 100*time.Microsecond, true)
+	if after := b.settle(300*ms, 100*time.Microsecond, false); after != before {
+		t.Errorf("a slice had %d events, and has %d now that its messages take 300 ms", before, after)
+	}
+}
+
+func TestSlicesShrinkEvenUnderOverloadIfTheyWouldMissTheirDeadline(t *testing.T) {
+	b := newSizingBench()
+	b.settle(20*ms, 100*time.Microsecond, true)
+	if events := b.settle(20*ms, time.Millisecond, false); time.Duration(events)*time.Millisecond > b.timing.Park {
+		t.Errorf("a slice has %d events of 1 ms each", events)
+	}
+}
