@@ -50,7 +50,6 @@ func newPlanCommand(o *options) *cobra.Command {
 	flags.DurationVar(&needs.Lag, "lag", needs.Lag, "how far stage two may be behind at the end of a fill")
 	flags.DurationVar(&needs.Fill, "fill", needs.Fill, "length of a fill")
 	flags.Float64Var(&needs.Load, "load", needs.Load, "`share` of any core, link or disk that may be used")
-	flags.IntVar(&needs.MTU, "mtu", needs.MTU, "largest packet between readouts and the farm, in `bytes`")
 	flags.Float64Var(&needs.StoreFailures, "store-failures", needs.StoreFailures, "`share` of the stores that a year destroys")
 	flags.Float64Var(&needs.RackFailures, "rack-failures", needs.RackFailures, "`share` of the racks that a year destroys")
 	for role, m := range map[string]*capacity.Machine{"readout": &needs.Readout, "farm": &needs.Farm, "store": &needs.Store} {

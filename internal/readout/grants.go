@@ -46,7 +46,7 @@ type Sender struct {
 	Socket   Socket
 	Clock    pace.Clock
 
-	packing *packing // nil if the builder is on this machine, where bytes cost less to send than to pack
+	packing *packing // nil while no port is short, since bytes then cost less to send than to pack
 	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
@@ -60,6 +60,7 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 	if !conn.Local() {
 		s.packing = r.packing
 	}
+	conn.EnlargeSendBuffer()
 	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {

@@ -55,7 +55,7 @@ func New(env node.Env) *Fetcher {
 	for _, n := range env.Site.Of(site.Readout) {
 		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
 	}
-	f.turn = rand.N(len(f.sources))
+	f.turn, f.window.links = rand.N(len(f.sources)), len(f.sources)
 	return f
 }
 
@@ -158,20 +158,13 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 		j.Finish(ErrSourceLost)
 		return nil, false
 	}
-	eventBytes := s.bytesOf(&r)*j.weight() + indexEntryBytes
-	sent := s.sentShareOf(&r)
-	events, most := r.Events.Len(), max(1, uint64(float64(f.window.pieceBytes())/(eventBytes*sent)))
-	pieces := (events + most - 1) / most
-	events = (events + pieces - 1) / pieces
-	expected, segment := int(float64(events)*eventBytes), f.window.segmentBytes()
-	r.bytes = max(int(float64(expected)*sent), segment) // the smallest message is a packet too
-	if !f.window.take(r.bytes) {
+	allowed := f.window.allow(r.Events.Len(), s.bytesOf(&r)*j.weight()+indexEntryBytes, s.sentShareOf(&r), s.inFlight)
+	if r.bytes = allowed.room; !f.window.take(r.bytes) {
 		return nil, false
 	}
 	j.waiting = j.waiting[1:]
-	j.askAgain(r.split(events))
+	j.askAgain(r.split(allowed.events))
 	r.at = time.Since(f.start)
-	// Some leeway saves a second message for events that are a little larger than usual.
-	s.grant(r, expected+max(expected/4, segment))
+	s.grant(r, allowed.maxBytes)
 	return s, true
 }

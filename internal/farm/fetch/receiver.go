@@ -26,6 +26,10 @@ type receiver struct {
 	socket *link.Socket
 	loss   lossWatch
 	piece  wire.Piece
+
+	throttle throttle
+	// These are the fetcher's, as of this link's last piece.
+	linkBytes int
 }
 
 // nextPiece reads a piece's frame, and leaves the bytes that follow it.
@@ -65,13 +69,20 @@ func (r *receiver) receive() error {
 		return err
 	}
 	came := arrival{bytes: r.piece.SentBytes(), granted: asked.at, began: began, ended: time.Since(r.start)}
-	came.previous = r.loss.next(asked.at, r.socket.Path().OutOfOrder, r.piece.LostPackets)
+	path := r.socket.Path()
+	came.previous = r.loss.next(asked.at, path.OutOfOrder, r.piece.LostPackets)
+	inFlight := r.throttle.adjust(r.linkBytes, path)
 	r.pieces.Add(1)
 	r.received.Add(int64(r.piece.SentBytes()))
 	if came.previous.lossy {
 		r.lossy.Add(1)
 	}
-	r.change(func() { r.answered(); r.window.learn(came); j.Land(asked, flaws, doubtful) })
+	r.change(func() {
+		r.answered()
+		r.window.learn(came)
+		r.source.inFlight, r.linkBytes = inFlight, r.window.linkBytes()
+		j.Land(asked, flaws, doubtful)
+	})
 	return nil
 }
 

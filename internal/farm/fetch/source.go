@@ -28,6 +28,7 @@ type source struct {
 	granted    []Request    // in the order of their answers
 	owingSince time.Time
 	stalled    bool // its last connection was closed for that, and none has carried padding since
+	inFlight   int  // the most bytes that conn can have on their way, or 0 if it is not throttled
 	unsent     []byte
 	eventBytes float64        // the mean record
 	saved      float64        // the share of the records' bytes that packing can be expected to save
@@ -137,10 +138,11 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	if err != nil {
 		return false
 	}
-	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn}
+	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn, throttle: throttle{socket: conn}}
 	segmentBytes := conn.Path().SegmentBytes
 	var stalled bool
-	f.change(func() { f.window.linked(segmentBytes); stalled = s.stalled })
+	f.change(func() { f.window.linked(segmentBytes); stalled, r.linkBytes = s.stalled, f.window.linkBytes() })
+	r.throttle.adjust(r.linkBytes, conn.Path())
 	if !s.exercised {
 		// It is tried only once. A readout that is too busy to answer a whole farm in time would otherwise be asked by all of it again.
 		if s.exercised = true; r.exercise(ctx) != nil {
@@ -149,7 +151,9 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	} else if stalled && r.retry(segmentBytes) != nil { // it may pass small packets and no others
 		return false
 	}
+	inFlight := r.throttle.adjust(r.linkBytes, conn.Path())
 	f.change(func() {
+		s.inFlight = inFlight
 		if s.conn, s.told, s.stalled = conn, (wire.ReleaseID{}), false; s.address != address {
 			_ = conn.Close()
 		}

@@ -23,6 +23,10 @@ const (
 	piecesInWindow = 4
 	mostPieceBytes = 3 << 20 // with its leeway it fits the usual send buffer of 4 MiB
 
+	// A link's share of the window grows to ampleLinkBytes, which is two of the largest packets that a kernel passes to
+	// its network card. From there on more links share the window, up to mostSharers.
+	mostSharers, ampleLinkBytes = 16, 128 << 10
+
 	// queueTime is the queue that a growing window may build at the port.
 	queueTime = 500 * time.Microsecond
 	// roundWindows is how many windows' worth of bytes make one measurement of the rate.
@@ -43,6 +47,7 @@ const (
 // are lost. Delay never lowers it: a busy processor looks just like a queue.
 type window struct {
 	taken int
+	links int // to readouts
 
 	segment int // the smallest that any link carries; 0 until one is up
 	needed  int // to keep the port busy, by the best round so far
@@ -51,6 +56,7 @@ type window struct {
 	roundTrip  time.Duration // the quickest answer to a grant
 	roundSince time.Duration
 	roundBytes int
+	bestRate   float64 // of any round, in bytes a second
 
 	losses    uint32        // a bit for each recent piece
 	cutAt     time.Duration // pieces granted before this tell of an older limit
@@ -81,9 +87,12 @@ func (w *window) segmentBytes() int {
 	return w.segment
 }
 
+// hasPort reports whether any readout is on another machine.
+func (w *window) hasPort() bool { return w.segment < loopbackSegment }
+
 // wanted is the limit if the port never overflows.
 func (w *window) wanted() int {
-	if w.segment >= loopbackSegment {
+	if !w.hasPort() {
 		return mostBytes
 	}
 	usual := min(usualSegments*w.segmentBytes(), mostUsualBytes)
@@ -100,13 +109,18 @@ func (w *window) limit() int {
 // pieceBytes is the most that one grant should ask for, so that a few are always under way.
 func (w *window) pieceBytes() int { return min(w.limit()/piecesInWindow, mostPieceBytes) }
 
-// SettledPieceBytes is the largest piece that a builder asks for once its window has grown to fill a port that loses
-// no packets. It leaves out the round trip, which is short beside queueTime on a site's own network.
-func SettledPieceBytes(mtu int, portBytesPerS float64) int {
-	const headerBytes = 1500 - ethernetSegment
-	w := window{segment: mtu - headerBytes, needed: int(min(portBytesPerS*queueTime.Seconds(), mostBytes))}
-	return w.pieceBytes()
+// linkBytes is what each link should be throttled to, or 0 if links need no throttle. A window that has grown is shared
+// among more links, so that it stays in use while some readouts are slow to wake.
+func (w *window) linkBytes() int {
+	if !w.hasPort() {
+		return 0
+	}
+	sharers := min(max(w.links/2, piecesInWindow), mostSharers)
+	return max(min(w.pieceBytes(), ampleLinkBytes), w.limit()/sharers)
 }
+
+// MostPieceBytes is the most that one grant asks for. A larger part of a slice comes in several pieces.
+const MostPieceBytes = mostPieceBytes
 
 // take reserves room. An empty window takes anything, so that one huge event cannot block it.
 func (w *window) take(bytes int) bool {
@@ -135,18 +149,21 @@ func (w *window) measureRate(a arrival) {
 	}
 	if w.roundBytes == 0 {
 		w.roundSince = a.granted
+	} else if a.granted < w.roundSince { // some of it may have crossed the port before the round began
+		return
 	}
 	w.roundBytes += a.bytes
 	if took := a.ended - w.roundSince; w.roundBytes >= roundWindows*w.limit() && took > 0 {
 		// A piece holds its room until its last byte, so the round trip needs one piece more.
 		cover := w.roundTrip + w.roundTrip/piecesInWindow + queueTime
 		w.needed = max(w.needed, int(float64(w.roundBytes)*float64(cover)/float64(took)))
-		w.roundBytes = 0
+		w.roundBytes, w.bestRate = 0, max(w.bestRate, float64(w.roundBytes)/took.Seconds())
 	}
 }
 
 func (w *window) watchLoss(a arrival) {
-	if w.losses <<= 1; a.previous.lossy {
+	// A large piece has more packets to lose by chance, so it counts as several, of which at most one is lossy.
+	if w.losses <<= min(max(a.bytes/w.pieceBytes(), 1), overflowLosses); a.previous.lossy {
 		w.losses |= 1
 	}
 	switch {

@@ -40,8 +40,6 @@ type Needs struct {
 	Lag, Fill time.Duration
 	// Load is the most that may be used of any core, link or disk, from 0 to 1.
 	Load float64
-	// MTU is the largest packet between readouts and the farm, in bytes.
-	MTU int
 	// StoreFailures and RackFailures are the shares of the stores and of the racks that a year destroys.
 	StoreFailures, RackFailures float64
 
@@ -60,7 +58,7 @@ func DefaultNeeds() Needs {
 	server := Machine{Cores: 32, LinkGbitS: 25, DiskMBS: 1500}
 	return Needs{
 		Scenario: scenario.Default(), Stage1: 19 * time.Microsecond, Stage2: 385 * time.Microsecond, PackingSaves: 0.3,
-		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, MTU: 1500, Readout: server, Farm: server, Store: server,
+		Lag: 4 * time.Hour, Fill: 12 * time.Hour, Load: 0.7, Readout: server, Farm: server, Store: server,
 		StoreFailures: 0.02, RackFailures: 0.002,
 	}
 }
@@ -74,8 +72,6 @@ func (n Needs) check() error {
 	switch {
 	case !(n.Load > 0 && n.Load <= 1):
 		return fmt.Errorf("the load is %v, and must be above 0 and at most 1", n.Load)
-	case n.MTU < 576 || n.MTU > 65536:
-		return fmt.Errorf("the MTU is %d, and must be from 576 to 65536", n.MTU)
 	case !(min(n.StoreFailures, n.RackFailures) >= 0 && max(n.StoreFailures, n.RackFailures) <= 1):
 		return errors.New("the shares of stores and of racks that fail in a year must be from 0 to 1")
 	case n.Stage1 < 0 || n.Stage2 < 0:

@@ -33,7 +33,7 @@ func TestThePlanAgreesWithRealFills(t *testing.T) {
 	p := plan(t, func(n *Needs) {
 		small := Machine{Cores: 1, LinkGbitS: 1.55, DiskMBS: 250}
 		n.Given, n.Lag, n.Readout, n.Farm, n.Store = true, 0, small, small, small
-		n.PackingSaves, n.MTU = 0, 60_000 // those readouts did not pack, and their network was a tunnel
+		n.PackingSaves = 0 // those readouts did not pack
 		n.Scenario.Rate, n.Scenario.Cluster = 75_000, scenario.Cluster{Readout: 60, Farm: 60, Store: 6, Control: 3, Racks: 3}
 	})
 	near(t, "the ceiling", p.CeilingRate, 90_000, 0.05)
@@ -136,18 +136,15 @@ func TestTheChosenStoresServeStageTwoAndRepairWithARackLost(t *testing.T) {
 	}
 }
 
-// The wanted figures are arithmetic on the mean pieces of real fills: 107 KB at an MTU of 1,500, and no splitting on loopback.
-func TestPiecesAreCountedAtTheNetworksMTU(t *testing.T) {
-	at := func(mtu int, linkGbitS float64) Plan {
+func TestAReadoutsPartOfASliceIsOnePieceUnlessItIsHuge(t *testing.T) {
+	at := func(readouts int, linkGbitS float64) Plan {
 		return plan(t, func(n *Needs) {
-			n.Given, n.Scenario.Rate, n.Scenario.Cluster.Readout, n.PackingSaves = true, 30e6, 480, 0
-			n.MTU, n.Farm.LinkGbitS = mtu, linkGbitS
+			n.Given, n.Scenario.Rate, n.Scenario.Cluster.Readout, n.PackingSaves = true, 30e6, readouts, 0
+			n.Farm.LinkGbitS = linkGbitS
 		})
 	}
-	near(t, "the pieces on loopback", at(65536, 25).PiecesPerS, 14.7e6, 0.02)
-	near(t, "the pieces on a port of 25 Gbit/s", at(1500, 25).PiecesPerS, 16.2e6, 0.05)
-	near(t, "the pieces of 107 KB", at(1500, 6.85).PiecesPerS, 37e6, 0.05)
-	if small, large := at(1500, 6.85).Readout.Cores, at(65536, 6.85).Readout.Cores; small < 1.5*large {
-		t.Errorf("readouts need %.0f cores for small pieces, and %.0f for large ones", small, large)
-	}
+	const bytesPerS = 30e6 * 120e3
+	near(t, "the pieces of full slices", at(480, 25).PiecesPerS, bytesPerS/(512<<10), 0.02)
+	near(t, "the pieces when a port brings 83 MB in a slice's time", at(480, 4).PiecesPerS, 480*bytesPerS/83.3e6, 0.02)
+	near(t, "the pieces when two readouts share a slice of 16 MiB", at(2, 25).PiecesPerS, 6*bytesPerS/(16<<20), 0.02)
 }

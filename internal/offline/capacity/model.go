@@ -126,9 +126,12 @@ func (m sizing) chooseNodes() scenario.Cluster {
 	return c
 }
 
-// sliceEvents is where the dispatcher cuts: by size, by stage one's time, or by age.
+// sliceEvents is where the dispatcher cuts: by size, by the builder's time, by stage one's time, or by age.
 func (m sizing) sliceEvents(readouts int) uint64 {
-	sliceBytes := min(timing.SliceBytes(readouts), timing.BuilderSliceBytes(m.Farm.Cores))
+	cores, seconds := float64(m.Farm.Cores), timing.For(readouts, m.Scenario.ReadoutBuffer).SliceTime().Seconds()
+	byCores := (seconds*cores - farmCost.cores(0, float64(readouts), 0)) / (farmCost.cores(1, 0, 0) + m.stage1S*m.rate/m.bytes)
+	inTime := int(min(byCores, seconds*m.Farm.LinkGbitS*bytesPerGbit))
+	sliceBytes := min(timing.SliceBytes(readouts), timing.BuilderSliceBytes(m.Farm.Cores), max(inTime, timing.ModestSliceBytes))
 	full := dispatch.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
 	gathered := m.rate * timing.For(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
 	return min(full, uint64(math.Ceil(gathered)))
@@ -151,12 +154,11 @@ func (m sizing) readoutBytes(readouts int) (bytes []float64) {
 }
 
 // piecesOf returns the pieces a second of a readout that has the given bytes a second. A builder asks for a readout's
-// part of a slice in several pieces if the part is large beside the builder's window.
+// part of a slice in several pieces if the part is larger than any piece.
 func (m sizing) piecesOf(bytesPerS float64, readouts int) float64 {
 	slicesPerS := m.rate / float64(m.sliceEvents(readouts))
-	pieceBytes := float64(fetch.SettledPieceBytes(m.MTU, m.Farm.LinkGbitS*bytesPerGbit))
 	sentBytesPerS := bytesPerS - m.PackingSaves*min(bytesPerS, packedBytesPerS)
-	return slicesPerS * math.Ceil(sentBytesPerS/slicesPerS/pieceBytes)
+	return slicesPerS * math.Ceil(sentBytesPerS/slicesPerS/fetch.MostPieceBytes)
 }
 
 // piecesPerS counts the pieces of all readouts together.

@@ -30,7 +30,11 @@ func Dial(ctx context.Context, from site.Node, addr string, key []byte, hello He
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	hello.Version, hello.From = Version, from.Name()
-	conn, err := link.Dial(dialling, from, addr, key)
+	dial := link.Dial
+	if hello.Purpose == ForGrants {
+		dial = link.DialToThrottle
+	}
+	conn, err := dial(dialling, from, addr, key)
 	if err != nil {
 		return nil, err
 	}

@@ -19,20 +19,32 @@ const firstWindowBytes = 1 << 20
 // tune sets a socket up before it connects or listens; accepted sockets inherit
 // from the listener. Go itself turns Nagle's delay off. A kernel that refuses an
 // option is left at its default, and checkKernel says what that costs.
-func tune(_, _ string, raw syscall.RawConn) error {
+func tune(network, address string, raw syscall.RawConn) error {
+	return errors.Join(tuneWithUsualWindow(network, address, raw), raw.Control(func(fd uintptr) { enlargeReceiveBuffer(fd, firstWindowBytes) }))
+}
+
+// enlargeReceiveBuffer sets a high low-water mark, which makes the kernel enlarge the buffer. The buffer stays when the
+// mark is lowered. SO_RCVBUF would be cut to the machine's limit, and would stop the buffer from growing.
+func enlargeReceiveBuffer(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}
+
+// tuneWithUsualWindow is tune for a connection that starts with TCP's usual receive window.
+func tuneWithUsualWindow(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
-		// Receivers schedule the traffic, so a pacing controller such as BBR only adds timers.
-		// Cubic may need privileges. Reno never does, and is as good below the granted window.
-		if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
+		useUnpacedController(fd)
 		// Binding a source address would otherwise reserve a port against all destinations.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-		// A high mark makes the kernel enlarge the buffer, which stays when the mark is lowered.
-		// SO_RCVBUF would be cut to the machine's limit, and would stop the buffer from growing.
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, firstWindowBytes)
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	})
+}
+
+func useUnpacedController(fd uintptr) {
+	// Receivers schedule the traffic, so a pacing controller such as BBR only adds timers.
+	// Cubic may need privileges. Reno never does, and is as good below the granted window.
+	if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 }
 
 // leastRetransmit is just over the 40 ms for which a peer may delay an acknowledgement.

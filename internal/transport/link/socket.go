@@ -16,6 +16,8 @@ type Socket struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	vectors []unix.Iovec // for Offer and Lend
+
+	throttled bool
 }
 
 // NewSocket takes over conn.
