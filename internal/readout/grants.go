@@ -57,9 +57,7 @@ type Sender struct {
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
-	if !conn.Local() {
-		s.packing = r.packing
-	}
+	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
 	for {
 		body, err := in.Expect(wire.KindGrant)
@@ -68,6 +66,9 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 		}
 		grant, err := wire.DecodeGrant(body)
 		if err == nil {
+			if s.packing = nil; remote && (r.packing.port.sending(time.Now(), conn) || grant.Pack) {
+				s.packing = r.packing
+			}
 			err = s.Answer(ctx, &grant)
 		}
 		if err == nil && len(s.unsent) > 0 {

@@ -22,6 +22,7 @@ const (
 // packing shrinks pieces within a budget of time, which all of a readout's connections share. It is
 // time by the wall clock, so a readout that has to wait for its processor packs less.
 type packing struct {
+	port        portWatch
 	nanoseconds *rate.Limiter
 	packers     sync.Pool // a site has too many connections for each to keep its own memory
 }

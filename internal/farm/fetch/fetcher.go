@@ -39,6 +39,7 @@ type Fetcher struct {
 
 	mu      sync.Mutex
 	window  window
+	port    portLoad
 	jobs    []*Job  // oldest first
 	reads   []*read // of stage two, waiting for room
 	reading int     // bytes of the window that reads hold
@@ -165,6 +166,6 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 	j.waiting = j.waiting[1:]
 	j.askAgain(r.split(allowed.events))
 	r.at = time.Since(f.start)
-	s.grant(r, allowed.maxBytes)
+	s.grant(r, allowed.maxBytes, f.port.short(r.at))
 	return s, true
 }

@@ -30,6 +30,7 @@ type receiver struct {
 	throttle throttle
 	// These are the fetcher's, as of this link's last piece.
 	linkBytes int
+	portBusy  bool
 }
 
 // nextPiece reads a piece's frame, and leaves the bytes that follow it.
@@ -64,6 +65,7 @@ func (r *receiver) receive() error {
 	}
 	j := asked.job
 	defer j.filling.Done()
+	arriving := r.portBusy && r.socket.Unread()+r.in.Buffered() < r.piece.SentBytes()
 	flaws, doubtful, err := r.fill(&asked, at)
 	if err != nil {
 		return err
@@ -80,7 +82,11 @@ func (r *receiver) receive() error {
 	r.change(func() {
 		r.answered()
 		r.window.learn(came)
-		r.source.inFlight, r.linkBytes = inFlight, r.window.linkBytes()
+		if r.portBusy {
+			r.port.look(arriving)
+		}
+		r.port.add(came.ended, r.piece.Bytes, r.window.bestRate)
+		r.source.inFlight, r.linkBytes, r.portBusy = inFlight, r.window.linkBytes(), r.port.busy && r.window.hasPort()
 		j.Land(asked, flaws, doubtful)
 	})
 	return nil

@@ -35,13 +35,13 @@ type source struct {
 	told       wire.ReleaseID // the last release sent on conn
 }
 
-func (s *source) grant(r Request, maxBytes int) {
+func (s *source) grant(r Request, maxBytes int, pack bool) {
 	g := r.Grant()
 	id := wire.ReleaseID{Fill: g.Fill, Term: g.Term, Serial: g.Release.Serial}
 	if id == s.told {
 		g.Release = wire.Release{}
 	}
-	g.MaxBytes, s.told = maxBytes, id
+	g.MaxBytes, g.Pack, s.told = maxBytes, pack, id
 	if len(s.granted) == 0 {
 		s.owingSince = time.Now()
 	}

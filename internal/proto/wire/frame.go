@@ -150,6 +150,9 @@ func ReadJSON[T any](r *Reader, want Kind) (T, error) {
 	return v, err
 }
 
+// Buffered is the number of bytes that have been taken from the connection, and not yet returned.
+func (r *Reader) Buffered() int { return r.in.Buffered() }
+
 // Fill reads the unframed bytes that follow a Piece.
 func (r *Reader) Fill(dst []byte) error {
 	_, err := io.ReadFull(r.in, dst)

@@ -68,13 +68,15 @@ type Grant struct {
 	// HoldSpill asks the readout to spill nothing for the moment, because the dispatcher is keeping
 	// the backlog within memory by other means. The request lapses when such grants stop.
 	HoldSpill bool
-	Release   Release
+	// Pack says that the builder's port is short, so that the readout should pack the records if it has the time.
+	Pack    bool
+	Release Release
 }
 
 // Append frames the grant onto dst.
 func (g *Grant) Append(dst []byte) []byte {
 	return appendFrame(dst, KindGrant, func(b []byte) []byte {
-		b = appendNumbers(b, g.Term, uint64(g.Fill), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes), bit(g.HoldSpill))
+		b = appendNumbers(b, g.Term, uint64(g.Fill), uint64(g.FirstBoard), uint64(g.Boards), bit(g.WantHash), uint64(g.MaxBytes), bit(g.HoldSpill), bit(g.Pack))
 		return g.Release.append(g.Events.Append(b))
 	})
 }
@@ -84,7 +86,7 @@ func DecodeGrant(body []byte) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
 		Term: f.Number(), Fill: ids.Fill(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
-		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Events: f.set(), Release: f.release(),
+		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Pack: f.flag(), Events: f.set(), Release: f.release(),
 	}
 	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents
 	return g, f.err()

@@ -13,7 +13,7 @@ import (
 var (
 	slice   = ids.Range{First: 1 << 40, End: 1<<40 + 200}
 	release = NewRelease(9, ids.Of(slice), ids.Of(ids.One(3)))
-	grant   = Grant{Term: 1 << 41, Fill: 3, Events: ids.Of(slice), FirstBoard: 4, Boards: 2, WantHash: true, HoldSpill: true, Release: release}
+	grant   = Grant{Term: 1 << 41, Fill: 3, Events: ids.Of(slice), FirstBoard: 4, Boards: 2, WantHash: true, HoldSpill: true, Pack: true, Release: release}
 	piece   = Piece{Answer: Released, Bytes: 64, PackedBytes: 48, Hash: 1<<64 - 1, Gone: ids.Of(slice), Index: []uint32{64, 0, 1<<32 - 1}}
 	setting = parcel.Setting{Menu: "version", Level: 3, Early: true, Masked: parcel.SetOf(2, 400)}
 	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Setting: setting, Skip: []int{0, 9}, Dead: true, Age: time.Second, ParkAfter: 5, HoldSpill: true, Release: release}

@@ -51,3 +51,18 @@ func (s *Socket) tcpInfo() (info unix.TCPInfo, bytes uint32) {
 	_ = s.raw.Control(c.ask)
 	return c.info, c.bytes
 }
+
+// Unread is the number of bytes that have arrived and have not been read.
+func (s *Socket) Unread() int { return s.queued(unix.SIOCINQ) }
+
+// Undelivered is the number of bytes that were written, and that the peer's kernel has not yet acknowledged.
+func (s *Socket) Undelivered() int { return s.queued(unix.SIOCOUTQ) }
+
+// queued is 0 for a connection that is closed.
+func (s *Socket) queued(request uintptr) int {
+	var bytes int32
+	_ = s.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&bytes)))
+	})
+	return int(bytes)
+}
