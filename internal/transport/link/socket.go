@@ -17,7 +17,7 @@ type Socket struct {
 	raw     syscall.RawConn
 	vectors []unix.Iovec // for Offer and Lend
 
-	throttled bool
+	throttled, avoidsSlowStart bool
 }
 
 // NewSocket takes over conn.
