@@ -59,15 +59,15 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
-	for grants := 0; ; grants++ {
+	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {
 			return err
 		}
 		grant, err := wire.DecodeGrant(body)
 		if err == nil {
-			if remote {
-				s.packing = r.packing.suit(conn, grant.Pack, grants)
+			if s.packing = nil; remote && (r.packing.port.sending(time.Now(), conn) || grant.Pack) {
+				s.packing = r.packing
 			}
 			err = s.Answer(ctx, &grant)
 		}

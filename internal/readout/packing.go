@@ -8,7 +8,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/transport/link"
 )
 
 const (
@@ -39,20 +38,6 @@ func newPacking() *packing {
 		nanoseconds: rate.NewLimiter(packingShare*rate.Limit(time.Second), int(packingBurst)),
 		packers:     sync.Pool{New: func() any { return new(packer) }},
 	}
-}
-
-// suit prepares a link to another machine for its next piece, given whether the builder's port is short and how many
-// grants the link has had. It returns p if the piece should be packed, and otherwise nil.
-func (p *packing) suit(conn *link.Socket, builderShort bool, grants int) *packing {
-	const lookEvery = 4 // grants, since a look at the link costs a system call
-	short := p.port.sending(time.Now(), conn) || builderShort
-	if grants%lookEvery == 0 {
-		conn.AvoidSlowStart(!short, conn.Path())
-	}
-	if !short {
-		return nil
-	}
-	return p
 }
 
 // affordable reports whether any of the budget is left. A nil packing has none.

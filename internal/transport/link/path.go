@@ -18,14 +18,12 @@ type Path struct {
 	// Window is the receive window that this end last advertised. It is 0 before Linux 6.2. WindowLimit is the largest
 	// window that this end would advertise now.
 	Window, WindowLimit int
-	// PeerWindow is the receive window that the other end last advertised.
-	PeerWindow int
 }
 
 // Path asks the kernel. If that will not tell, the Path is zero.
 func (s *Socket) Path() Path {
 	info, _ := s.tcpInfo()
-	return Path{int(info.Advmss), info.Rcv_ooopack, info.Total_retrans - min(info.Total_retrans, info.Dsack_dups), int(info.Rcv_wnd), int(info.Rcv_ssthresh), int(info.Snd_wnd)}
+	return Path{int(info.Advmss), info.Rcv_ooopack, info.Total_retrans - min(info.Total_retrans, info.Dsack_dups), int(info.Rcv_wnd), int(info.Rcv_ssthresh)}
 }
 
 // infoCall is a request for TCP_INFO. Both ends make one for each piece, and a closure in its place would be allocated each time.

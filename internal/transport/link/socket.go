@@ -17,7 +17,7 @@ type Socket struct {
 	raw     syscall.RawConn
 	vectors []unix.Iovec // for Offer and Lend
 
-	throttled, avoidsSlowStart bool
+	throttled bool
 }
 
 // NewSocket takes over conn.
