@@ -23,6 +23,12 @@ These are the fills of [larger slices](larger-slices.md), with the larger size.
 | Parts are cut to a quarter of the window | 35 to 59 | 5.74, 6.45, 5.85 | 4.95, 5.29, 4.87 |
 | One grant for a part | 116 to 122 | 5.21, 5.36, 5.09 | 4.53, 4.47, 4.52 |
 
+## What it costs
+
+Behind a port of 1 Gbit/s, a builder sends 43 packets for each event, nearly all of them acknowledgements, where it sent 23 to 25.
+
+A queue of only 48 KiB is still found by overflowing it. In one run each, the old program carried 84% of the link with 1,118 drops and no timeout. The new one carried 89% with 249 drops and two timeouts.
+
 ## Traps
 
 - TCP cannot take back a window that it has advertised, and Kestrel's links began with 1 MiB. Links for grants now begin with the usual 64 KiB.

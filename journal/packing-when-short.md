@@ -29,6 +29,8 @@ These are the fills of [larger slices](larger-slices.md), in which no port is sh
 
 Behind full ports of 1 Gbit/s, builders still received 67 to 69 packets for each event. That was 66 when readouts always packed, and 92 when they never did.
 
+A builder at first began without packing, and needed over half a second to find its port short. With that version, `bench/incast/uneven.yaml` with 48 readouts once reached a residence of 1,125 ms, against 478 for the old program. Two traced runs had 257 and 380 ms, and the machine was crowded, so the cause was not shown. A builder now asks for packing until it has measured its port.
+
 ## Not shown
 
 The readout's sign has only been tested against a model. Neither sign has run on a network of tunnels, whose cost falls on the processors.

@@ -7,6 +7,8 @@ const (
 	portLoadPeriod = 250 * time.Millisecond
 	// The port may be short once the records need this share of the best rate that it has been seen to deliver.
 	shortPortShare = 0.4
+	// firstMeasuredIn is how long a port counts as short after its first piece, since nothing is known of it yet.
+	firstMeasuredIn = 4 * portLoadPeriod
 	// shortPortHold is how long a port that was short counts as short. A builder's slices come unevenly.
 	shortPortHold = 5 * time.Second
 )
@@ -35,6 +37,9 @@ func (p *portLoad) look(arriving bool) {
 
 // add takes the unpacked size of a piece that has arrived, and the port's best rate in bytes a second.
 func (p *portLoad) add(now time.Duration, bytes int, bestRate float64) {
+	if p.shortUntil == 0 {
+		p.shortUntil = now + firstMeasuredIn
+	}
 	if p.bytes += bytes; now-p.since < portLoadPeriod {
 		return
 	}
@@ -45,4 +50,4 @@ func (p *portLoad) add(now time.Duration, bytes int, bestRate float64) {
 	*p = portLoad{since: now, busy: busy, shortUntil: p.shortUntil}
 }
 
-func (p *portLoad) short(now time.Duration) bool { return now < p.shortUntil }
+func (p *portLoad) short(now time.Duration) bool { return p.shortUntil == 0 || now < p.shortUntil }

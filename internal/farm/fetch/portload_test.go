@@ -23,7 +23,10 @@ func TestAPortIsShortOnlyIfItIsBusyAndPiecesWaitForIt(t *testing.T) {
 				p.add(now, int(load*bestRate/1000), bestRate)
 			}
 		}
-		if run(time.Second, c.load); p.short(now) != c.short {
+		if !p.short(now) {
+			t.Error("a port that has not been measured is taken to have room")
+		}
+		if run(2*time.Second, c.load); p.short(now) != c.short {
 			t.Errorf("%s: short is %v", name, p.short(now))
 		}
 		if run(shortPortHold+time.Second, 0.1); p.short(now) {
