@@ -30,7 +30,7 @@ BBR is the only stock controller that does not restart, and a socket can choose 
 | Share of a shallow port of 1 Gbit/s, with 48 readouts on six crowded cores, one run each | 89.7% | 58.6% |
 | CPU-s/GB of readouts and farm, in the fills of [larger slices](larger-slices.md) | 4.53, 4.47, 4.52 | 4.59, 4.74, 4.96 |
 
-We think that BBR paces each link by the share of the port that the link last had, and that its timers cost what the restart did. Commit `BBRHASH` used BBR only on fast ports with room, which avoids the first loss. The second row is for that version, so the next commit removed it.
+We think that BBR paces each link by the share of the port that the link last had, and that its timers cost what the restart did. Commit `a7e3aa32` used BBR only on fast ports with room, which avoids the first loss. The second row is for that version, so the next commit removed it.
 
 ## Not built
 
