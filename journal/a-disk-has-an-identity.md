@@ -50,3 +50,7 @@ I first took a note on the place's own mount as proof that the folder had been e
 I expected the check for clones to carry over unchanged. But an entry at a store's former address now gets a member of its own, so the address counted as listed, and the clone there was accepted once the real disk was down. `TestAStoresOldMachineNeverOustsIt` caught it. A leader that has heard the newer disk now refuses the clone.
 
 I also turned that refusal to start empty into a warning, since an unserved folder seemed only to make a store silent. A trial in which two machines of different racks handed their addresses to new ones showed otherwise: 28 of 74 saved events could be read, with every disk in place. The refusal is back.
+
+The member that stands for a new entry also held up `recover`, if the site file had given a machine a new address while control's disks were lost. The recovered ledger now follows such disks before it decides whom to wait for.
+
+One wait remains, and is new. Suppose that a machine is replaced by an empty one under another name, another rack gains an empty machine, and control's disks are lost, all at once. `recover` then waits for the first machine's stores, or for `--lose-data`. Nothing shows that those disks are gone; the old code only assumed it from the entry's position.

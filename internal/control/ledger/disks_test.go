@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -165,4 +166,21 @@ func TestAMachineThatKeptItsStoreOnTheRootFileSystemMayReturnEmpty(t *testing.T)
 			t.Errorf("%+v: it is told %+v", c, orders)
 		}
 	}
+}
+
+func TestRecoveryDoesNotWaitAtTheNewAddressesOfDisksThatItHasHeard(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.relist(site.Store, "a moved again d e f")
+	r.disks[1].node.Host, r.disks[2].node.Host = "moved", "again"
+	r.restore(nil)
+	r.pass(2 * SilentAfter)
+	for range 20 {
+		if _, err := r.Recover("op", userapi.Recover{}, r.clock); err != nil || r.Recovered() != nil {
+			r.must(err)
+			return
+		}
+		r.pass(TickPeriod)
+	}
+	t.Errorf("with every store running, the recovery waits for %v", r.recovery.awaited)
 }

@@ -194,6 +194,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			delete(reports, st.Node.Index) // it fell silent before its later mirror was read, so it counts as unheard
 		}
 	}
+	r.followDisks(found, reports)
 	running, own := r.counterparts(found, reports), reports
 	reports = map[int]storeReport{}
 	for _, st := range found.members.stores { // only the running ledger knows which stores have been calling
@@ -249,6 +250,16 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	puts, deletes := found.Changes()
 	r.records = records
 	Batch{puts, deletes}.Apply(r.records)
+}
+
+// followDisks tells a ledger that was found which of its disks now run at new entries of the site file. It would
+// otherwise wait for a further store at each of those.
+func (r *recovery) followDisks(found *Ledger, reports map[int]storeReport) {
+	for _, st := range r.members.stores {
+		if there := found.members.listedAt(st.Node); reports[st.Node.Index].ledger != "" && there != nil && !there.hasHadDisk() {
+			found.presence.followDisk(st.Node)
+		}
+	}
 }
 
 // counterparts returns the running ledger's stores by the numbers that they have in one that was found. A disk with data
