@@ -39,3 +39,5 @@ Parked segments used to be repaired oldest first, which copies what stage two is
 Once, while an archive of over a gigabyte was being written, residence passed 1 s and events were shed. The store wrote the whole archive to the page cache, outside the throttle, and synced it at the end. The beam's small syncs then waited behind all of it. Copies were synced in the same way.
 
 Both are now synced every 2 MiB, within the throttle's budget. On the model disks, an archive of 150 MB held the beam up for 1,503 ms, and now for 33 ms. The archive takes 3.2 s in place of 1.5 s.
+
+One pair of real fills wrote an archive of about 1 GB under beam, with three stores on one real disk that other work was using too. The worst residence was 529 ms before the change and 239 ms after it, although the new run also wrote a third copy. Neither shed anything, so the original loss was not reproduced on real processes.
