@@ -37,7 +37,9 @@ func Run(ctx context.Context, env node.Env) error {
 		return err
 	}
 	defer func() { _ = peers.Close() }()
-	engines := engine.NewHost(newReleaseSource(env, stores))
+	var meter strain.Meter
+	busy := func() float64 { share, _ := meter.Read(); return share }
+	engines := engine.NewHost(newReleaseSource(env, stores, busy))
 	b, err := builder.New(env, workers, engines, fetcher, stores)
 	if err != nil {
 		return err
@@ -52,9 +54,8 @@ func Run(ctx context.Context, env node.Env) error {
 	})
 	group.Go(func() error { fetcher.Run(ctx); return nil })
 	group.Go(func() error { return b.Run(ctx) })
-	var meter strain.Meter
 	group.Go(func() error { return meter.Run(ctx) })
-	beamFirst := newPrecedence(b.Late, func() float64 { busy, _ := meter.Read(); return busy }, b.BufferFill)
+	beamFirst := newPrecedence(b.Late, busy, b.BufferFill)
 	ordered, haveOrders := context.WithCancel(ctx)
 	defer haveOrders()
 	group.Go(func() error {

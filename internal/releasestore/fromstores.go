@@ -2,7 +2,6 @@ package releasestore
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -43,9 +42,10 @@ func FromStores(control Locator, stores *storeclient.Client) Origin {
 	return storesOrigin{control: control, stores: stores, readers: piecesAtOnce, requestBytes: maxPieceBytes, patience: userPatience}.download
 }
 
-// FromStoresUnderBeam is the Origin of a farm node. It has only one small request under way at a time.
-func FromStoresUnderBeam(control Locator, stores *storeclient.Client) Origin {
-	return storesOrigin{control: control, stores: stores, readers: 1, requestBytes: farmRequestBytes, patience: farmPatience}.download
+// FromStoresUnderBeam is the Origin of a farm node. It has only one small request under way at a time, and it rests
+// after each piece while the machine is short of processor time. busy returns the share of that time which is in use.
+func FromStoresUnderBeam(control Locator, stores *storeclient.Client, busy func() float64) Origin {
+	return storesOrigin{control: control, stores: stores, readers: 1, requestBytes: farmRequestBytes, patience: farmPatience, busy: busy}.download
 }
 
 type storesOrigin struct {
@@ -54,6 +54,7 @@ type storesOrigin struct {
 	readers      int
 	requestBytes int
 	patience     time.Duration
+	busy         func() float64 // nil if the download need not rest
 
 	holders map[segment.ID][]string // as control gave them, for one download
 }
@@ -76,10 +77,29 @@ func (o storesOrigin) download(ctx context.Context, hash release.Hash, into *Dra
 	readers.SetLimit(o.readers)
 	for _, i := range rand.Perm(len(x.pieces)) { // so that nodes which start together do not all ask the same stores
 		if slices.ContainsFunc(extents[i], func(e extent) bool { return into.lacks(e.file) }) {
-			readers.Go(func() error { return o.copyPiece(ctx, x.pieces[i], extents[i], into) })
+			readers.Go(func() error {
+				began := time.Now()
+				err := o.copyPiece(ctx, x.pieces[i], extents[i], into)
+				if err == nil && o.busy != nil {
+					pace.Sleep(ctx, restAfter(time.Since(began), o.busy()))
+				}
+				return err
+			})
 		}
 	}
 	return readers.Wait()
+}
+
+// restAfter returns how long to rest after a piece that took the given time. On a busy machine the download then takes
+// about 3% of one core, and still advances by a piece every few seconds. The rest is random, so that nodes which share a
+// machine or a store do not all resume together.
+func restAfter(took time.Duration, busy float64) time.Duration {
+	const busyFrom, restFactor, longestMean = 0.8, 30, 3 * time.Second
+	if busy < busyFrom {
+		return 0
+	}
+	mean := min(restFactor*took, longestMean)
+	return mean/2 + rand.N(mean+1)
 }
 
 // locate asks control which stores have each segment. The result is empty if control does not answer in time.
@@ -107,7 +127,7 @@ func (o storesOrigin) readIndex(ctx context.Context, hash release.Hash) (index, 
 	if err != nil {
 		return index{}, err
 	}
-	encoded, err := o.readChecked(ctx, toIndex)
+	encoded, err := o.read(ctx, toIndex.segment())
 	if err != nil {
 		return index{}, err
 	}
@@ -115,9 +135,11 @@ func (o storesOrigin) readIndex(ctx context.Context, hash release.Hash) (index, 
 }
 
 func (o storesOrigin) copyPiece(ctx context.Context, piece reference, extents []extent, into *Draft) error {
-	data, err := o.readChecked(ctx, piece)
+	data, err := o.read(ctx, piece.segment()) // its hash is not checked here, since every file's is checked at the end
 	if err != nil {
 		return err
+	} else if int64(len(data)) != piece.Bytes {
+		return fmt.Errorf("%v: %w", piece.segment(), release.ErrDamaged)
 	}
 	for _, e := range extents {
 		if into.lacks(e.file) {
@@ -128,14 +150,6 @@ func (o storesOrigin) copyPiece(ctx context.Context, piece reference, extents []
 		data = data[e.bytes:]
 	}
 	return nil
-}
-
-func (o storesOrigin) readChecked(ctx context.Context, r reference) ([]byte, error) {
-	data, err := o.read(ctx, r.segment())
-	if err == nil && (sha256.Sum256(data) != r.Sum || int64(len(data)) != r.Bytes) {
-		err = fmt.Errorf("%v: %w", r.segment(), release.ErrDamaged)
-	}
-	return data, err
 }
 
 // read returns the data of a segment. It tries again, with growing pauses, until its patience is over.

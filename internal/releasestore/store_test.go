@@ -79,7 +79,7 @@ func newFarmNode(t *testing.T, stores *storetest.Cluster, folder string) *farmNo
 	client := storeclient.New(config)
 	t.Cleanup(client.Close)
 	n.Cache = releasestore.NewCache(releasestore.CacheConfig{
-		Folder: folder, Origin: releasestore.FromStoresUnderBeam(nil, client),
+		Folder: folder, Origin: releasestore.FromStoresUnderBeam(nil, client, func() float64 { return 0 }),
 		OnDamage: func(hash release.Hash, _ error) { n.damaged = append(n.damaged, hash) },
 	})
 	return n
