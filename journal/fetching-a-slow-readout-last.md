@@ -36,6 +36,19 @@ The first four were made together, from one trace, so we do not know what each g
 4. **Messages were priced at a fifth of a readout's cost.** That suits its processor. For its port they now count for a tenth.
 5. **Hedges doubled the queue.** Slices at a port that has just slowed finish out of order, so about six of them looked like stragglers, and were fetched again whole. There is now no hedge while the site is falling behind and attempts mostly wait for a readout, unless the slice's deadline is near.
 
+### One good run proved too little
+
+We landed that version after two clean runs. We then alternated it with `f2fe9f4` three times on new seeds, with eight cores of a busy 32-core machine. The old program left 86,955, 85,688 and 86,051 events unexamined, and the new one 289, 0 and 1,651.
+
+Those few fell in the first second. The step's cheap slices overtake the whole slices that the port already has, and a slice's bytes count only when it ends. So for a moment the port seemed to deliver 0.14 of the beam, where it delivered 0.33, and the step seemed to have failed. The rig cannot show this, because its ports serve slices in order.
+
+| Keeping the step although it seems to fall short | Runs that left events unexamined |
+|---|---|
+| Until half of the recent events had been built at that step | 5 of 11 |
+| Until the earlier whole slices have ended (`extendTrial`), with the backlog allowed to reach 1.5 s meanwhile | 1 of 8 |
+
+In that last run one slice passed 1.3 s after the trial had ended. The backlog may now reach 1.5 s for as long as the step is in use.
+
 ## Finding out that the readout has recovered
 
 Other limits are simply forgotten until they are met again. We set that aside on paper: a readout that is still slow would get a second of queue every few seconds, each time with a risk of a prescale. A single whole slice is no test either, since on a large site one slice is a millisecond of beam.

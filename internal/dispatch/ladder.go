@@ -46,6 +46,8 @@ type ladder struct {
 	// last is the boards that the step for slow readouts fetches last, and probe finds out when those readouts have recovered.
 	last  parcel.Set
 	probe probe
+	// Until lastOnTrialUntil, the measurements say little of what that step carries.
+	lastOnTrialUntil time.Duration
 	// short means that the site cannot carry the beam with every event built whole and judged.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
@@ -182,6 +184,7 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	}
 	d.judgeProbe(now)
 	d.chooseLast()
+	d.extendTrial(now)
 	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
 	working := d.capacity.workingFor(now)
@@ -234,7 +237,11 @@ func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Du
 func (d *Dispatcher) needed(b backlog) float64 {
 	// A step that waits for a late readout once more adds that wait to the age of every event.
 	added := max(d.waits.provenDelay()*time.Duration(d.step().rounds())-d.flow.waited, 0)
-	if b.reach+d.rate*added.Seconds() > mostBacklog*b.room {
+	most := mostBacklog
+	if d.step().last {
+		most = mostBacklogAtLast
+	}
+	if b.reach+d.rate*added.Seconds() > most*b.room {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
@@ -277,6 +284,8 @@ func (d *Dispatcher) lowestStep(needed, most float64) int {
 		}
 		enough := needed
 		switch {
+		case s.last && !math.IsInf(needed, 1) && i == l.at && d.ticked < l.lastOnTrialUntil:
+			enough = min(needed, d.rate*unprovenLast)
 		case s.last && !math.IsInf(needed, 1): // it loses no event, so the backlog may take its time
 			enough = min(needed, d.rate)
 		case i == 0 && !l.last.Empty(): // whole slices would only keep a queue at the slow readouts

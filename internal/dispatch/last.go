@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -16,6 +18,11 @@ const (
 	slowBelow = 1.5
 	// lastShareGuess is the share of a slow machine's fragments that is taken to be fetched, until builders have reported it.
 	lastShareGuess = 0.12
+	// Until the step has been measured, it is kept while it is estimated to carry unprovenLast of the beam.
+	unprovenLast = 0.5
+	// mostBacklogAtLast replaces mostBacklog at this step. The oldest events are in slices that the slow machine already
+	// has, and no prescale would hasten those.
+	mostBacklogAtLast = 0.75
 	// judgedAgain is the share of stage one's work that is done again once the last boards have come.
 	judgedAgain = 0.25
 )
@@ -39,6 +46,15 @@ func (d *Dispatcher) chooseLast() {
 	}
 	for i := range machines {
 		machines[i].last = machines[i].shareOf(l.last)
+	}
+}
+
+// extendTrial keeps the step on trial while whole slices from before it are unfinished, and for one measurement more. Its own
+// slices overtake those, whose bytes count only when they end. So the slow machine meanwhile seems to deliver far less than it does.
+func (d *Dispatcher) extendTrial(now time.Duration) {
+	whole := func(a *attempt) bool { return !a.ended && !a.takenBack && !a.probing && a.step.rounds() == 1 }
+	if begun := d.inFlight.last >= 1 || d.capacity.recent.done.last >= 1; begun && slices.ContainsFunc(d.order, whole) {
+		d.ladder.lastOnTrialUntil = now + d.timing.Buffer/8
 	}
 }
 
