@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -52,5 +54,19 @@ func TestASetUpThatFailsSendsNoEventToDebug(t *testing.T) {
 				t.Errorf("%s gave %v and %v", algorithm, got, err)
 			}
 		}
+	}
+}
+
+func TestAMenuThatHasBeenPutAwayHoldsNoMemory(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	r.menu = menutest.Parse(t, menutest.Text+`  - {name: l, stream: extra, stage1: ["sum(toy_particles, pt) > 1"]}`)
+	first := weak.Make(&r.menu.Algorithms[0])
+	for gain := range mostPlans + 1 {
+		r.judge(t.Context(), r.load(toy{Pt: []float64{30}}))
+		r.menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain))
+	}
+	r.costs.report(r.config.Metrics, 0)
+	if runtime.GC(); first.Value() != nil {
+		t.Error("the pool still refers to its first menu")
 	}
 }

@@ -10,6 +10,7 @@ import (
 // requirement is a [Requirement] bound to its tables. Lines that have the same one
 // share it, and it is worked out once for each event.
 type requirement struct {
+	number int
 	tables []*table
 	// least is the number of candidates that the tables must have together for the requirement to hold.
 	least   int
@@ -48,6 +49,7 @@ func (ts *tables) compile(stage int, requirements []Requirement) (compiled []*re
 		key := r.String()
 		if shared[key] == nil {
 			shared[key] = ts.bind(stage, r)
+			shared[key].number, ts.requirements = len(ts.requirements), append(ts.requirements, shared[key])
 		}
 		compiled = append(compiled, shared[key])
 	}
@@ -125,7 +127,7 @@ func (ts *tables) workOutFormula(r *requirement) {
 	holds, inSteps := r.formula.Holds()
 	took := min(time.Since(clockOrigin)-began, slowestFormula+slowestStep*time.Duration(r.formula.Steps()))
 	r.worked = formulaResult{holds, inSteps, took}
-	ts.Workings.formulas = append(ts.Workings.formulas, workedFormula{r, r.worked})
+	ts.Workings.formulas = append(ts.Workings.formulas, workedFormula{r.number, r.worked})
 	ts.Workings.formulaTime += took
 }
 

@@ -25,15 +25,16 @@ type tables struct {
 	// formula's steps are bounded, but a wide menu's formulas together can take longer than any algorithm may.
 	FormulaLimit time.Duration
 
-	menu     *Menu
-	stages   [2]stage
-	event    *event.Event
-	serial   uint64 // of the current judgement
-	work     uint64
-	spent    time.Duration
-	gaveUp   bool
-	reached  []*table
-	failures []Failure
+	menu         *Menu
+	stages       [2]stage
+	requirements []*requirement // by their numbers
+	event        *event.Event
+	serial       uint64 // of the current judgement
+	work         uint64
+	spent        time.Duration
+	gaveUp       bool
+	reached      []*table
+	failures     []Failure
 
 	needsWhole  bool  // an algorithm has asked for a board that is not yet fetched
 	askedBoards []int // those boards
@@ -109,7 +110,8 @@ func (ts *tables) Load(e *event.Event) {
 	ts.reached, ts.failures, ts.askedBoards = ts.reached[:0], ts.failures[:0], ts.askedBoards[:0]
 	ts.Workings.Asked = ts.Workings.Asked[:0]
 	for _, f := range ts.Workings.formulas {
-		f.requirement.worked, f.requirement.workedFor = f.formulaResult, ts.serial
+		r := ts.requirements[f.requirement]
+		r.worked, r.workedFor = f.formulaResult, ts.serial
 	}
 	ts.stages[0].formulas.Next()
 	ts.stages[1].formulas.Next()

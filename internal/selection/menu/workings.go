@@ -24,7 +24,7 @@ type Workings struct {
 }
 
 type workedFormula struct {
-	requirement *requirement
+	requirement int // a pointer would keep the whole evaluator alive for as long as the workings are reused
 	formulaResult
 }
 
