@@ -52,6 +52,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [fills-runs-and-the-api-packages.md](fills-runs-and-the-api-packages.md): Why fills and runs have their own types, and how the calls to control are divided.
 - [a-stop-is-a-label.md](a-stop-is-a-label.md): Why control fixes a stop's boundary, and what the fill's tail is.
 - [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
+- [commands-wait-for-evidence.md](commands-wait-for-evidence.md): Commands wait for evidence of where the beam is.
+- [what-marks-cannot-tell.md](what-marks-cannot-tell.md): What marks cannot tell.
 
 ## Selection
 
@@ -72,6 +74,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [two-answers-for-one-event.md](two-answers-for-one-event.md): Disputed events, the watchdog's mark, and spot checks for dead lines.
 - [the-boundary-of-a-release.md](the-boundary-of-a-release.md): Two ways to join Kestrel to physics code in any language, measured.
 - [sealing-a-release.md](sealing-a-release.md): How physics code gets an identity, and is kept from reading anything else.
+- [running-a-release.md](running-a-release.md): How a release is run.
 
 ## Operations
 
@@ -82,6 +85,12 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [agreeing-with-the-machine.md](agreeing-with-the-machine.md): Where nodes disagreed with systemd, Linux, etcd and OpenSSL.
 - [machines-and-names.md](machines-and-names.md): Faults of disks, DNS and the machine under a node.
 - [a-fills-recorded-share.md](a-fills-recorded-share.md): What counts as recorded, and how losses are estimated until blocks close.
+- [a-disk-has-an-identity.md](a-disk-has-an-identity.md): A disk has an identity, and is a store.
+- [a-readouts-place.md](a-readouts-place.md): A readout's place has a holder and a generation.
+- [a-third-copy.md](a-third-copy.md): A third copy of saved events.
+- [no-erasure-coding.md](no-erasure-coding.md): Why there is no erasure coding.
+- [placing-by-room.md](placing-by-room.md): Placing segments by free room, on few pairs.
+- [repair-beside-the-beam.md](repair-beside-the-beam.md): Repair and archiving beside the beam.
 
 ## The synthetic detector
 
@@ -124,6 +133,13 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [offline-runs.md](offline-runs.md): The speed of readers, transfers and algorithms, and the mass peaks.
 - [sites-at-once.md](sites-at-once.md): Why the tests start few sites at a time.
 - [checking-from-outside.md](checking-from-outside.md): What the checker found.
+- [fetching-a-slow-readout-last.md](fetching-a-slow-readout-last.md): Fetching a slow readout last.
+- [idle-links.md](idle-links.md): Idle links and slow start.
+- [larger-slices.md](larger-slices.md): Larger slices.
+- [one-grant-for-a-part.md](one-grant-for-a-part.md): One grant for a readout's whole part.
+- [packing-when-short.md](packing-when-short.md): Packing only while a port is short.
+- [reacting-in-time.md](reacting-in-time.md): Reacting to a shortage in time, with no spill.
+- [when-prescales-begin.md](when-prescales-begin.md): When the buffer's prescales begin.
 
 ## Bugs
 
@@ -161,6 +177,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
+- [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
 - [a-half-read-packet-pins-the-memory.md](bugs/a-half-read-packet-pins-the-memory.md): A packet that was half read cost other lanes their backlog.
@@ -171,6 +188,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-jump-in-the-last-block.md](bugs/a-jump-in-the-last-block.md): A jump of one readout's counter in the last block invented a run.
 - [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
 - [a-kept-segment-holds-up-a-retirement.md](bugs/a-kept-segment-holds-up-a-retirement.md): A kept segment held up `node retire` without end.
+- [a-lagging-feeder-was-never-waited-for-again.md](bugs/a-lagging-feeder-was-never-waited-for-again.md): A feeder with a constant lag was never waited for again.
 - [a-lane-outlives-its-connection.md](bugs/a-lane-outlives-its-connection.md): A lane's state outlived its connection.
 - [a-late-attempt-opens-a-final-block.md](bugs/a-late-attempt-opens-a-final-block.md): A late attempt opened a block that was shown as final.
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
@@ -189,6 +207,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-loser-is-kept-for-its-neighbours-verdict.md](bugs/a-loser-is-kept-for-its-neighbours-verdict.md): A written-off store's loser was kept for a verdict on other IDs.
 - [a-lost-manifest-hides-whole-runs.md](bugs/a-lost-manifest-hides-whole-runs.md): Losing two stores hid whole runs.
 - [a-lost-run-comes-back.md](bugs/a-lost-run-comes-back.md): What was left of a lost run came back.
+- [a-lost-run-looked-empty.md](bugs/a-lost-run-looked-empty.md): A lost run looked empty, and transfers misnamed losses.
 - [a-lost-stop-denied-its-effect.md](bugs/a-lost-stop-denied-its-effect.md): A stop whose answer was lost said "Nothing to do".
 - [a-manifest-on-a-bare-mount-point.md](bugs/a-manifest-on-a-bare-mount-point.md): Stores that started before their disks were mounted lost whole runs.
 - [a-mark-with-too-late-a-time.md](bugs/a-mark-with-too-late-a-time.md): One mark with too late a time stopped a ring until then.
@@ -251,6 +270,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-waiting-menu-called-a-loss.md](bugs/a-waiting-menu-called-a-loss.md): The banner called waiting events a loss.
 - [a-welcome-to-an-old-run.md](bugs/a-welcome-to-an-old-run.md): A welcome to an old run ended the present one.
 - [a-wide-menu-holds-up-the-beam.md](bugs/a-wide-menu-holds-up-the-beam.md): A switch to a wide menu held up the beam.
+- [a-wrong-clock-made-strays.md](bugs/a-wrong-clock-made-strays.md): A wrong clock made strays of sound packets.
 - [an-address-is-handed-on.md](bugs/an-address-is-handed-on.md): Stores started empty when their machine's address went to another.
 - [an-empty-disk-takes-a-moving-stores-number.md](bugs/an-empty-disk-takes-a-moving-stores-number.md): An empty disk took the number of a store that was moving.
 - [an-empty-machine-at-the-old-address.md](bugs/an-empty-machine-at-the-old-address.md): An empty machine at a moved store's old address shut the real disk out.
@@ -280,6 +300,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
+- [feeders-that-return-after-the-stop.md](bugs/feeders-that-return-after-the-stop.md): Feeders that came back over 30 s after a stop lost their events.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.
 - [followers-give-up-on-the-stores.md](bugs/followers-give-up-on-the-stores.md): Followers gave up when both stores of a block were away.
