@@ -102,8 +102,9 @@ typedef struct {
     int needs_whole;                   /* not 0 if it reads other boards than those in most events */
     int batch;                         /* the most events that run takes at once, up to 1024; 0 means 1 */
 
-    /* set_up loads models and builds lookup tables, and returns the state that the other two functions get. If the
-     * process has only one thread after all set-ups, Kestrel forks it for each worker. The workers then share that
+    /* set_up loads models and builds lookup tables, and returns the state that the other two functions get. Keep
+     * constants in that state, since one process may set an algorithm up with several. If the process has only one
+     * thread and no open file after all set-ups, Kestrel forks it for each worker. The workers then share that
      * memory, and a worker that crashes is replaced at once. Otherwise each worker is a process that is set up anew. */
     void *(*set_up)(kestrel_setup *setup);
     /* start_worker is called once in each worker. It starts threads and opens devices, which a fork would not copy. It

@@ -23,7 +23,7 @@ The first version woke one more worker for each 2 ms of expected work, as before
 
 All of a worker's algorithms are set up before it gets an event, and a node says that it can run a menu only once its workers are ready. So a failed set-up counts against the node. Before, it sent every event to `debug`.
 
-A crash must not cost another 90 s, and 64 workers must not load 64 copies of a model. Threads in one process would share the model, but one crash would end them all. So a process is set up once and then forked, as ATLAS's AthenaMP does. Threads do not survive a fork. A key in the release's settings could have said whether forking is safe, but a wrong value would hang the workers. Kestrel counts the process's threads instead, and forks it only if there is one.
+A crash must not cost another 90 s, and 64 workers must not load 64 copies of a model. Threads in one process would share the model, but one crash would end them all. So a process is set up once and then forked, as ATLAS's AthenaMP does. Threads do not survive a fork. A key in the release's settings could have said whether forking is safe, but a wrong value would hang the workers. Kestrel counts the process's threads instead, and forks it only if there is one. That was not enough. A review found that forked workers also share their position in any open file, so that one worker's read would move another's. A process with an open file is therefore not forked either.
 
 A wrong guess was that nodes could keep their answer that a menu is ready. A node puts unused menus away, so control could then switch to a release that no node had set up any more. Now a node repeats the answer only while control keeps asking, and each question keeps the menu set up.
 

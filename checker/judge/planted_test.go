@@ -22,7 +22,21 @@ func load(t *testing.T, path string) *record.Record {
 	if err != nil {
 		t.Fatal(err)
 	}
+	leaveOutEmptyBlocks(runs[0])
 	return runs[0]
+}
+
+// leaveOutEmptyBlocks brings a record up to date. The records were taken with a Kestrel that listed empty blocks as good.
+func leaveOutEmptyBlocks(r *record.Record) {
+	hasEvents := map[int]bool{}
+	for _, p := range r.Polls {
+		for _, b := range p.Blocks {
+			hasEvents[b.Block] = hasEvents[b.Block] || b.Events > 0
+		}
+	}
+	for i := range r.Polls {
+		r.Polls[i].Good = slices.DeleteFunc(r.Polls[i].Good, func(block int) bool { return !hasEvents[block] })
+	}
 }
 
 // A violation is planted in a sound record. Several rules share a promise, so the evidence shows which one caught it.

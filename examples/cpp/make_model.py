@@ -8,6 +8,7 @@ float holds whole numbers exactly. So the order in which a library adds the term
 """
 
 import sys
+from typing import TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -19,7 +20,7 @@ BRIGHTEST = 255  # the largest input or activation
 SCALE = 32  # the weight that stands for 1; a power of two, so that dividing by it is exact
 JET_WIDTHS = [0.5, 0.8, 1.1, 1.5]  # in cells
 
-Array = npt.NDArray[np.float64]
+Array: TypeAlias = npt.NDArray[np.float64]
 
 
 def bell(distances: Array, width: float) -> Array:

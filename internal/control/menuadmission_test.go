@@ -37,3 +37,13 @@ func TestAStoredMenuWithoutStageTwosFingerprintsIsNotPutInForceAgain(t *testing.
 		t.Errorf("without stage two's: %v", err)
 	}
 }
+
+func TestAMenuWhoseSampleShowsNothingIsNotAdmitted(t *testing.T) {
+	for evidence, admitted := range map[string]bool{`""`: false, "varied": true} {
+		m := menutest.Parse(t, "{name: m, release: r, release_algorithms: {r: [{name: hits, version: 1, stage: 1, columns: [x], sample: {evidence: "+evidence+"}}]},"+
+			"streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [{algorithm: hits}]}]}")
+		if _, err := leaderWithOwnBoards(t).admitMenu(t.Context(), m); (err == nil) != admitted || err != nil && !errors.Is(err, rpc.ErrConflict) {
+			t.Errorf("with the evidence %s: %v", evidence, err)
+		}
+	}
+}

@@ -94,6 +94,7 @@ func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher
 		return nil, errors.Join(err, b.slots.arena.Close())
 	}
 	b.preparer = newPreparer(b.pool.Prepare)
+	b.preparer.settingUp = b.pool.SettingUp
 	b.spotChecker = judge.NewSpotChecker(engines, workers, func(c judge.Case, o parcel.Outcome) { tally.SpotCheck(env.Metrics, c.Setting, o) })
 	b.writer = stores.NewWriter(timing.SealAfter(len(env.Site.Of(site.Farm))))
 	return b, nil

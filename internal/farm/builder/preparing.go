@@ -31,12 +31,14 @@ func (b *Builder) Prepare(ctx context.Context, m *menu.Menu, boards int) error {
 type preparer struct {
 	prepare func(ctx context.Context, m *menu.Menu, boards int) error
 	turns   chan struct{}
-	stopped atomic.Bool // the node is ending, so a set-up that fails is no news
+	// settingUp reports whether a menu that has been prepared is being set up again, as after damage to its release.
+	settingUp func(version string) bool
+	stopped   atomic.Bool // the node is ending, so a set-up that fails is no news
 }
 
 func newPreparer(prepare func(context.Context, *menu.Menu, int) error) *preparer {
 	const atOnce = 2
-	return &preparer{prepare: prepare, turns: make(chan struct{}, atOnce)}
+	return &preparer{prepare: prepare, turns: make(chan struct{}, atOnce), settingUp: func(string) bool { return false }}
 }
 
 func (p *preparer) inTurn(ctx context.Context, m *menu.Menu, boards int) error {
@@ -100,7 +102,7 @@ func (c *connection) lackingMenus() []string {
 	lacking := slices.Clone(c.refused)
 	if c.setup != nil {
 		for version, known := range c.setup.menus {
-			if !known.ready() {
+			if !known.ready() || c.preparer.settingUp(version) {
 				lacking = append(lacking, version)
 			}
 		}

@@ -61,7 +61,9 @@ func (c *connection) decode(body []byte) (s *setup, err error) {
 			s.menus[version] = m
 		}
 	}
-	s.unread = len(s.menus) < len(s.Menus)
+	if s.unread = len(s.menus) < len(s.Menus); !s.unread && len(s.menus) > 0 {
+		c.menus.Store(&s.menus)
+	}
 	return s, nil
 }
 

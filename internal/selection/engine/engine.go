@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"k8s.io/utils/lru"
@@ -57,22 +58,24 @@ type Engine struct {
 	forking   chan struct{} // a lock on the next two
 	parent    *process      // has been set up, and is forked for each worker
 	separate  bool          // the program has threads, so each worker is set up by itself
+	started   atomic.Bool   // a worker has been set up
 	reproduce func() error
 }
 
 // Get returns an engine that has at least the given instances, for a detector with that many boards. It does not wait
 // for the release to arrive. The caller must Close the engine.
 func (h *Host) Get(hash release.Hash, boards int, instances []*boundary.Instance) *Engine {
+	instances = boundary.WithNeeds(instances...)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range h.engines {
-		if e.release == hash && e.boards == boards && e.life.Err() == nil && !slices.ContainsFunc(instances, e.lacks) {
+		if e.release == hash && e.boards == boards && e.life.Err() == nil && e.serves(instances) {
 			e.users++
 			return e
 		}
 	}
 	e := &Engine{
-		host: h, release: hash, boards: boards, instances: boundary.WithNeeds(instances...), numbers: map[boundary.Key]int{}, users: 1,
+		host: h, release: hash, boards: boards, instances: instances, numbers: map[boundary.Key]int{}, users: 1,
 		loaded: make(chan struct{}), forking: make(chan struct{}, 1), separate: hash == "",
 	}
 	for number, instance := range e.instances {
@@ -85,9 +88,18 @@ func (h *Host) Get(hash release.Hash, boards int, instances []*boundary.Instance
 	return e
 }
 
-func (e *Engine) lacks(instance *boundary.Instance) bool {
-	_, has := e.numbers[instance.Key()]
-	return !has
+// serves reports whether the engine can stand in for one that has just the given instances. Its other instances must be
+// of other algorithms, and must be known not to hold up a set-up.
+func (e *Engine) serves(instances []*boundary.Instance) bool {
+	names := map[string]bool{}
+	for _, instance := range instances {
+		if _, has := e.numbers[instance.Key()]; !has {
+			return false
+		}
+		names[instance.Name] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(e.instances), func(i *boundary.Instance) bool { return names[i.Name] })
+	return len(instances)+len(others) == len(e.instances) && (len(others) == 0 || e.started.Load())
 }
 
 // Number is what workers call one of the engine's instances.

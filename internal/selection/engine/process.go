@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -127,7 +129,7 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	}
 	// If memory runs out, the kernel should end a worker and not the node.
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.Pid), []byte("1000"), 0)
-	hello, _, err := p.await(ctx, p.socket, e.limits.SetUp)
+	hello, err := p.await(ctx, e.limits.SetUp)
 	if err != nil {
 		err = fmt.Errorf("the program did not call kestrel_main or cli.Main: %w", e.explain(err))
 	} else if hello != boundary.Hello {
@@ -192,7 +194,9 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	child := &process{socket: socket, exited: make(chan struct{})}
 	var pid, handle int
 	if err == nil {
-		_, pid, err = p.await(life, socket, limit)
+		stop := context.AfterFunc(life, func() { _ = socket.SetReadDeadline(time.Now()) })
+		_, pid, err = receive(socket)
+		stop()
 	}
 	if err == nil {
 		child.Process, _ = os.FindProcess(pid) // it never fails on Linux
@@ -221,15 +225,15 @@ func (p *process) command(ctx context.Context, limit time.Duration, command boun
 	if _, _, err := p.socket.WriteMsgUnix(message, unix.UnixRights(descriptors...), nil); err != nil {
 		return p.whyItEnded(limit)
 	}
-	answer, _, err := p.await(ctx, p.socket, limit)
+	answer, err := p.await(ctx, limit)
 	if err == nil && answer[0] != boundary.Done {
 		err = errors.New(strings.ToValidUTF8(answer[1:], "?"))
 	}
 	return err
 }
 
-// await returns the next message on a socket, and its sender. It ends the process if that takes too long, or if ctx ends.
-func (p *process) await(ctx context.Context, socket *net.UnixConn, limit time.Duration) (message string, sender int, err error) {
+// await returns the process's next message. It ends the process if that takes too long, or if ctx ends.
+func (p *process) await(ctx context.Context, limit time.Duration) (string, error) {
 	p.watch.begin(func() task { return task{hangsAt: limit} }, nil)
 	defer p.watch.end()
 	answered := make(chan struct{})
@@ -238,14 +242,23 @@ func (p *process) await(ctx context.Context, socket *net.UnixConn, limit time.Du
 		select {
 		case <-answered:
 		case <-p.exited: // a helper of the process may hold the socket open
-			_ = socket.SetReadDeadline(time.Now())
+			_ = p.socket.SetReadDeadline(time.Now())
 		}
 	}()
 	defer context.AfterFunc(ctx, func() { p.kill(Dismissed) })()
+	message, _, err := receive(p.socket)
+	if err != nil {
+		return "", p.whyItEnded(limit)
+	}
+	return message, nil
+}
+
+// receive returns the next message on a socket, and the ID of the process that sent it.
+func receive(socket *net.UnixConn) (message string, sender int, err error) {
 	text, control := make([]byte, boundary.MaxMessageBytes), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	length, controlLength, _, _, err := socket.ReadMsgUnix(text, control)
 	if err != nil || length == 0 {
-		return "", 0, p.whyItEnded(limit)
+		return "", 0, cmp.Or(err, io.EOF)
 	}
 	header, data, _, err := unix.ParseOneSocketControlMessage(control[:controlLength])
 	if err != nil {

@@ -89,6 +89,7 @@ const spend = -1
 type request struct {
 	event, instance, tag int
 	together, phase      int
+	first                bool          // of its instance in this worker
 	time                 time.Duration // to spend
 }
 
@@ -111,7 +112,8 @@ type Round struct {
 	// Singly gives one event at a time even to algorithms that take batches.
 	Singly bool
 	// SetAsideAt, unless it is nil, may give one call of an algorithm a lower limit than its release's. It returns 0 for none.
-	SetAsideAt func(algorithm string, events int) time.Duration
+	// first means that the worker has not run the algorithm before, which may then have caches to fill.
+	SetAsideAt func(algorithm string, events int, first bool) time.Duration
 	// Working, unless it is nil, is called every few hundredths of a second while the worker gets on.
 	Working func()
 }
@@ -156,6 +158,7 @@ func (w *Worker) post() {
 		if r.instance == spend {
 			continue
 		}
+		r.first, w.warm[r.instance] = !w.warm[r.instance], true
 		placed := w.placed[r.event*len(calls):]
 		placed[r.instance] = uint32(at)
 		for _, need := range calls[r.instance].needs {
@@ -195,6 +198,9 @@ func (w *Worker) Answers(take func(event, tag int, t boundary.Table)) {
 	for at := w.first; at < w.answered; at++ {
 		r := x.Requests[at]
 		if r.Status == boundary.NotRun || !wellFormed(&r) {
+			if own := w.requests[at]; own.first {
+				w.warm[own.instance] = false
+			}
 			continue
 		}
 		t := boundary.Table{Status: r.Status, Work: r.Work, Took: time.Duration(r.Nanoseconds)}

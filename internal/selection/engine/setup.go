@@ -42,7 +42,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 		<-p.exited
 		e.processes.RUnlock()
 	}()
-	w := &Worker{engine: e, process: p}
+	w := &Worker{engine: e, process: p, warm: make([]bool, len(e.instances))}
 	if err = w.attach(ctx, arena); err == nil && idle {
 		err = lowerPriority(p.Pid)
 	}
@@ -55,6 +55,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 		w.Close()
 		return nil, cmp.Or(e.Err(), ctx.Err(), err)
 	}
+	e.started.Store(true)
 	return w, nil
 }
 
@@ -62,7 +63,8 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 //
 // A process that has only one thread after its set-up becomes the engine's parent, and is forked for each worker. The
 // workers then share the memory of its models, and a dead worker is replaced within milliseconds. Threads do not
-// survive a fork, so any other process is itself the worker.
+// survive a fork, and forked workers would share their position in any open file. So a process with threads or open files
+// is itself the worker.
 func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 	select {
 	case e.forking <- struct{}{}:
@@ -96,7 +98,7 @@ func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 		p.close()
 		return nil, err
 	}
-	if unlockIf(len(threadsOf(p.Pid)) != 1); !locked {
+	if unlockIf(len(threadsOf(p.Pid)) != 1 || hasOwnFiles(p.Pid)); !locked {
 		return p, nil
 	}
 	e.parent = p

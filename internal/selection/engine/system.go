@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/selection/boundary"
 )
 
 // idleNice gives a worker about 3% of a core that ordinary work wants in full.
@@ -37,6 +39,12 @@ func threadsOf(pid int) (threads []int) {
 		}
 	}
 	return threads
+}
+
+// hasOwnFiles reports whether a process may have any file open, besides its standard streams and its socket.
+func hasOwnFiles(pid int) bool {
+	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	return err != nil || len(open) > boundary.SocketFD+1
 }
 
 // awaitExit returns once the process of a pidfd has ended, and closes the pidfd.

@@ -30,6 +30,7 @@ type Worker struct {
 	answered int       // how many requests the batch's rounds have had so far
 	needs    int       // how much of the exchange's Needs is used
 	placed   []uint32  // each request's index, by event and instance
+	warm     []bool    // by instance, whether it has been given a request
 	round    Round
 }
 
@@ -138,7 +139,7 @@ func (w *Worker) task() task {
 	if settingUp {
 		t.hangsAt = w.engine.limits.SetUp
 	} else if len(call) > 0 && w.round.SetAsideAt != nil {
-		t.setAsideAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call))
+		t.setAsideAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call), call[0].first)
 	}
 	return t
 }

@@ -20,7 +20,11 @@ func judgeAlone(ctx context.Context, config PoolConfig, b Batch, panicked *bool)
 	defer func() { err = errors.Join(err, alone.Close()) }()
 	var culprit int
 	var timedOut bool
+	onProbe := b.onProbe
 	b.Skip, b.alone, b.onResult = nil, true, func(_ int, r *result) {
+		if onProbe != nil {
+			onProbe(r.longest)
+		}
 		culprit, *panicked, timedOut = r.culprit, r.panicked, timedOut || r.death == engine.Hung
 	}
 	for {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"sync/atomic"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -34,10 +35,11 @@ type Batch struct {
 	// are on this batch or on those ahead of it.
 	Progress *atomic.Uint64
 
-	alone    bool                    // its worker has done nothing else, and gets its full time
-	repeated bool                    // the events have been counted before
-	fatal    parcel.Set              // instances that fail without running
-	examine  []func(*menu.Evaluator) // unless empty, each event's [Case.Examine]
+	alone    bool                        // its worker has done nothing else, and gets its full time
+	repeated bool                        // the events have been counted before
+	fatal    parcel.Set                  // instances that fail without running
+	examine  []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
+	onProbe  func(longest time.Duration) // unless nil, gets the time of each judgement alone
 	onResult func(i int, r *result)
 }
 

@@ -27,6 +27,7 @@ type crew struct {
 	alive  int
 	// established means that the crew has had all its workers. It then counts as set up, even while they keep dying.
 	established bool
+	emptiedAt   time.Time // when its last worker died
 	idle        []*engine.Worker
 }
 
@@ -103,7 +104,9 @@ func (p *Pool) employ(c *crew, w *engine.Worker) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.alive--
+	if c.alive--; c.alive == 0 {
+		c.emptiedAt = time.Now()
+	}
 	if at := slices.Index(c.idle, w); at >= 0 { // otherwise a lane has it, and will give it to takeBack
 		c.idle = slices.Delete(c.idle, at, at+1)
 		w.Close()

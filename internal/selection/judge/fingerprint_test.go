@@ -2,15 +2,19 @@ package judge
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/selection/sample"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -75,7 +79,6 @@ func TestChangedAlgorithmJudgesNothing(t *testing.T) {
 		t.Fatalf("got %v and %v: %v", own, other, err)
 	}
 	for want, stored := range map[string]map[string]string{"": own, "toy_particles": other} {
-		r := newRig(t, PoolConfig{Workers: 1})
 		b, out := r.load(toy{}), make([]parcel.Outcome, 1)
 		if b.Menu, err = r.menu.WithFingerprints("another program", stored); err != nil || b.Menu.Version != r.menu.Version {
 			t.Fatal(err)
@@ -88,4 +91,26 @@ func TestChangedAlgorithmJudgesNothing(t *testing.T) {
 			t.Errorf("the text to store is\n%s", b.Menu.Text)
 		}
 	}
+}
+
+func TestAMenuWithTheFingerprintsOfAnEarlierKestrelStillJudges(t *testing.T) {
+	// Those had no entry for stage two's constants. Some left borrowed examples out, and some said that they had them.
+	m := menutest.Parse(t, "{name: m, stage2_calibration: {toy_gain: 2}, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, sample: 1, stage2: [{algorithm: borrower}]}]}")
+	for events, count := range map[string]int{"": sample.FixedEvents, menu.WithBorrowed: sample.FixedEvents + 1} {
+		for surplus, want := range []parcel.Reason{parcel.Saved, parcel.Unjudged} {
+			former, r := map[string]string{}, newRig(t, PoolConfig{Workers: 1})
+			menu.Fingerprint{Hash: fmt.Sprintf("%016x", xxh3.HashString(strings.Repeat("0x1p+00 \n", count+surplus))), Events: events}.AddTo(former, "borrower")
+			b, out := r.load(toy{}), make([]parcel.Outcome, 1)
+			b.Menu, _ = m.WithFingerprints("earlier", former)
+			if _, err := r.Judge(t.Context(), b, out); out[0].Reason != want {
+				t.Errorf("with %v it gave %+v and %v", former, out, err)
+			}
+		}
+	}
+}
+
+func init() {
+	trigger.Register(trigger.Spec{Name: "borrower", Version: 1, Stage: 1, Columns: []string{"x"}, Needs: []string{"works"}, New: func(trigger.Setup) trigger.Algorithm {
+		return trigger.Func(func(_ *trigger.Input, out *trigger.Table) { out.Add(1) })
+	}})
 }

@@ -20,14 +20,23 @@ const (
 // limits remembers what decides how long an algorithm may take before its event is set aside.
 type limits struct {
 	mu      sync.Mutex
-	longest time.Duration        // of the stages that have ended
-	hungAt  map[string]time.Time // by algorithm
+	longest time.Duration // of the stages that have ended
+	// longestFirst is the longest that a probe has taken in its new worker. Without it, an algorithm whose first call is slow
+	// would lose one new worker after another.
+	longestFirst time.Duration
+	hungAt       map[string]time.Time // by algorithm
 }
 
 func (l *limits) noteStage(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.longest = max(l.longest, took)
+}
+
+func (l *limits) noteProbe(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.longestFirst = max(l.longestFirst, took)
 }
 
 func (l *limits) noteHang(algorithm string) {
@@ -42,14 +51,18 @@ func (l *limits) noteHang(algorithm string) {
 // setAsideAt returns the limit for one call of an algorithm, or 0 if only its release's limit holds. The limit is short in
 // stage one, where the beam is waiting, and in stage two if the algorithm has just hung. It is short for a call with
 // several events too, since those are then only tried again one by one. Even so it allows twice the longest stage so far.
-func (l *lane) setAsideAt(algorithm string, events int) time.Duration {
+func (l *lane) setAsideAt(algorithm string, events int, first bool) time.Duration {
 	l.limits.mu.Lock()
 	defer l.limits.mu.Unlock()
 	j := l.job
 	if j.alone || j.Full && events == 1 && !j.abandoned.Load() && time.Since(l.limits.hungAt[algorithm]) >= hangMemory {
 		return 0
 	}
-	return max(setAsideLimit, 2*l.limits.longest) + batchMargin*time.Duration(int64(events-1)*l.eventCPU.Load())
+	longest := l.limits.longest
+	if first {
+		longest = max(longest, l.limits.longestFirst)
+	}
+	return max(setAsideLimit, 2*longest) + batchMargin*time.Duration(int64(events-1)*l.eventCPU.Load())
 }
 
 // formulaLimit is the time for one event's formulas after which the event is set aside, or 0 for no limit.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,9 +49,9 @@ type plan struct {
 }
 
 type planKey struct {
-	version, fingerprintedBy string
-	boards                   int
-	examining                bool
+	version   string
+	boards    int
+	examining bool
 }
 
 // seat says where an instance runs: in which of a plan's crews, and under which number.
@@ -61,14 +62,20 @@ func (pl *plan) has(condition func(*crew) bool) bool {
 	return pl.checked && !slices.ContainsFunc(pl.crews, func(c *crew) bool { return c.life.Err() != nil || !condition(c) })
 }
 
-// failure returns the error for a caller of a plan that cannot run, and otherwise nil.
-func (pl *plan) failure() error {
+// cause says why the plan cannot run, or is nil.
+func (pl *plan) cause() error {
 	err := pl.checkErr
 	for _, c := range pl.crews {
 		if c.life.Err() != nil {
 			err = context.Cause(c.life)
 		}
 	}
+	return err
+}
+
+// failure is the cause, for a caller.
+func (pl *plan) failure() error {
+	err := pl.cause()
 	if err == nil {
 		return nil
 	}
@@ -97,9 +104,13 @@ func (p *Pool) planFor(m *menu.Menu, boards int, examining bool) (*plan, error) 
 	if err := p.whyClosed(); err != nil {
 		return nil, err
 	}
-	key := planKey{m.Version, m.FingerprintedBy, boards, examining}
+	key := planKey{m.Version, boards, examining}
 	var pl *plan
-	if at := slices.IndexFunc(p.plans, func(pl *plan) bool { return pl.planKey == key && !pl.told }); at >= 0 {
+	p.retire(func(*plan) bool { return false })
+	isIt := func(pl *plan) bool {
+		return pl.planKey == key && !pl.told && (pl.menu == m || maps.Equal(pl.menu.Fingerprints, m.Fingerprints))
+	}
+	if at := slices.IndexFunc(p.plans, isIt); at >= 0 {
 		pl = p.plans[at]
 		p.plans = slices.Delete(p.plans, at, at+1)
 	} else {
@@ -205,6 +216,14 @@ func (p *Pool) awaitWorkers(ctx context.Context, m *menu.Menu, boards int) (*pla
 		p.mu.Lock()
 	}
 	return nil, pl.failure()
+}
+
+// SettingUp reports whether a batch under the menu of that version would now have to wait for a set-up.
+func (p *Pool) SettingUp(version string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	staffed := func(c *crew) bool { return c.alive > 0 || time.Since(c.emptiedAt) < restartPause }
+	return slices.ContainsFunc(p.plans, func(pl *plan) bool { return pl.version == version && pl.cause() == nil && !pl.has(staffed) })
 }
 
 // retirePlans ends the workers of menus that are no longer used, until the pool closes.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 	"weak"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/trigger"
 )
 
 func TestTheOldMenuJudgesWhileANewOneIsSetUp(t *testing.T) {
@@ -63,10 +65,40 @@ func TestAMenuThatHasBeenPutAwayHoldsNoMemory(t *testing.T) {
 	first := weak.Make(&r.menu.Algorithms[0])
 	for gain := range mostPlans + 1 {
 		r.judge(t.Context(), r.load(toy{Pt: []float64{30}}))
-		r.menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain))
+		r.menu = menutest.Parse(t, fmt.Sprintf("%scalibration: {toy_gain: %d}", menutest.Text, gain+2))
 	}
 	r.costs.report(r.config.Metrics, 0)
-	if runtime.GC(); first.Value() != nil {
-		t.Error("the pool still refers to its first menu")
+	eventually(t, "nothing refers to the first menu", func() bool { runtime.GC(); return first.Value() == nil })
+}
+
+func TestAMenuDoesNotWaitForTheSetUpOfAnAlgorithmThatItDoesNotUse(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, PoolConfig{Workers: 1})
+	hung := menutest.Parse(t, menutest.Text+"  - {name: l, stream: extra, stage1: [{algorithm: slow_start}]}\ncalibration: {set_up_s: 3600}")
+	soon, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := r.Prepare(soon, hung, menutest.Boards); err == nil || !r.SettingUp(hung.Version) {
+		t.Errorf("the set-up ended with %v", err)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := r.Prepare(ctx, r.menu, menutest.Boards); err != nil || r.SettingUp(r.menu.Version) {
+		t.Errorf("the corrected menu gave %v", err)
+	}
+}
+
+func init() {
+	trigger.Register(trigger.Spec{Name: "lazy", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm {
+		fillCaches := sync.OnceFunc(func() { burn(3 * setAsideLimit) })
+		return trigger.Func(func(*trigger.Input, *trigger.Table) { fillCaches() })
+	}})
+}
+
+func TestAnAlgorithmWhoseFirstCallIsSlowGetsPastIt(t *testing.T) {
+	t.Parallel()
+	r, m := newRig(t, PoolConfig{Workers: 1}), menutest.Parse(t, menutest.Text+"  - {name: l, stream: extra, stage1: [{algorithm: lazy}]}")
+	eventually(t, "an event is judged", func() bool {
+		got, _ := r.stageOneOf(m)
+		return got == parcel.Stage1
+	})
 }

@@ -146,6 +146,8 @@ func (p *Pool) await(ctx context.Context, j *job) {
 			// Stage two can wait for a set-up. The beam cannot, so its slice should be seen to stall.
 			if ready := p.spread(j); !ready && j.Full {
 				j.showProgress()
+			}
+			if j.Full && j.Progress != nil {
 				timer.Reset(progressPeriod)
 			}
 		case <-j.done:

@@ -71,6 +71,7 @@ func (p *Pool) try(next probe) error {
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
 	event.Index(arena.Bytes, table, end, uint32(next.Fill), next.IDs[0], 0, arena.Offsets(0, next.Boards))
+	next.onProbe = p.limits.noteProbe
 	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

@@ -132,3 +132,15 @@ func TestEachMenuJudgesWithItsOwnReleasesAndConstants(t *testing.T) {
 		t.Errorf("a move back gave %v", err)
 	}
 }
+
+func TestWorkersShareNoPositionInAFile(t *testing.T) {
+	// Each particle gains 100 if a worker finds the file where another worker has left it.
+	r := newRig(t)
+	r.put("c", compile(t, `-DON_SET_UP=dup2(open("toy", O_RDONLY), 50)`, "-DEXTRA=({ static long at; 100 * (lseek(50, 1, SEEK_CUR) != ++at); })"))
+	m := r.menu(menutest.Text + "release: c")
+	for range 5 { // each crash brings in another worker
+		if got, err := r.judge(r.load(m, toy{Pt: []float64{0.5}}, toy{Fault: menutest.Exit})); err != nil || got[0].Reason != parcel.Stage1 {
+			t.Fatalf("got %+v and %v", got, err)
+		}
+	}
+}
