@@ -22,6 +22,8 @@ The list includes the shared libraries that the release's programs load at their
 
 Landlock does not cover `chmod`, and its older versions cover neither sockets nor signals. So the seccomp filter lists the calls that are allowed, and refuses all others. The test tries each forbidden thing twice, confined and free, so that a refusal shows something.
 
+Neither mechanism covers a descriptor that is already open. At first, a release inherited whatever the node's own parent had left open. That was noticed only because such descriptors kept a release from being forked. They are now closed.
+
 A confined program can still learn whether a file exists, and its size and times, since Landlock does not restrict `stat`. It can also read the clock and draw random numbers. Only comparing a release's results between nodes can catch a dependence on those.
 
 ## A trial with a real library

@@ -6,7 +6,7 @@
 // Go cannot run code between fork and exec. So [Command] starts the running program again, and that program's call of
 // [Main] confines its own process and then replaces itself with the wanted program. Landlock limits the files, and a
 // seccomp filter limits the system calls. Neither needs root. Both are inherited by the program's children, and cannot
-// be undone. The files that the caller passes as open descriptors stay usable.
+// be undone. Descriptors 0 to 3 stay usable, and any others that Kestrel has inherited are closed.
 package sandbox
 
 import (
@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -26,6 +27,9 @@ import (
 
 // accessVariable carries the Access from Command to Main.
 const accessVariable = "KESTREL_SANDBOX"
+
+// keptDescriptors counts the standard streams, and one file that the caller may pass.
+const keptDescriptors = 4
 
 // landlockVersion is the first version of Landlock that stops a process from truncating a file that it may only read.
 const landlockVersion = 3
@@ -86,7 +90,7 @@ func confineAndRun(accessText string, command []string) error {
 	}
 	if supported() || !access.MayRunUnconfined {
 		err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
-		if err = errors.Join(err, limitSystemCalls(len(access.Devices) > 0)); err != nil {
+		if err = errors.Join(err, unix.CloseRange(keptDescriptors, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), limitSystemCalls(len(access.Devices) > 0)); err != nil {
 			return err
 		}
 	}

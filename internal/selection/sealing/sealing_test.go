@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/judge"
@@ -21,12 +23,16 @@ import (
 func TestAFolderIsRefusedWithItsCause(t *testing.T) {
 	secret := filepath.Join(t.TempDir(), "credentials")
 	must(t, os.WriteFile(secret, []byte("key"), 0o600))
+	inherited, err := unix.FcntlInt(0, unix.F_DUPFD, 100) // as a shell or a service manager may leave one open
+	must(t, err)
+	defer func() { must(t, unix.Close(inherited)) }()
 	unless := func(condition string) string {
 		return fmt.Sprintf(`-DON_SET_UP=if (!(%s)) kestrel_refuse(setup, strerror(errno))`, condition)
 	}
 	for _, c := range []struct{ flag, settings, want string }{
 		{flag: unless(`open("release.yaml", O_RDONLY) >= 0 && getenv("TUNE") && !getenv("PATH")`), settings: "\ufeffenvironment: [TUNE=1]\r\n"},
 		{flag: unless(`open("` + secret + `", O_RDONLY) >= 0`), want: "only the files in its own folder"},
+		{flag: unless(fmt.Sprintf(`fcntl(%d, F_GETFD) >= 0`, inherited)), want: "Bad file descriptor"},
 		{flag: unless(`socket(AF_INET, SOCK_STREAM, 0) >= 0`), want: "not permitted"},
 		{flag: unless(`(own_memory = malloc(1 << 30))`), settings: "limits: {memory: 512MiB}", want: "Cannot allocate memory"},
 		{flag: "-DON_SET_UP=sleep(60)", settings: "limits: {set_up: 1s}", want: "longer than its limit of 1s"},
