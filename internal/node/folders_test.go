@@ -113,6 +113,10 @@ func TestTheStoreWithDataStaysWhenItsMachineListsFewer(t *testing.T) {
 		if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
 			t.Errorf("it is %s, %v", got.Name(), err)
 		}
+		fillStore(t, was, was.Nodes[2])
+		if got, err := Recognize(s, s.Nodes[0]); err != nil || got.Index != 1 {
+			t.Errorf("beside two folders with data it serves %s, and not the first: %v", got.Name(), err)
+		}
 	}
 }
 
