@@ -37,8 +37,13 @@ func newRunStartCommand(o *options) *cobra.Command {
 			request.Partial = request.Partial || newSite
 			var run model.Run
 			giveUp := time.Now().Add(wait)
+			menuReady := false
 			err = pollUntil(cmd.Context(), func() (bool, error) {
+				began := time.Now()
 				if err = o.chooseMenu(cmd, c, menuName, &request); err == nil { // storing it needs the stores too
+					if !menuReady { // the time that a release took to set up does not count against --wait
+						menuReady, giveUp = true, giveUp.Add(time.Since(began))
+					}
 					run, err = c.Control.StartRun(cmd.Context(), request)
 				}
 				if !time.Now().Before(giveUp) {

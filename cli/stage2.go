@@ -77,7 +77,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 				notice(cmd, "Events parked under %s do NOT move to %s: %s", version, moved.To, why)
 			}
 			for _, v := range moved.Variants {
-				notice(cmd, "Events parked under %s move to %s, which is %s with the same lines off.", v.From, v.To, moved.To)
+				notice(cmd, "Events parked under %s move to %s, which is %s with their own stage-one release, and the same lines off.", v.From, v.To, moved.To)
 			}
 			done := fmt.Sprintf("the backlog of run %d under %s is decided under %s", moved.Run, strings.Join(moved.From, ", "), moved.To)
 			return o.sayDone(cmd, moved, done, "%s", done)

@@ -85,10 +85,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T, adjust ...func(*site.Site)) *cluster {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 2, Farm: 2, Store: 2, Control: 3, Racks: 2}
 	c := &cluster{T: t, site: sitefile.Local(sc, t.TempDir()).Site, store: &memory{records: map[string][]byte{}}}
+	for _, change := range adjust {
+		change(c.site)
+	}
 	c.want(credentials.Create(c.site.Credentials), nil)
 	client := func(role credentials.Role) *nodeapi.Client {
 		client := nodeapi.NewClient(c.site, must(credentials.Load(c.site.Credentials, role)), site.Node{})

@@ -13,6 +13,8 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/releasestore/releasetest"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/site"
 )
 
 // newRelease makes the request for a release whose only segment is its anchor.
@@ -74,5 +76,21 @@ func TestAMenusVersionFollowsTheReleaseThatItsNameMeans(t *testing.T) {
 	byDefault := must(c.operator.PutMenuFile(ctx, userapi.MenuFile{Text: []byte(unnamed), Release: "weekly"}))
 	if len(versions) != 2 || !versions[byDefault.Version] {
 		t.Errorf("two releases give the versions %v, and the request's default gives %s", versions, byDefault.Version)
+	}
+}
+
+func TestAMenuWhoseCodeCannotBeCheckedOrIsNotSealedIsNotStored(t *testing.T) {
+	c := newCluster(t, func(s *site.Site) { s.BoardProgram = []string{"driver"} })
+	c.storeRelease(newRelease(t, "week1", "a"))
+	for want, text := range map[string]string{
+		"finds_nothing gives no rows": "name: m\nrelease: week1\nstreams: {s: {priority: protected}}\nlines: [{name: l, stream: s, stage1: [{algorithm: finds_nothing}]}]",
+		"names no release":            menutest.Text, // whose algorithms control's own program has
+	} {
+		if _, err := c.operator.PutMenu(t.Context(), "m.yaml", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	if stored := must(c.reader.Menus(t.Context())); len(stored) > 0 {
+		t.Errorf("it has stored %+v", stored)
 	}
 }

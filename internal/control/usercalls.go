@@ -69,8 +69,11 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	}
 	named := request.Menu != ""
 	checked, _ := l.menu(c, userapi.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
-	version, unrunnable := l.runnable(c, request.Menu)
-	if !request.Next { // A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
+	var version string
+	var unrunnable error
+	if !request.Next { // which keeps its fill's menu, and so must not wait for a node that is setting that up
+		version, unrunnable = l.runnable(c, request.Menu)
+		// A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
 		_, _ = read(l, c, func(lg *ledger.Ledger) rpc.None { lg.ProbeMirrors(); return rpc.None{} })
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {

@@ -132,7 +132,8 @@ func joinAs(s rig.Scratch, name string, index int) *rig.Program {
 // The farm runs the program that gave the command, as a release. So it does not matter which algorithms a node's or a
 // reader's own program has.
 func TestAProgramsOwnAlgorithmsBecomeAReleaseThatEveryNodeAndReaderUses(t *testing.T) {
-	s := rig.New(t) // not parallel: a file that any process has open for writing cannot be run
+	rig.NeedsCores(t, 6) // ten nodes, and commands that each copy and hash the whole test binary
+	s := rig.New(t)      // not parallel: a file that any process has open for writing cannot be run
 	defer s.UpWith(rig.Small)()
 	text := `name: own
 streams: {all: {priority: protected}, scaled: {priority: protected}}

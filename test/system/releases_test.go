@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/sandbox"
 	"valmont.example/kestrel/test/system/rig"
@@ -254,6 +255,44 @@ func TestReleasesNeedNoControlAndComeBackWithARecovery(t *testing.T) {
 	s.stopWithNothingLost()
 	s.wantRightEvents(first)
 	s.wantRightEvents(second)
+}
+
+func TestABacklogMovesToAnotherReleasesStageTwo(t *testing.T) {
+	t.Parallel()
+	s := newReleaseSite(rig.StartMachines(t, rig.Small, false))
+	s.put(1)
+	text, err := os.ReadFile(s.Path("week1.yaml"))
+	s.must(err)
+	head, lines, _ := strings.Cut(string(text), "lines:") // a menu in several files needs its release while it is put together
+	s.Write("week1.yaml", head+"include: [lines.yaml]")
+	s.Write("lines.yaml", "lines:"+lines)
+	s.Do("stage2 hold")
+	parkedUnder := s.switchTo(1)
+	s.Do("run stop")
+
+	s.Write("build/notes", "mended")
+	if out := s.Do("release put build --name week1"); !strings.Contains(out, "Until now week1 was") {
+		t.Errorf("a second release of the name gives %s", out)
+	}
+	for command, want := range map[string]string{
+		"menu diff week1.yaml": "release", "menu algorithms week1": "tagger_shift", "menu check week1.yaml": "is good", "menu try week1.yaml --parked": "tagged",
+	} {
+		if out := s.Do(command); !strings.Contains(out, want) {
+			t.Errorf("%s gives %s", command, out)
+		}
+	}
+	moved := rig.RowsOf[userapi.Moved](s.Machines, "stage2 move week1.yaml")[0]
+	if len(moved.Variants) != 1 || moved.Variants[0].From != parkedUnder {
+		t.Fatalf("the move gives %+v", moved)
+	}
+	s.Do("stage2 resume")
+	s.stopWithNothingLost()
+	s.wantRightEvents(moved.Variants[0].To)
+	tape := "file://" + s.Path("tape")
+	s.Do("transfer --run 1 --to " + tape)
+	if s.Run("replay --run 1 --from "+tape, 0); len(s.glob("tape/run-1/release-*.tar")) != 2 {
+		t.Errorf("the transfer has %v", s.glob("tape/run-1/release-*"))
+	}
 }
 
 func TestALostReleaseStopsFreeingUntilItIsStoredAgain(t *testing.T) {

@@ -209,3 +209,14 @@ func TestEveryConfirmedReleaseOutlivesRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAReleaseGetsAsManyCopiesAsAnArchive(t *testing.T) {
+	r := rigWithRelease(t)
+	r.keepCopies(3)
+	later := segment.ID{Kind: segment.Release, Name: 7, Bytes: 9}
+	r.pass(5 * time.Second)
+	r.write(later, nil, 1, 2)
+	r.scrubbed()
+	r.wantThreeRacks(modelSegment)
+	r.wantThreeRacks(later)
+}

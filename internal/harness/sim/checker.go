@@ -41,6 +41,8 @@ type checker struct {
 	deferring  []*history               // the events that have been shown as dead time for now
 	stops      map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
 
+	releases []segment.ID // of the releases of physics code that control has confirmed
+
 	manifestExposed bool // a loss in two racks has taken every copy of a manifest
 }
 

@@ -11,9 +11,9 @@ import (
 // content is a segment's parcels, which are never changed.
 type content []*parcel.Parcel
 
-// contentOf reads a whole segment. A manifest or page counts as empty, and a freed archive has only sheets.
+// contentOf reads a whole segment. A manifest, page or release counts as empty, and a freed archive has only sheets.
 func contentOf(r *segment.Reader) (c content, err error) {
-	if r.ID.Kind.IsIndex() {
+	if r.ID.Kind.IsIndex() || r.ID.Kind == segment.Release {
 		return nil, r.Verify()
 	}
 	sheets, err := r.Sheets(segment.Everything)

@@ -95,6 +95,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"elect":             changeLeader,
 		"hold-stage-two":    holdStageTwo,
 		"transfer":          transferAndFree,
+		"store-release":     storeRelease,
 		"switch-menu":       switchMenu,
 		"shift-stop":        func(w *world, _ time.Duration) { w.orderStop() },
 		"shift-menus":       func(w *world, _ time.Duration) { w.orderOtherMenu() },

@@ -22,7 +22,7 @@ type Moved struct {
 	From []string `json:"from"`
 	// Left has, for each menu whose backlog does not move, the reason why.
 	Left map[string]string `json:"left,omitempty"`
-	// Variants lists the menus of From that have other lines off than To.
+	// Variants lists the menus of From that have other lines off than To, or another release in stage one.
 	Variants []Variant `json:"variants,omitempty"`
 }
 

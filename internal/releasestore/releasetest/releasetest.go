@@ -19,7 +19,10 @@ import (
 // Manifest is the manifest of every release that Seal makes.
 var Manifest = &release.Manifest{
 	Format: release.ManifestFormat, Program: "program", Limits: release.DefaultLimits,
-	Algorithms: []release.Algorithm{{Name: "tagger", Version: 1, Stage: 1, Columns: []string{"score"}, Sample: release.Sample{Evidence: release.VariedRows}}},
+	Algorithms: []release.Algorithm{
+		{Name: "tagger", Version: 1, Stage: 1, Columns: []string{"score"}, Sample: release.Sample{Evidence: release.VariedRows}},
+		{Name: "finds_nothing", Version: 1, Stage: 1, Columns: []string{"score"}},
+	},
 }
 
 // Seal writes files, given by their paths, to a folder, and seals that. The file "program" is executable.

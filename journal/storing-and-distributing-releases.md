@@ -1,0 +1,69 @@
+# Storing and distributing releases
+
+## The problem
+
+A release of physics code can have hundreds of megabytes, and arrives every week or two. Every decision names one, so losing a release means that events can never be replayed. Up to 2,000 farm nodes must get it under beam, and a node that starts empty must get it even while control is down.
+
+## Where the bytes go
+
+Only the last of these options was built. The others were rejected by argument, and were not measured.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| In the ledger, like a menu | Control would hold gigabytes, every mirror would too, and nothing could be fetched while control is down. |
+| One segment for each release | A model would be stored again every week, and two stores would serve the whole farm. |
+| One segment for each file | A release may have 100,000 small files, and each segment costs a sync and a record. One large model would still come from two stores. |
+| Pieces of 4 MiB, named after their bytes | Chosen. Unchanged files share their pieces, and a release of 500 MB is spread over up to 250 copies. |
+
+A piece is an ordinary segment of a new kind. So repair, scrubs, third copies, all-clears and `node retire` needed no code for releases. The ledger adopts such a segment as soon as any store offers it, and records a release only once the stores themselves have reported all its segments on two racks. The operator's word is not needed, an interrupted `release put` resumes by itself, and there is no rule for deletion that could be wrong. The price is that the pieces of an abandoned `release put` stay forever.
+
+The operator writes straight to the stores. Sending the bytes through control would have given a simpler API, but would have put 500 MB of JSON through the leader.
+
+## Finding a release without control
+
+The first idea was to put each release's locations into the nodes' orders. They would have had to travel through readouts and dispatchers, and would go stale with every repair. Instead, one small segment of a fixed size is named after the release's hash, and points to an index of the pieces. A node can compute its ID, and ask the stores one after another. Control's list of locations is only a shortcut, for which a node waits one second.
+
+The test of this case found a real bug. A builder that was fetching a release when another dispatcher took over never offered credit again, because the set-up ended with the connection that had begun it. An empty farm node does exactly that when it is itself the preferred host of the dispatcher.
+
+## Not holding up the beam
+
+A farm node reads pieces in random order, with one request of 64 KiB under way, inside the same window as its reads for stage two. I first believed that this was enough, since it protects the switch port and the stores' disks. It does not protect the node's processors.
+
+These trials used `kestrel fill` with a C release, on two cores of a machine whose other cores were busy. Four farm nodes, loaded to 64% by the beam, each fetched 500 MB. The two builds ran alternately.
+
+| Download | Trial | Events spilled | Worst residence |
+|---|---|---|---|
+| At full speed | 1 | 7,717 | 1,210 ms |
+| | 2 | 24,375 | 1,190 ms |
+| | 3 | 8,490 | 1,176 ms |
+| With rests | 1, with 100 s of beam in place of 35 s | 0 | 246 ms |
+| | 2 | 15,839 | 1,328 ms |
+| | 3, in which the beam ended before the download | 0 | 296 ms |
+
+The second trial with rests is not explained. A further one spilled 6,991 events, and its timeline shows that the site was already a second behind before the download began. So other work was taking the two cores then, and that may have happened in the second trial too. The comparison should be repeated on an idle machine. One burst remains in any case: the check of a finished copy does not rest, and takes about a second of one core for each gigabyte.
+
+So a download now rests after each piece while the machine is over 80% busy. The cost is time: on such a machine the release took 99 s to take effect, against 25 to 33 s. A download also no longer hashes each piece, since every file is hashed at the end.
+
+With 25 lightly loaded nodes and 160 MB, neither build spilled. Resting lowered the median residence from 42–44 ms to 32–34 ms, and the release had not arrived when the 35 s of beam ended. Without rests it took 27 to 29 s.
+
+Three trials with 100 nodes on the two cores all failed, and show nothing: the same site failed with no large file at all, since the nodes' own upkeep filled the cores.
+
+A site with 300 real farm nodes has not been tried. In its place, one process ran 300 copies of the farm's download code, without rests, against a site of three stores and four farm nodes that was taking 2,000 events a second. All 300 had a release of 17 MB after 12 s, which is 5.2 GB in all. The beam's worst residence was 115 ms, with nothing retried or spilled. That was one trial, and it shows only the stores' side.
+
+Farm nodes could also have passed pieces to each other. That was not built. At production's size each of 200 stores sends 5 GB for a release of 500 MB, which is seconds of its link.
+
+One trial covered the whole change. Six farm nodes took 2,000 events a second, with stage two held and a node killed every 40 s, while a release of 500 MB with a set-up of 90 s replaced another. The menu took effect after 138 s. Nothing was dead, spilled or shed, the worst residence was 138 ms, and the audit judged all 68,000 parked events again.
+
+## How much of the farm is enough
+
+Waiting for every node is what control does for the built-in algorithms. With a set-up of 90 s, one restart anywhere in every 90 s would hold a switch up forever. A fixed share such as 90% has the same fault on a small farm, and is too little for a farm that is 95% loaded. So the share follows the load that the dispatcher measures. Nodes count equally, which is wrong for a farm of very unequal machines.
+
+Control used to ask the farm about its last 16 menus for good. With releases, a restarted node would have fetched and set up all of them. It now asks only about the menu in force and those that a command has wanted in the last ten seconds. Each reply lists all of those, since nodes that kept their own lists grew them during a burst of switches.
+
+## Names
+
+A name could have been fixed forever. It passes to the newest release instead, as people expect of a name such as `nightly`. This is safe because a stored menu has only hashes.
+
+## Transfers
+
+Each run's folder gets its own tar file of each release. Sharing one folder of releases among runs would save little beside a run's events, would need a second lock, and would let a run be moved away from its code.
