@@ -82,7 +82,7 @@ func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {
 		}
 		d.payloads = append(d.payloads, payload)
 	}
-	if beamNs > r.eventNs && beamNs >= r.newest.ns+int64(markEvery) {
+	if beamNs > r.eventNs && r.takeTurnToMark(id, beamNs) {
 		r.markWritten()
 	}
 }

@@ -11,13 +11,14 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/timing"
 )
 
 const (
 	// PacketBytes and PacketEvents are the sizes at which a packet is best ended.
 	PacketBytes, PacketEvents = 256 << 10, 4096
-	// markEvery is the most beam time that Event lets pass without a mark.
-	markEvery = 4 * time.Millisecond
+	// leastMarkSpacing is the least beam time between two marks that Event makes inside a block.
+	leastMarkSpacing = 4 * time.Millisecond
 )
 
 // Run is a run as its boards see it, which is a whole fill. The IDs and the beam time go on through the fill, however
@@ -28,6 +29,8 @@ type Run struct {
 	// Start is the moment of beam time 0. All beam times are nanoseconds from then.
 	Start time.Time
 	Block time.Duration
+	// MarkEvery is how often the readout needs a mark. It is a few milliseconds on a small site, and up to 100 ms on a large one.
+	MarkEvery time.Duration
 	// TakenNs is the beam time up to which the readout already has the run, from an earlier process of this program.
 	TakenNs int64
 	// Settings is the run as docs/api.md describes it.
@@ -46,6 +49,7 @@ type Run struct {
 	takenID  uint64   // the ID at TakenNs
 	eventNs  int64    // of the newest event
 	borneNs  int64    // of the newest mark that something has followed
+	due      mark     // Event marks once it has reached this time or this ID
 	dropped  uint64
 	doubted  doubted
 	disputed doubted   // the event before that, if its time is the later
@@ -100,6 +104,9 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *
 		Number: uint32(w.Fill), Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
 		feeder: f, startUnixNs: w.StartUnixNs, takenID: status.TakenID, order: f.admitted, newest: mark{ns: -1}, eventNs: -1, lengthNs: math.MaxInt64,
 	}
+	var advice board.Advice
+	_ = json.Unmarshal(settings, &advice) // without advice, marks are frequent
+	r.MarkEvery = max(advice.MarkEvery, leastMarkSpacing)
 	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
 	return r
@@ -148,7 +155,7 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // Event writes one collision: a payload for each board, in order. A nil payload is a board that has sent nothing, which
 // makes the event incomplete; an empty one is a board that saw nothing. IDs are consecutive, and beam times do not go back.
 //
-// Event marks every few milliseconds and at each block's boundary. Call Mark when no event has come for as long.
+// Event marks once in each MarkEvery, more often at high rates, and at each block's boundary. Call Mark when no event has come for MarkEvery.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
 // the readout makes it dead time, and raises an alarm that names the limit. An event is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log. If only the next event's
@@ -178,7 +185,7 @@ func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
 			bytes += event.MinFragmentBytes + (len(payload)+7)&^7
 		}
 	}
-	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || beamNs >= r.newest.ns+int64(markEvery)) && beamNs > r.newest.ns {
+	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || r.takeTurnToMark(id, beamNs)) && beamNs > r.newest.ns {
 		r.mark(beamNs, id)
 	}
 	if bytes > event.MaxEventBytes {
@@ -199,6 +206,20 @@ func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
 	}
 	s.Count, s.LastNs, s.ends = s.Count+1, beamNs, append(s.ends, uint32(len(s.data)))
 	r.nextID, r.eventNs = id+1, beamNs
+}
+
+// takeTurnToMark reports whether a mark is due before an event. If so, the caller must make it.
+//
+// Every feeder of a site picks the same times and IDs. A slice waits for the last readout's mark, so marks that were out
+// of step would delay each slice by the whole time between them.
+func (r *Run) takeTurnToMark(id uint64, beamNs int64) bool {
+	if beamNs < r.newest.ns+int64(leastMarkSpacing) || beamNs < r.due.ns && id < r.due.id {
+		return false
+	}
+	if r.MarkEvery > leastMarkSpacing && !r.leaps(beamNs) { // a time that leaps ahead may be wrong
+		r.due = mark{board.NextMarkNs(beamNs, r.MarkEvery, r.Block), (id/timing.MarkEvents + 1) * timing.MarkEvents}
+	}
+	return true
 }
 
 // tooLarge writes zeros in place of an event that is too large, so that the readout sees its size. They take at most half of a large ring.

@@ -16,11 +16,13 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
 )
@@ -57,6 +59,7 @@ type taking struct {
 func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, lacked: loadLacked(env.Dir), boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
+		MarkEvery: timing.MarkEvery(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer),
 	})}
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &model.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))

@@ -8,12 +8,14 @@ import (
 
 	"valmont.example/kestrel/feeder"
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
 )
 
 const (
-	// tick is the time between rounds. A longer one would add to residence, and a shorter
+	// tick is the least time between rounds. A longer one would add to residence, and a shorter
 	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
 	tick = 20 * time.Millisecond
 
@@ -48,6 +50,15 @@ type run struct {
 	*feeder.Run
 	schedule beam.Schedule
 	source   *beam.Source
+	every    time.Duration // between rounds
+}
+
+// roundEvery is the time between the rounds of a beam with so many events a second, given how often the readout needs a mark.
+func roundEvery(markEvery time.Duration, rate float64) time.Duration {
+	if rate*markEvery.Seconds() > timing.MarkEvents {
+		markEvery = time.Duration(timing.MarkEvents / rate * float64(time.Second))
+	}
+	return max(markEvery, tick)
 }
 
 // share is one goroutine's part of a round.
@@ -63,7 +74,7 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 	if err := json.Unmarshal(fed.Settings, &settings); err != nil {
 		return err
 	}
-	r := &run{Run: fed, schedule: beam.NewSchedule(settings.Rate, settings.Beam)}
+	r := &run{Run: fed, schedule: beam.NewSchedule(settings.Rate, settings.Beam), every: roundEvery(fed.MarkEvery, settings.Rate)}
 	r.source = g.Source.WithFaults(settings.Faults, r.schedule)
 	err := r.Mark(0, 0)
 	for markNs := int64(0); ctx.Err() == nil && err == nil; {
@@ -71,14 +82,15 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 		if markNs >= lengthNs {
 			break
 		}
-		if markNs, err = g.round(r, markNs, min(nowNs, lengthNs), nowNs); err != nil || markNs >= lengthNs {
+		// All generators end their rounds at the same beam times, so that no slice has to wait for one readout's next round.
+		dueNs := lengthNs
+		if nowNs < lengthNs {
+			dueNs = max(board.LastMarkNs(nowNs, r.every, r.Block), markNs)
+		}
+		if markNs, err = g.round(r, markNs, dueNs, nowNs); err != nil || markNs >= lengthNs {
 			break
 		}
-		var pause time.Duration
-		if markNs >= nowNs {
-			pause = time.Duration(markNs-r.Now()) + tick
-		}
-		err = g.sleep(pause)
+		err = g.sleep(time.Duration(min(board.NextMarkNs(markNs, r.every, r.Block), lengthNs) - r.Now()))
 	}
 	return err
 }
@@ -95,7 +107,7 @@ func (g *generator) round(r *run, fromNs, dueNs, nowNs int64) (toNs int64, err e
 	case fromNs < staleNs-int64(tick):
 		toNs = min(staleNs, dueNs)
 	default:
-		toNs = max(min(dueNs, boundaryNs, fromNs+2*int64(tick)), fromNs)
+		toNs = max(min(dueNs, boundaryNs, fromNs+int64(max(2*tick, r.every))), fromNs)
 		g.write(r, ids.Range{First: r.schedule.IDAt(fromNs), End: r.schedule.IDAt(toNs)})
 	}
 	for ; boundaryNs < toNs; boundaryNs += blockNs {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
@@ -103,7 +104,10 @@ func (version2) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 }
 
 func (v version2) welcome(st *stream) []byte {
-	settings, _ := json.Marshal(st.Fill.Order) // it came as JSON
+	settings, _ := json.Marshal(struct { // the order came as JSON
+		model.Fill
+		board.Advice
+	}{st.Fill.Order, board.Advice{MarkEvery: v.MarkEvery}})
 	return v.welcomeOf(st, board.Version, settings)
 }
 

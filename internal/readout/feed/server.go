@@ -31,6 +31,8 @@ type Config struct {
 	FirstBoard, Boards int
 	// MemoryBytes is the room for what comes over TCP. It is taken when first needed.
 	MemoryBytes int64
+	// MarkEvery is how often feeders are asked to mark, or 0.
+	MarkEvery time.Duration
 	// Dir is a folder on the spill's disk, for packets that must wait long for their marks.
 	Dir     string
 	Metrics *telemetry.Set
