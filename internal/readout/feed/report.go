@@ -13,7 +13,17 @@ import (
 	"valmont.example/kestrel/internal/util/rawio"
 )
 
-const statusPeriod = 100 * time.Millisecond
+// leastStatusPeriod is the time between two statuses to a feeder on TCP, which frees its memory by them.
+const leastStatusPeriod = 100 * time.Millisecond
+
+// statusPeriod is the time between two statuses. A ring's feeder sees in the ring itself what is freed, and hears at
+// once of a fill's start and end. So it is not woken for a status more often than for every tenth mark.
+func (f *session) statusPeriod() time.Duration {
+	if f.ring == nil {
+		return leastStatusPeriod
+	}
+	return max(leastStatusPeriod, 10*f.MarkEvery)
+}
 
 // report sends the feeder its welcomes, its statuses when they change, and a last status. A feeder that does not read
 // blocks only this goroutine.
@@ -37,7 +47,7 @@ func (f *session) report(out []byte) {
 		case <-f.ctx.Done():
 			last = true
 		case <-changed:
-		case <-time.After(pace.UntilBeat(statusPeriod)):
+		case <-time.After(pace.UntilBeat(f.statusPeriod())):
 		}
 	}
 }
@@ -59,7 +69,9 @@ func (f *session) news() (out []byte, err error) {
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
 		now := st.Fill.Status()
-		st.Fill.Buffer.SaveSoon() // so that the next status can tell of all that has been released so far
+		if f.ring == nil {
+			st.Fill.Buffer.SaveSoon() // so that the next status can tell of all that has been released so far
+		}
 		out = append(out, f.protocol.status(st, now)...)
 		if now.Ended != 0 {
 			st.shelf.clear()
