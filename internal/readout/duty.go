@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/strain"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // saveAgainAfter is the pause after a failed write of the state file.
@@ -26,10 +27,13 @@ const saveAgainAfter = 500 * time.Millisecond
 type duty struct {
 	node.Env
 	buffers          Buffers
+	calls            timing.Calls
 	strain           strain.Meter
 	state            atomic.Pointer[follower.State]     // a copy that grants can read without the lock
 	reopen           atomic.Pointer[follower.WrongHead] // a request to take a fill afresh, until the intake has done so
 	saveDue, takeDue pace.WakeUp
+
+	uncalled, unsaved, refused, knowsNoFill *telemetry.Gauge
 
 	mu       sync.Mutex
 	follower *follower.Follower
@@ -42,8 +46,11 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 		env.Log.Error("taking the orders from control or the dispatcher", "error", err)
 	}
 	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
+	d.uncalled, d.unsaved = d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
+	d.refused, d.knowsNoFill = d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
+	d.calls = timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer)
 	d.follower = follower.New(time.Now(), follower.Config{
-		Self: env.Node, Calls: timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
+		Self: env.Node, Calls: d.calls, Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 		Boot: thisBoot(),
 	}, state)
 	d.state.Store(&state)
@@ -85,26 +92,19 @@ func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	beat.Awaited, beat.HeldVersion = state.Awaited(), state.Orders.Version
 }
 
-// step advances the follower's time and updates its gauges until ctx ends. It passes the dispatcher's view of this
-// readout to heed.
-func (d *duty) step(ctx context.Context, heed func(regard wire.Regard, recent bool)) {
-	uncalled, unsaved := d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
-	refused, knowsNoFill := d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
-	for pace.Sleep(ctx, pace.UntilBeat(follower.StepEvery)) {
-		var regard wire.Regard
-		var recent bool
-		var h follower.Health
-		d.act(func(f *follower.Follower, now time.Time) {
-			f.Step(now)
-			regard, recent = f.Regard(now)
-			h = f.Health(now)
-		})
-		heed(regard, recent)
-		uncalled.Set(h.Uncalled.Seconds())
-		unsaved.SetFlag(h.Unsaved)
-		refused.SetFlag(h.OrdersRefused)
-		knowsNoFill.SetFlag(h.KnowsNoFill)
-	}
+// step advances the follower's time and updates its gauges. It returns the dispatcher's view of this readout.
+func (d *duty) step() (regard wire.Regard, recent bool) {
+	var h follower.Health
+	d.act(func(f *follower.Follower, now time.Time) {
+		f.Step(now)
+		regard, recent = f.Regard(now)
+		h = f.Health(now)
+	})
+	d.uncalled.Set(h.Uncalled.Seconds())
+	d.unsaved.SetFlag(h.Unsaved)
+	d.refused.SetFlag(h.OrdersRefused)
+	d.knowsNoFill.SetFlag(h.KnowsNoFill)
+	return regard, recent
 }
 
 // save keeps the state file up to date until ctx ends. If the disk fails, the readout goes on under an alarm, and after
@@ -138,8 +138,10 @@ func (d *duty) answer(call *wire.Call) (status wire.Status) {
 }
 
 // answerCalls serves one connection from a dispatcher, or from a node that is next in line to dispatch.
-func (d *duty) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
+func (r *readout) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
+	d := r.duty
 	var caller wire.Claim
+	var regard wire.Regard
 	defer d.act(func(f *follower.Follower, _ time.Time) {
 		if caller.Standing != wire.Watching {
 			f.HungUp(caller.Candidate)
@@ -158,6 +160,12 @@ func (d *duty) answerCalls(_ context.Context, conn *link.Socket, in *wire.Reader
 		caller, frame = call.Claim, status.Append(frame[:0])
 		if err := wire.Send(conn, frame, callTimeout); err != nil {
 			return err
+		}
+		if call.Regard != regard { // a readout that is told to hurry must do so at once
+			regard = call.Regard
+			r.chores.demand()
+		} else if len(call.Fills) == 0 { // during a fill, the marks come more often than the calls
+			r.chores.offer()
 		}
 	}
 }

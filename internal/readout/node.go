@@ -5,6 +5,7 @@ package readout
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/rawio"
 )
 
 // callTimeout bounds a write to a peer, and the wait for an answer that needs no work.
@@ -25,6 +27,7 @@ type readout struct {
 	intake  *intake
 	duty    *duty
 	packing *packing
+	chores  chores
 }
 
 // Run is one readout node, until ctx ends.
@@ -42,6 +45,10 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return err
 	}
+	if r.chores.alarm, err = rawio.NewClock(); err != nil {
+		return errors.Join(err, peers.Close())
+	}
+	r.chores.do, r.intake.boards.BeforeMark = r.doChores, r.chores.offer
 
 	group, ctx := errgroup.WithContext(ctx)
 	dispatcher := host.NewServer(env, r.duty.answer)
@@ -53,7 +60,7 @@ func Run(ctx context.Context, env node.Env) error {
 	}
 	group.Go(func() error { return r.intake.serve(ctx) })
 	group.Go(func() error { return r.follow(ctx) })
-	group.Go(func() error { r.duty.step(ctx, r.intake.heed); return nil })
+	group.Go(func() error { r.chores.run(ctx); return nil })
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error { return r.duty.strain.Run(ctx) })
 	group.Go(func() error { r.duty.save(ctx); return nil })
@@ -64,7 +71,7 @@ func Run(ctx context.Context, env node.Env) error {
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
-			wire.ForGrants: r.serveGrants, wire.ForCalls: r.duty.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
+			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
 		})
 		return nil
 	})

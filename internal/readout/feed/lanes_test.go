@@ -117,9 +117,9 @@ func TestASilentRingIsWaitedForThenSkippedAndTakenBack(t *testing.T) {
 	live.send(mark2(3, 0, 0), mark2(3, 200, 2), mark2(3, 400, 4))
 	live.await(board.Status{NextBlock: 1, TakenNs: 200, TakenID: 2})
 	for head := (buffer.Head{}); head.NextID < 4; head, _ = f.Head() {
-		f.server.tick(f.Depth() / 2)
+		f.server.Tick(f.Depth() / 2)
 	}
-	if f.server.tick(0); f.metrics.Gauge("unfed_boards").Value() != 1 {
+	if f.server.Tick(0); f.metrics.Gauge("unfed_boards").Value() != 1 {
 		t.Errorf("%v boards are said to be unfed", f.metrics.Gauge("unfed_boards").Value())
 	}
 	sick.write(f.packet(2, 6, 5))

@@ -21,8 +21,11 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
+
+const tickPeriod = 50 * time.Millisecond
 
 var boardKey = []byte("the key of these tests")
 
@@ -73,6 +76,12 @@ func (f *fed) restart() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() { f.server.Serve(ctx, remote, local) })
+	server := f.server
+	serving.Go(func() {
+		for pace.Sleep(ctx, pace.UntilBeat(tickPeriod)) {
+			server.Tick(tickPeriod)
+		}
+	})
 	f.kill = func() {
 		cancel()
 		serving.Wait()

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	tickPeriod = merge.TickEvery
+	// acceptAgainAfter is the pause after a listener has failed.
+	acceptAgainAfter = 50 * time.Millisecond
 	// refusalStands is how long a refusal is reported. It is longer than a feeder waits before it connects again.
 	refusalStands = 2 * time.Second
 )
@@ -36,6 +37,8 @@ type Config struct {
 	// Dir is a folder on the spill's disk, for packets that must wait long for their marks.
 	Dir     string
 	Metrics *telemetry.Set
+	// BeforeMark is called when a mark has come, with no lock held. It may call Tick, and it may be nil.
+	BeforeMark func()
 	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
 	// the one at headNs. It may be nil.
 	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
@@ -175,7 +178,7 @@ func (s surroundings) Announce() {
 }
 
 // Serve takes feeders until ctx ends, and then closes the listeners. A TCP listener must admit only peers that have
-// proved the board key, as link.Listen does.
+// proved the board key, as link.Listen does. The caller must call Tick meanwhile.
 func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 	var all sync.WaitGroup
 	defer all.Wait()
@@ -184,7 +187,7 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 		context.AfterFunc(serving, func() { _ = l.Close() })
 		all.Go(func() {
 			// Accept fails while the process is out of descriptors, and once l is closed.
-			pace.Repeat(serving, tickPeriod, func(context.Context) {
+			pace.Repeat(serving, acceptAgainAfter, func(context.Context) {
 				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 					serial := s.accepted.Add(1)
 					all.Go(func() { s.serve(serving, conn, serial) })
@@ -192,14 +195,13 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 			})
 		})
 	}
-	for pace.Sleep(ctx, pace.UntilBeat(tickPeriod)) {
-		s.tick(tickPeriod)
-	}
+	<-ctx.Done()
 	s.Freeze()
 	cancel()
 }
 
-func (s *Server) tick(elapsed time.Duration) {
+// Tick tells the server for how long the process has run since the last Tick. See [merge.Feed.Tick].
+func (s *Server) Tick(elapsed time.Duration) {
 	s.clock.tick(elapsed)
 	s.sweepRings()
 	s.feed.Tick(elapsed)

@@ -122,7 +122,7 @@ func TestARunWhoseFeederIsGoneEndsAfterAForcedStop(t *testing.T) {
 			c.awaitRefusal(board.CodeMalformed, "kind 1")
 		}
 		endsBy := func(after time.Duration) bool {
-			f.server.tick(after)
+			f.server.Tick(after)
 			head, _ := f.Head()
 			return head.Ended
 		}

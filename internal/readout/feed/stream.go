@@ -31,6 +31,9 @@ func (f *session) newStream(fill *merge.Fill) *stream {
 }
 
 func (f *session) takeMark(fill uint64, m merge.Mark) error {
+	if f.BeforeMark != nil {
+		f.BeforeMark()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	doubt, err := f.feeder.Mark(fill, m)

@@ -56,7 +56,7 @@ func (p *piped) runFor(d time.Duration) {
 	synctest.Wait()
 	for range d / tickPeriod {
 		time.Sleep(tickPeriod)
-		p.server.tick(tickPeriod)
+		p.server.Tick(tickPeriod)
 		synctest.Wait()
 	}
 }

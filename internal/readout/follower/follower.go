@@ -19,7 +19,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// StepEvery is how often Step must be called.
+// StepEvery is how often it is worth calling Step. A gap of more than awayAfter is taken for a pause of the process.
 const StepEvery = 50 * time.Millisecond
 
 // Buffers is a readout's own fragments, by fill.

@@ -16,7 +16,7 @@ type Clock struct {
 	due  Stream
 }
 
-// NewClock returns a clock for one goroutine.
+// NewClock returns a clock for which one goroutine may wait.
 func NewClock() (*Clock, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
@@ -32,10 +32,24 @@ const leastSleep = 50 * time.Microsecond
 
 // Sleep waits for d, and always for a moment. Nothing interrupts it.
 func (c *Clock) Sleep(d time.Duration) error {
+	if err := c.Set(d); err != nil {
+		return err
+	}
+	return c.Wait()
+}
+
+// Set makes the clock due after d, in place of any earlier setting. Another goroutine may be in Wait, and is not woken.
+// Set must not be called after Close.
+func (c *Clock) Set(d time.Duration) error {
 	once := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, leastSleep)))}
 	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, c.fd, 0, uintptr(unsafe.Pointer(&once)), 0, 0, 0); errno != 0 {
 		return os.NewSyscallError("timerfd_settime", errno)
 	}
+	return nil
+}
+
+// Wait returns when the clock is due, or with an error when it is closed.
+func (c *Clock) Wait() error {
 	var expiries [8]byte
 	_, err := c.due.Read(expiries[:])
 	return err

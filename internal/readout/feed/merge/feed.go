@@ -22,9 +22,6 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// TickEvery is how often Feed.Tick should be called.
-const TickEvery = 50 * time.Millisecond
-
 // Readout is what a Feed needs from the process around it. Its methods must not call the Feed.
 type Readout interface {
 	// Now is the time. Unlike the time that Feed.Tick counts, it goes on while the process is paused.
@@ -57,12 +54,16 @@ type Feed struct {
 	frozen   atomic.Bool
 	refusals refusals
 
+	unmarked, unfed *telemetry.Gauge
+
 	mu    sync.Mutex
 	fills []*Fill // oldest first; never changed in place
 }
 
 // New returns a Feed with no fill.
-func New(c Config) *Feed { return &Feed{config: c, began: c.Readout.Now()} }
+func New(c Config) *Feed {
+	return &Feed{config: c, began: c.Readout.Now(), unmarked: c.Metrics.Gauge("unmarked_s"), unfed: c.Metrics.Gauge("unfed_boards")}
+}
 
 // Fills lists the fills that feeders write to, oldest first. The caller must not change the list.
 func (feed *Feed) Fills() []*Fill {
@@ -100,7 +101,7 @@ func (feed *Feed) Take(orders []model.Fill, buffers []*buffer.Buffer) {
 func (feed *Feed) Freeze() { feed.frozen.Store(true) }
 
 // Tick tells the feed for how long the process has run since the last Tick. All patience with feeders is counted in
-// this time, so a feeder is not blamed for a pause of the readout.
+// this time, so a feeder is not blamed for a pause of the readout. Tick should be called about ten times a second, or more.
 func (feed *Feed) Tick(elapsed time.Duration) {
 	var longest time.Duration
 	var boards int
@@ -108,6 +109,6 @@ func (feed *Feed) Tick(elapsed time.Duration) {
 		still, silent := f.tick(elapsed)
 		longest, boards = max(longest, still), max(boards, silent)
 	}
-	feed.config.Metrics.Gauge("unmarked_s").Set(longest.Seconds())
-	feed.config.Metrics.Gauge("unfed_boards").Set(float64(boards))
+	feed.unmarked.Set(longest.Seconds())
+	feed.unfed.Set(float64(boards))
 }
