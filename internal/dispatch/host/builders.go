@@ -82,6 +82,7 @@ func (s *Server) ServeBuilder(ctx context.Context, conn *link.Socket, in *wire.R
 		out     *wire.Outbox
 		instead site.Node
 	)
+	s.askOwnReadout()
 	s.act(func(n *Node, now time.Time) {
 		if builder = n.Join(now, hello.From, hello.SliceBytes); builder == nil {
 			instead = n.Dispatcher(now)
@@ -105,6 +106,21 @@ func (s *Server) ServeBuilder(ctx context.Context, conn *link.Socket, in *wire.R
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// askOwnReadout finds out who dispatches now. A node that is far down the line may not have asked for seconds.
+func (s *Server) askOwnReadout() {
+	var call wire.Call
+	var due bool
+	s.act(func(n *Node, now time.Time) {
+		if s.local != nil && !n.Dispatching() && n.standbyPeriod() > standbyStepEvery {
+			call, _, due = n.CallFor(now, s.Node.Index)
+		}
+	})
+	if due {
+		status := s.local(&call)
+		s.act(func(n *Node, now time.Time) { n.Hear(now, s.Node.Index, &status) })
 	}
 }
 

@@ -61,7 +61,7 @@ func (n *Node) CallFor(now time.Time, readout int) (call wire.Call, next time.Du
 	case n.turn.Watches():
 		next = n.untilBeat(now, n.watchRound(), readout)
 	case n.Self.Role == site.Readout:
-		next = n.untilBeat(now, standbyStepEvery, 0)
+		next = n.untilBeat(now, n.standbyPeriod(), 0)
 	default:
 		next = askOrdersEvery
 	}

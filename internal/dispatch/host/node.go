@@ -26,6 +26,9 @@ const (
 	AnswerWithin = 750 * time.Millisecond
 	// The times between steps of a node that watches all readouts, of one that is further down the line, and of one that is not in it.
 	watcherStepEvery, standbyStepEvery, idleStepEvery = 20 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond
+	// The first promptPlaces nodes in line must each be able to take over within half of the buffer's time. Later ones
+	// take steps that are up to longestStandbyStep apart.
+	promptPlaces, longestStandbyStep = 8, 4 * time.Second
 )
 
 // Config describes a node and its site.
@@ -92,9 +95,13 @@ func (n *Node) Adopt(now time.Time, orders *model.Orders) {
 	if open := orders.Open; len(open) > 0 && len(open[0].Detector.Cabling) == len(n.Readouts) {
 		n.Readouts = open[0].Detector.Cable(n.Readouts)
 	}
+	period := n.standbyPeriod()
 	if n.takePlace(now); n.lead != nil {
 		n.lead.track(now)
 		n.out.CallAll = true
+	} else if n.standbyPeriod() < period/2 { // it has moved far up the line, where news as old as its own would mean a takeover
+		n.turn.WatchAnew(now)
+		n.out.CallAll, n.out.StepNow = true, true
 	}
 }
 
@@ -126,7 +133,7 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 	case n.turn.Watches():
 		period = watcherStepEvery
 	case n.turn.Place() >= 0:
-		period = standbyStepEvery
+		period = n.standbyPeriod()
 	}
 	next = n.untilBeat(now, period, 0)
 	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl, n.watchRound())
@@ -139,6 +146,13 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 		n.lead.step(now)
 	}
 	return next
+}
+
+// standbyPeriod is how often a node that is in line, but is no watcher, asks its own readout about the dispatcher. Each
+// place in line adds to the time that a node waits before it takes over. So one that is far down the line can ask
+// seldom, and still asks four times within that wait.
+func (n *Node) standbyPeriod() time.Duration {
+	return min(max(time.Duration(n.turn.Place()-promptPlaces)*n.calls.Stagger/4, standbyStepEvery), longestStandbyStep)
 }
 
 // untilBeat returns the time until a readout's next beat. The beats are a period apart and fall on the dispatcher's

@@ -91,6 +91,9 @@ func (t *Turn) SetPlace(now time.Time, place int) {
 	t.place = place
 }
 
+// WatchAnew makes the node wait in full again before it takes over.
+func (t *Turn) WatchAnew(now time.Time) { t.satisfiedAt = now }
+
 // Place is the node's place in line, or -1.
 func (t *Turn) Place() int { return t.place }
 
