@@ -14,8 +14,10 @@ import (
 const (
 	// holdsInDepth sets how long one request to hold the spill lasts: the buffer time divided by this.
 	holdsInDepth = 8
-	// spillChecks is how many times in one buffer time the events' ages are checked.
+	// spillChecks is how many times in one buffer time the events' ages are checked while any may be due.
 	spillChecks = 40
+	// youngShare is the share of the buffer time below which no event is due for its age. See Index.DueBeforeNs.
+	youngShare = 0.4
 	// groupBytes is the most that is written before one sync. It is large enough for the largest batch.
 	groupBytes = 16 << 20
 	// writeBytes is the most that the spill has in the disk's queue at once. On a shared disk the stores' syncs wait
@@ -40,8 +42,8 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
 	defer s.setGauges(0, 0, 0) // there may be no later run to reset them
-	clock, period := buf.config.Clock, max(buf.config.Depth/spillChecks, time.Millisecond)
-	for urgent := buf.wakeSpill; clock.Wait(ctx, clock.UntilBeat(period), urgent); {
+	clock := buf.config.Clock
+	for urgent := buf.wakeSpill; clock.Wait(ctx, s.untilCheck(), urgent); {
 		s.updateGauges()
 		more, err := s.spillGroup()
 		if s.noteBlocked(err); err != nil {
@@ -52,6 +54,27 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 			buf.wakeSpill.Ask()
 		}
 	}
+}
+
+// untilCheck is the time until the next check. While all events are young, the spiller rests until the oldest of them
+// could be due. Mark wakes it sooner if a ring fills.
+func (s *spiller) untilCheck() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.config.Clock.UntilBeat(max(s.config.Depth/spillChecks, time.Millisecond))
+	if s.files.blocked || s.files.bytes > 0 {
+		return next
+	}
+	return max(next, s.youngFor())
+}
+
+// youngFor is how long it is certain that no event in memory is due for its age. The caller holds buf.mu.
+func (buf *Buffer) youngFor() time.Duration {
+	oldestNs := buf.index.Head.BeamNs // the next mark's events are no older than this
+	if oldest, waiting := buf.index.Oldest(); waiting {
+		oldestNs = oldest.BeamNs
+	}
+	return time.Duration(youngShare*float64(buf.config.Depth)) - max(buf.Lag(oldestNs), 0)
 }
 
 // Spill asks for room in the rings, and reports whether waiting may bring any. It will not if the spill is full,
