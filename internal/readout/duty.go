@@ -23,12 +23,17 @@ import (
 // saveAgainAfter is the pause after a failed write of the state file.
 const saveAgainAfter = 500 * time.Millisecond
 
+// strainRestEach, times the number of readouts, is the time between two readings of the processors' load while no event
+// is late. All readouts together then take 250 readings a second.
+const strainRestEach = 4 * time.Millisecond
+
 // duty runs a follower.Follower on the clock, the disk and the network.
 type duty struct {
 	node.Env
 	buffers          Buffers
 	calls            timing.Calls
-	strain           strain.Meter
+	strain           *strain.Meter
+	lateAge          time.Duration                      // events that wait longer than this may be waiting for a busy readout
 	state            atomic.Pointer[follower.State]     // a copy that grants can read without the lock
 	reopen           atomic.Pointer[follower.WrongHead] // a request to take a fill afresh, until the intake has done so
 	saveDue, takeDue pace.WakeUp
@@ -48,7 +53,9 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
 	d.uncalled, d.unsaved = d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
 	d.refused, d.knowsNoFill = d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
-	d.calls = timing.CallsFor(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer)
+	readouts := len(env.Site.Of(site.Readout))
+	d.calls = timing.CallsFor(readouts, env.Site.ReadoutBuffer)
+	d.strain, d.lateAge = strain.NewMeter(time.Duration(readouts)*strainRestEach), env.Site.ReadoutBuffer/5
 	d.follower = follower.New(time.Now(), follower.Config{
 		Self: env.Node, Calls: d.calls, Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 		Boot: thisBoot(),
@@ -132,6 +139,9 @@ func (d *duty) answer(call *wire.Call) (status wire.Status) {
 		}
 		if load := &status.Fills[i].Load; *load != (wire.Load{}) {
 			load.Processor, load.HeldUp = d.strain.Read()
+			if load.Age > d.lateAge {
+				d.strain.Alert()
+			}
 		}
 	}
 	return status

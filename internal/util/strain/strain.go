@@ -15,17 +15,25 @@ import (
 )
 
 const (
-	// The meter wakes once in each period, and a reading covers that number of wakings.
+	// Unless it rests, the meter wakes once in each period, and a reading covers that number of wakings.
 	period, wakings = 130 * time.Millisecond, 4
 	// If the meter wakes more than lateBy after it was due, the process was not allowed to run.
 	lateBy = 5 * time.Millisecond
 )
 
-// Meter holds the latest reading. The zero value shows no strain.
+// Meter holds the latest reading.
 type Meter struct {
+	rest   time.Duration
+	alert  pace.WakeUp
 	busy   atomic.Uint64 // the bits of a float64
 	heldUp atomic.Bool
 }
+
+// NewMeter returns a meter that rests for so long between two readings, unless it is alerted or wakes late.
+func NewMeter(rest time.Duration) *Meter { return &Meter{rest: rest, alert: pace.NewWakeUp()} }
+
+// Alert says that the process's work is late, so that the next readings should be prompt.
+func (m *Meter) Alert() { m.alert.Ask() }
 
 // Read returns the share of their time in which the processors that this process may
 // use have lately been busy, and whether the process was held up each time that it was due to run.
@@ -40,8 +48,27 @@ func (m *Meter) Run(ctx context.Context) error {
 		return err
 	}
 	var r readings
-	for turn, began := 0, time.Now(); pace.Sleep(ctx, period); turn, began = turn+1, time.Now() {
-		if r.woke(time.Since(began) - period); turn%wakings == 0 {
+	var counted time.Time
+	for prompt := 0; ; prompt-- {
+		select {
+		case <-m.alert:
+			prompt = wakings
+		default:
+		}
+		pause, interrupt := period, pace.WakeUp(nil)
+		if prompt <= 0 && r.late&1 == 0 && m.rest > period {
+			pause, interrupt = m.rest, m.alert
+		}
+		began := time.Now()
+		if !pace.System.Wait(ctx, pause, interrupt) {
+			return nil
+		}
+		late := time.Since(began) - pause
+		if r.woke(late); late < 0 {
+			m.Alert() // the wait has used up the alert
+		}
+		if time.Since(counted) >= wakings*period {
+			counted = time.Now()
 			var allowed unix.CPUSet
 			if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 				return err
@@ -55,7 +82,6 @@ func (m *Meter) Run(ctx context.Context) error {
 		m.busy.Store(math.Float64bits(r.busyShare))
 		m.heldUp.Store(r.heldUp())
 	}
-	return nil
 }
 
 // readings is the arithmetic of a Meter.
