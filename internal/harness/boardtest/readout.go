@@ -20,6 +20,8 @@ import (
 // Readout keeps all that its newest connection has sent.
 type Readout struct {
 	testing.TB
+	// Advice goes with each welcome.
+	Advice board.Advice
 
 	mu   sync.Mutex
 	conn net.Conn
@@ -97,7 +99,10 @@ func (r *Readout) must(_ int, err error) {
 
 // Welcome announces a fill.
 func (r *Readout) Welcome(fill model.Fill, status board.Status) {
-	settings, err := json.Marshal(fill)
+	settings, err := json.Marshal(struct {
+		model.Fill
+		board.Advice
+	}{fill, r.Advice})
 	r.must(0, err)
 	welcome := board.Welcome{Magic: [4]byte([]byte(board.Magic)), Version: board.Version, Fill: fill.Number, StartUnixNs: fill.Start.UnixNano(), BlockNs: int64(fill.Block)}
 	r.must(r.link().Write(board.Encode(board.KindWelcome, welcome, status, settings)))
