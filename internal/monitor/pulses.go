@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -46,7 +47,9 @@ type heard struct {
 }
 
 // LateAfter is how long a node of a site of this size may go unheard before it has missed heartbeats.
-func LateAfter(nodes int) time.Duration { return time.Second + node.HeartbeatPeriod(nodes) }
+func LateAfter(nodes int) time.Duration {
+	return time.Second + node.HeartbeatPeriod(site.Readout, nodes) // readouts have the longest period
+}
 
 func newRoster(nodes int, now time.Time) *roster {
 	return &roster{began: now, lateAfter: LateAfter(nodes), nodes: map[string]pulse{}}

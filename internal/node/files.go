@@ -10,21 +10,27 @@ import (
 	"path/filepath"
 	"time"
 
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
-	metricsPeriod = 500 * time.Millisecond
+	leastMetricsPeriod = 500 * time.Millisecond
 	// surroundingsEvery is how many periods pass between checks of the surroundings, which read and parse certificates.
 	surroundingsEvery = 6
 )
+
+// MetricsPeriod is the time between two snapshots that a node writes, on a site with so many nodes.
+func MetricsPeriod(role site.Role, nodes int) time.Duration {
+	return max(leastMetricsPeriod, HeartbeatPeriod(role, nodes))
+}
 
 // startMetricsFile keeps a recent snapshot on disk, so that what a process
 // counted outlives it even when control is down.
 func (e Env) startMetricsFile() (stop func() error) {
 	quit, done := make(chan struct{}), make(chan error)
 	go func() {
-		tick := time.NewTicker(metricsPeriod)
+		tick := time.NewTicker(MetricsPeriod(e.Node.Role, len(e.Site.Nodes)))
 		defer tick.Stop()
 		var written []byte
 		for ticks := 0; ; ticks++ {
@@ -68,7 +74,7 @@ func (e Env) writeMetrics(written *[]byte) error {
 }
 
 // ReadMetrics merges the last snapshots of every process that has run in a node's
-// folder. A killed process loses at most its last half second. The files are not
+// folder. A killed process loses at most its last half second, or 2 s on a large site. The files are not
 // synced, so one that a power cut emptied is passed over.
 func ReadMetrics(dir string) (telemetry.Snapshot, error) {
 	var total telemetry.Snapshot

@@ -19,7 +19,13 @@ var errOtherRelease = errors.New("control runs a release that cannot work with t
 
 // HeartbeatPeriod keeps control's load near a thousand heartbeats a second until
 // the period reaches its limit.
-func HeartbeatPeriod(nodes int) time.Duration {
+//
+// On a large site, readouts beat a third as often as other nodes. A heartbeat costs a readout as much as several pieces
+// do, and all that is urgent goes by the dispatcher's calls: those bring the orders, and show when a readout is silent.
+func HeartbeatPeriod(role site.Role, nodes int) time.Duration {
+	if role == site.Readout {
+		nodes *= 3
+	}
 	return min(max(time.Duration(nodes)*time.Millisecond, 250*time.Millisecond), 2*time.Second)
 }
 
@@ -27,7 +33,7 @@ func HeartbeatPeriod(nodes int) time.Duration {
 // goroutine, whenever the orders change. Either function may be nil. Control being
 // down is not an error: the node carries on under its last orders. Each amend adds a role's own news to a heartbeat.
 func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(model.Orders), amend ...func(*nodeapi.Heartbeat)) {
-	period := HeartbeatPeriod(len(e.Site.Nodes))
+	period := HeartbeatPeriod(e.Node.Role, len(e.Site.Nodes))
 	layout, revoked := nodeapi.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
 	readoutsSum := nodeapi.SumOfReadouts(e.Site.Of(site.Readout))
 	_, listed := e.Site.At(e.Node)

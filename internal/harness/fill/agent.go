@@ -216,7 +216,7 @@ func (a *agent) collect(ctx context.Context) (*measurements, error) {
 	for _, process := range a.Processes {
 		process.FreeDisk() // or its last metrics would stay unwritten
 	}
-	pace.Sleep(ctx, metricsAge)
+	pace.Sleep(ctx, metricsAge(len(a.Layout.Nodes)))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	seen, tcp := a.seen, readTCPCounts()

@@ -16,8 +16,8 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// metricsAge is a little more than the period at which nodes write their metrics.
-const metricsAge = 600 * time.Millisecond
+// metricsAge is a little more than the longest period at which the nodes of a site of this size write their metrics.
+func metricsAge(nodes int) time.Duration { return node.MetricsPeriod(site.Readout, nodes) * 6 / 5 }
 
 // generator stands for the board programs among the roles that use CPU time.
 const generator site.Role = "generator"
