@@ -61,6 +61,27 @@ func roundEvery(markEvery time.Duration, rate float64) time.Duration {
 	return max(markEvery, tick)
 }
 
+// inStep reports whether all generators end their rounds at the same beam times, so that no slice has to wait for one
+// readout's next round. On a small site that wait is short. Its few generators each write much, and slow each other
+// down if they all use the machine's memory at once.
+func (r *run) inStep() bool { return r.MarkEvery > tick }
+
+// lastRoundNs is the latest beam time, up to nowNs, at which a round may end.
+func (r *run) lastRoundNs(nowNs int64) int64 {
+	if r.inStep() {
+		return board.LastMarkNs(nowNs, r.every, r.Block)
+	}
+	return nowNs
+}
+
+// nextRoundNs is when the round after the one that ended at markNs is due.
+func (r *run) nextRoundNs(markNs int64) int64 {
+	if r.inStep() {
+		return board.NextMarkNs(markNs, r.every, r.Block)
+	}
+	return markNs + int64(r.every)
+}
+
 // share is one goroutine's part of a round.
 type share struct {
 	packets []packet
@@ -82,15 +103,18 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 		if markNs >= lengthNs {
 			break
 		}
-		// All generators end their rounds at the same beam times, so that no slice has to wait for one readout's next round.
 		dueNs := lengthNs
 		if nowNs < lengthNs {
-			dueNs = max(board.LastMarkNs(nowNs, r.every, r.Block), markNs)
+			dueNs = max(r.lastRoundNs(nowNs), markNs)
 		}
 		if markNs, err = g.round(r, markNs, dueNs, nowNs); err != nil || markNs >= lengthNs {
 			break
 		}
-		err = g.sleep(time.Duration(min(board.NextMarkNs(markNs, r.every, r.Block), lengthNs) - r.Now()))
+		var pause time.Duration
+		if markNs >= dueNs {
+			pause = time.Duration(min(r.nextRoundNs(markNs), lengthNs) - r.Now())
+		}
+		err = g.sleep(pause)
 	}
 	return err
 }
