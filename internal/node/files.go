@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -63,14 +65,28 @@ func (e Env) writeMetrics(written *[]byte) error {
 		return err
 	}
 	path := filepath.Join(e.Dir, fmt.Sprintf("metrics-%d.json", e.Boot))
-	if err := os.WriteFile(path+".new", text, 0o640); err != nil {
-		return err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
+	if err := swapIn(path, text); err != nil {
 		return err
 	}
 	*written = text
 	return nil
+}
+
+// swapIn replaces a file's text in one step. It writes over a second file, and exchanges the two names. Making a new
+// file each time costs ext4 far more, when hundreds of nodes share a disk.
+func swapIn(path string, text []byte) error {
+	spare, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE, 0o640)
+	if err != nil {
+		return err
+	}
+	_, err = spare.Write(text)
+	if err := errors.Join(err, spare.Truncate(int64(len(text))), spare.Close()); err != nil {
+		return err
+	}
+	if unix.Renameat2(unix.AT_FDCWD, spare.Name(), unix.AT_FDCWD, path, unix.RENAME_EXCHANGE) == nil {
+		return nil
+	}
+	return os.Rename(spare.Name(), path) // there is no first file yet, or the file system cannot exchange
 }
 
 // ReadMetrics merges the last snapshots of every process that has run in a node's
