@@ -49,6 +49,8 @@ type openAttempt struct {
 	stage wire.Stage
 	since time.Duration
 	busy  time.Duration
+	// inSteps means that it is built in several steps. It is a copy, because a running attempt may change its setting.
+	inSteps bool
 }
 
 // NewSession starts a session. Tick must be called three times in each Timing.NoteEvery.
@@ -66,7 +68,7 @@ func (s *Session) Open(now time.Duration, a *Attempt) {
 	}
 	s.charge(now)
 	s.link.Last.note(now, a)
-	s.open = append(s.open, openAttempt{Attempt: a, since: now})
+	s.open = append(s.open, openAttempt{Attempt: a, since: now, inSteps: a.Setting.AllowsPartly()})
 }
 
 // Enter records an attempt's next stage. The dispatcher is told if that is the end, or frees credit that it is short of.
@@ -111,7 +113,7 @@ func (s *Session) credit(now time.Duration) int {
 	}
 	waiting, second := 0, 0
 	for _, o := range s.open {
-		if o.Setting.AllowsPartly() { // it waits for the readouts more than once, and one more slice fills the gaps
+		if o.inSteps { // it waits for the readouts more than once, and one more slice fills the gaps
 			second = 1
 		}
 		if o.stage == wire.Writing {
