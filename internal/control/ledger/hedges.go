@@ -117,7 +117,7 @@ func (ls *leases) measure(held *lease, finished bool) {
 // gains reports whether a hedge by a node of speed s would finish a task sooner.
 func (ls *leases) gains(t *task, s speed) bool {
 	own := s.timeFor(t.bytes).Seconds()
-	waiting := max(own, nodeapi.RenewPeriod.Seconds()) * float64(ls.tasks.queueOf(t.job()).Len()) / float64(len(ls.byNumber))
+	waiting := max(own, nodeapi.RenewPeriod.Seconds()) * float64(ls.tasks.waiting(t.job())) / float64(len(ls.byNumber))
 	// The margin allows for an error of a quarter, plus one renewal period. It doubles with each hedge that has not
 	// helped, since the task or the stores are then the likely cause.
 	needed := math.Ldexp(own*5/4+nodeapi.RenewPeriod.Seconds(), len(t.holders)-1) + waiting

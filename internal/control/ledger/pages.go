@@ -130,6 +130,7 @@ type pages struct {
 	fills    *fills
 	members  *members
 	history  *history
+	tasks    *tasks
 	segments *segments
 	volumes  *volumes
 
@@ -219,6 +220,7 @@ func (pg *pages) remove(p *page) {
 
 func (pg *pages) countSegments(p *page, sign int) {
 	pg.count += sign * p.Segments
+	pg.tasks.paged = pg.count
 	for i, st := range pg.holdersOf(p) {
 		st.paged += sign * int(p.Holders[i].Copies)
 	}

@@ -210,6 +210,18 @@ func TestARetiredStoreIsEmptiedOfItsPagedSegments(t *testing.T) {
 	r.wantBacklogJudged()
 }
 
+func TestASlowLeaseIsNotHedgedWhileMuchWorkWaitsInPages(t *testing.T) {
+	r, _ := newBacklog(t)
+	slow := r.Lease("farm-0", r.clock)
+	for progress := range uint64(20) { // it seems to need 10 s more, and the waiting tasks need longer than that
+		r.pass(nodeapi.RenewPeriod)
+		r.must(r.Renew(nodeapi.Renewal{Lease: slow.Lease, Progress: progress}, r.clock))
+	}
+	if r.pass(TickPeriod); r.Lease("farm-1", r.clock).Inputs[0].Segment == slow.Inputs[0].Segment {
+		t.Error("the second node repeats the work of the first")
+	}
+}
+
 func TestReadersGetTheSourcesOfPagedBlocks(t *testing.T) {
 	r, parked := newBacklog(t)
 	pages := r.storedKeys(pagePrefix)

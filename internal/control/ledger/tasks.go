@@ -42,6 +42,15 @@ type tasks struct {
 	judges, suspects, archives, comparisons queue[*task] // oldest first
 	later                                   timers[*task]
 	disordered                              bool // judges has a hastened segment out of its place
+	paged                                   int  // segments that wait in pages, and so have no task yet
+}
+
+// waiting counts the tasks of one kind that are queued, or will be.
+func (ts *tasks) waiting(j job) int {
+	if j == judgeJob {
+		return ts.judges.Len() + ts.paged
+	}
+	return ts.queueOf(j).Len()
 }
 
 // hasten has a parked segment judged ahead of the others, from the next call of reorder on.

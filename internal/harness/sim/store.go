@@ -18,6 +18,8 @@ type storeNode struct {
 	slog.Handler // that discards
 	*process
 	caller *thread // the one that calls the ledger
+	// hasPageLists means that this process has been sent a list, and askedToConfirm that its last inventory was to confirm pages.
+	hasPageLists, askedToConfirm bool
 }
 
 // startStore runs the product's whole store. One that cannot open its disk exits, and is started again.
@@ -74,17 +76,21 @@ func (n *storeNode) notePages(sent nodeapi.StoreSync, orders nodeapi.PageOrders)
 	if len(orders.Lists)+len(orders.Ended)+len(sent.Pages.Missing)+len(sent.Pages.Damaged) > 0 {
 		n.logf("says of pages %+v; is sent the lists %+v; pages %d have ended", sent.Pages, orders.Lists, orders.Ended)
 	}
+	confirms := n.askedToConfirm && sent.Inventory != nil && sent.Inventory.Last && len(sent.Inventory.Unconfirmed) == 0
+	n.askedToConfirm = len(orders.Held) > 0
 	for path, taken := range map[string]bool{
-		"page loaded":          len(orders.Ended) > 0,
-		"inventory with pages": len(orders.Held) > 0,
-		"page unconfirmed":     sent.Inventory != nil && len(sent.Inventory.Unconfirmed) > 0,
-		"paged copy missing":   slices.ContainsFunc(sent.Pages.Missing, func(l nodeapi.PageList) bool { return len(l.Segments) > 0 }),
-		"paged copy damaged":   len(sent.Pages.Damaged) > 0,
+		"pages confirmed from saved lists": confirms && !n.hasPageLists,
+		"page loaded":                      len(orders.Ended) > 0,
+		"inventory with pages":             len(orders.Held) > 0,
+		"page unconfirmed":                 sent.Inventory != nil && len(sent.Inventory.Unconfirmed) > 0,
+		"paged copy missing":               slices.ContainsFunc(sent.Pages.Missing, func(l nodeapi.PageList) bool { return len(l.Segments) > 0 }),
+		"paged copy damaged":               len(sent.Pages.Damaged) > 0,
 	} {
 		if taken {
 			n.seen[path]++
 		}
 	}
+	n.hasPageLists = n.hasPageLists || len(orders.Lists) > 0
 }
 
 func (n *storeNode) Enabled(context.Context, slog.Level) bool { return !n.dead }
