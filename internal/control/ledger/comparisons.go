@@ -142,7 +142,8 @@ func (cl *claims) findWinnersIn(c *comparison, k blockKey, contested ids.Set) bo
 		}
 		return true
 	}
-	if !cl.fills.hasBlock(k) {
+	// A block that has closed without a destroyed winner is not final, since that winner may return.
+	if !cl.fills.hasBlock(k) || cl.segments.hasGone(k) {
 		return false
 	}
 	found, known := c.filed[k]
