@@ -10,6 +10,8 @@
 | Work out from the rings' fill whether the lag fits | It says nothing about the other readouts' spills, which are the usual limit below the peak rate |
 | Never let masked marks move the head | Their queue would grow without a bound while the needed feeder is dead |
 
+**A later case.** In seed 7001636 of the simulation, the masked neighbour was unmasked from an ID past the fill's stop. Its full ring counted as pressure again, and the lagging feeder lost the fill's last ten events. A lane that has marked the stop's boundary is now no pressure. Without a stop, a coming unmask still counts at once. Waiting until it begins would let the neighbour's ring overflow just then, which could be dead time.
+
 **Cost.** Each try that fails raises residence to about half of the buffer's time.
 
 **Tests.** `lagging_test.go` in `internal/readout/feed`.

@@ -62,3 +62,19 @@ func TestMaskedFeedersDoNotMakeAReadoutGoOnWithoutItsOnlyOther(t *testing.T) {
 		}
 	})
 }
+
+func TestARingThatFillsWithEventsPastTheStopIsNoReasonToGoOnWithoutAFeeder(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		prompt, lagging := p.drive(4, 1, 1<<16), p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		p.stopAt(1)
+		prompt.mark(0, 0)
+		prompt.write(p.packet(0, 2, 4))
+		prompt.mark(int64(time.Hour), 2)
+		prompt.write(p.packet(2, 1000, 4))
+		prompt.mark(int64(time.Hour)+1, 1000)
+		p.runFor(5 * time.Second)
+		lagging.send(p.packet(0, 2, 5), mark2(3, int64(time.Hour), 2))
+		p.wantHead(2)
+		p.wantWhole(0, 2)
+	})
+}

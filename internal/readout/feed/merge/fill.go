@@ -53,10 +53,10 @@ func (f *Fill) take(l *lane, m mark) {
 
 // pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
 // board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
-// sending a backlog itself. What a masked lane loses is no event.
+// sending a backlog itself. What a lane loses is no event of the fill if the lane is masked, or is past the stop.
 func (f *Fill) pressed() bool {
 	return f.standing.Hurried || slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
-		return !l.masked && l.ahead() && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+		return !l.masked && l.ahead() && !f.reachedStop(l) && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
 	})
 }
 

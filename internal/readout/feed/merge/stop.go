@@ -62,6 +62,12 @@ func (f *Fill) heedStop() (mayMark bool) {
 	return true
 }
 
+// reachedStop reports whether a lane has marked all of a fill that is to stop.
+func (f *Fill) reachedStop(l *lane) bool {
+	stopNs := int64(f.stop.block) * int64(f.Order.Block)
+	return l.last != nil && f.merger.head.BeamNs < stopNs && stopNs <= l.last.beamNs
+}
+
 // tooSlowForStop reports whether the feeders would reach a forced stop more than AbsentPatience later than live ones.
 // Live feeders reach it within a block. They must be allowed to, or the readouts would end at different IDs.
 func (f *Fill) tooSlowForStop() bool {
