@@ -53,6 +53,23 @@ At 60,000 events/s the new program passed one run of three, with a worst residen
 
 With 8 readouts at 70,000 events/s and no faults, nothing got slower. The readouts took 1.46 to 1.59 cores against 1.61 to 1.66, and the generators 1.52 to 1.84 against 1.67 to 1.73. The median residence was 44 to 46 ms against 44.
 
+## What each change gains
+
+These fills had 160 readouts at 2,000 events/s on eight cores of a crowded machine, with all folders in memory. Each row adds one change to the row above, and is **one run** of 5 s, so steps under 1 ms are within the noise. At this size marks come every 36 ms and heartbeats every 0.5 s, so those two changes gain less than with 480 readouts.
+
+| Change | A readout, ms a second | Its wake-ups | A generator, ms a second |
+|---|---|---|---|
+| None | 19.6 | 375 | 7.4 |
+| Marks follow slices | 18.1 | 318 | 4.6 |
+| No early sync and fewer statuses for rings (a sync in memory is nearly free) | 18.0 | 326 | 4.2 |
+| Periodic work rides on marks | 16.5 | 326 | 4.2 |
+| Standby dispatchers look seldom | 15.8 | 265 | 4.3 |
+| The spiller sleeps | 13.9 | 202 | 4.4 |
+| The load meter rests | 11.6 | 177 | 3.9 |
+| Fewer heartbeats | 11.7 | 165 | 4.2 |
+
+The third change saved no wake-up until the spiller's timer went too, since they had shared one. Reusing two files for the metrics matters only on a disk, and was not measured by itself.
+
 ## What it costs
 
 - On a large site, a feeder that crashes loses up to 100 ms of events that it had written but not marked. That was 4 ms.
