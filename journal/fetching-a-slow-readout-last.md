@@ -47,7 +47,9 @@ Those few fell in the first second. The step's cheap slices overtake the whole s
 | Until half of the recent events had been built at that step | 5 of 11 |
 | Until the earlier whole slices have ended (`extendTrial`), with the backlog allowed to reach 1.5 s meanwhile | 1 of 8 |
 
-In that last run one slice passed 1.3 s after the trial had ended. The backlog may now reach 1.5 s for as long as the step is in use.
+In that last run one slice passed 1.3 s after the trial had ended. The backlog may now reach 1.5 s for as long as the step is in use. With that, five runs of six on new seeds were clean. In the sixth, on a crowded machine, a slice passed 1.5 s and 1,176 events went unexamined. None had dead time.
+
+The step also brought a data race. A builder's session asked the setting of a running attempt whether it took several steps, which copied the whole setting while a late mask was being added to it. The race detector found that in a test of masks. The session now notes the answer when the attempt opens.
 
 ## Finding out that the readout has recovered
 

@@ -44,6 +44,22 @@ Each row switches one part off on the rig. A cell has the seconds of beam that w
 
 The farm that was ten times too small lost 2.84 s before, and loses nothing now. Part 6 was not switched off by itself, but that test began to pass in the step that added it. The top level needs a port of 0.098, so a readout can now fall to within 5% of that at once, and nothing is lost.
 
+## On real processes
+
+The site had six farm nodes of one core each, about 70% busy, and no spill. Its readouts, generator, stores and control shared two more cores. Three farm nodes were lost for 7 s. In the second case they hung, together with the dispatcher, control's leader and a rack of stores. A cell has each run's worst residence in milliseconds, with any dead events in brackets.
+
+| Machine and program | Killed | Hung with the leaders |
+|---|---|---|
+| A shared machine, before | 2,743 (10,450) | Not run |
+| The same, with this change | 1,178 | 1,096 |
+| The same, later, with a load average over 100 | 1,397; 1,135 | 2,457 (2,401) |
+| A slower machine that ran at least five other sites, `f2fe9f4` | 3,364 (5,358); 1,988 (8,060); 1,915 (2,447) | 1,923 (8,737); 1,903 (4,771); 2,425 (7,460) |
+| The same with this change, in alternate runs | 1,850; 1,610; 2,017 | 2,255 (12,068); 1,200; 2,728 (21,288) |
+
+So a kill no longer caused dead time in any run, but **the aim of 1.2 s was met in only two runs of six, and the second case still lost events in three of five**. Running so many sites at once was our mistake: we did not measure how busy that farm was, and it may have been past its limit. In the traces that we have, the dispatcher climbs when the oldest event is 0.5 s old. The rest of the wait builds up while it parks events unjudged, which carried about a fifth of what it had estimated. Parking is not tried before it is needed, and the dispatcher does not correct its price.
+
+The pair of fills that compares a slow spill with none passed once with this change, and lost nothing up to 39,062 events/s. It had failed once before the change on a crowded machine, and we did not find a cause. Far past the limit, two fills side by side differ by over a tenth in either direction, with `f2fe9f4` too.
+
 ## What it costs
 
 A shortage that would have ended by itself can now shed low-priority events. With no spill, a farm at half of the beam for 1 s drops 0.5 s of the low-priority stream, and one at 80% for 2 s drops 0.4 s. Before, both dropped nothing and reached a residence of 0.85 s. With a spill, neither drops anything. A lasting shortage drops about 0.3 s more, because it begins to shed earlier.
