@@ -23,11 +23,15 @@ These are the fills of [larger slices](larger-slices.md), with the larger size.
 | Parts are cut to a quarter of the window | 35 to 59 | 5.74, 6.45, 5.85 | 4.95, 5.29, 4.87 |
 | One grant for a part | 116 to 122 | 5.21, 5.36, 5.09 | 4.53, 4.47, 4.52 |
 
-## What it costs
+## Where it loses: a slow port that is full
 
-Behind a port of 1 Gbit/s, a builder sends 43 packets for each event, nearly all of them acknowledgements, where it sent 23 to 25.
+The first version granted whole parts on every port. Behind the shallow ports of `bench/incast` it needed a fifth of the pieces, and dropped no packet. But it had these costs:
 
-A queue of only 48 KiB is still found by overflowing it. In one run each, the old program carried 84% of the link with 1,118 drops and no timeout. The new one carried 89% with 249 drops and two timeouts.
+- A builder sent 43 packets for each event, nearly all of them acknowledgements, where it had sent 23 to 25.
+- Packets that acknowledgements set off leave from many processors, and the namespaces reorder them. In one fill the readouts sent 59,000 segments again for no reason. With small pieces they sent 4,400, for two fifths of the bytes.
+- Two of five fills of `saturated.yaml` had one or two retransmission timeouts, and false signs of loss shrank one window to 55 KB.
+
+So a builder whose port is [short](packing-when-short.md), and whose window has not grown, still asks for a quarter of the window at a time. Such a port brings only about 4,000 pieces a second. A fast shallow port has been tested only against a model.
 
 ## Traps
 

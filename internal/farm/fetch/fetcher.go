@@ -159,13 +159,14 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 		j.Finish(ErrSourceLost)
 		return nil, false
 	}
+	r.at = time.Since(f.start)
+	f.window.portShort = f.port.short(r.at)
 	allowed := f.window.allow(r.Events.Len(), s.bytesOf(&r)*j.weight()+indexEntryBytes, s.sentShareOf(&r), s.inFlight)
 	if r.bytes = allowed.room; !f.window.take(r.bytes) {
 		return nil, false
 	}
 	j.waiting = j.waiting[1:]
 	j.askAgain(r.split(allowed.events))
-	r.at = time.Since(f.start)
-	s.grant(r, allowed.maxBytes, f.port.short(r.at))
+	s.grant(r, allowed.maxBytes, f.window.portShort)
 	return s, true
 }

@@ -30,6 +30,13 @@ func (t *throttle) adjust(wanted int, path link.Path) (inFlight int) {
 	return max(t.bytes, path.Window)
 }
 
+// cutsParts reports whether parts are asked for in small pieces all the same. That is so on a port that is short, and too
+// slow for the window to have grown. Such a port brings few pieces a second, so packets are scarcer than messages. A
+// piece that goes in one burst needs half as many acknowledgements, and is less often sent again for no reason.
+func (w *window) cutsParts() bool {
+	return w.portShort && w.hasPort() && w.needed <= usualSegments*w.segmentBytes()
+}
+
 // allowance is what one grant asks for.
 type allowance struct {
 	events   uint64
@@ -40,7 +47,7 @@ type allowance struct {
 // allow sizes the next grant of a request for some events. eventBytes is their expected size, and sent is the share of
 // that which is expected to cross the port. inFlight is the link's limit, as throttle.adjust returns it.
 func (w *window) allow(events uint64, eventBytes, sent float64, inFlight int) allowance {
-	throttled, pieceBytes := inFlight > 0 && inFlight <= w.limit()/2, w.pieceBytes()
+	throttled, pieceBytes := inFlight > 0 && inFlight <= w.limit()/2 && !w.cutsParts(), w.pieceBytes()
 	if throttled {
 		pieceBytes = mostPieceBytes
 	}

@@ -55,7 +55,7 @@ func TestOneGrantCoversAPartThatIsLargerThanTheWindow(t *testing.T) {
 	var grants atomic.Int64
 	r := startRig(t, 3, ids.Range{First: 20_100, End: 20_130}, func(*exchange) { grants.Add(1) })
 	const limit = usualSegments * 8948 // a quarter of this is the least that loopback's large packets allow
-	r.change(func() { r.window.segment, r.window.ceiling = 8948, limit })
+	r.change(func() { r.window.segment, r.window.ceiling, r.window.needed = 8948, limit, 2*limit })
 	r.build(r.job(0, 8000), nil) // which uses up the large window that a link over loopback starts with
 	grants.Store(0)
 	j := r.job(20_000, 21_000)
@@ -63,4 +63,15 @@ func TestOneGrantCoversAPartThatIsLargerThanTheWindow(t *testing.T) {
 		t.Errorf("%d bytes from three readouts took %d grants", j.Bytes, grants.Load())
 	}
 	r.recovers()
+}
+
+func TestPartsAreCutOnlyOnAPortThatIsBothShortAndSlow(t *testing.T) {
+	for _, c := range []struct {
+		window window
+		cut    bool
+	}{{window{portShort: true}, true}, {window{portShort: true, needed: 1 << 20}, false}, {window{}, false}} {
+		if a := c.window.allow(1000, 250, 1, c.window.linkBytes()); (a.events < 1000) != c.cut {
+			t.Errorf("with %+v the allowance is %+v", c.window, a)
+		}
+	}
 }

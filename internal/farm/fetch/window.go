@@ -48,6 +48,8 @@ const (
 type window struct {
 	taken int
 	links int // to readouts
+	// portShort is what portLoad said at the last grant.
+	portShort bool
 
 	segment int // the smallest that any link carries; 0 until one is up
 	needed  int // to keep the port busy, by the best round so far
@@ -114,6 +116,9 @@ func (w *window) pieceBytes() int { return min(w.limit()/piecesInWindow, mostPie
 func (w *window) linkBytes() int {
 	if !w.hasPort() {
 		return 0
+	}
+	if w.cutsParts() {
+		return w.limit() / 2 // so that a piece goes in one burst
 	}
 	sharers := min(max(w.links/2, piecesInWindow), mostSharers)
 	return max(min(w.pieceBytes(), ampleLinkBytes), w.limit()/sharers)
