@@ -37,6 +37,36 @@ The fills had 32 one-board readouts and 16 builders on six crowded cores, across
 
 The window still cut the parts in these fills. [One grant for a part](one-grant-for-a-part.md) removes that.
 
+## On a whole machine
+
+These fills ran on idle 32-core virtual machines with slow memory and no AVX-512, with the stores on the one disk. The roofline of such a machine was 163,000 to 167,000 events/s. The new program has larger slices, [one grant for a part](one-grant-for-a-part.md), [packing only when short](packing-when-short.md), and the cheaper idle readouts.
+
+| `fan-in.yaml` | Events/s | Passed | Worst residence, ms | Cores in use |
+|---|---|---|---|---|
+| `f2fe9f4`, with 14 s of beam | 25,000 | 0 of 1 | 2,867 | 23.7 |
+| New, on loopback | 60,000 | **1 of 3** | 682, 2,764, 1,322 | 21.1, 25.0, 20.5 |
+| New, between namespaces (`bench/rate/namespaces.sh`) | 60,000 | **3 of 3** | 667, 592, 895 | 22.1, 22.3, 23.3 |
+
+The aim was 60,000 events/s in both settings, so **it is missed on loopback**. The worst fill there gave out 161,691 events again, shed, and had 5,541 dead. The other failure lost nothing, and its report named the stores. We suspect that a stall of the disk starts both, but did not trace either. In the passing fill on loopback, the generators took 6.6 cores, the readouts 6.3 and the farm 6.6, and the mean piece had 425 KB.
+
+An earlier sitting had fills of 14 s. There, 45,000 events/s passed once in each setting, and 60,000 passed one fill of two. With slices held to their former 84 MiB, 60,000 failed its one fill. Without the cheaper idle readouts, even 30,000 failed.
+
+| One fill each, in turn | Events/s | `f2fe9f4`: cores; 99% and worst residence, ms | New |
+|---|---|---|---|
+| The reference with 1% saved | 90,000 | 16.8; 385, 488 | 16.5; 385, 469 |
+| Costly algorithms | 9,500 | 22.0; 209, 342 | 21.9; 451, 515 |
+
+**With eight readouts nothing was gained.** The aim there is 80% of the roofline with the stores on the disk, and one fill of 16 s at that rate shed events. At 76%, `f2fe9f4` passed two fills of two, and the new program shed in its one. These variants passed one fill each at 76%, which is too few to choose between them, so none was kept.
+
+| Variant | 99% and worst residence, ms |
+|---|---|
+| Packing every parcel | 434, 680 |
+| No direct writes | 541, 688 |
+| Two more threads for each node | 385, 697 |
+| Stores in memory | 184, 298 |
+
+The stores take only 8% of the processor time there. The last row suggests that the disk's delays matter more than that time does.
+
 ## Options that were not taken
 
 - **A fixed factor of four**, as in the first prototype. A builder on a port of 1 Gbit/s would need a whole second for such a slice.

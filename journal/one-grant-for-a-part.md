@@ -33,6 +33,13 @@ The first version granted whole parts on every port. Behind the shallow ports of
 
 So a builder whose port is [short](packing-when-short.md), and whose window has not grown, still asks for a quarter of the window at a time. Such a port brings only about 4,000 pieces a second. A fast shallow port has been tested only against a model.
 
+With that rule, four fills of `saturated.yaml` on an idle machine had no drop and no timeout. These are the shares of the link for the two builders that lived.
+
+| Readouts | New | `f2fe9f4`, in an earlier sitting |
+|---|---|---|
+| 48 | 93.2 and 93.7%; 94.1 and 93.9% | Not run |
+| 480 | 90.0 and 89.9%; 90.5 and 89.2% | 88.7 and 90.1% |
+
 ## Traps
 
 - TCP cannot take back a window that it has advertised, and Kestrel's links began with 1 MiB. Links for grants now begin with the usual 64 KiB.
