@@ -54,7 +54,7 @@ type refusal struct {
 func newMenus(config Config, stages ...Preparer) *menus {
 	return &menus{
 		control: config.Control, metrics: config.Metrics, boards: config.Boards, stages: stages,
-		parsed: lru.New(2 * menu.CachedMenus), refusals: map[string]refusal{},
+		parsed: lru.New(menu.CachedMenus), refusals: map[string]refusal{},
 	}
 }
 

@@ -41,7 +41,7 @@ func TestANodeThatMeetsManyMenusKeepsFewAndStillAnswersForEach(t *testing.T) {
 			t.Fatalf("menu %d is answered with %q and %v", gain, answers, err)
 		}
 	}
-	if ms.parsed.Len() > 2*menu.CachedMenus {
+	if ms.parsed.Len() > menu.CachedMenus {
 		t.Errorf("it keeps %d menus", ms.parsed.Len())
 	}
 }

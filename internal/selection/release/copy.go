@@ -85,6 +85,11 @@ func (c *Copy) Command(ctx context.Context, environment []string, arguments ...s
 	if f, listed := c.find(program); !listed || !f.Executable {
 		return nil, fmt.Errorf("the release has no executable file %q", program)
 	}
+	for _, device := range c.Manifest.Devices {
+		if _, err := os.Stat(device); err != nil {
+			return nil, fmt.Errorf("the release needs a device that this machine lacks: %w", err)
+		}
+	}
 	// All paths are relative, so that the code does not behave differently in differently named folders.
 	words := append([]string{"./" + program}, arguments...)
 	if needed, _ := neededLibraries(filepath.Join(c.Folder, program)); len(needed) > 0 {

@@ -24,11 +24,12 @@ var allowedCalls = slices.Concat(
 	strings.Fields("clone fork vfork execve exit exit_group wait4 waitid futex set_tid_address set_robust_list rseq arch_prctl prctl sched_yield"),
 	// Waiting.
 	strings.Fields("pipe pipe2 eventfd2 poll ppoll select pselect6 epoll_create1 epoll_ctl epoll_wait epoll_pwait nanosleep clock_nanosleep restart_syscall"),
+	strings.Fields("pause epoll_create epoll_pwait2 futex_waitv timerfd_create timerfd_settime timerfd_gettime"),
 	// Signals and timers, which runtimes and profilers use.
 	strings.Fields("rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sigaltstack setitimer timer_create timer_settime timer_delete"),
 	// Questions that libraries ask when they start.
 	strings.Fields("getpid getppid gettid getuid geteuid getgid getegid getcpu getrlimit getrusage times sysinfo uname getrandom"),
-	strings.Fields("sched_getaffinity sched_getparam sched_getscheduler clock_gettime clock_getres gettimeofday time"),
+	strings.Fields("sched_getaffinity sched_getparam sched_getscheduler sched_get_priority_min sched_get_priority_max getpriority clock_gettime clock_getres gettimeofday time"),
 )
 
 // limitSystemCalls installs the filter on all the process's threads.

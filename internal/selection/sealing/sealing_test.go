@@ -42,6 +42,7 @@ func TestAFolderIsRefusedWithItsCause(t *testing.T) {
 		{flag: "-DON_SET_UP=gain=0", want: "toy_particles gives no rows, or only zeros"},
 		{settings: "program: ../toy", want: "line 1: program"},
 		{settings: "\nthreads: 3", want: "line 2"},
+		{settings: "devices: [/dev/nvidia999]", want: "device that this machine lacks"},
 		{settings: "devices: [/dev/sda]", want: "only accelerators"},
 	} {
 		folder := compile(t, "-Down_memory=*(void *volatile *)&(void *){0}", cmp.Or(c.flag, "-O"))
