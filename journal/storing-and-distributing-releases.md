@@ -60,6 +60,10 @@ Waiting for every node is what control does for the built-in algorithms. With a 
 
 Control used to ask the farm about its last 16 menus for good. With releases, a restarted node would have fetched and set up all of them. It now asks only about the menu in force and those that a command has wanted in the last ten seconds. Each reply lists all of those, since nodes that kept their own lists grew them during a burst of switches.
 
+## Growth
+
+A system test gave one farm node a new release of 7.5 MB and then ten menu switches, again and again under beam. It was meant to reach 50 releases, but the test rig ends every process after five minutes, which allowed 48 releases and 480 switches. The node's disk held 22 MB from the third release to the last, and it had 17 or 18 processes at both ends. Their private memory rose from 18 MB to 24 MB, which is about 12 kB for each switch. I did not look for the cause of that rise.
+
 ## Names
 
 A name could have been fixed forever. It passes to the newest release instead, as people expect of a name such as `nightly`. This is safe because a stored menu has only hashes.
