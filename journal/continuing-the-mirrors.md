@@ -55,4 +55,6 @@ These are three alternating runs of `BenchmarkControl -speed 2 -measure 30s`, ea
 | Half the leases are held again after the leader's death | 4.8, 4.2 and 4.7 s | 5.3, 4.0 and 6.7 s |
 | Blocks closed a second, of 2 | 1.35 to 1.38 | 1.41 to 1.42 |
 
-Neither version closed two blocks a second in those first 30 s, although every lane held a lease.
+Neither version closed two blocks a second in those first 30 s, although every lane held a lease. We guess that the lanes were busy
+with hedges from the idle start. One run of 65 s did 228 tasks a second of the 240 needed, and the successive peaks of open blocks were
+77, 82, 84 and 85. So the lag levels off, but that run was too short to show it flat. The model's lanes can do only 258 tasks a second.

@@ -79,6 +79,10 @@ stage two does 120 tasks a second. Everything shared three cores of a busy AMD E
 The election alone takes one to two seconds. With 15 minutes of backlog one run had 222 MB, and status was back in 2.3 s. The model
 stores confirm a page without holding its list, so the stores' own cost is not in these figures.
 
+One further run had 32 cores, all 2,680 nodes, a beam and 30 minutes of backlog. The leader took 901 MB, and status, commands and stage
+two were back after 4.1, 4.4 and 4.5 s. Three days would add about half a second to that, so the aim of 5 s has no margin under
+full load. We have not measured the two together.
+
 The first run at three days took 6.0 s. A profile showed that the new leader searched its fill's 630 pages for each open block,
 which took 1.6 s of the 2.3 s that opening needed. Each fill now keeps the set of blocks that wait for a page.
 
