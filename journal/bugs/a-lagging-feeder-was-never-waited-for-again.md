@@ -12,6 +12,8 @@
 
 **A later case.** In seed 7001636 of the simulation, the masked neighbour was unmasked from an ID past the fill's stop. Its full ring counted as pressure again, and the lagging feeder lost the fill's last ten events. A lane that has marked the stop's boundary is now no pressure. Without a stop, a coming unmask still counts at once. Waiting until it begins would let the neighbour's ring overflow just then, which could be dead time.
 
+With all these fixes applied to its source the seed passes, but its unmask then no longer arrives at that moment. With only the last fix it still failed, because the lagging feeder's own ring was over half full, and that counts as pressure too. That cause is not fixed.
+
 **Cost.** Each try that fails raises residence to about half of the buffer's time.
 
 **Tests.** `lagging_test.go` in `internal/readout/feed`.
