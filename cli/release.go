@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/release"
@@ -156,9 +157,32 @@ func checkNoReleaseLost(ctx context.Context, c *connection) error {
 	return err
 }
 
-// awaitFarm returns once enough of the farm has set up a menu's releases. Meanwhile it tells the user of the progress,
-// and at the end it names any node that will not be taking part.
+// awaitFarm returns once enough of the farm has set up a menu's releases. That can take minutes, so it fails if another
+// menu has come into force meanwhile. An older command must not undo a newer one.
 func awaitFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
+	if len(m.Releases) == 0 {
+		return followFarm(cmd, c, m)
+	}
+	before, err := c.Control.Menu(cmd.Context(), "")
+	if err != nil && !errors.Is(err, rpc.ErrNotFound) {
+		return err
+	}
+	if err := followFarm(cmd, c, m); err != nil {
+		return err
+	}
+	after, err := c.Control.Menu(cmd.Context(), "")
+	if err != nil && !errors.Is(err, rpc.ErrNotFound) {
+		return err
+	}
+	if after.Version != before.Version && after.Version != m.Version {
+		return fmt.Errorf("nothing was changed, because menu %s came into force while the farm was setting up %s; repeat the command if you still want it", after.Version, m.Version)
+	}
+	return nil
+}
+
+// followFarm waits for the farm to set up a menu. Meanwhile it tells the user of the progress,
+// and at the end it names any node that will not be taking part.
+func followFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
 	const firstNoticeAfter, shortestGap, longestGap = time.Second, 2 * time.Second, 30 * time.Second
 	began := time.Now()
 	var shown string

@@ -80,6 +80,9 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 				notice(cmd, "Events parked under %s move to %s, which is %s with their own stage-one release, and the same lines off.", v.From, v.To, moved.To)
 			}
 			done := fmt.Sprintf("the backlog of run %d under %s is decided under %s", moved.Run, strings.Join(moved.From, ", "), moved.To)
+			if len(moved.Variants) > 0 {
+				done += ", or under the variants named above"
+			}
 			return o.sayDone(cmd, moved, done, "%s", done)
 		}),
 	}

@@ -379,3 +379,17 @@ func TestManyReleasesAndSwitchesLeaveAFarmNodesMemoryAndDiskFlat(t *testing.T) {
 	}
 	s.stopWithNothingLost()
 }
+
+func TestAWaitingSwitchDoesNotUndoALaterCommand(t *testing.T) {
+	t.Parallel()
+	s := newReleaseSite(rig.StartMachines(t, rig.Small, false))
+	s.put(1)
+	s.Write("data/farm-0/slow-set-up", "")
+	switching := s.Start("menu switch week1.yaml --site site.yaml")
+	s.Await(switching, "0 of 1 farm nodes have set up")
+	s.Do("menu off d0")
+	s.must(os.Remove(s.Path("data/farm-0/slow-set-up")))
+	if out := s.Finish(switching, 1); !strings.Contains(out, "nothing was changed") {
+		t.Errorf("the switch printed %s", out)
+	}
+}

@@ -20,6 +20,9 @@ const (
 // Bench runs instances on a fixed set of events, in workers of its own. The events may come from several detectors. One
 // goroutine may use a bench at a time.
 type Bench struct {
+	// DeadBatches counts the batches that have ended a worker, and were then run one event at a time.
+	DeadBatches int
+
 	host      *Host
 	release   release.Hash
 	instances []*boundary.Instance
@@ -99,7 +102,7 @@ func (b *Bench) Run(ctx context.Context, instance *boundary.Instance, places []i
 				return nil, err
 			}
 		case !singly:
-			singly = true
+			singly, b.DeadBatches = true, b.DeadBatches+1
 		default:
 			if trials[from].Death, from = death.Death, from+1; death.Death == Hung {
 				hangs++

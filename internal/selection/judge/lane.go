@@ -136,6 +136,8 @@ func (l *lane) blame(death *engine.DeathError) {
 		if !l.config.Quiet && !l.job.abandoned.Load() {
 			slog.Warn("an event killed or held up its judging process", "run", l.job.Fill, "id", l.events[blamed].ID, "exit", death.Exit)
 		}
+	} else if !l.config.Quiet && !l.job.abandoned.Load() {
+		slog.Warn("a judging process died, and no single event is to blame yet", "menu", l.job.Menu.Version, "events_in_call", len(death.Events))
 	}
 	l.publish()
 }

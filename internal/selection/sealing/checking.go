@@ -137,11 +137,15 @@ func (c *checking) checkGroup(ctx context.Context, group []*release.Algorithm) (
 
 // check runs an instance on its events in batches, then alone, and then shuffled. All three must give the same tables.
 func (c *checking) check(ctx context.Context, bench *engine.Bench, instance *boundary.Instance, places []int) (release.Sample, error) {
+	bench.DeadBatches = 0
 	trials, err := bench.Run(ctx, instance, places, false)
 	if err != nil {
 		return release.Sample{}, err
 	}
 	places, tables := engine.Survivors(places, trials)
+	if bench.DeadBatches > 0 && len(places) == len(trials) {
+		return release.Sample{Fault: "it crashes or hangs on a batch of the sample's events, though on none of them alone"}, nil
+	}
 	shuffled := slices.Clone(places)
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 	for _, way := range []struct {

@@ -38,6 +38,7 @@ func TestAFolderIsRefusedWithItsCause(t *testing.T) {
 		{flag: "-DON_SET_UP=sleep(60)", settings: "limits: {set_up: 1s}", want: "longer than its limit of 1s"},
 		{flag: `-DON_SET_UP=puts("no geometry"), exit(4)`, want: `printed "no geometry"`},
 		{flag: "-DEXTRA=1e-9*count", want: "when it is run again, alone"},
+		{flag: "-DEXTRA=(count > 8 ? abort(), 0 : 0)", want: "on none of them alone"},
 		{flag: "-DEXTRA=gain++", want: "must not depend on earlier events"},
 		{flag: "-DON_SET_UP=gain=0", want: "toy_particles gives no rows, or only zeros"},
 		{settings: "program: ../toy", want: "line 1: program"},
