@@ -75,6 +75,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [the-boundary-of-a-release.md](the-boundary-of-a-release.md): Two ways to join Kestrel to physics code in any language, measured.
 - [sealing-a-release.md](sealing-a-release.md): How physics code gets an identity, and is kept from reading anything else.
 - [running-a-release.md](running-a-release.md): How a release is run.
+- [storing-and-distributing-releases.md](storing-and-distributing-releases.md): Storing and distributing releases.
 
 ## Operations
 
@@ -140,6 +141,9 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [packing-when-short.md](packing-when-short.md): Packing only while a port is short.
 - [reacting-in-time.md](reacting-in-time.md): Reacting to a shortage in time, with no spill.
 - [when-prescales-begin.md](when-prescales-begin.md): When the buffer's prescales begin.
+- [continuing-the-mirrors.md](continuing-the-mirrors.md): A new leader continues the mirrors.
+- [idle-readouts.md](idle-readouts.md): What an idle readout costs.
+- [paging-the-backlog.md](paging-the-backlog.md): Keeping a long backlog out of control.
 
 ## Bugs
 
