@@ -19,6 +19,17 @@ It has two costs. Stage two's formulas no longer run at low priority, although t
 
 The first version woke one more worker for each 2 ms of expected work, as before. In the reference scenario at 80,000 events/s on 32 cores, taken in turn, the farm cost 0.83, 0.96 and 0.85 CPU-s/GB before the change, and 0.88, 0.95 and 0.79 after it. The machine's speed varied more than that difference. Divided by the cost of the unchanged roles in the same run, the farm took 1.34, 1.37 and 1.35 before, and 1.42, 1.42 and 1.44 after: 5% more, or 3% of the whole job. A profile put the difference in the switches between processes, and only 1% of the farm's time in the evaluator. So a worker is now woken for each 4 ms, which halves stage one's rounds.
 
+The reference algorithms were then run as a sealed release at `24eed83`, in turn with the built-in algorithms at `a6d27dc`, which is from before the engine. The fills ran at 80,000 events/s for 23 s, with no menu switch.
+
+| CPU-s/GB | 1 | 2 | 3 |
+|---|---|---|---|
+| Before, the farm | 0.742 | 0.710 | 0.734 |
+| As a release, the farm | 0.736 | 0.853 | 0.729 |
+| Before, all roles | 1.347 | 1.281 | 1.317 |
+| As a release, all roles | 1.298 | 1.529 | 1.291 |
+
+The release's second fill shed and spilled, while its virtual processors waited 297 s for their host. Its other two fills saved 165 events, as the earlier version did. `24eed83` also has other changes for speed, so this does not give the engine's cost by itself.
+
 ## Set-ups
 
 All of a worker's algorithms are set up before it gets an event, and a node says that it can run a menu only once its workers are ready. So a failed set-up counts against the node. Before, it sent every event to `debug`.
