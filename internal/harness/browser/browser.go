@@ -3,6 +3,7 @@ package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto"
 	"github.com/chromedp/chromedp"
 )
 
@@ -67,9 +69,25 @@ func (b Tab) Do(actions ...chromedp.Action[chromedp.Void]) {
 // Text is the value of a JavaScript expression, as a string.
 func (b Tab) Text(expression string) string {
 	b.t.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+	text, err := b.evaluate(expression)
 	b.must(err)
 	return text
+}
+
+func (b Tab) evaluate(expression string) (string, error) {
+	return chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+}
+
+// holds reports whether a JavaScript condition is true. Chromium abandons an evaluation
+// if the page reloads meanwhile, and the condition then does not hold yet.
+func (b Tab) holds(condition string) bool {
+	b.t.Helper()
+	text, err := b.evaluate(condition)
+	if refusal, ok := errors.AsType[*cdproto.Error](err); ok && refusal.Message == "Inspected target navigated or closed" {
+		return false
+	}
+	b.must(err)
+	return text == "true"
 }
 
 // Await waits until JavaScript conditions all hold. With KESTREL_SCREENSHOTS set to
@@ -77,7 +95,7 @@ func (b Tab) Text(expression string) string {
 func (b Tab) Await(name string, conditions ...string) {
 	b.t.Helper()
 	all := strings.Join(conditions, " && ")
-	for deadline := time.Now().Add(time.Minute); b.Text(all) != "true"; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); !b.holds(all); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			b.t.Fatalf("%s: %s gives %s on:\n%.3000s", name, all, b.Text("["+strings.Join(conditions, ",")+"]"), b.Text("document.body.innerText"))
 		}
