@@ -3,6 +3,9 @@ package feeder
 import (
 	"log/slog"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/timing"
 )
 
 // leapNs is how far a beam time may lie ahead of both the clock and the last event without being taken for a jump.
@@ -59,6 +62,18 @@ func (r *Run) markWritten() {
 	}
 }
 
+// postWritten makes the events that are written survive this process, without waking the readout. It publishes them in
+// the ring, with a mark that the readout takes if no later one is sent.
+func (r *Run) postWritten() {
+	if r.eventNs < max(r.newest.ns, r.postedNs) {
+		return
+	}
+	r.flush()
+	r.postedNs = r.eventNs + 1
+	r.feeder.ring.Publish(r.position)
+	r.feeder.ring.Post(ring.PostedMark{Fill: uint64(r.Number), StartUnixNs: r.startUnixNs, BeamNs: r.postedNs, NextID: r.nextID})
+}
+
 // release writes the held mark if the given time follows it, and otherwise leaves it out.
 func (r *Run) release(beamNs int64) {
 	m := r.held
@@ -84,6 +99,8 @@ func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {
 	}
 	if beamNs > r.eventNs && r.takeTurnToMark(id, beamNs) {
 		r.markWritten()
+	} else if beamNs > r.eventNs && beamNs >= max(r.newest.ns, r.postedNs)+int64(timing.UnsafeTime) {
+		r.postWritten()
 	}
 }
 

@@ -49,6 +49,7 @@ type Run struct {
 	takenID  uint64   // the ID at TakenNs
 	eventNs  int64    // of the newest event
 	borneNs  int64    // of the newest mark that something has followed
+	postedNs int64    // of the newest mark that was posted in the ring
 	due      mark     // Event marks once it has reached this time or this ID
 	dropped  uint64
 	doubted  doubted
@@ -156,6 +157,7 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // makes the event incomplete; an empty one is a board that saw nothing. IDs are consecutive, and beam times do not go back.
 //
 // Event marks once in each MarkEvery, more often at high rates, and at each block's boundary. Call Mark when no event has come for MarkEvery.
+// If the program crashes or hangs, the readout still gets all its events but those of the last 4 ms.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
 // the readout makes it dead time, and raises an alarm that names the limit. An event is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log. If only the next event's

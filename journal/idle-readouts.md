@@ -72,7 +72,7 @@ The third change saved no wake-up until the spiller's timer went too, since they
 
 ## What it costs
 
-- On a large site, a feeder that crashes loses up to 100 ms of events that it had written but not marked. That was 4 ms.
+- On a large site, a feeder that crashed lost up to 100 ms of events that it had written but not marked, where it had lost 4 ms. That was [fixed later](bugs/a-crashed-feeder-lost-its-unmarked-events.md).
 - A large site's readouts report to control every 1.5 s, so their own alarms, and a spare's admission, come up to a second later.
 - A readout of a large site that is short of processor time says so only once an event is 0.4 s old, or at its next reading.
 

@@ -4,6 +4,7 @@
 //	0     | "KRNG" | version u32 | size u64 |
 //	64    | head u64, which the writer moves |
 //	128   | tail u64, which the reader moves |
+//	192   | count of posted marks u64 | two slots for them |
 //	4096  | size bytes of messages |
 //
 // Head and tail count bytes for ever, and position p lies at 4096 + p mod size.

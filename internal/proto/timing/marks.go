@@ -6,6 +6,9 @@ import "time"
 // many costs a readout far more than the mark does.
 const MarkEvents = 4096
 
+// UnsafeTime is the most beam time whose events a feeder may hold only in its own process, and so lose if it crashes.
+const UnsafeTime = 4 * time.Millisecond
+
 // MarkEvery is the beam time that readouts ask their feeders to leave between two marks.
 //
 // Each mark wakes the readout, so marks should be no more frequent than slices. If all feeders mark at the same

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
@@ -103,11 +104,17 @@ func (version2) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 	return slices.DeleteFunc(fills, func(r *merge.Fill) bool { return !r.Confirmed() }), nil
 }
 
+// welcome advises only a feeder with a ring to mark seldom. What a feeder on TCP has not yet sent dies with it, and each
+// packet wakes the readout anyway.
 func (v version2) welcome(st *stream) []byte {
+	advice := board.Advice{MarkEvery: v.MarkEvery}
+	if v.ring == nil {
+		advice.MarkEvery = min(v.MarkEvery, timing.UnsafeTime)
+	}
 	settings, _ := json.Marshal(struct { // the order came as JSON
 		model.Fill
 		board.Advice
-	}{st.Fill.Order, board.Advice{MarkEvery: v.MarkEvery}})
+	}{st.Fill.Order, advice})
 	return v.welcomeOf(st, board.Version, settings)
 }
 

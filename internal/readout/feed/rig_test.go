@@ -47,6 +47,7 @@ type fed struct {
 	addr, dir string
 	kill      func()
 	stopOf    func(ids.Fill, int64) (uint64, bool) // of the next restart
+	markEvery time.Duration                        // likewise
 }
 
 func startFed(t testing.TB) *fed {
@@ -66,7 +67,7 @@ func (f *fed) open(fill model.Fill) *buffer.Buffer {
 func (f *fed) restart() {
 	f.kill()
 	f.metrics = telemetry.NewSet()
-	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics, StopOf: f.stopOf})
+	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics, StopOf: f.stopOf, MarkEvery: f.markEvery})
 	f.stopAt(0)
 	remote, err := link.Listen("127.0.0.1:0", boardKey)
 	must(f, err)

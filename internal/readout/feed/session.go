@@ -43,6 +43,8 @@ type session struct {
 	mu      waitingLock
 	feeder  *merge.Feeder // nil until the hello has been accepted
 	streams []*stream     // of the runs that the feeder has been welcomed to
+	// stopSilence stops the timer that fires if no further mark comes. It is nil before a ring's first mark.
+	stopSilence func()
 }
 
 // waitingLock is a lock whose holder may sleep, as one does that waits for room in the inbox. Under synctest, time
@@ -80,6 +82,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 			helpers.Go(func() { f.report(first) })
 			helpers.Go(f.protocol.attend)
 			err = f.takeAll()
+			f.takePosted()
 		}
 	}
 	f.cancel(err)

@@ -36,7 +36,38 @@ func (f *session) takeMark(fill uint64, m merge.Mark) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	doubt, err := f.feeder.Mark(fill, m)
+	f.watchSilence()
+	return f.awaitDoubt(f.feeder.Mark(fill, m))
+}
+
+// postedAfter is how long a mark must be overdue before the readout looks for one that the feeder has posted in its ring.
+const postedAfter = 50 * time.Millisecond
+
+// watchSilence calls takePosted if no mark comes for a while. The session's lock must be held.
+func (f *session) watchSilence() {
+	if f.stopSilence != nil {
+		f.stopSilence()
+	}
+	if f.ring != nil {
+		f.stopSilence = f.clock.after(f.MarkEvery+postedAfter, f.takePosted)
+	}
+}
+
+// takePosted takes the events that a feeder wrote into its ring before it died or fell silent.
+func (f *session) takePosted() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.streams) == 0 { // the session may have ended, and its ring be unmapped
+		return
+	}
+	f.watchSilence()
+	if err := f.awaitDoubt(f.feeder.TakePosted()); !f.feeder.Excuses(err) {
+		f.cancel(err)
+	}
+}
+
+// awaitDoubt is given the outcome of a mark. It sets the timer for a mark that is in doubt, and returns err.
+func (f *session) awaitDoubt(doubt merge.Doubt, err error) error {
 	if doubt.Wait > 0 {
 		f.clock.after(doubt.Wait, func() {
 			f.mu.Lock()
