@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,30 +24,46 @@ restored from a backup. Start every node first; the stores of one rack may be mi
 It returns when runs can be read and started again, and does nothing on a healthy site.`,
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			before, err := c.Control.Recover(cmd.Context(), userapi.Recover{LookOnly: true})
+			if err != nil {
+				return err
+			}
 			var state userapi.Recovery
 			var awaited []string
-			wasStale := false
-			err := pollUntil(cmd.Context(), func() (_ bool, err error) {
+			err = pollUntil(cmd.Context(), func() (_ bool, err error) {
 				if state, err = c.Control.Recover(cmd.Context(), request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
 					awaited = state.Awaited
 					cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n", strings.Join(awaited, ", "))
 				}
-				wasStale = wasStale || state.Stale
+				before.Stale = before.Stale || state.Stale // a new leader needs a moment to find that out
 				return state.Done, err
 			})
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case wasStale && len(state.Lost) > 0:
-				return o.say(cmd, state, "the ledger is recovered, with %d runs, of which these are LOST: %v", state.Runs, state.Lost)
-			case wasStale:
-				return o.say(cmd, state, "the ledger is recovered, with %d runs", state.Runs)
 			}
-			return o.say(cmd, state, "Nothing to do: the ledger is current, with %d runs; nothing was to be recovered", state.Runs)
+			return o.say(cmd, state, "%s", describeRecovery(before, state))
 		}),
 	}
 	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist")
 	return cmd
+}
+
+// describeRecovery says what a `recover` command has done, given how the ledger stood before it and after it.
+func describeRecovery(before, after userapi.Recovery) string {
+	runs := fmt.Sprintf("%d runs", after.Runs)
+	if len(after.Lost) > 0 {
+		runs += fmt.Sprintf(", of which these are LOST: %v", after.Lost)
+	}
+	if after.NextRun > 0 {
+		runs += fmt.Sprintf("; the next run will be number %d", after.NextRun)
+	}
+	switch {
+	case after.ChangedSince(before):
+		return "the ledger is recovered, with " + runs
+	case after.Last.Seq > 0:
+		return fmt.Sprintf("Nothing to do: the ledger is current, with %s; %s recovered it at %s", runs, after.Last.Who, after.Last.Time.Local().Format(time.DateTime))
+	}
+	return "Nothing to do: the ledger is current, with " + runs + "; nothing was to be recovered"
 }
 
 func newBlockCommand(o *options) *cobra.Command {

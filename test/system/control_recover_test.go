@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -72,4 +73,35 @@ func TestAFedRunOutlivesControlsDisksAndARack(t *testing.T) {
 	m.Do("recover")
 	m.Do("run start --boards --wait 2m")
 	m.AwaitBlocks(2, 1)
+}
+
+// The interrupted command leaves the leader with a mirror that is already read. The next command's first call therefore
+// completes the recovery, and the reply to that call is lost when the leader's term ends.
+func TestARecoveryThatFollowsAnInterruptedOneSaysWhatItDid(t *testing.T) {
+	t.Parallel()
+	m := rig.StartMachinesWithDisks(t, rig.Small, 2)
+	m.Do("run stop --drain")
+	m.Do("scrub")
+	m.Kill("control-0")
+	m.KillDisk("store-1")
+	m.KillDisk("store-3")
+	if err := os.RemoveAll(m.Path("data/control-0")); err != nil {
+		t.Fatal(err)
+	}
+	m.StartNode("control-0", "")
+	first := m.Start("recover --site site.yaml")
+	m.Await(first, "waiting for store-1, store-3")
+	m.Eventually("control to give up on the dead disks", func() bool {
+		nodes := rig.RowsOf[model.Status](m, "status")[0].Nodes
+		return !slices.ContainsFunc(nodes, func(n model.NodeStatus) bool { return (n.Name == "store-1" || n.Name == "store-3") && n.Ready })
+	})
+	m.Signal(first, syscall.SIGKILL)
+	m.Finish(first, -1)
+
+	if said := m.Do("recover --lose-data"); !strings.Contains(said, "the ledger is recovered") || !strings.Contains(said, "the next run will be number") {
+		t.Errorf("the command that recovered the ledger says %q", said)
+	}
+	if said := m.Do("recover --lose-data"); !strings.Contains(said, "Nothing to do") || !strings.Contains(said, "recovered it at") {
+		t.Errorf("a further command says %q", said)
+	}
 }

@@ -19,6 +19,8 @@ import (
 // unheardTerms is how many leaders the commits that a recovery goes on without may have had.
 const unheardTerms = 4096
 
+const recoverAction = "recover"
+
 // recovery rebuilds a stale ledger. It reads the newest mirror on the stores, and adopts it if it passes the same check
 // for staleness as any new leader's ledger.
 type recovery struct {
@@ -50,6 +52,9 @@ type recovery struct {
 // records, the owner must store them and open the ledger anew.
 func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (userapi.Recovery, error) {
 	r.now = now
+	if request.LookOnly {
+		return r.describe(), nil
+	}
 	if r.commits.Stale == "" {
 		racks := r.members.racks((*store).takesWrites)
 		if request.LoseData || request.NewSite && r.commits.New && racks >= 2 { // the operator vouches that the ledger is current
@@ -58,7 +63,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 				if r.members.byName[name].Silent = true; request.LoseData {
 					r.goOnWithout(name)
 				}
-				r.history.record(who, "recover", "goes on without a word from "+name)
+				r.history.record(who, recoverAction, "goes on without a word from "+name)
 			}
 			if len(unheard) > 0 {
 				r.skipUnknownRuns()
@@ -67,8 +72,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 		if r.commits.Current() && !request.NewSite && r.known.beyond(r.fills) != "" {
 			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)
 		}
-		done := r.commits.Established() || r.commits.Current() && racks < r.members.mirrorRacks() // then there is no more to wait for
-		return userapi.Recovery{Done: done, Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}, nil
+		return r.describe(), nil
 	}
 	if request.NewSite {
 		return userapi.Recovery{Stale: true}, nil
@@ -80,6 +84,26 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 		progress.From = r.from.Node.Name()
 	}
 	return progress, r.failure
+}
+
+// describe says how the ledger stands.
+func (r *recovery) describe() userapi.Recovery {
+	if r.commits.Stale != "" {
+		return userapi.Recovery{Stale: true}
+	}
+	state := userapi.Recovery{Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}
+	tooFewRacks := r.members.racks((*store).takesWrites) < r.members.mirrorRacks() // then there is no more to wait for
+	state.Done = r.commits.Established() || r.commits.Current() && tooFewRacks
+	if next := r.fills.nextNumber(); next > lastNumber(r.fills.runs)+1 {
+		state.NextRun = next
+	}
+	for _, change := range slices.Backward(r.history.entries) {
+		if change.Action == recoverAction {
+			state.Last = change
+			break
+		}
+	}
+	return state
 }
 
 // Recovered returns the records that must replace all of the ledger's, or nil until the recovery has succeeded.
@@ -236,7 +260,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 		}
 	}
 	found.now = r.now
-	found.history.record(r.who, "recover", fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
+	found.history.record(r.who, recoverAction, fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
 	found.recovery.passKnownRuns(r.known, newest.Run)
 	for _, st := range found.members.stores {
 		if _, heard := reports[st.Node.Index]; !heard && len(missing) > 0 {

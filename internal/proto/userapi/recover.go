@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
 
@@ -16,6 +17,10 @@ type Recover struct {
 	// ledger begin on two racks, without the stores that do not answer, once every readout has said that it knows of no
 	// run.
 	NewSite bool `json:"new_site,omitempty"`
+	// LookOnly asks how things stand, and changes nothing. The call that completes a recovery also ends the leader's term,
+	// so its reply is lost, and a repeat finds a current ledger. To learn whether its calls did anything, a client looks
+	// first, and compares that reply with the last one (see Recovery.ChangedSince).
+	LookOnly bool `json:"look_only,omitempty"`
 }
 
 // Recovery is how far a Recover has got.
@@ -28,6 +33,15 @@ type Recovery struct {
 	Runs    int      `json:"runs"`
 	// Lost lists those of the runs whose records this recovery or an earlier one has given up.
 	Lost []ids.Run `json:"lost,omitempty"`
+	// NextRun is the number that the next run gets. It is given only if a recovery has skipped the numbers before it.
+	NextRun ids.Run `json:"next_run,omitempty"`
+	// Last is the history's newest entry about a recovery, if there is one.
+	Last model.Change `json:"last,omitzero"`
+}
+
+// ChangedSince reports whether the ledger has been rebuilt, or has gone on without some stores, since an earlier reply.
+func (r Recovery) ChangedSince(earlier Recovery) bool {
+	return earlier.Stale || r.Last.Seq != earlier.Last.Seq || !r.Last.Time.Equal(earlier.Last.Time)
 }
 
 // LostRunError is the answer to any attempt to read a lost run.
