@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Program is one running command.
@@ -62,10 +65,21 @@ func (s Scratch) StartAs(executable, line string) *Program {
 // Await returns once the program has printed text.
 func (s Scratch) Await(p *Program, text string) {
 	s.Helper()
-	s.Eventually(text, func() bool { return strings.Contains(p.String(), text) || len(s.States()) == 0 })
-	if !strings.Contains(p.String(), text) {
-		s.Fatalf("ended without printing %q:\n%s", text, p)
+	s.Eventually(text, func() bool { return strings.Contains(p.String(), text) || p.hasEnded() })
+	if strings.Contains(p.String(), text) {
+		return
 	}
+	_ = p.Wait() // this collects the rest of the output
+	if !strings.Contains(p.String(), text) {
+		s.Fatalf("ended (%v) without printing %q:\n%s", p.ProcessState, text, p)
+	}
+}
+
+// hasEnded reports whether the program's own process has exited. The exit status can still be collected afterwards.
+func (p *Program) hasEnded() bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, p.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return errors.Is(err, unix.ECHILD) || info.Signo != 0
 }
 
 // Finish returns the program's output, once it has exited with the given status. A signal gives the status -1.
