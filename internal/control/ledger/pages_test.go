@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -291,6 +292,27 @@ func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 	r.disks[0].restart()
 	r.pass(10 * time.Second)
 	r.wantBacklogJudged()
+}
+
+func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
+	r, _ := newBacklog(t)
+	lost := r.pages.list[3]
+	for _, d := range r.disks {
+		delete(d.files, lost.File)
+		d.restart()
+	}
+	r.pass(4 * time.Second)
+	for number := range uint64(backlogBlocks) {
+		query := userapi.BlockQuery{Run: 1, From: number, Limit: 1, Sources: true}
+		reply, err := r.Blocks(query)
+		for tries := 0; errors.Is(err, ErrAgain) && tries < 100; tries++ {
+			r.pass(TickPeriod)
+			reply, err = r.Blocks(query)
+		}
+		if want := lost.blocks[1].Has(number); err != nil || reply.Blocks[0].SourcesDestroyed != want {
+			t.Errorf("block %d is in the destroyed page: %v, and the answer is %+v, %v", number, want, reply, err)
+		}
+	}
 }
 
 func TestAShortRestartFilesNothingAgain(t *testing.T) {

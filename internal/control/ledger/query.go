@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -146,10 +148,12 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 	}
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
+		out.SourcesDestroyed = slices.ContainsFunc(w.segments, func(s *seg) bool { return s.Gone })
 	}
 	if !b.closed() && withSources {
 		paged, err := qu.pages.sourcesIn(f, number)
 		out.Sources = append(out.Sources, paged...)
+		out.SourcesDestroyed = out.SourcesDestroyed || slices.ContainsFunc(f.pagesOf(number), func(p *page) bool { return p.destroyed })
 		return out, err
 	}
 	if !b.closed() {

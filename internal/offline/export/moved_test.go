@@ -3,6 +3,7 @@ package export_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -55,5 +56,26 @@ func TestParkedEventsAreExportedWithTheConstantsThatWillDecideThem(t *testing.T)
 	menus, after := sample()
 	if !slices.Equal(menus, slices.Repeat([]string{calibrated.Version}, len(parked))) || before == 0 || math.Abs(after/before-1.1) > 0.01 {
 		t.Errorf("the highest mass goes from %v to %v, and the rows have the menus %v", before, after, menus)
+	}
+}
+
+func TestASampleOfParkedEventsNamesTheBlocksWithDestroyedEvents(t *testing.T) {
+	run := archivetest.Example(t)
+	c, b := run.Serve(t), &run.Blocks[0]
+	for _, v := range slices.Clone(b.Sheet.Verdicts) {
+		if v.Reason == parcel.Saved {
+			v.Outcome = parcel.Outcome{Reason: parcel.Parked, Passed: v.Passed}
+			b.Replace(v)
+		}
+	}
+	c.Reopen(0, c.Put(t, segment.Buffer, b.Parcel))
+	c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block {
+		blocks[0].SourcesDestroyed, blocks[2].Gone = true, ids.Of(blocks[2].Range())
+		return blocks
+	})
+	cfg, told := config(t, c, export.Parquet), ""
+	cfg.Notice = func(text string) { told += text }
+	if f, err := export.Parked(t.Context(), cfg, 1000); err != nil || f.Events == 0 || !strings.Contains(told, "blocks 0,2 are destroyed") {
+		t.Errorf("the export wrote %d events, told %q, and ended with %v", f.Events, told, err)
 	}
 }

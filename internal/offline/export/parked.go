@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
@@ -30,9 +31,10 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
+	var destroyed ids.Set
 	read := func(ctx context.Context, b model.Block) (parkedBlock, error) { return e.parkedRows(ctx, b, limit) }
 	err = archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: e.Blocks, Sources: true}, e.Workers, read, func(b parkedBlock) error {
-		if len(b.rows) == 0 {
+		if destroyed.AddSet(b.destroyed); len(b.rows) == 0 {
 			return nil
 		}
 		b.encode(e.columns, b.rows[:min(uint64(len(b.rows)), limit-t.events)])
@@ -41,6 +43,9 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 		}
 		return errEnough
 	})
+	if len(destroyed) > 0 && e.Notice != nil {
+		e.Notice(fmt.Sprintf("some parked events or results of blocks %s are destroyed, so the sample leaves them out", archive.RangesText(destroyed)))
+	}
 	if err == nil && t.events == 0 {
 		err = fmt.Errorf("run %d has no parked events in those blocks; `kestrel stage2 hold` keeps them waiting", e.Run)
 	}
@@ -55,10 +60,14 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 // parkedBlock is a block's rows before they are encoded, since the sample may need only the first of them.
 type parkedBlock struct {
 	*blockRows
-	rows []*row
+	rows      []*row
+	destroyed ids.Set // the block's number, if some of its events can no longer be read
 }
 
 func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) (read parkedBlock, _ error) {
+	if b.SourcesDestroyed || len(b.Gone) > 0 {
+		read.destroyed = ids.Of(ids.One(b.Block))
+	}
 	if b.State != model.Open {
 		return read, nil
 	}

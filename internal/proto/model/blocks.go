@@ -38,6 +38,9 @@ type Block struct {
 	// await stage two. No ID counts in two of them. A source may be deleted at any time once it is replaced, and the
 	// reader must then ask again.
 	Sources []Source `json:"sources,omitempty"`
+	// SourcesDestroyed means that Sources lacks a segment, because every copy of that segment, or of the page that
+	// lists it, has been destroyed. Which IDs that costs is known only when the block closes.
+	SourcesDestroyed bool `json:"sources_destroyed,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
 	// Revision counts the times that the block has opened again after it had closed, nearly always because a late result
