@@ -190,14 +190,13 @@ func (b *boards) checkLosses(g *wire.Grant, index []uint32) {
 	}
 	for _, events := range g.Events {
 		for id := events.First; id < events.End && len(index) > 0; id, index = id+1, index[1:] {
-			if g.Boards > 0 && index[0] != wire.Lost && index[0] != wire.Overflow {
-				continue // the readout has a record, and has cut it down to the boards of the grant
-			}
 			bytes := int(wire.RecordBytes(index[0]))
-			if bytes == 0 && b.taken.Has(id) && !b.excused.Has(id) {
+			// A record that the readout has cut down to one board is empty if the feed dropped that board's fragment.
+			cutDown := g.Boards > 0 && g.Boards < b.node.Boards && index[0] != wire.Lost && index[0] != wire.Overflow
+			if bytes == 0 && !cutDown && b.taken.Has(id) && !b.excused.Has(id) {
 				b.failf("%s has dropped event %d without its release", b.node.Name(), id)
 			}
-			if bytes == fragmentBytes && !b.excused.Has(id) {
+			if (cutDown && bytes == 0 || !cutDown && bytes == fragmentBytes) && !b.excused.Has(id) {
 				b.noteDropped(id)
 			}
 		}

@@ -96,7 +96,10 @@ func (c *checker) followed(fill model.RunInfo) {
 		if !e.decided || e.lost == allLost {
 			continue
 		}
-		if c.maskOnRecord(fill, id, e.setting.Masked); slices.Contains(e.covered, e.setting.Masked) {
+		if !e.exposed || !c.shownAsDestroyed(fill.Fill, id) { // the record lists the masks of the decisions that it has
+			c.maskOnRecord(fill, id, e.setting.Masked)
+		}
+		if slices.Contains(e.covered, e.setting.Masked) {
 			continue
 		}
 		if now := (stamp{stageOneOf(e.setting.Menu), e.setting.Masked}); len(spells) == 0 || spells[len(spells)-1] != now {

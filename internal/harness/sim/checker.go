@@ -43,7 +43,8 @@ type checker struct {
 
 	releases []segment.ID // of the releases of physics code that control has confirmed
 
-	manifestExposed bool // a loss in two racks has taken every copy of a manifest
+	pagesAway       []segment.ID // the pages of which a loss in two racks has taken every copy, and that the ledger has not used since
+	manifestExposed bool         // a loss in two racks has taken every copy of a manifest
 }
 
 type blockRef struct {

@@ -62,6 +62,7 @@ func (w *world) elect() {
 		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments,
 	}
 	var err error
+	w.checker.notePagesInUse()
 	if l.Ledger, err = ledger.Open(config, w.quorum.records, p.wallClock()); err != nil {
 		w.failf("the ledger does not open: %v", err)
 		return
@@ -95,6 +96,7 @@ func (l *leader) commitIfDue() {
 		landed := l.quorum.leader == l && (len(batch.Puts) == 0 || 2*len(l.voters()) > len(l.controls))
 		if landed {
 			batch.Apply(l.quorum.records)
+			l.checker.notePagesInUse()
 		}
 		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) && !l.mild() {
 			landed = false

@@ -54,15 +54,31 @@ func (c *checker) noteExposed() {
 	}
 }
 
-// exposeSegment exposes the events on which a segment has verdicts. For a page that the ledger relies on, or is about to,
-// those are the events of the segments that it lists.
+// exposeSegment exposes the events on which a segment has verdicts.
 func (c *checker) exposeSegment(id segment.ID) {
 	for _, p := range c.segments[id].content {
 		c.expose(&p.Sheet)
 	}
-	if id.Kind != segment.Page {
-		return
+	if id.Kind == segment.Page {
+		c.pagesAway = append(c.pagesAway, id)
+		c.notePagesInUse()
 	}
+}
+
+// notePagesInUse is called when the ledger's records change. A page that is on no disk in use exposes its segments only
+// once the ledger has a record of it. An obsolete page, or one that was written in vain, exposes nothing.
+func (c *checker) notePagesInUse() {
+	c.pagesAway = slices.DeleteFunc(c.pagesAway, func(id segment.ID) bool {
+		inUse := c.w.quorum.records[fmt.Sprintf("page/%016x", id.Name)] != nil
+		if inUse {
+			c.exposePage(id)
+		}
+		return inUse
+	})
+}
+
+// exposePage exposes the events of the segments that a page lists.
+func (c *checker) exposePage(id segment.ID) {
 	r := &segment.Reader{ID: id, Copies: []io.ReaderAt{bytes.NewReader(c.segments[id].file)}}
 	err := r.Scan(ids.Of(segment.Everything), func(_ ids.Fill, page parcel.Stored) error {
 		entries, err := pagefile.Decode(page.Data)
@@ -132,6 +148,16 @@ func (c *checker) exposedIn(b model.Block) (exposed ids.Set) {
 		}
 	}
 	return exposed
+}
+
+// shownAsDestroyed reports whether the newest answer about an event's block says that its verdict was destroyed.
+func (c *checker) shownAsDestroyed(fill ids.Fill, id uint64) bool {
+	for _, b := range c.blocks {
+		if b.Fill == fill && b.Gone.Has(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // changesWithALoss reports whether rule 2 lets a closed block change. If so, it takes back the block's dead time.

@@ -94,7 +94,7 @@ func (c *checker) hadNoSayInEnd(m *machine, fill model.RunInfo) bool {
 		if !model.AllMasked(m.node, change.Boards) {
 			break
 		}
-		if change.FromID <= fill.IDs.End {
+		if change.Begins() <= fill.IDs.End {
 			return insideABlock
 		}
 	}
