@@ -48,21 +48,29 @@ func (f *Fill) readout() Readout { return f.feed.config.Readout }
 func (f *Fill) take(l *lane, m mark) {
 	m.arrived, m.backlog = f.now, f.Buffer.Lag(m.beamNs) > f.Buffer.Depth()/8
 	f.merger.mark(l, m)
-	f.advance(f.pressed())
+	f.advance(false)
 }
 
-// pressed reports whether waiting longer for a late lane would lose events, in other readouts or in other lanes. A
-// board that writes a ring cannot be held back. A feeder on TCP can while another catches up, and for longer if it is
-// sending a backlog itself. What a lane loses is no event of the fill if the lane is masked, or is past the stop.
+// pressed reports whether waiting longer for a late lane would lose events that other lanes have marked. The loss may
+// be in other readouts, which the dispatcher tells by hurrying this one, or in a lane's own ring.
 func (f *Fill) pressed() bool {
-	return f.standing.Hurried || slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
-		return !l.masked && l.ahead() && !f.reachedStop(l) && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+	return slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
+		return len(l.marks) > 0 && !l.awaitsUnmask && (f.standing.Hurried || f.runsOutOfRoom(l))
 	})
 }
 
-// advance gives the buffer every mark that the lanes have reached, and closes the fill if it has ended.
-func (f *Fill) advance(pressed bool) {
-	if !f.heedStop() || !pressed && slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.awaitedUntil > f.now }) {
+// runsOutOfRoom reports whether a lane will lose events if it goes on waiting for the others. A board that writes a ring
+// cannot be held back. A feeder on TCP can while another catches up, and for longer if it is sending a backlog itself.
+// What a lane loses is no event of the fill if the lane is masked, or is past the stop.
+func (f *Fill) runsOutOfRoom(l *lane) bool {
+	return !l.masked && l.ahead() && !f.reachedStop(l) && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+}
+
+// advance gives the buffer every mark that the lanes have reached, and closes the fill if it has ended. If the fill is
+// ending, late lanes get only the short patience, even if waiting for them would lose nothing.
+func (f *Fill) advance(ending bool) {
+	pressed := func() bool { return ending || f.pressed() }
+	if !f.heedStop() || !pressed() && slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.awaitedUntil > f.now }) {
 		return
 	}
 	f.merger.cutOff = !f.standing.Reached
@@ -118,7 +126,7 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	}
 	f.now += elapsed
 	f.tickStop(elapsed)
-	f.advance(f.givesUpOnFeeders() || f.pressed()) // what the other lanes have sent is part of the fill
+	f.advance(f.givesUpOnFeeders()) // what the other lanes have sent is part of the fill
 	if f.givesUpOnFeeders() {
 		f.endWithoutFeeders()
 	}

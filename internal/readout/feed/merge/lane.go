@@ -51,6 +51,9 @@ type lane struct {
 	stuck, told bool
 	// masked means that no event from the head on needs its boards, while some needs the readout's others.
 	masked bool
+	// awaitsUnmask means that the events at the head do not need its boards, although later events do. Its ring is then
+	// no reason to go on without a lane that the events at the head need.
+	awaitsUnmask bool
 	// noisy means that it is masked and has crowded its ring. Its packets are then freed at once. Those of a quiet one are
 	// kept, since an unmask may reach the readout late.
 	noisy bool
@@ -59,6 +62,8 @@ type lane struct {
 	// Before overrunUntil, events that overflow the lane's ring do so because the site is too slow to take them, and so
 	// are dead time.
 	overrunUntil time.Time
+	// Before heldUpUntil, the lane's ring may be full because the lane has waited for its unmask, which is not the site's fault.
+	heldUpUntil time.Time
 }
 
 // splitsOtherwise reports whether two hellos share boards, but divide them differently.

@@ -41,7 +41,7 @@ func TestAMaskedLaneHasNoSayInIDsOrDeadTime(t *testing.T) {
 		}
 		m.mask(c.masks, 4)
 		var last step
-		m.advance(time.Hour, true, func(s step) bool { last = s; return true })
+		m.advance(time.Hour, func() bool { return true }, func(s step) bool { last = s; return true })
 		if last.id != c.id || last.overflow.Len() != c.overflow || len(last.skips) != c.skips || last.overflow.Overlaps(ids.One(c.id)) {
 			t.Errorf("%s: the step is %+v", name, last)
 		}
@@ -65,7 +65,7 @@ func TestOnlyTheNoiseOfAMaskedLaneIsDropped(t *testing.T) {
 		}
 		m.mask([]model.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
 		var last step
-		m.advance(0, false, func(s step) bool { last = s; return true })
+		m.advance(0, func() bool { return false }, func(s step) bool { last = s; return true })
 		if len(last.batches) != 1 || len(last.batches[0].Parts) != parts {
 			t.Errorf("with 1/%d of the masked ring in use, the step is %+v", share, last)
 		}
@@ -82,7 +82,7 @@ func TestAMaskedFeederIsNotWaitedForWhenThatLosesEvents(t *testing.T) {
 		m.mark(healthy, mark{beamNs: 100, id: 10})
 		m.mask([]model.MaskChange{{Boards: parcel.SetOf(5)}}, 4)
 		for _, pressed := range []bool{false, true} {
-			if m.advance(0, pressed, func(step) bool { return true }); (m.head.NextID == 10) != pressed {
+			if m.advance(0, func() bool { return pressed }, func(step) bool { return true }); (m.head.NextID == 10) != pressed {
 				t.Errorf("joined %v, pressed %v: the head is %+v", joined, pressed, m.head)
 			}
 		}

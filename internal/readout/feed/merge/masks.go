@@ -59,4 +59,34 @@ func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
 	}
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
+	m.noteComingUnmasks(changes, from)
+}
+
+// noteComingUnmasks finds the lanes that await an unmask, given the index of the change that holds at the head, or -1.
+//
+// While such a lane waits for a lagging one, its ring may overflow with events from after the unmask. That costs no
+// whole event, since the only other way is to go on without the lagging lane. The exception is a lagging lane that is
+// about to be masked. No lane waits for that one, or for one whose feeder is gone.
+func (m *merger) noteComingUnmasks(changes []model.MaskChange, current int) {
+	var needed, worthWaitingFor int
+	for _, l := range m.lanes {
+		if current >= 0 && !l.maskedBy(changes[current]) {
+			if needed++; l.feeder != nil && !slices.ContainsFunc(changes[current:], l.maskedBy) {
+				worthWaitingFor++
+			}
+		}
+	}
+	for _, l := range m.lanes {
+		l.awaitsUnmask = needed > 0 && worthWaitingFor == needed && !l.masked && l.maskedBy(changes[current])
+	}
+}
+
+// maskedBy reports whether a change masks all of the lane's boards.
+func (l *lane) maskedBy(change model.MaskChange) bool {
+	for b := range int(l.Boards) {
+		if !change.Boards.Has(int(l.FirstBoard) + b) {
+			return false
+		}
+	}
+	return true
 }

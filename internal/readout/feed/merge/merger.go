@@ -134,10 +134,13 @@ func (l *lane) goOnWithout(held mark, now time.Duration) {
 }
 
 // advance passes each step that can be made to take, until take returns false. A step's batches stay pinned during that
-// call. pressed means that waiting longer for a late lane would lose events.
-func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) {
+// call. pressed reports whether waiting longer for a late lane would lose events. It is asked before each step, since
+// the lane that caused the pressure may be the next one that must be waited for.
+func (m *merger) advance(now time.Duration, pressed func() bool, take func(step) bool) {
+	defer m.dropPassed()
 	for {
-		next, ok := m.next(now, pressed)
+		m.dropPassed()
+		next, ok := m.next(now, pressed())
 		if !ok {
 			break
 		}
@@ -150,19 +153,21 @@ func (m *merger) advance(now time.Duration, pressed bool, take func(step) bool) 
 			break
 		}
 	}
+}
+
+// dropPassed drops the packets and marks that the head has passed.
+func (m *merger) dropPassed() {
 	for _, l := range m.lanes {
 		l.dropBelow(m.head.NextID)
+		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
+			l.marks = l.marks[1:]
+		}
 	}
 }
 
 // next returns the earliest mark beyond the head, provided that every lane has reached it or that it has waited long
 // enough. A masked lane is waited for only until the others are pressed, and its marks count only if no other lane has one.
 func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
-	for _, l := range m.lanes {
-		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
-			l.marks = l.marks[1:]
-		}
-	}
 	led := slices.ContainsFunc(m.lanes, func(l *lane) bool { return !l.masked && len(l.marks) > 0 })
 	counts := func(l *lane) bool { return len(l.marks) > 0 && (!l.masked || !led) }
 	for _, l := range m.lanes {

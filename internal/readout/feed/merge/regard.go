@@ -60,12 +60,15 @@ func (f *Fill) heed(now time.Time, regard Regard) {
 	for _, l := range f.merger.lanes {
 		crowded := l.feeder != nil && l.feeder.ring != nil && l.feeder.ring.crowded()
 		l.noisy = l.noisy || l.masked && crowded
-		if crowded && s.offered(now, depth) {
+		if l.awaitsUnmask && l.ahead() {
+			l.heldUpUntil = now.Add(depth / 2)
+		}
+		if crowded && s.offered(now, depth) && !now.Before(l.heldUpUntil) {
 			l.overrunUntil = now.Add(depth / 4)
 		}
 	}
 	if s.Regard = regard; regard.Hurried && !f.closed {
-		f.advance(true)
+		f.advance(false)
 	}
 }
 
