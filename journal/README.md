@@ -166,6 +166,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-copy-keeps-its-fingerprints.md](bugs/a-copy-keeps-its-fingerprints.md): `menu try` refused an edited copy of a stored menu.
 - [a-copy-of-a-returned-result.md](bugs/a-copy-of-a-returned-result.md): Repair's copy of a returned result was deleted as a late attempt.
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
+- [a-crashed-feeder-lost-its-unmarked-events.md](bugs/a-crashed-feeder-lost-its-unmarked-events.md): A feeder that crashed lost up to 100 ms of events.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
 - [a-dead-disk-counted-as-a-copy.md](bugs/a-dead-disk-counted-as-a-copy.md): A disk that only returned errors counted as a copy.
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
