@@ -28,3 +28,17 @@ My first sketch made the listed machine a former holder as soon as control's sit
 ## The cost
 
 With rings, moving back now needs the command. And a spare without cables that is left standing by keeps the place after a short silence of the real holder, where the trial used to return it after some seconds. The manual says not to run such a spare, and the alarm gives the command.
+
+## A spare that stood by only borrows the place
+
+The second cost turned out to be too high. A pause of 1.3 s gave the place to an uncabled spare, and every later event lacked the readout's boards until a person acted.
+
+| Option | Verdict |
+|---|---|
+| Return the place whenever the spare has had no fragment | Not built. It breaks a planned swap between fills: start the spare, move the cables, stop the old machine, and boot it after its repair |
+| Return the place to whichever machine holds fragments that nobody has fetched | Not built. An old machine keeps its stale fragments, and would win during any gap in the beam |
+| Record the takeover as a loan, which ends with the spare's first fragment | Chosen |
+
+A loan is undone if the old machine is back within 30 s, or if the other readouts take beam for 2 s and the spare gets nothing. Unlike the old trial, this never touches a spare that an operator started after the failure, or one that has ever had a fragment. On real processes, a readout that was paused until its uncabled spare took over now loses no event (`TestASpareWithNoCablesGivesThePlaceBackUnderBeam`).
+
+My first version took every spare that control had once refused for one that stood by. An existing test caught it: a spare that is started within a second of the failure is refused once too.

@@ -82,6 +82,8 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 	}
 	want("beside a new spare", old, old, spare)
 	want("once its machine is dead", spare, spare)
+	spare.Metrics.Counters = map[string]int64{"bytes_in": 1000}
+	want("once the spare has had fragments", spare, spare)
 	old.Boot++
 	want("once that has booted again", spare, old, spare)
 	if named, _ := d.roster.recentMisfits(d.now); len(named) != 1 {

@@ -13,22 +13,40 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
+// fragmentsDueWithin is how long the other readouts may take events before a spare that has had none counts as uncabled.
+const fragmentsDueWithin = 2 * time.Second
+
 // placeReadout refuses a readout that does not hold the place of its name, and may not take it.
 func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) verdict {
 	m, known := lg.Member(beat.Node.Name())
-	if !known || m.Place.At(m.Node).SameAddress(beat.Node) {
+	if !known {
+		return verdict{}
+	}
+	if m.Place.At(m.Node).SameAddress(beat.Node) {
+		if !m.Place.BorrowedAt.IsZero() && (beat.Fed || beat.Metrics.Counters["bytes_in"] > 0) {
+			lg.ConfirmPlace(beat.Node.Name(), now)
+		}
 		return verdict{}
 	}
 	holder := l.roster.pulses([]ledger.Member{m})[0]
 	since, waiting := l.roster.misfitSince(beat)
+	heardSince := waiting && holder.at.After(since)
 	claim := membership.Claim{
 		Node: beat.Node, Spare: beat.Spare, Fed: beat.Fed,
-		RanBesideHolder: beat.Refused || waiting && holder.at.After(since),
+		RanBesideHolder: beat.Refused || heardSince,
 		HolderSilent:    l.roster.late(holder, now),
 		HolderUnfed:     holder.Heartbeat != nil && !holder.Fed,
+		At:              now,
+	}
+	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
+		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.at) >= fragmentsDueWithin
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
 	if err == nil {
+		stoodBy := heardSince || holder.Heartbeat == nil && beat.Refused // in the second case, under an earlier leader
+		if m.Place.StandsBy(claim) && stoodBy && !claim.Fed {
+			lg.LendPlace(beat.Node, now)
+		}
 		return verdict{}
 	}
 	v := verdict{misfit: err, refused: true, stranger: true}
@@ -42,6 +60,19 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 // late reports whether a node has missed its heartbeats under this leader.
 func (r *roster) late(p pulse, now time.Time) bool {
 	return now.Sub(cmp.Or(p.at, r.began)) >= r.lateAfter
+}
+
+// beamBetween returns for how long, between two times, the readouts' latest stretch of beam has lasted.
+func (r *roster) beamBetween(from, until time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.beamSince.After(from) {
+		from = r.beamSince
+	}
+	if r.beamUntil.Before(until) {
+		until = r.beamUntil
+	}
+	return until.Sub(from)
 }
 
 // moveReadout gives a readout's place to a process that is waiting for it.

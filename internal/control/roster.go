@@ -24,6 +24,8 @@ type roster struct {
 	nodes map[string]pulse
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
+	// Some readout's heartbeats have shown new fragments from beamSince to beamUntil, with no break longer than lateAfter.
+	beamSince, beamUntil time.Time
 }
 
 // pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
@@ -39,6 +41,13 @@ func newRoster(nodes int, now time.Time) *roster {
 func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if last := r.nodes[beat.Node.Name()]; last.Heartbeat != nil && last.Boot == beat.Boot && beat.Node.Role == site.Readout &&
+		beat.Metrics.Counters["bytes_in"] > last.Metrics.Counters["bytes_in"] {
+		if now.Sub(r.beamUntil) > r.lateAfter {
+			r.beamSince = now
+		}
+		r.beamUntil = now
+	}
 	r.nodes[beat.Node.Name()] = pulse{&beat, now}
 }
 

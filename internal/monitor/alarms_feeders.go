@@ -13,13 +13,14 @@ import (
 // unmarkedAfterS is how long a readout may have no mark.
 const unmarkedAfterS = 2
 
-// feederAlarms names the readouts that are up, but whose boards have stopped feeding them.
+// feederAlarms names the readouts that are up, but whose boards have stopped feeding them. Masked boards hold up no
+// event, so they raise no alarm.
 func feederAlarms(o *observation) {
 	var names []string
 	var boards, rate float64
 	for n, p := range o.live(site.Readout) {
 		rate = max(rate, p.gauge("beam_rate"))
-		if unfed := p.gauge("unfed_boards"); n.Standing == model.Present && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
+		if unfed := p.gauge("unfed_boards"); n.Standing == model.Present && !o.allMasked(n) && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
 			names, boards = append(names, n.Name), boards+unfed
 		}
 	}

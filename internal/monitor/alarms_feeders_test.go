@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -52,6 +53,17 @@ func TestAStalledFeederSaysHowToEndAStopThatWaitsForIt(t *testing.T) {
 		alarm := o.raised[0]
 		if strings.Contains(alarm.Message, "events from before the stop") != stopping || strings.Contains(alarm.Action, "run stop --force") != stopping {
 			t.Errorf("stopping is %v, and the alarm says: %s. %s", stopping, alarm.Message, alarm.Action)
+		}
+	}
+}
+
+func TestAFeederWhoseBoardsAreAllMaskedRaisesNoAlarm(t *testing.T) {
+	for masked, want := range map[parcel.Set]int{parcel.SetOf(4): 1, parcel.SetOf(4, 5): 0} {
+		o := &observation{Status: &model.Status{Run: &model.RunInfo{}, Masked: masked}}
+		o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present, FirstBoard: 4, Boards: 2}}
+		o.pulses = []pulse{{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
+		if feederAlarms(o); len(o.raised) != want {
+			t.Errorf("with the boards %s masked: %+v", masked.Ranges(), o.raised)
 		}
 	}
 }

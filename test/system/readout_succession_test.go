@@ -2,9 +2,11 @@ package system
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,5 +125,27 @@ func TestADeadReadoutIsBuiltWithoutThenMaskedThenTakenBack(t *testing.T) {
 	}
 	if strings.Count(history, "readout_absent") < 2 {
 		t.Errorf("the history lacks the alarm's start or end:\n%s", history)
+	}
+}
+
+// The spare has no board program, so no fragment can reach it.
+func TestASpareWithNoCablesGivesThePlaceBackUnderBeam(t *testing.T) {
+	t.Parallel()
+	m := rig.StartMachines(t, rig.Small, false)
+	file, err := os.ReadFile(m.Path("site.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Write("uncabled.yaml", string(file)+"board_program: []")
+	m.Programs["spare"] = m.Start("readout --site uncabled.yaml --index 1 --dir spare --host " + m.Net + "9")
+	m.Eventually("the spare refused", func() bool { return strings.Contains(m.Programs["spare"].String(), "not in use") })
+	m.AwaitBlocks(1, 2)
+	m.Signal(m.Programs["readout-1"], syscall.SIGSTOP)
+	m.Eventually("the move to the spare", func() bool { return strings.Contains(m.Do("history"), "readout-1 to "+m.Net+"9") })
+	m.Signal(m.Programs["readout-1"], syscall.SIGCONT)
+	m.AwaitBlocks(1, 8)
+	m.Do("run stop --drain")
+	if run := m.Runs()[0]; run.Totals.Incomplete+run.Totals.DeadTime > 0 || run.Complete != run.Blocks {
+		t.Errorf("the run ended as %+v\n%s", run, m.Do("history"))
 	}
 }

@@ -63,7 +63,28 @@ func (pr *presence) MoveReadout(who string, to site.Node, now time.Time) error {
 		return err
 	}
 	pr.givePlace(who, m, to)
+	if !m.Place.BorrowedAt.IsZero() {
+		pr.ConfirmPlace(to.Name(), now)
+		pr.history.record(who, "readout confirmed", fmt.Sprintf("%s stays at %s", to.Name(), to.DataAddr()))
+	}
 	return nil
+}
+
+// LendPlace gives a readout's place to a spare that has stood by, until its last holder may take it back.
+func (pr *presence) LendPlace(spare site.Node, now time.Time) {
+	pr.now = now
+	m := pr.members.byName[spare.Name()]
+	pr.givePlace("readout", m, spare)
+	m.Place.BorrowedAt = now.UTC()
+	pr.members.save(m)
+}
+
+// ConfirmPlace records that the spare which has borrowed a readout's place has the boards, and so keeps the place.
+func (pr *presence) ConfirmPlace(readout string, now time.Time) {
+	pr.now = now
+	m := pr.members.byName[readout]
+	m.Place.BorrowedAt = time.Time{}
+	pr.members.save(m)
 }
 
 // givePlace records which machine holds a readout's place.

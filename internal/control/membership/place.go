@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
@@ -10,8 +11,11 @@ import (
 // maxFormerHolders bounds a place's record. The oldest address is forgotten first.
 const maxFormerHolders = 64
 
+// recablingTakes is the least time in which a person could notice a silent readout and move its cables to a spare.
+const recablingTakes = 30 * time.Second
+
 // Place records which machine serves one readout's boards. Control cannot see where the boards' cables lead, so it
-// never infers the holder from the order in which machines boot, or from their traffic. It follows only this record,
+// never infers the holder from the order in which machines boot. It follows only this record,
 // and the record changes only as CheckClaim allows or an operator commands.
 type Place struct {
 	// Holder is the machine that was last given the place. It is zero until the readout's first heartbeat.
@@ -22,6 +26,10 @@ type Place struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Former has the addresses of the earlier holders, oldest first. It never has the address of Holder.
 	Former []string `json:"former,omitempty"`
+	// BorrowedAt is when Holder took the place as a spare that stood by. Nobody has said that such a spare has the boards'
+	// cables, so it only borrows the place. The field is zero for any other holder, and is cleared once the spare has had a
+	// fragment or a TCP feeder, or an operator has confirmed it.
+	BorrowedAt time.Time `json:"borrowed_at,omitzero"`
 }
 
 // At returns where builders are to find the readout. listed is its entry in control's site file. An edit of that file
@@ -66,6 +74,19 @@ type Claim struct {
 	RanBesideHolder bool
 	// HolderSilent means that the holder has missed its heartbeats, and HolderUnfed that it says it has no TCP feeder.
 	HolderSilent, HolderUnfed bool
+	// HolderMissesBeam means that other readouts have been taking events since the holder borrowed the place.
+	HolderMissesBeam bool
+	// At is the time of the claim.
+	At time.Time
+}
+
+// returnsTo reports whether a borrowed place goes back to the machine that had it before. It does if nobody can have moved
+// the cables in the meantime, or if the beam shows that the spare has none. The spare has had no fragment, so none is lost.
+func (p Place) returnsTo(c Claim) bool {
+	if p.BorrowedAt.IsZero() || len(p.Former) == 0 || p.Former[len(p.Former)-1] != c.Node.DataAddr() {
+		return false
+	}
+	return c.At.Sub(p.BorrowedAt).Abs() < recablingTakes || c.HolderMissesBeam
 }
 
 // StandsBy reports whether a process is a spare that gets the place as soon as the holder falls silent.
@@ -75,11 +96,11 @@ func (p Place) StandsBy(c Claim) bool { return c.Spare && !p.WasHeldBy(c.Node) }
 //
 // A machine that has never held the place was started by an operator for that purpose, so it may follow a silent holder.
 // A former holder may simply have booted again, so silence never gives it the place. A TCP feeder does, since the feeder
-// is the cable.
+// is the cable. The other exception is a place that a spare has only borrowed.
 func (p Place) CheckClaim(c Claim, listed site.Node) error {
 	name, holder, claimant := listed.Name(), p.At(listed).DataAddr(), c.Node.DataAddr()
 	switch {
-	case c.Fed && (c.HolderSilent || c.HolderUnfed && !p.StandsBy(c)):
+	case c.Fed && (c.HolderSilent || c.HolderUnfed && !p.StandsBy(c)), p.returnsTo(c):
 		return nil
 	case p.WasHeldBy(c.Node), c.RanBesideHolder && !c.Spare:
 		return rpc.ErrConflict.With("%s has its place at %s, and also runs at %s. Stop the second, or if the boards are cabled to it, give `kestrel node move %[1]s --to %[3]s`",

@@ -298,5 +298,8 @@ func (s *spiller) updateGauges() {
 func (s *spiller) setGauges(oldestAgeNs int64, memoryFill, spillFill float64) {
 	s.config.Metrics.Gauge("oldest_age_ms").Set(float64(oldestAgeNs / 1e6))
 	s.config.Metrics.Gauge("memory_fill").Set(memoryFill)
+	if s.config.SpillBytes == 0 { // the dispatcher takes a missing spill for a full one, but the crew must not
+		spillFill = 0
+	}
 	s.config.Metrics.Gauge("spill_fill").Set(spillFill)
 }

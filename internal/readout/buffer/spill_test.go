@@ -405,3 +405,13 @@ func TestAPieceReadsOnlyItsShareOfTheSpill(t *testing.T) {
 		r.wantHeld(part.First, part.End)
 	})
 }
+
+func TestAReadoutWithNoSpillDoesNotReportAFullOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 4<<20, func(c *Config) { c.SpillBytes = 0 })
+		r.beam(2 * time.Second)
+		if shown := r.config.Metrics.Gauge("spill_fill").Value(); shown != 0 || r.SpillFill() != 1 {
+			t.Errorf("the crew is shown a fill of %v, and the dispatcher is told %v", shown, r.SpillFill())
+		}
+	})
+}

@@ -154,3 +154,19 @@ func TestAFeedersOwnFullRingIsNoReasonToGoOnWithoutIt(t *testing.T) {
 		p.wantWhole(0, 1000)
 	})
 }
+
+func TestAMaskedFeederThatIsSilentIsNotReportedAsStalled(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.server.MasksOf = func(ids.Fill) []model.MaskChange { return []model.MaskChange{{Boards: parcel.SetOf(4)}} }
+		p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0))
+		sound := p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		for id := range uint64(40) { // the readout waits for the masked feeder for 30 s, and then goes on
+			p.sendEvent(sound, 5, id)
+			p.runFor(time.Second)
+			if unmarked, unfed := p.metrics.Gauge("unmarked_s").Value(), p.metrics.Gauge("unfed_boards").Value(); unmarked >= 2 || unfed > 0 {
+				t.Fatalf("after %d s, the readout reports %v s without marks and %v unfed boards", id, unmarked, unfed)
+			}
+		}
+		p.wantHead(40)
+	})
+}

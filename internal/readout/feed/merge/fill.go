@@ -117,7 +117,7 @@ func (f *Fill) retire(takenAfresh bool) {
 }
 
 // tick stops waiting for late feeders, and completes a stop that the feeders will never reach. It returns how long the
-// head has stood still, and the number of boards that are not waited for.
+// head has stood still, and the number of unmasked boards that are not waited for.
 func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -138,6 +138,9 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	}
 	if f.stop.awaitsStragglers && len(f.merger.lanes) == 0 { // no alarm is due, since the boards may just be off
 		return 0, 0
+	}
+	if f.merger.awaitsOnlyMasked() { // that wait ends by itself before it loses anything
+		return 0, f.merger.silentBoards()
 	}
 	return f.now - f.moved, f.merger.silentBoards()
 }

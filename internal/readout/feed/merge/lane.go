@@ -64,6 +64,8 @@ type lane struct {
 	overrunUntil time.Time
 	// Before heldUpUntil, the lane's ring may be full because the lane has waited for its unmask, which is not the site's fault.
 	heldUpUntil time.Time
+	// maskedBoards counts the lane's boards that are masked.
+	maskedBoards int
 }
 
 // splitsOtherwise reports whether two hellos share boards, but divide them differently.

@@ -55,9 +55,11 @@ func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 		if lanes++; lanes == l.Lanes {
 			fed += own
 		}
+		l.maskedBoards = int(l.Boards) - own
 		l.masked = own == 0 && all > 0
 		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
 	}
+	m.maskedBoards = m.boards - all
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
 	m.noteComingUnmasks(changes, from)
 }

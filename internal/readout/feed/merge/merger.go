@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type merger struct {
 	short bool
 	// unfedMasked means that some lane is needed, and that every board which lacks a lane is masked.
 	unfedMasked bool
+	// maskedBoards counts the readout's boards that are masked.
+	maskedBoards int
 }
 
 // join returns the lane for a new connection. It also removes and returns the lanes that share boards with it but
@@ -83,26 +86,44 @@ func (m *merger) unmark(l *lane) {
 
 // boardsOf counts the boards whose lanes have all joined, and are all accepted by want.
 func (m *merger) boardsOf(want func(*lane) bool) (boards int) {
-	var found uint16
-	for i, l := range m.lanes {
-		if i > 0 && m.lanes[i-1].FirstBoard != l.FirstBoard {
-			found = 0
-		}
-		if want(l) {
-			if found++; found == l.Lanes {
-				boards += int(l.Boards)
-			}
-		}
+	for l := range m.feeders(want) {
+		boards += int(l.Boards)
 	}
 	return boards
 }
 
-// silentBoards counts the boards that the run goes on without.
+// feeders yields one lane for each range of boards whose lanes have all joined, and are all accepted by want.
+func (m *merger) feeders(want func(*lane) bool) iter.Seq[*lane] {
+	return func(yield func(*lane) bool) {
+		var found uint16
+		for i, l := range m.lanes {
+			if i > 0 && m.lanes[i-1].FirstBoard != l.FirstBoard {
+				found = 0
+			}
+			if want(l) {
+				if found++; found == l.Lanes && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// silentBoards counts the boards that the run goes on without, although they are not masked.
 func (m *merger) silentBoards() int {
 	if !m.short && !slices.ContainsFunc(m.lanes, func(l *lane) bool { return l.late }) {
 		return 0
 	}
-	return m.boards - m.boardsOf(func(l *lane) bool { return !l.late })
+	silent := m.boards - m.maskedBoards
+	for l := range m.feeders(func(l *lane) bool { return !l.late }) {
+		silent -= int(l.Boards) - l.maskedBoards
+	}
+	return silent
+}
+
+// awaitsOnlyMasked reports whether some boards are masked, and every other board has a mark beyond the head.
+func (m *merger) awaitsOnlyMasked() bool {
+	return m.unfedMasked && !slices.ContainsFunc(m.lanes, func(l *lane) bool { return !l.masked && len(l.marks) == 0 })
 }
 
 // mark queues a lane's mark. A late lane is waited for again once its lag may be one that the readout can bear.

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// lendPlace lets a spare stand by for readout-0, whose machine then falls silent for 3 s.
+func lendPlace(t *testing.T) (d *door, old, spare *nodeapi.Heartbeat) {
+	d = newDoor(t)
+	old, spare = &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	spare.Node.Host = "spare"
+	d.knock(time.Second, old, spare)
+	if got := d.knock(3*time.Second, spare); got != "spare" {
+		t.Fatalf("while its machine is silent, the readout is at %s", got)
+	}
+	return d, old, spare
+}
+
+func TestASpareWithNoCablesGivesThePlaceBackAfterAShortSilence(t *testing.T) {
+	d, old, spare := lendPlace(t)
+	stored, _ := d.lg.Changes()
+	d.lg, d.roster = must(ledger.Open(ledger.Config{Nodes: d.site.Nodes}, stored, d.now)), newRoster(len(d.site.Nodes), d.now)
+	if got := d.knock(time.Second, old, spare); got != old.Node.Host {
+		t.Fatalf("once its machine is back, a new leader has the readout at %s", got)
+	}
+	if got := d.knock(10*time.Second, spare); got != old.Node.Host {
+		t.Errorf("the spare has taken the place a second time")
+	}
+}
+
+func TestAfterALongSilenceOnlyTheBeamTakesThePlaceFromASpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(d *door, spare *nodeapi.Heartbeat)
+		keeps     bool
+	}{
+		"with no cables": {func(*door, *nodeapi.Heartbeat) {}, false},
+		"with a feeder":  {func(_ *door, spare *nodeapi.Heartbeat) { spare.Fed = true }, true},
+		"that has had fragments, and has restarted": {func(d *door, spare *nodeapi.Heartbeat) {
+			spare.Metrics.Counters = map[string]int64{"bytes_in": 1000}
+			d.knock(time.Second, spare)
+			spare.Boot, spare.Metrics.Counters = spare.Boot+1, nil
+		}, true},
+		"that an operator has confirmed": {func(d *door, spare *nodeapi.Heartbeat) {
+			if err := d.lg.MoveReadout("op", spare.Node, d.roster.began); err != nil {
+				t.Error(err)
+			}
+		}, true},
+	} {
+		d, old, spare := lendPlace(t)
+		c.meanwhile(d, spare)
+		d.knock(time.Minute, spare)
+		if got := d.knock(time.Minute, old, spare); got != "spare" {
+			t.Errorf("a spare %s has lost the place between fills, although the cables may have been moved", name)
+		}
+		var got string
+		for bytes := range int64(10) {
+			neighbour := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Metrics: telemetry.Snapshot{Counters: map[string]int64{"bytes_in": bytes}}}
+			got = d.knock(300*time.Millisecond, neighbour, spare, old)
+		}
+		if (got == "spare") != c.keeps {
+			t.Errorf("after 3 s of beam beside a spare %s, the readout is at %s", name, got)
+		}
+	}
+}
