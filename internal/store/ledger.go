@@ -63,7 +63,7 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {
-		s.Renumber(*orders.Renumber)
+		s.Renumber(*orders.Renumber, orders.NewID)
 	}
 	if orders.Emptied && s.Dismissed != nil {
 		s.Dismissed()

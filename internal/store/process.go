@@ -163,9 +163,15 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	defer stop()
 	peers := storeclient.New(storeclient.ForCopies(l.Env))
 	defer peers.Close()
-	renumber := disks.Unnumbered
+	renumber, relabel := disks.Unnumbered, held.label.Renumber
 	config := l.config(held.label, peers)
-	config.Renumber = func(number int) { renumber = number; stop() }
+	config.Renumber = func(number int, newID bool) {
+		if renumber = number; newID {
+			l.Log.Warn("another disk has this disk's label, so this one takes a new ID and becomes a store of its own", "disk", held.label.ID, "number", number)
+			relabel = held.label.Replace
+		}
+		stop()
+	}
 	config.Dismissed = sync.OnceFunc(func() {
 		if l.GiveWay() {
 			stop()
@@ -195,7 +201,7 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	s.Serve(ctx, data, users)
 	l.number = disks.Unnumbered
 	if renumber != disks.Unnumbered {
-		if _, err := held.label.Renumber(l.Place.Folder, renumber); err != nil {
+		if _, err := relabel(l.Place.Folder, renumber); err != nil {
 			l.store.Store(nil)
 			return openError{fmt.Errorf("%s must be labelled as store-%d: %w", l.Place.Folder, renumber, err)}
 		}

@@ -48,8 +48,8 @@ type Config struct {
 	Clock        pace.Clock // by default the system's
 	// CallsInStep makes the store call the ledger at the same moments as the other stores of its process.
 	CallsInStep bool
-	// Renumber is called if the ledger knows the store under another index.
-	Renumber func(index int)
+	// Renumber is called if the ledger knows the store under another index. newID is as in nodeapi.StoreOrders.
+	Renumber func(index int, newID bool)
 	// Dismissed, if set, is called while the store is retired and can be switched off.
 	Dismissed func()
 }

@@ -132,7 +132,7 @@ func TestSwappedDisksKeepTheirNumbers(t *testing.T) {
 	r.wantOldRunWhole("after the swap")
 }
 
-func TestACloneOfARunningDiskNeverBecomesAStore(t *testing.T) {
+func TestACloneOfARunningDiskNeverTakesItsName(t *testing.T) {
 	r := finishedOnHosts(t)
 	r.relist(site.Store, "a b c d e f new")
 	r.pass(time.Second)

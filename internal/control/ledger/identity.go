@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -82,6 +83,18 @@ func (pr *presence) renumbering(sync nodeapi.StoreSync) *int {
 		return nil // another site's disk is left as it is
 	}
 	if number := pr.members.table.NumberOf(diskOf(sync), pr.commits.Current()); number != sync.Node.Index {
+		return &number
+	}
+	return nil
+}
+
+// numberOfSecondDisk returns the number under which a disk is to run with a new ID, if it was refused because another
+// disk has its ID. It returns nil otherwise.
+func (pr *presence) numberOfSecondDisk(sync nodeapi.StoreSync, refusal error) *int {
+	if !errors.Is(refusal, membership.ErrSecondDisk) || sync.Disk == "" || !pr.commits.Current() {
+		return nil
+	}
+	if number := pr.members.table.NumberAt(sync.Node); number != sync.Node.Index {
 		return &number
 	}
 	return nil

@@ -112,7 +112,8 @@ func TestAStoresOldMachineNeverOustsIt(t *testing.T) {
 	at("new b c d e f")
 	knock := func(when string) {
 		t.Helper()
-		if _, err := r.StoreSync(old, r.clock); err == nil {
+		orders, err := r.StoreSync(old, r.clock)
+		if m, _ := r.Member("store-0"); m.Node.Host != "new" || err == nil && (!orders.Held || !orders.NewID || *orders.Renumber == 0) {
 			t.Fatalf("%s, the old machine is taken for store-0", when)
 		}
 	}

@@ -24,6 +24,7 @@ type refusal struct {
 	foreign bool // it holds the data of another ledger
 	vacant  bool // its place has no disk
 	at      time.Time
+	since   time.Time // when a call under this name was first refused at this address
 }
 
 // identify returns the store that a report comes from, or refuses it.
@@ -35,7 +36,9 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 	if err := ms.checkVacancy(sync); err != nil {
 		return nil, pr.refuse(node, refusal{cause: err, vacant: true})
 	}
-	err := cmp.Or(ms.checkMachine(node), ms.table.CheckMove(diskOf(sync), ms.activity(node.Name())))
+	disk := diskOf(sync)
+	disk.RanBesideStore = ms.ranBesideStore(node)
+	err := cmp.Or(ms.checkMachine(node), ms.table.CheckMove(disk, ms.activity(node.Name())))
 	if err == nil {
 		pr.followDisk(node)
 		err = pr.Join(node, pr.now)
@@ -88,8 +91,11 @@ func (ms *members) checkMachine(node site.Node) error {
 
 // refuse records a refusal, and returns its cause. The member at that address is evidently not running.
 func (pr *presence) refuse(node site.Node, r refusal) error {
-	r.name, r.at = node.Name(), pr.now
+	r.name, r.at, r.since = node.Name(), pr.now, pr.now
 	ms := pr.members
+	if last := ms.refusalAt(node); last.goesOn(node, pr.now) {
+		r.since = last.since
+	}
 	st := ms.storeFor(node)
 	if st == nil {
 		maps.DeleteFunc(ms.strangers, func(_ string, old *refusal) bool { return pr.now.Sub(old.at) > SilentAfter })
@@ -108,13 +114,33 @@ func (pr *presence) refuse(node site.Node, r refusal) error {
 	return r.cause
 }
 
+// refusalAt returns why the last call from a node's address was refused, or nil.
+func (ms *members) refusalAt(node site.Node) *refusal {
+	if st := ms.storeFor(node); st != nil {
+		return st.refusal
+	}
+	return ms.strangers[node.DataAddr()]
+}
+
+// goesOn reports whether a refusal, which may be nil, is a recent one of a disk with the node's name.
+func (r *refusal) goesOn(node site.Node, now time.Time) bool {
+	return r != nil && !r.vacant && r.name == node.Name() && now.Sub(r.at) <= SilentAfter
+}
+
+// overlap is how long a store must go on calling after a disk with its label has begun to call from elsewhere, to show
+// that there are two disks. The last call of a disk that was moved is not delayed by so much.
+const overlap = 2 * time.Second
+
+// ranBesideStore reports whether a refused disk and the store of its name have been calling at the same time.
+func (ms *members) ranBesideStore(node site.Node) bool {
+	m, r := ms.byName[node.Name()], ms.refusalAt(node)
+	return m != nil && r.goesOn(node, ms.now) && m.store.heard.Sub(r.since) > overlap
+}
+
 // CheckStore says why the store that sent a heartbeat is refused, if it is. own means that the heartbeat speaks for
 // the member of its name, and not for another process that uses the name.
 func (pr *presence) CheckStore(beat *nodeapi.Heartbeat) (own bool, _ error) {
-	st, r := pr.members.storeFor(beat.Node), pr.members.strangers[beat.Node.DataAddr()]
-	if st != nil {
-		r = st.refusal
-	}
+	st, r := pr.members.storeFor(beat.Node), pr.members.refusalAt(beat.Node)
 	err := pr.checkLedger(beat.Node, beat.Ledger)
 	if err == nil && r != nil && !r.foreign && !r.vacant { // a store says by itself that its disk is missing
 		err = r.cause

@@ -95,7 +95,9 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
 	}
 	st, err := sy.presence.identify(sync)
-	if err != nil {
+	if number := sy.presence.numberOfSecondDisk(sync, err); number != nil {
+		return nodeapi.StoreOrders{Held: true, Renumber: number, NewID: true}, nil
+	} else if err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
 	if !sy.mirrors.hear(st, sync) {

@@ -2,6 +2,8 @@ package membership
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
@@ -19,6 +21,8 @@ type Disk struct {
 	Tied bool
 	// Knows is the last commit of the ledger that the disk has heard of.
 	Knows mirrorwire.Position
+	// RanBesideStore means that the store of its number has gone on calling from elsewhere while this disk was calling.
+	RanBesideStore bool
 }
 
 // NumberOf returns the number under which a disk is to run. current says whether the table is known to be up to date.
@@ -52,9 +56,14 @@ const (
 	Stopped // this leader has heard it, and then no more
 )
 
-// CheckMove decides whether a disk may be the store of its number, if that store last ran at another address. A clone
-// has the same ID as its original, and the machine that has it may boot at any time. So the order of their calls must
-// not decide between them.
+// ErrSecondDisk means that two disks have one ID, because one is a clone of the other. Nothing shows which is the
+// original, and either may have files that the other lacks. So neither is shut out: the disk that does not have the
+// store's name takes a new ID, and runs as a store of its own.
+var ErrSecondDisk = errors.New("one disk is a clone of the other")
+
+// CheckMove decides whether a disk may be the store of its number, if that store last ran at another address. A disk
+// that has been moved looks just like a clone whose original is switched off, so both are accepted. If the original
+// then turns up, the error is ErrSecondDisk.
 func (t Table) CheckMove(d Disk, atOldAddress Activity) error {
 	node, m := d.Node, t[d.Node.Name()]
 	if m == nil || m.RanAt == node.DataAddr() || m.RanAt == "" && m.Node.SameAddress(node) {
@@ -64,11 +73,12 @@ func (t Table) CheckMove(d Disk, atOldAddress Activity) error {
 	leftBehind := d.Tied && m.MovedAt.Era != 0 && d.Knows.Compare(m.MovedAt) <= 0
 	another := m.Disk != "" && m.Disk != d.ID
 	switch {
+	case atOldAddress == Running && (leftBehind || d.RanBesideStore),
+		leftBehind && (!listed || atOldAddress == Stopped) && m.Standing != model.Absent:
+		return fmt.Errorf("%w: %w", ErrSecondDisk, rpc.ErrConflict.With("%s is at %s, and the disk at %s has the same label; "+
+			"keep both, since either may have files that the other lacks", node.Name(), was, node.DataAddr()))
 	case atOldAddress == Running:
-		return rpc.ErrConflict.With("%s is running at %s, and its disk or a copy of it at %s; stop one of them", node.Name(), was, node.DataAddr())
-	case leftBehind && (!listed || atOldAddress == Stopped) && m.Standing != model.Absent:
-		return rpc.ErrConflict.With("%s has moved to %s, and the disk at %s is an older copy; stop that one. If the newer disk is lost, "+
-			"put this address in control's site file and restart control, or write %[1]s off and take it back", node.Name(), was, node.DataAddr())
+		return rpc.ErrConflict.With("%s is running at %s, and its disk or a clone of it at %s; control waits to see whether both go on", node.Name(), was, node.DataAddr())
 	case atOldAddress == Unheard && (leftBehind || another || !listed || !d.Tied):
 		return rpc.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
 	}

@@ -126,10 +126,14 @@ func Format(place string) (Label, error) {
 // Upgrade labels a disk of an earlier version, which ran as the store with that number.
 func Upgrade(place string, store int) (Label, error) { return write(place, store) }
 
-func write(place string, store int) (Label, error) {
+func newLabel(store int) Label {
 	var id [8]byte
 	_, _ = rand.Read(id[:]) // it never fails
-	label := Label{ID: fmt.Sprintf("%x", id), Store: store}
+	return Label{ID: fmt.Sprintf("%x", id), Store: store}
+}
+
+func write(place string, store int) (Label, error) {
+	label := newLabel(store)
 	file, err := os.OpenFile(label.path(place), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return Label{}, err
@@ -139,7 +143,15 @@ func write(place string, store int) (Label, error) {
 
 // Renumber records on the disk at a place that it runs as another store.
 func (l Label) Renumber(place string, store int) (Label, error) {
-	next := Label{ID: l.ID, Store: store}
+	return l.rename(place, Label{ID: l.ID, Store: store})
+}
+
+// Replace gives the disk at a place a new ID and number, because it shares its label with a clone. Its files stay.
+func (l Label) Replace(place string, store int) (Label, error) {
+	return l.rename(place, newLabel(store))
+}
+
+func (l Label) rename(place string, next Label) (Label, error) {
 	if err := os.Rename(l.path(place), next.path(place)); err != nil {
 		return l, err
 	}

@@ -160,6 +160,8 @@ type StoreOrders struct {
 	Held bool `json:"held,omitempty"`
 	// Renumber comes with Held. It is the number under which the store must start again.
 	Renumber *int `json:"renumber,omitempty"`
+	// NewID comes with Renumber. Another disk has this one's ID, so the store must put a new ID on its label.
+	NewID bool `json:"new_id,omitempty"`
 	// Format comes with Held, and answers SeemsNew: the ledger is current, and remembers no disk there either.
 	Format bool `json:"format,omitempty"`
 
