@@ -47,7 +47,7 @@ var idleFlagRules = []idleFlags{
 // onlyCallTheSite is the commands and groups that have no use for the nodes' folder, which --dir replaces when --site is given too.
 var onlyCallTheSite = []string{
 	"acknowledge", "block", "blocks", "board", "decisions", "events", "export", "history", "lumi", "menu",
-	"node", "plan", "recover", "release", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer",
+	"node", "plan", "recover", "release", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer", "upgrade",
 }
 
 // refuseIdleFlags fails if a flag on the command line would be ignored.

@@ -110,6 +110,9 @@ func runNode(ctx context.Context, s *site.Site, n site.Node, run func(context.Co
 		return err
 	}
 	slog.SetDefault(env.Log)
+	if err := env.CheckVersion(ctx); err != nil {
+		return errors.Join(err, env.Close())
+	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	env.Renumber = func(index int) { stop(renumbered(index)) }

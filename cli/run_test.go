@@ -70,7 +70,7 @@ func actAs(ctx context.Context, env node.Env) (err error) {
 		defer accepting.Wait()
 		accepting.Go(func() { acceptMenus(ctx, env) })
 	}
-	env.Heartbeats(ctx, nil, func(orders model.Orders) {
+	_ = env.Heartbeats(ctx, nil, func(orders model.Orders) {
 		if fill := orders.Fill; env.Node.Role == site.Readout && fill != nil && fill.Stop {
 			_, err = env.Control.ReportBlocks(ctx, nodeapi.BlockReport{Fill: fill.Number, Blocks: []model.BlockCut{{}}, Ended: true, Total: 1})
 		}

@@ -30,11 +30,6 @@ func (l *leader) admit(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time
 	if node.Role == site.Store {
 		l.lists.hear(beat, now)
 	}
-	if beat.Protocol != nodeapi.Protocol {
-		at, isReadout := lg.ReadoutAt(node.Name())
-		return verdict{refused: true, stranger: isReadout && !at.SameAddress(node), misfit: rpc.ErrInvalid.With(
-			"%s runs %s, a release that cannot work with control's; run one release on every node", node.Name(), beat.Program)}
-	}
 	if node.Role == site.Store { // which joins and moves by its StoreSync
 		own, err := lg.CheckStore(beat)
 		return verdict{misfit: err, refused: err != nil, stranger: !own}
@@ -92,9 +87,10 @@ type misfit struct {
 	monitor.Misfit
 	node      site.Node
 	boot      uint64
-	passing   bool      // it is about to move
-	standby   bool      // it is a spare that stands by
-	since, at time.Time // when this process was first and last found so
+	passing   bool          // it is about to move
+	standby   bool          // it is a spare that stands by
+	stays     time.Duration // how long it is named after its last heartbeat
+	since, at time.Time     // when this process was first and last found so
 }
 
 // noteFit records how a node differs from what control believes, if it does.
@@ -111,6 +107,10 @@ func (r *roster) noteFit(beat *nodeapi.Heartbeat, v verdict, now time.Time) {
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
 	m.passing, m.standby = errors.Is(cause, rpc.ErrNotReady), v.standby
+	m.stays = model.SilentAfter
+	if errors.Is(cause, rpc.ErrSiteVersion) {
+		m.stays = time.Minute // such a node ends at once
+	}
 	r.misfits[address] = m
 }
 
@@ -127,7 +127,7 @@ func (r *roster) recentMisfits(now time.Time) (list []monitor.Misfit, spares map
 	spares = map[string][]string{}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > model.SilentAfter })
+	maps.DeleteFunc(r.misfits, func(_ string, m misfit) bool { return now.Sub(m.at) > m.stays })
 	for _, address := range slices.Sorted(maps.Keys(r.misfits)) {
 		if m := r.misfits[address]; m.standby {
 			spares[m.Name] = append(spares[m.Name], address)

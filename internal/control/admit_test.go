@@ -145,7 +145,7 @@ func TestAPlaceIsNotMovedFromARunningReadoutThatMayHoldEvents(t *testing.T) {
 func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
 	d := newDoor(t)
 	for _, n := range d.site.Nodes {
-		if v := d.admit(d.lg, &nodeapi.Heartbeat{Node: n, Ready: true}, d.now); !v.refused || v.misfit == nil {
+		if v := d.admitProgram(d.lg, &nodeapi.Heartbeat{Node: n, Ready: true}, d.now); !v.refused || v.misfit == nil {
 			t.Errorf("%s: %+v", n.Name(), v)
 		}
 	}

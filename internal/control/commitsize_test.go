@@ -28,7 +28,9 @@ func TestATasksCommitIsNeverRefusedForItsSize(t *testing.T) {
 	defer client.CloseIdleConnections()
 	c.want(c.node.Commit(t.Context(), nodeapi.Commit{}), rpc.ErrLeaseLost)
 	url := "https://" + c.site.Of(site.Control)[2].TLSAddr() + nodeapi.CallCommit.Path
-	response := must(client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, bytes.NewReader(must(json.Marshal(nodeapi.Commit{Parts: parts})))))))
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, bytes.NewReader(must(json.Marshal(nodeapi.Commit{Parts: parts})))))
+	rpc.StateSpoken(request)
+	response := must(client.Do(request))
 	defer func() { _ = response.Body.Close() }()
 	refusal := &rpc.Error{}
 	c.want(json.NewDecoder(response.Body).Decode(refusal), nil)

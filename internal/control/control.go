@@ -43,7 +43,7 @@ func Run(ctx context.Context, env node.Env) error {
 	})
 	group.Go(func() error {
 		insideAt := time.Now()
-		env.Heartbeats(ctx, func() bool {
+		return env.Heartbeats(ctx, func() bool {
 			inside := member.InQuorum()
 			if inside {
 				insideAt = time.Now()
@@ -53,7 +53,6 @@ func Run(ctx context.Context, env node.Env) error {
 			env.Metrics.Gauge("ledger_disk_short").SetFlag(member.DiskIsShort())
 			return inside
 		}, nil, s.callers.tell)
-		return nil
 	})
 	return group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -38,6 +39,7 @@ type leader struct {
 	strays     strays
 	lists      lists
 	handovers  *handovers
+	version    atomic.Pointer[versionState]
 
 	commitWanted pace.WakeUp
 	tasksWaiting pace.WakeUp // wakes one caller of Lease, which wakes the next
@@ -166,6 +168,7 @@ func (l *leader) act(fn func(time.Time)) {
 	if fn(time.Now()); l.term.CommitDue() {
 		l.commitWanted.Ask()
 	}
+	l.copyVersion()
 	if l.term.Ledger.HasTasks() {
 		l.tasksWaiting.Ask()
 	}

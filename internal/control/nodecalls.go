@@ -13,7 +13,7 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 	l.heedStrays(&beat, time.Now())
 	var v verdict
 	l.applyInTurn(&l.heartbeatTurn, func(lg *ledger.Ledger, now time.Time) {
-		if v = l.admit(lg, &beat, now); v.refused {
+		if v = l.admitProgram(lg, &beat, now); v.refused {
 			return
 		}
 		lg.Heard(&beat, now)

@@ -92,11 +92,14 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallMoveReadout, (*leader).moveReadout)
 	route(mux, s, userapi.CallMaskBoards, (*leader).maskBoards)
 	route(mux, s, userapi.CallRevoke, (*leader).shutOut)
+	route(mux, s, userapi.CallUpgrade, (*leader).upgrade)
+	route(mux, s, userapi.CallFinishUpgrade, (*leader).finishUpgrade)
 	route(mux, s, userapi.CallScrub, (*leader).scrub)
 	route(mux, s, userapi.CallRecover, (*leader).recover)
 	route(mux, s, userapi.CallCloseBlock, (*leader).closeBlock)
 	route(mux, s, userapi.CallFree, (*leader).free)
 	route(mux, s, userapi.CallPutNote, (*leader).putNote)
+	mux.HandleFunc("POST /", s.refuseUnknownCall)
 	return mux
 }
 
@@ -134,6 +137,9 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 			return nil, rpc.ErrNotLeader
 		}
 		if err := l.checkUser(r.Context(), peer); err != nil {
+			return nil, err
+		}
+		if err := l.checkProgram(w, r, call.Access); err != nil {
 			return nil, err
 		}
 		var request Request

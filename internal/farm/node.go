@@ -49,7 +49,7 @@ func Run(ctx context.Context, env node.Env) error {
 	dispatcher := host.NewServer(env, nil)
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error {
-		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons})
+		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons}, env.AdmitPeer)
 		return nil
 	})
 	group.Go(func() error { fetcher.Run(ctx); return nil })
@@ -65,8 +65,7 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
-		return nil
+		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
 	})
 	return group.Wait()
 }

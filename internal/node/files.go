@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -28,21 +29,25 @@ func MetricsPeriod(role site.Role, nodes int) time.Duration {
 }
 
 // startMetricsFile keeps a recent snapshot on disk, so that what a process
-// counted outlives it even when control is down.
+// counted outlives it even when control is down. It also keeps the note of the site's version, which the heartbeats must
+// not do, because a disk can hang.
 func (e Env) startMetricsFile() (stop func() error) {
 	quit, done := make(chan struct{}), make(chan error)
 	go func() {
 		tick := time.NewTicker(MetricsPeriod(e.Node.Role, len(e.Site.Nodes)))
 		defer tick.Stop()
 		var written []byte
+		var noted siteversion.Notice
 		for ticks := 0; ; ticks++ {
 			select {
 			case <-tick.C:
 				if ticks%surroundingsEvery == 0 {
 					e.checkSurroundings()
 				}
+				e.keepOwnNote(&noted)
 				_ = e.writeMetrics(&written) // a full disk keeps the last snapshot, and must not stop the node
 			case <-quit:
+				e.keepOwnNote(&noted)
 				err := e.writeMetrics(&written)
 				if errors.Is(err, fs.ErrNotExist) { // the folder has gone with its disk
 					err = nil

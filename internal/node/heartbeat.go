@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/util/program"
 )
 
-var errOtherRelease = errors.New("control runs a release that cannot work with this one, so this node follows no orders: run one release on every node")
+var errOtherRelease = errors.New("control runs a program from before there were site versions, so this node follows no orders: install this program on every node")
 
 // HeartbeatPeriod keeps control's load near a thousand heartbeats a second until
 // the period reaches its limit.
@@ -32,7 +32,9 @@ func HeartbeatPeriod(role site.Role, nodes int) time.Duration {
 // Heartbeats reports to control until ctx ends, and calls onOrders, from this
 // goroutine, whenever the orders change. Either function may be nil. Control being
 // down is not an error: the node carries on under its last orders. Each amend adds a role's own news to a heartbeat.
-func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(model.Orders), amend ...func(*nodeapi.Heartbeat)) {
+//
+// It returns an error only if this program does not speak the site's version. The node must then stop.
+func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(model.Orders), amend ...func(*nodeapi.Heartbeat)) error {
 	period := HeartbeatPeriod(e.Node.Role, len(e.Site.Nodes))
 	layout, revoked := nodeapi.LayoutOf(e.Site), revokedList{Env: e, ask: e.Control.Revoked, own: e.revoked}
 	readoutsSum := nodeapi.SumOfReadouts(e.Site.Of(site.Readout))
@@ -45,6 +47,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		beat := nodeapi.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
 			Layout: layout, ReadoutsSum: readoutsSum, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
+			SiteVersion: e.knownVersion(),
 		}
 		if errors.Is(failed, rpc.ErrUnavailable) {
 			beat.PutOffLosses(e.Metrics)
@@ -57,7 +60,10 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		beat.Ready = beat.Ready && !otherRelease
 		orders, err := e.Control.Heartbeat(ctx, beat)
 		if ctx.Err() != nil {
-			return
+			return nil
+		}
+		if mismatch := e.followNotice(err == nil); mismatch != nil {
+			return mismatch
 		}
 		if err == nil {
 			if otherRelease = orders != nil && orders.Protocol != nodeapi.Protocol; otherRelease {
@@ -85,7 +91,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 			pause = pace.UntilBeat(period)
 		}
 		if !pace.Sleep(ctx, pause) {
-			return
+			return nil
 		}
 	}
 }

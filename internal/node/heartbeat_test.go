@@ -47,7 +47,7 @@ func TestANodeIsNotReadyUnderControlOfAnotherRelease(t *testing.T) {
 	running.Go(func() {
 		_ = link.ServeHTTP(ctx, &http.Server{Handler: earlier, ReadTimeout: time.Minute}, listener, e.Log)
 	})
-	running.Go(func() { e.Heartbeats(ctx, nil, func(model.Orders) { t.Error("it obeys") }) })
+	running.Go(func() { _ = e.Heartbeats(ctx, nil, func(model.Orders) { t.Error("it obeys") }) })
 	for beats := 1; <-ready; beats++ {
 		if beats == 10 {
 			t.Fatal("it stays ready")

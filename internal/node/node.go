@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/durable"
@@ -41,6 +42,7 @@ type Env struct {
 	Renumber func(index int)
 
 	peers *peers
+	notes *versionNotes
 
 	revoked *model.Revocations // as it was on the disk
 	close   func() error
@@ -108,6 +110,7 @@ func (p *Process) Start(n site.Node, number int) (Env, error) {
 		Control:  p.control,
 		Renumber: func(int) {},
 		peers:    newPeers(s),
+		notes:    &versionNotes{},
 		Boot:     uint64(time.Now().UnixMicro()),
 	}
 	if n.Role == site.Store {
@@ -128,6 +131,9 @@ func (p *Process) Start(n site.Node, number int) (Env, error) {
 	}
 	if e.revoked, err = e.loadRevoked(); err != nil { // a bad sector must not keep a store down
 		e.Log.Warn("cannot read the list of revoked users; it comes from control", "error", err)
+	}
+	if e.notes.found, err = siteversion.ReadNote(e.Dir); err != nil {
+		e.Log.Warn("cannot read the note of the site's version; it comes from control", "error", err)
 	}
 	profiles := os.Getenv("KESTREL_PROFILE")
 	if !n.SameAddress(p.first) { // a process has one profile

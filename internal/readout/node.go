@@ -66,13 +66,12 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { r.duty.save(ctx); return nil })
 	group.Go(func() error { r.intake.lacked.keep(ctx); return nil })
 	group.Go(func() error {
-		env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, dispatcher.Amend)
-		return nil
+		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, dispatcher.Amend)
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
 			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
-		})
+		}, env.AdmitPeer)
 		return nil
 	})
 	return group.Wait()

@@ -61,7 +61,10 @@ func LoadState(dir string) (follower.State, error) {
 
 // EncodeState gives the bytes of a state file.
 func EncodeState(state follower.State) ([]byte, error) {
-	text, err := json.Marshal(state)
+	text, err := json.Marshal(struct {
+		Orders json.RawMessage `json:"orders"` // in place of the state's, so that unknown fields are kept
+		follower.State
+	}{state.Orders.Text(), state})
 	return withHead(stateHead, text), err
 }
 

@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
@@ -114,15 +115,22 @@ type life struct {
 func (l *life) hasLooked() { l.closeOnce.Do(func() { close(l.looked) }) }
 
 func (l *life) run(ctx context.Context) error {
-	var beating sync.WaitGroup
-	defer beating.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	beating.Go(func() {
-		if pace.System.Wait(ctx, time.Second, l.looked) {
-			l.Heartbeats(ctx, nil, nil, l.amend)
+	if err := l.CheckVersion(ctx); err != nil {
+		return err
+	}
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error {
+		if !pace.System.Wait(ctx, time.Second, l.looked) {
+			return nil
 		}
+		return l.Heartbeats(ctx, nil, nil, l.amend)
 	})
+	running.Go(func() error { return l.servePlace(ctx) })
+	return running.Wait()
+}
+
+// servePlace serves the disk in the store's place, once there is one. It always returns an error, which says why this life has ended.
+func (l *life) servePlace(ctx context.Context) error {
 	for {
 		held, err := l.awaitDisk(ctx)
 		if err != nil {
@@ -190,11 +198,14 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	l.store.Store(s)
 	l.setMissing(nil)
 	go func() { // nothing waits for it, since it may hang with the disk
+		var noted siteversion.Notice
 		for pace.Sleep(ctx, pace.UntilBeat(labelPeriod)) {
 			if held.label.GoneFrom(l.Place.Folder, held.lock) && ctx.Err() == nil {
 				l.store.Store(nil)
 				l.setMissing(fmt.Errorf("disk %s has left %s", held.label.ID, l.Place.Folder))
 				stop()
+			} else if ctx.Err() == nil {
+				l.KeepNote(l.Place.Folder, &noted) // the disk may be taken to a machine with an older program
 			}
 		}
 	}()

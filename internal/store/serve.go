@@ -111,6 +111,8 @@ func (c *session) refuse(cause error) error {
 	case errors.As(cause, &status):
 	case errors.Is(cause, segfiles.ErrFull):
 		status = storewire.Full
+	case errors.Is(cause, segment.ErrNewer):
+		status = storewire.Refused
 	case errors.Is(cause, segment.ErrDamaged):
 		status = storewire.BadData
 	}

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -68,6 +69,9 @@ func (l *life) takeDisk() (held heldDisk, err error) {
 	folder := l.Place.Folder
 	if _, err := disks.Read(folder); err != nil && !errors.Is(err, disks.ErrUnlabelled) {
 		return held, err // without the lock, which would get in the way of a format
+	}
+	if noted, _ := siteversion.ReadNote(folder); noted.Version > siteversion.Spoken().Newest { // the folder has just been read
+		return held, fmt.Errorf("%s is left as it is: %w", folder, siteversion.Spoken().Check(noted.Version))
 	}
 	if held.lock, err = disks.Lock(folder); err != nil {
 		return held, err

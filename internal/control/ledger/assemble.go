@@ -9,17 +9,20 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // assemble makes the parts of an empty ledger. A part can be given only those that are made before it.
 func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}}}
+	l.speaks = cmp.Or(config.Speaks, siteversion.Spoken())
 	l.commits = commitlog.New(now)
 	l.fills = &fills{txn: l.txn, commits: l.commits}
 	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}, table: membership.Table{}}
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
 	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}
+	l.versions = &versions{txn: l.txn, commits: l.commits, members: l.members, answers: l.answers, history: l.history, began: now, programs: map[process]heardProgram{}}
 	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history}
 	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{

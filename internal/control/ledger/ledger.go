@@ -22,6 +22,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // TickPeriod is how often the owner should call Tick.
@@ -38,6 +39,8 @@ type Config struct {
 	PageSegments int
 	// ArchiveCopies is how many racks are to hold saved events and decisions. Anything below 3 means 2.
 	ArchiveCopies int
+	// Speaks is the site versions that the leader speaks; zero for those of this program.
+	Speaks siteversion.Range
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -64,6 +67,7 @@ type Ledger struct {
 	pages       *pages         // waiting segments whose records have moved to the stores
 
 	thirdCopies *thirdCopies // how many racks are to hold saved events
+	*versions                // the site's version, and the nodes' programs
 
 	// These parts take an event from its claim to its archive.
 	*leases                // work that is given out

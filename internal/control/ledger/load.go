@@ -83,6 +83,9 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	} else if stored[headKey] == nil {
 		return errors.New("the ledger has records but no head")
 	}
+	if err := checkSiteVersion(stored, l.speaks); err != nil {
+		return err
+	}
 	l.mirrors.load(stored)
 	keys := map[string][]string{}
 	segments := make([]storedSeg, 0, len(stored))
@@ -110,7 +113,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		}
 	}
 	if len(keys) > 0 {
-		return fmt.Errorf("the ledger has records of kinds %v, which only a newer Kestrel can read", slices.Sorted(maps.Keys(keys)))
+		return fmt.Errorf("%w: it has records of kinds %v, which only a newer Kestrel can read", errOtherProgram, slices.Sorted(maps.Keys(keys)))
 	}
 	if err := l.fills.checkNumbers(); err != nil {
 		return err

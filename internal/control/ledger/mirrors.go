@@ -107,6 +107,7 @@ func (mr *mirrors) checkCurrent() {
 		return
 	}
 	mr.beginEra()
+	mr.beginSiteVersion(mr.commits.New)
 	mr.orders.reissue()
 }
 

@@ -101,7 +101,8 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
-// seal wraps a record with the magic number, version and checksum, and unseal checks and removes them.
+// seal wraps a record with the magic number, version and checksum, and unseal checks and removes them. If an intact record
+// has a later version, unseal returns the record together with the error.
 func seal(key string, record []byte) []byte {
 	value := slices.Concat([]byte(magic), []byte{formatVersion}, record)
 	return binary.LittleEndian.AppendUint32(value, checksum(key, value))
@@ -112,23 +113,30 @@ func unseal(key string, value []byte) ([]byte, error) {
 	switch {
 	case end <= len(magic) || !bytes.HasPrefix(value, []byte(magic)):
 		return nil, errors.New("it is not a ledger record")
-	case value[len(magic)] == 0 || value[len(magic)] > formatVersion:
-		return nil, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", value[len(magic)], formatVersion)
 	case binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end]):
-		return nil, errors.New("its checksum is wrong")
+		return nil, fmt.Errorf("its checksum is wrong (it says that it has format version %d)", value[len(magic)])
+	case value[len(magic)] == 0 || value[len(magic)] > formatVersion:
+		return value[len(magic)+1 : end], fmt.Errorf("%w: it has format version %d, and this program reads versions 1 to %d", errOtherProgram, value[len(magic)], formatVersion)
 	}
 	return value[len(magic)+1 : end], nil
 }
+
+// firstStrictVersion is the first format version from which no field has been dropped.
+const firstStrictVersion = 5
 
 // decodeRecord reads a record's JSON. A field that this program does not know may forbid a deletion, and would vanish
 // when the record is next saved, so the record is refused. Only an earlier format version may have such fields, since
 // later ones have dropped them on purpose.
 func decodeRecord(text []byte, version byte, record any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
-	if version == formatVersion {
+	if version >= firstStrictVersion {
 		decoder.DisallowUnknownFields()
 	}
-	return decoder.Decode(record)
+	err := decoder.Decode(record)
+	if err != nil && json.Unmarshal(text, record) == nil {
+		return fmt.Errorf("%w: %w", errOtherProgram, err) // its only fault is an unknown field
+	}
+	return err
 }
 
 // packedSet is a set that is stored in its binary form, at a few bytes a range.

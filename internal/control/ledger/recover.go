@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,7 @@ type recovery struct {
 	loseData bool
 	readable map[int]mirrorwire.Position // how far mirrors could really be read, by store
 	lacking  map[*store][]string         // the stores that know of commits which a mirror lacks
+	unusable error                       // set once a mirror has turned out to need another program; no older one may take its place
 
 	from    *store
 	reader  mirror.Reader
@@ -140,7 +142,10 @@ func (r *recovery) advance() {
 	if r.records != nil {
 		return
 	}
-	r.awaited, r.failure = nil, nil
+	r.awaited, r.failure = nil, r.unusable
+	if r.unusable != nil {
+		return
+	}
 	reports := r.ownReports()
 	usable := func(st *store) bool {
 		return st != nil && reports[st.Node.Index].Copy.Era != 0 && (st.live || st == r.from && r.found != nil) && (r.lacking[st] == nil || r.loseData)
@@ -194,6 +199,11 @@ func (r *recovery) serve(st *store, piece *mirrorwire.Piece) mirrorwire.Orders {
 
 func (r *recovery) openMirror() {
 	found, err := Open(r.config, r.reader.Records, r.now)
+	if errors.Is(err, errOtherProgram) {
+		r.unusable = rpc.ErrSiteVersion.With("the mirror on %s cannot be used: %v", r.from.Node.Name(), err)
+		r.from = nil
+		return
+	}
 	if r.found, r.readable[r.from.Node.Index] = found, r.reader.At; err != nil || r.reader.At.Era == 0 {
 		r.history.record("ledger", "mirror unreadable", fmt.Sprintf("%s: %v", r.from.Node.Name(), cmp.Or(err, r.reader.Err)))
 		r.readable[r.from.Node.Index], r.from, r.found = mirrorwire.Position{}, nil, nil

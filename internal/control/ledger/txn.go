@@ -6,6 +6,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // termShift is the bit at which the leader's term begins in a serial number. The bits below it count within the term.
@@ -22,6 +23,8 @@ type head struct {
 	MenuOffered   bool   `json:"menu_offered,omitempty"` // schedules: nobody has chosen it
 	Held          bool   `json:"held"`                   // tasks: stage two is on hold
 	Scrub         uint64 `json:"scrub"`                  // allClear: the last one asked for
+	// SiteVersion is set by versions. Its key must never change, since every program looks for it.
+	SiteVersion siteversion.Version `json:"site_version,omitempty"`
 	risk
 	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
 	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
@@ -39,7 +42,8 @@ type txn struct {
 	now    time.Time
 	serial uint64
 	head   head
-	dirty  map[string]any // by key: the record to store, or nil to delete
+	speaks siteversion.Range // of this leader's program
+	dirty  map[string]any    // by key: the record to store, or nil to delete
 }
 
 // next returns a number above all that this or any earlier leader has used.

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/link"
 )
 
@@ -67,7 +68,7 @@ func (b *Builder) findWork(ctx context.Context, attempts *sync.WaitGroup) {
 // answer works for the dispatcher that has sent a summons, and returns the node to try next.
 func (b *Builder) answer(ctx context.Context, s *summons, attempts *sync.WaitGroup) site.Node {
 	hello := b.hello()
-	hello.Version, hello.From, hello.To = wire.Version, b.Node.Name(), s.from.Name()
+	hello.Version, hello.Speaks, hello.From, hello.To = wire.Version, siteversion.Spoken(), b.Node.Name(), s.from.Name()
 	if wire.Send(s.conn, wire.JSON(wire.KindHello, hello), leaveAfter) != nil {
 		return s.from
 	}

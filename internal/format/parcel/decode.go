@@ -13,6 +13,9 @@ import (
 // ErrMalformed means that bytes are not an intact encoded sheet.
 var ErrMalformed = errors.New("malformed sheet")
 
+// ErrNewer means that bytes are intact, and in a format that this program does not know.
+var ErrNewer = errors.New("only a newer version of Kestrel can read this")
+
 // DecodeSheet reads what Append wrote. The sheet shares no memory with src.
 func DecodeSheet(src []byte) (Sheet, error) { return DecodeRange(src, everything) }
 
@@ -76,7 +79,9 @@ func unwrap(src []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: it does not begin with %q", ErrMalformed, magic)
 	case crc32.Checksum(src[:end], castagnoli) != binary.LittleEndian.Uint32(src[end:]):
 		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
-	case src[len(magic)] < 1 || src[len(magic)] > version:
+	case src[len(magic)] > version:
+		return nil, fmt.Errorf("%w: a sheet has format version %d, and this program reads 1 to %d", ErrNewer, src[len(magic)], version)
+	case src[len(magic)] < 1:
 		return nil, fmt.Errorf("%w: format version %d, and this program reads 1 to %d", ErrMalformed, src[len(magic)], version)
 	}
 	return src[len(magic)+1 : end], nil

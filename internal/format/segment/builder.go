@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -71,7 +73,7 @@ func (b *Builder) beginRecord(stream []byte) error {
 	h, ok := parseHead(stream, 0)
 	switch {
 	case !ok:
-		return b.refuse("bad record head")
+		return cmp.Or(checkType(stream, 0), b.refuse("bad record head"))
 	case h.typ == trailerRecord && b.offset == b.committed:
 		b.ended = true
 		return nil
@@ -131,7 +133,9 @@ func (b *Builder) endRecord() error {
 // commit enters the parcel that has just become whole in the index.
 func (b *Builder) commit() error {
 	sheet, err := parcel.DecodeSheet(b.sheet)
-	if err != nil {
+	if errors.Is(err, ErrNewer) {
+		return err
+	} else if err != nil {
 		return b.refuse(err.Error())
 	}
 	b.sheets = append(binary.AppendUvarint(b.sheets, uint64(len(b.sheet))), b.sheet...)

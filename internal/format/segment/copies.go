@@ -61,6 +61,9 @@ func (r *Reader) fill(from, to int64) error {
 
 // mend replaces b, which failed check, with good bytes from the other copies.
 func (r *Reader) mend(offset int64, b []byte, check func([]byte) bool) error {
+	if newer := r.checkNewer(offset, b); newer != nil {
+		return newer
+	}
 	r.blame(r.first)
 	var unanswered error
 	for i, source := range r.Copies {
@@ -75,6 +78,9 @@ func (r *Reader) mend(offset int64, b []byte, check func([]byte) bool) error {
 		if check(other) {
 			copy(b, other)
 			return nil
+		}
+		if newer := r.checkNewer(offset, other); newer != nil {
+			return newer
 		}
 		r.blame(i)
 		if splice(b, other, check) {

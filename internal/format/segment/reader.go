@@ -90,7 +90,9 @@ func readSheets[T any](r *Reader, read func(encoded []byte) (made T, keep bool, 
 			return nil, r.malformed("list of sheets")
 		}
 		sheet, keep, err := read(encoded)
-		if err != nil {
+		if errors.Is(err, ErrNewer) {
+			return nil, fmt.Errorf("%v: %w", r.ID, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %v: %w", ErrDamaged, r.ID, err)
 		}
 		if keep {
@@ -258,10 +260,7 @@ func (r *Reader) header() ([]byte, error) {
 
 // Verify checks every byte of the segment.
 func (r *Reader) Verify() error {
-	if found, err := r.header(); err != nil {
-		if newer := CheckVersion(found); newer != nil {
-			return newer
-		}
+	if _, err := r.header(); err != nil {
 		return err
 	}
 	var last recordType

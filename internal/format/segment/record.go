@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 
 	"valmont.example/kestrel/internal/format/packed"
@@ -50,6 +49,8 @@ const (
 	indexRecord                         // the ID and length of every event
 	trailerRecord                       // value: the lengths of the sheets and index payloads, u32 each
 	packedRecord                        // an event record whose payload is packed
+
+	lastRecord = packedRecord
 )
 
 func (t recordType) isEvent() bool { return t == eventRecord || t == packedRecord }
@@ -87,7 +88,7 @@ func parseHead(b []byte, stamp uint32) (h head, ok bool) {
 		return head{}, false
 	}
 	typ, length := le.Uint32(b), le.Uint32(b[4:])
-	if typ < uint32(eventRecord) || typ > uint32(packedRecord) || length > MaxPayloadBytes ||
+	if typ < uint32(eventRecord) || typ > uint32(lastRecord) || length > MaxPayloadBytes ||
 		checksum(b[:checkAt])^stamp != le.Uint32(b[checkAt:]) {
 		return head{}, false
 	}
@@ -187,14 +188,4 @@ func appendHeader(dst []byte, version byte, kind Kind, name uint64, epoch uint32
 	dst = append(append(dst, magic...), version, byte(kind), 0, 0)
 	dst = le.AppendUint32(le.AppendUint64(dst, name), epoch)
 	return le.AppendUint32(dst, checksum(dst[start:]))
-}
-
-// CheckVersion refuses a file that an incompatible program wrote. It passes a
-// header that is merely damaged, since the records after it may be good.
-func CheckVersion(file []byte) error {
-	const sumAt = HeaderBytes - crc32.Size
-	if len(file) >= HeaderBytes && checksum(file[:sumAt]) == le.Uint32(file[sumAt:]) && file[len(magic)] > version {
-		return fmt.Errorf("segment format version %d, and this program reads up to %d", file[len(magic)], version)
-	}
-	return nil
 }

@@ -29,6 +29,8 @@ type Salvaged struct {
 	// Gaps is set if a parcel is missing before one that was kept. The result is then not a prefix of the other copy,
 	// and must be sealed under a new name.
 	Gaps bool
+	// Newer is set if the file has a record of a later format. Nothing is salvaged then, and the file must be kept.
+	Newer error
 }
 
 // Salvage finds every intact parcel in file, which it modifies.
@@ -46,6 +48,9 @@ func Salvage(name uint64, file []byte) Salvaged {
 		h, ok := parseHead(file[at:], mark)
 		end := at + h.recordBytes()
 		if !ok || end > len(file) || h.sum != checksum(file[at+HeadBytes:end]) {
+			if newer := checkType(file[at:], mark); newer != nil {
+				return Salvaged{Newer: newer}
+			}
 			flaw(at, end)
 			if !ok {
 				end = at + 1 // the length is unknown, so look for the next head

@@ -45,4 +45,6 @@ type Orders struct {
 	Absent    []int          `json:"absent,omitempty"`  // readouts that an operator recorded absent
 	Retired   []int          `json:"retired,omitempty"` // farm nodes that are to be given no work
 	Revocations
+
+	whole string // the text that the orders came as, if it has unknown fields (relay.go)
 }

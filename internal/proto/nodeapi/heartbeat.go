@@ -5,7 +5,9 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -41,6 +43,10 @@ type Heartbeat struct {
 	// Heeds is the RevokedAt of the leader's list that the node last had confirmed.
 	Heeds    int64 `json:"heeds,omitempty"`
 	Protocol int   `json:"protocol,omitempty"`
+	// Speaks is the site versions that the node's program speaks.
+	Speaks siteversion.Range `json:"speaks,omitzero"`
+	// SiteVersion is the latest that the node knows of the site's version.
+	SiteVersion siteversion.Notice `json:"site_version,omitzero"`
 	// Layout is the cabling in the node's site file.
 	Layout Layout `json:"layout,omitzero"`
 	// ReadoutsSum is SumOfReadouts for the readouts in the node's site file.
@@ -63,6 +69,16 @@ type Heartbeat struct {
 
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
 func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*model.Orders, error) {
-	beat.Protocol = Protocol
+	beat.Protocol, beat.Speaks = Protocol, siteversion.Spoken()
 	return c.heartbeats.Do(ctx, c.conn, CallHeartbeat, beat)
 }
+
+// Introduce sends one heartbeat by itself, and gives up when ctx ends. It serves only to have control hear of the node's
+// program, and the client of the site's version.
+func (c *Client) Introduce(ctx context.Context, beat Heartbeat) {
+	beat.Protocol, beat.Speaks = Protocol, siteversion.Spoken()
+	_, _ = rpc.Do(ctx, c.conn, CallHeartbeat, beat, 0) // a refusal has the site's version too
+}
+
+// Notice returns what control has told this client of the site's version.
+func (c *Client) Notice() siteversion.Notice { return c.conn.Notice() }

@@ -9,8 +9,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// Protocol numbers the messages between nodes. Nodes whose numbers differ cannot work together. The first three
-// releases send none.
+// Protocol keeps out the programs from before there were site versions, which follow only orders with their own number.
+// It is never raised again: package siteversion governs later changes.
 const Protocol = 5
 
 // Layout is a digest of a site file's cabling.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
@@ -48,6 +49,7 @@ type Client struct {
 	addresses addresses
 	tries     *tries
 	answered  atomic.Pointer[time.Time] // by a leader, or when the client was made
+	notice    atomic.Pointer[siteversion.Notice]
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the
@@ -198,6 +200,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 		return nil, "", refused, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	StateSpoken(request)
 	if c.user != "" {
 		request.Header.Set(UserHeader, c.user)
 	}
@@ -218,6 +221,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 		return nil, "", did, err
 	}
 	defer func() { _ = response.Body.Close() }()
+	c.hearNotice(response.Header)
 	reply, err = io.ReadAll(response.Body)
 	switch {
 	case err != nil:
@@ -230,6 +234,9 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	refusal := &Error{status: response.StatusCode}
 	if json.Unmarshal(reply, refusal) != nil || refusal.Code == "" {
 		refusal = ErrInvalid.With("%s answers %s to %s", to.Name(), response.Status, path)
+		if response.StatusCode == http.StatusNotFound {
+			refusal = ErrNoSuchCall.With("%s runs an earlier version of Kestrel, which does not know the call %s", to.Name(), path)
+		}
 	}
 	hint = response.Header.Get(LeaderHeader)
 	c.addresses.hear(c.members, hint, response.Header.Get(LeaderAddressHeader))

@@ -23,6 +23,8 @@ var (
 	ErrForbidden = &Error{Code: "forbidden", Message: "these credentials may not make this call", status: http.StatusForbidden}
 	ErrNotFound  = &Error{Code: "not_found", Message: "there is no such run, block, menu or node", status: http.StatusNotFound}
 	ErrConflict  = &Error{Code: "conflict", Message: "the cluster's state does not allow this", status: http.StatusConflict}
+	// ErrNoSuchCall means that the path is wrong, or that control's program is too old to have the call.
+	ErrNoSuchCall = &Error{Code: "no_such_call", Message: "control does not know this call", status: http.StatusNotFound}
 	// ErrNotReady refuses a run while nodes are missing, or a command while stores are. Asking again may succeed.
 	ErrNotReady = &Error{Code: "not_ready", Message: "some nodes are not ready", status: http.StatusConflict}
 	// ErrLeaseLost tells a farm node to drop a task. There is nothing to clean up.

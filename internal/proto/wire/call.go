@@ -298,7 +298,7 @@ func (f *fields) fillID() FillID { return FillID{f.fillNumber(), int64(f.Number(
 func appendOrders(dst []byte, e model.Epoch, orders *model.Orders) []byte {
 	var text []byte
 	if orders != nil {
-		text, _ = json.Marshal(orders) // they came as JSON
+		text = orders.Text()
 	}
 	return appendText(appendNumbers(dst, uint64(e.Fill), uint64(e.StartNs), uint64(e.Ended), e.Version), string(text))
 }

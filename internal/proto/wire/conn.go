@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/link"
 )
 
@@ -29,7 +30,7 @@ func (e WrongPeerError) Error() string { return e.Found.Name() + " answered in p
 func Dial(ctx context.Context, from site.Node, addr string, key []byte, hello Hello) (*link.Socket, error) {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	hello.Version, hello.From = Version, from.Name()
+	hello.Version, hello.Speaks, hello.From = Version, siteversion.Spoken(), from.Name()
 	dial := link.Dial
 	if hello.Purpose == ForGrants {
 		dial = link.DialToThrottle

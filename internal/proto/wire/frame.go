@@ -22,9 +22,12 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"valmont.example/kestrel/internal/siteversion"
 )
 
-// Version is the protocol's version. Both ends must have the same.
+// Version keeps out the programs from before there were site versions. It is never raised again: package siteversion
+// governs later changes.
 const Version = 5
 
 // MaxFrameBytes bounds a frame's body.
@@ -71,6 +74,8 @@ type Hello struct {
 	Version int     `json:"version"`
 	Purpose Purpose `json:"purpose"`
 	From    string  `json:"from"`
+	// Speaks is the site versions that the caller's program speaks.
+	Speaks siteversion.Range `json:"speaks,omitzero"`
 	// To is the name of the node that the caller means. Any other node closes the connection after its greeting.
 	To string `json:"to"`
 	// SliceBytes is the largest slice that a builder wants.

@@ -15,21 +15,21 @@ import (
 type Handler func(ctx context.Context, conn *link.Socket, in *Reader, hello Hello) error
 
 // Serve passes each connection from a link.Listen to the handler of its purpose, until ctx ends. It then closes the listener.
-// It refuses a connection that is meant for another node than self.
-func Serve(ctx context.Context, l net.Listener, self site.Node, log *slog.Logger, handlers map[Purpose]Handler) {
+// It refuses a connection that is meant for another node than self, or whose hello fails one of the checks.
+func Serve(ctx context.Context, l net.Listener, self site.Node, log *slog.Logger, handlers map[Purpose]Handler, checks ...func(Hello) error) {
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 		go func(conn *link.Socket) {
 			defer func() { _ = conn.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			if err := handle(ctx, conn, self, handlers); errors.Is(err, ErrMalformed) {
+			if err := handle(ctx, conn, self, handlers, checks); errors.Is(err, ErrMalformed) {
 				log.Warn("dropped a connection", "from", conn.RemoteAddr(), "error", err)
 			}
 		}(link.NewSocket(conn.(*net.TCPConn)))
 	}
 }
 
-func handle(ctx context.Context, conn *link.Socket, self site.Node, handlers map[Purpose]Handler) error {
+func handle(ctx context.Context, conn *link.Socket, self site.Node, handlers map[Purpose]Handler, checks []func(Hello) error) error {
 	in := NewReader(conn)
 	hello, err := ReadJSON[Hello](in, KindHello)
 	switch {
@@ -39,6 +39,11 @@ func handle(ctx context.Context, conn *link.Socket, self site.Node, handlers map
 		return fmt.Errorf("%w: %s speaks version %d, and this node %d", ErrMalformed, hello.From, hello.Version, Version)
 	case handlers[hello.Purpose] == nil:
 		return fmt.Errorf("%w: unknown purpose %q", ErrMalformed, hello.Purpose)
+	}
+	for _, check := range checks {
+		if err := check(hello); err != nil {
+			return err
+		}
 	}
 	if err := Send(conn, JSON(KindGreeting, self), dialTimeout); err != nil {
 		return err

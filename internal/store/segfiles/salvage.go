@@ -99,6 +99,9 @@ func (s *Files) salvage(f abandoned) error {
 		return err
 	}
 	found := segment.Salvage(f.name, data)
+	if found.Newer != nil {
+		return found.Newer
+	}
 	var id segment.ID
 	if len(found.Parcels) > 0 {
 		if id, err = s.rewrite(f, found); err != nil {

@@ -1,0 +1,66 @@
+package model
+
+// Nodes pass orders on to each other, and readouts store them. During an upgrade the orders may have fields that a node
+// does not know. If it dropped those, a newer node could get the same version of the orders without them, and would never
+// ask again. So orders keep the text that they came as.
+
+import (
+	"bytes"
+	"encoding/json"
+)
+
+// firstRollingProtocol is the Protocol of all programs that have site versions. A readout may have stored older orders,
+// whose unknown fields have been dropped on purpose.
+const firstRollingProtocol = 5
+
+// UnmarshalJSON reads the orders, and keeps their text if it has anything that the fields do not.
+func (o *Orders) UnmarshalJSON(text []byte) error {
+	type fields Orders // which lacks this method
+	*o = Orders{}
+	if err := json.Unmarshal(text, (*fields)(o)); err != nil || o.Protocol < firstRollingProtocol {
+		return err
+	}
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, text); err != nil {
+		return err
+	}
+	if understood := o.Text(); !bytes.Equal(understood, compact.Bytes()) && hasMore(parse(text), parse(understood)) {
+		o.whole = compact.String()
+	}
+	return nil
+}
+
+// Text returns the orders as JSON, with any fields that this program does not know. Use it to pass them on or store them.
+func (o *Orders) Text() json.RawMessage {
+	if o.whole != "" {
+		return json.RawMessage(o.whole)
+	}
+	text, _ := json.Marshal(o) // orders are plain data
+	return text
+}
+
+func parse(text []byte) (value any) {
+	_ = json.Unmarshal(text, &value) // the text is known to be JSON
+	return value
+}
+
+// hasMore reports whether a JSON value has a key, at any depth, that another lacks.
+func hasMore(value, other any) bool {
+	switch value := value.(type) {
+	case map[string]any:
+		others, _ := other.(map[string]any)
+		for key, inner := range value {
+			if counterpart, has := others[key]; !has || hasMore(inner, counterpart) {
+				return true
+			}
+		}
+	case []any:
+		others, _ := other.([]any)
+		for i, inner := range value {
+			if i >= len(others) || hasMore(inner, others[i]) {
+				return true
+			}
+		}
+	}
+	return false
+}

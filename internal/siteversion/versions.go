@@ -1,0 +1,34 @@
+package siteversion
+
+// This is the one file that lists every change to a stored format, or to a message between nodes. The tests of this
+// package fail if such a change has no entry here. docs/changing-formats.md has the steps.
+
+// Each site version has a name, by which code tests for it:
+//
+//	if env.SiteVersion() >= siteversion.First { ... }
+const (
+	// First is the first version from which a site can be upgraded without a stop.
+	First Version = 1
+)
+
+// Steps lists the site versions, oldest first.
+var Steps = []Step{
+	{
+		Version: First,
+		Summary: "Nodes can be upgraded one at a time.",
+		// Its formats are in testdata/version-1.txt. CHANGELOG.md says how they differ from those of earlier programs.
+	},
+	// The next site version goes here.
+}
+
+// Step describes one site version.
+type Step struct {
+	Version Version
+	// Summary tells operators what the version brings. `kestrel upgrade check` prints it.
+	Summary string
+	// Changes says what is new in the formats of each package. The key is the package's path under internal/.
+	Changes map[string]string
+	// Commit is set when the version is first given to users, and names a commit that has its final formats. From then on
+	// those formats cannot change, and CI upgrades a running site from that commit.
+	Commit string
+}
