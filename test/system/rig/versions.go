@@ -2,19 +2,22 @@ package rig
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 )
 
-// buildVersion is a script whose arguments are the commit, an empty folder and the program to write. Of several tests
-// that want the same program, the first builds it while the others wait.
-const buildVersion = `
+// buildOnce is a script whose arguments are a commit or patch, an empty folder and the program to write. The %s is a
+// command that puts the source into the folder. Of several tests that want the same program, the first builds it while the
+// others wait.
+const buildOnce = `
 exec 9>"$2.lock"
 flock 9
 [ ! -e "$2" ] || exit 0
-git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"
+cd "$(dirname "$(go env GOMOD)")"
+%s
 go -C "$1" build -trimpath -o "$2" ./cmd/kestrel`
 
 // BuildVersion builds an earlier version of Kestrel from this repository's history, and returns the program's path.
@@ -24,9 +27,30 @@ func BuildVersion(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil && os.Getenv("CI") == "" {
 		t.Skipf("this checkout lacks the history back to %s", commit)
 	}
-	program := filepath.Join(cmp.Or(os.Getenv("KESTREL_TEST_PROGRAMS"), t.TempDir()), "kestrel-"+commit)
-	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", buildVersion, commit, t.TempDir(), program).CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", commit, err, output)
+	return build(t, commit, `git archive "$0" | tar -x -C "$1"`)
+}
+
+// BuildPatched is like [BuildVersion], for a copy of this checkout to which a patch has been applied. It needs no history.
+func BuildPatched(t *testing.T, patch string) string {
+	t.Helper()
+	if _, err := exec.LookPath("git"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("git is needed to apply the patch")
+	}
+	patch, err := filepath.Abs(patch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return build(t, patch, `
+go list -deps -f '{{if .Module}}{{if .Module.Main}}{{.ImportPath}}{{end}}{{end}}' ./cmd/kestrel | cut -d/ -f3 | sort -u | xargs cp -R -t "$1" go.mod go.sum
+GIT_CEILING_DIRECTORIES="$(dirname "$1")" git -C "$1" apply --unidiff-zero "$0"`)
+}
+
+func build(t *testing.T, from, putSource string) string {
+	t.Helper()
+	program := filepath.Join(cmp.Or(os.Getenv("KESTREL_TEST_PROGRAMS"), t.TempDir()), "kestrel-"+filepath.Base(from))
+	script := fmt.Sprintf(buildOnce, putSource)
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, from, t.TempDir(), program).CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", from, err, output)
 	}
 	return program
 }
