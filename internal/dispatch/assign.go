@@ -76,7 +76,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		return fromFresh, r
 	}
 	switch old := (ids.Range{End: inMemory}); {
-	case d.DeferBacklog || d.ladder.at > 0 && !d.step().last || b.free() < timing.Depth || !d.roomForBacklog():
+	case d.DeferBacklog || d.ladder.at > 0 || b.free() < timing.Depth || !d.roomForBacklog():
 	case len(again) > 0:
 		return fromAgain, again[0]
 	case len(fresh) > 0 && old.Has(fresh[0].First):
@@ -92,6 +92,9 @@ const leastInFlight = 2 * timing.Depth
 // deadline, and delay the next step of the ladder. The time that attempts spend elsewhere is allowed on top, so the bottleneck is never left idle.
 func (d *Dispatcher) roomInFlight(b *Builder) bool {
 	c, f, longest := &d.capacity, &d.flow, d.timing.Park
+	if d.inFlight.events >= d.cautiousEvents() {
+		return false
+	}
 	if d.flying < leastInFlight {
 		return true
 	}

@@ -73,7 +73,8 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 		d.capacity.fresh.busy += r.Busy.Seconds()
 	}
 	b.credit, b.heard, b.silent = r.Credit, now, false
-	d.inherit(now, r.Recent)
+	d.inherit(now, r.Recent, r.RecentLastShare)
+	d.noteLaggards(now, r.Laggards)
 	for _, m := range r.Menus {
 		d.menus[m.Menu] = m
 	}

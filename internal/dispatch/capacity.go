@@ -159,6 +159,7 @@ func (c *capacity) tick(elapsed, typical time.Duration, builders float64, workin
 	}
 	if pressed {
 		f.pressed += elapsed.Seconds() * builders
+		c.followLinks(elapsed.Seconds())
 	}
 	// Measuring from one result to another keeps the gaps between rare slices from showing as changes of speed.
 	if f.slices == 0 || c.settling && f.elapsed < memory {
@@ -168,21 +169,36 @@ func (c *capacity) tick(elapsed, typical time.Duration, builders float64, workin
 	kept := max(1-f.elapsed/memory, 1-f.slices/leastSlices, 0)
 	c.recent.fold(kept, *f)
 	c.machines.fold(kept)
-	c.revise(f.elapsed, overloaded)
+	c.revise(f.elapsed, overloaded || pressed && c.machines.onLinks())
 	*f = sums{}
 }
 
-// revise moves the limits on by so many seconds.
-func (c *capacity) revise(elapsed float64, overloaded bool) {
+// followLinks moves the limits of the machines whose speed the builders are measuring.
+func (c *capacity) followLinks(elapsed float64) {
+	for i := range c.machines.all {
+		if r, sending := (resource{model.ReadoutResource, i}), c.machines.all[i].sending; sending > 0 {
+			if c.limitOf(r) == nil {
+				c.limits = append(c.limits, limit{resource: r})
+			}
+			c.limitOf(r).follow(c.delivered(r), elapsed, c.timing.Buffer.Seconds())
+		}
+	}
+}
+
+// revise moves the limits on by so many seconds. Limits that are not met are forgotten, unless they are still needed.
+func (c *capacity) revise(elapsed float64, needed bool) {
 	bottleneck, met := c.bottleneck(), c.pressed() && c.recent.done.events > 0
-	if !met && !overloaded {
-		c.limits = c.limits[:0]
+	if !met && !needed {
+		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
+			return l.kind != model.ReadoutResource || c.machines.all[l.machine].last == 0
+		})
 	}
 	if met && c.limitOf(bottleneck) == nil {
 		c.limits = append(c.limits, limit{resource: bottleneck})
 	}
 	for i := range c.limits {
 		switch l := &c.limits[i]; {
+		case l.kind == model.ReadoutResource && c.machines.all[l.machine].sending > 0: // followLinks moves it
 		case met && l.resource == bottleneck:
 			l.follow(c.delivered(bottleneck), elapsed, c.timing.Buffer.Seconds())
 		case l.kind == model.ReadoutResource && c.machines.all[l.machine].spared > c.recent.done.events/8:
@@ -261,7 +277,12 @@ func (c *capacity) delivered(r resource) float64 {
 	}
 	// The recent attempts may have fetched other machines last than the next will.
 	m := &c.machines.all[r.machine]
-	return ratio(c.recent.done.fetching(m.firstStep)-m.spared*c.prices.savedByLast(m), c.recent.elapsed)
+	done := c.recent.done.fetching(m.firstStep) - m.spared*c.prices.savedByLast(m)
+	// The links count only bytes. Those are the whole cost of whole events, but other steps spend more on messages.
+	if m.sending > 0 && done >= (1-tolerance)*c.recent.done.events {
+		return m.sending
+	}
+	return max(ratio(done, c.recent.elapsed), m.sending)
 }
 
 // eventsPerS is the rate at which events have lately become durable.
@@ -300,6 +321,9 @@ func (c *capacity) slowestReadout() resource {
 // bottleneck is the resource that holds the attempts up. It is meaningful while work is waiting. Builders see only a part of the
 // wait for a machine that queues, since several may be slow, and a full window holds up the grants to others. So its own word counts too.
 func (c *capacity) bottleneck() resource {
+	if i := slices.IndexFunc(c.machines.all, func(m machine) bool { return m.standsOut }); i >= 0 && !c.machines.all[c.machines.slowest].standsOut {
+		return resource{model.ReadoutResource, i} // the attempts that wait for it have not ended yet
+	}
 	farm, stores, readout := max(c.farmBusy(), ratio(c.recent.unseen, c.recent.took)), c.storesBusy(), c.waiting()
 	if m := &c.machines.all[c.machines.slowest]; m.dedicated && m.queues() {
 		readout = max(2*readout, m.processor)
@@ -354,5 +378,5 @@ func (c *capacity) sharedBusy() float64 {
 
 // Carrying reports whether a fair part of the live beam is getting through, so that every readout which is asked must be at work.
 func (d *Dispatcher) Carrying(now time.Duration) bool {
-	return now < d.flow.liveUntil && d.capacity.eventsPerS() > d.rate/4
+	return now < d.flow.liveUntil && d.capacity.eventsPerS() > fairShare*d.rate
 }

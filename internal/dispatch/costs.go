@@ -123,7 +123,7 @@ func (p *prices) stores(w work) float64 {
 // a price that is too low makes slices so large that every one of them is.
 func (p *prices) learn(w work, r wire.Result) {
 	if w.last > 0 {
-		p.learnLast(r.LastShare)
+		p.learnLast(r.LastShare, w.last)
 	} else if w.judged > w.unjudged {
 		p.judging.learn(float64(r.JudgingCPU), w.judged, w.examined)
 	}

@@ -117,6 +117,9 @@ type Dispatcher struct {
 	flow     flow
 	waits    waits
 	trend    trend
+	lags     []lag // by readout
+	// measuringLaggard means that a readout has just begun to stand out, and its speed is not yet known.
+	measuringLaggard bool
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
 	inFlight         work
 	flying, backlogs int
@@ -147,7 +150,7 @@ func New(c Config) *Dispatcher {
 		c.Stamp = func(_, _ uint64) Stamp { return Stamp{Until: math.MaxUint64} }
 	}
 	d := &Dispatcher{
-		config: c, timing: c.Timing, capacity: newCapacity(c),
+		config: c, timing: c.Timing, capacity: newCapacity(c), lags: make([]lag, c.Readouts),
 		sizer:    sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		copies:   copies{budget: copiesInHand},
 		memory:   memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
@@ -191,6 +194,7 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	b := d.backlog(now)
 	pressed := d.pressed(elapsed, b)
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
+	d.surveyLaggards(now)
 	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
 	d.sharedBusy = c.sharedBusy()
 	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)

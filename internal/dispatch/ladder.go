@@ -43,12 +43,11 @@ type ladder struct {
 	levels     []wire.LevelCost
 	steps      []step
 	at         int // the step in use
-	// last is the boards that the step for slow readouts fetches last, and probe finds out when those readouts have recovered.
+	// last is the boards of the slow readouts, which the lowest step fetches last.
+	// probe finds out when those readouts have recovered.
 	last  parcel.Set
 	probe probe
-	// Until lastOnTrialUntil, the measurements say little of what that step carries.
-	lastOnTrialUntil time.Duration
-	// short means that the site cannot carry the beam with every event built whole and judged.
+	// short means that the site cannot carry the beam at the lowest step, which judges every event in full.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
 	shortSince time.Duration
@@ -67,9 +66,11 @@ func (d *Dispatcher) follow(costs wire.MenuCosts) {
 	if costs.Menu == l.declared.Menu && slices.Equal(costs.Levels, l.declared.Levels) {
 		return
 	}
+	if len(l.declared.Levels) > 0 { // another menu asks for other boards
+		d.capacity.prices.lastShare = 0
+	}
 	l.declared, l.undeclared, l.levels, l.steps = costs, 0, slices.Clone(costs.Levels), stepsOf(costs.Levels)
 	l.at = min(l.at, len(l.steps)-1)
-	d.capacity.prices.lastShare = 0
 	d.capacity.machines.startFrom(costs.Start)
 }
 
@@ -90,15 +91,17 @@ func stepsOf(levels []wire.LevelCost) []step {
 	if len(levels) == 0 {
 		return []step{{}}
 	}
-	steps, top := []step{{}, {last: true}, {parking: parkAll}}, len(levels)-1
+	steps, top := []step{{}, {parking: parkAll}}, len(levels)-1
 	for level := range levels {
 		steps = append(steps, step{level: level, early: true})
 	}
 	return append(steps, step{level: top, early: true, parking: parkBusy}, step{level: top, early: true, parking: parkAll})
 }
 
-// withBuffer is a step, with the prescales that the buffer needs if those are higher.
-func (d *Dispatcher) withBuffer(s step) step {
+// adjusted is a step as it is taken now. It has the prescales that the buffer needs if those are higher, and the lowest
+// step fetches any slow readouts last.
+func (d *Dispatcher) adjusted(s step) step {
+	s.last = s == step{} && !d.ladder.last.Empty() && !d.ladder.declared.Start.Empty()
 	s.level = max(s.level, min(d.buffer.level, len(d.ladder.levels)-1))
 	return s
 }
@@ -107,21 +110,24 @@ func (d *Dispatcher) withBuffer(s step) step {
 func (d *Dispatcher) step() step {
 	l := &d.ladder
 	if l.inherited.Early && len(l.levels) > 0 {
-		return d.withBuffer(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
+		return d.adjusted(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
 	}
-	if !l.inherited.FetchedLast.Empty() {
-		return d.withBuffer(step{last: true})
-	}
-	return d.withBuffer(l.steps[l.at])
+	return d.adjusted(l.steps[l.at])
 }
 
 // inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
 // with whole events would use up the readouts' memory before it found that the site is short. A fill that has yet to begin inherits nothing.
-func (d *Dispatcher) inherit(now time.Duration, recent Rung) {
+func (d *Dispatcher) inherit(now time.Duration, recent Rung, lastShare float64) {
 	l := &d.ladder
-	higher := recent.Early && recent.Level >= l.inherited.Level || !recent.FetchedLast.Empty() && !l.inherited.Early
-	if higher && !d.capacity.measured && now > 0 {
-		l.inherited, l.inheritedUntil, l.last = recent, now+d.timing.Buffer/2, recent.FetchedLast
+	if d.capacity.measured || now <= 0 {
+		return
+	}
+	if recent.Early && recent.Level >= l.inherited.Level {
+		l.inherited, l.inheritedUntil = recent, now+d.timing.Buffer/2
+	}
+	if recent.FetchedLast.Len() > l.last.Len() {
+		d.setLast(recent.FetchedLast)
+		d.capacity.prices.lastShare = lastShare
 	}
 }
 
@@ -136,10 +142,10 @@ func (d *Dispatcher) Ladder() Rung {
 
 // carries is the events a second that the site can take at a step. It is 0 if the step is not open now.
 func (d *Dispatcher) carries(s step) float64 {
-	if s.parking != parkNone && !d.mayPark(s) || s.last && d.ladder.last.Empty() {
+	if s.parking != parkNone && !d.mayPark(s) {
 		return 0
 	}
-	return 1 / max(d.capacity.time(d.withBuffer(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
+	return 1 / max(d.capacity.time(d.adjusted(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
 }
 
 // mayPark reports whether the stores have the speed and the room for a step's unjudged events.
@@ -179,16 +185,15 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
 	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
-		d.assumeSlow(l.inherited.FetchedLast)
 		l.inherited, l.overloaded = Rung{}, true
 	}
 	d.judgeProbe(now)
-	d.chooseLast()
-	d.extendTrial(now)
+	d.dropRecoveredReadouts()
+	d.assumeSlow()
 	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
 	working := d.capacity.workingFor(now)
-	if !l.short || working == 0 || d.capacity.settling {
+	if !l.short || (working == 0 || d.capacity.settling) && !d.capacity.machines.onLinks() {
 		l.shortSince = now
 	}
 	d.weighSpill(now, b, whole)
@@ -200,6 +205,9 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 		l.overloaded = whole < d.rate*(1+tolerance)
 	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !d.spills.absorbs:
 		l.overloaded = d.outgrowsMemory(b, d.rate-whole, now-l.shortSince)
+	}
+	if d.addSlowReadouts(b) {
+		l.overloaded = l.overloaded && d.carries(step{}) < d.rate
 	}
 	switch {
 	case !l.overloaded:
@@ -237,11 +245,7 @@ func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Du
 func (d *Dispatcher) needed(b backlog) float64 {
 	// A step that waits for a late readout once more adds that wait to the age of every event.
 	added := max(d.waits.provenDelay()*time.Duration(d.step().rounds())-d.flow.waited, 0)
-	most := mostBacklog
-	if d.step().last {
-		most = mostBacklogAtLast
-	}
-	if b.reach+d.rate*added.Seconds() > most*b.room {
+	if b.reach+d.rate*added.Seconds() > mostBacklog*b.room {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
@@ -282,16 +286,7 @@ func (d *Dispatcher) lowestStep(needed, most float64) int {
 		if i < l.at {
 			margin = 1 + tolerance
 		}
-		enough := needed
-		switch {
-		case s.last && !math.IsInf(needed, 1) && i == l.at && d.ticked < l.lastOnTrialUntil:
-			enough = min(needed, d.rate*unprovenLast)
-		case s.last && !math.IsInf(needed, 1): // it loses no event, so the backlog may take its time
-			enough = min(needed, d.rate)
-		case i == 0 && !l.last.Empty(): // whole slices would only keep a queue at the slow readouts
-			enough = max(needed, d.rate)
-		}
-		if carried := d.carries(s); carried > 0 && carried >= min(enough*margin, most*(1-sameCapacity)) {
+		if carried := d.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
 			return i
 		}
 	}

@@ -2,8 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -14,58 +12,68 @@ import (
 const (
 	// mostLast is the largest share of the boards that is fetched last. With more, nearly every event would be judged twice.
 	mostLast = 0.25
-	// A machine counts as slow while its limit is under slowBelow times the beam. The margin keeps the choice steady.
-	slowBelow = 1.5
+	// A machine has recovered once its limit is over recoveredAbove times the beam. The margin keeps the choice steady.
+	recoveredAbove = 1.5
 	// lastShareGuess is the share of a slow machine's fragments that is taken to be fetched, until builders have reported it.
 	lastShareGuess = 0.12
-	// Until the step has been measured, it is kept while it is estimated to carry unprovenLast of the beam.
-	unprovenLast = 0.5
-	// mostBacklogAtLast replaces mostBacklog at this step. The oldest events are in slices that the slow machine already
-	// has, and no prescale would hasten those.
-	mostBacklogAtLast = 0.75
 	// judgedAgain is the share of stage one's work that is done again once the last boards have come.
 	judgedAgain = 0.25
 )
 
-// chooseLast chooses the boards that the step for slow readouts fetches last. The step is closed if there are none.
-func (d *Dispatcher) chooseLast() {
-	c, l, machines := &d.capacity, &d.ladder, d.capacity.machines.all
-	l.last = l.inherited.FetchedLast
+// addSlowReadouts has the machines that are too slow for the beam fetched last, and reports whether it found any.
+// They stay so until they have shown that they have recovered.
+//
+// Fetching a machine last loses no event, so it needs less evidence than a prescale does. It is enough that builders
+// have measured the machine's speed, and that the backlog is more than a healthy site's.
+func (d *Dispatcher) addSlowReadouts(b backlog) (added bool) {
+	c, l := &d.capacity, &d.ladder
 	// A menu with no start boards needs most events whole. A readout that only answers late would be waited for twice.
-	if !l.declared.Start.Empty() && d.waits.provenDelay() < d.timing.Park/4 {
-		for _, limit := range c.limits {
-			if limit.kind != model.ReadoutResource || limit.perS >= slowBelow*d.rate {
-				continue
-			}
-			all := machines[limit.machine].boards
-			spared := all.Minus(l.declared.Start)
-			if more := l.last.Union(spared); 2*spared.Len() > all.Len() && float64(more.Len()) <= mostLast*float64(c.machines.boards) {
-				l.last = more
-			}
+	if l.declared.Start.Empty() || d.waits.provenDelay() >= d.timing.Park/4 {
+		return false
+	}
+	behind := b.reach > leastBacklog*b.room && !d.spills.absorbs
+	for _, limit := range c.limits {
+		m := &c.machines.all[limit.machine]
+		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= d.rate || !l.overloaded && (!behind || m.sending == 0) {
+			continue
+		}
+		spared := m.boards.Minus(l.declared.Start)
+		if more := l.last.Union(spared); 2*spared.Len() > m.boards.Len() && float64(more.Len()) <= mostLast*float64(c.machines.boards) {
+			d.setLast(more)
+			added = true
 		}
 	}
-	for i := range machines {
-		machines[i].last = machines[i].shareOf(l.last)
-	}
+	return added
 }
 
-// extendTrial keeps the step on trial while whole slices from before it are unfinished, and for one measurement more. Its own
-// slices overtake those, whose bytes count only when they end. So the slow machine meanwhile seems to deliver far less than it does.
-func (d *Dispatcher) extendTrial(now time.Duration) {
-	whole := func(a *attempt) bool { return !a.ended && !a.takenBack && !a.probing && a.step.rounds() == 1 }
-	if begun := d.inFlight.last >= 1 || d.capacity.recent.done.last >= 1; begun && slices.ContainsFunc(d.order, whole) {
-		d.ladder.lastOnTrialUntil = now + d.timing.Buffer/8
+// dropRecoveredReadouts ends the step for the machines that have shown ample speed without a probe. That happens under
+// early prescales, which do not fetch them last.
+func (d *Dispatcher) dropRecoveredReadouts() {
+	c, l := &d.capacity, &d.ladder
+	for _, limit := range c.limits {
+		if m := &c.machines.all[limit.machine]; limit.kind == model.ReadoutResource && m.last > 0 && l.at > 0 && limit.perS > recoveredAbove*d.rate {
+			d.setLast(l.last.Minus(m.boards))
+		}
 	}
 }
 
 // assumeSlow gives a limit to the machines that the last dispatcher fetched last. They have been relieved ever since this one
 // took over, so it has had no chance to measure them.
-func (d *Dispatcher) assumeSlow(boards parcel.Set) {
+func (d *Dispatcher) assumeSlow() {
 	c := &d.capacity
 	for i := range c.machines.all {
-		if r := (resource{model.ReadoutResource, i}); c.machines.all[i].shareOf(boards) > 0 && c.limitOf(r) == nil && d.rate > 0 {
+		if r := (resource{model.ReadoutResource, i}); c.machines.all[i].last > 0 && c.limitOf(r) == nil && d.rate > 0 {
 			c.limits = append(c.limits, limit{resource: r, perS: d.rate / 2})
 		}
+	}
+}
+
+// setLast sets the boards that are fetched last.
+func (d *Dispatcher) setLast(boards parcel.Set) {
+	d.ladder.last = boards
+	for i := range d.capacity.machines.all {
+		m := &d.capacity.machines.all[i]
+		m.last = m.shareOf(boards)
 	}
 }
 
@@ -91,8 +99,11 @@ func (m *machines) forgetFresh() {
 	}
 }
 
-// learnLast takes the share of the last boards' fragments that an attempt fetched.
-func (p *prices) learnLast(share float64) { p.lastShare = smooth(cmp.Or(p.lastShare, share), share) }
+// learnLast takes the share of the last boards' fragments that an attempt of so many events fetched.
+func (p *prices) learnLast(share, events float64) {
+	const memoryEvents = 512
+	p.lastShare = (cmp.Or(p.lastShare, lastShareGuess)*memoryEvents + share*events) / (memoryEvents + events)
+}
 
 // savedByLast is the share of a whole event's cost that a machine is spared if all its boards are fetched last. The step saves
 // no messages, and those cost a processor more than they cost a port.

@@ -2,10 +2,12 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // portBound is a site with no spill whose readouts spend little on messages.
@@ -48,10 +50,7 @@ func TestANewDispatcherGoesOnFetchingASlowReadoutLast(t *testing.T) {
 	forSeeds(t, "at a third of its need", portBound, func(t *testing.T, r *rig) {
 		r.ports[slowMachine].speed, r.spillCost = 0.33, 0
 		r.run(react)
-		r.farm = 0
-		r.run(300 * ms)
-		r.farm = large(0).farm
-		r.takeOver()
+		r.replaceDispatcher()
 		if after := r.measure(react); r.dropped+r.lost() > 0 || after.worst > s {
 			t.Errorf("an event waited %v", after.worst)
 		}
@@ -71,4 +70,51 @@ func TestPrescalesFollowInTimeIfFetchingLastDoesNotHelp(t *testing.T) {
 			t.Error("it was fetched last")
 		}
 	})
+}
+
+// replaceDispatcher stops the site for as long as a takeover lasts.
+func (r *rig) replaceDispatcher() {
+	farm := r.farm
+	r.farm = 0
+	r.run(300 * ms)
+	r.farm = farm
+	r.takeOver()
+}
+
+func TestFetchingLastOutlastsPausesAndBursts(t *testing.T) {
+	for name, upset := range map[string]func(*rig){
+		"the slow readout pauses": func(r *rig) { r.ports[slowMachine].freeAt = max(r.ports[slowMachine].freeAt, r.now) + 450*ms },
+		"another readout pauses":  func(r *rig) { r.ports[7].freeAt = r.now + 450*ms },
+		"the dispatcher changes":  (*rig).replaceDispatcher,
+		"the beam has a burst": func(r *rig) {
+			r.load = 1.5
+			r.run(300 * ms)
+			r.load = 1
+		},
+	} {
+		forSeeds(t, name, portBound, func(t *testing.T, r *rig) {
+			r.ports[slowMachine].speed, r.spillCost = 0.33, 0
+			for range 3 {
+				r.run(1700 * ms)
+				upset(r)
+			}
+			if r.run(2 * s); r.dropped+r.unjudged+r.lost() > 0 {
+				t.Error("events were lost or left unexamined")
+			}
+		})
+	}
+}
+
+func TestANewDispatcherMeasuresASlowReadoutBeforeAnySliceHasEnded(t *testing.T) {
+	b := newBench(0)
+	b.Dispatcher = New(Config{Timing: b.timing, Readouts: 8, EventBytes: 1000})
+	builder := b.Join("farm-0", 1<<20)
+	for b.now = 0; b.now < s; b.now += TickEvery {
+		b.Mark(b.now, uint64(b.now/ms), []uint64{0}[b.Blocks():], false)
+		b.Report(b.now, builder, wire.Report{Credit: 3, Laggards: []wire.Laggard{{Readout: 5, Waited: s, Records: 2.5}}})
+		b.Tick(b.now, nil)
+	}
+	if load := b.Loads()[0]; !slices.Equal(load.Nodes, []string{"readout-5"}) || math.Abs(load.Need()-4) > 0.4 {
+		t.Errorf("readout-5 sends a quarter of the beam, and the scarcest resource is %+v", load)
+	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -26,6 +27,12 @@ type machine struct {
 	catchingUp bool
 	// waited is the seconds that recent attempts have waited for it, and fresh is the part that is still to be folded in.
 	waited, fresh float64
+	// lagging is how long builders are waiting for it, if that is far longer than for most, and otherwise 0.
+	lagging time.Duration
+	// standsOut means that this wait looks like a queue, and not like a delay. sending is then the whole events a second
+	// that builders receive from it, or 0 if that is not known.
+	standsOut bool
+	sending   float64
 	// last is the share of its boards that the step for slow readouts fetches last.
 	last float64
 	// spared is the recent events for which it was fetched last, and freshSpared is the part that is still to be folded in.
@@ -92,6 +99,11 @@ func (m *machines) fold(kept float64) {
 			m.slowest = i
 		}
 	}
+}
+
+// onLinks reports whether builders are measuring some machine's speed on their links.
+func (m *machines) onLinks() bool {
+	return slices.ContainsFunc(m.all, func(each machine) bool { return each.sending > 0 })
 }
 
 // namesOf names the readouts on a readout's machine.

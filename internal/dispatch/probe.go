@@ -19,6 +19,8 @@ type probe struct {
 	left          float64
 	// wholeWaits adds up the waits of the whole slices that have ended in the round, and otherWaits those of the others.
 	wholeWaits, otherWaits waitSum
+	// usualWait is the least that the other slices have waited for the slow readouts, in the mean over a round.
+	usualWait time.Duration
 }
 
 type waitSum struct {
@@ -26,7 +28,9 @@ type waitSum struct {
 	attempts int
 }
 
-func (s waitSum) mean() time.Duration { return s.total / time.Duration(max(s.attempts, 1)) }
+func (s *waitSum) add(waited time.Duration) { s.total, s.attempts = s.total+waited, s.attempts+1 }
+
+func (s *waitSum) mean() time.Duration { return s.total / time.Duration(max(s.attempts, 1)) }
 
 // fetchLastOrProbe settles whether an attempt at the step for slow readouts fetches them last, or is built whole as a probe.
 func (d *Dispatcher) fetchLastOrProbe(a *attempt) {
@@ -41,12 +45,16 @@ func (d *Dispatcher) fetchLastOrProbe(a *attempt) {
 
 // noteProbe takes an attempt that has ended.
 func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
-	sum, machines := &d.ladder.probe.otherWaits, &d.capacity.machines
-	if a.probing {
-		sum = &d.ladder.probe.wholeWaits
+	p, machines := &d.ladder.probe, &d.capacity.machines
+	var waited time.Duration
+	if r.Slowest < len(machines.of) && machines.all[machines.of[r.Slowest]].last > 0 {
+		waited = r.Waited
 	}
-	if sum.attempts++; r.Slowest < len(machines.of) && machines.all[machines.of[r.Slowest]].last > 0 {
-		sum.total += r.Waited
+	switch {
+	case a.probing:
+		p.wholeWaits.add(waited)
+	case waited > 0: // a small slice may need nothing from the slow readouts
+		p.otherWaits.add(waited)
 	}
 }
 
@@ -56,12 +64,19 @@ func (d *Dispatcher) judgeProbe(now time.Duration) {
 	if !d.step().last || c.pressed() || !c.measured { // a probe must not add to a queue
 		*p = probe{ends: now + round}
 	}
+	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
+	if p.stretch > 0 && slices.ContainsFunc(c.machines.all, queued) {
+		*p = probe{ends: now + 2*round} // it has failed already, and the rest of it would only lengthen the queue
+	}
 	if now < p.ends {
 		return
 	}
-	// The other slices' wait is the readouts' usual one, unless they queued behind the whole slices.
-	waited, tolerated := p.wholeWaits.mean(), round/16
-	excess := waited - min(p.otherWaits.mean(), d.waits.provenDelay())
+	// The first round has no whole slices, behind which the others could queue.
+	usual := p.otherWaits.mean()
+	if p.stretch > 0 {
+		usual = min(usual, p.usualWait)
+	}
+	excess, tolerated := p.wholeWaits.mean()-usual, round/16
 	stretch, rest := p.stretch, round
 	switch {
 	case p.wholeWaits.attempts == 0:
@@ -71,11 +86,12 @@ func (d *Dispatcher) judgeProbe(now time.Duration) {
 		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
 			return l.kind == model.ReadoutResource && c.machines.all[l.machine].last > 0
 		})
+		d.setLast("")
 	case excess < tolerated/4:
 		stretch *= 4
 	default:
 		stretch *= 2
 	}
 	stretch = min(max(stretch, round/32), round)
-	*p = probe{ends: now + rest, stretch: stretch, left: d.rate * stretch.Seconds()}
+	*p = probe{ends: now + rest, stretch: stretch, left: d.rate * stretch.Seconds(), usualWait: usual}
 }

@@ -308,7 +308,8 @@ func (r *rig) serve(p *port, events float64) time.Duration {
 }
 
 // fetch sends a slice's grants to every machine.
-func (r *rig) fetch(j *job) {
+func (n *node) fetch(j *job) {
+	r := n.rig
 	events, full := float64(j.Range.Len()), float64(rigSliceBytes/rigEventBytes)
 	if r.readout.spilled.Overlaps(j.Range) { // reading the spill costs half as much again
 		events *= 1.5
@@ -334,6 +335,7 @@ func (r *rig) fetch(j *job) {
 			r.sent += cost / r.nominal
 		}
 		at := r.serve(&r.ports[i], cost)
+		n.expect(i, at, events*bytes)
 		if j.Setting.Early || last { // the second step waits for a late answer again
 			at += r.ports[i].delay + r.ports[i].stallEvery
 		}

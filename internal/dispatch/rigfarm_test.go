@@ -22,6 +22,7 @@ type node struct {
 	limps int
 	speed float64 // against the others
 	jobs  []*job
+	late  []latePiece
 }
 
 // job is an attempt. Its work is in whole events.
@@ -39,7 +40,7 @@ func (r *rig) addBuilder(limps int) *node {
 	n.session = builder.NewSession(r.now, r.timing, builder.Link{
 		Able: func() bool { return true }, Obstacles: func() wire.Obstacles { return wire.Obstacles{} }, Hinder: func(wire.Obstacles) {},
 		BufferFill: func() float64 { return min(r.fill, 1) }, Send: func(report wire.Report) { r.Report(r.now, n.record, report) },
-		Ping: func() {}, Close: func() {}, Last: &r.last,
+		Ping: func() {}, Close: func() {}, Last: &r.last, Laggards: n.laggards,
 	})
 	n.describe()
 	r.nodes = append(r.nodes, n)

@@ -15,6 +15,9 @@ import (
 // paceRecovery is how long it takes for slices to follow builders that have become slower for good.
 const paceRecovery = 10 * time.Second
 
+// leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
+const leastInherited = 64
+
 // sliceSize remembers how quickly the builders worked before the site became busy.
 //
 // A site that is short of processor time makes every slice slow. Smaller slices would bring more messages, which make
@@ -36,10 +39,12 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
 	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
 	for _, l := range d.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
-		if l.kind == model.ReadoutResource && d.capacity.machines.all[l.machine].queues() {
-			fitting := (d.timing.Buffer / 2 / leastInFlight).Seconds() / d.capacity.seconds(l, each)
-			events = min(events, max(fitting, d.rate*d.timing.Gather.Seconds(), 1))
+		if longest := d.longestAt(l.resource); longest > 0 {
+			events = min(events, max(longest.Seconds()/d.capacity.seconds(l, each), d.rate*d.timing.Gather.Seconds(), 1))
 		}
+	}
+	if l := &d.ladder; !d.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
+		events = min(events, max(d.beam.rate(d.ticked, d.timing.Park)*max(d.timing.Park/leastInFlight, d.timing.Gather).Seconds(), leastInherited))
 	}
 	// The builder gets more than a modest slice only once it is known to have the time.
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
@@ -52,5 +57,17 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	if d.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
 		modest = max(min(modest, within(d.timing.Park/2, d.flow.pace)), modest/4)
 	}
-	return uint64(max(min(events, max(modest, grown)), 1))
+	return uint64(max(min(events, max(modest, grown), d.cautiousEvents()/timing.Depth), 1))
+}
+
+// longestAt is the most time that one slice should take of a resource that is at its limit, or 0 if there is no such bound.
+func (d *Dispatcher) longestAt(r resource) time.Duration {
+	switch m := &d.capacity.machines.all[r.machine]; {
+	case r.kind != model.ReadoutResource:
+	case m.queues(): // its processor is busy, and smaller slices would cost it more messages
+		return d.timing.Buffer / 2 / leastInFlight
+	case (m.sending > 0 || m.last > 0) && d.waits.provenDelay() < timing.LagAfter:
+		return d.timing.Park / 2 / leastInFlight
+	}
+	return 0
 }

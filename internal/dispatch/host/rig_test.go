@@ -99,6 +99,9 @@ type builder struct {
 	heard    time.Time
 	cannot   string // a menu
 	unlinked []int  // machines that it cannot reach
+	// While it is held, its attempts do not end. Each of its reports has the laggards.
+	held     bool
+	laggards []wire.Laggard
 }
 
 func newRig(t *testing.T, readouts int) *rig { return newSite(t, readouts, 0) }
@@ -476,7 +479,7 @@ func (r *rig) build() {
 		r.deliver(b.at)
 	}
 	var obstacles wire.Obstacles
-	report := wire.Report{Credit: 100}
+	report := wire.Report{Credit: 100, Laggards: b.laggards}
 	if b.setup.Menus[b.cannot] != nil {
 		if obstacles.Menus = []string{b.cannot}; len(b.setup.Menus) == 1 {
 			report.Credit = 0
@@ -502,6 +505,9 @@ func (r *rig) build() {
 }
 
 func (r *rig) try(a wire.Assign, able bool) (result wire.Result, over bool) {
+	if r.builder.held {
+		return result, false
+	}
 	fill := r.builder.setup.Fill
 	for i, m := range r.machines[:r.readouts] {
 		if !able || slices.Contains(a.Skip, i) {

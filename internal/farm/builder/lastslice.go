@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -12,22 +13,40 @@ type LastSlice struct {
 	mu    sync.Mutex
 	rung  wire.Rung
 	given time.Duration
+	// fetchedLastAt is when the rung's FetchedLast was given. That outlasts the whole slices with which slow readouts are probed.
+	fetchedLastAt time.Duration
+	// lastShare is the mean of the recent results' LastShare.
+	lastShare float64
 }
 
 func (l *LastSlice) note(now time.Duration, a *Attempt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !a.Dead {
-		l.rung, l.given = wire.Rung{Level: a.Setting.Level, Early: a.Setting.Early, FetchedLast: a.Setting.FetchedLast}, now
+	if a.Dead {
+		return
+	}
+	l.rung.Level, l.rung.Early, l.given = a.Setting.Level, a.Setting.Early, now
+	if !a.Setting.FetchedLast.Empty() {
+		l.rung.FetchedLast, l.fetchedLastAt = a.Setting.FetchedLast, now
 	}
 }
 
-// since is the rung, or the lowest one if the slice was given before a time.
-func (l *LastSlice) since(at time.Duration) wire.Rung {
+func (l *LastSlice) noteResult(r wire.Result) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.given < at {
-		return wire.Rung{}
+	if r.Ending == wire.Durable && r.LastShare > 0 {
+		l.lastShare = (3*cmp.Or(l.lastShare, r.LastShare) + r.LastShare) / 4
 	}
-	return l.rung
+}
+
+// describe puts into a report what it remembers of the slices that were given since a time.
+func (l *LastSlice) describe(r *wire.Report, since time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.given >= since {
+		r.Recent.Level, r.Recent.Early = l.rung.Level, l.rung.Early
+	}
+	if l.fetchedLastAt >= since {
+		r.Recent.FetchedLast, r.RecentLastShare = l.rung.FetchedLast, l.lastShare
+	}
 }

@@ -35,7 +35,8 @@ type Link struct {
 	Able        func() bool
 	Obstacles   func() wire.Obstacles
 	BufferFill  func() float64
-	BufferBytes func() int64 // may be nil
+	BufferBytes func() int64          // may be nil
+	Laggards    func() []wire.Laggard // may be nil
 	Hinder      func(wire.Obstacles)
 	Send        func(wire.Report)
 	Ping        func()
@@ -79,6 +80,7 @@ func (s *Session) Enter(now time.Duration, a *Attempt, stage wire.Stage) {
 	switch {
 	case stage == Ended:
 		a.Result.Busy = s.open[i].busy
+		s.link.Last.noteResult(a.Result)
 		s.open = slices.Delete(s.open, i, i+1)
 		s.Report(now, a.Result)
 	case stage == wire.Writing && len(s.open) >= s.offered:
@@ -132,7 +134,9 @@ func (s *Session) Report(now time.Duration, results ...wire.Result) {
 
 // Describe answers a setup with a report that has the costs of its menus.
 func (s *Session) Describe(now time.Duration, menus []wire.MenuCosts) {
-	s.send(now, wire.Report{Menus: menus, Recent: s.link.Last.since(now - s.timing.Buffer)})
+	report := wire.Report{Menus: menus}
+	s.link.Last.describe(&report, now-s.timing.Buffer)
+	s.send(now, report)
 }
 
 func (s *Session) send(now time.Duration, r wire.Report) {
@@ -140,6 +144,9 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
 	if s.link.BufferBytes != nil && len(r.Results) > 0 {
 		r.BufferBytes = s.link.BufferBytes()
+	}
+	if s.link.Laggards != nil {
+		r.Laggards = s.link.Laggards()
 	}
 	for _, o := range s.open {
 		r.Progress = append(r.Progress, wire.Progress{Attempt: o.Assign.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})

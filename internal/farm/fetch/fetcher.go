@@ -44,6 +44,8 @@ type Fetcher struct {
 	reads   []*read // of stage two, waiting for room
 	reading int     // bytes of the window that reads hold
 	turn    int     // the readout that is granted first in the next job
+	// laggardTurn is the readout with which the next call of Laggards begins.
+	laggardTurn int
 }
 
 // New makes a fetcher, which connects once Run is called.

@@ -182,5 +182,7 @@ func (r *receiver) answered() {
 	s := r.source
 	r.chargeTrickle(s.granted[0].job)
 	r.window.give(s.granted[0].bytes)
-	s.granted, s.owingSince = s.granted[1:], time.Now()
+	now := time.Now()
+	s.lag.answered(now.Sub(r.start), s.granted[0].at, r.piece.Answer)
+	s.granted, s.owingSince = s.granted[1:], now
 }

@@ -33,6 +33,7 @@ type source struct {
 	eventBytes float64        // the mean record
 	saved      float64        // the share of the records' bytes that packing can be expected to save
 	told       wire.ReleaseID // the last release sent on conn
+	lag        linkLag
 }
 
 func (s *source) grant(r Request, maxBytes int, pack bool) {
@@ -138,7 +139,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	if err != nil {
 		return false
 	}
-	r := receiver{Fetcher: f, source: s, in: wire.NewReader(conn), socket: conn, throttle: throttle{socket: conn}}
+	r := receiver{Fetcher: f, source: s, in: wire.NewReader(countedReader{conn, &s.lag.received}), socket: conn, throttle: throttle{socket: conn}}
 	segmentBytes := conn.Path().SegmentBytes
 	var stalled bool
 	f.change(func() { f.window.linked(segmentBytes); stalled, r.linkBytes = s.stalled, f.window.linkBytes() })

@@ -17,12 +17,13 @@ type work struct {
 	*connection
 	*builder.Attempt
 	stage wire.Stage
-	turn  int // counts stages, so that what is left of an earlier one does nothing
+	turn  int                   // counts stages, so that what is left of an earlier one does nothing
+	asked map[int]time.Duration // when each readout that has yet to send was first asked
 }
 
 func (c *connection) begin(assign wire.Assign) {
 	assign.Setting.FetchedLast = c.fetchedLast(assign)
-	w := &work{connection: c, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
+	w := &work{connection: c, asked: map[int]time.Duration{}, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
 	c.works = append(c.works, w)
 	c.session.Open(c.now, w.Attempt)
 	data := make([]byte, int(assign.Range.Len())*len(c.readouts)*256)
@@ -86,6 +87,9 @@ func (w *work) grant(r fetch.Request) {
 		w.next(fetch.ErrSourceLost)
 		return
 	}
+	if _, again := w.asked[r.Readout]; !again {
+		w.asked[r.Readout] = w.now
+	}
 	g, turn := r.Grant(), w.turn
 	serve := func(p *process, reply func(piece)) { p.readout.answer(g, reply) }
 	call(w.process, w.readouts[r.Readout], time.Second, serve, func(answer piece, ok bool) {
@@ -100,6 +104,7 @@ func (w *work) grant(r fetch.Request) {
 		case answer.Answer == wire.NotYet:
 			w.later(70*time.Millisecond, func() { w.grant(r) })
 		default:
+			delete(w.asked, r.Readout)
 			w.land(r, &answer.Piece, answer.data)
 			w.fetch()
 		}

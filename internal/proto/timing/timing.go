@@ -9,6 +9,9 @@ import (
 // wait for their stores come on top.
 const Depth = 3
 
+// LagAfter is how long a grant may go unanswered before its builder tells the dispatcher that the readout lags.
+const LagAfter = 40 * time.Millisecond
+
 // Timing is the clock settings that dispatcher and builders share. They follow
 // from the site, and change where and when events are judged, never how.
 type Timing struct {

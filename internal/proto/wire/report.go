@@ -92,6 +92,21 @@ type Rung struct {
 	FetchedLast parcel.Set
 }
 
+// Laggard is a readout that has kept a builder waiting since the builder's last report.
+type Laggard struct {
+	Readout int
+	// Waited is the longest time for which a grant has gone without its whole answer.
+	Waited time.Duration
+	// Records is how much the readout has sent meanwhile, counted in its mean records of one event.
+	Records float64
+}
+
+// MostLaggards bounds one report. If more readouts lag, they take turns to be reported.
+const MostLaggards = 64
+
+// recordParts is the number of parts in which a Laggard's record is counted on the wire.
+const recordParts = 256
+
 // Report is a builder's message to the dispatcher.
 type Report struct {
 	// Credit is how many attempts the builder will have open at once. It is
@@ -107,8 +122,11 @@ type Report struct {
 	Menus []MenuCosts
 	// Recent comes with Menus. It is the rung of the builder's last slice, if that was given a moment ago by any dispatcher.
 	Recent Rung
+	// RecentLastShare comes with Recent. It is the LastShare of the builder's last slices, or 0 if that is not known.
+	RecentLastShare float64
 	// Progress has the open attempts, oldest first.
 	Progress []Progress
+	Laggards []Laggard
 	Results  []Result
 }
 
@@ -116,7 +134,7 @@ type Report struct {
 func (r *Report) Append(dst []byte) []byte {
 	return appendFrame(dst, KindReport, func(b []byte) []byte {
 		b = appendNumbers(b, uint64(r.Credit), share(r.BufferFill), uint64(r.BufferBytes), uint64(r.Busy), uint64(r.Recent.Level), bit(r.Recent.Early))
-		b = appendNumbers(appendText(b, string(r.Recent.FetchedLast)), uint64(len(r.Menus)))
+		b = appendNumbers(appendText(b, string(r.Recent.FetchedLast)), share(r.RecentLastShare), uint64(len(r.Menus)))
 		for _, m := range r.Menus {
 			b = appendNumbers(appendText(appendText(b, m.Menu), string(m.Start)), uint64(len(m.Levels)))
 			for _, l := range m.Levels {
@@ -126,6 +144,10 @@ func (r *Report) Append(dst []byte) []byte {
 		b = appendNumbers(b, uint64(len(r.Progress)))
 		for _, p := range r.Progress {
 			b = appendNumbers(b, p.Attempt, uint64(p.Stage), p.Bytes, p.Judged)
+		}
+		b = appendNumbers(b, uint64(len(r.Laggards)))
+		for _, l := range r.Laggards {
+			b = appendNumbers(b, uint64(l.Readout), uint64(l.Waited), uint64(l.Records*recordParts))
 		}
 		for _, e := range r.Results {
 			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes), uint64(e.ProtectedBytes),
@@ -141,6 +163,7 @@ func (r *Report) Append(dst []byte) []byte {
 func DecodeReport(body []byte) (Report, error) {
 	f := fieldsOf(body)
 	r := Report{Credit: f.count(), BufferFill: f.share(), BufferBytes: int64(f.UpTo(1<<63 - 1)), Busy: f.duration(), Recent: Rung{f.count(), f.flag(), parcel.SetOfBytes([]byte(f.text()))}}
+	r.RecentLastShare = f.share()
 	for range f.Length() {
 		m := MenuCosts{Menu: f.text(), Start: parcel.SetOfBytes([]byte(f.text()))}
 		for range f.Length() {
@@ -150,6 +173,9 @@ func DecodeReport(body []byte) (Report, error) {
 	}
 	for range f.Length() {
 		r.Progress = append(r.Progress, Progress{Attempt: f.Number(), Stage: Stage(f.UpTo(uint64(Writing))), Bytes: f.Number(), Judged: f.Number()})
+	}
+	for range f.Length() {
+		r.Laggards = append(r.Laggards, Laggard{Readout: f.count(), Waited: f.duration(), Records: float64(f.Number()) / recordParts})
 	}
 	for len(f.Rest) > 0 && !f.Bad {
 		r.Results = append(r.Results, Result{

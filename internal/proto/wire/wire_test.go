@@ -18,7 +18,7 @@ var (
 	setting = parcel.Setting{Menu: "version", Level: 3, Early: true, Masked: parcel.SetOf(2, 400)}
 	assign  = Assign{Attempt: 7, Range: slice, Block: 12, Setting: setting, Skip: []int{0, 9}, Dead: true, Age: time.Second, ParkAfter: 5, HoldSpill: true, Release: release}
 	result  = Result{Attempt: 7, Ending: TooLarge, Bytes: 5, Fetching: 2, Judging: 6, Waited: 1, ParkedBytes: 7, ProtectedBytes: 3, Writing: 8, Busy: 9, JudgingCPU: 10, Slowest: 11, Unjudged: 4, Released: ids.Of(slice), GivenUp: ids.Of(ids.One(3)), Incomplete: ids.Of(ids.One(5)), DeadTime: ids.Of(ids.One(6))}
-	report  = Report{Credit: 3, BufferFill: 0.25, BufferBytes: 1 << 55, Busy: 12, Recent: Rung{5, true, parcel.SetOf(20, 21)}, Menus: []MenuCosts{{"a", []LevelCost{{1, 1}, {0.5, 0.75}}, parcel.SetOf(3, 90)}, {Menu: "none"}}, Progress: []Progress{{Attempt: 4, Stage: Judging, Bytes: 8, Judged: 9}}, Results: []Result{result}}
+	report  = Report{Credit: 3, BufferFill: 0.25, BufferBytes: 1 << 55, Busy: 12, Recent: Rung{5, true, parcel.SetOf(20, 21)}, RecentLastShare: 0.5, Menus: []MenuCosts{{"a", []LevelCost{{1, 1}, {0.5, 0.75}}, parcel.SetOf(3, 90)}, {Menu: "none"}}, Progress: []Progress{{Attempt: 4, Stage: Judging, Bytes: 8, Judged: 9}}, Laggards: []Laggard{{7, 80, 2.5}}, Results: []Result{result}}
 )
 
 func decodePiece(body []byte) (p Piece, err error) { return p, p.Decode(body) }

@@ -1,0 +1,37 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func TestAReadoutThatAnswersNoCallIsSkippedOnlyIfBuildersWaitForItInVain(t *testing.T) {
+	const silent, other = 4, 5
+	// The beam has ten events for each of the builder's reports.
+	for name, c := range map[string]struct {
+		laggards []wire.Laggard
+		skipped  []int
+	}{
+		"it sends a third of the beam":      {laggards: []wire.Laggard{{Readout: silent, Waited: time.Second, Records: 3.3}}},
+		"builders wait for another readout": {laggards: []wire.Laggard{{Readout: other, Waited: time.Second, Records: 3.3}}},
+		"builders wait for their stores":    {},
+		"it sends nothing":                  {laggards: []wire.Laggard{{Readout: silent, Waited: time.Second}}, skipped: []int{silent}},
+		"it sends a hundredth of the beam":  {laggards: []wire.Laggard{{Readout: silent, Waited: time.Second, Records: 0.1}}, skipped: []int{silent}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 6)
+			r.startRun()
+			r.run(time.Second)
+			r.part(silent, 0, 1, 2, 3, other)
+			r.builder.held, r.builder.laggards = true, c.laggards
+			r.machines[1].spillFill = spillPressed
+			r.run(1700 * ms)
+			if h := r.machines[r.builder.at].Health(r.now); !h.Dispatching || !slices.Equal(h.Skipped, c.skipped) {
+				t.Errorf("the dispatcher says %+v, and should skip %v", h, c.skipped)
+			}
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package dispatch
+
+// Builders report the readouts that keep them waiting, and what those readouts have sent meanwhile. That gives a slow
+// readout's speed within a quarter of a second. Results cannot: they come in bursts, and the readout may spend seconds
+// on slices that were cancelled, or that an earlier dispatcher gave out (journal/measuring-a-readout-on-its-links.md).
+
+import (
+	"math"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// uselessBelow is the share of the beam below which a readout sends too little for any step of the ladder.
+	uselessBelow = 1.0 / 32
+	// fairShare is the share of the beam that must get through for waiting to be better than building without a readout.
+	fairShare = 0.25
+	// A readout stands out if a builder has waited for it for standsOutAfter, while most readouts did not lag at all.
+	standsOutAfter = 3 * timing.LagAfter
+)
+
+// lag is a stretch of time in which one readout has kept builders waiting without a break.
+type lag struct {
+	// since is when the stretch began, and heard is the time of its last report. They are equal if there has been none.
+	since, heard time.Duration
+	// sent is when the readout was last seen to send anything.
+	sent time.Duration
+	// beganWithPause means that it sent nothing at first. A delay begins like that, and a queue does not.
+	beganWithPause bool
+	// records is what it has sent in the stretch. The sum fades with the time constant lagMemory.
+	records float64
+	// waited is the wait in the last report.
+	waited time.Duration
+	// The readout counts as standing out until standsOutUntil.
+	standsOutUntil time.Duration
+}
+
+func lagMemory(t timing.Timing) time.Duration { return t.Park / 2 }
+
+// faded is the weight that a report still has at a given age.
+func faded(t timing.Timing, age time.Duration) float64 {
+	return math.Exp(-float64(age) / float64(lagMemory(t)))
+}
+
+// lasted is the length of the stretch, or 0 if the stretch is over.
+func (l *lag) lasted(t timing.Timing, now time.Duration) time.Duration {
+	if now-l.heard > t.Patience {
+		return 0
+	}
+	return l.heard - l.since
+}
+
+// note takes one builder's report. amongFew means that most readouts have not kept that builder waiting.
+func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amongFew bool) {
+	if l.lasted(t, now) == 0 {
+		// A longer wait began under an earlier dispatcher, so this one cannot tell how it began.
+		since := now - min(report.Waited, timing.LagAfter+t.NoteEvery())
+		*l = lag{since: since, heard: now, sent: since, standsOutUntil: since}
+	}
+	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > lagMemory(t)
+	// Each builder's first report may count bytes that came before the readout began to lag.
+	if report.Records > 0 && now-l.since > timing.LagAfter+t.NoteEvery() {
+		l.sent = now
+	}
+	l.records, l.heard, l.waited = l.records*faded(t, now-l.heard)+report.Records, now, report.Waited
+	if amongFew && report.Waited > standsOutAfter {
+		l.standsOutUntil = now + t.Patience
+	}
+}
+
+// eventsPerS is the speed at which the readout has lately sent its records.
+func (l *lag) eventsPerS(t timing.Timing) float64 {
+	return ratio(l.records, lagMemory(t).Seconds()*(1-faded(t, l.heard-l.since)))
+}
+
+func (l *lag) standsOut(t timing.Timing, now time.Duration) bool {
+	return l.lasted(t, now) > 0 && now < l.standsOutUntil
+}
+
+func (d *Dispatcher) noteLaggards(now time.Duration, laggards []wire.Laggard) {
+	// A builder that waits for many readouts is more likely to be slow itself.
+	few := len(laggards) < wire.MostLaggards && float64(len(laggards)) <= mostLast*float64(len(d.lags))
+	for _, report := range laggards {
+		if report.Readout < len(d.lags) {
+			d.lags[report.Readout].note(d.timing, now, report, few)
+		}
+	}
+	if few && len(laggards) > 0 && !d.capacity.measured { // the backlog would be given out before the next Tick
+		d.surveyLaggards(now)
+	}
+}
+
+// surveyLaggards gives each machine the speed that builders have measured for it, if any.
+func (d *Dispatcher) surveyLaggards(now time.Duration) {
+	t, machines := d.timing, &d.capacity.machines
+	for i := range machines.all {
+		m := &machines.all[i]
+		m.lagging, m.standsOut, m.sending = 0, false, 0
+	}
+	// A readout that only answers late sends whatever it is asked for, which says nothing of its capacity.
+	delayed := d.waits.provenDelay() > standsOutAfter/2
+	d.measuringLaggard = false
+	for i := range d.lags {
+		l, m := &d.lags[i], &machines.all[machines.of[i]]
+		if !l.standsOut(t, now) {
+			continue
+		}
+		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause {
+			continue
+		}
+		if m.standsOut = true; l.sent-l.since >= lagMemory(t) && now-l.sent <= lagMemory(t) {
+			m.sending = max(m.sending, l.eventsPerS(t))
+		} else if m.last == 0 && l.lasted(t, now) < 2*lagMemory(t) {
+			d.measuringLaggard = true
+		}
+	}
+}
+
+// cautiousEvents is the most events that may be in flight while a new dispatcher finds out how slow a readout is, or
+// infinity at any other time. Its whole backlog could keep a slow port busy for seconds, and cannot be taken back.
+func (d *Dispatcher) cautiousEvents() float64 {
+	if d.capacity.measured || !d.measuringLaggard || d.rate == 0 {
+		return math.Inf(1)
+	}
+	return d.rate * lagMemory(d.timing).Seconds() / 2
+}
+
+// Sends reports whether builders are waiting for a readout, which sends them a useful part of the beam.
+func (d *Dispatcher) Sends(now time.Duration, readout int) bool {
+	l := &d.lags[readout]
+	return l.lasted(d.timing, now) > 0 && l.eventsPerS(d.timing) > uselessBelow*d.rate
+}
+
+// WaitsInVainFor reports whether builders are waiting for a readout, and the ladder cannot make up for that. It is so if
+// the readout sends next to nothing. It is also so if the readout sends little, and the ladder has had its chance
+// but dead time goes on.
+func (d *Dispatcher) WaitsInVainFor(now time.Duration, readout int) bool {
+	l, m, t := &d.lags[readout], &d.memory, d.timing
+	ladderFailed := now < m.losingUntil && now-m.losingSince > t.Buffer && l.eventsPerS(t) < fairShare*d.rate
+	return l.lasted(t, now) > lagMemory(t) && (!d.Sends(now, readout) || ladderFailed)
+}
