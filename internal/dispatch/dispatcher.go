@@ -92,6 +92,7 @@ type Dispatcher struct {
 	beam      beam
 	builders  farm
 	capacity  capacity
+	farmSpeed farmSpeed
 	copies    copies
 	memory    memory
 	spills    spills
@@ -118,6 +119,8 @@ type Dispatcher struct {
 	waits    waits
 	trend    trend
 	lags     []lag // by readout
+	// sweeping counts the recent reports that named many readouts as laggards.
+	sweeping float64
 	// measuringLaggard means that a readout has just begun to stand out, and its speed is not yet known.
 	measuringLaggard bool
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
@@ -194,8 +197,10 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	b := d.backlog(now)
 	pressed := d.pressed(elapsed, b)
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
+	d.sweeping *= faded(t, elapsed)
 	d.surveyLaggards(now)
 	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
+	d.farmSpeed.follow(c, elapsed)
 	d.sharedBusy = c.sharedBusy()
 	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)
 	d.steerBuffer(now)

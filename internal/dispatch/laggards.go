@@ -33,6 +33,8 @@ type lag struct {
 	records float64
 	// waited is the wait in the last report.
 	waited time.Duration
+	// singledOut counts the reports that have named it among few. It fades in the same way.
+	singledOut float64
 	// The readout counts as standing out until standsOutUntil.
 	standsOutUntil time.Duration
 }
@@ -64,7 +66,11 @@ func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amon
 	if report.Records > 0 && now-l.since > timing.LagAfter+t.NoteEvery() {
 		l.sent = now
 	}
-	l.records, l.heard, l.waited = l.records*faded(t, now-l.heard)+report.Records, now, report.Waited
+	kept := faded(t, now-l.heard)
+	l.records, l.singledOut, l.heard, l.waited = kept*l.records+report.Records, kept*l.singledOut, now, report.Waited
+	if amongFew {
+		l.singledOut++
+	}
 	if amongFew && report.Waited > standsOutAfter {
 		l.standsOutUntil = now + t.Patience
 	}
@@ -82,6 +88,9 @@ func (l *lag) standsOut(t timing.Timing, now time.Duration) bool {
 func (d *Dispatcher) noteLaggards(now time.Duration, laggards []wire.Laggard) {
 	// A builder that waits for many readouts is more likely to be slow itself.
 	few := len(laggards) < wire.MostLaggards && float64(len(laggards)) <= mostLast*float64(len(d.lags))
+	if !few {
+		d.sweeping++
+	}
 	for _, report := range laggards {
 		if report.Readout < len(d.lags) {
 			d.lags[report.Readout].note(d.timing, now, report, few)
@@ -104,7 +113,8 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 	d.measuringLaggard = false
 	for i := range d.lags {
 		l, m := &d.lags[i], &machines.all[machines.of[i]]
-		if !l.standsOut(t, now) {
+		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
+		if !l.standsOut(t, now) || l.singledOut < 2*d.sweeping {
 			continue
 		}
 		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause {

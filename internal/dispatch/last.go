@@ -34,7 +34,11 @@ func (d *Dispatcher) addSlowReadouts(b backlog) (added bool) {
 	behind := b.reach > leastBacklog*b.room && !d.spills.absorbs
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
-		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= d.rate || !l.overloaded && (!behind || m.sending == 0) {
+		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= d.rate {
+			continue
+		}
+		scarcest := c.seconds(limit, wholeEvent)*d.carries(step{}) >= 1-tolerance
+		if measured := behind && m.sending > 0; !measured && (!l.overloaded || !scarcest) {
 			continue
 		}
 		spared := m.boards.Minus(l.declared.Start)

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -10,6 +11,35 @@ import (
 
 // mostNeed bounds a load, which is infinite for a resource that delivers nothing.
 const mostNeed = model.MostNeed
+
+// farmSpeed is the mean of the whole events a second that the farm could carry, while it is at its limit.
+//
+// The ladder needs the speed of the builders that are present at this moment. On a struggling farm that swings widely, as
+// builders fall silent and return. A load is the inverse of a speed, so a mean of such loads would be far too high.
+type farmSpeed struct {
+	eventsPerS float64
+	// covered is the time over which it is the mean. That grows slowly, since the first samples are from the middle of a change.
+	covered time.Duration
+}
+
+func (s *farmSpeed) follow(c *capacity, elapsed time.Duration) {
+	l := c.limitOf(theFarm)
+	if l == nil {
+		*s = farmSpeed{}
+		return
+	}
+	s.covered = min(s.covered+elapsed/2, c.timing.Buffer)
+	s.eventsPerS += (l.perS*c.builders - s.eventsPerS) * min(ratio(elapsed.Seconds(), s.covered.Seconds()), 1)
+}
+
+// farmLoad is the share of the farm that the beam needs with nothing shed.
+func (d *Dispatcher) farmLoad() float64 {
+	c := &d.capacity
+	if d.farmSpeed.eventsPerS > 0 && c.blocked < d.timing.Buffer/2 {
+		return d.rate / d.farmSpeed.eventsPerS
+	}
+	return c.load(theFarm, c.farmBusy(), wholeEvent.times(d.rate))
+}
 
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
 func (d *Dispatcher) Loads() []model.Load {
@@ -30,7 +60,7 @@ func (d *Dispatcher) Loads() []model.Load {
 	}
 	loads := []model.Load{
 		{Resource: model.BufferResource, Load: d.buffer.load()},
-		{Resource: model.FarmResource, Load: c.load(theFarm, c.farmBusy(), beam)},
+		{Resource: model.FarmResource, Load: d.farmLoad()},
 		{Resource: model.ReadoutResource, Nodes: c.machines.all[readout.machine].names, Load: readoutLoad},
 		{Resource: model.StoresResource, Load: storesLoad},
 		{Resource: model.SpillResource, Nodes: c.machines.namesOf(d.spills.fullest), Load: d.spillLoad()},

@@ -33,3 +33,21 @@ func TestTheLoadOfAFarmThatParksItsBusyEventsDoesNotDrift(t *testing.T) {
 		t.Errorf("the beam needs 460%% of the farm, and the load is %.0f%%", 100*mean)
 	}
 }
+
+func TestTheLoadOfAFarmWhoseBuildersComeAndGoIsNotOverstated(t *testing.T) {
+	r := newRig(small(4, len(charmPrescales), 2, 0).with(costlyProtectedLines))
+	r.run(3 * s)
+	r.farm = 0.5
+	var load, running, samples float64
+	for r.now < 30*s {
+		for _, n := range r.nodes {
+			n.limps = min(r.random.IntN(4), 1) // so that it is silent for a quarter of the time
+			running += float64(n.limps) / float64(len(r.nodes))
+		}
+		r.run(300 * ms)
+		load, samples = load+r.loadOf(model.FarmResource).Need(), samples+1
+	}
+	if got, want := load/samples, samples/running/r.farm; math.Abs(got/want-1) > 0.15 {
+		t.Errorf("the beam needs %.0f%% of the farm, and the mean load is %.0f%%", 100*want, 100*got)
+	}
+}

@@ -61,7 +61,7 @@ func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
 // judgeProbe ends a round when its time is up, and begins the next.
 func (d *Dispatcher) judgeProbe(now time.Duration) {
 	p, c, round := &d.ladder.probe, &d.capacity, d.timing.Park
-	if !d.step().last || c.pressed() || !c.measured { // a probe must not add to a queue
+	if !d.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
 		*p = probe{ends: now + round}
 	}
 	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
