@@ -13,7 +13,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -158,7 +158,7 @@ func reportFailures(cmd *cobra.Command, failures export.Failures) {
 // boardList reads boards and ranges of them, and returns each board once, in order.
 func boardList(texts []string) (boards []int, _ error) {
 	for _, text := range texts {
-		first, last, ok := userapi.BoardRange(strings.TrimSpace(text))
+		first, last, ok := site.BoardRange(strings.TrimSpace(text))
 		if !ok {
 			return nil, fmt.Errorf("%q is not a board, such as 7, or a range, such as 0-11", text)
 		}

@@ -53,6 +53,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	route(mux, s, nodeapi.CallHeartbeat, (*leader).heartbeat)
 	route(mux, s, nodeapi.CallReportBlocks, (*leader).reportBlocks)
+	route(mux, s, nodeapi.CallReportBoards, (*leader).reportBoards)
 	route(mux, s, nodeapi.CallStoreSync, (*leader).storeSync)
 	route(mux, s, nodeapi.CallLease, (*leader).lease)
 	route(mux, s, nodeapi.CallRenew, (*leader).renew)

@@ -26,7 +26,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 	var members []ledger.Member
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		s.Status, members = lg.Status(now), lg.Members()
-		s.Status.Masked = lg.Masked()
+		s.Status.Masked, s.Status.AutoMask = lg.Masked(), lg.AutoMasks(now)
 		if newest := s.Status.Run; newest != nil {
 			s.Runs = append(lg.RunsBefore(newest.Number, runs), *newest)
 		}

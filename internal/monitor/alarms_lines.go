@@ -84,6 +84,11 @@ func (o *observation) maskAlarm(dead []string, losing bool, barren string) {
 		Message: "Events are saved without the masked " + view.Boards(boards),
 		Action:  "Lines that need those boards select less, or nothing. Once they are repaired, use `kestrel board unmask`.",
 	}
+	if own := o.AutoMask.Masked; own == o.Masked {
+		alarm.Action = "Lines that need those boards select less, or nothing. Repair them, and auto_mask puts them back."
+	} else if !own.Empty() {
+		alarm.Action += " auto_mask puts back " + view.Boards(slices.Collect(own.All())) + " by itself."
+	}
 	if len(dead) > 0 {
 		alarm.Message += ", and these lines are dead: " + someOf(dead)
 	}

@@ -32,6 +32,7 @@ var rules = []func(*observation){
 	lateRunAlarm,
 	lostRunAlarm,
 	overflowAlarm,
+	autoMaskAlarm,
 }
 
 // observation is everything that the monitor knows at one moment. Each alarm rule reads it, and adds its alarms to it.

@@ -15,6 +15,8 @@ type Config struct {
 	// BufferBytes is each store's room for parked events, and SpillBytes each readout's room on disk.
 	BufferBytes, SpillBytes int64
 	Keeping
+	// AutoMask is nil on a site where only operators mask boards.
+	AutoMask *AutoMask
 	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
 	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
 	BoardProgram []string

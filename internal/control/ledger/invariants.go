@@ -25,6 +25,7 @@ func (l *Ledger) CheckInvariants() error {
 	c.checkTasks()
 	c.checkDisks()
 	c.checkPages()
+	c.checkAutoMasks()
 	for _, f := range l.fills.list {
 		c.checkBlockRanges(f)
 		c.checkClosedBlocks(f)

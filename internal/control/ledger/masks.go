@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +18,19 @@ import (
 // MaskBoards takes boards out of the detector, which has the given number of boards, or puts them back. The ID at which
 // the change begins is recorded here before any dispatcher hears of it, so no dispatcher can choose an earlier one.
 func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards int, now time.Time) (model.Mask, error) {
+	return sd.changeMask(maskAuthor{who: who, note: func() { sd.head.AutoMask.Disown(parcel.SetOf(request.Boards...)) }}, request, boards, now)
+}
+
+// maskAuthor is whoever changes the mask: an operator, or the site's auto_mask.
+type maskAuthor struct {
+	who string
+	// why is the policy's reason. It is empty for an operator.
+	why string
+	// note updates the policy's state. It is called once the change is certain.
+	note func()
+}
+
+func (sd *schedules) changeMask(by maskAuthor, request userapi.MaskBoards, boards int, now time.Time) (model.Mask, error) {
 	sd.now = now
 	unknown := func(board int) bool { return board < 0 || board >= boards && !sd.head.Masked.Has(board) } // a mask outlives its board
 	if i := slices.IndexFunc(request.Boards, unknown); i >= 0 {
@@ -31,7 +43,7 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 	}
 	switch {
 	case masked == sd.head.Masked:
-		return sd.mask(), sd.answers.beginChange()
+		return sd.mask(), sd.takeOverMask(by, named)
 	case parcel.SetBelow(boards).Minus(masked).Empty():
 		return model.Mask{}, rpc.ErrConflict.With("that would mask every board of the detector")
 	case request.Masked && len(sd.members.suppliers(masked)) == 0:
@@ -41,10 +53,11 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 		return model.Mask{}, err
 	}
 	sd.head.Masked = masked
+	by.note()
 	sd.saveHead()
 	for _, f := range sd.fills.open() {
 		sd.beginScheduling(f)
-		change := model.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(sd.givenAt(f), 0)), Boards: masked}
+		change := model.MaskChange{FromID: sd.dueID(f), GivenNs: int64(max(sd.givenAt(f), 0)), Boards: masked, Auto: by.why != ""}
 		if len(f.Schedule.Masks) > 0 {
 			change.FromID = max(change.FromID, f.Schedule.Masks[len(f.Schedule.Masks)-1].Begins())
 		}
@@ -55,9 +68,31 @@ func (sd *schedules) MaskBoards(who string, request userapi.MaskBoards, boards i
 	if request.Masked {
 		mask.CoversFromID = sd.firstWaiting(mask.FromID)
 	}
-	sd.history.record(who, action, fmt.Sprintf("%s %s, %s", english.PluralWord(named.Len(), "board", ""), named.Ranges(), mask.Since()))
+	detail := boardsText(named)
+	if by.why != "" {
+		detail += " (" + by.why + ")"
+	}
+	sd.history.record(by.who, action, detail+", "+mask.Since())
 	sd.orders.revise()
 	return mask, nil
+}
+
+// takeOverMask handles a command that leaves the mask as it is. If the site's auto_mask had masked some of the named boards,
+// they now stay masked until an operator puts them back.
+func (sd *schedules) takeOverMask(by maskAuthor, named parcel.Set) error {
+	taken := named.Intersect(sd.head.AutoMask.Masked)
+	if err := sd.answers.beginChange(); err != nil || taken.Empty() {
+		return err
+	}
+	by.note()
+	sd.saveHead()
+	sd.history.record(by.who, "board mask", boardsText(taken)+", taken over from auto_mask")
+	sd.orders.revise()
+	return nil
+}
+
+func boardsText(boards parcel.Set) string {
+	return english.PluralWord(boards.Len(), "board", "") + " " + boards.Ranges()
 }
 
 // firstWaiting returns the first ID of the open fill that has no result yet, if that is before the given ID. Otherwise it

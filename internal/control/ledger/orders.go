@@ -88,6 +88,7 @@ func (od *orders) revise() {
 		Protocol:     nodeapi.Protocol,
 		Menu:         od.head.Menu,
 		Masked:       od.head.Masked,
+		AutoMasked:   od.head.AutoMask.Masked,
 		Hosts:        od.hosts(),
 		Succession:   od.members.succession(),
 		ReadoutAddrs: od.readoutAddrs(),

@@ -20,6 +20,7 @@ type schedules struct {
 	orders  *orders
 
 	frontAwaited time.Time // when AwaitFront last began to wait
+	refusal      maskRefusal
 }
 
 // SwitchMenu puts a stored menu in force, for both stages.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/control/automask"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
@@ -27,6 +28,7 @@ type head struct {
 	SiteVersion siteversion.Version `json:"site_version,omitempty"`
 	risk
 	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
+	AutoMask          automask.State      `json:"auto_mask,omitzero"`     // schedules
 	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
 	Moved             []site.Node         `json:"moved,omitempty"`        // only up to format version 4 (upgradePlaces)
 	Hosts             []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher

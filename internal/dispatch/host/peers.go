@@ -45,6 +45,9 @@ type peer struct {
 // stuckAfter is how long a readout may stand still before it is said to hold up the rest.
 func (l *lead) stuckAfter() time.Duration { return l.node.stuckAfter }
 
+// grace is how long a stuck readout is waited for, however full the spills are.
+func (l *lead) grace() time.Duration { return l.node.Dispatch.Timing.Buffer * 7 / 10 }
+
 // silent reports whether a readout does not answer this dispatcher, or answers no builder. The builders get twice the
 // time, since they dial less often.
 func (l *lead) silent(now time.Time, readout int) bool {
@@ -146,7 +149,7 @@ func (l *lead) judgePeers(now time.Time) {
 	spillFill, memoryFill := l.fullest(now, t)
 	sure := !l.unsure && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
-	graceAgo := now.Add(min(l.stuckAfter()-l.node.Dispatch.Timing.Buffer*7/10, 0))
+	graceAgo := now.Add(min(l.stuckAfter()-l.grace(), 0))
 	for i := range l.peers {
 		p := &l.peers[i]
 		if s := l.session; s.reaching[i] > 0 || s.said == 0 && now.Sub(p.reached) <= 2*l.stuckAfter() {

@@ -98,7 +98,10 @@ func (s *Server) Run(ctx context.Context) {
 		out := s.act(func(n *Node, now time.Time) {
 			n.ControlSilent(s.Control.Silence())
 			if next = n.Step(now); n.Dispatching() {
-				s.reporting.Do(func() { running.Go(func() { s.reportBlocks(ctx) }) })
+				s.reporting.Do(func() {
+					running.Go(func() { s.reportBlocks(ctx) })
+					running.Go(func() { s.reportBoards(ctx) })
+				})
 			}
 			gauges.update(s.Env, n, now)
 			for readout, end := n.Callees(now); readout < end; readout++ {

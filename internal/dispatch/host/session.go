@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/dispatch/boardwatch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -33,6 +34,7 @@ type session struct {
 	dated      bool // the dispatcher knows when the oldest events in memory came
 	// unasked holds, for each readout, the first ID that it cannot be asked for.
 	unasked []uint64
+	boards  boardwatch.Watch
 }
 
 func newSession(l *lead) *session {
@@ -150,9 +152,10 @@ func (s *session) revise() {
 			setup.Skipped = append(setup.Skipped, i)
 		}
 	}
+	setup.Watched = s.lead.watched(s.fill)
 	old := s.setup
 	sameKey := func(_, _ []byte) bool { return true }
-	if setup.Session == old.Session && setup.Fill == old.Fill && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
+	if setup.Session == old.Session && setup.Fill == old.Fill && setup.Watched == old.Watched && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
 		setup.Ledger == old.Ledger && slices.Equal(setup.Stores, old.Stores) && slices.Equal(setup.Moved, old.Moved) && slices.Equal(setup.Skipped, old.Skipped) {
 		return
 	}

@@ -94,6 +94,7 @@ func (n *Node) Report(now time.Time, b *dispatch.Builder, report wire.Report) {
 		if s.heard(now, b); b == s.own && len(s.builders) >= spareOwnFrom {
 			report.Credit = 0
 		}
+		s.hearFindings(now, s.names[b], report.Results)
 		s.dispatcher.Report(s.beamTime(now), b, report)
 		s.assign(now)
 	}

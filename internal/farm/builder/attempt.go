@@ -235,7 +235,7 @@ func (a *Attempt) judged(took time.Duration) wire.Stage {
 
 func (a *Attempt) pack() wire.Stage {
 	a.Parcel = a.built.pack(a.Outcomes, &a.room.held, &a.limits.samples)
-	a.Result.ParkedBytes = len(a.room.held)
+	a.Result.ParkedBytes, a.Result.Findings = len(a.room.held), a.built.findings(len(a.Parcel.Events))
 	for _, v := range a.Parcel.Sheet.Verdicts {
 		if v.Reason == parcel.Unjudged {
 			a.Result.Unjudged += int(v.Len())

@@ -36,6 +36,7 @@ import (
 type Builder struct {
 	node.Env
 	readouts []site.Node
+	farmSize int
 	limits   Limits
 	start    time.Time
 	fetcher  *fetch.Fetcher
@@ -73,7 +74,7 @@ type Builder struct {
 // New makes a builder with so many stage-one workers, which get their releases from engines.
 func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
-		Env: env, readouts: env.Site.Of(site.Readout), fetcher: fetcher, stores: stores,
+		Env: env, readouts: env.Site.Of(site.Readout), farmSize: len(env.Site.Of(site.Farm)), fetcher: fetcher, stores: stores,
 		start: time.Now(), summonses: make(chan *summons),
 		events: env.Metrics.Counter("events_built"), bytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),

@@ -24,6 +24,7 @@ type connection struct {
 	*Builder
 	out      *wire.Outbox
 	offering atomic.Bool // whether its last report offered credit
+	prober   prober
 
 	mu      sync.Mutex
 	session *Session
@@ -147,6 +148,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 		return
 	}
 	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menuText: c.setup.Menus[assign.Setting.Menu]}
+	w.prober, w.probe = &c.prober, c.probeBeside(ctx, &w.Job)
 	c.noteAge(assign.Age)
 	building, cancel := context.WithCancel(ctx)
 	c.cancels[assign.Attempt] = cancel

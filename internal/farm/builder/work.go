@@ -25,12 +25,15 @@ type work struct {
 	menuText []byte     // if the setup carries it
 	menu     *menu.Menu // nil for dead time under a menu that is not held
 	slot     *slot      // while it has one
+	prober   *prober
+	probe    *probe // that is made beside this slice, or nil
 }
 
 // run takes the attempt to its end, and tells of each stage. Cancelling building stops it
 // until its parcel is handed to the writer; after that only the end of the connection does.
 func (w *work) run(connected, building context.Context, entered func(wire.Stage)) (err error) {
 	defer w.freeSlot()
+	defer w.probe.learnTimes(&w.Job, false)
 	var room Room
 	if w.Dead {
 		w.menu = w.parsed.get(w.Setting.Menu)
@@ -49,9 +52,11 @@ func (w *work) run(connected, building context.Context, entered func(wire.Stage)
 		switch entered(stage); stage {
 		case wire.Fetching:
 			err = w.fetcher.Fetch(building, &w.Job)
+			w.probe.learnTimes(&w.Job, err == nil)
 		case wire.Judging:
 			err = w.judge(building)
 		case wire.Writing:
+			w.prober.addTo(&w.Result.Findings)
 			err = w.write(connected)
 		default:
 			return err

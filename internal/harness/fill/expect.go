@@ -31,6 +31,7 @@ func (e evidence) violations(r *Report) []string {
 		f.unless(applied.Error == "", "step %s at %.1f s failed: %s", applied.Action, applied.TimeS, applied.Error)
 	}
 	e.checkCounts(&f, r)
+	e.checkMasks(&f, r)
 	checkExpect(&f, e.site.Scenario.Expect, r)
 	if besides, most := r.Incomplete-min(r.Incomplete, e.audit.Spoiled), e.site.Scenario.Expect.Incomplete; e.audited {
 		f.unless(besides <= most, "incomplete: %d events lacked boards, besides those of `bad`, and at most %d may", besides, most)
@@ -93,7 +94,8 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	}
 	judged := float64(r.Rejected + r.Saved - r.Incomplete - r.Debug)
 	check := func(key string, share float64, got uint64, kept float64) {
-		low, high := bounds(share * judged)
+		_, high := bounds(share * judged)
+		low, _ := bounds(share * max(judged-float64(r.Masked), 0)) // a masked board may be one that the menu needs
 		low *= kept
 		f.unless(float64(got) >= low && float64(got) <= high,
 			"menu.%s: %d of %.0f events, where a share of %v means %.0f to %.0f", key, got, judged, share, low, high)

@@ -38,6 +38,7 @@ type Report struct {
 	Unexamined   map[string]uint64 `json:"unexamined"`
 	Quarantined  map[string]uint64 `json:"quarantined"`
 	Incomplete   uint64            `json:"incomplete"`
+	Masked       uint64            `json:"masked"`
 	Debug        uint64            `json:"debug"`
 
 	DeadTimeEvents uint64 `json:"dead_time_events"`
@@ -73,6 +74,7 @@ type Report struct {
 	HostsLost  []string            `json:"hosts_lost"` // whose measurements are missing
 	Deaths     map[string][]string `json:"deaths"`     // that no step caused, by node
 	Faults     []fault.Applied     `json:"faults"`
+	AutoMasks  []MaskChange        `json:"auto_masks"`
 	Violations []string            `json:"violations"`
 }
 
@@ -130,7 +132,7 @@ func (e evidence) report() *Report {
 		Streams: map[string]uint64{}, Prescaled: map[string]uint64{}, Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 		Blocks: e.run.Blocks, BlocksComplete: e.run.Complete, BlocksDamaged: e.run.Damaged, Menus: []string{},
 		Audit:  Audited{e.audit.Blocks, e.audit.Copies, e.audit.Rejudged, round(e.auditTime.Seconds())},
-		Faults: e.faults(),
+		Faults: e.faults(), Masked: totals.Masked, AutoMasks: autoMasks(e.run),
 	}
 	r.Undecided = r.Events - min(r.Events, r.Rejected+r.Saved+r.DeadTimeEvents)
 	maps.Copy(r.Streams, totals.Streams)

@@ -62,6 +62,16 @@ func (r *Report) Summary() string {
 	if more := len(r.Faults) - shortList; more > 0 {
 		row("", "and %d more", more)
 	}
+	if r.Masked > 0 {
+		row("masked", "%s events were judged without some boards", count(r.Masked))
+	}
+	for _, c := range r.AutoMasks[:min(len(r.AutoMasks), shortList)] {
+		if c.Masked.Empty() {
+			row("", "%.1f s: auto_mask put back %s", c.TimeS, c.Unmasked.Ranges())
+		} else {
+			row("", "%.1f s: auto_mask masked %s", c.TimeS, c.Masked.Ranges())
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Deaths)) {
 		row("restarted", "%s, which %s; times: %d", name, r.Deaths[name][0], len(r.Deaths[name]))
 	}

@@ -37,6 +37,21 @@ func (m Mask) Since() string {
 	return since
 }
 
+// AutoMasks is what a site's auto_mask has done, and what it cannot do.
+type AutoMasks struct {
+	// Masked has the boards that the policy has masked, and will put back.
+	Masked parcel.Set `json:"masked,omitempty"`
+	// Spared has the sick boards that its list `never` keeps it from masking.
+	Spared parcel.Set `json:"spared,omitempty"`
+	// Excess has the sick boards that are too many to mask.
+	Excess parcel.Set `json:"excess,omitempty"`
+}
+
+// BoardsOf returns a readout's boards.
+func BoardsOf(readout site.Node) parcel.Set {
+	return parcel.SetBelow(readout.FirstBoard + readout.Boards).Minus(parcel.SetBelow(readout.FirstBoard))
+}
+
 // AllMasked reports whether a node is a readout whose boards are all masked, so that no event needs it.
 func AllMasked(n site.Node, masked parcel.Set) bool {
 	for board := range n.Boards {

@@ -25,6 +25,8 @@ type Orders struct {
 	Menus map[string]MenuText `json:"menus,omitempty"`
 	// Masked is the boards that the next fill will begin without.
 	Masked parcel.Set `json:"masked,omitempty"`
+	// AutoMasked is those of them that the site's auto_mask has masked, and may put back.
+	AutoMasked parcel.Set `json:"auto_masked,omitempty"`
 	// Late is the fills that have ended and that some readout still holds, oldest first.
 	Late []LateFill `json:"late,omitempty"`
 	// Lost is the fills that some readout still holds, and that a recovery has gone on without. Nothing of them is built.

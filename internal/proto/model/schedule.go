@@ -35,6 +35,8 @@ type MaskChange struct {
 	Boards parcel.Set `json:"boards"`
 	// GivenNs is the fill's beam time at the command. The change begins no earlier, even if the beam was past FromID by then.
 	GivenNs int64 `json:"given_ns,omitempty"`
+	// Auto means that the site's auto_mask gave the command, and not an operator.
+	Auto bool `json:"auto,omitempty"`
 	// BeganID, if set, is the later ID at which the change really began, by the decisions in closed blocks.
 	BeganID uint64 `json:"began_id,omitempty"`
 	// NotBefore is set only in orders. It postpones a change that has reached a dispatcher late.

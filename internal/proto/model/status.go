@@ -22,6 +22,7 @@ type Status struct {
 	Menu     string     `json:"menu"`
 	MenuName string     `json:"menu_name"`
 	Masked   parcel.Set `json:"masked_boards"`
+	AutoMask AutoMasks  `json:"auto_mask,omitzero"`
 	Level    int        `json:"prescale_level"`
 	MaxLevel int        `json:"max_prescale_level"`
 	// EarlyPrescales means that the prescales act before their lines run, and that events are built in two steps.

@@ -9,6 +9,7 @@ import (
 var (
 	CallHeartbeat    = rpc.Call[Heartbeat, *model.Orders]{Path: "/v1/heartbeat", Access: rpc.ForNodes}
 	CallReportBlocks = rpc.Call[BlockReport, uint64]{Path: "/v1/blocks/report", Access: rpc.ForNodes}
+	CallReportBoards = rpc.Call[BoardReport, *model.Orders]{Path: "/v1/boards/report", Access: rpc.ForNodes}
 	CallStoreSync    = rpc.Call[StoreSync, StoreOrders]{Path: "/v1/stores/sync", Access: rpc.ForNodes}
 	CallLease        = rpc.Call[LeaseRequest, *Task]{Path: "/v1/tasks/lease", Access: rpc.ForNodes}
 	CallRenew        = rpc.Call[[]Renewal, []uint64]{Path: "/v1/tasks/renew", Access: rpc.ForNodes}

@@ -2,10 +2,7 @@ package userapi
 
 import (
 	"context"
-	"strconv"
-	"strings"
 
-	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
@@ -25,7 +22,7 @@ func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (model.Mask
 // BoardsNamed lists the boards that an operator names, each name being a number, a range or a readout.
 func BoardsNamed(s *site.Site, names ...string) (boards []int, err error) {
 	for _, name := range names {
-		first, last, ok := BoardRange(name)
+		first, last, ok := site.BoardRange(name)
 		if n, listed := s.Find(name); listed && n.Boards > 0 {
 			first, last = n.FirstBoard, n.FirstBoard+n.Boards-1
 		} else if !ok {
@@ -36,17 +33,4 @@ func BoardsNamed(s *site.Site, names ...string) (boards []int, err error) {
 		}
 	}
 	return boards, nil
-}
-
-// BoardRange reads a board's number, or a range of them.
-func BoardRange(text string) (first, last int, ok bool) {
-	from, to, isRange := strings.Cut(text, "-")
-	if !isRange {
-		to = from
-	}
-	first, err := strconv.Atoi(from)
-	if err == nil {
-		last, err = strconv.Atoi(to)
-	}
-	return first, last, err == nil && first <= last && last <= parcel.MaxMember
 }

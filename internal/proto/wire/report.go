@@ -66,6 +66,8 @@ type Result struct {
 	Incomplete, DeadTime ids.Set
 	// Masked means that the parcel's events were judged without some masked boards.
 	Masked bool
+	// Findings tells of the boards' health.
+	Findings Findings
 }
 
 // LevelCost describes the work that is left when a prescale level acts early. Both shares are of level 0's work on whole events.
@@ -154,6 +156,7 @@ func (r *Report) Append(dst []byte) []byte {
 				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Busy), uint64(e.JudgingCPU),
 				uint64(e.Slowest), uint64(e.Waited), share(e.LastShare), uint64(e.Unjudged), bit(e.Masked))
 			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
+			b = e.Findings.append(b)
 		}
 		return b
 	})
@@ -182,7 +185,7 @@ func DecodeReport(body []byte) (Report, error) {
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)), ProtectedBytes: int(f.UpTo(1 << 40)),
 			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
 			Slowest: f.count(), Waited: f.duration(), LastShare: f.share(), Unjudged: f.count(), Masked: f.flag(),
-			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(),
+			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(), Findings: f.findings(),
 		})
 	}
 	return r, f.err()

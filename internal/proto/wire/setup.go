@@ -2,6 +2,7 @@ package wire
 
 import (
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -23,6 +24,8 @@ type Setup struct {
 	Moved []site.Node `json:"moved,omitempty"`
 	// Skipped is the readouts that a builder need not reach in order to offer credit.
 	Skipped []int `json:"skipped,omitempty"`
+	// Watched is the masked boards that builders are to probe, so that the site's auto_mask can put them back.
+	Watched parcel.Set `json:"watched,omitempty"`
 }
 
 // Obstacles is what keeps a builder from working. It is sent at first, and when it changes.

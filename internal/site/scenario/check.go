@@ -40,6 +40,9 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	s.checkEvents(c)
 	s.checkCluster(c)
 	s.CheckFor(c, min(s.Cluster.Racks, s.Cluster.Store))
+	if !s.Plays() { // an export brings its own boards, and the site checks against those
+		s.AutoMask.Check(c, s.Detector.Boards)
+	}
 	for i, step := range s.Steps {
 		s.checkStep(c, fmt.Sprintf("steps[%d]", i), step)
 	}

@@ -31,6 +31,7 @@ type Scenario struct {
 	IgnoreWeights bool            `yaml:"ignore_weights,omitempty"` // of those collisions
 	PageSegments  int             `yaml:"page_segments,omitempty"`  // in a page of the backlog; 0 for the default
 	Play          Play            `yaml:"play,omitempty"`
+	AutoMask      *AutoMask       `yaml:"auto_mask,omitempty,flow"`
 	Keeping       `yaml:",inline"`
 }
 
@@ -105,6 +106,7 @@ type Expect struct {
 	Shed         Policy        `yaml:"shed"`
 	Spill        Policy        `yaml:"spill"`
 	MaxDrain     time.Duration `yaml:"max_drain,omitempty"` // zero: no bound
+	Masked       *uint64       `yaml:"masked,omitempty"`    // at most this many events; nil: no bound
 }
 
 // Policy says whether a fill may, or must, shed or spill.

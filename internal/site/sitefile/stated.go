@@ -26,6 +26,8 @@ type stated struct {
 	SpillBytes    *yamlfile.Bytes `yaml:"spill_bytes,omitempty"`
 	BoardProgram  *command        `yaml:"board_program,omitempty,flow"`
 
+	AutoMask *scenario.AutoMask `yaml:"auto_mask,omitempty,flow"`
+
 	scenario.Keeping `yaml:",inline"`
 }
 
@@ -54,6 +56,7 @@ func ConfigOf(sc scenario.Scenario) site.Config {
 		PageSegments:  sc.PageSegments,
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes), Keeping: sc.WithDefaults(),
+		AutoMask: sc.AutoMask.Policy(),
 	}
 }
 
@@ -62,6 +65,7 @@ func (s *File) stateAll() stated {
 	return stated{
 		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, s.stated.PageSegments, &s.Block,
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
+		cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask),
 		s.stated.Or(s.Scenario.Keeping),
 	}
 }
@@ -93,6 +97,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	}
 	s.Config = ConfigOf(*sc)
 	s.Keeping = st.Or(sc.Keeping).WithDefaults()
+	s.AutoMask = cmp.Or(st.AutoMask, sc.AutoMask).Policy()
 	if st.Rate != nil {
 		s.Rate, s.PeakRate = *st.Rate, *st.Rate
 	}
@@ -144,6 +149,7 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 		racks[store.Rack] = true
 	}
 	s.stated.Or(s.Scenario.Keeping).CheckFor(c, len(racks))
+	cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask).Check(c, d.Boards)
 	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
 	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)

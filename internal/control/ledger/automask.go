@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/automask"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// refusalStands is how long the policy's refusal to mask is shown after the last report that led to it.
+const refusalStands = 3 * time.Second
+
+// maskRefusal is the boards that the policy last could not mask. It is not stored.
+type maskRefusal struct {
+	spared, excess parcel.Set
+	at             time.Time
+}
+
+// ApplyMaskPolicy masks boards and puts them back, as far as the dispatcher's report and the site's policy call for it.
+// It returns ErrAgain while a change is due and cannot be placed yet.
+func (sd *schedules) ApplyMaskPolicy(policy *site.AutoMask, report nodeapi.BoardReport, now time.Time) error {
+	f, state := sd.fills.get(report.Fill), &sd.head.AutoMask
+	if f == nil || f.Ended || report.MaskChanges != len(f.Schedule.Masks) {
+		return nil
+	}
+	readouts := make([]site.Node, len(f.Detector.Cabling))
+	for i := range readouts {
+		readouts[i] = site.Node{Role: site.Readout, Index: i}
+	}
+	d := state.Decide(policy, report, f.Detector.Cable(readouts), sd.head.Masked)
+	if !d.Spared.Empty() || !d.Excess.Empty() {
+		sd.refusal = maskRefusal{d.Spared, d.Excess, now}
+	}
+	if d.Mask.Empty() && d.Unmask.Empty() {
+		return nil
+	} else if err := sd.AwaitFront(now); err != nil {
+		return err
+	}
+	if !d.Unmask.Empty() {
+		request := userapi.MaskBoards{Boards: slices.Collect(d.Unmask.All())}
+		if _, err := sd.changeMask(maskAuthor{automask.Who, "sound again", func() { state.NoteUnmask(d.Unmask, now) }}, request, f.Detector.Boards, now); err != nil {
+			return err
+		}
+	}
+	if d.Mask.Empty() {
+		return nil
+	}
+	request := userapi.MaskBoards{Boards: slices.Collect(d.Mask.All()), Masked: true}
+	_, err := sd.changeMask(maskAuthor{automask.Who, d.Why, func() { state.NoteMask(policy, d.Mask, now) }}, request, f.Detector.Boards, now)
+	if errors.Is(err, rpc.ErrConflict) { // no board would be left
+		sd.refusal = maskRefusal{d.Spared, d.Mask, now}
+	}
+	return err
+}
+
+// AutoMasks says what the policy has masked, and what it cannot.
+func (sd *schedules) AutoMasks(now time.Time) model.AutoMasks {
+	masks := model.AutoMasks{Masked: sd.head.AutoMask.Masked}
+	if now.Sub(sd.refusal.at) < refusalStands {
+		masks.Spared, masks.Excess = sd.refusal.spared.Minus(sd.head.Masked), sd.refusal.excess.Minus(sd.head.Masked)
+	}
+	return masks
+}
+
+// checkAutoMasks checks that the policy claims no board which is in the detector.
+func (c *invariantCheck) checkAutoMasks() {
+	if stray := c.ledger.head.AutoMask.Masked.Minus(c.ledger.head.Masked); !stray.Empty() {
+		c.violated("the boards %s are recorded as masked by auto_mask, and are not masked", stray.Ranges())
+	}
+}

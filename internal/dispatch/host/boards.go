@@ -1,0 +1,102 @@
+package host
+
+// The dispatcher hears of every slice at once, and knows which readouts the builders reach. So it gathers the evidence for
+// automatic masks, and reports it to control, which applies the site's policy. The evidence outlives control's leader.
+
+import (
+	"context"
+	"time"
+
+	"valmont.example/kestrel/internal/dispatch/boardwatch"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+const (
+	// maskAt is the share of the wait for a silent readout after which its mask is asked for. The mask can then arrive
+	// before the readout is given up, so that the waiting events are masked and not incomplete.
+	maskAt = 0.9
+	// boardReportLife is how long a report is tried before a fresh one replaces it.
+	boardReportLife = 500 * time.Millisecond
+)
+
+// watched returns the boards of a fill that the policy has masked.
+func (l *lead) watched(t *tracker) parcel.Set {
+	if t == nil || t.late != nil || l.node.orders.AutoMasked.Empty() {
+		return ""
+	}
+	return l.node.orders.AutoMasked.Intersect(t.ordered.LastMask())
+}
+
+// hearFindings passes a builder's findings to the watch over the boards.
+func (s *session) hearFindings(now time.Time, builder string, results []wire.Result) {
+	if s.fill == nil || len(results) == 0 {
+		return
+	}
+	s.boards.Follow(s.fill.ordered.LastMask(), s.lead.watched(s.fill))
+	for i := range results {
+		s.boards.Hear(now, builder, results[i].Findings)
+	}
+}
+
+// BoardReport returns the evidence that control should hear now, if there is any.
+func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool) {
+	if n.lead == nil || n.lead.unsure || n.lead.session.fill == nil || n.lead.session.fill.late != nil {
+		return report, false
+	}
+	l, s, t := n.lead, n.lead.session, n.lead.session.fill
+	report = nodeapi.BoardReport{Fill: t.id.Number, MaskChanges: len(t.ordered.Masks)}
+	s.boards.Follow(t.ordered.LastMask(), l.watched(t))
+	for i, readout := range n.Readouts {
+		stuck := l.stuck(now, t, i)
+		// A readout that is stuck has not recovered, and one whose memory is full loses fragments through no fault of its boards.
+		if stuck || t.readouts[i].Load.MemoryFill >= memoryPressed {
+			s.boards.Forget(readout.FirstBoard, readout.Boards)
+		}
+		if !stuck || l.masked(t, i) {
+			continue
+		}
+		if dead, is := l.dead(now, t, i); is {
+			report.Dead = append(report.Dead, dead)
+		}
+	}
+	recent := uint64(t.rate.perS * n.Dispatch.Timing.Buffer.Seconds() / 2)
+	report.Sick, report.Sound = s.boards.Streaks(boardwatch.Beam{
+		EventsPerS: t.rate.perS, RecentID: t.vote.NextID - min(recent, t.vote.NextID), LoneBuilder: len(n.Farm) <= 1 && len(s.builders) == 1,
+	})
+	return report, len(report.Sick)+len(report.Sound)+len(report.Dead) > 0
+}
+
+// dead reports whether a stuck readout can supply nothing, and waiting longer for it would lose events.
+func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReadout, is bool) {
+	s, p, f := l.session, &l.peers[readout], &t.readouts[readout]
+	if !l.silent(now, readout) {
+		// The farm has taken all that the readout had, so it is not the farm that holds its feeder back.
+		unfed := p.givenUp && now.Sub(f.moved) > l.stuckAfter() && s.firstUnreleased() >= f.NextID
+		return nodeapi.DeadReadout{Index: readout, For: now.Sub(f.moved), Unfed: true}, unfed
+	}
+	silence := max(now.Sub(p.heard), now.Sub(p.reached))
+	spillFill, memoryFill := l.fullest(now, t)
+	graceOver := silence.Seconds() >= maskAt*l.grace().Seconds()
+	pressed := l.skipped(readout) || graceOver && (memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed)
+	unreached := s.reaching[readout] == 0 && s.said >= min(max(len(l.node.Farm), 1), 2)
+	return nodeapi.DeadReadout{Index: readout, For: silence}, pressed && unreached && now.Sub(l.outnumberedAt) > l.stuckAfter()
+}
+
+// reportBoards sends control the evidence on the boards, whenever this node dispatches and has some.
+func (s *Server) reportBoards(ctx context.Context) {
+	for pace.Sleep(ctx, pace.UntilBeat(ReportEvery)) {
+		var report nodeapi.BoardReport
+		var due bool
+		if s.act(func(n *Node, now time.Time) { report, due = n.BoardReport(now) }); !due {
+			continue
+		}
+		fresh, cancel := context.WithTimeout(ctx, boardReportLife)
+		orders, _ := s.Control.ReportBoards(fresh, report) // reportBlocks logs it if control cannot be reached
+		if cancel(); orders != nil {
+			s.Obey(*orders)
+		}
+	}
+}
