@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -20,6 +21,8 @@ func init() { commands = append(commands, newRunCommand) }
 func newRunCommand(o *options) *cobra.Command {
 	return commandGroup("run", "Start, change, stop and list runs", newRunStartCommand(o), newRunNextCommand(o), newRunStopCommand(o), newRunListCommand(o))
 }
+
+const numberUsage = "the run's `number`, which must be above every number yet used (default: the next)"
 
 func newRunStartCommand(o *options) *cobra.Command {
 	request := userapi.StartRun{Token: rand.Text()}
@@ -71,6 +74,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&menuName, "menu", "", "a menu's `file or version` (default: the one in force, or else, for the toy detector, the reference menu)")
+	flags.Uint32Var((*uint32)(&request.Number), "number", 0, numberUsage)
 	flags.BoolVar(&request.External, "boards", false, "take fragments from outside feeders, not from the generator")
 	flags.Float64Var(&request.Rate, "rate", 0, "events a second from the generator (default: the site's)")
 	flags.DurationVar(&length, "for", 0, "end after this much beam (default: run until stopped)")
@@ -78,26 +82,30 @@ func newRunStartCommand(o *options) *cobra.Command {
 	flags.BoolVar(&request.Partial, "partial", false, "start without waiting for every farm node and store")
 	flags.BoolVar(&newSite, "new-site", false, "like --partial, for a site's first run: your word that the silent stores have never held data; its number is then a large one, in case they have")
 	flags.DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the nodes")
+	cmd.MarkFlagsMutuallyExclusive("number", "new-site")
 	cmd.MarkFlagsMutuallyExclusive("boards", "rate")
 	cmd.MarkFlagsMutuallyExclusive("boards", "for")
 	return cmd
 }
 
 func newRunNextCommand(o *options) *cobra.Command {
-	return &cobra.Command{
+	var number ids.Run
+	cmd := &cobra.Command{
 		Use:   "next",
 		Short: "Change to a new run, with no beam lost",
 		Long:  "Begin a new run at the next block boundary. The fill goes on as it is: boards and nodes notice nothing, and IDs go on counting.",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			defer noticeIfSlow(cmd, "waiting for stores in two racks to record the new run")()
-			run, err := c.Control.NextRun(cmd.Context())
+			run, err := c.Control.NextRunNumbered(cmd.Context(), number)
 			if err != nil {
 				return err
 			}
 			return o.say(cmd, run, "run %d follows on at %s with menu %s", run.Number, run.Start.Local().Format(time.TimeOnly), run.Menu)
 		}),
 	}
+	cmd.Flags().Uint32Var((*uint32)(&number), "number", 0, numberUsage)
+	return cmd
 }
 
 func newRunStopCommand(o *options) *cobra.Command {

@@ -38,6 +38,8 @@ type server struct {
 
 	callers   callers
 	handovers handovers
+	// calls lists all that routes serves. docs/openapi.json is made from it.
+	calls []rpc.Signature
 }
 
 // caller is who made a request, as the history records it.
@@ -107,6 +109,7 @@ func (s *server) routes() http.Handler {
 // route serves one call: it checks the caller, bounds and decodes the request,
 // and hands it to the leader.
 func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Request, Reply], handle func(*leader, caller, Request) (Reply, error)) {
+	s.calls = append(s.calls, call.Signature())
 	limit := int64(rpc.MaxRequestBytes)
 	if call.Access == rpc.ForReaders {
 		limit = maxReaderBytes

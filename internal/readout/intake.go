@@ -181,21 +181,28 @@ func (in *intake) open(t *taking) (err error) {
 	return err
 }
 
+// fillFolder is the format of the name of a fill's folder.
+const fillFolder = "run-%d"
+
 func (in *intake) fillDir(fill ids.Fill) string {
-	return filepath.Join(in.Dir, fmt.Sprintf("run-%d", fill))
+	return filepath.Join(in.Dir, fmt.Sprintf(fillFolder, fill))
 }
 
 // sweep deletes the files of fills that ended while this readout was away, except those that it still takes.
 func (in *intake) sweep(over ids.Fill) {
-	var fills []ids.Fill
-	for ; in.swept < over; in.swept++ {
-		if in.bufferOf(in.swept+1) == nil {
-			fills = append(fills, in.swept+1)
-		}
+	after, taken := in.swept, *in.taking.Load()
+	if over <= after {
+		return
 	}
+	in.swept = over
 	in.cleaning.Go(func() {
-		for _, fill := range fills {
-			in.remove(fill)
+		folders, _ := os.ReadDir(in.Dir) // the numbers can have gaps of millions, so it would not do to try each
+		for _, folder := range folders {
+			var fill ids.Fill
+			_, err := fmt.Sscanf(folder.Name(), fillFolder, &fill)
+			if err == nil && fill > after && fill <= over && !slices.ContainsFunc(taken, func(t taking) bool { return t.Number == fill }) {
+				in.remove(fill)
+			}
 		}
 	})
 }

@@ -32,13 +32,18 @@ type runControl struct {
 func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady error, now time.Time) (model.Run, error) {
 	rc.now = now
 	at := slices.IndexFunc(rc.fills.runs, func(r *run) bool { return r.Token == request.Token && r.Token != "" })
-	var err error
+	unused, err := rc.fills.unusedBefore(request.Number)
+	by := origin{Token: request.Token, StartedBy: who, Unused: unused}
 	switch {
+	case at >= 0 && request.Number != 0 && request.Number != rc.fills.runs[at].Number:
+		err = rpc.ErrConflict.With("this token has started run %d, so it cannot start run %d", rc.fills.runs[at].Number, request.Number)
 	case at >= 0:
+		err = nil
+	case err != nil:
 	case request.Next:
-		at, err = len(rc.fills.runs), rc.beginNext(origin{Token: request.Token, StartedBy: who})
+		at, err = len(rc.fills.runs), rc.beginNext(by)
 	default:
-		at, err = len(rc.fills.runs), rc.beginFill(who, request, notReady)
+		at, err = len(rc.fills.runs), rc.beginFill(by, request, notReady)
 	}
 	if err != nil {
 		rc.answers.awaitRuns(lastNumber(rc.fills.runs)) // the error may name the newest run
@@ -57,7 +62,7 @@ func checkNotStopping(open []*fill) error {
 	return nil
 }
 
-func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady error) error {
+func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady error) error {
 	if request.External && len(request.Beam)+len(request.Faults) > 0 {
 		return rpc.ErrInvalid.With(`"beam" and "board_faults" steer the generator, and this run would take outside feeders; end it with a stop`)
 	}
@@ -71,7 +76,9 @@ func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady e
 	if notReady != nil {
 		return notReady
 	}
-	if err := rc.answers.announce(uint64(rc.fills.nextNumber())); err != nil {
+	who, number := by.StartedBy, rc.fills.nextNumber()+by.Unused
+	by.Absent = rc.members.indexes(site.Readout, false)
+	if err := rc.answers.announce(uint64(number)); err != nil {
 		return err
 	}
 	menu, err := rc.schedules.SwitchMenu(who, request.Menu, rc.now)
@@ -80,12 +87,12 @@ func (rc *runControl) beginFill(who string, request userapi.StartRun, notReady e
 	}
 	f := rc.fills.add(fillRecord{
 		Fill: model.Fill{
-			Number: ids.Fill(rc.fills.nextNumber()), Period: model.Period{
+			Number: ids.Fill(number), Period: model.Period{
 				Start: rc.now.Add(rc.members.startLead()).UTC(), Block: request.Block, External: request.External,
 				Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
 			},
 		},
-		origin:   origin{Token: request.Token, StartedBy: who, Absent: rc.members.indexes(site.Readout, false)},
+		origin:   by,
 		Schedule: rc.schedules.first(),
 	})
 	rc.members.beginList(f.Number)

@@ -22,6 +22,8 @@ type origin struct {
 	Token     string `json:"token"`
 	StartedBy string `json:"started_by"`
 	Absent    []int  `json:"absent,omitempty"`
+	// Unused counts the numbers just below the run's that were passed over, because its caller chose its number.
+	Unused ids.Run `json:"unused,omitempty"`
 }
 
 // runRecord is a run as it is stored. A fill's first run is derived from the fill's record, and gets a record of its
@@ -151,7 +153,7 @@ func (fs *fills) addRun(record runRecord) *run {
 
 // beginRun adds a further run to a fill. Users hear of it once its commit is safe, and nodes never do.
 func (fs *fills) beginRun(record runRecord) *run {
-	record.Number = fs.nextNumber()
+	record.Number = fs.nextNumber() + record.Unused
 	r := fs.addRun(record)
 	fs.saveRun(r)
 	fs.commits.NoteDecision(commitlog.Labels, uint64(r.Number))

@@ -7,6 +7,8 @@
 // later leader can contradict it.
 package rpc
 
+import "reflect"
+
 // Access is the least credential that a call needs.
 type Access int
 
@@ -22,6 +24,18 @@ const (
 type Call[Request, Reply any] struct {
 	Path   string
 	Access Access
+}
+
+// Signature is a Call with its types as values, so that different calls fit in one list.
+type Signature struct {
+	Path           string
+	Access         Access
+	Request, Reply reflect.Type
+}
+
+// Signature describes the call.
+func (c Call[Request, Reply]) Signature() Signature {
+	return Signature{c.Path, c.Access, reflect.TypeFor[Request](), reflect.TypeFor[Reply]()}
 }
 
 // None is an empty request or reply.

@@ -21,13 +21,15 @@ type StartRun struct {
 	Rate     float64         `json:"rate,omitempty"`     // 0: the site's
 	Block    time.Duration   `json:"block_ns,omitempty"` // 0: the site's
 	Beam     []profile.Phase `json:"beam,omitempty"`     // none: constant until stopped
+	// Number is the number that the run is to have. It must be above every number yet used. With 0, control takes the next.
+	Number ids.Run `json:"run,omitempty"`
 	// DefaultMenu lets a run with outside feeders start under a menu that nobody chose, which is the toy detector's.
 	DefaultMenu bool `json:"default_menu,omitempty"`
 	// Partial starts without all farm nodes and stores, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
-	// Next begins a further run of the current fill, at its next block boundary. It needs a Token, and no other field may
-	// be set.
+	// Next begins a further run of the current fill, at its next block boundary. It needs a Token, and no other field but
+	// Number may be set.
 	Next bool `json:"next,omitempty"`
 	// Faults are for the synthetic detector.
 	Faults []profile.BoardFault `json:"board_faults,omitempty"`
@@ -48,7 +50,12 @@ func (c *Client) StartRun(ctx context.Context, request StartRun) (model.Run, err
 
 // NextRun begins a further run of the fill that is being taken, at its next block boundary.
 func (c *Client) NextRun(ctx context.Context) (model.Run, error) {
-	return rpc.Command(ctx, c.conn, CallStartRun, StartRun{Token: rand.Text(), Next: true}, MenuWait)
+	return c.NextRunNumbered(ctx, 0)
+}
+
+// NextRunNumbered is NextRun for a caller that chooses the run's number.
+func (c *Client) NextRunNumbered(ctx context.Context, number ids.Run) (model.Run, error) {
+	return rpc.Command(ctx, c.conn, CallStartRun, StartRun{Token: rand.Text(), Next: true, Number: number}, MenuWait)
 }
 
 // StopRun names the run to stop.

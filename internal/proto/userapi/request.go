@@ -15,6 +15,14 @@ import (
 // demanding is a request with keys that must be given, since their zero values are commands too.
 type demanding interface{ required() []string }
 
+// RequiredKeys lists the keys that a request must have.
+func RequiredKeys(request any) []string {
+	if demands, ok := request.(demanding); ok {
+		return demands.required()
+	}
+	return nil
+}
+
 func (MaskBoards) required() []string { return []string{"masked"} }
 
 func (SwitchLines) required() []string { return []string{"on"} }
@@ -35,8 +43,8 @@ func (r StartRun) check() error {
 	case !r.Next:
 	case r.Token == "":
 		return errors.New(`"next" needs a "token", or a repeat would begin a second run`)
-	case !reflect.DeepEqual(r, StartRun{Token: r.Token, Next: true}):
-		return errors.New(`"next" goes with "token" alone, since the run keeps its fill's beam and menu`)
+	case !reflect.DeepEqual(r, StartRun{Token: r.Token, Next: true, Number: r.Number}):
+		return errors.New(`"next" goes with "token" and "run" alone, since the run keeps its fill's beam and menu`)
 	}
 	return nil
 }
