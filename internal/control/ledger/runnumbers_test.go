@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -63,4 +66,37 @@ func TestASiteThatIsWronglyDeclaredNewUsesNoRunsNumberAgain(t *testing.T) {
 func (r *rig) undoSkip() {
 	r.head.SkippedRuns = packedSet{}
 	r.saveHead()
+}
+
+func TestACallerMayChooseAnyHigherNumber(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	for _, c := range []struct {
+		request userapi.StartRun
+		want    ids.Run
+		refusal error
+	}{
+		{userapi.StartRun{Token: "a", Number: 1}, 0, rpc.ErrConflict},
+		{userapi.StartRun{Token: "a", Number: maxRuns + 1}, 0, rpc.ErrInvalid},
+		{userapi.StartRun{Token: "a", Number: 400_000}, 400_000, nil},
+		{userapi.StartRun{Token: "a", Number: 400_000}, 400_000, nil},
+		{userapi.StartRun{Token: "a", Number: 400_001}, 0, rpc.ErrConflict},
+		{userapi.StartRun{Token: "b", Number: 900_000}, 0, rpc.ErrConflict}, // a refused start uses no number up
+		{userapi.StartRun{Token: "b", Number: 400_000, Next: true}, 0, rpc.ErrConflict},
+		{userapi.StartRun{Token: "b", Number: 400_007, Next: true}, 400_007, nil},
+		{userapi.StartRun{Token: "c", Next: true}, 400_008, nil},
+	} {
+		c.request.Menu, c.request.Rate, c.request.Block = "v1", blockIDs, time.Second
+		if run, err := r.StartRun("op", c.request, nil, r.clock); run.Number != c.want || !errors.Is(err, c.refusal) {
+			t.Fatalf("%+v gives run %d, %v", c.request, run.Number, err)
+		}
+		r.pass(time.Second)
+		r.elect()
+		r.pass(time.Second)
+	}
+	r.restore(nil)
+	_, err := r.tryRecover(userapi.Recover{})
+	if r.must(err); len(r.fills.runs) != 4 || r.fills.nextNumber() != 400_009 {
+		t.Errorf("a recovered ledger has %d runs, and goes on with number %d", len(r.fills.runs), r.fills.nextNumber())
+	}
 }

@@ -1,0 +1,105 @@
+package host
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+var (
+	testPolicy   = &site.AutoMask{After: time.Second, UnmaskAfter: 5 * time.Second, AtMost: 8}
+	thirdReadout = parcel.SetOf(4, 5)
+)
+
+// newPolicedRig starts a run on three readouts, whose spills are as full as given.
+func newPolicedRig(t *testing.T, spillFill float64) *rig {
+	r := newRig(t, 3)
+	detector := model.Detector{Boards: 3 * boardsEach, Cabling: []int{boardsEach, boardsEach, boardsEach}}
+	_, err := r.ledger.StartRun("op", userapi.StartRun{Menu: "a", External: true, Rate: 1000, Block: time.Second, Detector: detector}, nil, r.now)
+	r.must(err)
+	r.run(4 * time.Second)
+	for _, m := range r.machines {
+		m.spillFill = spillFill
+	}
+	return r
+}
+
+// police runs the site under testPolicy, and then requires these boards to be masked.
+func (r *rig) police(d time.Duration, when string, want parcel.Set) {
+	r.Helper()
+	for range d / ReportEvery {
+		r.run(ReportEvery)
+		for _, m := range r.machines {
+			if !m.running() {
+				continue
+			}
+			if report, due := m.BoardReport(r.now); due {
+				if err := r.ledger.ApplyMaskPolicy(testPolicy, report, r.now); !errors.Is(err, ledger.ErrAgain) {
+					r.must(err)
+				}
+			}
+		}
+	}
+	if r.must(r.ledger.CheckInvariants()); r.ledger.Masked() != want {
+		r.Fatalf("%s, the boards %v are masked", when, r.ledger.Masked())
+	}
+}
+
+func TestADeadReadoutIsMaskedJustBeforeItsEventsWouldBeIncomplete(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	r.kill(2)
+	r.police(1100*ms, "while a restart would still lose nothing", "")
+	r.police(time.Second, "once it is overdue", thirdReadout)
+	if spoiled := r.ids(1, func(b built) bool { return without(2)(b) && b.Setting.Masked.Union(b.Cover) != thirdReadout }); len(spoiled) > 0 {
+		t.Errorf("the events %v were built without the readout, and without its mask", spoiled)
+	}
+}
+
+func TestADeadReadoutIsNotMaskedWhileWaitingLosesNothing(t *testing.T) {
+	r := newPolicedRig(t, 0.5)
+	r.kill(2)
+	r.police(10*time.Second, "while the spills have room", "")
+	r.machines[1].spillFill = 0.75
+	r.police(500*ms, "once a spill is nearly full", thirdReadout)
+}
+
+func TestAReadoutThatABuilderReachesIsNotMasked(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	r.part(2, 0, 1)
+	r.police(10*time.Second, "while only the dispatcher misses it", "")
+}
+
+func TestAReadoutWhoseBoardsHaveStoppedIsMaskedUnlessAllHave(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	for _, m := range r.machines {
+		m.stalled = true
+	}
+	r.police(10*time.Second, "while no readout is fed", "")
+
+	r = newPolicedRig(t, 0.9)
+	r.machines[2].stalled = true
+	r.police(2*time.Second, "while one readout is not fed", thirdReadout)
+}
+
+func TestThePolicysMasksOutliveALeaderAndYieldToAnOperator(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	r.kill(2)
+	r.police(2*time.Second, "without the readout", thirdReadout)
+	r.elect()
+	r.start(2)
+	r.run(4 * time.Second)
+	r.mask(true, 5)
+	report, _ := r.machines[r.dispatchers()[0]].BoardReport(r.now)
+	report.Sound = map[int]time.Duration{4: time.Hour, 5: time.Hour}
+	r.must(r.ledger.ApplyMaskPolicy(testPolicy, report, r.now))
+	r.police(time.Second, "once both boards are sound", parcel.SetOf(5))
+	report.Sick = report.Sound
+	r.must(r.ledger.ApplyMaskPolicy(testPolicy, report, r.now))
+	r.police(time.Second, "after a report that the unmask has overtaken", parcel.SetOf(5))
+}
