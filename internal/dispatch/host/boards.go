@@ -9,15 +9,17 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch/boardwatch"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
-	// maskAt is the share of the wait for a silent readout after which its mask is asked for. The mask can then arrive
-	// before the readout is given up, so that the waiting events are masked and not incomplete.
-	maskAt = 0.9
+	// A silent readout's mask should arrive before the readout is given up, so that the waiting events are masked and not
+	// incomplete. A mask takes about 0.2 s to reach two racks. So it is asked for after the share maskAt of the usual wait,
+	// and that wait is stretched to maskAwaitedUntil while control has yet to answer and the readouts' memory lasts.
+	maskAt, maskAwaitedUntil = 0.9, 1.2
 	// boardReportLife is how long a report is tried before a fresh one replaces it.
 	boardReportLife = 500 * time.Millisecond
 )
@@ -37,11 +39,17 @@ func (s *session) hearFindings(now time.Time, builder string, results []wire.Res
 	}
 	s.boards.Follow(s.fill.ordered.LastMask(), s.lead.watched(s.fill))
 	for i := range results {
-		s.boards.Hear(now, builder, results[i].Findings)
+		found := results[i].Findings
+		s.boards.Hear(now, builder, found)
+		for readout := range s.unheardServed {
+			if found.EndID != 0 && !model.AllMasked(s.lead.node.Readouts[readout], found.Unchecked) {
+				s.unheardServed[readout] = now
+			}
+		}
 	}
 }
 
-// BoardReport returns the evidence that control should hear now, if there is any.
+// BoardReport returns the evidence that control should hear now, if there is any. BoardsReported must follow each report.
 func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool) {
 	if n.lead == nil || n.lead.unsure || n.lead.session.fill == nil || n.lead.session.fill.late != nil {
 		return report, false
@@ -50,6 +58,11 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 	report = nodeapi.BoardReport{Fill: t.id.Number, MaskChanges: len(t.ordered.Masks)}
 	s.boards.Follow(t.ordered.LastMask(), l.watched(t))
 	for i, readout := range n.Readouts {
+		if _, listed := s.unheardServed[i]; now.Sub(l.peers[i].heard) <= l.stuckAfter()/2 {
+			delete(s.unheardServed, i)
+		} else if !listed {
+			s.unheardServed[i] = time.Time{}
+		}
 		stuck := l.stuck(now, t, i)
 		// A readout that is stuck has not recovered, and one whose memory is full loses fragments through no fault of its boards.
 		if stuck || t.readouts[i].Load.MemoryFill >= memoryPressed {
@@ -59,7 +72,7 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 			continue
 		}
 		if dead, is := l.dead(now, t, i); is {
-			report.Dead = append(report.Dead, dead)
+			report.Dead, l.peers[i].maskAsked = append(report.Dead, dead), true
 		}
 	}
 	recent := uint64(t.rate.perS * n.Dispatch.Timing.Buffer.Seconds() / 2)
@@ -67,6 +80,19 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 		EventsPerS: t.rate.perS, RecentID: t.vote.NextID - min(recent, t.vote.NextID), LoneBuilder: len(n.Farm) <= 1 && len(s.builders) == 1,
 	})
 	return report, len(report.Sick)+len(report.Sound)+len(report.Dead) > 0
+}
+
+// BoardsReported records that control has answered the last report, or never will.
+func (n *Node) BoardsReported() {
+	for i := 0; n.lead != nil && i < len(n.lead.peers); i++ {
+		n.lead.peers[i].maskAsked = false
+	}
+}
+
+// awaitsMask reports whether a silent readout should not be given up yet, because its mask may be on the way.
+func (l *lead) awaitsMask(now time.Time, readout int) bool {
+	p := &l.peers[readout]
+	return p.maskAsked && now.Sub(p.heard).Seconds() < maskAwaitedUntil*l.grace().Seconds()
 }
 
 // dead reports whether a stuck readout can supply nothing, and waiting longer for it would lose events.
@@ -81,8 +107,18 @@ func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReado
 	spillFill, memoryFill := l.fullest(now, t)
 	graceOver := silence.Seconds() >= maskAt*l.grace().Seconds()
 	pressed := l.skipped(readout) || graceOver && (memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed)
-	unreached := s.reaching[readout] == 0 && s.said >= min(max(len(l.node.Farm), 1), 2)
-	return nodeapi.DeadReadout{Index: readout, For: silence}, pressed && unreached && now.Sub(l.outnumberedAt) > l.stuckAfter()
+	return nodeapi.DeadReadout{Index: readout, For: silence}, pressed && s.unreached(now, readout) && now.Sub(l.outnumberedAt) > l.stuckAfter()
+}
+
+// unreached reports whether no builder can get fragments from a readout. A connection to a frozen machine stays open for
+// seconds, and for ever if it is idle. So it is enough that those who have asked get nothing, and that no slice is built with it.
+func (s *session) unreached(now time.Time, readout int) bool {
+	if s.said < min(max(len(s.lead.node.Farm), 1), 2) { // one builder's word is not enough
+		return false
+	}
+	at := s.beamTime(now)
+	return s.reaching[readout] == 0 ||
+		s.dispatcher.WaitsInVainFor(at, readout) && !s.dispatcher.Sends(at, readout) && now.Sub(s.unheardServed[readout]) > s.lead.stuckAfter()/2
 }
 
 // reportBoards sends control the evidence on the boards, whenever this node dispatches and has some.
@@ -98,5 +134,6 @@ func (s *Server) reportBoards(ctx context.Context) {
 		if cancel(); orders != nil {
 			s.Obey(*orders)
 		}
+		s.act(func(n *Node, _ time.Time) { n.BoardsReported() })
 	}
 }

@@ -40,9 +40,12 @@ func (r *rig) police(d time.Duration, when string, want parcel.Set) {
 				continue
 			}
 			if report, due := m.BoardReport(r.now); due {
+				r.run(200 * ms) // as long as a commit may take to reach the stores
 				if err := r.ledger.ApplyMaskPolicy(testPolicy, report, r.now); !errors.Is(err, ledger.ErrAgain) {
 					r.must(err)
 				}
+				r.run(30 * ms)
+				m.BoardsReported()
 			}
 		}
 	}

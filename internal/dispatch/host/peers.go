@@ -37,6 +37,8 @@ type peer struct {
 	givenUp bool
 	// excused means that it is stuck and masked. It is waited for again as soon as it is unmasked.
 	excused bool
+	// maskAsked means that control has been told that it is dead, and has not answered yet.
+	maskAsked bool
 	// halted means that its machine answers and its process does not, so that it takes no marks.
 	halted bool
 	regard wire.Regard
@@ -166,7 +168,7 @@ func (l *lead) judgePeers(now time.Time) {
 		case l.session.dispatcher.Carrying(l.session.beamTime(now)): // it is still sending fragments, and only its answers or its newest marks are late
 		case l.silent(now, i) && l.servesBuilders(now, i):
 		case !p.givenUp && !p.excused && len(l.session.builders) > 0:
-			p.givenUp = sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i))
+			p.givenUp = sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i) && !l.awaitsMask(now, i))
 		}
 	}
 	l.regardPeers(now, t, spillFill, memoryFill)

@@ -35,6 +35,8 @@ type session struct {
 	// unasked holds, for each readout, the first ID that it cannot be asked for.
 	unasked []uint64
 	boards  boardwatch.Watch
+	// unheardServed has the readouts that do not answer this dispatcher, each with the time when a slice was last built with it.
+	unheardServed map[int]time.Time
 }
 
 func newSession(l *lead) *session {
@@ -43,7 +45,7 @@ func newSession(l *lead) *session {
 	s := &session{
 		lead: l, number: n.Boot + n.sessions, setup: &wire.Setup{}, unasked: slices.Repeat([]uint64{never}, len(n.Readouts)),
 		obstacles: map[*dispatch.Builder]*wire.Obstacles{}, reaching: make([]int, len(n.Readouts)),
-		names: map[*dispatch.Builder]string{}, spoke: map[*dispatch.Builder]time.Time{},
+		names: map[*dispatch.Builder]string{}, spoke: map[*dispatch.Builder]time.Time{}, unheardServed: map[int]time.Time{},
 	}
 	config := n.Dispatch
 	config.Stamp = s.stamp

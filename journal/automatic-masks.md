@@ -1,0 +1,59 @@
+# Masking sick boards by a policy
+
+## The problem
+
+One silent board of 480 made every event incomplete until a person masked it. In a trial, a dead readout cost 26,549 events in the 33 s before its mask. At 30 MHz, each minute of such a wait costs 180,000 saved events. The aim was a mask within 2 s of the fault, the board back within 10 s of its recovery, and no mask for any fault of the farm.
+
+## Where the evidence comes from
+
+| Option | Verdict |
+|---|---|
+| Control acts on its own alarms, which come from counters in the farm's heartbeats | Not built. On a site of production's size a farm node beats every 2 s, and a rate needs two beats. A new leader would also start with no evidence |
+| Each readout checks its own fragments | Not built. Every event waits for the slowest readout, and a readout with one board cannot tell that the board is out of step |
+| Builders add the sick boards to each slice's result, and the dispatcher times the streaks | Chosen. A healthy slice costs a few more bytes. The evidence reaches control within 50 ms, and outlives control's leader |
+
+Control still decides, so the policy's bounds and memory are in the ledger, and its masks take the operator's path.
+
+## How a masked board's recovery is seen
+
+Builders do not ask a wholly masked readout for anything. In production each board has its own readout, so that is the usual case.
+
+| Option | Verdict |
+|---|---|
+| Unmask on a timer, and see what happens | Not built. Each try on a dead board would make about a second of events incomplete |
+| Let some slices include the masked readout | Not built. A readout that hangs, or that sends oversized noise, could then delay or kill real events |
+| Probe beside a slice, through the builder's fetcher | Dropped after reading the fetcher. It serves jobs in order within one window, so a probe of a hung readout could hold up the slices behind it |
+| Probe beside a slice, on a connection of its own | Chosen |
+
+## When to mask a dead readout
+
+The dispatcher gives a silent readout up after 70% of `readout_buffer` if there is no spill, and the waiting events then become incomplete. A mask that arrives first saves them. A mask that is asked for too early costs at least 6 s of masked events for a restart that would have cost nothing.
+
+These runs had three readouts at 1,000 events/s with no spill. One readout was killed for 0.9 s, which must not be masked. Then one was killed, one paused and one cut off, for 5 to 6 s each. Each of the first two rows is one run.
+
+| Rule | Mask after a kill, a pause, a cut | Incomplete events |
+|---|---|---|
+| No builder has a connection to the readout | 1.3 s, 3.4 s, 3.2 s | 8,295 |
+| Also if builders wait for it in vain, and no slice is built with it | 1.3 s, 1.2 s, 1.3 s | 1,479 |
+| The same, and the dispatcher waits up to 0.28 s longer for control's answer | 1.3 s, 1.2 s, 1.3 s | 0 in two runs, of which one had 480 boards and events of 120 KB |
+
+I had wrongly taken an open connection for reach. A connection to a frozen machine stays open for 3 s, and for ever if it is idle. I had also guessed that a commit takes 20 ms, but a mask must reach the stores' mirrors first, and stores call every 200 ms. In the second run, one mask lost that race by about 50 ms.
+
+## Smaller choices
+
+- **Half of a slice's events.** Masking a board that spoils a tenth of the events would trade that tenth, which quarantine keeps, for all the physics that needs the board. That is for a person to decide.
+- **All or nothing at the limit.** Masking 8 of 60 dead boards makes no event whole.
+- **The wait before an unmask backs off, and the wait before a mask does not.** A flapping board would otherwise cost more incomplete events each time.
+
+## Measured
+
+All runs were on two cores, with no spill and the default times. None had dead time.
+
+| Scenario | Masked, after the fault | Put back, after the recovery |
+|---|---|---|
+| `examples/scenarios/auto-mask.yaml`: a silent, a garbled and a slipped board | 1.1 s each | 5.1 s each |
+| Control's leader killed 0.5 s after the fault, and again 1 s before the unmask was due | 2.0 s | 5.5 s |
+| One board in each of 8 readouts, at 20 events/s | 1.1 s | 5.3 s, and 10.3 s after a relapse |
+| Sound boards, while farm nodes and the dispatcher were killed, paused, cut off and slowed | No mask | |
+
+No run was made at production's size. There, control places a mask about a second further ahead of the beam. That delays the unmask and the mask of a board that is out of step, but not the relief from a dead board.
