@@ -40,7 +40,8 @@ func newStandingCommand(o *options) *cobra.Command {
 	absent := set("absent", model.Absent, "Stop waiting for a readout or store that will not come back soon",
 		"Events are built without an absent readout, so none is whole. The copies on an absent\nstore count as destroyed: a block that has no other copy ends as damaged.")
 	absent.Flags().BoolVar(&loseData, "lose-data", false, "write off a store even if it may hold a last copy")
-	return commandGroup("node", "Retire a node, record it as absent or present, or move a readout",
+	return commandGroup("node", "Drain nodes for maintenance, retire or forget them, or move a readout",
+		newOKToStopCommand(o), newDrainCommand(o), newResumeCommand(o), newForgetCommand(o),
 		newMoveCommand(o),
 		set("retire", model.Retired, "Take a farm node or store out of use, without loss",
 			"A store's data is first copied to other stores. The command returns when the store\ncan be switched off; if it is interrupted, the move goes on."),

@@ -39,6 +39,7 @@ type leader struct {
 	strays     strays
 	lists      lists
 	handovers  *handovers
+	demands    []model.Demand // the latest samples, which only measureDemand uses
 	version    atomic.Pointer[versionState]
 
 	commitWanted pace.WakeUp
@@ -59,7 +60,9 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	lg, err := ledger.Open(ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}, stored, time.Now())
+	config := ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}
+	config.WriteOffAfter = cmp.Or(s.site.WriteOffAfter, site.DefaultWriteOffAfter)
+	lg, err := ledger.Open(config, stored, time.Now())
 	if err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
-	go l.every(watchPeriod, func() { l.look() })
+	go l.every(watchPeriod, func() { l.tend(l.look()) })
 	go l.watchAlgorithms(ctx)
 	recovered, err := l.commitAll(ctx, store)
 	if recovered != nil {

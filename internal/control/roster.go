@@ -6,11 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor"
-	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/proto/rpc"
-	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -32,6 +29,9 @@ type roster struct {
 type pulse struct {
 	*nodeapi.Heartbeat
 	at time.Time
+	// unreadySince is when the node was last ready, or else first heard. A restart does not renew it, or a node that
+	// keeps crashing would hold up every start.
+	unreadySince time.Time
 }
 
 func newRoster(nodes int, now time.Time) *roster {
@@ -48,7 +48,11 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 		}
 		r.beamUntil = now
 	}
-	r.nodes[beat.Node.Name()] = pulse{&beat, now}
+	p := pulse{Heartbeat: &beat, at: now, unreadySince: now}
+	if last := r.nodes[beat.Node.Name()]; last.Heartbeat != nil && !beat.Ready {
+		p.unreadySince = last.unreadySince
+	}
+	r.nodes[beat.Node.Name()] = p
 }
 
 func (p pulse) alive(now time.Time) bool {
@@ -70,41 +74,6 @@ func (r *roster) pulses(members []ledger.Member) []pulse {
 		list[i] = r.nodes[m.Node.Name()]
 	}
 	return list
-}
-
-// checkReady says which nodes keep a run from starting. Nodes that joined without
-// being in the site file, and those not present, are never waited for. Nor is a store that reports a bad disk.
-func (r *roster) checkReady(members []ledger.Member, partial bool, now time.Time) error {
-	var missing []string
-	var explained error
-	farms, racks := 0, map[int]bool{}
-	for i, p := range r.pulses(members) {
-		m := members[i]
-		switch ready := p.alive(now) && p.Ready; {
-		case m.Standing != model.Present || m.Node.Role == site.Control:
-		case ready && m.Node.Role == site.Farm:
-			farms++
-		case ready && m.Node.Role == site.Store:
-			racks[m.Node.Rack] = true
-		case m.Node.Role == site.Store && p.alive(now) && p.diskOutOfOrder():
-		case !ready && m.Listed && (!partial || m.Node.Role == site.Readout):
-			missing = append(missing, m.Node.Name())
-			if p.alive(now) && p.Obstacle != nil && (explained == nil || p.Obstacle.Lasting) {
-				explained = userapi.RefuseStart(m.Node.Name(), p.Obstacle)
-			}
-		}
-	}
-	switch {
-	case explained != nil:
-		return explained
-	case len(missing) > 0:
-		return rpc.ErrNotReady.With("not ready: %s", view.SomeOf(missing))
-	case farms == 0:
-		return rpc.ErrNotReady.With("no farm node is ready")
-	case len(racks) < 2:
-		return rpc.ErrNotReady.With("the stores that are ready do not span two racks")
-	}
-	return nil
 }
 
 // looksNew reports whether every readout has said that it knows of no run.

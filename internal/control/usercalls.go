@@ -95,7 +95,8 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 			if request.External && l.site.ScenarioCabling != nil {
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}
-			notReady = cmp.Or(notReady, l.roster.checkReady(needed, request.Partial, now))
+			question := startQuestion{request: request, needs: l.site.StartNeeds, demand: lg.Demand().At(request.Rate), first: lg.Orders().Fill == nil}
+			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now))
 		}
 		return lg.StartRun(c.who, request, notReady, now)
 	})

@@ -40,7 +40,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 	var spares map[string][]string
 	s.Misfits, spares = l.roster.recentMisfits(time.Now())
 	for _, m := range members {
-		s.Members = append(s.Members, monitor.Member{Node: m.Node, Entry: m.Entry, Standing: m.Standing, Segments: m.Segments, Spares: spares[m.Node.Name()]})
+		s.Members = append(s.Members, monitor.Member{Node: m.Node, Entry: m.Entry, Standing: m.Standing, Drain: m.Drain, Segments: m.Segments, Spares: spares[m.Node.Name()]})
 	}
 	s.Failing = l.algorithms.nowFailing()
 	s.MenuWarning, _ = l.algorithms.warning.Load().(string)

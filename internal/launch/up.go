@@ -151,7 +151,7 @@ func checkNodesUp(nodes []site.Node, status model.Status) error {
 	up := map[string]bool{}
 	upAt := map[place]int{} // since control may know a store or a farm node by another number
 	for _, n := range status.Nodes {
-		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Role == site.Store || n.Standing == model.Absent || n.Standing == model.Retired)
+		up[n.Name] = n.Alive && (n.Ready || refuses(n) || n.Role == site.Store || n.Drain.InForce() || n.Standing == model.Absent || n.Standing == model.Retired)
 		if up[n.Name] {
 			upAt[place{n.Role, n.Host}]++
 		}

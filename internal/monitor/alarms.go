@@ -20,10 +20,13 @@ func criticalIf(critical bool) model.Severity {
 	return model.Warning
 }
 
+// inMaintenance reports whether a node is expected to be down.
+func inMaintenance(n model.NodeStatus) bool { return n.Drain.InForce() && !n.Drain.WasDown }
+
 func silenceAlarms(o *observation) {
 	answers := func(n model.NodeStatus) bool { return !silent(n) }
 	ofRole := func(role site.Role, critical bool, action string) {
-		names := o.nodes(role, silent)
+		names := o.nodes(role, func(n model.NodeStatus) bool { return silent(n) && (!inMaintenance(n) || critical && o.running()) })
 		o.raiseIf(len(names) > 0, criticalIf(critical), string(role)+"_silent", "No word from "+someOf(names), action, model.Parties(model.PartyNode, names...)...)
 	}
 	if len(o.nodes(site.Readout, func(n model.NodeStatus) bool { return silent(n) && !o.allMasked(n) })) > 0 {
@@ -64,9 +67,13 @@ func storageAlarms(o *observation) {
 		message, action = "Nothing can be read or started: "+o.ledger.Unchecked, o.ledger.UncheckedAction
 	}
 	o.raiseIf(len(o.Backlog.Awaited) > 0 && credible("store_awaited"), model.Critical, "store_awaited", message, action, model.Parties(model.PartyNode, o.Backlog.Awaited...)...)
+	action = "Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room."
+	if len(o.nodes(site.Store, inMaintenance)) > 0 {
+		action = "Repair waits for the drained stores until their drain ends. Take no store of another rack down. If they will not come back, give `kestrel node resume --force`."
+	}
 	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), model.Warning, "under_replicated",
 		view.Counted(o.Storage.UnderReplicated, "segment is", "segments are")+" not on two racks",
-		"Repair is automatic. Take no other store down until this clears; if it does not, check that another rack has room.", silentStores...)
+		action, silentStores...)
 }
 
 func taskAlarms(o *observation) {

@@ -45,6 +45,7 @@ type Member struct {
 	Entry    site.Node
 	Node     site.Node
 	Standing model.Standing
+	Drain    model.Drain
 	Segments int      // how many it holds, if it is a store
 	Spares   []string // the addresses of the spares that stand by, if it is a readout
 }

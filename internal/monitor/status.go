@@ -49,7 +49,7 @@ func describeNode(m Member, p pulse, now, began time.Time) model.NodeStatus {
 	node := model.NodeStatus{
 		Name: m.Node.Name(), Role: m.Node.Role, Host: m.Node.Host, Rack: m.Node.Rack, Standing: m.Standing,
 		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
-		Spares: m.Spares,
+		Spares: m.Spares, Drain: m.Drain,
 	}
 	if p.last.Heartbeat != nil {
 		node.SilentS, node.Version = max(min(now.Sub(p.last.at).Seconds(), node.SilentS), 0), p.last.Program

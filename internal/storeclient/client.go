@@ -95,7 +95,8 @@ type Client struct {
 	mu       sync.Mutex
 	closed   bool
 	writable []site.Node // replaced, never modified
-	version  int         // of writable
+	drained  []int       // the indexes of those that are about to be stopped; likewise never modified
+	version  int         // of writable and drained
 	ledger   string      // the ID of the ledger whose stores they are, once it is known
 	peers    map[string]*peer
 	lookUp   func(context.Context) error
@@ -127,6 +128,22 @@ func (c *Client) SetStores(stores []site.Node) {
 		c.writable = slices.Clone(stores)
 		c.version++
 	}
+}
+
+// SetDrained names the stores, by index, that are to get writes only if no others will do.
+func (c *Client) SetDrained(stores []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Equal(stores, c.drained) {
+		c.drained = slices.Clone(stores)
+		c.version++
+	}
+}
+
+func (c *Client) drainedStores() []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.drained
 }
 
 // SetLedger has writes go only to the stores of this ledger. An empty ID changes nothing.
@@ -197,13 +214,13 @@ func (c *Client) doubt(name string) {
 	}
 }
 
-// doubtedLast returns the names in the same order, except that the stores which have failed lately come last.
+// doubtedLast returns the names in the same order, except that the stores which have failed lately, or are drained, come last.
 func (c *Client) doubtedLast(names []string) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var sound, doubted []string
 	for _, name := range names {
-		if p := c.peers[name]; p == nil || c.config.Clock.Now().Sub(p.failedAt) < doubtFor {
+		if p := c.peers[name]; p == nil || c.config.Clock.Now().Sub(p.failedAt) < doubtFor || slices.Contains(c.drained, p.node.Index) {
 			doubted = append(doubted, name)
 		} else {
 			sound = append(sound, name)

@@ -169,7 +169,7 @@ func (w *Writer) followStores(now time.Duration) {
 	for i, n := range nodes {
 		w.stores[n.Index], list[i] = n, placement.Store{Index: n.Index, Rack: n.Rack}
 	}
-	w.machine.SetStores(now, list)
+	w.machine.SetStores(now, list, w.client.drainedStores()...)
 }
 
 // report gives the machine an event, unless the Writer is closed.

@@ -104,6 +104,10 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, pages: l.pages, allClear: l.allClear, runControl: l.runControl, filing: l.filing,
 	}
+	l.upkeep = &upkeep{
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, orders: l.orders, segments: l.segments,
+		volumes: l.volumes, pages: l.pages, leases: l.leases, rounds: l.rounds, allClear: l.allClear, presence: l.presence, writeOffAfter: config.WriteOffAfter,
+	}
 	l.recovery = &recovery{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
 		mirrors: l.mirrors, config: config, known: knownRuns{}, readable: map[int]mirrorwire.Position{}, lacking: map[*store][]string{},

@@ -16,6 +16,7 @@ const (
 	surplus             // it has more copies than it needs
 	shortOfThird        // it is on two racks, and is to be on three (thirdcopy.go)
 	leaving             // it is on two racks only thanks to a store being retired
+	postponed           // its copy in a second rack is on a drained store that is silent, so repair waits (drain.go)
 	degraded            // its copy in a second rack is silent, damaged or on a faulty disk
 	lastRack            // it has no copy in a second rack
 	unreachable         // it has no usable copy
@@ -45,10 +46,11 @@ func (s *seg) racksWith(counts func(replica) bool) (racks int) {
 
 // hasSurplus reports whether a segment that is on enough racks has a copy which trimming would delete or forget. A
 // manifest or page keeps every copy that lasts. Among the copies that another segment may keep, one on a silent or faulty store
-// keeps its place if it is the only one in its rack, since it may count again.
+// keeps its place if it is the only one in its rack, since it may count again. Nothing is trimmed while a copy is away
+// for maintenance.
 func (s *seg) hasSurplus(most int) bool {
 	switch {
-	case s.offer != nil || len(s.copies) == 2:
+	case s.offer != nil || len(s.copies) == 2 || slices.ContainsFunc(s.copies, func(c replica) bool { return c.store.away() }):
 		return false
 	case s.id.Kind.IsIndex():
 		return slices.ContainsFunc(s.copies, func(c replica) bool { return !c.lasting() })
@@ -73,6 +75,8 @@ func (s *seg) assess(rule copyRule) danger {
 		return safe
 	case s.onTwoRacks(replica.sound):
 		return leaving
+	case s.awaitsDrainedStore(2):
+		return postponed
 	case s.onTwoRacks(func(replica) bool { return true }):
 		return degraded
 	}

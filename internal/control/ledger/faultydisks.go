@@ -16,7 +16,7 @@ func (pr *presence) noteDiskState(st *store) {
 	if st.faulty == st.room.Faulty {
 		return
 	}
-	st.faulty = st.room.Faulty
+	st.faulty, st.faultyAt = st.room.Faulty, pr.now
 	if st.faulty {
 		pr.segments.cancelCopies(st)
 		pr.allClear.noteRisk(st)

@@ -48,9 +48,9 @@ func (vs *volumes) reviewHolding(v *volume, st *store) {
 	if held, ok := v.Holdings[st.Node.Index]; ok && (!st.keepsCopies() || held.Rack != st.Node.Rack || v.Unreachable > 0) {
 		if !st.mayBeBackSoon(vs.now, vs.archives) || held.Rack != st.Node.Rack || v.Unreachable > 0 {
 			vs.queue(v)
-		} else if !v.isDue {
+		} else if until := st.awaitedUntil(vs.archives); !v.isDue || until.Before(v.waitsUntil) {
 			vs.queue(v)
-			v.waitsUntil = st.silentAt.Add(rewriteWait(vs.archives))
+			v.waitsUntil = until
 		}
 	}
 }

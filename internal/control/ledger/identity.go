@@ -36,13 +36,14 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 			ms.dirty[memberPrefix+listing.StoredAs] = nil
 			renumbered = append(renumbered, m)
 		case m.store != nil && !m.Listed && m.Standing == model.Present && ms.head.FirstStores > 0 && ms.unused(m.store):
-			ms.remove(m.store) // its entry has gone before any store ran there
+			ms.remove(m) // its entry has gone before any store ran there
 		}
 	}
 	for _, m := range renumbered {
 		ms.save(m)
 	}
 	ms.upgradePlaces()
+	ms.listDrained()
 }
 
 // FarmNumber is the number under which a farm node is to run.
@@ -130,6 +131,10 @@ func (pr *presence) noteDisk(st *store, sync nodeapi.StoreSync) {
 
 // noteRan records the address from which a store's call has been accepted.
 func (pr *presence) noteRan(st *store) {
+	if st.Forgotten {
+		st.Forgotten = false
+		pr.members.save(st.member)
+	}
 	address := st.Node.DataAddr()
 	if st.RanAt == address {
 		return
@@ -155,7 +160,7 @@ func (pr *presence) followDisk(node site.Node) {
 		}
 		m.Listed = move.Listed
 		if displaced := m.Node.Index != node.Index; displaced && !m.Listed && !m.store.hasHadDisk() {
-			ms.remove(m.store) // it only stood for the site file's entry
+			ms.remove(m) // it only stood for the site file's entry
 		} else {
 			pr.moveStore(m.store, move.To)
 		}

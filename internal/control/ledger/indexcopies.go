@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -91,7 +92,16 @@ func (rp *repairs) spreadIndexes() {
 // restarts, after which that work would have been in vain. So it waits for about as long as it would take, given the
 // number of records in the indexes. The all-clear is withdrawn at once all the same.
 func (st *store) mayBeBackSoon(now time.Time, records int) bool {
-	return !st.live && st.Standing == model.Present && now.Sub(st.silentAt) < rewriteWait(records)
+	return !st.live && st.Standing == model.Present && now.Before(st.awaitedUntil(records))
+}
+
+// awaitedUntil is when that wait ends for a silent store. For one that is away for maintenance it has no end of its own,
+// since the end of the drain has the store's copies reviewed.
+func (st *store) awaitedUntil(records int) time.Time {
+	if st.away() {
+		return st.heard.Add(math.MaxInt64)
+	}
+	return st.silentAt.Add(rewriteWait(records))
 }
 
 func rewriteWait(records int) time.Duration {

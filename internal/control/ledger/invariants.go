@@ -24,6 +24,7 @@ func (l *Ledger) CheckInvariants() error {
 	c.checkCopies()
 	c.checkTasks()
 	c.checkDisks()
+	c.checkUpkeep()
 	c.checkPages()
 	c.checkAutoMasks()
 	for _, f := range l.fills.list {

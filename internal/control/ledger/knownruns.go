@@ -28,7 +28,7 @@ func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
 	if m := l.members.byName[beat.Node.Name()]; m != nil {
-		m.beatAt = now
+		m.beatAt, m.beatBoot = now, beat.Boot
 	}
 	l.orders.Heard(beat, now)
 	l.allClear.noteWrites(beat.WroteTo)

@@ -75,7 +75,7 @@ type leases struct {
 func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Task {
 	node := request.Node
 	ls.now = now
-	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || m.Standing != model.Present {
+	if m := ls.members.byName[node]; m == nil || m.Node.Role != site.Farm || !ls.members.getsWork(m) {
 		return nil
 	}
 	ls.witnesses.hear(node, request.Refused, now)

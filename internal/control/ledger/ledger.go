@@ -39,6 +39,8 @@ type Config struct {
 	PageSegments int
 	// ArchiveCopies is how many racks are to hold saved events and decisions. Anything below 3 means 2.
 	ArchiveCopies int
+	// WriteOffAfter is how long a store must be out of order before the ledger writes it off. With 0 or less it never does.
+	WriteOffAfter time.Duration
 	// Speaks is the site versions that the leader speaks; zero for those of this program.
 	Speaks siteversion.Range
 }
@@ -86,6 +88,7 @@ type Ledger struct {
 	*freeing               // drops transferred events
 	*results               // accepts the output of tasks
 	*presence              // nodes that join, restart or are written off
+	*upkeep                // nodes that are drained, dead or gone
 	*recovery              // rebuilds a stale ledger
 
 	// These parts serve the calls that need many of the others.
@@ -119,6 +122,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 // Tick does all the work that is driven by time: timeouts, repairs, filing and the ends of fills.
 func (l *Ledger) Tick(now time.Time) {
 	l.now = now
+	l.upkeep.reviewExcuses()
 	l.presence.noticeSilence()
 	l.orders.reviewWithheld()
 	if l.mirrors.checkCurrent(); !l.commits.Current() {
@@ -144,6 +148,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.allClear.advanceSweep()
 	l.allClear.note()
 	l.allClear.noteEmptied()
+	l.upkeep.step()
 }
 
 // Pending estimates the number of keys that Changes would return.

@@ -20,7 +20,9 @@ type member struct {
 	memberRecord
 	store *store // nil for other roles
 	// beatAt is when this leader last had a heartbeat from it, or first knew of it.
-	beatAt time.Time
+	beatAt   time.Time
+	beatBoot uint64 // the process that sent that heartbeat
+	handover handover
 }
 
 type memberRecord struct {
@@ -46,7 +48,12 @@ type memberRecord struct {
 	// LeftOutFrom is the first fill whose list lacks the store, or 0 while builders may write to it (storelists.go).
 	LeftOutFrom ids.Fill `json:"left_out_from,omitempty"`
 	// Keeps means that it holds a kept segment, of which the ledger has no other record.
-	Keeps bool `json:"keeps,omitempty"`
+	Keeps bool        `json:"keeps,omitempty"`
+	Drain model.Drain `json:"drain,omitzero"`
+	// WrittenOffAsDead means that the ledger, and no operator, has recorded the store as absent (deadstores.go).
+	WrittenOffAsDead bool `json:"written_off_as_dead,omitempty"`
+	// Forgotten hides a store that has left the site (forget.go).
+	Forgotten bool `json:"forgotten,omitempty"`
 }
 
 func newMember(node site.Node) memberRecord {
@@ -61,6 +68,9 @@ type Member struct {
 	Listed   bool // in the site file
 	Place    membership.Place
 	Segments int // the number that a store holds; at least 1 until a retired store can be switched off
+	Drain    model.Drain
+	// WrittenOffAsDead means that the ledger, and no operator, has recorded the store as absent.
+	WrittenOffAsDead bool
 }
 
 // members is the table of nodes, with what is known of each store.
@@ -74,6 +84,12 @@ type members struct {
 	loaded []memberRecord
 	// strangers has the refusals of stores at addresses where there is no member.
 	strangers map[string]*refusal
+
+	drained      []*member // by role, then index
+	farmRecalled bool      // the drained farm nodes get work, since no others run
+	// builders is the farm nodes that the dispatcher last named as its own, and buildersAt is when it did.
+	builders   ids.Set
+	buildersAt time.Time
 }
 
 func (ms *members) add(record memberRecord) *member {
@@ -87,12 +103,13 @@ func (ms *members) add(record memberRecord) *member {
 	return m
 }
 
-// remove forgets a store that has never had a disk.
-func (ms *members) remove(st *store) {
-	ms.stores = slices.DeleteFunc(ms.stores, func(other *store) bool { return other == st })
-	delete(ms.byName, st.Node.Name())
-	delete(ms.table, st.Node.Name())
-	ms.dirty[memberPrefix+st.Node.Name()] = nil
+// remove deletes the record of a farm node, or of a store that has never had a disk.
+func (ms *members) remove(m *member) {
+	ms.stores = slices.DeleteFunc(ms.stores, func(st *store) bool { return st == m.store })
+	ms.drained = slices.DeleteFunc(ms.drained, func(other *member) bool { return other == m })
+	delete(ms.byName, m.Node.Name())
+	delete(ms.table, m.Node.Name())
+	ms.dirty[memberPrefix+m.Node.Name()] = nil
 }
 
 func (ms *members) save(m *member) { ms.dirty[memberPrefix+m.Node.Name()] = &m.memberRecord }
@@ -196,10 +213,12 @@ func (ms *members) mayHold(st *store, fill ids.Fill) bool {
 	return !ms.unused(st) && st.onListOf(fill) && (st.Standing == model.Present || st.Standing == model.Retired && !st.Emptied && st.Unsettled >= fill)
 }
 
-// farmUnheard reports whether a farm node that is present has fallen silent. It may well be building still.
+// farmUnheard reports whether a farm node that is present has fallen silent, and may be building still. One that
+// the dispatcher does not hear either gets no slices.
 func (ms *members) farmUnheard() bool {
+	dispatcherHeard := ms.now.Sub(ms.buildersAt) <= SilentAfter
 	for _, m := range ms.byName {
-		if m.Node.Role == site.Farm && m.Standing == model.Present && ms.now.Sub(m.beatAt) > SilentAfter {
+		if m.Node.Role == site.Farm && m.Standing == model.Present && ms.silent(m) && (!dispatcherHeard || ms.builders.Has(uint64(m.Node.Index))) {
 			return true
 		}
 	}
@@ -234,7 +253,10 @@ func (ms *members) noteChangedDisk(st *store) {
 func (ms *members) Members() []Member {
 	list := make([]Member, 0, len(ms.byName))
 	for name, m := range ms.byName {
-		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.Listed})
+		if m.Forgotten && !m.Listed {
+			continue
+		}
+		list = append(list, Member{Node: m.Node, Standing: m.Standing, Listed: m.Listed, Drain: m.Drain, WrittenOffAsDead: m.WrittenOffAsDead})
 		if at, isReadout := ms.ReadoutAt(name); isReadout {
 			node := &list[len(list)-1].Node
 			node.Host, node.Port, list[len(list)-1].Entry = at.Host, at.Port, m.Node
@@ -246,8 +268,10 @@ func (ms *members) Members() []Member {
 			list[len(list)-1].Segments = max(m.store.segments(), 1)
 		}
 	}
-	slices.SortFunc(list, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.Node.Role, b.Node.Role), cmp.Compare(a.Node.Index, b.Node.Index))
-	})
+	slices.SortFunc(list, func(a, b Member) int { return byRoleAndIndex(a.Node, b.Node) })
 	return list
+}
+
+func byRoleAndIndex(a, b site.Node) int {
+	return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Index, b.Index))
 }

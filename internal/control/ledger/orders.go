@@ -98,6 +98,7 @@ func (od *orders) revise() {
 		Retired:      od.members.indexes(site.Farm, false),
 	}
 	orders.Late, orders.Lost = od.late()
+	od.members.orderDrains(orders)
 	if od.commits.Current() || !od.commits.New {
 		orders.Ledger = od.head.ID
 	}

@@ -103,7 +103,7 @@ func (p *page) needsRepair() bool {
 }
 
 func (pa *paging) repairHasRoom() bool {
-	waiting := 0
+	waiting := -pa.repairQueue.count[postponed] // those wait for a drained store, and not for repair
 	for _, count := range pa.repairQueue.count[leaving:unreachable] {
 		waiting += count
 	}

@@ -88,13 +88,23 @@ func (pr *presence) SetStanding(who string, request userapi.SetStanding, now tim
 	} else if request.Standing == model.Present {
 		pr.answers.confirm()
 	}
-	if m.Standing == request.Standing {
-		return nil
+	if m.Standing != request.Standing || m.WrittenOffAsDead { // an operator's write-off is not undone by the store's return
+		pr.changeStanding(who, m, request.Standing, request.Node)
+	}
+	return nil
+}
+
+// changeStanding makes a change that has been checked. detail is for the history.
+func (pr *presence) changeStanding(who string, m *member, to model.Standing, detail string) {
+	if m.WrittenOffAsDead, m.Forgotten = false, false; m.Standing == to {
+		pr.members.save(m)
+		pr.history.record(who, "node "+string(to), detail)
+		return
 	}
 	if m.store != nil && m.Standing == model.Absent {
 		m.Returned = pr.fills.newestNumber()
 	}
-	m.Standing = request.Standing
+	m.Standing = to
 	pr.members.save(m)
 	if m.store != nil {
 		pr.applyStanding(m.store)
@@ -102,9 +112,8 @@ func (pr *presence) SetStanding(who string, request userapi.SetStanding, now tim
 	for _, f := range pr.fills.open() {
 		pr.runControl.noteAbsent(f, nil)
 	}
-	pr.history.record(who, "node "+string(m.Standing), request.Node)
+	pr.history.record(who, "node "+string(to), detail)
 	pr.orders.revise()
-	return nil
 }
 
 func (pr *presence) checkStanding(m *member, to model.Standing) error {

@@ -95,11 +95,13 @@ func (rp *repairs) couldUse(st *store, s *seg) bool {
 }
 
 // prefers reports whether store a is a better target for a copy than store b. In order of importance, a good target has
-// not just failed, has room, has a damaged copy to mend in place, has the better place, is less busy, and is emptier.
+// not just failed, is not drained, has room, has a damaged copy to mend in place, has the better place, is less busy, and is emptier.
 func (rp *repairs) prefers(s *seg, a, b *store) bool {
 	switch {
 	case (a == s.refuser) != (b == s.refuser):
 		return b == s.refuser
+	case a.Drain.InForce() != b.Drain.InForce():
+		return b.Drain.InForce()
 	case a.room.Full != b.room.Full:
 		return b.room.Full
 	case (s.replicaOn(a) == nil) != (s.replicaOn(b) == nil):
@@ -193,6 +195,8 @@ func (rp *repairs) tend(s *seg) bool {
 	switch {
 	case s.offer != nil && rp.now.Sub(s.offer.since) < loneGrace:
 		rp.postpone(s, s.offer.since.Add(loneGrace))
+	case s.danger == postponed, s.danger == shortOfThird && s.awaitsDrainedStore(3):
+		// The segment is reviewed again when the store returns, or its drain ends.
 	case s.danger == surplus:
 		return rp.trim(s)
 	case len(s.copies) == 0 && rp.members.allInventoried():

@@ -93,18 +93,20 @@ func (s *seg) onTwoRacks(counts func(replica) bool) bool {
 }
 
 // bestFirst lists the stores with a copy, in the order in which readers should try them: usable copies, then the
-// standby's, then damaged ones, then those on silent stores.
+// standby's, then those on drained stores, then damaged ones, then those on silent stores.
 func (s *seg) bestFirst() []*store {
 	rank := func(c replica) int {
 		switch {
+		case c.usable() && c.store.Drain.InForce(): // it may have been stopped a moment ago
+			return 2
 		case c.sound() && !s.id.Standby(c.store.Node.Index):
 			return 0
 		case c.usable():
 			return 1
 		case c.store.live:
-			return 2
+			return 3
 		}
-		return 3
+		return 4
 	}
 	copies := slices.Clone(s.copies)
 	slices.SortStableFunc(copies, func(a, b replica) int { return cmp.Compare(rank(a), rank(b)) })

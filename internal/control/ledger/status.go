@@ -40,13 +40,15 @@ func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []model.R
 	return list
 }
 
-// buffer adds up the stores that take writes. Each event is parked on two racks, so its fill is of the
+func (qu *queries) buffer() model.Buffer { return qu.members.bufferOf((*store).takesWrites) }
+
+// bufferOf adds up the stores that count. Each event is parked on two racks, so its fill is of the
 // room that can be paired: one rack's free room is of no use once all the others are full.
-func (qu *queries) buffer() (b model.Buffer) {
+func (ms *members) bufferOf(counts func(*store) bool) (b model.Buffer) {
 	const usable = model.ParkingStopsAtPercent / 100.0
 	room, free := site.RackRoom{}, site.RackRoom{}
-	for _, st := range qu.members.stores {
-		if st.takesWrites() {
+	for _, st := range ms.stores {
+		if counts(st) {
 			b.Bytes += st.room.BufferBytes
 			b.UsedBytes += st.room.UsedBytes
 			room[st.Node.Rack] += usable * float64(st.room.BufferBytes)

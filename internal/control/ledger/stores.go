@@ -28,7 +28,10 @@ type store struct {
 	live  bool
 	room  model.Room
 	// faulty means that the disk is returning errors (faultydisks.go).
-	faulty bool
+	faulty   bool
+	faultyAt time.Time
+	// excused means that the store is drained, and is expected back with its data if it falls silent (drain.go).
+	excused bool
 	// silentAt is when this leader noticed the store's silence, or zero while it is live.
 	silentAt time.Time
 	// writtenAt is when a farm node last said that the store takes its parcels, although it is silent.

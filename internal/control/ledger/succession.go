@@ -44,7 +44,9 @@ type farmBeat struct {
 
 // Heard records a heartbeat from a node that has joined. It may change the orders.
 func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
-	od.now = now
+	if od.now = now; len(beat.Builders) > 0 {
+		od.members.builders, od.members.buildersAt = beat.Builders, now
+	}
 	for _, number := range beat.Leftovers {
 		if f := od.fills.get(number); f != nil && number != beat.Awaited {
 			f.heldAt = now
@@ -85,7 +87,7 @@ func (od *orders) considerHost(index int) (changed bool) {
 		}
 	}
 	hb.farm[index] = farmBeat{od.now, hb.count}
-	candidate, hosts := od.members.presentFarmNode(index), od.hosts()
+	candidate, hosts := od.members.workingFarmNode(index), od.hosts()
 	if candidate == nil || slices.Contains(hosts, *candidate) {
 		return false
 	}
@@ -131,18 +133,18 @@ func (od *orders) lost(host site.Node) bool {
 	return od.now.Sub(last.at) > hostLostAfter && od.beats.count-last.count > hostLostRounds*len(od.beats.farm)
 }
 
-// hosts is the farm nodes that host the dispatcher, in their order of succession. One that has been retired is left out.
+// hosts is the farm nodes that host the dispatcher, in their order of succession. One that is retired or drained is left out.
 func (od *orders) hosts() (hosts []site.Node) {
 	for _, index := range od.head.Hosts {
-		if node := od.members.presentFarmNode(index); node != nil {
+		if node := od.members.workingFarmNode(index); node != nil {
 			hosts = append(hosts, *node)
 		}
 	}
 	return hosts
 }
 
-func (ms *members) presentFarmNode(index int) *site.Node {
-	if m := ms.byName[site.Node{Role: site.Farm, Index: index}.Name()]; m != nil && m.Standing == model.Present {
+func (ms *members) workingFarmNode(index int) *site.Node {
+	if m := ms.byName[site.Node{Role: site.Farm, Index: index}.Name()]; m != nil && ms.getsWork(m) {
 		return &m.Node
 	}
 	return nil

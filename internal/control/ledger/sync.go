@@ -113,6 +113,9 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	if sync.Vacancy != "" {
 		return nodeapi.StoreOrders{Held: true, Format: true}, nil
 	}
+	if err := sy.presence.takeBackIfMended(st, sync); err != nil {
+		return nodeapi.StoreOrders{}, err
+	}
 	if err := sy.presence.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}

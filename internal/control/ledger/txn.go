@@ -35,6 +35,7 @@ type head struct {
 	Replaced          []string            `json:"replaced,omitempty"`     // likewise
 	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
 	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`  // recovery: numbers that no run of this ledger gets
+	Demand            model.Demand        `json:"demand,omitzero"`        // upkeep
 	model.Revocations                     // orders
 }
 

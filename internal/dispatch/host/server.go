@@ -55,9 +55,11 @@ func (s *Server) Adopt(orders model.Orders) {
 	s.act(func(n *Node, now time.Time) { n.Adopt(now, &orders) })
 }
 
-// Amend adds the dispatcher's estimate of each resource's load to a heartbeat, and the epoch of the node's orders.
+// Amend adds the dispatcher's estimate of each resource's load to a heartbeat, its builders, and the epoch of the node's orders.
 func (s *Server) Amend(beat *nodeapi.Heartbeat) {
-	s.act(func(n *Node, _ time.Time) { beat.Loads, beat.Knows = n.Loads(), n.Epoch() })
+	s.act(func(n *Node, now time.Time) {
+		beat.Loads, beat.Builders, beat.Knows = n.Loads(), n.Builders(now), n.Epoch()
+	})
 }
 
 // act calls change on the node, and then does all that has become due.

@@ -129,6 +129,7 @@ func (b *Builder) Amend(beat *nodeapi.Heartbeat) { beat.WroteTo = b.writer.Wrote
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
 func (b *Builder) Obey(orders model.Orders) {
 	b.orders.Store(&orders)
+	b.stores.SetDrained(orders.DrainedStores)
 	b.locating.Lock()
 	defer b.locating.Unlock()
 	if orders.Epoch().After(b.located) {

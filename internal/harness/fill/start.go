@@ -31,6 +31,7 @@ func (f *fill) startOrResume(ctx context.Context) (run model.Run, leading string
 		}
 		leading = f.Name()
 		request.Partial = f.config.PartialAfter > 0 && time.Since(began) > f.config.PartialAfter
+		request.All = !request.Partial
 		run, err = f.startRun(ctx, status, request)
 		return err
 	})

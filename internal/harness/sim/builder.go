@@ -48,7 +48,12 @@ func startFarm(p *process) {
 	p.builder, f.writer = f, f.stores.NewWriter(p.sealAfter)
 	startHost(p)
 	f.workFor(p.readouts[p.node.Index%len(p.readouts)])
-	f.heartbeat(0, func(orders *model.Orders) { f.orders = orders; p.host.obey(orders); f.current.passOn() })
+	f.heartbeat(0, func(orders *model.Orders) {
+		f.orders = orders
+		f.stores.SetDrained(orders.DrainedStores)
+		p.host.obey(orders)
+		f.current.passOn()
+	})
 	f.every(30*time.Millisecond, func() bool {
 		f.current.session.Tick(f.now)
 		return true

@@ -59,7 +59,7 @@ func (w *world) elect() {
 	l := &leader{process: p, elected: w.now, clockWasSet: p.clockStep != 0}
 	config := ledger.Config{
 		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
-		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments,
+		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments, WriteOffAfter: w.writeOffAfter,
 	}
 	var err error
 	w.checker.notePagesInUse()
@@ -124,6 +124,7 @@ func (l *leader) traceHistory() {
 }
 
 func (l *leader) endCommit(landed bool) {
+	l.noteWriteOffs()
 	recovered := l.EndCommit(l.wallClock(), landed)
 	if recovered != nil {
 		l.replace(ledger.Replace(l.quorum.records, recovered))
@@ -202,6 +203,9 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	}
 	if p.builder != nil {
 		beat.WroteTo = p.builder.writer.WroteTo()
+	}
+	if p.host != nil && p.writeOffAfter > 0 {
+		beat.Builders = p.host.duty.Builders(p.wallClock())
 	}
 	ask(p, func(l *ledger.Ledger, now time.Time) (*model.Orders, error) {
 		l.Heard(&beat, now)

@@ -32,6 +32,7 @@ type machine struct {
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	damaged                      bool            // its segments have been spoilt
 	destroyed, writtenOff        bool
+	writtenOffAsDead             bool // the ledger has written it off by itself at some time
 
 	clockStep time.Duration // by how much its wall clock has been set
 

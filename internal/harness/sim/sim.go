@@ -75,6 +75,11 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 		again, err = playWithBacklog(seed, trace)
 		maps.Copy(outcome.Seen, again.Seen)
 	}
+	if err == nil && seed%upkeepEvery == 0 {
+		var again Outcome
+		again, err = playWithUpkeep(seed, trace)
+		maps.Copy(outcome.Seen, again.Seen)
+	}
 	return outcome, err
 }
 
@@ -158,7 +163,8 @@ func (d demands) mild() bool { return d.lossless || d.punctual }
 type world struct {
 	shape
 	clock
-	archiveCopies int // 0, as in the scripts, means 2
+	archiveCopies int           // 0, as in the scripts, means 2
+	writeOffAfter time.Duration // 0 unless the schedule is played with upkeep
 
 	seed   uint64
 	family family

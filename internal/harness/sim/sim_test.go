@@ -17,7 +17,7 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
 	schedules = flag.Uint64("schedules", 2400, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
-	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or backlog, which plays so many schedules with stage two on hold")
+	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or backlog, which plays so many schedules with stage two on hold; or upkeep, which plays them with drains and write-offs")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
@@ -34,6 +34,7 @@ var rarePaths = []string{
 	"tail", "loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"page loaded", "page read", "inventory with pages", "page unconfirmed",
+	"drain", "store written off by the ledger",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"counter stands still", "counter jumps", "drivers guess boundaries",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
@@ -71,6 +72,8 @@ func TestSchedules(t *testing.T) {
 				run := Run
 				if family(*oneFamily) == withBacklog {
 					seed, run = *firstSeed/backlogEvery*backlogEvery+n*backlogEvery, playWithBacklog
+				} else if family(*oneFamily) == withUpkeep {
+					seed, run = *firstSeed/upkeepEvery*upkeepEvery+n*upkeepEvery, playWithUpkeep
 				} else if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
 					continue
 				}

@@ -105,7 +105,8 @@ func (n *storeNode) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	n.logf("%s %v", r.Message, attrs)
-	if conflict && !n.writtenOff || !conflict && r.Level >= slog.LevelError && n.badDiskUntil == 0 && !n.damaged {
+	mayBeRefused := n.writtenOff || n.writtenOffAsDead && n.badDiskUntil > 0
+	if conflict && !mayBeRefused || !conflict && r.Level >= slog.LevelError && n.badDiskUntil == 0 && !n.damaged {
 		n.failf("%s: %s %v", n.node.Name(), r.Message, attrs)
 	}
 	return nil

@@ -143,10 +143,10 @@ func (m *machine) putDiskBack(down time.Duration) {
 	}
 }
 
-// anyWrittenOff reports whether a loss in two racks has had one of the named stores written off.
+// anyWrittenOff reports whether one of the named stores has been written off, after a loss in two racks or by the ledger itself.
 func (w *world) anyWrittenOff(names []string) bool {
-	return w.family == twoRacks && slices.ContainsFunc(w.stores, func(m *machine) bool {
-		return (m.destroyed || m.writtenOff) && slices.Contains(names, m.node.Name())
+	return slices.ContainsFunc(w.stores, func(m *machine) bool {
+		return (w.family == twoRacks && (m.destroyed || m.writtenOff) || m.writtenOffAsDead) && slices.Contains(names, m.node.Name())
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
@@ -47,7 +48,7 @@ func roles(nodes []model.NodeStatus) (list []Map) {
 				}
 			}
 		}
-		m := Map{Name: string(role), Summary: summary(all, slices.Clone, "silent", "absent", "full", "unready", "waiting", "retired"), Groups: []Group{}}
+		m := Map{Name: string(role), Summary: summary(all, slices.Clone, "silent", "absent", "full", "unready", "waiting", "drained", "retired"), Groups: []Group{}}
 		if len(covered) > 0 {
 			m.Summary += "; a spare stands by for " + firstOf(covered, namesShown)
 		}
@@ -84,6 +85,12 @@ func NodeOf(n model.NodeStatus) Cell {
 	switch {
 	case cmp.Or(n.Standing, model.Present) != model.Present:
 		cell.State = string(n.Standing)
+	case n.Drain.InForce() && (n.Alive || !n.Drain.WasDown):
+		cell.State = "drained"
+		cell.Detail += fmt.Sprintf(", drained by %s until %s UTC", n.Drain.By, n.Drain.Until.UTC().Format(time.TimeOnly))
+		if !n.Alive {
+			cell.Detail += ", unheard for " + Span(n.SilentS)
+		}
 	case !n.Alive:
 		cell.State = "silent"
 		cell.Detail += ", unheard for " + Span(n.SilentS)

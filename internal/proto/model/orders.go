@@ -42,6 +42,8 @@ type Orders struct {
 	// Stores take writes. A silent store stays listed, since writers notice
 	// silence sooner than control does, and may reach what control cannot.
 	Stores site.StoreList `json:"stores"`
+	// DrainedStores is those of Stores, by index, that are about to be stopped. Writers use them only if no others will do.
+	DrainedStores []int `json:"drained_stores,omitempty"`
 	// AllStores adds those being retired, which are still read from.
 	AllStores site.StoreList `json:"all_stores"`
 	Absent    []int          `json:"absent,omitempty"`  // readouts that an operator recorded absent

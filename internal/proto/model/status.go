@@ -245,6 +245,8 @@ type NodeStatus struct {
 	Ready    bool      `json:"ready"`
 	SilentS  float64   `json:"silent_s"`           // since it was last heard, or since this leader began
 	Segments int       `json:"segments,omitempty"` // that a store holds for the ledger
+	// Drain is set while the node is drained for maintenance.
+	Drain Drain `json:"drain,omitzero"`
 	// Obstacle is why the node is not ready, if it knows.
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
 	// FirstBoard and Boards are those that a readout serves.

@@ -63,6 +63,8 @@ type Heartbeat struct {
 	Refused bool `json:"refused,omitempty"`
 	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.
 	Loads []model.Load `json:"loads,omitempty"`
+	// Builders is the farm nodes, by index, that have lately spoken to the dispatcher. Other nodes leave it empty.
+	Builders ids.Set `json:"builders,omitempty"`
 	// TurnedAway names the nodes whose heartbeats came to this control node since its last one, although it does not lead.
 	TurnedAway []string `json:"turned_away,omitempty"`
 }

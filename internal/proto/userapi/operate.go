@@ -25,9 +25,11 @@ type StartRun struct {
 	Number ids.Run `json:"run,omitempty"`
 	// DefaultMenu lets a run with outside feeders start under a menu that nobody chose, which is the toy detector's.
 	DefaultMenu bool `json:"default_menu,omitempty"`
-	// Partial starts without all farm nodes and stores, as long as one farm node
+	// Partial starts with fewer farm nodes and stores than the site needs, as long as one farm node
 	// and stores in two racks are ready.
 	Partial bool `json:"partial,omitempty"`
+	// All waits for every farm node and store that is in use, even if fewer would do.
+	All bool `json:"all,omitempty"`
 	// Next begins a further run of the current fill, at its next block boundary. It needs a Token, and no other field but
 	// Number may be set.
 	Next bool `json:"next,omitempty"`
@@ -39,7 +41,7 @@ type StartRun struct {
 }
 
 // StartRun starts a run. It returns ErrNotReady, naming the missing nodes, until
-// all are ready, and ErrConflict while the last run has not ended. A run that
+// enough are ready, and ErrConflict while the last run has not ended. A run that
 // has ended may still be draining.
 func (c *Client) StartRun(ctx context.Context, request StartRun) (model.Run, error) {
 	if request.Token == "" {

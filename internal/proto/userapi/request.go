@@ -40,6 +40,8 @@ type checked interface{ check() error }
 
 func (r StartRun) check() error {
 	switch {
+	case r.All && r.Partial:
+		return errors.New(`"all" does not go with "partial"`)
 	case !r.Next:
 	case r.Token == "":
 		return errors.New(`"next" needs a "token", or a repeat would begin a second run`)

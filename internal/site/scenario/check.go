@@ -43,6 +43,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	if !s.Plays() { // an export brings its own boards, and the site checks against those
 		s.AutoMask.Check(c, s.Detector.Boards)
 	}
+	s.CheckUpkeep(c, s.Cluster.Farm, s.Cluster.Store*max(s.Cluster.Disks, 1), min(s.Cluster.Racks, s.Cluster.Store))
 	for i, step := range s.Steps {
 		s.checkStep(c, fmt.Sprintf("steps[%d]", i), step)
 	}

@@ -33,6 +33,7 @@ type Scenario struct {
 	Play          Play            `yaml:"play,omitempty"`
 	AutoMask      *AutoMask       `yaml:"auto_mask,omitempty,flow"`
 	Keeping       `yaml:",inline"`
+	Upkeep        `yaml:",inline"`
 }
 
 // Detector gives the number of boards and the mean size of an event.

@@ -32,7 +32,7 @@ func (g group) diskFolders(role site.Role) (list []string, _ error) {
 		return nil, errors.New("give either disks or nodes: one process serves all of an entry's disks")
 	}
 	for _, pattern := range *g.Disks {
-		expanded, err := expand("disk", pattern)
+		expanded, err := site.Expand("disk", pattern)
 		if err != nil {
 			return nil, err
 		}

@@ -29,6 +29,7 @@ type stated struct {
 	AutoMask *scenario.AutoMask `yaml:"auto_mask,omitempty,flow"`
 
 	scenario.Keeping `yaml:",inline"`
+	scenario.Upkeep  `yaml:",inline"`
 }
 
 // command is a program and its arguments, or `none`.
@@ -54,6 +55,7 @@ const maxBoards = 4096
 func ConfigOf(sc scenario.Scenario) site.Config {
 	return site.Config{
 		PageSegments:  sc.PageSegments,
+		Upkeep:        sc.SiteUpkeep(),
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes), Keeping: sc.WithDefaults(),
 		AutoMask: sc.AutoMask.Policy(),
@@ -67,6 +69,7 @@ func (s *File) stateAll() stated {
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
 		cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask),
 		s.stated.Or(s.Scenario.Keeping),
+		s.stated.Over(s.Scenario.Upkeep),
 	}
 }
 
@@ -98,6 +101,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	s.Config = ConfigOf(*sc)
 	s.Keeping = st.Or(sc.Keeping).WithDefaults()
 	s.AutoMask = cmp.Or(st.AutoMask, sc.AutoMask).Policy()
+	s.Upkeep = st.Over(sc.Upkeep).SiteUpkeep()
 	if st.Rate != nil {
 		s.Rate, s.PeakRate = *st.Rate, *st.Rate
 	}
@@ -150,6 +154,7 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 	}
 	s.stated.Or(s.Scenario.Keeping).CheckFor(c, len(racks))
 	cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask).Check(c, d.Boards)
+	s.stated.Over(s.Scenario.Upkeep).CheckUpkeep(c, len(s.Of(site.Farm)), len(s.Of(site.Store)), len(racks))
 	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
 	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)

@@ -83,6 +83,8 @@ type leg struct {
 	acked int64
 	room  Room
 	since time.Duration // its last progress, or when it was last given work while idle
+	// lastResort means that the store was drained already when the leg was opened.
+	lastResort bool
 }
 
 type sending struct {
@@ -156,9 +158,10 @@ func (m *Machine) Take() []Action {
 	return actions
 }
 
-// SetStores replaces the stores that take writes.
-func (m *Machine) SetStores(now time.Duration, list []Store) {
-	m.stores.set(list)
+// SetStores replaces the stores that take writes. drained has the indexes of those that are about to be stopped. They
+// are neither surveyed nor planned with, and get parcels only if the others fail or are full.
+func (m *Machine) SetStores(now time.Duration, list []Store, drained ...int) {
+	m.stores.set(list, drained)
 	m.surveyNewGroup(now)
 	m.Tick(now)
 }

@@ -52,7 +52,7 @@ func (m *Machine) timeHold(now time.Duration) {
 func (m *Machine) expired(now time.Duration) bool {
 	l := m.current
 	return l.sent >= SegmentBytes(m.sealAfter) || l.sent > 0 && now-l.began >= m.sealAfter ||
-		!m.stores.listed(l.legs[0].store) || !m.stores.listed(l.legs[1].store)
+		!m.stores.wanted(l.legs[0]) || !m.stores.wanted(l.legs[1])
 }
 
 // suspect avoids each store that has kept a parcel waiting for limit, and returns the longest silence.

@@ -48,7 +48,7 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 		if late {
 			m.stores.avoid(now, g.store)
 		}
-		return late || !m.stores.listed(g.store)
+		return late || !m.stores.wanted(g)
 	})
 	if a, b = o.ready(); a != nil {
 		return a, b
@@ -63,7 +63,7 @@ func (m *Machine) open(now time.Duration, need int64) (a, b *leg) {
 			o.name = segment.WithStandby(o.name, store.Index)
 		}
 		m.lastLeg++
-		o.legs = append(o.legs, &leg{id: m.lastLeg, store: store, since: now})
+		o.legs = append(o.legs, &leg{id: m.lastLeg, store: store, since: now, lastResort: m.stores.byIndex[store.Index].drained})
 		o.asked, o.askedAt = o.asked+1, now
 		m.actions = append(m.actions, Action{Verb: Open, Leg: m.lastLeg, Store: store.Index, Name: o.name, Need: need})
 	}

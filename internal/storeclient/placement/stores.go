@@ -16,6 +16,7 @@ const (
 	// The store with the least cost is asked first. A store of the planned pair costs nothing. Any other costs its
 	// fill, from 0 to 1, if it has said that it has room, and otherwise one of these.
 	unknownCost = 1
+	drainedCost = 1.5
 	fullCost    = 2
 	avoidedCost = 4
 	// These are added to that.
@@ -31,24 +32,35 @@ type storeState struct {
 	avoided     bool
 	avoidedAt   time.Duration
 	askedAt     time.Duration
+	drained     bool
 }
 
 // stores is what a writer knows of the stores that take writes.
 type stores struct {
-	list    []*storeState
+	list    []*storeState // those that are not drained
+	all     []*storeState
 	byIndex map[int]*storeState
 }
 
-func (s *stores) set(list []Store) {
+func (s *stores) set(list []Store, drained []int) {
 	old := s.byIndex
-	s.list, s.byIndex = nil, make(map[int]*storeState, len(list))
+	s.list, s.all, s.byIndex = nil, nil, make(map[int]*storeState, len(list))
 	for _, store := range list {
 		state := old[store.Index]
 		if state == nil || state.Store != store {
 			state = &storeState{Store: store}
 		}
-		s.list, s.byIndex[store.Index] = append(s.list, state), state
+		s.all, s.byIndex[store.Index] = append(s.all, state), state
+		if state.drained = slices.Contains(drained, store.Index); !state.drained {
+			s.list = append(s.list, state)
+		}
 	}
+}
+
+// wanted reports whether a writer may go on using a leg. It leaves a store that has been drained since the leg was
+// opened, but stays with a drained store that it has chosen for want of others.
+func (s *stores) wanted(g *leg) bool {
+	return s.listed(g.store) && (g.lastResort || !s.byIndex[g.store.Index].drained)
 }
 
 func (s *stores) listed(store Store) bool {
@@ -64,7 +76,7 @@ func (s *stores) heard(now time.Duration, store Store, room Room) {
 
 // forgive stops avoiding the stores that failed a while ago.
 func (s *stores) forgive(now time.Duration) {
-	for _, state := range s.list {
+	for _, state := range s.all {
 		state.avoided = state.avoided && now-state.avoidedAt < avoidFor
 	}
 }
@@ -80,7 +92,7 @@ func (m *Machine) choose(now time.Duration, o *opening, need int64) (Store, bool
 	var best *storeState
 	least := math.Inf(1)
 	m.stores.forgive(now)
-	for _, state := range m.stores.list {
+	for _, state := range m.stores.all {
 		cost, ok := fit(state.Store, o.legs)
 		if !ok || state.avoided && now-state.askedAt < retryGap {
 			continue
@@ -88,6 +100,8 @@ func (m *Machine) choose(now time.Duration, o *opening, need int64) (Store, bool
 		switch {
 		case state.avoided: // these take turns
 			cost += avoidedCost - min(1, (now-state.askedAt).Minutes())
+		case state.drained:
+			cost += drainedCost + noiseCost*m.random.Float64()
 		case slices.Contains(o.plan, state.Store):
 			cost -= noiseCost * m.random.Float64() // either may be asked first, and so be the standby
 		case !m.answering(state):

@@ -38,22 +38,12 @@ func startMachines(t *testing.T, scenario string, fed bool, disks int) *Machines
 	if disks > 0 {
 		stores = fmt.Sprintf(`[{hosts: N5, disks: "store-[0-%d]"}, {hosts: N6, disks: "store-[%d-%d]"}]`, disks-1, disks, 2*disks-1)
 	}
-	m := &Machines{Scratch: New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*Program{}}
-	m.Write("scenario.yaml", scenario)
-	m.Write("site.yaml", strings.ReplaceAll(`
-dir: data
+	m := newMachines(t, scenario, `
 readout: [N1, {hosts: N2, dispatcher: true}, N3]
 farm: [{hosts: N4, workers: 1}]
 store: `+stores+`
 control: [N7]
-scenario: scenario.yaml
-`, "N", m.Net)+map[bool]string{true: "board_program: []"}[fed])
-	m.Run("site init site.yaml", 0)
-	t.Cleanup(func() {
-		for _, p := range m.Programs {
-			_ = p.Wait() // the test's context has ended them
-		}
-	})
+`+map[bool]string{true: "board_program: []"}[fed])
 	for _, name := range []string{"control-0", "store-0", fmt.Sprint("store-", max(disks, 1)), "farm-0", "readout-0", "readout-1", "readout-2"} {
 		m.StartNode(name, "")
 	}
@@ -67,6 +57,20 @@ scenario: scenario.yaml
 	}
 	m.Do("run start --wait 2m" + map[bool]string{true: " --boards"}[fed])
 	m.Eventually("a block", func() bool { return m.Runs()[0].Blocks > 0 })
+	return m
+}
+
+// newMachines writes the files of a site, and starts no node. In layout, N stands for the first three parts of an address.
+func newMachines(t *testing.T, scenario, layout string) *Machines {
+	m := &Machines{Scratch: New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*Program{}}
+	m.Write("scenario.yaml", scenario)
+	m.Write("site.yaml", "dir: data\nscenario: scenario.yaml"+strings.ReplaceAll(layout, "N", m.Net))
+	m.Run("site init site.yaml", 0)
+	t.Cleanup(func() {
+		for _, p := range m.Programs {
+			_ = p.Wait() // the test's context has ended them
+		}
+	})
 	return m
 }
 

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+)
+
+// Forget takes farm nodes and stores that have left the site off the list of members. It forgets all of them or none.
+//
+// A farm node's record is deleted. A store's is only hidden, because pages and manifests may still name its number,
+// which must therefore never be given to a disk elsewhere.
+func (up *upkeep) Forget(who string, names []string, now time.Time) error {
+	up.now = now
+	chosen, err := up.members.named(names)
+	if err != nil {
+		return err
+	}
+	for _, m := range chosen {
+		if err := checkForget(m); err != nil {
+			return err
+		}
+	}
+	if err := up.answers.beginChange(); err != nil {
+		return err
+	}
+	for _, m := range chosen {
+		if m.store != nil {
+			m.Forgotten = true
+			up.setDrain(m, model.Drain{})
+			continue
+		}
+		up.members.remove(m)
+		delete(up.orders.beats.farm, m.Node.Index)
+		up.head.Hosts = slices.DeleteFunc(slices.Clone(up.head.Hosts), func(index int) bool { return index == m.Node.Index })
+		up.saveHead()
+	}
+	up.recordDrains(who, "node forget", strings.Join(names, ", "))
+	return nil
+}
+
+func checkForget(m *member) error {
+	switch name := m.Node.Name(); {
+	case m.Node.Role != site.Farm && m.Node.Role != site.Store:
+		return rpc.ErrInvalid.With("%s is a member by the site file alone, and only farm nodes and stores can be forgotten", name)
+	case m.store != nil && m.Standing == model.Present:
+		return rpc.ErrConflict.With("%s may hold data. If it still works, give `kestrel node retire %[1]s`; if it is dead, wait until it is written off, or give `kestrel node absent %[1]s`", name)
+	case m.store != nil && m.Standing == model.Retired && !m.Emptied:
+		return rpc.ErrConflict.With("%s is retired, but its data has not all been moved; `kestrel node retire %[1]s` waits for that", name)
+	case m.Listed:
+		return rpc.ErrConflict.With("control's site file still lists %s, at %s; take it out, and restart the control nodes one at a time", name, m.Node.DataAddr())
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// stopQuestion asks whether the site can spare some nodes. Nodes that are drained count as stopped already, since
+// whoever drained them may stop them at any moment. The ledger answers for the data, and this file for the beam.
+type stopQuestion struct {
+	rollCall
+	status model.Status
+
+	members   []ledger.Member
+	chosen    map[string]bool
+	obstacles []ledger.Obstacle
+}
+
+func (q stopQuestion) answer(lg *ledger.Ledger, nodes userapi.NodeSelection, now time.Time) (v userapi.StopVerdict, _ error) {
+	q.members, q.chosen = lg.Members(), map[string]bool{}
+	chosen, err := choose(q.members, nodes)
+	if err != nil {
+		return v, err
+	}
+	for _, m := range chosen {
+		q.chosen[m.Node.Name()] = true
+	}
+	v.Nodes = namesOf(chosen)
+	v.DrainedUntil = slices.MinFunc(chosen, func(a, b ledger.Member) int { return a.Drain.Until.Compare(b.Drain.Until) }).Drain.Until
+	v.Duties = append(q.offices(chosen), lg.Duties(v.Nodes)...)
+	v.ReadoutsLeft = namesWhere(q.members, func(m ledger.Member) bool {
+		return m.Node.Role == site.Readout && nodes.Rack != nil && m.Node.Rack == *nodes.Rack && !q.chosen[m.Node.Name()]
+	})
+
+	q.obstacles = lg.StopObstacles(v.Nodes, q.asked, now)
+	q.checkControl()
+	if orders := lg.Orders(); len(orders.Open) > 0 || lg.ReadoutsHoldEvents() {
+		q.checkReadouts(orders)
+		q.checkFarm()
+		q.checkStores(lg.BufferWithout(nil), lg.BufferWithout(v.Nodes))
+	}
+	v.OK, v.Passing = len(q.obstacles) == 0, len(q.obstacles) > 0
+	for _, o := range q.obstacles {
+		v.Obstacles, v.Passing = append(v.Obstacles, o.Reason), v.Passing && o.Passing
+	}
+	return v, nil
+}
+
+func (q *stopQuestion) object(passing bool, format string, args ...any) {
+	q.obstacles = append(q.obstacles, ledger.Obstacle{Reason: fmt.Sprintf(format, args...), Passing: passing})
+}
+
+// headcount is the nodes of one role.
+type headcount struct {
+	all, chosen int // chosen counts only the nodes that run
+	// working is those that are ready and not drained, and left is those of them that are not chosen.
+	working, left []ledger.Member
+	// starting counts the nodes that would be left too, if they were ready.
+	starting int
+}
+
+func (q *stopQuestion) count(role site.Role) (h headcount) {
+	for _, m := range q.members {
+		if m.Node.Role != role {
+			continue
+		}
+		_, runs := q.answered[m.Node.Name()]
+		chosen := q.chosen[m.Node.Name()]
+		if h.all++; !runs || m.Standing != model.Present {
+			continue
+		} else if chosen {
+			h.chosen++
+		}
+		switch {
+		case m.Drain.InForce():
+		case q.ready(m):
+			if h.working = append(h.working, m); !chosen {
+				h.left = append(h.left, m)
+			}
+		case !chosen:
+			h.starting++
+		}
+	}
+	return h
+}
+
+// offices names the chosen nodes that lead control or dispatch the beam.
+func (q *stopQuestion) offices(chosen []ledger.Member) (duties []string) {
+	for _, m := range chosen {
+		switch p, runs := q.answered[m.Node.Name()]; {
+		case m.Node.Name() == q.status.Leader:
+			duties = append(duties, m.Node.Name()+" leads control")
+		case runs && m.Node.Role == site.Farm && p.Metrics.Gauges["dispatching"] > 0:
+			duties = append(duties, m.Node.Name()+" is the dispatcher")
+		}
+	}
+	return duties
+}
+
+func (q *stopQuestion) checkControl() {
+	h := q.count(site.Control)
+	if majority := h.all/2 + 1; h.chosen > 0 && len(h.left) < majority {
+		q.object(len(h.left)+h.starting >= majority, "control would have %d of its %d nodes, and it needs %d", len(h.left), h.all, majority)
+	}
+}
+
+func (q *stopQuestion) checkReadouts(orders *model.Orders) {
+	needed := namesWhere(q.members, func(m ledger.Member) bool {
+		return m.Node.Role == site.Readout && q.chosen[m.Node.Name()] && m.Standing == model.Present && !model.AllMasked(m.Node, orders.Masked)
+	})
+	if len(needed) > 0 {
+		q.object(len(orders.Open) == 0, "the boards of %s are in use, and no other node can take their events; end the fill, or go on without them with `kestrel board mask`", view.SomeOf(needed))
+	}
+}
+
+func (q *stopQuestion) checkFarm() {
+	switch h := q.count(site.Farm); {
+	case h.chosen == 0:
+	case len(h.left) == 0:
+		q.object(h.starting > 0, "no farm node would be left to take the beam")
+	default:
+		q.checkLoad(model.FarmResource, "farm nodes", h)
+	}
+}
+
+// checkStores takes the buffer as it is, and as it would be without the chosen stores.
+func (q *stopQuestion) checkStores(now, then model.Buffer) {
+	mark := cmp.Or(q.status.Buffer.PrescalesAt, model.PrescalesBeginAtPercent/100.0)
+	switch h := q.count(site.Store); {
+	case h.chosen == 0:
+	case racksOf(h.left) < 2:
+		q.object(false, "the stores that are left could not take the beam on two racks")
+	case then.Fill >= mark && now.Fill < mark, then.Fill >= model.WritersWaitAt && now.Fill < model.WritersWaitAt:
+		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
+	default:
+		q.checkLoad(model.StoresResource, "stores", h)
+	}
+}
+
+// checkLoad shares the dispatcher's present estimate of a load among the nodes that would be left. That estimate jumps
+// for some seconds after a restart or a slow write, so the obstacle may pass.
+func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headcount) {
+	load := loadOf(q.status, resource) * float64(len(h.working)) / float64(len(h.left))
+	if load > 1 && len(h.left) < len(h.working) {
+		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.working))
+	}
+}
+
+// loadOf returns the share of a resource that the beam needs, or 0 if that is not known.
+func loadOf(status model.Status, resource model.Resource) float64 {
+	if at := slices.IndexFunc(status.Loads, func(l model.Load) bool { return l.Resource == resource }); at >= 0 {
+		return status.Loads[at].Need()
+	}
+	return 0
+}
+
+func racksOf(members []ledger.Member) int {
+	racks := map[int]bool{}
+	for _, m := range members {
+		racks[m.Node.Rack] = true
+	}
+	return len(racks)
+}
