@@ -53,4 +53,13 @@ I also turned that refusal to start empty into a warning, since an unserved fold
 
 The member that stands for a new entry also held up `recover`, if the site file had given a machine a new address while control's disks were lost. The recovered ledger now follows such disks before it decides whom to wait for.
 
+## The wait that stays
+
 One wait remains, and is new. Suppose that a machine is replaced by an empty one under another name, another rack gains an empty machine, and control's disks are lost, all at once. `recover` then waits for the first machine's stores, or for `--lose-data`. Nothing shows that those disks are gone; the old code only assumed it from the entry's position.
+
+I later looked for a rule that would end this wait, and there is none. Take two histories that begin with the same mirror.
+
+1. A machine in rack A is scrapped, an empty one is added to rack B, and control's disks are lost.
+2. A machine is added to rack B. Then all stores are switched off, except that one and the machine in rack A. A run is taken on those two, which is allowed since they are in two racks. The disk in rack B is then emptied, the machine in rack A is switched off, the other stores are switched on, and control's disks are lost.
+
+The stores that answer say exactly the same in both. In the second, the silent machine has the only record of that run's decisions. So `recover` must wait in both, and this is now a stated limit. It has become rarer, because control [writes a scrapped machine's stores off](going-on-with-dead-hardware.md) after half an hour, and a recovery does not wait for those.

@@ -80,8 +80,12 @@ func keepServing(ctx context.Context, process *node.Process, entry site.Node) er
 		if !env.Control.Shared() {
 			slog.SetDefault(env.Log)
 		}
-		l := &life{Env: env, placeMemory: &memory, looked: make(chan struct{})}
-		err = l.run(ctx)
+		l := &life{Env: env, placeMemory: memory, looked: make(chan struct{})}
+		if err = l.runOrAbandon(ctx); errors.Is(err, errAbandoned) {
+			err, memory = errStartAgain, placeMemory{number: disks.Unnumbered, served: true}
+		} else {
+			memory = l.placeMemory
+		}
 		closing := env.Close()
 		switch {
 		case ctx.Err() != nil:
@@ -103,13 +107,16 @@ type placeMemory struct {
 // life is a store from a start until its disk or its number changes. Control sees each life as a new process.
 type life struct {
 	node.Env
-	*placeMemory
+	placeMemory
 
 	store   atomic.Pointer[Store]  // nil until the disk is open
 	missing atomic.Pointer[string] // why there is no disk to serve, or nil
 	// looked is closed once it is known whether there is a disk, and so whether the store's number is right.
 	looked    chan struct{}
 	closeOnce sync.Once
+
+	mounts    atomic.Pointer[disks.Mounts] // under which it last looked for a disk
+	abandoned atomic.Bool                  // see hungdisk.go
 }
 
 func (l *life) hasLooked() { l.closeOnce.Do(func() { close(l.looked) }) }
@@ -188,7 +195,9 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	answered := l.watchForHang(openPatience)
 	s, err := Open(config)
 	answered()
-	if err != nil {
+	if l.abandoned.Load() { // the next life has the ports
+		return errAbandoned
+	} else if err != nil {
 		return openError{fmt.Errorf("%s cannot be opened: %w", l.Place.Folder, err)}
 	}
 	data, users, err := l.listen()
@@ -230,7 +239,7 @@ func (l *life) startAs(number int) error {
 
 func (l *life) config(label disks.Label, peers *storeclient.Client) Config {
 	return Config{
-		Node: l.Node, Boot: l.Boot, FS: disk.Folder(l.Place.Folder), Disk: label.ID, OnRoot: l.Place.OnRoot(), BufferBytes: l.Site.BufferOf(l.Node),
+		Node: l.Node, Boot: l.Boot, FS: revocableFS{disk.Folder(l.Place.Folder), &l.abandoned}, Disk: label.ID, OnRoot: l.Place.OnRoot(), BufferBytes: l.Site.BufferOf(l.Node),
 		RepairShare: site.RepairShare(l.Site.Of(site.Store), l.Node.Rack), StoresOnDisk: l.Place.Sharers, ScrubPeriod: l.Site.ScrubPeriod,
 		Ledger: l.Control, CallsInStep: l.Control.Shared(), Peers: peers, Metrics: l.Metrics, Log: l.Log,
 	}

@@ -34,9 +34,11 @@ type heldDisk struct {
 func (l *life) awaitDisk(ctx context.Context) (heldDisk, error) {
 	for {
 		answered := l.watchForHang(model.SilentAfter)
+		l.noteMounts()
 		held, err := l.takeDisk()
 		answered()
 		switch {
+		case err != nil && l.abandoned.Load():
 		case err == nil && held.label.Store == l.Node.Index:
 			l.served = true
 			return held, nil

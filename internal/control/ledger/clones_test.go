@@ -90,3 +90,15 @@ func TestADiskThatIsMovedQuicklyKeepsItsLabel(t *testing.T) {
 		t.Errorf("it runs as %s with the ID %s", moved.node.Name(), moved.id)
 	}
 }
+
+func TestADiskThatMovesIntoADeadStoresSlotDoesNotMakeThatStoreAwaited(t *testing.T) {
+	r := newRig(t, 1)
+	r.placeStores("a b c d e f")
+	r.disks[1].silent = true
+	r.writeOn(time.Minute)
+	r.disks[0].silent = true
+	r.writeOn(2 * SilentAfter)
+	r.carry(r.disks[0], "b")
+	r.writeOn(10 * time.Second)
+	r.wantAllClear(true, "with store-1 repaired long ago")
+}

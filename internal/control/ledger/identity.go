@@ -162,15 +162,19 @@ func (pr *presence) followDisk(node site.Node) {
 		if displaced := m.Node.Index != node.Index; displaced && !m.Listed && !m.store.hasHadDisk() {
 			ms.remove(m) // it only stood for the site file's entry
 		} else {
-			pr.moveStore(m.store, move.To)
+			pr.moveStore(m.store, move.To, displaced)
 		}
 	}
 }
 
-func (pr *presence) moveStore(st *store, to site.Node) {
+// moveStore records a store's new address. displaced means that its own disk has not moved there, and that another disk
+// has only taken its place.
+func (pr *presence) moveStore(st *store, to site.Node, displaced bool) {
 	if to.Rack != st.Node.Rack { // its mirror and its unclaimed parcels may now share a rack with their other copies
 		pr.commits.DropMirror(st.Node.Index)
-		pr.allClear.noteRisk(st)
+		if !displaced || !pr.allClear.dispensable(st) {
+			pr.allClear.noteRisk(st)
+		}
 	}
 	st.Node = to
 	pr.members.save(st.member)

@@ -49,7 +49,7 @@ func (pr *presence) Join(node site.Node, now time.Time) error {
 	case node.Index < 0 || node.Host == "" || len(node.Host) > 255:
 		return rpc.ErrInvalid.With("%s needs an index from 0 up and a host", node.Name())
 	case m != nil && m.store != nil:
-		pr.moveStore(m.store, node)
+		pr.moveStore(m.store, node, false)
 		return nil
 	case m != nil:
 		m.Node = node
