@@ -85,9 +85,14 @@ func (ac *allClear) noteRisk(st *store) {
 	if ac.members.unused(st) {
 		return
 	}
-	if ac.beginSweep(); !ac.fills.allClaimed() && !st.leftOut() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
+	if ac.withdraw(); !ac.fills.allClaimed() && !st.leftOut() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
+}
+
+// withdraw ends the all-clear until a new sweep is over.
+func (ac *allClear) withdraw() {
+	ac.beginSweep()
 	ac.head.AtRisk, ac.riskAt = true, ac.now
 	ac.saveHead()
 }
@@ -97,7 +102,11 @@ func (ac *allClear) noteRisk(st *store) {
 const unheardFor = 15 * time.Second
 
 // unheard reports whether a store is silent and yet takes parcels, of which the ledger learns only from their other copies.
+// One that keeps saying that it has no disk takes none.
 func (ac *allClear) unheard(st *store) bool {
+	if r := st.refusal; r != nil && r.vacant && ac.now.Sub(r.at) <= overlap {
+		return false
+	}
 	return !st.live && st.Standing != model.Absent && st.writtenAt.After(st.silentAt) && ac.now.Sub(st.writtenAt) < unheardFor
 }
 

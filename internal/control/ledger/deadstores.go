@@ -61,8 +61,7 @@ func (up *upkeep) writeOffDead() {
 			if st.Silent = true; st.live { // its disk is faulty, and it goes on calling
 				st.live, st.silentAt = false, up.now
 			}
-			up.presence.changeStanding("ledger", st.member, model.Absent, detail)
-			st.WrittenOffAsDead = true
+			up.presence.changeStanding(st.member, standingChange{to: model.Absent, asDead: true, who: "ledger", detail: detail})
 		}
 	}
 }
@@ -90,7 +89,7 @@ func (pr *presence) takeBackIfMended(st *store, sync nodeapi.StoreSync) error {
 	case sync.Room.Faulty:
 		return rpc.ErrConflict.With("%s has been written off, because its disk is faulty; it is taken back once that disk or a new one works", st.Node.Name())
 	default:
-		pr.changeStanding("ledger", st.member, model.Present, st.Node.Name()+" works again")
+		pr.changeStanding(st.member, standingChange{to: model.Present, who: "ledger", detail: st.Node.Name() + " works again"})
 	}
 	return nil
 }

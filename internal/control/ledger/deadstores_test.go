@@ -136,3 +136,19 @@ func TestStoresThatMayShareAnUnclaimedResultAreLeftToAPerson(t *testing.T) {
 	r.wantWrittenOff("five minutes later")
 	r.wantAwaited("store-0", "store-1")
 }
+
+func TestAStoreThatDiesJustAsAnotherIsWrittenOffNeedsNoPerson(t *testing.T) {
+	r := newRig(t, 1)
+	r.writeOffAfter(10 * time.Second)
+	for r.disks[0].silent = true; !r.members.stores[0].WrittenOffAsDead; {
+		r.withFarm(TickPeriod, 0)
+	}
+	r.disks[1].silent = true
+	for step := range 50 {
+		_, _ = r.callVacant(r.disks[1].node, nodeapi.DiskMissing)
+		if r.withFarm(TickPeriod, 0); step == 0 {
+			r.writeOn(TickPeriod, 1) // the farm's last writes to it are reported only now
+		}
+	}
+	r.wantAllClear(true, "5 s after the second disk went missing")
+}

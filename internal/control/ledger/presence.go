@@ -89,22 +89,29 @@ func (pr *presence) SetStanding(who string, request userapi.SetStanding, now tim
 		pr.answers.confirm()
 	}
 	if m.Standing != request.Standing || m.WrittenOffAsDead { // an operator's write-off is not undone by the store's return
-		pr.changeStanding(who, m, request.Standing, request.Node)
+		pr.changeStanding(m, standingChange{to: request.Standing, who: who, detail: request.Node})
 	}
 	return nil
 }
 
-// changeStanding makes a change that has been checked. detail is for the history.
-func (pr *presence) changeStanding(who string, m *member, to model.Standing, detail string) {
-	if m.WrittenOffAsDead, m.Forgotten = false, false; m.Standing == to {
+// standingChange is a change of a member's standing that has been checked.
+type standingChange struct {
+	to          model.Standing
+	asDead      bool   // it is the ledger's own write-off (deadstores.go)
+	who, detail string // for the history
+}
+
+func (pr *presence) changeStanding(m *member, c standingChange) {
+	m.WrittenOffAsDead, m.Forgotten = c.asDead, false
+	if m.Standing == c.to {
 		pr.members.save(m)
-		pr.history.record(who, "node "+string(to), detail)
+		pr.history.record(c.who, "node "+string(c.to), c.detail)
 		return
 	}
 	if m.store != nil && m.Standing == model.Absent {
 		m.Returned = pr.fills.newestNumber()
 	}
-	m.Standing = to
+	m.Standing = c.to
 	pr.members.save(m)
 	if m.store != nil {
 		pr.applyStanding(m.store)
@@ -112,7 +119,7 @@ func (pr *presence) changeStanding(who string, m *member, to model.Standing, det
 	for _, f := range pr.fills.open() {
 		pr.runControl.noteAbsent(f, nil)
 	}
-	pr.history.record(who, "node "+string(to), detail)
+	pr.history.record(c.who, "node "+string(c.to), c.detail)
 	pr.orders.revise()
 }
 
@@ -147,12 +154,14 @@ func (pr *presence) checkStanding(m *member, to model.Standing) error {
 
 // applyStanding updates a store's copies, repairs and mirror after its standing has changed.
 func (pr *presence) applyStanding(st *store) {
-	if st.Standing == model.Absent {
+	if st.Standing == model.Absent && !st.WrittenOffAsDead {
 		pr.allClear.noteLoss(st)
 	}
 	// An emptied store that is taken back holds nothing until it calls, since no writer is told of it before.
 	st.Emptied, st.refusing = st.Emptied && st.Standing == model.Present, 0
-	if pr.members.unsettle(st); !st.Emptied {
+	if pr.members.unsettle(st); st.WrittenOffAsDead {
+		pr.allClear.withdraw() // it has no last copy, so a store that fails just now shares none with it
+	} else if !st.Emptied {
 		pr.allClear.noteRisk(st)
 	}
 	pr.commits.DropMirror(st.Node.Index)
