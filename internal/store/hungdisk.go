@@ -38,10 +38,7 @@ func (l *life) runOrAbandon(ctx context.Context) error {
 	l.Log.Warn("the disk has been unmounted, and calls to it still hang; going on without it", "folder", l.Place.Folder)
 	l.abandoned.Store(true)
 	stop()
-	select { // time for the life's listeners to close
-	case <-ended:
-	case <-time.After(time.Second):
-	}
+	time.Sleep(time.Second) // for the life's listeners to close
 	return errAbandoned
 }
 
