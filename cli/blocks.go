@@ -90,6 +90,7 @@ func blockDetail(s archive.Summary) string {
 		d.add(s.Early, "early prescales")
 		d.add(!s.FetchedLast.Empty(), "boards "+archive.BoardSetText(s.FetchedLast)+" fetched last")
 	}
+	d.add(len(s.FellBack) > 0, "FELL BACK for "+strings.Join(s.FellBack, ", "))
 	d.add(s.Revision > 0 && len(s.IDs) == 0, fmt.Sprint("revision ", s.Revision))
 	d.add(s.KeptEvents > 0, fmt.Sprint("kept results for ", s.KeptEvents, " events"))
 	d.add(s.PartlyBuilt > 0, fmt.Sprint(s.PartlyBuilt, " partly built"))

@@ -70,6 +70,7 @@ are current, and replaces those that are damaged or that a late result has outda
 	flags.StringVar((*string)(&c.Format), "format", string(export.ROOT), "root, parquet or raw")
 	flags.StringVarP(&c.Dir, "out", "o", "export", "`folder` for the files")
 	flags.Uint64Var(&parked, "parked", 0, "write a sample of up to this many `events` that wait for stage two, in place of saved ones")
+	flags.StringVar(&c.Line, "line", "", "with --parked: take only events that passed stage one of the line with this `name`")
 	flags.BoolVar(&kept, "kept", false, "write the selected events of results that came too late to count, in place of saved ones")
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")

@@ -39,6 +39,8 @@ var idleFlagRules = []idleFlags{
 	{[]string{"run start"}, []string{"for"}, unset("for"), "the run would go on until it is stopped; give a time above zero"},
 	{[]string{"run start"}, []string{"block"}, unset("block"), "a block's length must be above zero"},
 	{[]string{"export"}, []string{"parked"}, unset("parked"), "it would export the saved events; give the number of parked events to take"},
+	{[]string{"export"}, []string{"line"}, unset("parked"), "it chooses among parked events; add --parked, or choose saved events with --stream"},
+	{[]string{"stage2 hold", "stage2 resume", "stage2 first"}, []string{"run"}, unset("run"), "runs are numbered from 1"},
 	{[]string{"node absent"}, []string{"lose-data"}, namesNoStore, "only a store holds data"},
 	{[]string{"fill"}, []string{"new-site"}, unset("partial-after"), "the fill waits for every store; add --partial-after"},
 	{[]string{"fill"}, []string{"partial-after"}, partialComesTooLate, "--start-wait ends the fill first"},
@@ -46,8 +48,8 @@ var idleFlagRules = []idleFlags{
 
 // onlyCallTheSite is the commands and groups that have no use for the nodes' folder, which --dir replaces when --site is given too.
 var onlyCallTheSite = []string{
-	"acknowledge", "block", "blocks", "board", "decisions", "events", "export", "history", "lumi", "menu",
 	"node", "plan", "recover", "release", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer", "upgrade",
+	"acknowledge", "block", "blocks", "board", "conditions", "decisions", "events", "export", "history", "lumi", "menu",
 }
 
 // refuseIdleFlags fails if a flag on the command line would be ignored.

@@ -71,7 +71,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for, or that must be on in a good block")
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
-	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty")
+	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, fallback")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")

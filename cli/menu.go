@@ -320,6 +320,7 @@ func newMenuAlgorithmsCommand(o *options) *cobra.Command {
 				value := map[string]any{
 					"name": s.Name, "version": s.Version, "stage": s.Stage, "doc": s.Doc,
 					"columns": s.Columns, "needs": s.Needs, "calibration": s.Calibration, "ranges": s.Ranges, "by_board": s.ByBoard,
+					"conditions": slices.Sorted(maps.Keys(s.Conditions)),
 				}
 				if err := o.say(cmd, value, "%s", describeAlgorithm(s)); err != nil {
 					return err
@@ -349,6 +350,9 @@ func describeAlgorithm(s trigger.Spec) string {
 	text := fmt.Sprintf("%s (version %d, stage %d)\n  %s\n  columns: %s\n", s.Name, s.Version, s.Stage, s.Doc, strings.Join(s.Columns, ", "))
 	if len(s.Needs) > 0 {
 		text += "  needs: " + strings.Join(s.Needs, ", ") + "\n"
+	}
+	if len(s.Conditions) > 0 {
+		text += "  conditions: " + strings.Join(slices.Sorted(maps.Keys(s.Conditions)), ", ") + "\n"
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Calibration)) {
 		text += fmt.Sprintf("  calibration: %s (default %g)", name, s.Calibration[name])

@@ -22,6 +22,7 @@ type trialSample struct {
 	stream   string
 	scenario string
 	limit    int
+	payloads []string // as NAME=FILE
 }
 
 func newMenuTryCommand(o *options) *cobra.Command {
@@ -65,12 +66,18 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	flags.BoolVar(&sample.parked, "parked", false, "take it from the run's events that wait for stage two")
 	cmd.MarkFlagsMutuallyExclusive("parked", "stream")
 	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
+	flags.StringArrayVar(&sample.payloads, "condition", nil, "take a condition's payload from a file, as `NAME=FILE` (default: the run's last payload, or the release's default)")
 	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's, or the run's mean)")
 	return cmd
 }
 
-func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (trial.Report, error) {
+func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (_ trial.Report, err error) {
 	ctx := cmd.Context()
+	if !s.recorded {
+		if m, err = o.withTrialPayloads(cmd, m, s.payloads, nil); err != nil {
+			return trial.Report{}, err
+		}
+	}
 	switch fromFiles, fromScenario := len(s.files) > 0, s.scenario != ""; {
 	case fromFiles && (s.recorded || fromScenario) || s.recorded && fromScenario:
 		return trial.Report{}, errors.New("give one sample: raw files, --run and --stream, or --scenario")
@@ -108,6 +115,13 @@ func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (repor
 		s.stream = archive.ParkedSample
 	}
 	err = o.withReader(cmd, func(reader *archive.Reader) error {
+		last, err := reader.LastPayloads(cmd.Context(), s.run)
+		if err == nil {
+			m, err = o.withTrialPayloads(cmd, m, s.payloads, last)
+		}
+		if err != nil {
+			return err
+		}
 		report, err = trial.Run(cmd.Context(), m, reader, s.run, s.stream, s.limit)
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -56,7 +57,7 @@ In place of a folder, give the file release-HASH.tar from a transfer or a raw ex
 				return fmt.Errorf("%w; choose another with --name", err)
 			}
 			if !c.Credentials.CanOperate() { // control would refuse too, but only after the sealing
-				return errors.New("only an operator may store a release, and these are a reader's credentials")
+				return fmt.Errorf("only an operator may store a release, and these are a %s's credentials", c.Credentials.Role)
 			}
 			local, err := o.sealOrUnpack(cmd, args[0])
 			if err != nil {
@@ -174,7 +175,7 @@ func awaitFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
 	if err != nil && !errors.Is(err, rpc.ErrNotFound) {
 		return err
 	}
-	if after.Version != before.Version && after.Version != m.Version {
+	if now := conditions.Base(after.Version); now != conditions.Base(before.Version) && now != conditions.Base(m.Version) {
 		return fmt.Errorf("nothing was changed, because menu %s came into force while the farm was setting up %s; repeat the command if you still want it", after.Version, m.Version)
 	}
 	return nil
@@ -183,11 +184,15 @@ func awaitFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
 // followFarm waits for the farm to set up a menu. Meanwhile it tells the user of the progress,
 // and at the end it names any node that will not be taking part.
 func followFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
+	return c.Control.AwaitFarm(cmd.Context(), m, farmProgressShower(cmd))
+}
+
+func farmProgressShower(cmd *cobra.Command) func(userapi.FarmProgress) {
 	const firstNoticeAfter, shortestGap, longestGap = time.Second, 2 * time.Second, 30 * time.Second
 	began := time.Now()
 	var shown string
 	var shownAt time.Time
-	return c.Control.AwaitFarm(cmd.Context(), m, func(p userapi.FarmProgress) {
+	return func(p userapi.FarmProgress) {
 		switch gap := time.Since(shownAt); {
 		case p.Enough && p.Ready < p.Nodes:
 			notice(cmd, "Warning: going on without some nodes. %s", p.Summary)
@@ -195,5 +200,5 @@ func followFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
 			shown, shownAt = p.Summary, time.Now()
 			notice(cmd, "%v: %s", time.Since(began).Round(time.Second), p.Summary)
 		}
-	})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
@@ -62,6 +63,12 @@ func (o *options) compareRelease(cmd *cobra.Command, reader *archive.Reader, nam
 	if err != nil {
 		return nil, err
 	}
+	last, err := reader.LastPayloads(ctx, run.Number)
+	if err != nil {
+		return nil, err
+	}
+	inForce = inForce.WithPayloads(conditions.Sets{}.Completed(inForce.Conditions, last, 1, 2))
+	candidate = candidate.WithPayloads(conditions.Sets{}.Completed(candidate.Conditions, last, 1, 2))
 	defer noticeIfSlow(cmd, "setting both releases up, and judging the events of run %d", run.Number)()
 	return trial.Compare(ctx, inForce, candidate, reader, run.Number, events)
 }

@@ -137,7 +137,7 @@ func checkCredentials(dir string) error {
 }
 
 func newSiteUserCommand(o *options) *cobra.Command {
-	var operator bool
+	var operator, calibrator bool
 	var out string
 	var days uint16
 	cmd := &cobra.Command{
@@ -154,6 +154,8 @@ func newSiteUserCommand(o *options) *cobra.Command {
 			user := credentials.Identity{Name: args[0], Role: credentials.Reader}
 			if operator {
 				user.Role = credentials.Operator
+			} else if calibrator {
+				user.Role = credentials.Calibrator
 			}
 			if out == "" {
 				out = "kestrel-" + user.Name
@@ -166,6 +168,8 @@ func newSiteUserCommand(o *options) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&operator, "operator", false, "let the user change runs, menus and nodes (default: read only)")
+	cmd.Flags().BoolVar(&calibrator, "calibrator", false, "let a calibration job store payloads, and change nothing else")
+	cmd.MarkFlagsMutuallyExclusive("operator", "calibrator")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `folder` to make (default kestrel-NAME)")
 	cmd.Flags().Uint16Var(&days, "days", 365, "how long the credentials are valid")
 	return cmd

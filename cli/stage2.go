@@ -25,23 +25,8 @@ import (
 func init() { commands = append(commands, newStageTwoCommand) }
 
 func newStageTwoCommand(o *options) *cobra.Command {
-	set := func(name string, held bool, short, done string) *cobra.Command {
-		return &cobra.Command{
-			Use:   name,
-			Short: short,
-			Args:  cobra.NoArgs,
-			RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-				if err := c.Control.HoldStageTwo(cmd.Context(), held); err != nil {
-					return err
-				}
-				return o.sayDone(cmd, userapi.Hold{Held: held}, done, "%s", done)
-			}),
-		}
-	}
-	return commandGroup("stage2", "Hold or resume stage two, or move its backlog to another menu",
-		newStageTwoMoveCommand(o),
-		set("hold", true, "Give out no more stage-two work", "stage two is held; the buffer fills until `kestrel stage2 resume`"),
-		set("resume", false, "Let stage two run again", "stage two is running"))
+	return commandGroup("stage2", "Hold, resume or reorder stage two, or move its backlog to another menu",
+		newStageTwoMoveCommand(o), newStageTwoHoldCommand(o, true), newStageTwoHoldCommand(o, false), newStageTwoFirstCommand(o))
 }
 
 func newStageTwoMoveCommand(o *options) *cobra.Command {

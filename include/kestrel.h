@@ -97,7 +97,7 @@ typedef struct {
     const char *columns;               /* names the values of a row */
     const char *needs;                 /* names the algorithms whose tables this one reads */
     const kestrel_constant *constants; /* an array that ends with a constant whose name is NULL */
-    const char *conditions;            /* names the payloads that set_up reads */
+    const char *conditions;            /* names the conditions that set_up reads */
     const char *start_boards;          /* the boards that it reads in every event, such as "0-47 100" */
     int needs_whole;                   /* not 0 if it reads other boards than those in most events */
     int batch;                         /* the most events that run takes at once, up to 1024; 0 means 1 */
@@ -125,7 +125,8 @@ static inline int kestrel_main(const kestrel_algorithm *algorithms, size_t count
 static inline double kestrel_value(kestrel_setup *setup, const char *constant);
 /* kestrel_board_value returns a constant's value for one board, whether or not the menu gives it by board. */
 static inline double kestrel_board_value(kestrel_setup *setup, const char *constant, uint32_t board);
-/* kestrel_condition returns one of the algorithm's payloads, which stays valid for the life of the process. */
+/* kestrel_condition returns the payload of one of the algorithm's conditions, which stays valid for the life of the
+ * process. The release's folder must have a default payload in the file conditions/NAME. See docs/calibrating.md. */
 static inline kestrel_bytes kestrel_condition(kestrel_setup *setup, const char *name);
 /* kestrel_refuse makes the set-up fail. The operator sees the reason. An exception from set_up does the same. */
 static inline void kestrel_refuse(kestrel_setup *setup, const char *reason);

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+
+	"valmont.example/kestrel/internal/format/conditions"
 )
 
 var registry struct {
@@ -53,6 +55,11 @@ func (s Spec) Check() error {
 	for _, name := range s.ByBoard {
 		if _, ok := s.Calibration[name]; !ok {
 			return fmt.Errorf("ByBoard names %q, which is not in Calibration", name)
+		}
+	}
+	for name := range s.Conditions {
+		if err := conditions.CheckName(name); err != nil {
+			return err
 		}
 	}
 	for name, r := range s.Ranges {

@@ -46,6 +46,9 @@ type Spec struct {
 	Ranges map[string]Range
 	// ByBoard names those of the constants that a menu may give as a table by board.
 	ByBoard []string
+	// Conditions names the conditions that the algorithm reads with [Setup.Payload], and gives each one's default payload.
+	// The default is used on the release's sample, and until `kestrel conditions put` has stored a payload.
+	Conditions map[string][]byte
 	// StartBoards may return a new list of the boards that the algorithm reads in every event, given the number of
 	// boards in the detector. When the farm is short of capacity these boards are fetched first, and an event is built
 	// whole only if an algorithm asks for more.
@@ -67,7 +70,7 @@ type Spec struct {
 	Drill bool
 	// New makes an instance, which only one goroutine will use. Each worker process calls it before its first event, and
 	// again after the instance has panicked. It may take up to ten minutes, and that time is charged to no event. An
-	// instance outlives a change of menu that leaves all constants as they were, and needs no further algorithm.
+	// instance outlives a change of menu that leaves all constants and payloads as they were, and needs no further algorithm.
 	New func(Setup) Algorithm
 }
 
@@ -98,6 +101,19 @@ type Setup struct {
 	Calibration map[string]float64
 	// ByBoard has a value for each board, for each constant that the menu gives as a table.
 	ByBoard map[string][]float64
+	// Conditions has a payload for each name in the Spec's Conditions.
+	Conditions map[string][]byte
+}
+
+// Payload returns the bytes of one of the Spec's Conditions, and panics for any other name. The instance may keep the
+// bytes, but must not change them. To refuse a malformed payload, panic in New: `kestrel conditions put` then fails
+// with that message.
+func (s Setup) Payload(condition string) []byte {
+	payload, declared := s.Conditions[condition]
+	if !declared {
+		panic(fmt.Sprintf("the algorithm asks for the condition %q, which is not in its Spec.Conditions", condition))
+	}
+	return payload
 }
 
 // PerBoard is a constant's value for each board, whether or not the menu gives it as a table.

@@ -96,7 +96,7 @@ func describeRefusals(byReason map[string][]string) string {
 func summarize(p userapi.FarmProgress) string {
 	text := fmt.Sprintf("%d of %d farm nodes have set up menu %s", p.Ready, p.Nodes, p.Version)
 	if len(p.Waiting) > 0 {
-		text += "; still fetching or setting up its release: " + view.SomeOf(p.Waiting)
+		text += "; still fetching or setting up its release or payloads: " + view.SomeOf(p.Waiting)
 	}
 	if len(p.Refusals) > 0 {
 		text += "; it cannot run on " + describeRefusals(p.Refusals)
@@ -141,5 +141,5 @@ func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgres
 	if err != nil {
 		return userapi.FarmProgress{}, err
 	}
-	return l.awaitSetUp(c.ctx, stored.Version, progressPeriod)
+	return l.awaitSetUp(c.ctx, l.withNewestPayloads(stored.Version), progressPeriod)
 }

@@ -90,6 +90,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
 	go l.every(watchPeriod, func() { l.tend(l.look()) })
 	go l.watchAlgorithms(ctx)
+	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)
 	if recovered != nil {
 		s.leader.Store(nil)

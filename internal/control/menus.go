@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -103,7 +104,7 @@ func refusal(ctx context.Context, err error) error {
 }
 
 func toStore(m *menu.Menu) model.Menu {
-	stored := model.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m)}
+	stored := model.Menu{Version: m.Version, Name: m.Name, Text: m.Text, Levels: m.Levels(), Algorithms: versionsOf(m), Conditions: m.Conditions}
 	for _, hash := range m.Releases() {
 		stored.Releases = append(stored.Releases, string(hash))
 	}
@@ -125,7 +126,7 @@ func versionsOf(m *menu.Menu) map[string]int {
 	return versions
 }
 
-// parseStored finds a menu as userapi.MenuRef says, and parses it.
+// parseStored finds a menu as userapi.MenuRef says, and parses it. The result has no payloads.
 func (l *leader) parseStored(version string) (*menu.Menu, error) {
 	var stored model.Menu
 	var err error
@@ -136,11 +137,11 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 	if err != nil {
 		return nil, rpc.ErrConflict.With("%s cannot run %v", l.name, err)
 	}
-	return m, nil
+	return m.WithPayloads(conditions.Sets{}), nil
 }
 
 // runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
-// is the menu's own version, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
+// is the menu's own version with stage one's newest payloads, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
 // stored again under the present rules.
 func (l *leader) runnable(c caller, version string) (string, error) {
 	m, err := l.parseStored(version)
@@ -163,7 +164,8 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", err
 	}
 	if len(m.Releases()) > 0 {
-		return m.Version, l.checkSetUp(c.ctx, m.Version)
+		version = l.withNewestPayloads(m.Version)
+		return version, l.checkSetUp(c.ctx, version)
 	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
 }

@@ -18,6 +18,7 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 		}
 		lg.Heard(&beat, now)
 		lg.NoteLacking(&beat, now)
+		lg.NoteLoads(beat.Loads, now)
 		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
 	if l.roster.noteFit(&beat, v, time.Now()); v.misfit != nil {

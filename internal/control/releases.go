@@ -27,6 +27,9 @@ func (l *leader) releases(c caller, _ rpc.None) ([]model.ReleaseInfo, error) {
 
 func (l *leader) release(c caller, ref userapi.ReleaseRef) (userapi.LocatedRelease, error) {
 	return durably(l, c, func(lg *ledger.Ledger, _ time.Time) (userapi.LocatedRelease, error) {
+		if sum, isPayload := release.Hash(ref.Release).Payload(); isPayload && len(sum) == 2*sha256.Size {
+			return lg.LocatePayload(sum)
+		}
 		return lg.LocateRelease(ref.Release)
 	})
 }
@@ -54,19 +57,24 @@ func checkRelease(request userapi.NewRelease) (model.Release, error) {
 	isManifest := func(f release.File) bool {
 		return f.Path == release.ManifestPath && string(f.Hash) == hex.EncodeToString(sum[:])
 	}
-	otherKind := func(id segment.ID) bool { return id.Kind != segment.Release }
 	switch {
 	case err != nil:
 		return model.Release{}, rpc.ErrInvalid.With("%v", err)
 	case !slices.ContainsFunc(contents, isManifest):
 		return model.Release{}, rpc.ErrInvalid.With("the manifest is not the one that the release's list of files has")
-	case slices.ContainsFunc(request.Segments, otherKind) || !slices.Contains(request.Segments, releasestore.AnchorID(contents.Hash())):
+	case !areSegmentsOf(contents, request.Segments):
 		return model.Release{}, rpc.ErrInvalid.With("the segments are not those of this release")
 	}
 	return model.Release{
 		Name: request.Name, Hash: request.Hash, Files: len(contents), Bytes: releasestore.TotalBytes(contents),
 		Manifest: request.Manifest, Segments: request.Segments,
 	}, nil
+}
+
+// areSegmentsOf reports whether some segments could be those in which the stores keep a release or a payload.
+func areSegmentsOf(contents release.Contents, segments []segment.ID) bool {
+	otherKind := func(id segment.ID) bool { return id.Kind != segment.Release }
+	return !slices.ContainsFunc(segments, otherKind) && slices.Contains(segments, releasestore.AnchorID(contents.Hash()))
 }
 
 var errNeedsRelease = errors.New("the menu uses algorithms that are not built in, and names no release. " +

@@ -79,6 +79,9 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallMenus, (*leader).menus)
 	route(mux, s, userapi.CallRelease, (*leader).release)
 	route(mux, s, userapi.CallReleases, (*leader).releases)
+	route(mux, s, userapi.CallPayloadRanges, (*leader).payloadRanges)
+	route(mux, s, userapi.CallPayloadsOf, (*leader).payloadsOf)
+	route(mux, s, userapi.CallLastPayloads, (*leader).lastPayloads)
 	route(mux, s, userapi.CallHistory, (*leader).history)
 	route(mux, s, userapi.CallNotes, (*leader).getNotes)
 
@@ -91,6 +94,10 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallSwitchLines, (*leader).switchLines)
 	route(mux, s, userapi.CallMoveBacklog, (*leader).moveBacklog)
 	route(mux, s, userapi.CallHoldStageTwo, (*leader).holdStageTwo)
+	route(mux, s, userapi.CallFirstRun, (*leader).firstRun)
+	route(mux, s, userapi.CallStorePayload, (*leader).storePayload)
+	route(mux, s, userapi.CallTryPayload, (*leader).tryPayload)
+	route(mux, s, userapi.CallGivePayload, (*leader).givePayload)
 	route(mux, s, userapi.CallSetStanding, (*leader).setStanding)
 	route(mux, s, userapi.CallOKToStop, (*leader).okToStop)
 	route(mux, s, userapi.CallDrain, (*leader).drain)
@@ -164,7 +171,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if refusal := rpc.ErrNotLeader; err != nil && c.changed.Load() {
 			errors.As(err, &refusal)
 			err = refusal.InDoubt()
-		} else if err == nil && call.Access == rpc.ForOperators && !c.changed.Load() {
+		} else if err == nil && call.Access.IsCommand() && !c.changed.Load() {
 			w.Header().Set(rpc.UnchangedHeader, "1")
 		}
 		return reply, err
@@ -181,6 +188,8 @@ func allowed(access rpc.Access, peer credentials.Identity) bool {
 		return peer.Role == credentials.Node
 	case rpc.ForOperators:
 		return peer.CanOperate()
+	case rpc.ForCalibrators:
+		return peer.CanCalibrate()
 	}
 	return peer.Role != ""
 }

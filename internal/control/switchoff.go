@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/monitor/failures"
@@ -38,6 +39,9 @@ type algorithms struct {
 	warning atomic.Value // the Warning of the menu in force
 
 	uploaded, fingerprinted lastMenu
+
+	trial            payloadTrial
+	payloadsNotTaken atomic.Value // why stage one cannot take its newest payloads, or ""
 }
 
 func (a *algorithms) nowFailing() []monitor.Failing {
@@ -72,6 +76,7 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		if inForce.Version != "" {
 			l.algorithms.farm.askInForce(inForce.Version) // so that a node which joins with another program is named
 		}
+		inForce.Version = conditions.Base(inForce.Version) // failures are counted under that
 		if inForce.Version != warnedOf {
 			warnedOf = inForce.Version
 			l.algorithms.warning.Store(l.warningOf(warnedOf))

@@ -110,6 +110,9 @@ func (l *leader) stopRun(c caller, request userapi.StopRun) (model.Run, error) {
 
 func (l *leader) holdStageTwo(c caller, hold userapi.Hold) (rpc.None, error) {
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		if hold.Run != 0 {
+			return rpc.None{}, lg.HoldRun(c.who, hold.Run, hold.Held, now)
+		}
 		lg.HoldStageTwo(c.who, hold.Held, now)
 		return rpc.None{}, nil
 	})

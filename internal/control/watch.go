@@ -15,6 +15,7 @@ const watchPeriod = time.Second
 // look has the monitor make a status, and asks for a commit if the monitor has records to store.
 func (l *leader) look() model.Status {
 	status := l.monitor.Look(l.snapshot)
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { lg.NotePrescalesAt(status.Buffer.PrescalesAt) })
 	if l.monitor.Changed() {
 		l.commitWanted.Ask()
 	}
@@ -43,6 +44,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 		s.Members = append(s.Members, monitor.Member{Node: m.Node, Entry: m.Entry, Standing: m.Standing, Drain: m.Drain, Segments: m.Segments, Spares: spares[m.Node.Name()]})
 	}
 	s.Failing = l.algorithms.nowFailing()
+	s.Status.Conditions.NotTaken, _ = l.algorithms.payloadsNotTaken.Load().(string)
 	s.MenuWarning, _ = l.algorithms.warning.Load().(string)
 	return s
 }

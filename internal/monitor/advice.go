@@ -19,10 +19,12 @@ func (o *observation) relief(parties []model.Party) string {
 	}
 	is := func(kind model.PartyKind) bool { return len(parties) > 0 && parties[0].Kind == kind }
 	switch held := slices.Contains(parties, theHold); {
-	case held && o.Backlog.Held:
-		return "Resume stage two with `kestrel stage2 resume`."
+	case held && o.howToResume() != "":
+		return o.howToResume()
 	case held:
 		return "Stage two has been resumed, and is working off its backlog."
+	case len(parties) > 0 && slices.Equal(parties, o.awaitedJob()):
+		return checkTheJob
 	case len(down) > 0:
 		return "Bring back " + someOf(down) + "."
 	case is(model.PartyFeeder):

@@ -120,11 +120,11 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 		*c = causes{} // with no events there is no aftermath
 	}
 	var hold, buffer []model.Party
-	if o.Backlog.Held {
+	if o.howToResume() != "" {
 		hold = model.Parties(model.PartyOperator, "the hold on stage two")
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
-	stageTwo = first(c.stageTwo.blame(first(hold, stores, farm), o.Time, aftermath), model.Parties(model.PartyRole, site.Farm))
+	stageTwo = first(c.stageTwo.blame(first(hold, o.awaitedJob(), stores, farm), o.Time, aftermath), model.Parties(model.PartyRole, site.Farm))
 	if o.Buffer.Fill > o.bufferMark(bufferCritical) {
 		buffer = stageTwo
 	}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/costs"
@@ -172,6 +173,7 @@ func (m *Monitor) noticeAbsence(now time.Time) {
 }
 
 func (m *Monitor) followMenu(inForce model.Menu) {
+	inForce.Version = conditions.Base(inForce.Version) // the farm counts under that
 	if inForce.Version == "" || m.lines.Version() == inForce.Version {
 		return
 	}

@@ -27,6 +27,7 @@ var rules = []func(*observation){
 	staleLedger, inconsistentLedger, foreignStores, mismatchAlarm, outdatedFileAlarm,
 	diskAlarms, quorumAlarms, nameAlarms, certificateAlarms,
 	misreadMenuAlarm,
+	conditionsAlarms,
 	heldUpAlarms, successionAlarms, cablingAlarm,
 	restartAlarm,
 	lateRunAlarm,

@@ -81,7 +81,7 @@ func (p *progress) idle(o *observation) time.Duration {
 	for _, node := range o.live(site.Farm) {
 		judged += node.last.Metrics.Histograms["stage2_ns"].Count()
 	}
-	if b := o.Backlog; p.moved.IsZero() || b.Held || b.Segments == 0 || p.segments == 0 || b.Segments < p.segments || judged > p.judged {
+	if b := o.Backlog; p.moved.IsZero() || b.Held && len(b.ResumedRuns) == 0 || b.Segments <= b.Waiting || p.segments == 0 || b.Segments < p.segments || judged > p.judged {
 		p.moved = o.Time
 	}
 	p.segments, p.judged = o.Backlog.Segments, judged

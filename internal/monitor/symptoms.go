@@ -103,7 +103,7 @@ func backlogAlarms(o *observation) {
 	} else if in := o.Buffer.PrescalesInS; in > 0 && in < prescalesSoonS && o.Buffer.Fill > bufferLeast && o.running() {
 		o.raise(model.Alarm{Name: "buffer_filling", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	}
-	o.raiseIf(o.Backlog.Held, model.Warning, "stage2_held", "Nothing leaves the buffer during the hold on stage two", "Resume it with `kestrel stage2 resume`.", cause...)
+	holdAlarm(o)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
 		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)

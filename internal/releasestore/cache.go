@@ -66,7 +66,7 @@ func NewCache(config CacheConfig) *Cache {
 	c := &Cache{CacheConfig: config, busy: map[release.Hash]chan struct{}{}}
 	entries, _ := os.ReadDir(c.Folder) // if the folder cannot be used, Fetch says so
 	for _, entry := range entries {
-		hash, _, _ := strings.Cut(entry.Name(), "-")
+		hash := entry.Name()[:max(strings.LastIndex(entry.Name(), "-"), 0)]
 		found := &localCopy{hash: release.Hash(hash), folder: filepath.Join(c.Folder, entry.Name()), idleUntil: time.Now().Add(keepIdleFor)}
 		list, err := os.ReadFile(filepath.Join(found.folder, contentsName))
 		if err == nil {
@@ -114,7 +114,7 @@ func (c *Cache) Fetch(ctx context.Context, hash release.Hash) (*release.Copy, er
 	return opened, nil
 }
 
-var wellFormedHash = regexp.MustCompile(`^[0-9a-f]{64}$`)
+var wellFormedHash = regexp.MustCompile(`^(payload-)?[0-9a-f]{64}$`)
 
 // hold returns a verified copy, which the caller must pass to letGo.
 func (c *Cache) hold(ctx context.Context, hash release.Hash) (*localCopy, error) {

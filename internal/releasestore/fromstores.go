@@ -171,7 +171,7 @@ func (o storesOrigin) read(ctx context.Context, id segment.ID) ([]byte, error) {
 }
 
 // ErrLost means that control knows of no copy of some segment of a release, and that the stores could not give it either.
-var ErrLost = errors.New("the stores have lost this part of the release; store it again with `kestrel release put`")
+var ErrLost = errors.New("the stores have lost this part; store it again with `kestrel release put`, or `kestrel conditions put` for a payload")
 
 func (o storesOrigin) readFrom(ctx context.Context, id segment.ID, stores []string) (data []byte, _ error) {
 	if len(stores) == 0 {

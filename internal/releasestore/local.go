@@ -24,8 +24,11 @@ func OfCopy(unpacked *release.Copy) Local {
 	return Local{unpacked.Contents, func(f release.File) (io.ReadCloser, error) { return os.Open(filepath.Join(unpacked.Folder, f.Path)) }}
 }
 
-// Manifest returns the text of the release's manifest.
+// Manifest returns the text of the release's manifest. A payload has none.
 func (l Local) Manifest() ([]byte, error) {
+	if l.IsPayload() {
+		return nil, nil
+	}
 	for _, f := range l.Contents {
 		if f.Path == release.ManifestPath {
 			files := &sealedFiles{sealed: l, left: release.Contents{f}}

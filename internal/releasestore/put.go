@@ -78,7 +78,7 @@ func Put(ctx context.Context, control Registrar, stores *storeclient.Client, nam
 		case time.Since(written) < reportWait:
 			pace.Sleep(ctx, reportPoll)
 		case round == putRounds:
-			err = rpc.ErrNotReady.With("%d of the release's segments are still not on two racks; `kestrel status` names the stores that are in trouble", len(receipt.Missing))
+			err = rpc.ErrNotReady.With("%d of its segments are still not on two racks; `kestrel status` names the stores that are in trouble", len(receipt.Missing))
 		default:
 			var sent int64
 			sent, err = writeMissing(ctx, stores, sealed, receipt)
@@ -108,7 +108,7 @@ func writeMissing(ctx context.Context, stores *storeclient.Client, sealed Local,
 		}
 	})
 	if err := writers.Wait(); err != nil && ctx.Err() == nil {
-		return sent, rpc.ErrNotReady.With("the stores did not take the release: %v", err)
+		return sent, rpc.ErrNotReady.With("the stores did not take %s: %v", sealed.Hash().Label(), err)
 	}
 	return sent, unread
 }

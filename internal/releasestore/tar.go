@@ -27,8 +27,13 @@ const (
 	tarBufferBytes   = 1 << 20
 )
 
-// TarName is the name of a release's tar file.
-func TarName(hash release.Hash) string { return "release-" + string(hash) + ".tar" }
+// TarName is the name of the tar file of a release or a payload.
+func TarName(hash release.Hash) string {
+	if _, isPayload := hash.Payload(); isPayload {
+		return string(hash) + ".tar"
+	}
+	return "release-" + string(hash) + ".tar"
+}
 
 // WriteTar fetches a release, and writes it to w as a tar file. The same release always gives the same bytes.
 func (c *Cache) WriteTar(ctx context.Context, hash release.Hash, w io.Writer) error {

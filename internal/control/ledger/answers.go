@@ -145,6 +145,16 @@ func (an *answers) await(seq uint64, vital bool) {
 // awaitAll makes the answer wait for all changes so far, unless the mirrors have stalled.
 func (an *answers) awaitAll() { an.await(an.commits.Next(), false) }
 
+// awaitChanges makes the answer wait until no recovery could take back any change so far. It causes no commit.
+func (an *answers) awaitChanges() {
+	an.requireCurrent()
+	if len(an.dirty) > 0 || an.commits.Due() {
+		an.awaitAll()
+	} else {
+		an.await(an.commits.At.Seq, false)
+	}
+}
+
 // ProbeMirrors makes a commit, and has the answer wait until that is safe or the mirrors have stalled. Either way, a
 // change that follows is not kept waiting by mirrors that are being written afresh.
 func (an *answers) ProbeMirrors() { an.awaitAll() }
@@ -188,6 +198,18 @@ func (an *answers) findRun(number ids.Run) (*run, error) {
 		return nil, rpc.ErrNotFound.With("there has been no run yet")
 	}
 	return nil, rpc.ErrNotFound.With("there is no run %d; the newest is %d", number, lastNumber(an.fills.runs))
+}
+
+// findRunOrNext is findRun for a command that may also name the next run to begin. For that one it returns no run.
+func (an *answers) findRunOrNext(number ids.Run) (ids.Run, *run, error) {
+	if number == an.fills.nextNumber() {
+		return number, nil, nil
+	}
+	r, err := an.findRun(number)
+	if err != nil {
+		return 0, nil, err
+	}
+	return r.Number, r, nil
 }
 
 // findFill returns the fill that a node names. It waits until the fill is safe, but not for later runs in that fill, of

@@ -6,6 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/control/membership"
+	"valmont.example/kestrel/internal/control/validity"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
@@ -23,10 +25,12 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}
 	l.versions = &versions{txn: l.txn, commits: l.commits, members: l.members, answers: l.answers, history: l.history, began: now, programs: map[process]heardProgram{}}
-	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history}
+	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history, rules: map[string][]conditions.Rule{}, sets: map[string]conditions.Set{}}
+	l.payloads = &payloads{txn: l.txn, table: validity.Table{}}
+	l.gates = &gates{txn: l.txn, fills: l.fills, history: l.history, menus: l.menus, payloads: l.payloads, epoch: 1}
 	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
-		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history,
+		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history, gates: l.gates,
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst},
 		comparisons: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
@@ -36,7 +40,9 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		byID: make(map[segment.ID]*seg, segmentsHint), offers: map[*seg]struct{}{}, gone: map[*seg]struct{}{}, deferring: map[*seg]struct{}{},
 		keptResults: map[blockKey][]*seg{},
 	}
-	l.releases = &releases{txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments}
+	l.releases = &releases{
+		txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments, payloads: map[string][]segment.ID{},
+	}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
 	l.pages = &pages{txn: l.txn, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, segments: l.segments, volumes: l.volumes, byName: map[uint64]*page{}}
 	l.thirdCopies = &thirdCopies{
@@ -44,7 +50,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
-		segments: l.segments,
+		segments: l.segments, gates: l.gates,
 		byNumber: map[uint64]*lease{}, speeds: [jobs]map[string]speed{{}, {}, {}, {}}, stalls: map[string]stall{}, refused: map[string]time.Time{},
 	}
 	l.deletions = &deletions{
@@ -71,6 +77,10 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		thirdCopies: l.thirdCopies,
 	}
 	l.schedules = &schedules{txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
+	l.calibrating = &calibrating{
+		txn: l.txn, fills: l.fills, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders, payloads: l.payloads, gates: l.gates,
+		releases: l.releases, leases: l.leases, schedules: l.schedules,
+	}
 	l.runControl = &runControl{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
 		orders: l.orders, schedules: l.schedules,
@@ -120,6 +130,8 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.queries = &queries{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
 		volumes: l.volumes, pages: l.pages, leases: l.leases, blocks: l.blocks, allClear: l.allClear, releases: l.releases,
+		gates: l.gates,
 	}
+	l.pressure = &pressure{txn: l.txn, fills: l.fills, gates: l.gates, leases: l.leases, queries: l.queries, opened: now}
 	return l
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -21,12 +22,12 @@ type lateMenu struct {
 func (f *fill) noteMenu(block uint64, menu string) (late bool) {
 	marked, moves := f.marked(block), f.runOfBlock(block).ownMoves()
 	due := slices.DeleteFunc(slices.Clone(f.Schedule.Menus), func(c model.MenuChange) bool { return c.Due() > marked })
-	if len(due) == 0 || slices.Contains(moves.Former, menu) { // an earlier move could have led from any menu to this one
+	if len(due) == 0 || slices.Contains(moves.Former, conditions.Base(menu)) { // an earlier move could have led from any menu to this one
 		return false
 	}
 	lacked := due[len(due)-1:] // if the schedule no longer has the menu
 	for i, change := range due {
-		if change.Menu == menu || moves.Moves[change.Menu] == menu {
+		if parked := conditions.AsParked(menu); change.Menu == parked || conditions.Rebase(change.Menu, moves.Moves[conditions.Base(change.Menu)]) == parked {
 			lacked = due[i+1:]
 		}
 	}

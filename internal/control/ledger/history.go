@@ -51,12 +51,7 @@ func (hi *history) History(after uint64) []model.Change {
 
 // SafeHistory is History for users. Its answer waits until no recovery could take an entry back.
 func (hi *history) SafeHistory(after uint64) []model.Change {
-	hi.answers.requireCurrent()
-	if len(hi.dirty) > 0 || hi.answers.commits.Due() {
-		hi.answers.awaitAll()
-	} else {
-		hi.answers.await(hi.answers.commits.At.Seq, false)
-	}
+	hi.answers.awaitChanges()
 	return hi.History(after)
 }
 

@@ -27,6 +27,7 @@ func (l *Ledger) CheckInvariants() error {
 	c.checkUpkeep()
 	c.checkPages()
 	c.checkAutoMasks()
+	c.checkConditions()
 	for _, f := range l.fills.list {
 		c.checkBlockRanges(f)
 		c.checkClosedBlocks(f)
@@ -174,6 +175,9 @@ func (c *invariantCheck) checkTasks() {
 		for _, t := range l.tasks.queueOf(j).items {
 			note(t)
 		}
+	}
+	for _, t := range l.tasks.shut {
+		note(t)
 	}
 	for _, waiting := range l.tasks.later.items {
 		note(waiting.item)

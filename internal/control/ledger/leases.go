@@ -21,8 +21,9 @@ type lease struct {
 	number   uint64
 	node     string
 	expires  time.Time
-	gone     ids.Set // the IDs that an archive task was told have no verdict
-	partial  bool    // as in its nodeapi.Task
+	gone     ids.Set              // the IDs that an archive task was told have no verdict
+	partial  bool                 // the task may leave events undecided, besides new suspects
+	terms    []nodeapi.BlockTerms // for each of its segment's undecided blocks, unless no gate was in use
 	step     model.Step
 	progress uint64
 	advanced time.Time // when progress last changed
@@ -58,15 +59,18 @@ type leases struct {
 	members  *members
 	answers  *answers
 	history  *history
+	gates    *gates
 	tasks    *tasks
 	segments *segments
 
-	byNumber map[uint64]*lease
-	speeds   [jobs]map[string]speed // by node
-	lagging  []*lease
-	trouble  Trouble
-	stalls   map[string]stall     // by node
-	refused  map[string]time.Time // when a task was last kept from a node, by menu
+	byNumber  map[uint64]*lease
+	speeds    [jobs]map[string]speed // by node
+	lagging   []*lease
+	starved   bool    // the last request for an ordinary task got none
+	justFreed float64 // bytes of buffer segments that were judged a moment ago (pressure.go)
+	trouble   Trouble
+	stalls    map[string]stall     // by node
+	refused   map[string]time.Time // when a task was last kept from a node, by menu
 
 	witnesses witnesses
 }
@@ -101,6 +105,8 @@ func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Ta
 		case out == nil && t.seg == nil:
 			ls.fills.get(t.block.fill()).open[t.block.block()].hasTask = false
 		case out == nil:
+		case !ls.gates.admits(t):
+			ls.tasks.add(t)
 		case ls.isForOthers(request, t, out):
 			forOthers = append(forOthers, t)
 		case slices.ContainsFunc(inputs, (*seg).silent):
@@ -115,6 +121,7 @@ func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Ta
 		}
 		forOthers = nil
 	}
+	ls.starved = ls.starved || !request.Suspects
 	return nil
 }
 
@@ -123,8 +130,11 @@ func (ls *leases) grant(t *task, out *nodeapi.Task, node string) *nodeapi.Task {
 	for _, input := range out.Inputs {
 		t.bytes += input.Segment.Bytes
 	}
+	ls.starved, out.Terms = ls.starved && t.job() != judgeJob, ls.gates.settle(t)
+	split := slices.ContainsFunc(out.Terms, func(terms nodeapi.BlockTerms) bool { return terms.Leave })
 	held := &lease{
-		task: t, number: out.Lease, node: node, expires: ls.now.Add(nodeapi.LeaseLife), gone: out.Gone, partial: out.Partial, advanced: ls.now,
+		task: t, number: out.Lease, node: node, expires: ls.now.Add(nodeapi.LeaseLife), gone: out.Gone, advanced: ls.now,
+		partial: out.Partial || split, terms: out.Terms,
 		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
 	}
 	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)
@@ -234,6 +244,9 @@ func (ls *leases) expire() {
 // end closes the lease that has finished its task, and all other leases on that task.
 func (ls *leases) end(winner *lease) {
 	delete(ls.byNumber, winner.number)
+	if winner.job() == judgeJob {
+		ls.justFreed += float64(winner.seg.id.Bytes)
+	}
 	ls.witnesses.noteTask(winner.node, false, ls.now)
 	for _, held := range winner.holders {
 		delete(ls.byNumber, held.number)
@@ -251,6 +264,11 @@ func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 		return
 	}
 	delete(ls.byNumber, failure.Lease)
+	if failure.Unforeseen != "" && !slices.Contains(held.unforeseen, failure.Unforeseen) {
+		held.unforeseen, held.gate = append(held.unforeseen, failure.Unforeseen), gate{}
+		ls.takeBack(held)
+		return
+	}
 	if failure.Menu != "" && !slices.Contains(held.menus, failure.Menu) {
 		held.menus, ls.refused[failure.Menu] = append(held.menus, failure.Menu), now
 		ls.takeBack(held)
@@ -305,6 +323,12 @@ func (ls *leases) noteCrashes(s *seg, events []nodeapi.EventRef, node string) (n
 
 // describe adds the recent stalls and refused menus to a backlog's status.
 func (ls *leases) describe(b *model.Backlog) {
+	b.RunOrder, b.Waiting = ls.gates.standingOrder(), min(ls.tasks.pagedShut, ls.tasks.paged)
+	for _, t := range ls.tasks.shut {
+		if t.job() == judgeJob {
+			b.Waiting++
+		}
+	}
 	b.Suspects, b.RefusedMenus = ls.tasks.suspects.Len(), slices.Sorted(maps.Keys(ls.refused))
 	for node, s := range ls.stalls {
 		if b.Stalled == nil {

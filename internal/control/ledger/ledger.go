@@ -60,6 +60,8 @@ type Ledger struct {
 	*answers                   // holds back answers until they are safe
 	*history                   // who changed what
 	*menus                     // stored menus
+	payloads    *payloads      // which payload is valid for which blocks
+	gates       *gates         // which blocks stage two may judge
 	*orders                    // what the nodes are to follow
 	*tasks                     // work that waits for stage two
 	repairQueue *repairQueue   // segments that lack copies
@@ -80,6 +82,7 @@ type Ledger struct {
 	mirrors     *mirrors   // sends commits to the stores
 	*allClear              // whether all that was released is on two racks
 	*schedules             // where a menu or mask begins
+	*calibrating           // payloads for blocks and for stage one, and holds on runs
 	*runControl            // starting and stopping runs
 	*endings               // blocks' ranges and fills' ends
 	filing      *filing    // moves closed blocks into volumes, and back
@@ -94,6 +97,7 @@ type Ledger struct {
 	// These parts serve the calls that need many of the others.
 	*storeSync // a store's report and orders
 	*queries   // users' questions
+	*pressure  // ends the wait for payloads before the buffer is full
 
 	contradiction string // see Contradiction
 }
@@ -138,6 +142,9 @@ func (l *Ledger) Tick(now time.Time) {
 	l.deletions.reviewKept()
 	l.endings.settle()
 	l.leases.expire()
+	l.pressure.step()
+	l.gates.followClocks()
+	l.tasks.reviewGates(l.segments.toJudge)
 	l.thirdCopies.step()
 	l.filing.step()
 	l.fills.packOpenBlocks(min(uint64(l.filing.volumeBlocks), packedAtOnce))

@@ -57,8 +57,12 @@ func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 		{lineageKey, loads(func(_ string, eras *mirror.Lineage) error { l.commits.Lineage = *eras; return nil })},
 		{recentPrefix, loads(func(_ string, c *mirror.RecentCommit) error { l.commits.Recent.Load(*c, stored); return nil })},
 		{memberPrefix, loads(l.members.load)},
-		{menuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.list = append(l.menus.list, *m); return nil })},
+		{menuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.add(*m); return nil })},
 		{releasePrefix, loads(l.releases.load)},
+		{payloadPrefix, loads(l.releases.loadPayload)},
+		{setPrefix, loads(l.menus.loadSet)},
+		{validPrefix, loads(l.payloads.load)},
+		{runOrderKey, loads(func(_ string, order *model.RunOrder) error { l.gates.order = *order; return nil })},
 		{changePrefix, loads(func(_ string, c *model.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
 		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
@@ -137,6 +141,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		}
 	}
 	l.deletions.resumeKeeping()
+	l.gates.changed()
 	return nil
 }
 

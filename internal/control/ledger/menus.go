@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
@@ -16,7 +17,16 @@ type menus struct {
 	answers *answers
 	history *history
 
-	list []model.Menu
+	list  []model.Menu
+	rules map[string][]conditions.Rule // of each stored menu that has conditions
+	sets  map[string]conditions.Set    // by ID (payloadsets.go)
+}
+
+func (me *menus) add(menu model.Menu) {
+	me.list = append(me.list, menu)
+	if len(menu.Conditions) > 0 {
+		me.rules[menu.Version] = menu.Conditions
+	}
 }
 
 // PutMenu stores a menu that the caller has checked. A version that is already stored is left unchanged.
@@ -25,25 +35,26 @@ func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	if me.get(menu.Version).Version == "" && me.answers.announce(commitlog.NoRun) == nil {
 		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
 		me.dirty[numberedKey(menuPrefix, uint64(len(me.list)))] = menu
-		me.list = append(me.list, menu)
+		me.add(menu)
 		me.history.record(who, "menu put", menu.Name+" "+menu.Version)
 	}
 	me.answers.awaitAnnouncements(true)
 	return me.get(menu.Version)
 }
 
-// get returns the menu with exactly this version, or a zero one.
+// get returns the menu with exactly this version, or a zero one. Its text lacks the payloads, which textOf adds.
 func (me *menus) get(version string) model.Menu {
+	base := conditions.Base(version)
 	for _, menu := range slices.Backward(me.list) {
-		if menu.Version == version {
-			menu.InForce = version == me.head.Menu
+		if menu.Version == base {
+			menu.Version, menu.InForce = version, version == me.head.Menu
 			return menu
 		}
 	}
 	return model.Menu{}
 }
 
-// Menu finds a menu by a prefix of its version. Empty means the one in force.
+// Menu finds a menu by a prefix of its version, which the IDs of sets of payloads may follow. Empty means the one in force.
 func (me *menus) Menu(prefix string) (model.Menu, error) {
 	me.answers.awaitAnnouncements(false)
 	if prefix == "" && me.head.Menu == "" {
@@ -53,9 +64,10 @@ func (me *menus) Menu(prefix string) (model.Menu, error) {
 	if prefix == "" {
 		prefix = me.head.Menu
 	}
+	wanted := conditions.ParseVersion(prefix)
 	var found []string
 	for _, menu := range me.list {
-		if strings.HasPrefix(menu.Version, prefix) {
+		if strings.HasPrefix(menu.Version, wanted.Menu) {
 			found = append(found, menu.Version)
 		}
 	}
@@ -64,7 +76,11 @@ func (me *menus) Menu(prefix string) (model.Menu, error) {
 		me.answers.requireCurrent()
 		return model.Menu{}, rpc.ErrNotFound.With("no stored menu has version %q", prefix)
 	case 1:
-		return me.get(found[0]), nil
+		wanted.Menu = found[0]
+		menu := me.get(wanted.String())
+		menu.Text = me.textOf(menu.Version)
+		_, err := me.PayloadsOf(menu.Version)
+		return menu, err
 	}
 	return model.Menu{}, rpc.ErrInvalid.With("%q could be any of %s", prefix, strings.Join(found, ", "))
 }
@@ -74,7 +90,7 @@ func (me *menus) Menus() []model.Menu {
 	me.answers.awaitAnnouncements(false)
 	list := slices.Clone(me.list)
 	for i := range list {
-		list[i].Text, list[i].InForce = nil, list[i].Version == me.head.Menu
+		list[i].Text, list[i].InForce = nil, list[i].Version == conditions.Base(me.head.Menu)
 	}
 	return list
 }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/rpc"
 )
 
 // moveRecord says which menus decide a run's parked events. Its invariant is that the later command holds: a move covers
@@ -34,17 +34,17 @@ func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, 
 	}
 	f := r.fill
 	if r.drained() {
-		return 0, nil, rpc.ErrConflict.With("run %d has no backlog: all its events are decided, and a decision never changes", r.Number)
+		return 0, nil, errNoBacklog(r.Number)
 	}
 	schedule := f.schedule()
 	for i, change := range schedule.Menus[schedule.MenuAt(r.Marked):] {
 		if i == 0 || r.next == nil || change.FromBlock < r.next.Marked || r.next.Late {
-			versions = append(versions, change.Menu)
+			versions = append(versions, conditions.Base(change.Menu))
 		}
 	}
 	for number, b := range f.blocks {
-		if b.Menu != "" && !slices.Contains(versions, b.Menu) && (f.open[number] != nil || f.paged.Has(number)) && f.runOfBlock(number) == r {
-			versions = append(versions, b.Menu)
+		if menu := conditions.Base(b.Menu); menu != "" && !slices.Contains(versions, menu) && (f.open[number] != nil || f.paged.Has(number)) && f.runOfBlock(number) == r {
+			versions = append(versions, menu)
 		}
 	}
 	slices.Sort(versions)
@@ -77,6 +77,7 @@ func (ls *leases) MoveBacklog(who string, number ids.Run, from []string, to stri
 		return
 	}
 	ls.fills.saveMoves(r, changed)
+	ls.gates.changed()
 	ls.history.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
 	for id, held := range ls.byNumber {
 		if held.seg != nil && slices.ContainsFunc(held.seg.Blocks, func(k blockKey) bool { return k.fill() == f.Number }) {
@@ -156,7 +157,7 @@ func (sd *schedules) runsAhead() (runs []*run) {
 func (sd *schedules) MovedTo(now time.Time) (versions []string) {
 	sd.now = now
 	for _, r := range sd.runsAhead() {
-		if to := r.ownMoves().lasting(sd.head.Menu); to != "" {
+		if to := r.ownMoves().lasting(conditions.Base(sd.head.Menu)); to != "" {
 			versions = append(versions, to)
 		}
 	}
@@ -169,7 +170,7 @@ func (sd *schedules) followMoves(who, version string, successors map[string]mode
 	for _, r := range sd.runsAhead() {
 		changed, block := r.ownMoves().clone(), sd.dueBlock(r.fill)
 		detail := fmt.Sprintf("run %d: ends for the coming blocks of %s", r.Number, version)
-		if to, follows := successors[changed.lasting(sd.head.Menu)]; follows {
+		if to, follows := successors[changed.lasting(conditions.Base(sd.head.Menu))]; follows {
 			sd.menus.PutMenu(who, to, sd.now)
 			changed.Moves[version], detail = to.Version, fmt.Sprintf("run %d from %s to %s", r.Number, version, to.Version)
 			delete(changed.MoveEnds, version)

@@ -124,7 +124,7 @@ func (od *orders) revise() {
 	orders.Version, orders.Menus = od.head.OrdersVersion, map[string]model.MenuText{}
 	var budget model.MenuBudget
 	for _, version := range orders.NamedMenus() {
-		text := od.menus.get(version).Text
+		text := od.menus.textOf(version)
 		if !budget.Admits(text) {
 			break
 		}

@@ -117,7 +117,7 @@ func (pa *paging) loadDue() (loaded bool) {
 	due := pa.readFirst(slices.All(list), func(p *page) bool { return p.urgent })
 	if 2*pa.queue.inHand < pa.size && pa.queued() < maxQueued {
 		// The pages after the first are read ahead, since stage two can finish a small page faster than the next is fetched.
-		next := pa.readFirst(slices.All(list), pa.mayLoad)
+		next := pa.readFirst(slices.All(pa.queue.ready), pa.mayLoad)
 		// Segments that were set aside are older than those in hand, and would overtake them.
 		if len(next) > 0 && (!next[0].SetAside || pa.queue.inHand == 0) {
 			due = append(due, next[0])

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"container/heap"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -66,6 +65,11 @@ type queueSurvey struct {
 	spare []*task
 	// troubled is the tasks that can go into a page, and that the farm keeps failing or refusing.
 	troubled []*task
+	// shut is the tasks that can go into a page, and of whose blocks none may be judged yet. Like spare, it leaves out the
+	// oldest and the newest.
+	shut []*task
+	// ready lists the pages that have work for stage two, in the order in which it needs them.
+	ready []*page
 }
 
 // step does one tick's share of writing, checking and loading pages.
@@ -90,7 +94,9 @@ func (pa *paging) step() {
 	pa.queue = queueSurvey{}
 }
 
-func (pa *paging) queued() int { return pa.tasks.judges.Len() + pa.tasks.later.Len() }
+func (pa *paging) queued() int {
+	return pa.tasks.judges.Len() + pa.tasks.later.Len() + len(pa.tasks.shut)
+}
 
 // pageable reports whether a task is queued, and its segment needs nothing but stage two.
 func (t *task) pageable() bool {
@@ -104,12 +110,66 @@ func (t *task) troubled() bool { return t.failures >= troubledAfter || len(t.men
 
 func byArrival(a, b *task) int { return byOrder(a.seg, b.seg) }
 
-func (pa *paging) survey() {
-	firstTurn := uint64(math.MaxUint64)
-	if at := slices.IndexFunc(pa.pages.list, pa.pages.canRead); at >= 0 {
-		firstTurn = pa.pages.list[at].Turn
+// goesFirst reports whether a page had work of the run that goes first, when sortPages last looked.
+func (p *page) goesFirst() bool { return p.gate.first && !p.SetAside }
+
+// sortPages divides the pages into those with some open block, and the others.
+func (pa *paging) sortPages() (ready, shut []*page) {
+	var first []*page
+	pa.tasks.pagedShut = 0
+	for _, p := range pa.pages.list {
+		switch p.gate = pa.tasks.gates.look(&p.gate, pa.pages.fileOf(p).Blocks, nil); {
+		case p.destroyed:
+		case !p.gate.open:
+			shut, pa.tasks.pagedShut = append(shut, p), pa.tasks.pagedShut+p.Segments
+		case p.goesFirst():
+			first = append(first, p)
+		default:
+			ready = append(ready, p)
+		}
 	}
-	var q queueSurvey
+	return append(first, ready...), shut
+}
+
+// precedes returns a function that reports whether a task's turn comes before that of the first readable page in a list.
+func (pa *paging) precedes(list []*page) func(*task) bool {
+	at := slices.IndexFunc(list, pa.pages.canRead)
+	return func(t *task) bool {
+		if at >= 0 && t.first != list[at].goesFirst() {
+			return t.first
+		}
+		return at < 0 || t.seg.Order < list[at].Turn
+	}
+}
+
+// middleOf leaves out the tasks that should stay in memory: the first, up to that many, and the last. It returns nothing
+// unless the rest would fill a page.
+func (pa *paging) middleOf(tasks []*task, first int) []*task {
+	from, to := min(first, pa.size+pa.size/2), len(tasks)-pa.size/2
+	if to-from < pa.size {
+		return nil
+	}
+	slices.SortFunc(tasks, byTurn)
+	return tasks[from:to]
+}
+
+// surveyShut returns the tasks for queueSurvey.shut.
+func (pa *paging) surveyShut(pages []*page) []*task {
+	var shut []*task
+	oldest, isEarly := 0, pa.precedes(pages)
+	for _, t := range pa.tasks.shut {
+		if t.pageable() && !pa.tasks.gates.ofTask(t).open {
+			if shut, t.first = append(shut, t), false; isEarly(t) {
+				oldest++
+			}
+		}
+	}
+	return pa.middleOf(shut, oldest)
+}
+
+func (pa *paging) survey() {
+	ready, shutPages := pa.sortPages()
+	q, isEarly := queueSurvey{ready: ready, shut: pa.surveyShut(shutPages)}, pa.precedes(ready)
 	oldest := 0 // the spare tasks that come before the first page
 	look := func(t *task) {
 		switch {
@@ -117,7 +177,7 @@ func (pa *paging) survey() {
 		case t.troubled() && t.pageable():
 			q.troubled = append(q.troubled, t)
 		case !t.troubled():
-			early := t.seg.Order < firstTurn
+			early := isEarly(t)
 			if early {
 				q.inHand++
 			}
@@ -134,13 +194,7 @@ func (pa *paging) survey() {
 	for _, waiting := range pa.tasks.later.items {
 		look(waiting.item)
 	}
-	from, to := min(oldest, pa.size+pa.size/2), len(q.spare)-pa.size/2
-	if to-from < pa.size {
-		q.spare = nil
-	} else {
-		slices.SortFunc(q.spare, byArrival)
-		q.spare = q.spare[from:to]
-	}
+	q.spare = pa.middleOf(q.spare, oldest)
 	pa.queue, pa.surveyedAt = q, pa.now
 }
 
@@ -156,6 +210,8 @@ func (pa *paging) beginDraft() {
 		d.tasks, d.turn, d.setAside = slices.Clone(q.troubled[pa.size:2*pa.size]), pa.next(), true
 	case len(q.spare) >= pa.size:
 		d.tasks, d.turn = slices.Clone(q.spare[:pa.size]), q.spare[0].seg.Order
+	case len(q.shut) >= pa.size:
+		d.tasks, d.turn = slices.Clone(q.shut[:pa.size]), q.shut[0].seg.Order
 	default:
 		return
 	}

@@ -45,6 +45,7 @@ type page struct {
 	fetch   *fetch // set while the content is on its way
 	failure error  // why the content cannot be understood
 
+	gate           gate
 	checks         map[*store]*pageCheck
 	overdueHolders int       // holders whose copies are to be replaced now
 	movedHolder    bool      // a holder is in another rack than when the page was written

@@ -28,6 +28,7 @@ type queries struct {
 	blocks   *blocks
 	allClear *allClear
 	releases *releases
+	gates    *gates
 }
 
 // Runs lists every run, oldest first.

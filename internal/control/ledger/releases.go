@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -38,9 +39,11 @@ type releases struct {
 	// records is in the order of storing. A name belongs to the last record that has it.
 	records []model.Release
 
-	// lostNames is the result of lost, as it was when segments.releaseChanges had the value lostAt.
-	lostNames []string
-	lostAt    *uint64
+	// payloads has the segments of each stored payload, by its SHA-256 (payloadfiles.go).
+	payloads map[string][]segment.ID
+	// These are the results of lost and lostPayloads, as they were when segments.releaseChanges had the value lostAt.
+	lostNames, lostHashes []string
+	lostAt                *uint64
 }
 
 func (rs *releases) load(_ string, record *model.Release) error {
@@ -55,18 +58,7 @@ func (rs *releases) PutRelease(who string, release model.Release, now time.Time)
 	if err := rs.answers.refuseUnsafeChange(); err != nil {
 		return receipt, err
 	}
-	for _, id := range release.Segments {
-		if s := rs.segments.byID[id]; s == nil || !s.onTwoRacks(replica.lasting) {
-			receipt.Missing = append(receipt.Missing, id)
-		}
-	}
-	if len(receipt.Missing) > 0 {
-		for _, st := range rs.members.stores {
-			if st.live && st.keepsCopies() && !st.room.DiskFull {
-				receipt.Stores = append(receipt.Stores, st.Node)
-			}
-		}
-		receipt.Ledger = rs.head.ID
+	if receipt = rs.receiptFor(release.Segments); len(receipt.Missing) > 0 {
 		return receipt, nil
 	}
 	if named := rs.named(release.Name); named.Hash != release.Hash {
@@ -81,6 +73,24 @@ func (rs *releases) PutRelease(who string, release model.Release, now time.Time)
 	rs.answers.awaitAnnouncements(true)
 	receipt.Stored = new(withoutBulk(rs.named(release.Name)))
 	return receipt, nil
+}
+
+// receiptFor lists the segments that are not on two racks, and the stores that would take them.
+func (rs *releases) receiptFor(segments []segment.ID) (receipt userapi.ReleaseReceipt) {
+	for _, id := range segments {
+		if s := rs.segments.byID[id]; s == nil || !s.onTwoRacks(replica.lasting) {
+			receipt.Missing = append(receipt.Missing, id)
+		}
+	}
+	if len(receipt.Missing) > 0 {
+		for _, st := range rs.members.stores {
+			if st.live && st.keepsCopies() && !st.room.DiskFull {
+				receipt.Stores = append(receipt.Stores, st.Node)
+			}
+		}
+		receipt.Ledger = rs.head.ID
+	}
+	return receipt
 }
 
 // ReleasesStored counts the times that a name has been given to a release.
@@ -124,6 +134,10 @@ func (rs *releases) Release(nameOrHash string) (model.Release, error) {
 // LocateRelease finds a release, and the stores that hold each of its segments.
 func (rs *releases) LocateRelease(nameOrHash string) (userapi.LocatedRelease, error) {
 	release, err := rs.Release(nameOrHash)
+	return rs.locate(release), err
+}
+
+func (rs *releases) locate(release model.Release) userapi.LocatedRelease {
 	located := userapi.LocatedRelease{Release: release}
 	located.Segments = nil
 	for _, id := range release.Segments {
@@ -133,7 +147,7 @@ func (rs *releases) LocateRelease(nameOrHash string) (userapi.LocatedRelease, er
 		}
 		located.Sources = append(located.Sources, source)
 	}
-	return located, err
+	return located
 }
 
 // Releases lists each release under each name that it has had, oldest first.
@@ -152,7 +166,7 @@ func (rs *releases) Releases() []model.ReleaseInfo {
 		if key := [2]string{release.Name, release.Hash}; !listed[key] {
 			list = append(list, model.ReleaseInfo{
 				Release: withoutBulk(release), Superseded: taken[release.Name], Lost: rs.isLost(release),
-				Menus: append([]string{}, users[release.Hash]...), InForce: slices.Contains(users[release.Hash], rs.head.Menu),
+				Menus: append([]string{}, users[release.Hash]...), InForce: slices.Contains(users[release.Hash], conditions.Base(rs.head.Menu)),
 			})
 			taken[release.Name], listed[key] = true, true
 		}
@@ -169,6 +183,7 @@ func (rs *releases) isLost(release model.Release) bool {
 func (rs *releases) lost() []string {
 	if rs.lostAt == nil || *rs.lostAt != rs.segments.releaseChanges {
 		rs.lostNames, rs.lostAt = nil, new(rs.segments.releaseChanges)
+		rs.lostHashes = rs.findLostPayloads()
 		for _, release := range rs.records {
 			if name := fmt.Sprintf("%s (%s)", release.Name, model.ShortHash(release.Hash)); rs.isLost(release) && !slices.Contains(rs.lostNames, name) {
 				rs.lostNames = append(rs.lostNames, name)

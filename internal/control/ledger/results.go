@@ -52,6 +52,10 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent or retired"}, now)
 		return rpc.ErrLeaseLost
 	}
+	if re.leases.gates.outdated(held) { // one of its blocks has turned out to be in another run
+		re.leases.endOutdated()
+		return rpc.ErrLeaseLost
+	}
 	written := byBlock{}
 	stores, err := re.checkCommit(&commit, held, written)
 	if err != nil {
@@ -65,6 +69,7 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		}
 	}
 	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
+	s.Split = splitOf(held, commit)
 	for _, k := range s.Blocks {
 		re.commits.NoteDecision(k.fill(), k.block())
 	}

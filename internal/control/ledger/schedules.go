@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
@@ -38,7 +39,7 @@ func (sd *schedules) switchMenu(who, version string, successors map[string]model
 	} else if err := sd.answers.announce(commitlog.NoRun); err != nil {
 		return model.Menu{}, err
 	}
-	sd.followMoves(who, menu.Version, successors)
+	sd.followMoves(who, conditions.Base(menu.Version), successors)
 	sd.head.Menu, sd.head.MenuOffered = menu.Version, false
 	sd.saveHead()
 	if !menu.InForce {
@@ -68,9 +69,9 @@ func (sd *schedules) MenuChosen() bool { return sd.head.Menu != "" && !sd.head.M
 // the algorithm whose failures caused the switch, if any.
 func (sd *schedules) SwitchLines(who, from string, to model.Menu, successors map[string]model.Menu, failing, detail string, now time.Time) (model.Menu, error) {
 	sd.now = now
-	switch sd.head.Menu {
+	switch conditions.Base(sd.head.Menu) {
 	case to.Version:
-		return sd.menus.get(to.Version), sd.answers.beginChange()
+		return sd.menus.get(sd.head.Menu), sd.answers.beginChange()
 	case from:
 	default:
 		return model.Menu{}, rpc.ErrConflict.With("menu %s has been replaced meanwhile", from)
@@ -85,7 +86,7 @@ func (sd *schedules) SwitchLines(who, from string, to model.Menu, successors map
 		to.Failing = append(slices.Clip(to.Failing), failing)
 	}
 	sd.history.record(who, "lines switch", detail)
-	return sd.switchMenu(who, sd.menus.PutMenu(who, to, now).Version, successors)
+	return sd.switchMenu(who, conditions.Rebase(sd.head.Menu, sd.menus.PutMenu(who, to, now).Version), successors)
 }
 
 // dueBlock is the first block boundary that an order given now can reach the dispatcher before.

@@ -56,8 +56,9 @@ type segRareFields struct {
 	// Deferred is the verdicts of a buffer segment that may still win once a doubt ends. Their IDs are in Lost.
 	Deferred []model.Part `json:"deferred,omitempty"`
 	// Contested means that some of its verdicts in Lost may beat their winners, so it is compared once it has been judged.
-	Contested bool        `json:"contested,omitempty"`
-	Kept      *keptResult `json:"kept,omitempty"`
+	Contested bool         `json:"contested,omitempty"`
+	Kept      *keptResult  `json:"kept,omitempty"`
+	Split     *splitResult `json:"split,omitempty"`
 }
 
 // replica is one store's copy of a segment.

@@ -59,7 +59,7 @@ func (r *segRecord) append(dst []byte, copies []storedCopy) []byte {
 	for _, set := range r.IDs {
 		dst = set.Append(dst)
 	}
-	if len(r.Lost) > 0 || len(r.Crashes) > 0 || r.Gone || r.Salvage != nil || len(r.Deferred) > 0 || r.Kept != nil {
+	if len(r.Lost) > 0 || len(r.Crashes) > 0 || r.Gone || r.Salvage != nil || len(r.Deferred) > 0 || r.Kept != nil || r.Split != nil {
 		dst = append(dst, mustJSON(r.segRareFields)...)
 	}
 	return dst

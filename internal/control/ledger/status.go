@@ -16,7 +16,7 @@ func (qu *queries) Status(now time.Time) model.Status {
 		Backlog: qu.backlog(now), Storage: qu.allClear.storage(),
 	}
 	status.Buffer = qu.buffer()
-	status.LostReleases = qu.releases.lost()
+	status.LostReleases, status.Conditions = qu.releases.lost(), qu.conditionsStatus()
 	if r := currentOf(qu.fills.announced()); r != nil {
 		status.Run = new(qu.timedInfo(r, now))
 		status.DeadTimeEvents = r.Totals.DeadTime

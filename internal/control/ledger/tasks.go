@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
@@ -17,6 +18,12 @@ type task struct {
 	holders    []*lease // oldest first; none while it is queued
 	bytes      int64    // the size of its inputs, plus fixedBytes
 	menus      []string // the menus that it needs and that some node has refused
+	// These fields belong to gates.go.
+	gate         gate
+	unforeseen   []string  // the menus with conditions that a node has found in the segment, against the ledger's forecast
+	partlyOpenAt time.Time // since when some of its blocks have been open while others wait for payloads
+	first        bool      // it has its place in the queue as part of the run that goes first
+
 	// These fields say how often the task has stalled, and where and when it last did.
 	stalls    int
 	stalledOn string
@@ -27,7 +34,18 @@ func segmentFirst(a, b *task) bool {
 	if a.seg.hastened != b.seg.hastened {
 		return a.seg.hastened
 	}
-	return a.seg.Order < b.seg.Order
+	return byTurn(a, b) < 0
+}
+
+// byTurn puts the tasks of the run that goes first ahead of the others, and otherwise the oldest first.
+func byTurn(a, b *task) int {
+	switch {
+	case a.first == b.first:
+		return byOrder(a.seg, b.seg)
+	case a.first:
+		return -1
+	}
+	return 1
 }
 
 func blockFirst(a, b *task) bool { return a.block.compare(b.block) < 0 }
@@ -38,17 +56,22 @@ type tasks struct {
 	commits *commitlog.Log
 	answers *answers
 	history *history
+	gates   *gates
 
 	judges, suspects, archives, comparisons queue[*task] // oldest first
 	later                                   timers[*task]
 	disordered                              bool // judges has a hastened segment out of its place
 	paged                                   int  // segments that wait in pages, and so have no task yet
+
+	shut       []*task // the tasks that have left the queues because their gates are shut
+	pagedShut  int     // those of paged whose gates are shut
+	reviewedIn uint64  // the gates' epoch at the last review
 }
 
 // waiting counts the tasks of one kind that are queued, or will be.
 func (ts *tasks) waiting(j job) int {
 	if j == judgeJob {
-		return ts.judges.Len() + ts.paged
+		return ts.judges.Len() + max(ts.paged-ts.pagedShut, 0)
 	}
 	return ts.queueOf(j).Len()
 }
@@ -71,7 +94,37 @@ func (ts *tasks) queueOf(j job) *queue[*task] {
 	return [jobs]*queue[*task]{archiveJob: &ts.archives, compareJob: &ts.comparisons, judgeJob: &ts.judges, suspectsJob: &ts.suspects}[j]
 }
 
-func (ts *tasks) add(t *task) { ts.queueOf(t.job()).add(t) }
+func (ts *tasks) add(t *task) {
+	if !ts.gates.admits(t) {
+		ts.shut = append(ts.shut, t)
+		return
+	}
+	t.first = t.seg != nil && ts.gates.ofTask(t).first
+	ts.queueOf(t.job()).add(t)
+}
+
+// reviewGates queues the tasks whose gates have opened, and drops those that are no longer wanted. If a command may have
+// shut gates or changed the order, it sorts the queued tasks afresh too.
+func (ts *tasks) reviewGates(wanted func(*seg) bool) {
+	var again []*task
+	if ts.reviewedIn != ts.gates.epoch {
+		again = slices.Concat(ts.judges.items, ts.suspects.items)
+		ts.reviewedIn, ts.judges.items, ts.suspects.items = ts.gates.epoch, nil, nil
+	}
+	ts.shut = slices.DeleteFunc(ts.shut, func(t *task) bool {
+		if !wanted(t.seg) {
+			return true
+		}
+		opened := ts.gates.admits(t)
+		if opened {
+			again = append(again, t)
+		}
+		return opened
+	})
+	for _, t := range again {
+		ts.add(t)
+	}
+}
 
 func (ts *tasks) considerArchive(f *fill, number uint64) {
 	if w := f.open[number]; w != nil && w.hasTask {
@@ -95,17 +148,21 @@ func (ts *tasks) nextQueue(suspects bool) *queue[*task] {
 }
 
 func (ts *tasks) mayLease(j job) bool {
-	return ts.commits.Established() && (j == archiveJob || j == compareJob || !ts.head.Held)
+	return ts.commits.Established() && (j == archiveJob || j == compareJob || !ts.gates.allHeld())
 }
 
 // HasTasks reports whether Lease may have something other than suspects for some node.
 func (ts *tasks) HasTasks() bool { return ts.nextQueue(false) != nil }
 
-// HoldStageTwo stops or resumes the leasing of judge tasks.
+// HoldStageTwo stops or resumes the leasing of judge tasks. It leaves the holds on single runs as they are.
 func (ts *tasks) HoldStageTwo(who string, held bool, now time.Time) {
 	ts.now = now
-	if ts.answers.beginChange() != nil || held == ts.head.Held {
+	if ts.answers.beginChange() != nil || held == ts.head.Held && len(ts.gates.order.ResumedRuns) == 0 {
 		return
+	}
+	if order := ts.gates.order; len(order.ResumedRuns) > 0 {
+		order.ResumedRuns = nil
+		ts.gates.saveOrder(order)
 	}
 	ts.head.Held = held
 	ts.saveHead()

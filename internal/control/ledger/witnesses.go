@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -98,6 +99,6 @@ func (ls *leases) listWitnesses(menus []string, moves []model.Move) (nodes []str
 // firstRefused is the index of the first of a task's menus that a node has refused and would need, or -1.
 func firstRefused(menus, refused []string, moves []model.Move) int {
 	return slices.IndexFunc(menus, func(version string) bool {
-		return slices.Contains(refused, version) && !slices.ContainsFunc(moves, func(m model.Move) bool { return m.From == version })
+		return slices.Contains(refused, version) && !slices.ContainsFunc(moves, func(m model.Move) bool { return m.From == conditions.Base(version) })
 	})
 }

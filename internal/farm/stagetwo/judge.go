@@ -37,7 +37,7 @@ type judging struct {
 	verdicts map[nodeapi.EventRef]judge.Judged
 	crashes  crashesError
 	alone    byFill       // the suspects that have killed or held up a process
-	left     map[int]bool // the sheets whose menus this node cannot run
+	left     map[int]bool // the sheets that the task's terms leave undecided, or whose menus this node cannot run
 }
 
 func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
@@ -84,6 +84,10 @@ func (j *judging) open(ctx context.Context) (undecided byFill, err error) {
 	if j.sheets, err = sheetsToJudge(j.task, all); err != nil {
 		return nil, err
 	}
+	firstLeft, err := j.applyTerms()
+	if err != nil {
+		return nil, err
+	}
 	j.input = input{Source: source, held: heldBy(j.sheets), shadowed: shadowed(all, source.Lost)}
 	undecided, j.menus, j.alone, j.left = byFill{}, make([]*menu.Menu, len(j.sheets)), byFill{}, map[int]bool{}
 	for i := 0; j.task.Suspects && i < len(all); i++ { // a panic harms no other event, so it needs no process of its own
@@ -92,7 +96,7 @@ func (j *judging) open(ctx context.Context) (undecided byFill, err error) {
 	var refusal error
 	for i, s := range j.sheets {
 		waiting := s.Undecided()
-		if len(waiting) == 0 {
+		if j.left[i] = i >= firstLeft; j.left[i] || len(waiting) == 0 {
 			continue
 		}
 		if j.menus[i], err = j.Menus.Get(ctx, s.Menu); j.task.Partial && errors.As(err, new(judge.CannotRunError)) {
@@ -100,6 +104,9 @@ func (j *judging) open(ctx context.Context) (undecided byFill, err error) {
 			continue
 		} else if err != nil {
 			return nil, err
+		}
+		if _, lacks := j.menus[i].LacksPayload(); lacks {
+			return nil, unforeseenError{j.menus[i].BaseVersion()}
 		}
 		if !j.task.Suspects { // suspects wait for a task of their own
 			waiting = waiting.Minus(s.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Suspect }))

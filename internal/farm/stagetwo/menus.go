@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"k8s.io/utils/lru"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/judge"
@@ -36,11 +38,12 @@ type Preparer interface {
 
 // menus caches the menus that this node has met, and remembers those that it cannot run.
 type menus struct {
-	control Ledger
-	metrics *telemetry.Set
-	boards  int
-	stages  []Preparer
-	parsed  *lru.Cache // of *menu.Menu, by version
+	control      Ledger
+	metrics      *telemetry.Set
+	boards       int
+	stages       []Preparer
+	parsed       *lru.Cache // of *menu.Menu, by version
+	withPayloads *lru.Cache // likewise, for the versions that have payloads; each shares the memory of its stored menu
 
 	mu       sync.Mutex
 	refusals map[string]refusal // by version; an expired one stays until the menu has run
@@ -54,7 +57,7 @@ type refusal struct {
 func newMenus(config Config, stages ...Preparer) *menus {
 	return &menus{
 		control: config.Control, metrics: config.Metrics, boards: config.Boards, stages: stages,
-		parsed: lru.New(menu.CachedMenus), refusals: map[string]refusal{},
+		parsed: lru.New(menu.CachedMenus), withPayloads: lru.New(2 * menu.CachedMenus), refusals: map[string]refusal{},
 	}
 }
 
@@ -78,6 +81,9 @@ func (ms *menus) Get(ctx context.Context, version string) (*menu.Menu, error) {
 }
 
 func (ms *menus) parse(ctx context.Context, version string) (*menu.Menu, error) {
+	if version != conditions.Base(version) {
+		return ms.addPayloads(ctx, version)
+	}
 	if m, ok := ms.parsed.Get(version); ok {
 		return m.(*menu.Menu), nil
 	}
@@ -93,12 +99,39 @@ func (ms *menus) parse(ctx context.Context, version string) (*menu.Menu, error) 
 	return m, nil
 }
 
+// addPayloads makes a version that has payloads from its stored menu. Control need not send the menu's text again.
+func (ms *menus) addPayloads(ctx context.Context, version string) (*menu.Menu, error) {
+	if m, ok := ms.withPayloads.Get(version); ok {
+		return m.(*menu.Menu), nil
+	}
+	stored, err := ms.parse(ctx, conditions.Base(version))
+	if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {
+		return nil, judge.CannotRunError{Menu: version, Cause: cannot.Cause}
+	} else if err != nil {
+		return nil, err
+	}
+	payloads, err := ms.control.PayloadsOf(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	m := stored.WithPayloads(payloads)
+	if m.Version != version {
+		return nil, fmt.Errorf("control gives the payloads of version %s for version %s", m.Version, version)
+	}
+	ms.withPayloads.Add(version, m)
+	return m, nil
+}
+
 // setUp has both stages set a menu up. It gives up after answerWait, and the set-up then goes on.
 func (ms *menus) setUp(ctx context.Context, m *menu.Menu) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	var both errgroup.Group
-	for _, stage := range ms.stages {
+	stages := ms.stages
+	if len(m.Payloads[1]) > 0 { // stage one never judges under such a version
+		stages = stages[len(stages)-1:]
+	}
+	for _, stage := range stages {
 		both.Go(func() error { return stage.Prepare(ctx, m, ms.boards) })
 	}
 	if err := both.Wait(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -49,6 +50,7 @@ type Ledger interface {
 	Commit(ctx context.Context, commit nodeapi.Commit) error
 	Fail(ctx context.Context, failure nodeapi.Failure) error
 	Menu(ctx context.Context, version string) (model.Menu, error)
+	PayloadsOf(ctx context.Context, version string) (conditions.Sets, error)
 	TryMenus(ctx context.Context, answers nodeapi.MenuAnswers) ([]string, error)
 }
 
@@ -165,6 +167,10 @@ func (r *Runner) doLeased(ctx context.Context, task *nodeapi.Task) error {
 	failure := nodeapi.Failure{Lease: task.Lease, Reason: err.Error()}
 	if crashes, ok := errors.AsType[crashesError](err); ok {
 		failure.Crashes = crashes
+		return r.Control.Fail(ctx, failure)
+	}
+	if unforeseen, ok := errors.AsType[unforeseenError](err); ok {
+		failure.Unforeseen = unforeseen.menu
 		return r.Control.Fail(ctx, failure)
 	}
 	if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {

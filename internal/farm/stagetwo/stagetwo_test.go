@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -374,4 +375,8 @@ func TestABlockWithTwoLevelsIsArchivedAsTwoShares(t *testing.T) {
 	for id := range events {
 		o.expect(1, id, saved, false, wanted.Bytes(1, id))
 	}
+}
+
+func (n *node) PayloadsOf(context.Context, string) (conditions.Sets, error) {
+	return conditions.Sets{}, nil
 }

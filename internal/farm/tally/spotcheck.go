@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -13,6 +14,6 @@ func SpotCheck(metrics *telemetry.Set, setting parcel.Setting, outcome parcel.Ou
 		events[model.StageOneLateEarly] = 1
 	}
 	// The passes go first, so that no report has the event without them.
-	metrics.AddTally(telemetry.Labelled(model.TallyLate, setting.Menu), passes)
-	metrics.AddTally(telemetry.Labelled(model.TallyEvents, setting.Menu), events)
+	metrics.AddTally(telemetry.Labelled(model.TallyLate, conditions.Base(setting.Menu)), passes)
+	metrics.AddTally(telemetry.Labelled(model.TallyEvents, conditions.Base(setting.Menu)), events)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -118,7 +119,7 @@ func addAll(counts map[int]int64, members parcel.Set, n uint64) {
 }
 
 func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
-	version, loss := sheet.Menu, nodeapi.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
+	version, loss := conditions.Base(sheet.Menu), nodeapi.BlockLoss{Block: sheet.Block, Prescaled: t.byStream(counts.Prescaled), Unexamined: t.unexamined}
 	loss.Report(t.metrics, sheet.Fill)
 	t.add("events_saved", counts.Saved)
 	t.add("events_debug", counts.Debug)

@@ -252,6 +252,7 @@ func (c *checker) finish(s survey) {
 			c.maskRecorded(run, id)
 		}
 		c.followed(run)
+		c.calibrated(run)
 		c.stoppedInTime(run.Fill)
 	}
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -167,6 +169,11 @@ func (c *connection) adopt(setup *wire.Setup) {
 	var costs []wire.MenuCosts
 	for _, m := range menus {
 		costs = append(costs, levelCosts(m))
+		for _, version := range slices.Sorted(maps.Keys(setup.Menus)) {
+			if version != m.Version && conditions.Base(version) == m.Version {
+				costs = append(costs, levelCosts(model.Menu{Version: version, Levels: m.Levels}))
+			}
+		}
 	}
 	c.session.Describe(c.now, costs)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -142,11 +143,13 @@ func maskAt(changes []model.MaskChange, id uint64) (masked parcel.Set) {
 
 // moveOrdered checks that an event has moved to another menu only if its own run's backlog was to.
 func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
-	if menu == stageOneOf(menu) {
+	if !isMoved(menu) {
 		return
 	}
 	c.w.seen["moved event"]++
-	if !slices.ContainsFunc(c.told, func(r model.RunInfo) bool { return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, menu}] }) {
+	if !slices.ContainsFunc(c.told, func(r model.RunInfo) bool {
+		return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, conditions.Base(menu)}]
+	}) {
 		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
 	}
 }

@@ -55,6 +55,7 @@ func startOperator(p *process) {
 	o := &operator{process: p, numbers: map[int]ids.Run{}}
 	p.operator = o
 	for _, menu := range menus {
+		menu.Conditions = p.calibration.rules
 		moved := menu
 		moved.Version = movedMenu(menu.Version)
 		o.command("menu put", func(l *ledger.Ledger, now time.Time) error {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -23,7 +24,9 @@ var menus = []model.Menu{
 func movedMenu(version string) string { return strings.ToUpper(version) }
 
 // stageOneOf is the menu that the dispatcher stamped on an event that was decided under this one.
-func stageOneOf(version string) string { return strings.ToLower(version) }
+func stageOneOf(version string) string { return strings.ToLower(conditions.AsParked(version)) }
+
+func isMoved(version string) bool { return conditions.AsParked(version) != stageOneOf(version) }
 
 const fragmentBytes = event.HeadBytes + 8 + event.TailBytes
 
@@ -41,7 +44,7 @@ func hashOf(fill ids.Fill, id uint64, menu string) uint64 {
 func decision(fill ids.Fill, id uint64, s parcel.Setting) parcel.Outcome {
 	hash := hashOf(fill, id, s.Menu)
 	kind := hash % 8
-	if s.Menu != stageOneOf(s.Menu) && (kind == 0 || kind == 2) {
+	if isMoved(s.Menu) && (kind == 0 || kind == 2) {
 		kind = 2 - kind
 	}
 	switch {

@@ -62,6 +62,14 @@ var plantedBugs = []plantedBug{
 	{"a release is not repaired", "control/ledger/danger.go", "case s.Gone:", "case s.Gone || s.id.Kind.String() == \"release\":"},
 	{"an all-clear ignores the pages", "control/ledger/allclear.go", "ac.pages.describe(&s)", ""},
 
+	// These matter only when menus have conditions.
+	{"a payload reaches back to a block that has decisions", "control/ledger/calibrating.go", "decided.Add(ids.One(block))", "_ = block"},
+	{"a new payload fences no lease", "control/ledger/gates.go", "!found || r.Payload() != p", "!found && r.Hash != \"\""},
+	{"a block that waits is judged", "control/ledger/gates.go", "case !rule.Wait:", "case true:"},
+	{"a fallback is not settled", "control/ledger/gates.go", "gs.record(r)", ""},
+	{"a payload's range is not stored", "control/ledger/payloads.go", "pl.dirty[rangeKey(r)] = r", ""},
+	{"a page that waits is never loaded", "control/ledger/pageout.go", "case !p.gate.open:", "case pa.tasks.gates.inUse():"},
+
 	// These matter only when stores in two racks lose data.
 	{"a better loser is never compared", "control/ledger/claims.go", "cl.noteLesser(blockOf(p))", "_ = p"},
 	{"a better loser is taken for an equal", "format/parcel/compare.go", "loserLacks.Len() < winnerLacks.Len():", "false:"},

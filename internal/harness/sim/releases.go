@@ -17,12 +17,9 @@ import (
 func storeRelease(w *world, _ time.Duration) {
 	p, stores := w.operator.process, w.operator.storeClient()
 	name := p.Uint64()
-	write := func(add func(*parcel.Parcel) error) error {
-		return add(&parcel.Parcel{Events: []parcel.Stored{{Data: []byte("code")}}})
-	}
 	p.spawn(func() {
 		for p.Wait(p.ctx, 100*time.Millisecond, nil) {
-			id, _, err := stores.Put(p.ctx, segment.Release, name, write)
+			id, _, err := stores.Put(p.ctx, segment.Release, name, writeCode)
 			if err != nil {
 				continue
 			}
@@ -44,6 +41,10 @@ func storeRelease(w *world, _ time.Duration) {
 			}
 		}
 	})
+}
+
+func writeCode(add func(*parcel.Parcel) error) error {
+	return add(&parcel.Parcel{Events: []parcel.Stored{{Data: []byte("code")}}})
 }
 
 // endangeredRelease names a confirmed release that is not intact on two racks, if there is one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -136,7 +137,8 @@ func (w *world) menuCommand(who, version string) command {
 			return err
 		}
 		before := l.HistoryLen()
-		inForce := slices.ContainsFunc(l.Menus(), func(m model.Menu) bool { return m.InForce && m.Version == version })
+		version := l.WithNewestPayloads(version, now)
+		inForce := slices.ContainsFunc(l.Menus(), func(m model.Menu) bool { return m.InForce && m.Version == conditions.Base(version) }) && l.Orders().Menu == version
 		was := menuSchedules(l)
 		_, err := l.SwitchMenu(who, version, now)
 		withheld := len(was) > 0 && was[len(was)-1].Menu != version       // the earlier switch was not yet safe on the stores

@@ -80,6 +80,11 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 		again, err = playWithUpkeep(seed, trace)
 		maps.Copy(outcome.Seen, again.Seen)
 	}
+	if err == nil && seed%calibrationEvery == 0 {
+		var again Outcome
+		again, err = playWithCalibration(seed, trace)
+		maps.Copy(outcome.Seen, again.Seen)
+	}
 	return outcome, err
 }
 
@@ -161,6 +166,7 @@ func (d demands) mild() bool { return d.lossless || d.punctual }
 
 // world is everything in one schedule.
 type world struct {
+	calibration calibration
 	shape
 	clock
 	archiveCopies int           // 0, as in the scripts, means 2

@@ -33,6 +33,7 @@ var rarePaths = []string{
 	"stale commit", "store awaited", "store written off", "readout skipped", "masked slice", "run that follows on", "freed block",
 	"tail", "loss compared with a twin", "mask that reached back", "moved event", "unconfirmed command",
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
+	"payload given", "payload too late", "block fell back",
 	"page loaded", "page read", "inventory with pages", "page unconfirmed",
 	"drain", "store written off by the ledger",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
@@ -74,6 +75,8 @@ func TestSchedules(t *testing.T) {
 					seed, run = *firstSeed/backlogEvery*backlogEvery+n*backlogEvery, playWithBacklog
 				} else if family(*oneFamily) == withUpkeep {
 					seed, run = *firstSeed/upkeepEvery*upkeepEvery+n*upkeepEvery, playWithUpkeep
+				} else if family(*oneFamily) == withCalibration {
+					seed, run = *firstSeed/calibrationEvery*calibrationEvery+n*calibrationEvery, playWithCalibration
 				} else if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
 					continue
 				}

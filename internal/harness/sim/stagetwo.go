@@ -26,6 +26,7 @@ type runner struct {
 	*farmNode
 	stagetwo.Ledger // nil: it is not asked for menus
 	storesFailed    bool
+	split           bool // the task has events that a split task left, which the pipeline for suspects never sets aside
 }
 
 func (f *farmNode) startStageTwo() {
@@ -58,9 +59,16 @@ func (r *runner) tell(do func(*ledger.Ledger, time.Time) error) error {
 }
 
 func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeapi.Task, error) {
-	task, err := request(r.process, func(l *ledger.Ledger, now time.Time) (*nodeapi.Task, error) { return l.Lease(asked, now), nil })
+	task, err := request(r.process, func(l *ledger.Ledger, now time.Time) (*nodeapi.Task, error) {
+		task := l.Lease(asked, now)
+		if task != nil {
+			r.noteTerms(l, task)
+		}
+		return task, nil
+	})
 	if r.storesFailed = false; task != nil {
 		r.logf("leases %+v", *task)
+		r.split = task.Suspects && len(task.Terms) > 0
 		if task.Kind == nodeapi.Compare { // its first input has lost, and may have only one copy
 			r.checker.counted(task.Inputs[1:])
 		} else if !task.Kept {
@@ -98,13 +106,17 @@ func (r *runner) Commit(_ context.Context, commit nodeapi.Commit) error {
 }
 
 func (r *runner) Fail(_ context.Context, failure nodeapi.Failure) error {
-	if r.logf("gives back lease %x: %s", failure.Lease, failure.Reason); !r.storesFailed {
+	if r.logf("gives back lease %x: %s", failure.Lease, failure.Reason); failure.Unforeseen != "" {
+		r.seen["unforeseen menu"]++
+	} else if !r.storesFailed {
 		r.failf("a task can never be done: %s", failure.Reason)
 	}
 	return r.tell(func(l *ledger.Ledger, now time.Time) error { l.Fail(failure, now); return nil })
 }
 
-func (r *runner) Get(context.Context, string) (*menu.Menu, error) { return nil, nil }
+func (r *runner) Get(_ context.Context, version string) (*menu.Menu, error) {
+	return r.calibration.menuOf(version), nil
+}
 
 func (r *runner) Refuse(judge.CannotRunError) {}
 
@@ -142,7 +154,7 @@ func (r *runner) judge(ctx context.Context, produce func(func(judge.Case) error)
 	r.Wait(ctx, r.between(time.Millisecond, pick[time.Duration](r.world, 20, 20, 20, 400)*time.Millisecond), nil)
 	return produce(func(c judge.Case) error {
 		v := parcel.Verdict{Range: ids.One(c.ID), Outcome: decision(c.Fill, c.ID, c.Setting)}
-		if c.ID%suspectOneIn == 0 && !c.Suspect {
+		if c.ID%suspectOneIn == 0 && !c.Suspect && !r.split {
 			r.seen["suspect"]++
 			v.Outcome = parcel.Outcome{Reason: parcel.Suspect}
 		}

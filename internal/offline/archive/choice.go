@@ -32,6 +32,16 @@ func Stream(name string) Choice {
 	}}
 }
 
+// Passing narrows a choice to the events that passed a line's stage one. An empty name leaves it as it is.
+func (c Choice) Passing(line string) Choice {
+	if line == "" {
+		return c
+	}
+	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool {
+		return c.wants(m, v) && slices.Contains(m.LineNames(v.Passed), line)
+	}}
+}
+
 // First narrows a choice to the first events of each share. A production block that is still open has a million parked.
 func (c Choice) First(events uint64) Choice { return Choice{c.wants, events} }
 

@@ -47,18 +47,19 @@ type Reader struct {
 	detectors    sync.Map // of model.Detector, by run
 	destinations sync.Map // by URL
 
-	mu    sync.Mutex
-	racks map[string]int // by store name
-	menus *lru.Cache     // of outlines, by version
+	mu       sync.Mutex
+	racks    map[string]int // by store name
+	menus    *lru.Cache     // of outlines, by version
+	outlines menu.Cache     // spares the parsing of versions that differ only in their payloads
 }
 
 // Open connects to a site over TLS with a reader's credentials, which can
-// change nothing. It uses an operator's only if the user holds no others.
+// change nothing. It uses an operator's or a calibrator's only if the user holds no others.
 func Open(ctx context.Context, s *site.Site) (*Reader, error) {
 	creds, err := credentials.Load(s.Credentials, credentials.Reader)
 	if errors.Is(err, fs.ErrNotExist) {
-		if operator, missing := credentials.Load(s.Credentials, credentials.Operator); missing == nil {
-			creds, err = operator, nil
+		if other, missing := credentials.LoadUser(s.Credentials); missing == nil {
+			creds, err = other, nil
 		}
 	}
 	if err != nil {
@@ -155,9 +156,8 @@ func (r *Reader) Menu(ctx context.Context, version string) (*menu.Menu, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := menu.Outline(version, stored.Text)
+	m, err := r.outlines.Outline(version, stored.Text)
 	if err == nil {
-		m.Text = stored.Text
 		r.menus.Add(version, m)
 	}
 	return m, err

@@ -27,6 +27,11 @@ type Summary struct {
 	Masked parcel.Set       `json:"masked_boards,omitempty"`
 	// FetchedLast is the boards of slow readouts, which were fetched only for the events that needed them.
 	FetchedLast parcel.Set `json:"boards_fetched_last,omitempty"`
+	// These give the hash of the payload that each stage used, by condition. Stage one's lacks those for which it used the default.
+	StageOnePayloads map[string]string `json:"stage1_payloads,omitempty"`
+	StageTwoPayloads map[string]string `json:"stage2_payloads,omitempty"`
+	// FellBack names the conditions for which stage two waited in vain, in any of the block's shares.
+	FellBack []string `json:"fell_back,omitempty"`
 	// Revision counts the times that the block has changed after it had closed. See model.Block.
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
@@ -82,6 +87,7 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 	s := Summary{
 		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
 		FetchedLast: share.FetchedLast, Revision: b.Revision,
+		StageOnePayloads: hashesOf(m.Payloads[0]), StageTwoPayloads: hashesOf(m.Payloads[1]), FellBack: fellBack(m.Payloads),
 		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
@@ -136,33 +142,45 @@ func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Su
 	return s, nil
 }
 
-func (r *Reader) summarizeShares(ctx context.Context, b model.Block, countOpen bool) (summaries []Summary, err error) {
-	if b.State == model.Open && countOpen || len(b.Shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
-		c, err := r.Read(ctx, b, Choice{})
-		if err != nil {
-			return nil, err
-		}
-		for _, share := range c.Shares {
-			s := share.Summary(b)
-			for _, r := range share.IDs {
-				s.IDs = append(s.IDs, IDRange{r.First, r.End - 1})
-			}
-			summaries = append(summaries, s)
-		}
-		return summaries, nil
-	}
-	shares := b.EveryShare()
-	if len(b.Gone) > 0 && b.Gone.Covers(b.Range()) { // what the ledger counted is no longer there
-		shares = []model.Share{{Setting: shares[0].Setting}}
+func (r *Reader) summarizeShares(ctx context.Context, b model.Block, countOpen bool) (summaries []Summary, _ error) {
+	shares, err := r.listShares(ctx, b, countOpen)
+	if err != nil {
+		return nil, err
 	}
 	for _, share := range shares {
 		m, err := r.Menu(ctx, share.Menu)
 		if err != nil {
 			return nil, err
 		}
-		summaries = append(summaries, Summarize(b, m, share))
+		s := Summarize(b, m, share.Share)
+		for _, r := range share.ids {
+			s.IDs = append(s.IDs, IDRange{r.First, r.End - 1})
+		}
+		summaries = append(summaries, s)
 	}
 	return summaries, nil
+}
+
+func (r *Reader) listShares(ctx context.Context, b model.Block, countOpen bool) (shares []listedShare, _ error) {
+	for _, share := range b.EveryShare() {
+		shares = append(shares, listedShare{Share: share})
+	}
+	shares = joinStages(shares)
+	if b.State == model.Open && countOpen || len(shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
+		c, err := r.Read(ctx, b, Choice{})
+		if err != nil {
+			return nil, err
+		}
+		shares = nil
+		for _, share := range c.Shares {
+			shares = append(shares, listedShare{model.Share{Setting: share.Sheet.Setting, Counts: share.Counts}, share.IDs})
+		}
+		return joinStages(shares), nil
+	}
+	if len(b.Gone) > 0 && b.Gone.Covers(b.Range()) { // what the ledger counted is no longer there
+		shares = []listedShare{{Share: model.Share{Setting: shares[0].Setting}}}
+	}
+	return shares, nil
 }
 
 // Programs reads from the stores which programs judged a block's events.
@@ -191,6 +209,7 @@ func sum(shares []Summary) Summary {
 	s.Shares, s.Streams, s.Lines, s.Prescaled = shares, maps.Clone(s.Streams), maps.Clone(s.Lines), maps.Clone(s.Prescaled)
 	s.Unexamined, s.Quarantined = maps.Clone(s.Unexamined), maps.Clone(s.Quarantined)
 	for _, o := range shares[1:] {
+		s.FellBack = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.FellBack, o.FellBack))))
 		s.Events += o.Events
 		s.Rejected += o.Rejected
 		s.Saved += o.Saved

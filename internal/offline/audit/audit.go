@@ -154,6 +154,10 @@ func (a *auditor) auditRun(ctx context.Context) (Result, error) {
 	}
 	if a.Shard == 0 {
 		result.Add(a.checkTiling(blocks))
+		ofPayloads, err := a.checkPayloads(ctx, blocks)
+		if result.Add(ofPayloads); err != nil {
+			return result, err
+		}
 	}
 	own := slices.DeleteFunc(blocks, func(b model.Block) bool { return b.Block%uint64(a.Shards) != uint64(a.Shard) })
 	err = archive.MapBlocks(ctx, a.Reader, own, a.judge.Workers, a.auditBlock, func(of Result) error {

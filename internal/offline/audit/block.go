@@ -124,6 +124,7 @@ func (b *blockAudit) checkVerdicts(ctx context.Context, shares []shareAudit) err
 		share.sheet.Verdicts = stretch.Verdicts
 		for i := range stretch.Verdicts {
 			share.checkVerdict(&stretch.Verdicts[i])
+			share.checkHasPayloads(&stretch.Verdicts[i])
 		}
 		if b.Source == nil {
 			return ctx.Err()

@@ -40,6 +40,7 @@ type Config struct {
 	Run    ids.Run   // 0: the newest
 	Blocks ids.Range // block numbers
 	Stream string    // see archive.Stream
+	Line   string    // for Parked: unless empty, the line whose stage one the events must have passed
 	Format Format
 	Dir    string
 	// Columns chooses a table's columns by patterns, as in path.Match. None means all.

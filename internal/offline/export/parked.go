@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // errEnough ends the reading of a sample.
@@ -26,6 +28,10 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	defer e.close()
 	if err := e.prepare(ctx); err != nil {
 		return File{}, err
+	}
+	hasLine := func(m *menu.Menu) bool { return slices.Contains(m.LineNames(m.AllLines()), c.Line) }
+	if c.Line != "" && !slices.ContainsFunc(e.ordered, hasLine) {
+		return File{}, fmt.Errorf("no menu of run %d has a line %q", e.Run, c.Line)
 	}
 	t, err := newTable(e.Dir, e.Format, e.columns)
 	if err != nil {
@@ -45,6 +51,9 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	})
 	if len(destroyed) > 0 && e.Notice != nil {
 		e.Notice(fmt.Sprintf("some parked events or results of blocks %s are destroyed, so the sample leaves them out", archive.RangesText(destroyed)))
+	}
+	if err == nil && t.events == 0 && c.Line != "" {
+		err = fmt.Errorf("run %d has no parked events of line %s in those blocks", e.Run, c.Line)
 	}
 	if err == nil && t.events == 0 {
 		err = fmt.Errorf("run %d has no parked events in those blocks; `kestrel stage2 hold` keeps them waiting", e.Run)
@@ -71,7 +80,7 @@ func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) 
 	if b.State != model.Open {
 		return read, nil
 	}
-	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream).First(limit))
+	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream).Passing(e.Line).First(limit))
 	if err != nil {
 		return read, err
 	}

@@ -72,9 +72,9 @@ func (t *table) add(b *blockRows) error {
 
 // finish gives the file its name, once it is whole and synced.
 func (t *table) finish(path string, notes []note) error {
-	notes = append(notes, note{"kestrel_menu", string(t.menus[0].Text)})
+	notes = append(notes, note{"kestrel_menu", string(t.menus[0].TextWithPayloads())})
 	for _, m := range t.menus { // the first too, since hadd shows only one file's kestrel_menu
-		notes = append(notes, note{"kestrel_menu_" + m.Version, string(m.Text)})
+		notes = append(notes, note{"kestrel_menu_" + m.Version, string(m.TextWithPayloads())})
 	}
 	closeWriter := t.close
 	t.close = nil

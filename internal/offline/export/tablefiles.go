@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
@@ -33,22 +35,28 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	if err != nil {
 		return err
 	}
+	parked := slices.Clone(versions)
 	for _, move := range e.moves {
 		versions = append(versions, move.To)
+		for _, version := range parked {
+			if conditions.Base(version) == move.From {
+				versions = append(versions, conditions.Rebase(version, move.To))
+			}
+		}
 	}
 	for _, version := range versions {
 		if err := e.addMenu(ctx, version); err != nil {
 			return err
 		}
 	}
-	if e.laidOut = closed; len(e.menus) == e.menusLaidOut {
+	if e.laidOut = closed; len(e.ordered) == e.menusLaidOut {
 		return nil
 	}
 	before := map[string]bool{}
 	for _, c := range e.columns {
 		before[c.name] = true
 	}
-	e.menusLaidOut = len(e.menus)
+	e.menusLaidOut = len(e.ordered)
 	all := newSchema(e.ordered...)
 	for _, board := range e.Payloads {
 		all.add(fmt.Sprint("board ", board), payloadColumns(board))
@@ -104,6 +112,9 @@ func (e *exporter) addMenu(ctx context.Context, version string) error {
 	if err != nil || e.menus[stored.Version] != nil {
 		return err
 	}
+	if stored.Version != conditions.Base(stored.Version) {
+		return e.addPayloads(ctx, stored)
+	}
 	m, err := menu.ParseStored(stored.Version, stored.Text)
 	if err == nil {
 		err = judge.Check(ctx, m) // or the candidates would not be those that the lines saw
@@ -115,6 +126,19 @@ func (e *exporter) addMenu(ctx context.Context, version string) error {
 		e.Notice(warning)
 	}
 	e.menus[m.Version], e.ordered = index(m), append(e.ordered, m)
+	return nil
+}
+
+// addPayloads adds a version that has payloads. A run can have thousands, so they share the memory of their stored menu.
+func (e *exporter) addPayloads(ctx context.Context, stored model.Menu) error {
+	heading, _ := conditions.SplitHeading(stored.Text)
+	payloads, err := conditions.ParseHeading(stored.Version, heading)
+	if err = cmp.Or(err, e.addMenu(ctx, conditions.Base(stored.Version))); err != nil {
+		return err
+	}
+	indexed := *e.menus[conditions.Base(stored.Version)]
+	indexed.Menu = indexed.WithPayloads(payloads)
+	e.menus[stored.Version] = &indexed
 	return nil
 }
 

@@ -32,14 +32,16 @@ const (
 	// Empty means that the block has no collision, so nothing shows that the detector was live. A gap in the beam gives
 	// such a block, but so can an outage of all feeders, or event counters that stand still.
 	Empty Flaw = "empty"
+	// Fallback means that stage two judged the block without the payload that its menu waits for.
+	Fallback Flaw = "fallback"
 )
 
 // ParseFlaws reads the names of flaws that are to be allowed.
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed and empty", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty, Fallback}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed, empty and fallback", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -108,6 +110,7 @@ func Of(s archive.Summary) Block {
 	}
 	for flaw, has := range map[Flaw]bool{
 		Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
+		Fallback: len(s.FellBack) > 0,
 	} {
 		if has {
 			b.Flaws = append(b.Flaws, flaw)

@@ -99,7 +99,7 @@ func (t *transfer) fullest(ctx context.Context, names []string, least contents) 
 func (t *transfer) keepMenus(ctx context.Context, versions []string) error {
 	for _, version := range versions {
 		if stored, err := t.Reader.Ledger.Menu(ctx, version); err == nil {
-			t.tell(func() { t.menus[version] = string(stored.Text) })
+			t.tell(func() { t.menus.Add(version, stored.Text) })
 		} else if !errors.Is(err, rpc.ErrNotFound) {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/release"
@@ -28,11 +29,11 @@ type Manifest struct {
 	Format  string `json:"format"`
 	Version int    `json:"version"`
 	// Complete means that the run is finished, and Blocks has all of it.
-	Complete bool              `json:"complete"`
-	Run      model.RunInfo     `json:"run"`
-	Menus    map[string]string `json:"menus"` // texts, by version
-	Blocks   []Entry           `json:"blocks"`
-	// Releases names the tar file of each release that the menus use, by the release's hash.
+	Complete bool             `json:"complete"`
+	Run      model.RunInfo    `json:"run"`
+	Menus    conditions.Texts `json:"menus"` // texts, by version
+	Blocks   []Entry          `json:"blocks"`
+	// Releases names the tar file of each release and payload that the menus use, by its hash.
 	Releases map[release.Hash]string `json:"releases,omitempty"`
 	// Pending is the run's other blocks, which the folder lacks.
 	Pending []model.BlockCut `json:"pending,omitempty"`
@@ -215,8 +216,9 @@ func (t *transfer) fetchMenus(ctx context.Context, m *Manifest, news []outcome) 
 		if err != nil {
 			return err
 		}
-		m.Menus[version], t.fetched[version] = string(stored.Text), true
-		t.tell(func() { t.menus[version] = string(stored.Text) })
+		m.Menus.Add(version, stored.Text)
+		t.fetched[version] = true
+		t.tell(func() { t.menus.Add(version, stored.Text) })
 	}
 	return nil
 }

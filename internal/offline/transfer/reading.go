@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -89,7 +90,7 @@ func findRun(ctx context.Context, url string, run ids.Run) (folder destination.D
 type manifestLedger struct {
 	folder destination.Destination
 	run    model.RunInfo
-	menus  map[string]string
+	menus  conditions.Texts
 	blocks []*listedBlock
 }
 
@@ -212,15 +213,15 @@ func (l *manifestLedger) Blocks(ctx context.Context, q userapi.BlockQuery) (user
 }
 
 func (l *manifestLedger) Menu(_ context.Context, version string) (model.Menu, error) {
-	text, kept := l.menus[version]
+	text, kept := l.menus.Get(version)
 	if !kept {
 		return model.Menu{}, rpc.ErrNotFound.With("the manifest in %s has no menu %s", l.folder.URL(), version)
 	}
-	m, err := menu.Outline(version, []byte(text))
+	m, err := menu.Outline(version, text)
 	if err != nil {
 		return model.Menu{}, err
 	}
-	return model.Menu{Version: version, Text: []byte(text), Streams: m.StreamNames(m.AllStreams())}, nil
+	return model.Menu{Version: version, Text: text, Streams: m.StreamNames(m.AllStreams())}, nil
 }
 
 func (l *manifestLedger) Stores(context.Context) ([]site.Node, error) { return nil, nil }

@@ -1,6 +1,7 @@
 package transfer
 
-// A run can be replayed only with the releases of physics code that its menus name. So each of them goes into the run's
+// A run can be replayed only with the releases of physics code, and the payloads, that its menus name. This file
+// treats a payload just as a release. Each of them goes into the run's
 // folder as a tar file, and no block is freed until all of them have been read back from there.
 
 import (
@@ -21,6 +22,7 @@ import (
 // releaseFiles is what a transfer knows of the run's releases. It belongs to the goroutine that writes the manifest.
 type releaseFiles struct {
 	listed   map[release.Hash]string // the files that an earlier transfer's manifest names
+	outlines *menu.Cache
 	ofMenu   map[string][]release.Hash
 	verified map[release.Hash]int64 // the sizes of the files that this transfer has read back
 	failures map[release.Hash]error // of the others
@@ -29,7 +31,7 @@ type releaseFiles struct {
 }
 
 func newReleaseFiles(listed map[release.Hash]string) releaseFiles {
-	return releaseFiles{listed: listed, ofMenu: map[string][]release.Hash{}, verified: map[release.Hash]int64{}, failures: map[release.Hash]error{}}
+	return releaseFiles{listed: listed, outlines: &menu.Cache{}, ofMenu: map[string][]release.Hash{}, verified: map[release.Hash]int64{}, failures: map[release.Hash]error{}}
 }
 
 // failure is nil if every release that has been needed so far is at the destination.
@@ -44,10 +46,11 @@ func (r *releaseFiles) failure() (err error) {
 // manifest. A release that cannot be copied is only noted, since it must not keep the events from being copied.
 func (t *transfer) placeReleases(ctx context.Context, m *Manifest) {
 	r, needed := &t.releases, map[release.Hash]bool{}
-	for version, text := range m.Menus {
+	for version := range m.Menus {
 		if _, known := r.ofMenu[version]; !known {
-			if outline, err := menu.Outline(version, []byte(text)); err == nil { // if it is damaged, it is replaced once a block needs it
-				r.ofMenu[version] = outline.Releases()
+			text, _ := m.Menus.Get(version)
+			if outline, err := r.outlines.Outline(version, text); err == nil { // if it is damaged, it is replaced once a block needs it
+				r.ofMenu[version] = outline.Stored()
 			}
 		}
 		for _, hash := range r.ofMenu[version] {

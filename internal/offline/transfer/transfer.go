@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -108,7 +109,7 @@ type transfer struct {
 	putOff    ids.Set                // blocks whose stores did not answer in this pass
 	awaited   ids.Set                // or in any
 	freed     ids.Set
-	menus     map[string]string
+	menus     conditions.Texts
 	changed   bool      // since the manifest was last written
 	news      []outcome // the blocks placed since the manifest was last written
 	lost      ids.Set   // blocks whose files were verified here once, and have gone or changed
@@ -137,7 +138,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	began := time.Now()
 	t := &transfer{
 		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
-		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: map[string]string{}, failures: map[uint64]error{},
+		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
 		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{},
 	}
 	err := t.checkRequest(ctx)

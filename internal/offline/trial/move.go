@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -100,6 +101,9 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Ru
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
 	}
+	if m.payloads, err = reader.LastPayloads(ctx, run); err != nil {
+		return Shift{}, err
+	}
 	for _, e := range earlier {
 		if m.movedTo[e.To], err = reader.Menu(ctx, e.To); err != nil {
 			return Shift{}, err
@@ -135,7 +139,7 @@ func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, numbe
 		return err
 	}
 	runs, err := reader.Ledger.Runs(ctx)
-	same := func(was *menu.Menu) bool { return was.Version == run.Menu && m.suits(was) }
+	same := func(was *menu.Menu) bool { return was.BaseVersion() == conditions.Base(run.Menu) && m.suits(was) }
 	for _, r := range slices.Backward(runs) {
 		if err == nil && r.Fill == run.Fill && r.Number < run.Number && m.shift.Saved.Kept+m.shift.Saved.Lost < fewSelected && m.shift.Events < moveEvents {
 			err = m.tryRun(ctx, reader, r.Number, same)
@@ -168,6 +172,7 @@ type move struct {
 	to       *menu.Menu
 	earlier  []model.Move
 	movedTo  map[string]*menu.Menu // their menus, by version
+	payloads conditions.Set        // for the events to which stage two has not given any
 	replayer *judge.Replayer
 	menus    menu.Cache
 	deciding sync.Map // by version: the *menu.Menu that would decide its events, or a nil one
@@ -187,13 +192,13 @@ func (m *move) moved(sheet *parcel.Sheet) *menu.Menu {
 }
 
 func (m *move) suits(was *menu.Menu) bool {
-	to, known := m.deciding.Load(was.Version)
+	to, known := m.deciding.Load(was.BaseVersion())
 	if !known {
 		to = m.to // if this program cannot run the menu, judge says so
-		if from, err := m.menus.ParseStored(was.Version, was.Text); err == nil {
+		if from, err := m.menus.ParseStored(was.BaseVersion(), conditions.Sets{}.Before(was.Text)); err == nil {
 			to, _ = m.to.Deciding(from)
 		}
-		m.deciding.Store(was.Version, to)
+		m.deciding.Store(was.BaseVersion(), to)
 	}
 	return to.(*menu.Menu) != nil
 }
@@ -203,10 +208,13 @@ func (m *move) judge(ctx context.Context, before judge.Case) (err error) {
 		return nil
 	}
 	after := before
-	to, _ := m.deciding.Load(before.Menu.Version)
+	to, _ := m.deciding.Load(before.Menu.BaseVersion())
 	after.Menu = to.(*menu.Menu)
-	if before.Menu, err = m.menus.ParseStored(before.Menu.Version, before.Menu.Text); err != nil {
+	if before.Menu, err = m.menus.ParseStored(before.Menu.Version, before.Menu.TextWithPayloads()); err != nil {
 		return err
+	}
+	for _, c := range []*judge.Case{&after, &before} {
+		c.Menu = c.Menu.WithPayloads(before.Menu.Payloads.Completed(c.Menu.Conditions, m.payloads, 2))
 	}
 	verdicts, err := m.replayer.Replay(ctx, []judge.Case{before, after})
 	if err != nil {

@@ -68,7 +68,7 @@ func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offe
 // read takes the chosen events of one sheet.
 func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
 	if s.instead != nil {
-		was = cmp.Or(s.instead(sheet), was)
+		was = cmp.Or(s.instead(sheet), was).WithPayloads(was.Payloads)
 	}
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {

@@ -3,6 +3,8 @@ package model
 import (
 	"slices"
 	"time"
+
+	"valmont.example/kestrel/internal/format/conditions"
 )
 
 // MenuRefused is a family of gauges, by version, of the menus that a farm node cannot run.
@@ -22,6 +24,8 @@ type Menu struct {
 	Algorithms map[string]int `json:"algorithms,omitempty"`
 	// Releases has the hashes of the releases whose algorithms the menu uses, with that of stage one first.
 	Releases []string `json:"releases,omitempty"`
+	// Conditions has a rule for each condition that the menu's algorithms read.
+	Conditions []conditions.Rule `json:"conditions,omitempty"`
 	// Off is the lines that are switched off, and Failing the algorithms for which control did that.
 	Off     []string `json:"off,omitempty"`
 	Failing []string `json:"failing,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 )
@@ -21,7 +22,7 @@ type Move struct {
 
 // Covers is the IDs of a sheet to which the move applies, whether they are decided or not.
 func (m Move) Covers(s *parcel.Sheet) ids.Set {
-	if m.Fill != s.Fill || m.From != s.Menu || s.Block < m.Blocks.First || m.Blocks.End != 0 && s.Block >= m.Blocks.End {
+	if m.Fill != s.Fill || m.From != conditions.Base(s.Menu) || s.Block < m.Blocks.First || m.Blocks.End != 0 && s.Block >= m.Blocks.End {
 		return nil
 	}
 	return s.IDs().Within(ids.Range{First: m.IDs.First, End: cmp.Or(m.IDs.End, math.MaxUint64)})
@@ -34,7 +35,7 @@ func AfterMoves(sheets []parcel.Sheet, moves []Move) (out []parcel.Sheet) {
 		for _, move := range moves {
 			if moving := move.Covers(&s).Intersect(undecided); len(moving) > 0 {
 				waiting := s.Restrict(moving)
-				waiting.Menu, s = move.To, s.Restrict(s.IDs().Minus(moving))
+				waiting.Menu, s = conditions.Rebase(s.Menu, move.To), s.Restrict(s.IDs().Minus(moving))
 				out = append(out, waiting)
 			}
 		}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
@@ -29,8 +30,10 @@ type Release struct {
 	Segments []segment.ID `json:"segments,omitempty"`
 }
 
-// ShortHash abbreviates the hash of a release for messages and tables.
-func ShortHash[Hash ~string](hash Hash) string { return string(hash[:min(len(hash), 12)]) }
+// ShortHash abbreviates the hash of a release or a payload for messages and tables. It keeps any prefix.
+func ShortHash[Hash ~string](hash Hash) string {
+	return string(hash[:min(len(hash), strings.Index(string(hash), "-")+1+12)])
+}
 
 // ReleaseInfo is a release's record, together with what uses the release now.
 type ReleaseInfo struct {

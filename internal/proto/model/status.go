@@ -49,7 +49,8 @@ type Status struct {
 	Loads      []Load `json:"loads,omitempty"`
 	Bottleneck *Load  `json:"bottleneck"`
 	// LostReleases names the stored releases of which some part has been destroyed on all its stores.
-	LostReleases []string `json:"lost_releases,omitempty"`
+	LostReleases []string         `json:"lost_releases,omitempty"`
+	Conditions   ConditionsStatus `json:"conditions,omitzero"`
 	// WaitsFor names the readouts without which a run that is stopping cannot end.
 	WaitsFor []string `json:"waits_for,omitempty"`
 	// StageSeconds is the median time to judge an event in stages one and two, over the last few seconds, or 0 if there was none.
@@ -163,6 +164,9 @@ type Backlog struct {
 	Leases      int     `json:"leases"`
 	OpenBlocks  uint64  `json:"open_blocks"`
 	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
+	// Waiting counts those of Segments that stage two may not take yet, because they lack a payload or their run is on hold.
+	Waiting int `json:"waiting_segments,omitempty"`
+	RunOrder
 	// Awaited names silent or stalled stores that may have the only result on events which a readout
 	// no longer has. Their blocks stay open until these return, or are recorded absent.
 	Awaited []string `json:"awaited_stores,omitempty"`

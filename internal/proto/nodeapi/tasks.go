@@ -74,6 +74,8 @@ type Task struct {
 	// Partial means that no one node can run all of the segment's menus. This one leaves the events of those that it
 	// cannot run undecided, as it does suspects.
 	Partial bool `json:"partial,omitempty"`
+	// Terms is empty on a site where no menu has conditions, and no run is held or goes first.
+	Terms []BlockTerms `json:"terms,omitempty"`
 }
 
 // EventRef names one event.
@@ -184,6 +186,8 @@ type Failure struct {
 	Crashes []EventRef `json:"crashes,omitempty"`
 	// Menu, if set, is one that the task needs and the node cannot run.
 	Menu string `json:"menu,omitempty"`
+	// Unforeseen, if set, is a stored menu that the task needs, and for which its Terms have no payloads.
+	Unforeseen string `json:"unforeseen,omitempty"`
 }
 
 // Fail ends a lease. The task is given out again: at once if there are crashes or a menu,

@@ -45,7 +45,7 @@ func Describe(calls []rpc.Signature, root string) ([]byte, error) {
 		"components": object{
 			"schemas":         schemas.byName,
 			"responses":       object{"Refusal": refusal},
-			"securitySchemes": object{"certificate": object{"type": "mutualTLS", "description": "A reader's or an operator's certificate from the site's authority."}},
+			"securitySchemes": object{"certificate": object{"type": "mutualTLS", "description": "A reader's, a calibrator's or an operator's certificate from the site's authority."}},
 			"parameters": object{
 				"Command": header(rpc.CommandHeader, "A random text that is the same in all tries of one command, so that a repeat does no harm."),
 				"User":    header(rpc.UserHeader, "The person behind the command, for the history."),
@@ -63,9 +63,12 @@ func operation(call rpc.Signature, schemas *schemas) object {
 		"requestBody": object{"content": content(schemas.ofRequest(call.Request))},
 		"responses":   object{"200": done, "default": reference("responses", "Refusal")},
 	}
-	if call.Access == rpc.ForOperators {
+	if call.Access.IsCommand() {
 		op["tags"], op["parameters"] = []string{"operators"}, []object{reference("parameters", "Command"), reference("parameters", "User")}
 		done["headers"] = object{rpc.UnchangedHeader: object{"description": "Present if the command's effect held already.", "schema": object{"type": "string"}}}
+	}
+	if call.Access == rpc.ForCalibrators {
+		op["tags"] = []string{"operators", "calibrators"}
 	}
 	return op
 }

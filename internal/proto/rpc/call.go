@@ -18,7 +18,12 @@ const (
 	ForReaders Access = iota
 	ForNodes
 	ForOperators
+	// ForCalibrators is for the calls that store payloads, which operators may make too.
+	ForCalibrators
 )
+
+// IsCommand reports whether a call with this access is a user's order to change something.
+func (a Access) IsCommand() bool { return a == ForOperators || a == ForCalibrators }
 
 // Call ties a path to its request and reply, so that client and server agree.
 type Call[Request, Reply any] struct {

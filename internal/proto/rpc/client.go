@@ -126,7 +126,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, to Call[Request, Rep
 		return reply, err
 	}
 	var effect *Effect
-	if to.Access == ForOperators {
+	if to.Access.IsCommand() {
 		effect, ctx = EffectOf(ctx), context.WithValue(ctx, commandKey{}, true)
 	}
 	if body, err = pace.Awake(func() ([]byte, error) { return c.send(ctx, to.Path, body, wait, effect) }); err != nil {

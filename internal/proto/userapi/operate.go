@@ -80,12 +80,14 @@ func (c *Client) StopRun(ctx context.Context, run ids.Run) (model.Run, error) {
 // Hold holds or resumes stage two.
 type Hold struct {
 	Held bool `json:"held"`
+	// Run limits the command to one run. If it is 0, the command is for all of stage two.
+	Run ids.Run `json:"run,omitempty"`
 }
 
 // HoldStageTwo stops, or resumes, the leasing of judge tasks. Archive tasks and
 // repair go on. The hold outlives leaders and restarts.
 func (c *Client) HoldStageTwo(ctx context.Context, held bool) error {
-	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, Hold{held}, 0)
+	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, Hold{Held: held}, 0)
 	return err
 }
 

@@ -3,6 +3,7 @@ package boundary
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -20,8 +21,8 @@ type Instance struct {
 	Constants map[string]float64
 	// ByBoard has, for some constants, the boards on which the constant has another value.
 	ByBoard map[string]map[int]float64
-	// Conditions has the payloads that the algorithm reads, by name.
-	Conditions map[string][]byte
+	// Conditions has the SHA-256 of the payload of each condition that the algorithm reads. It is empty for a default.
+	Conditions map[string]string
 	Needs      []*Instance
 
 	key Key
@@ -33,11 +34,7 @@ type Key = xxh3.Uint128
 // NewInstance completes an instance, which must not change afterwards.
 func NewInstance(i Instance) *Instance {
 	text := fmt.Appendf(nil, "%q %d %q %v %v", i.Name, i.Version, i.Columns, i.Constants, i.ByBoard) // maps print in order
-	payloads := map[string]Key{}
-	for name, payload := range i.Conditions {
-		payloads[name] = xxh3.Hash128(payload)
-	}
-	text = fmt.Append(text, payloads)
+	text = fmt.Append(text, i.Conditions)
 	for _, need := range i.Needs {
 		text = fmt.Append(text, need.key)
 	}
@@ -94,11 +91,10 @@ const (
 
 var native = binary.NativeEndian
 
-// Records makes the file of the instance's SetUp command.
+// Records makes the file of the instance's SetUp command, apart from its payloads.
 func (i *Instance) Records(boards int) (file []byte) {
 	add := func(key string, value []byte) {
-		file = native.AppendUint64(native.AppendUint64(file, uint64(len(key))), uint64(len(value)))
-		file = append(append(file, key...), make([]byte, -len(key)&7)...)
+		file = appendKey(file, key, int64(len(value)))
 		file = append(append(file, value...), make([]byte, -len(value)&7)...)
 	}
 	addNumbers := func(key string, numbers ...float64) {
@@ -114,15 +110,30 @@ func (i *Instance) Records(boards int) (file []byte) {
 	for name, table := range i.Setup(boards).ByBoard {
 		addNumbers(byBoardKey+name, table...)
 	}
-	for name, payload := range i.Conditions {
-		add(conditionKey+name, payload)
-	}
 	return file
 }
 
-// ParseRecords reads what a Go algorithm needs of the file that Records made.
+// WriteCondition adds a payload to the file that Records began. copyPayload must write exactly that many bytes.
+func WriteCondition(w io.Writer, name string, bytes int64, copyPayload func(io.Writer) error) error {
+	if _, err := w.Write(appendKey(nil, conditionKey+name, bytes)); err != nil {
+		return err
+	}
+	if err := copyPayload(w); err != nil {
+		return err
+	}
+	_, err := w.Write(make([]byte, -bytes&7))
+	return err
+}
+
+// appendKey appends all of a record but its value.
+func appendKey(file []byte, key string, valueBytes int64) []byte {
+	file = native.AppendUint64(native.AppendUint64(file, uint64(len(key))), uint64(valueBytes))
+	return append(append(file, key...), make([]byte, -len(key)&7)...)
+}
+
+// ParseRecords reads what a Go algorithm needs of the file that Records made. The payloads stay in that file.
 func ParseRecords(file []byte, boards int) (name string, version int, setup trigger.Setup) {
-	setup = trigger.Setup{Boards: boards, Calibration: map[string]float64{}, ByBoard: map[string][]float64{}}
+	setup = trigger.Setup{Boards: boards, Calibration: map[string]float64{}, ByBoard: map[string][]float64{}, Conditions: map[string][]byte{}}
 	take := func(length uint64) (part []byte) {
 		part, file = file[:length], file[(length+7)&^7:]
 		return part
@@ -137,6 +148,8 @@ func ParseRecords(file []byte, boards int) (name string, version int, setup trig
 			version = int(numbersIn(value)[0])
 		case kind == constantKey:
 			setup.Calibration[key[len(kind):]] = numbersIn(value)[0]
+		case kind == conditionKey:
+			setup.Conditions[key[len(kind):]] = slices.Clip(value)
 		case kind == byBoardKey:
 			setup.ByBoard[key[len(kind):]] = numbersIn(value)
 		}

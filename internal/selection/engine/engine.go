@@ -8,7 +8,7 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,10 +50,11 @@ type Engine struct {
 	running   sync.WaitGroup
 	processes sync.RWMutex // is shared by each process that is alive
 
-	loaded chan struct{} // closed once the next three are set
-	copy   *release.Copy // nil for the running program
-	limits release.Limits
-	calls  []call // by instance
+	loaded     chan struct{} // closed once the next four are set
+	copy       *release.Copy // nil for the running program
+	limits     release.Limits
+	calls      []call     // by instance
+	setUpFiles []*os.File // by instance, for those that read conditions
 
 	forking   chan struct{} // a lock on the next two
 	parent    *process      // has been set up, and is forked for each worker
@@ -127,20 +128,21 @@ func (e *Engine) Err() error { return context.Cause(e.life) }
 // less often, so that the checks take at most a hundredth of a core.
 const touchPeriod = time.Second
 
-// keepLoaded fetches the release, and returns when the engine ends or the release's files change.
+// keepLoaded fetches the release and the payloads, and returns when the engine ends or the release's files change.
 func (e *Engine) keepLoaded() (err error) {
 	if e.limits = release.DefaultLimits; e.release != "" {
-		if e.host.source == nil {
-			return fmt.Errorf("this command cannot fetch release %.12s", e.release)
-		}
-		if e.copy, err = e.host.source.Fetch(e.life, e.release); err != nil {
-			return fmt.Errorf("cannot fetch release %.12s: %w", e.release, err)
+		if e.copy, err = e.fetch(e.release); err != nil {
+			return err
 		}
 		if e.limits = e.copy.Manifest.Limits; e.copy.Done != nil {
 			defer e.copy.Done()
 		}
 	}
 	if e.calls, err = e.planCalls(); err != nil {
+		return err
+	}
+	defer func() { closeFiles(e.setUpFiles...) }()
+	if err := e.loadPayloads(); err != nil {
 		return err
 	}
 	if close(e.loaded); e.copy == nil {

@@ -97,14 +97,17 @@ func (e *Engine) compareWithSample(instances []*boundary.Instance) (err error) {
 	return nil
 }
 
-// WithDefaults returns the instance of an algorithm that is run on the sample. Its constants have their defaults, and it
+// WithDefaults returns the instance of an algorithm that is run on the sample. Its constants and payloads are the defaults, and it
 // gets the newest versions of the algorithms that it needs. Those must exist, and must not need each other in a circle.
 func WithDefaults(m *release.Manifest, a *release.Algorithm) *boundary.Instance {
 	made := map[*release.Algorithm]*boundary.Instance{}
 	var of func(*release.Algorithm) *boundary.Instance
 	of = func(a *release.Algorithm) *boundary.Instance {
 		if made[a] == nil {
-			i := boundary.Instance{Name: a.Name, Version: a.Version, Columns: a.Columns, Constants: a.Spec().Calibration}
+			i := boundary.Instance{Name: a.Name, Version: a.Version, Columns: a.Columns, Constants: a.Spec().Calibration, Conditions: map[string]string{}}
+			for _, name := range a.Conditions {
+				i.Conditions[name] = ""
+			}
 			for _, name := range a.Needs {
 				i.Needs = append(i.Needs, of(m.Find(name, 0)))
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -110,17 +111,17 @@ func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 }
 
 func (e *Engine) setUp(ctx context.Context, p *process) error {
-	for _, instance := range e.instances {
-		records, err := newMemoryFile("instance", 0)
-		if err == nil {
-			_, err = records.WriteAt(instance.Records(e.boards), 0)
-		}
+	for number, instance := range e.instances {
+		records, err := e.setUpFile(number)
 		if err != nil {
 			closeFiles(records)
 			return err
 		}
 		err = p.command(ctx, e.limits.SetUp, boundary.SetUp, e.boards, records)
-		if closeFiles(records); err != nil {
+		closeFiles(records)
+		if payloads := storedPayloads(instance); err != nil && len(payloads) > 0 {
+			return &SetUpError{instance, e.boards, !p.hasExited(), fmt.Errorf("with %s: %w", strings.Join(payloads, " and "), err)}
+		} else if err != nil {
 			return &SetUpError{instance, e.boards, !p.hasExited(), e.explain(err)}
 		}
 	}

@@ -89,7 +89,12 @@ func (w *worker) obey(command boundary.Command, number int, files []int) error {
 }
 
 func (w *worker) setUp(boards int, file *os.File) error {
-	records, err := io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	// The mapping lasts as long as the process, and all the node's workers share the memory of its payloads.
+	records, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}

@@ -49,6 +49,9 @@ func (i *Instance) SetUp() (err error) {
 	for name, table := range i.setup.ByBoard {
 		own.ByBoard[name] = slices.Clone(table)
 	}
+	own.Conditions = map[string][]byte{}
+	maps.Copy(own.Conditions, i.spec.Conditions)
+	maps.Copy(own.Conditions, i.setup.Conditions)
 	if i.algorithm = i.spec.New(own); i.algorithm == nil {
 		return errors.New("its Spec.New returned nil")
 	}

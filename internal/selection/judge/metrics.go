@@ -66,9 +66,9 @@ func (m *measures) recordDeath(r *result, b *Batch) {
 
 // recordTrial counts an event that has been judged alone, with whatever outcome.
 func (m *measures) recordTrial(under *menu.Menu) {
-	m.Counter(telemetry.Labelled(model.AlgorithmTrials, under.Version)).Add(1)
+	m.Counter(telemetry.Labelled(model.AlgorithmTrials, under.BaseVersion())).Add(1)
 }
 
 func (m *measures) count(family string, of *menu.Menu, algorithm int) {
-	m.Counter(telemetry.Labelled(family, model.AlgorithmLabel(of.Version, of.Algorithms[algorithm].Name))).Add(1)
+	m.Counter(telemetry.Labelled(family, model.AlgorithmLabel(of.BaseVersion(), of.Algorithms[algorithm].Name))).Add(1)
 }

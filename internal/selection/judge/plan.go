@@ -37,7 +37,7 @@ type plan struct {
 	crews      []*crew // one for each of the menu's releases
 	seats      []seat  // by the menu's numbers of instances
 	hints      []boundary.BoardRange
-	evaluators chan *menu.Evaluator // those that no lane has
+	evaluators chan *menu.Evaluator // those that no lane has; plans that differ only in payloads share them
 
 	// The pool's lock guards these.
 	checked  bool  // the machine has reproduced the samples and the fingerprints
@@ -86,6 +86,7 @@ func (pl *plan) failure() error {
 func (pl *plan) evaluator() *menu.Evaluator {
 	select {
 	case ev := <-pl.evaluators:
+		ev.Follow(pl.menu)
 		return ev
 	default:
 		return menu.NewEvaluator(pl.menu)
@@ -126,6 +127,9 @@ func (p *Pool) newPlan(key planKey, m *menu.Menu) *plan {
 	pl := &plan{
 		planKey: key, menu: m, seats: make([]seat, 2*len(m.Algorithms)),
 		evaluators: make(chan *menu.Evaluator, p.config.Workers), news: make(chan struct{}),
+	}
+	if at := slices.IndexFunc(p.plans, func(other *plan) bool { return other.menu.SharesEvaluators(m) }); at >= 0 {
+		pl.evaluators = p.plans[at].evaluators
 	}
 	described, numbers := m.DescribeInstances(), m.JudgingInstances()
 	if key.examining {

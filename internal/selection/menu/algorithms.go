@@ -15,8 +15,9 @@ import (
 
 // usedAlgorithm is what one stage takes from its release.
 type usedAlgorithm struct {
-	version int
-	sample  release.Sample
+	version    int
+	sample     release.Sample
+	conditions []string // the names of those that it reads
 }
 
 func (p *parser) readPins(n *yaml.Node) {
@@ -95,7 +96,7 @@ func (p *parser) use(at *yaml.Node, name string, stage int, neededBy []string) t
 	} else if stage == 1 {
 		m.Algorithms[i] = spec
 	}
-	if m.used[stage-1][name] = (usedAlgorithm{spec.Version, described.Sample}); stage == 1 && m.split() {
+	if m.used[stage-1][name] = (usedAlgorithm{spec.Version, described.Sample, slices.Sorted(maps.Keys(spec.Conditions))}); stage == 1 && m.split() {
 		p.requireSameShape(at, spec)
 	}
 	return spec

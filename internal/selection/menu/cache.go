@@ -26,12 +26,16 @@ type cacheKey struct {
 
 // ParseStored is the package's ParseStored with a cache.
 func (c *Cache) ParseStored(version string, text []byte) (*Menu, error) {
-	return c.remember(cacheKey{version, string(text), false}, ParseStored)
+	return parseWithPayloads(version, text, func(version string, text []byte) (*Menu, error) {
+		return c.remember(cacheKey{version, string(text), false}, parseStored)
+	})
 }
 
 // Outline is the package's Outline with a cache.
 func (c *Cache) Outline(version string, text []byte) (*Menu, error) {
-	return c.remember(cacheKey{version, string(text), true}, Outline)
+	return parseWithPayloads(version, text, func(version string, text []byte) (*Menu, error) {
+		return c.remember(cacheKey{version, string(text), true}, outline)
+	})
 }
 
 func (c *Cache) remember(key cacheKey, parse func(string, []byte) (*Menu, error)) (*Menu, error) {

@@ -121,12 +121,17 @@ func (m *Menu) Fits(boards int) error {
 	return nil
 }
 
-// recalibrated reports whether stage two's own constants affect an algorithm's rows.
+// recalibrated reports whether stage two's own constants or payloads affect an algorithm's rows.
 func (m *Menu) recalibrated(algorithm string) bool {
-	if len(m.StageTwoCalibration) == 0 {
+	if len(m.StageTwoCalibration)+len(m.Payloads[1]) == 0 {
 		return false
 	}
 	for _, i := range m.withNeeds(algorithm) {
+		for name := range m.Algorithms[i].Conditions {
+			if m.Payloads.HashIn(1, name) != m.Payloads.HashIn(2, name) {
+				return true
+			}
+		}
 		for name := range m.Algorithms[i].Calibration {
 			if _, ok := m.StageTwoCalibration[name]; ok {
 				return true

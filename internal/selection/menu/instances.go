@@ -9,8 +9,8 @@ import (
 )
 
 // An instance is an algorithm together with the constants that it was set up with. Each of a menu's algorithms has an
-// instance with stage one's constants, whose number is the algorithm's index. If stage2_calibration or
-// stage2_release affects the algorithm, it has a second instance, whose number is that index plus len(Algorithms).
+// instance with stage one's constants, whose number is the algorithm's index. If stage2_calibration,
+// stage2_release or a payload of stage two affects the algorithm, it has a second instance, whose number is that index plus len(Algorithms).
 
 // Instances returns both instance numbers of each of the given algorithms, whether or not the second is in use.
 func (m *Menu) Instances(algorithms parcel.Set) parcel.Set {
@@ -94,7 +94,10 @@ func (m *Menu) DescribeInstances() map[int]*boundary.Instance {
 		spec, stage := &m.Algorithms[m.AlgorithmOf(instance)], m.stageOf(instance)
 		i := boundary.Instance{
 			Name: spec.Name, Version: m.usedBy(instance).version, Columns: spec.Columns,
-			Constants: map[string]float64{}, ByBoard: map[string]map[int]float64{},
+			Constants: map[string]float64{}, ByBoard: map[string]map[int]float64{}, Conditions: map[string]string{},
+		}
+		for _, name := range m.usedBy(instance).conditions {
+			i.Conditions[name] = m.Payloads.HashIn(stage, name)
 		}
 		for name := range spec.Calibration {
 			c := m.constantIn(stage, name)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/formula"
 	"valmont.example/kestrel/internal/selection/release"
@@ -66,6 +67,10 @@ type Menu struct {
 	// Calibration has every constant of those algorithms, and StageTwoCalibration
 	// those that have another value in stage two.
 	Calibration, StageTwoCalibration map[string]Constant
+	// Conditions has a rule for each condition that those algorithms read, sorted by name.
+	Conditions []conditions.Rule
+	// Payloads has the payloads that each stage uses for them. It is empty in a menu as it is stored.
+	Payloads conditions.Sets
 
 	// gainedConstants names those that the algorithms have gained since the menu was stored. They are no part of its version.
 	gainedConstants []string

@@ -56,6 +56,10 @@ func withDefaultRelease(find Finder, read func(*parser) (*Menu, error)) (*Menu, 
 // The binary may lack algorithms that no line uses. Its algorithms may also have gained constants, which then have
 // their defaults.
 func ParseStored(version string, text []byte) (*Menu, error) {
+	return parseWithPayloads(version, text, parseStored)
+}
+
+func parseStored(version string, text []byte) (*Menu, error) {
 	p := &parser{stored: true}
 	m, _, err := p.parse(text)
 	if err != nil {
@@ -82,6 +86,10 @@ func ParseStored(version string, text []byte) (*Menu, error) {
 // whose algorithms this binary lacks. Its lines have no requirements, so it can
 // name the bits of an outcome but must not judge.
 func Outline(version string, text []byte) (*Menu, error) {
+	return parseWithPayloads(version, text, outline)
+}
+
+func outline(version string, text []byte) (*Menu, error) {
 	m, _, err := (&parser{outline: true, stored: true}).parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("menu %s: %w", version, err)
@@ -120,7 +128,7 @@ func (p *parser) parse(text []byte) (*Menu, *yaml.Node, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := p.read(document.Content[0], slices.Clone(text))
+	m, err := p.read(document.Content[0], slices.Clone(withoutHeading(text)))
 	if err == nil && p.stored && !p.outline {
 		m.Doubts = slices.Concat(yamlfile.Dropped(document), p.formulas.Dropped, m.Doubts)
 	}
@@ -152,7 +160,7 @@ func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 }
 
 func (p *parser) document(root *yaml.Node) {
-	fields := p.fields(root, "the menu", "name", releaseKeys[0], releaseKeys[1], "algorithms", "calibration", "stage2_calibration", "include", "streams", "define", "lines",
+	fields := p.fields(root, "the menu", "name", releaseKeys[0], releaseKeys[1], "algorithms", "calibration", "stage2_calibration", "conditions", "include", "streams", "define", "lines",
 		"fingerprints", descriptionsKey)
 	if fields["include"] != nil {
 		p.failf(fields["include"], "only a menu that is read from a file can include others")
@@ -179,6 +187,7 @@ func (p *parser) document(root *yaml.Node) {
 	}
 	if !p.outline {
 		p.calibrate(root, fields["calibration"], fields["stage2_calibration"])
+		p.readConditions(fields["conditions"])
 	}
 }
 

@@ -29,6 +29,7 @@ func (m *Menu) facts() map[string]string {
 			facts["stage2 algorithm "+name] = "version " + strconv.Itoa(used.version)
 		}
 	}
+	m.addWaits(facts)
 	for name, value := range m.StageTwoCalibration {
 		facts["stage2_calibration "+name] = value.String()
 	}
@@ -149,7 +150,9 @@ type Change struct {
 }
 
 // Diff lists the differences in meaning. It is empty if the versions are equal.
-func Diff(from, to *Menu) []Change { return diff(from.facts(), to.facts()) }
+func Diff(from, to *Menu) []Change {
+	return diff(from.withPayloadFacts(from.facts()), to.withPayloadFacts(to.facts()))
+}
 
 // DiffStageOne lists the differences that keep one menu from deciding events that the other has parked.
 func DiffStageOne(from, to *Menu) []Change { return diff(from.stageOneFacts(), to.stageOneFacts()) }

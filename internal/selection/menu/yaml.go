@@ -40,7 +40,7 @@ func loadDocument(text []byte, stored bool) (*yaml.Node, error) {
 	if stored {
 		load = yamlfile.StoredDocument
 	}
-	document, err := load(text)
+	document, err := load(withoutHeading(text))
 	if errors.Is(err, yamlfile.ErrEmpty) {
 		return nil, errors.New("the menu is empty; one that is meant to reject everything says `name: none`")
 	}

@@ -25,6 +25,8 @@ type Algorithm struct {
 	Constants []Constant `yaml:"constants,flow,omitempty"`
 	// Conditions names the payloads that the algorithm reads when it is set up.
 	Conditions []string `yaml:"conditions,flow,omitempty"`
+	// HasDefaults means that the program has its own default payloads, so the release's folder need not.
+	HasDefaults bool `yaml:"has_defaults,omitempty"`
 	// StartBoards is empty if the algorithm does not say which boards it reads in every event.
 	StartBoards Numbers `yaml:"start_boards,omitempty"`
 	NeedsWhole  bool    `yaml:"needs_whole,omitempty"`
@@ -74,6 +76,7 @@ func Describe(s trigger.Spec, boards int) Algorithm {
 	a := Algorithm{
 		Name: s.Name, Version: s.Version, Stage: s.Stage, Doc: s.Doc, Columns: s.Columns, Needs: s.Needs,
 		NeedsWhole: s.NeedsWhole, Plot: s.Plot, Drill: s.Drill,
+		Conditions: slices.Sorted(maps.Keys(s.Conditions)), HasDefaults: len(s.Conditions) > 0,
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Calibration)) {
 		c := Constant{Name: name, Default: s.Calibration[name], ByBoard: slices.Contains(s.ByBoard, name)}
@@ -89,7 +92,7 @@ func Describe(s trigger.Spec, boards int) Algorithm {
 	return a
 }
 
-// Spec is the reverse of Describe. The result has no New function.
+// Spec is the reverse of Describe. The result has no New function, and its conditions have no default payloads.
 func (a *Algorithm) Spec() trigger.Spec {
 	s := trigger.Spec{
 		Name: a.Name, Version: a.Version, Stage: a.Stage, Doc: a.Doc, Columns: a.Columns, Needs: a.Needs,
@@ -102,6 +105,12 @@ func (a *Algorithm) Spec() trigger.Spec {
 		if c.ByBoard {
 			s.ByBoard = append(s.ByBoard, c.Name)
 		}
+	}
+	if len(a.Conditions) > 0 {
+		s.Conditions = map[string][]byte{}
+	}
+	for _, name := range a.Conditions {
+		s.Conditions[name] = nil
 	}
 	if len(a.StartBoards) > 0 {
 		s.StartBoards = func(int) []int { return slices.Clone(a.StartBoards) }

@@ -9,6 +9,7 @@
 package release
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -31,7 +32,7 @@ const (
 	formatVersion = "1"
 )
 
-// Hash is a SHA-256 sum, in lower-case hexadecimal.
+// Hash is a SHA-256 sum, in lower-case hexadecimal. That of a payload has a prefix (payload.go).
 type Hash string
 
 // File is one file of a release.
@@ -48,6 +49,9 @@ type Contents []File
 
 // Hash is the release's identity.
 func (c Contents) Hash() Hash {
+	if c.IsPayload() {
+		return OfPayload(string(c[0].Hash))
+	}
 	sum := sha256.Sum256(c.Encode())
 	return Hash(hex.EncodeToString(sum[:]))
 }
@@ -71,11 +75,12 @@ func (c Contents) Encode() []byte {
 
 // Decode reads the stored form of the release that has the given hash.
 func Decode(text []byte, want Hash) (Contents, error) {
-	if sum := sha256.Sum256(text); Hash(hex.EncodeToString(sum[:])) != want {
+	_, isPayload := want.Payload() // its hash is not that of its list, and is checked below
+	if sum := sha256.Sum256(text); !isPayload && Hash(hex.EncodeToString(sum[:])) != want {
 		return nil, fmt.Errorf("the list of the files of release %s: %w", want, ErrDamaged)
 	}
 	head, body, _ := strings.Cut(string(text), "\n")
-	if head != magic+formatVersion {
+	if head != magic+formatVersion && !isPayload {
 		return nil, fmt.Errorf("release %s begins with %.40q, and this version of Kestrel reads only %q", want, head, magic+formatVersion)
 	}
 	var c Contents
@@ -85,7 +90,9 @@ func Decode(text []byte, want Hash) (Contents, error) {
 			c = append(c, File{Path: fields[3], Bytes: bytes, Hash: Hash(fields[0]), Executable: fields[2] == "x"})
 		}
 	}
-	if c.Hash() != want {
+	if isPayload && (c.Hash() != want || !bytes.Equal(c.Encode(), text) || c.check() != nil) {
+		return nil, fmt.Errorf("the description of %s: %w", want.Label(), ErrDamaged)
+	} else if c.Hash() != want {
 		return nil, fmt.Errorf("the list of the files of release %s is malformed", want)
 	}
 	return c, c.check()
@@ -113,7 +120,8 @@ func (c Contents) check() error {
 	return nil
 }
 
-func (c Contents) find(path string) (File, bool) {
+// Find returns the file that has a path.
+func (c Contents) Find(path string) (File, bool) {
 	at, found := slices.BinarySearchFunc(c, path, func(f File, path string) int { return strings.Compare(f.Path, path) })
 	if !found {
 		return File{}, false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -36,6 +37,9 @@ type Copy struct {
 
 // OpenCopy reads the manifest in a folder that has just been unpacked or verified.
 func OpenCopy(folder string, contents Contents) (*Copy, error) {
+	if contents.IsPayload() {
+		return NewCopy(folder, contents, &Manifest{})
+	}
 	text, err := os.ReadFile(filepath.Join(folder, ManifestPath))
 	if err != nil {
 		return nil, err
@@ -63,6 +67,16 @@ func (c *Copy) Untouched() error {
 	return err
 }
 
+// Read copies one of the files to w, and fails with ErrDamaged if the bytes that it has copied are not the file's.
+func (c *Copy) Read(f File, w io.Writer) error {
+	source, err := os.Open(filepath.Join(c.Folder, f.Path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = source.Close() }() // it was only read
+	return f.verify(io.TeeReader(source, w))
+}
+
 func changeTimes(folder string) (map[string]syscall.Timespec, error) {
 	times := map[string]syscall.Timespec{}
 	return times, fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -82,7 +96,7 @@ func changeTimes(folder string) (map[string]syscall.Timespec, error) {
 // by the manifest's.
 func (c *Copy) Command(ctx context.Context, environment []string, arguments ...string) (*exec.Cmd, error) {
 	program := c.Manifest.Program
-	if f, listed := c.find(program); !listed || !f.Executable {
+	if f, listed := c.Find(program); !listed || !f.Executable {
 		return nil, fmt.Errorf("the release has no executable file %q", program)
 	}
 	for _, device := range c.Manifest.Devices {

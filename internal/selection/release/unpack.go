@@ -70,7 +70,7 @@ func (c Contents) Verify(ctx context.Context, folder string) error {
 		if err != nil {
 			return err
 		}
-		f, listed := c.find(name)
+		f, listed := c.Find(name)
 		if !listed || !info.Mode().IsRegular() || f.Executable != (info.Mode()&0o100 != 0) {
 			return fmt.Errorf("%s: %w", name, ErrDamaged)
 		}

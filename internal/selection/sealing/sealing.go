@@ -81,6 +81,9 @@ func complete(ctx context.Context, s *release.Sealed, manifest *release.Manifest
 	if err := c.describe(ctx, o.Boards); err != nil {
 		return err
 	}
+	if err := checkDefaultPayloads(manifest, s.Contents); err != nil {
+		return err
+	}
 	var recorded []event.Event
 	if slices.ContainsFunc(s.Contents, func(f release.File) bool { return path.Ext(f.Path) == ".raw" }) {
 		if recorded, err = recording.Events(os.DirFS(folder)); err != nil {
@@ -105,6 +108,18 @@ func complete(ctx context.Context, s *release.Sealed, manifest *release.Manifest
 	return s.Complete(text, sampleFile)
 }
 
+// checkDefaultPayloads fails if a condition has no payload with which the sample could be run.
+func checkDefaultPayloads(manifest *release.Manifest, contents release.Contents) error {
+	for _, a := range manifest.Algorithms {
+		for _, name := range a.Conditions {
+			if _, found := contents.Find(release.DefaultPayloadPath(name)); !found && !a.HasDefaults {
+				return fmt.Errorf("algorithm %s reads the condition %s, so the folder needs its default payload in the file %s", a.Name, name, release.DefaultPayloadPath(name))
+			}
+		}
+	}
+	return nil
+}
+
 var errLargeSample = fmt.Errorf("a release's sample may have at most %d MiB of events, since every farm node runs all of them", sample.MaxBytes>>20)
 
 // describe fills in the manifest's algorithms, and takes their examples as the first events of the sample.
@@ -126,9 +141,7 @@ func (c *checking) describe(ctx context.Context, boards int) error {
 		}
 	}
 	for _, a := range c.manifest.Algorithms {
-		if len(a.Conditions) > 0 {
-			return fmt.Errorf("algorithm %s declares conditions, and this version of Kestrel cannot store any", a.Name)
-		} else if slices.ContainsFunc(a.Sample.Events, func(place int) bool { return place >= len(c.events) }) {
+		if slices.ContainsFunc(a.Sample.Events, func(place int) bool { return place >= len(c.events) }) {
 			return fmt.Errorf("algorithm %s names an example that the program did not supply", a.Name)
 		}
 	}

@@ -23,10 +23,12 @@ import (
 type Role string
 
 // Nodes run the cluster, operators change runs and menus, readers only look.
+// A calibrator, which is a calibration job, may look and may store payloads.
 const (
-	Node     Role = "node"
-	Operator Role = "operator"
-	Reader   Role = "reader"
+	Node       Role = "node"
+	Operator   Role = "operator"
+	Reader     Role = "reader"
+	Calibrator Role = "calibrator"
 )
 
 // ServerName is the name in the nodes' certificate that clients check. It is the
@@ -54,6 +56,9 @@ type Identity struct {
 // CanOperate reports whether the holder may change runs, menus and membership.
 func (id Identity) CanOperate() bool { return id.Role == Operator || id.Role == Node }
 
+// CanCalibrate reports whether the holder may store payloads.
+func (id Identity) CanCalibrate() bool { return id.Role == Calibrator || id.CanOperate() }
+
 // Set is one holder's credentials.
 type Set struct {
 	Identity
@@ -80,13 +85,14 @@ func Load(dir string, role Role) (*Set, error) {
 	return s, nil
 }
 
-// LoadUser reads the operator's credentials if dir has them, or else the reader's.
+// LoadUser reads the credentials in dir that allow the most: an operator's, a calibrator's, or else a reader's.
 func LoadUser(dir string) (*Set, error) {
-	s, err := Load(dir, Operator)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return Load(dir, Reader)
+	for _, role := range []Role{Operator, Calibrator} {
+		if s, err := Load(dir, role); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return s, err
+		}
 	}
-	return s, err
+	return Load(dir, Reader)
 }
 
 func load(dir string, role Role) (*Set, error) {
@@ -149,7 +155,7 @@ func checkSecret(path string) error {
 
 // CheckSecrets names each secret in dir that every user of the machine can read, whoever needs it.
 func CheckSecrets(dir string) (open error) {
-	for _, name := range []string{authorityKeyFile, dataKeyFile, boardKeyFile, webFile, Node.file(), Operator.file(), Reader.file()} {
+	for _, name := range []string{authorityKeyFile, dataKeyFile, boardKeyFile, webFile, Node.file(), Operator.file(), Calibrator.file(), Reader.file()} {
 		if err := checkSecret(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			open = errors.Join(open, err)
 		}

@@ -61,15 +61,15 @@ func Create(dir string, webHosts ...string) error {
 	return Renew(dir, webHosts...)
 }
 
-// Issue makes the folder out, with all that one named operator or reader needs
+// Issue makes the folder out, with all that one named user needs
 // and nothing more. dir must hold the authority's key.
 func Issue(dir string, user Identity, life time.Duration, out string) error {
 	if err := CheckUserName(user.Name); err != nil {
 		return err
 	}
 	switch {
-	case user.Role != Operator && user.Role != Reader:
-		return fmt.Errorf("role %q is neither %s nor %s", user.Role, Operator, Reader)
+	case user.Role != Operator && user.Role != Calibrator && user.Role != Reader:
+		return fmt.Errorf("role %q is not %s, %s or %s", user.Role, Operator, Calibrator, Reader)
 	case life <= 0:
 		return errors.New("credentials must be valid for some time")
 	}

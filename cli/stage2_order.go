@@ -1,0 +1,89 @@
+package cli
+
+// This file has the commands that say which runs stage two takes, and in what order.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+func newStageTwoHoldCommand(o *options, held bool) *cobra.Command {
+	hold := userapi.Hold{Held: held}
+	cmd := &cobra.Command{
+		Use:   "resume",
+		Short: "Let stage two run again, on all runs or on one",
+		Long: "End the hold on all of stage two. A run that was held with --run stays on hold.\n" +
+			"With --run, let stage two take that run, even while the rest of it is on hold.",
+		Args: cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			if err := c.Control.HoldRun(cmd.Context(), hold.Run, held); err != nil {
+				return err
+			}
+			if !held {
+				noticeWhatStillWaits(cmd, c, hold.Run)
+			}
+			return o.sayDone(cmd, hold, holdText(hold), "%s", holdText(hold))
+		}),
+	}
+	if held {
+		cmd.Use, cmd.Short, cmd.Long = "hold", "Give out no more stage-two work, or none on one run", ""
+	}
+	cmd.Flags().Uint32Var((*uint32)(&hold.Run), "run", 0, "the `number` of a run, or of the next one to begin (default: all of stage two)")
+	return cmd
+}
+
+func holdText(hold userapi.Hold) string {
+	switch {
+	case hold.Run != 0 && hold.Held:
+		return fmt.Sprintf("run %d is held; its events stay in the buffer until `kestrel stage2 resume --run %[1]d`", hold.Run)
+	case hold.Run != 0:
+		return fmt.Sprintf("run %d is not held", hold.Run)
+	case hold.Held:
+		return "stage two is held; the buffer fills until `kestrel stage2 resume`"
+	}
+	return "stage two is running"
+}
+
+func newStageTwoFirstCommand(o *options) *cobra.Command {
+	var first userapi.RunRef
+	cmd := &cobra.Command{
+		Use:   "first",
+		Short: "Have stage two take one run ahead of the older ones",
+		Long:  "Have stage two take one run ahead of all others, until it has drained or another run is put first.",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			if err := c.Control.FirstRun(cmd.Context(), first.Run); err != nil {
+				return err
+			}
+			noticeWhatStillWaits(cmd, c, first.Run)
+			done := fmt.Sprintf("stage two takes run %d first", first.Run)
+			return o.sayDone(cmd, first, done, "%s", done)
+		}),
+	}
+	cmd.Flags().Uint32Var((*uint32)(&first.Run), "run", 0, "the run's `number`")
+	cobra.CheckErr(cmd.MarkFlagRequired("run"))
+	return cmd
+}
+
+// noticeWhatStillWaits tells the user what else keeps stage two from a run. Run 0 stands for all runs.
+func noticeWhatStillWaits(cmd *cobra.Command, c *connection, run ids.Run) {
+	status, _ := c.Control.Status(cmd.Context()) // the command has had its effect, whatever this call does
+	if b := status.Backlog; b.Held && run != 0 && !slices.Contains(b.ResumedRuns, run) {
+		notice(cmd, "All of stage two is on hold. `kestrel stage2 resume --run %d` lets this run go on.", run)
+	}
+	for _, held := range status.Backlog.HeldRuns {
+		if run == 0 || run == held {
+			notice(cmd, "Run %d stays on hold until `kestrel stage2 resume --run %[1]d`.", held)
+		}
+	}
+	for _, waiting := range status.Conditions.Awaited {
+		if run == 0 || run == waiting.Run {
+			notice(cmd, "Run %d still waits for its %s.", waiting.Run, waiting.Name)
+		}
+	}
+}
