@@ -18,7 +18,6 @@ import (
 var (
 	le         = binary.LittleEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	blankCRC   = crc32.Checksum(make([]byte, identityBytes), castagnoli)
 )
 
 const (
@@ -94,31 +93,25 @@ func (b *blanks) record(collision int) []byte {
 	return b.bytes[b.starts[collision]:b.starts[collision+1]]
 }
 
-// load brings the start of a record into the cache. Nothing depends on what it
-// reads, so the processor goes on to the next record while memory answers.
-func (b *blanks) load(collision int) {
-	const lineBytes, lines = 64, 5
-	var sum byte
-	for i, start := 0, b.bytes[b.starts[collision]:]; i < lines; i++ {
-		sum += start[i*lineBytes]
+// identityCRCGeneric is the number by which an identity changes the CRC of a blank fragment.
+func identityCRCGeneric(fill ids.Fill, id uint64, beamNs int64) uint32 {
+	var identity [identityBytes]byte
+	var crc uint32
+	for _, b := range le.AppendUint32(le.AppendUint64(le.AppendUint64(identity[:0], id), uint64(beamNs)), uint32(fill)) {
+		crc = castagnoli[byte(crc)^b] ^ crc>>8 // crc32.Update would move the identity to the heap
 	}
-	runtime.KeepAlive(sum)
+	return crc
 }
 
 // fillIn copies a blank record to dst, which is as long, with the given identity.
 func fillIn(dst, blank []byte, fill ids.Fill, id uint64, beamNs int64) {
 	copy(dst, blank)
-	var change uint64
+	change := uint64(fill) | uint64(identityCRC(fill, id, beamNs))<<32
 	for end := 0; end < len(blank); {
-		first := end == 0
 		end += fragmentBytes(blank[end:])
 		tail := dst[end-event.TailBytes : end]
 		le.PutUint64(tail, id)
 		le.PutUint64(tail[8:], uint64(beamNs))
-		if first {
-			le.PutUint32(tail[16:], uint32(fill))
-			change = uint64(fill) | uint64(crc32.Checksum(tail[:identityBytes], castagnoli)^blankCRC)<<32
-		}
 		le.PutUint64(tail[16:], le.Uint64(blank[end-8:])^change)
 	}
 }

@@ -133,47 +133,4 @@ func (s *Source) spoils(id uint64) (bad Bad, mine bool) {
 	return bad, bad.Kind != None && s.serves(bad.Board)
 }
 
-// Place is the memory for an event's record. It has the length that Size gives.
-type Place struct {
-	ID   uint64
-	Room []byte
-}
-
-// Emit writes the same records as Append, and is faster if nothing will read them soon. It takes up to MaxPlaces
-// places. The records of one collision are written one after another, so that the collision is read from memory only
-// once.
-func (s *Source) Emit(places []Place, schedule Schedule, fill ids.Fill) {
-	var memory [MaxPlaces]uint64
-	order := memory[:len(places)]
-	for i, p := range places {
-		order[i] = uint64(s.pick(p.ID))*MaxPlaces + uint64(i)
-	}
-	if s.meanBytes >= leastSortedBytes {
-		slices.Sort(order)
-	}
-	for i, key := range order {
-		if s.meanBytes < leastSortedBytes && i%loadedTogether == 0 {
-			for _, coming := range order[i:min(i+loadedTogether, len(order))] {
-				s.blanks.load(int(coming / MaxPlaces))
-			}
-		}
-		p, next := places[key%MaxPlaces], order[min(i+1, len(order)-1)]
-		beamNs := schedule.TimeOf(p.ID)
-		if _, mine := s.spoils(p.ID); mine || s.faultsAt(beamNs) != nil {
-			copy(p.Room, s.Append(nil, fill, p.ID, beamNs))
-		} else {
-			s.blanks.stream(p.Room, int(key/MaxPlaces), int(next/MaxPlaces), fill, p.ID, beamNs)
-		}
-	}
-}
-
-const (
-	// MaxPlaces is the most records that one Emit writes.
-	MaxPlaces = 4096
-	// leastSortedBytes is the record size from which the reads that sorting saves outweigh its cost.
-	leastSortedBytes = 4 << 10
-	// loadedTogether is how many smaller records are loaded from memory at once.
-	loadedTogether = 16
-)
-
 func fragmentBytes(fragment []byte) int { return int(le.Uint32(fragment[event.HeadBytes-4:])) }
