@@ -139,7 +139,7 @@ func (s *spiller) spillGroup() (more bool, err error) {
 
 // measureDisk shrinks the spill to what the disk can spare.
 func (s *spiller) measureDisk() {
-	if s.config.Spare == nil {
+	if s.config.Spare == nil || s.config.SpillBytes == 0 {
 		return
 	}
 	spare := min(s.config.Spare(), s.config.SpillBytes)

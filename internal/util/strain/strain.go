@@ -5,10 +5,10 @@ import (
 	"context"
 	"math"
 	"math/bits"
+	"os"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/util/pace"
@@ -43,10 +43,6 @@ func (m *Meter) Read() (busy float64, heldUp bool) {
 
 // Run takes readings until ctx ends.
 func (m *Meter) Run(ctx context.Context) error {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return err
-	}
 	var r readings
 	var counted time.Time
 	for prompt := 0; ; prompt-- {
@@ -73,11 +69,11 @@ func (m *Meter) Run(ctx context.Context) error {
 			if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 				return err
 			}
-			stat, err := proc.Stat()
+			stat, err := os.ReadFile("/proc/stat")
 			if err != nil {
 				return err
 			}
-			r.counted(stat.CPU, &allowed)
+			r.counted(sumTimes(stat, &allowed))
 		}
 		m.busy.Store(math.Float64bits(r.busyShare))
 		m.heldUp.Store(r.heldUp())
@@ -87,7 +83,7 @@ func (m *Meter) Run(ctx context.Context) error {
 // readings is the arithmetic of a Meter.
 type readings struct {
 	late       uint8   // a bit for each recent waking
-	spare, all float64 // seconds since the machine started
+	spare, all float64 // clock ticks since the machine started
 	busyShare  float64
 }
 
@@ -97,16 +93,8 @@ func (r *readings) woke(after time.Duration) {
 	}
 }
 
-// counted records the kernel's time counters for each processor. Time spent on niced processes counts as spare, because
-// they would give way.
-func (r *readings) counted(cpus map[int64]procfs.CPUStat, allowed *unix.CPUSet) {
-	var spare, all float64
-	for number, c := range cpus {
-		if allowed.IsSet(int(number)) {
-			idle := c.Idle + c.Iowait + c.Nice
-			spare, all = spare+idle, all+idle+c.User+c.System+c.IRQ+c.SoftIRQ+c.Steal
-		}
-	}
+// counted records the kernel's time counters, as sumTimes returns them.
+func (r *readings) counted(spare, all float64) {
 	if r.all > 0 && all > r.all {
 		r.busyShare = min(max(1-(spare-r.spare)/(all-r.all), 0), 1)
 	}

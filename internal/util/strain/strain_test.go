@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,8 +13,8 @@ func TestOnlyTheAllowedProcessorsCount(t *testing.T) {
 		allowed unix.CPUSet
 	)
 	allowed.Set(1)
-	r.counted(map[int64]procfs.CPUStat{0: {Idle: 100}, 1: {Idle: 100}}, &allowed)
-	r.counted(map[int64]procfs.CPUStat{0: {Idle: 104}, 1: {Idle: 100.5, Nice: 0.5, User: 2, SoftIRQ: 1}}, &allowed)
+	r.counted(sumTimes([]byte("cpu  0 0 0 20000 0 0 0 0 0 0\ncpu0 0 0 0 10000 0 0 0 0 0 0\ncpu1 0 0 0 10000 0 0 0 0 0 0\nintr 1 2 3\n"), &allowed))
+	r.counted(sumTimes([]byte("cpu  200 50 0 20450 0 0 100 0 70 0\ncpu0 0 0 0 10400 0 0 0 0 0 0\ncpu1 200 50 0 10030 20 0 100 0 70 0\nintr 4 5 6\n"), &allowed))
 	if got := r.busyShare; got != 0.75 {
 		t.Errorf("the share is %v, want 0.75", got)
 	}
