@@ -22,7 +22,7 @@ const (
 
 // boundLog keeps the board program's log from filling the disk, until ctx ends.
 func (p *boardProgram) boundLog(ctx context.Context) {
-	for failing := false; pace.Sleep(ctx, pace.UntilBeat(boardLogCheck)); {
+	for failing := false; pace.Unhurried.Wait(ctx, boardLogCheck, nil); {
 		err := trimLog(filepath.Join(p.Dir, boardLogName), boardLogBytes)
 		if err != nil && !failing {
 			p.Log.Warn("cannot shorten the board program's log", "error", err)

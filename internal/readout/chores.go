@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // markSlack is how late a mark or call may be before the timer fires in its place.
@@ -76,12 +77,14 @@ func (c *chores) run(ctx context.Context) {
 	}
 }
 
-// doChores advances the time of the follower and of the feed.
+// doChores advances the time of the follower and of the feed. During a fill it also starts the periodic work of other
+// goroutines, such as the journal and the heartbeat, if that would be due before the next mark.
 func (r *readout) doChores(elapsed time.Duration) (next time.Duration) {
 	r.intake.heed(r.duty.step())
 	r.intake.boards.Tick(elapsed)
 	if len(*r.intake.taking.Load()) == 0 {
 		return r.duty.calls.Every
 	}
+	pace.OfferWakeUp(r.intake.boards.MarkEvery)
 	return r.intake.boards.MarkEvery
 }

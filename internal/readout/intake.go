@@ -25,6 +25,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // intake has a buffer for each run that is open, and the boards that feed them.
@@ -176,7 +177,7 @@ func (in *intake) open(t *taking) (err error) {
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.fillDir(t.Number))}, Fill: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
-		OnLack: func(r ids.Range) { in.lacked.add(fill, r) },
+		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, Clock: pace.Unhurried,
 	})
 	return err
 }

@@ -43,12 +43,7 @@ func (f *session) report(out []byte) {
 			f.cancel(err)
 			return
 		}
-		select {
-		case <-f.ctx.Done():
-			last = true
-		case <-changed:
-		case <-time.After(pace.UntilBeat(f.statusPeriod())):
-		}
+		last = !pace.Unhurried.Wait(f.ctx, f.statusPeriod(), changed)
 	}
 }
 
