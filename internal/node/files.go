@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -32,33 +34,27 @@ func MetricsPeriod(role site.Role, nodes int) time.Duration {
 // counted outlives it even when control is down. It also keeps the note of the site's version, which the heartbeats must
 // not do, because a disk can hang.
 func (e Env) startMetricsFile() (stop func() error) {
-	quit, done := make(chan struct{}), make(chan error)
+	running, quit := context.WithCancel(context.Background())
+	done := make(chan error)
 	go func() {
-		tick := time.NewTicker(MetricsPeriod(e.Node.Role, len(e.Site.Nodes)))
-		defer tick.Stop()
 		var written []byte
 		var noted siteversion.Notice
-		for ticks := 0; ; ticks++ {
-			select {
-			case <-tick.C:
-				if ticks%surroundingsEvery == 0 {
-					e.checkSurroundings()
-				}
-				e.keepOwnNote(&noted)
-				_ = e.writeMetrics(&written) // a full disk keeps the last snapshot, and must not stop the node
-			case <-quit:
-				e.keepOwnNote(&noted)
-				err := e.writeMetrics(&written)
-				if errors.Is(err, fs.ErrNotExist) { // the folder has gone with its disk
-					err = nil
-				}
-				done <- err
-				return
+		for ticks := 0; pace.Unhurried.Wait(running, MetricsPeriod(e.Node.Role, len(e.Site.Nodes)), nil); ticks++ {
+			if ticks%surroundingsEvery == 0 {
+				e.checkSurroundings()
 			}
+			e.keepOwnNote(&noted)
+			_ = e.writeMetrics(&written) // a full disk keeps the last snapshot, and must not stop the node
 		}
+		e.keepOwnNote(&noted)
+		err := e.writeMetrics(&written)
+		if errors.Is(err, fs.ErrNotExist) { // the folder has gone with its disk
+			err = nil
+		}
+		done <- err
 	}()
 	return func() error {
-		close(quit)
+		quit()
 		return <-done
 	}
 }

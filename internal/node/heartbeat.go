@@ -86,11 +86,11 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 			revoked.confirm(ctx, sent, err != nil)
 		}
 		// The jitter spreads out nodes that a power cut or an election lined up.
-		pause := period*3/4 + rand.N(period/4)
+		clock, pause := pace.Unhurried, period*3/4+rand.N(period/4)
 		if e.Control.Shared() {
-			pause = pace.UntilBeat(period)
+			clock, pause = pace.System, pace.UntilBeat(period)
 		}
-		if !pace.Sleep(ctx, pause) {
+		if !clock.Wait(ctx, pause, nil) {
 			return nil
 		}
 	}
