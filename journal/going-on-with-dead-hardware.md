@@ -30,7 +30,15 @@ Control cannot tell a dead farm node from one that is cut off, but the dispatche
 
 ## How it was checked
 
-The simulation plays every eleventh seed once more, with drains at random times, a store that stays away, and write-offs as early as the rules allow. In the first 600 such schedules the ledger wrote a store off by itself in 246, and no promise was broken.
+The simulation plays every eleventh seed once more, with drains at random times, a store that stays away, and write-offs as early as the rules allow. In the first 600 such schedules the ledger wrote a store off by itself in 246, and no promise was broken. A further 4,000 passed once the simulation had been taught that control refuses the calls of a faulty disk that it has written off.
+
+A real site with no spill then took twenty short fills at 1,000 events/s, with the default keys and no command but `run start` and `run stop`. It had 12 disks on six machines, four farm nodes and three control nodes. Along the way it lost for good three farm nodes, control's leader, one store machine, four further disks that were unmounted, and one that refused all writes. Every block completed, with no dead time, and every audit passed. The slowest stop took 10 s, in the fill in which two disks died 8 s apart.
+
+## Wrong guesses
+
+I first had the policy go through all of `node absent`. That puts the store under suspicion again until a new sweep is over, which is right for an operator's write-off of any store. The first system test killed a second disk just as the first was written off. The two then counted as having failed together, and the fill waited for a person. The ledger's own write-off now only withdraws the all-clear.
+
+The same test showed a write-off after 17 s where 10 s was due. A store whose disk goes missing counts as silent at once, and the farm's report of its last writes came a moment later. Control took that for writes to a store that it could not hear, and distrusted the store for 15 s. It now believes a store that keeps saying that it has no disk.
 
 ## What still needs a person
 

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// smallSite has node N of each role in rack N mod 3, on the host "hN".
+func smallSite() (members []ledger.Member) {
+	for i, role := range []site.Role{site.Readout, site.Farm, site.Store, site.Control} {
+		for index := range []int{2, 4, 6, 3}[i] {
+			members = append(members, ledger.Member{Node: site.Node{Role: role, Index: index, Rack: index % 3, Host: fmt.Sprint("h", index)}, Standing: model.Present})
+		}
+	}
+	return members
+}
+
+func TestNodesAreChosenByNameHostOrRack(t *testing.T) {
+	for want, selection := range map[string]userapi.NodeSelection{
+		"[farm-1 farm-2 store-0] <nil>":            {Nodes: []string{"store-0", "farm-[1-2]", "farm-1"}},
+		"[readout-1 farm-1 store-1 control-1]":     {Host: "h1"},
+		"[farm-1 store-1 store-4 control-1] <nil>": {Rack: new(1)},
+		"[readout-0 store-0 store-3] <nil>":        {Rack: new(0), Roles: []site.Role{site.Store, site.Readout}},
+		`no node "farm-4"`:                         {Nodes: []string{"farm-[3-4]"}},
+		"closing bracket":                          {Nodes: []string{"farm-[3"}},
+		"no node fits":                             {Rack: new(7)},
+	} {
+		chosen, err := choose(smallSite(), selection)
+		if got := fmt.Sprint(namesOf(chosen), err); !strings.Contains(got, want) {
+			t.Errorf("%+v gives %s, want %s", selection, got, want)
+		}
+	}
+}
+
+func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
+	for _, c := range []struct {
+		stop, drained, down string
+		fillThen            float64
+		want                string
+	}{
+		{stop: "farm-0"},
+		{stop: "farm-[0-1]", want: "120% of the farm nodes"},
+		{stop: "farm-[0-1]", drained: "farm-[0-1]"},
+		{stop: "farm-0", drained: "farm-[1-2]", down: "farm-3", want: "no farm node would be left"},
+		{stop: "farm-[0-3]", down: "farm-[0-3]"},
+		{stop: "store-0", fillThen: 0.55},
+		{stop: "store-0", fillThen: 0.65, want: "65% full"},
+		{stop: "store-[0,3]", want: "105% of the stores"},
+		{stop: "store-[0,3]", down: "store-[1,4]", want: "on two racks"},
+		{stop: "control-0"},
+		{stop: "control-0", down: "control-1", want: "1 of its 3 nodes"},
+		{stop: "control-0", drained: "control-1", want: "1 of its 3 nodes"},
+	} {
+		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{}}
+		q.status.Loads = []model.Load{{Resource: model.FarmResource, Load: 0.6}, {Resource: model.StoresResource, Load: 0.7}}
+		for i, m := range q.members {
+			among := func(pattern string) bool { return slices.Contains(must(site.Expand("node", pattern)), m.Node.Name()) }
+			if q.chosen[m.Node.Name()] = among(c.stop); among(c.drained) {
+				q.members[i].Drain.Until = time.Unix(1, 0)
+			}
+			if !among(c.down) {
+				q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
+			}
+		}
+		q.checkControl()
+		q.checkFarm()
+		q.checkStores(model.Buffer{Fill: 0.5}, model.Buffer{Fill: c.fillThen})
+		if got := fmt.Sprint(q.obstacles); !strings.Contains(got, c.want) || c.want == "" && len(q.obstacles) > 0 {
+			t.Errorf("%+v: the obstacles are %s", c, got)
+		}
+	}
+}
