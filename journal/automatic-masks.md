@@ -42,6 +42,7 @@ I had wrongly taken an open connection for reach. A connection to a frozen machi
 ## Smaller choices
 
 - **Half of a slice's events.** Masking a board that spoils a tenth of the events would trade that tenth, which quarantine keeps, for all the physics that needs the board. That is for a person to decide.
+- **A start masks a dead readout first.** My first version only stopped waiting for the readout, and left the mask to the beam. On real processes the start was still refused, because a builder is not ready while it lacks an unmasked readout.
 - **All or nothing at the limit.** Masking 8 of 60 dead boards makes no event whole.
 - **The wait before an unmask backs off, and the wait before a mask does not.** A flapping board would otherwise cost more incomplete events each time.
 

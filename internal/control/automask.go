@@ -34,23 +34,34 @@ func (l *leader) reportBoards(c caller, report nodeapi.BoardReport) (orders *mod
 const deadAtStartAfter = 20 * time.Second
 
 // withoutMaskable leaves the dead readouts out of the members that a fill's start waits for, if the site's auto_mask may mask
-// them all. It masks nothing itself: the policy does so under beam, by its usual rules.
-func (l *leader) withoutMaskable(needed []ledger.Member, orders *model.Orders, now time.Time) []ledger.Member {
-	policy := l.site.AutoMask
+// them all.
+//
+// A farm node is ready only while it is connected to every unmasked readout. So if none is ready, the readouts are masked
+// now. Otherwise a builder may still reach them, and the policy decides under beam.
+func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now time.Time) []ledger.Member {
+	policy, orders := l.site.AutoMask, lg.Orders()
 	if policy == nil {
 		return needed
 	}
 	var rest []ledger.Member
+	var dead []nodeapi.DeadReadout
 	var boards parcel.Set
+	var farmRuns, farmReady bool
 	for i, p := range l.roster.pulses(needed) {
-		if m := needed[i]; m.Node.Role == site.Readout && now.Sub(cmp.Or(p.at, l.roster.began)) >= deadAtStartAfter {
-			boards = boards.Union(model.BoardsOf(m.Node).Minus(orders.Masked))
-		} else {
-			rest = append(rest, m)
+		node, silence := needed[i].Node, now.Sub(cmp.Or(p.at, l.roster.began))
+		if node.Role == site.Readout && silence >= max(deadAtStartAfter, policy.After) {
+			dead, boards = append(dead, nodeapi.DeadReadout{Index: node.Index, For: silence}), boards.Union(model.BoardsOf(node).Minus(orders.Masked))
+			continue
+		}
+		if rest = append(rest, needed[i]); node.Role == site.Farm && p.alive(now) {
+			farmRuns, farmReady = true, farmReady || p.Ready
 		}
 	}
 	if boards.Union(orders.AutoMasked).Len() > policy.AtMost || slices.ContainsFunc(policy.Never, boards.Has) ||
 		boards.Union(orders.Masked).Len() >= l.site.Boards() {
+		return needed
+	}
+	if farmRuns && !farmReady && lg.MaskForStart(policy, dead, model.DetectorOf(l.site), now) != nil {
 		return needed
 	}
 	return rest

@@ -91,7 +91,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 		}
 		if !request.Next { // `run next` needs no more nodes than the run before it
 			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return model.AllMasked(m.Node, lg.Orders().Masked) })
-			needed = l.withoutMaskable(needed, lg.Orders(), now)
+			needed = l.withoutMaskable(lg, needed, now)
 			if request.External && l.site.ScenarioCabling != nil {
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}

@@ -52,3 +52,16 @@ func TestADeadReadoutIsMaskedAndANewLeaderPutsItBack(t *testing.T) {
 		t.Errorf("the boards %v are masked", now.Masked)
 	}
 }
+
+func TestAFillStartsWithADeadReadoutThatThePolicyMayMask(t *testing.T) {
+	t.Parallel()
+	m := rig.StartMachines(t, rig.Small+"auto_mask: {at_most: 16}", false)
+	m.Do("run stop --drain")
+	m.Kill("readout-1")
+	run := rig.RowsOf[model.Run](m, "run start --for 1s --wait 2m --number 50")[0]
+	newest := func() model.RunInfo { runs := m.Runs(); return runs[len(runs)-1] }
+	m.Eventually("the run drained", func() bool { return newest().Drained })
+	if totals := newest().Totals; run.Number != 50 || totals.Masked != 200 {
+		t.Errorf("run %d ended with %+v", run.Number, totals)
+	}
+}

@@ -26,15 +26,28 @@ type maskRefusal struct {
 // ApplyMaskPolicy masks boards and puts them back, as far as the dispatcher's report and the site's policy call for it.
 // It returns ErrAgain while a change is due and cannot be placed yet.
 func (sd *schedules) ApplyMaskPolicy(policy *site.AutoMask, report nodeapi.BoardReport, now time.Time) error {
-	f, state := sd.fills.get(report.Fill), &sd.head.AutoMask
+	f := sd.fills.get(report.Fill)
 	if f == nil || f.Ended || report.MaskChanges != len(f.Schedule.Masks) {
 		return nil
 	}
-	readouts := make([]site.Node, len(f.Detector.Cabling))
+	return sd.applyMaskPolicy(policy, report, f.Detector, now)
+}
+
+// MaskForStart applies the policy to readouts that are dead when a fill is to start. It does nothing during a fill.
+func (sd *schedules) MaskForStart(policy *site.AutoMask, dead []nodeapi.DeadReadout, detector model.Detector, now time.Time) error {
+	if len(sd.fills.open()) > 0 {
+		return nil
+	}
+	return sd.applyMaskPolicy(policy, nodeapi.BoardReport{Dead: dead}, detector, now)
+}
+
+func (sd *schedules) applyMaskPolicy(policy *site.AutoMask, report nodeapi.BoardReport, detector model.Detector, now time.Time) error {
+	state := &sd.head.AutoMask
+	readouts := make([]site.Node, len(detector.Cabling))
 	for i := range readouts {
 		readouts[i] = site.Node{Role: site.Readout, Index: i}
 	}
-	d := state.Decide(policy, report, f.Detector.Cable(readouts), sd.head.Masked)
+	d := state.Decide(policy, report, detector.Cable(readouts), sd.head.Masked)
 	if !d.Spared.Empty() || !d.Excess.Empty() {
 		sd.refusal = maskRefusal{d.Spared, d.Excess, now}
 	}
@@ -45,7 +58,7 @@ func (sd *schedules) ApplyMaskPolicy(policy *site.AutoMask, report nodeapi.Board
 	}
 	if !d.Unmask.Empty() {
 		request := userapi.MaskBoards{Boards: slices.Collect(d.Unmask.All())}
-		if _, err := sd.changeMask(maskAuthor{automask.Who, "sound again", func() { state.NoteUnmask(d.Unmask, now) }}, request, f.Detector.Boards, now); err != nil {
+		if _, err := sd.changeMask(maskAuthor{automask.Who, "sound again", func() { state.NoteUnmask(d.Unmask, now) }}, request, detector.Boards, now); err != nil {
 			return err
 		}
 	}
@@ -53,7 +66,7 @@ func (sd *schedules) ApplyMaskPolicy(policy *site.AutoMask, report nodeapi.Board
 		return nil
 	}
 	request := userapi.MaskBoards{Boards: slices.Collect(d.Mask.All()), Masked: true}
-	_, err := sd.changeMask(maskAuthor{automask.Who, d.Why, func() { state.NoteMask(policy, d.Mask, now) }}, request, f.Detector.Boards, now)
+	_, err := sd.changeMask(maskAuthor{automask.Who, d.Why, func() { state.NoteMask(policy, d.Mask, now) }}, request, detector.Boards, now)
 	if errors.Is(err, rpc.ErrConflict) { // no board would be left
 		sd.refusal = maskRefusal{d.Spared, d.Mask, now}
 	}
