@@ -179,7 +179,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		a.parkAfter = d.parkAfter(now, a.step, assign)
 		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
 		assign.Setting.FetchedLast = a.last
-		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.early && a.step.parking != parkNone
+		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.parking == parkBusy || a.step.early && a.step.parking == parkAll
 		size = d.sliceEvents(b, a.each)
 	}
 	// A retry is quicker in two halves, but those cost the readouts twice the messages.

@@ -27,8 +27,6 @@ const (
 	tolerance = 0.05
 	// sameCapacity is the share by which two steps may differ and still count as carrying the same.
 	sameCapacity = 0.005
-	// leastJudging is what stage one gets for a slice that is late already.
-	leastJudging = 150 * time.Millisecond
 )
 
 // Rung is where the dispatcher stands on the overload ladder.
@@ -91,17 +89,17 @@ func stepsOf(levels []wire.LevelCost) []step {
 	if len(levels) == 0 {
 		return []step{{}}
 	}
-	steps, top := []step{{}, {parking: parkAll}}, len(levels)-1
+	steps, top := []step{{}, {parking: parkBusy}, {parking: parkAll}}, len(levels)-1
 	for level := range levels {
 		steps = append(steps, step{level: level, early: true})
 	}
 	return append(steps, step{level: top, early: true, parking: parkBusy}, step{level: top, early: true, parking: parkAll})
 }
 
-// adjusted is a step as it is taken now. It has the prescales that the buffer needs if those are higher, and the lowest
-// step fetches any slow readouts last.
+// adjusted is a step as it is taken now. It has the prescales that the buffer needs if those are higher, and a step
+// that judges events in full fetches any slow readouts last.
 func (d *Dispatcher) adjusted(s step) step {
-	s.last = s == step{} && !d.ladder.last.Empty() && !d.ladder.declared.Start.Empty()
+	s.last = !s.early && s.parking != parkAll && !d.ladder.last.Empty() && !d.ladder.declared.Start.Empty()
 	s.level = max(s.level, min(d.buffer.level, len(d.ladder.levels)-1))
 	return s
 }
@@ -146,16 +144,6 @@ func (d *Dispatcher) carries(s step) float64 {
 		return 0
 	}
 	return 1 / max(d.capacity.time(d.adjusted(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
-}
-
-// mayPark reports whether the stores have the speed and the room for a step's unjudged events.
-func (d *Dispatcher) mayPark(s step) bool {
-	unreported := (d.inFlight.unjudged + d.capacity.recent.done.unjudged) * d.capacity.prices.eventBytes / d.buffer.bytes
-	below := d.buffer.marks().parkAllBelow
-	if s.early {
-		below = d.buffer.marks().lastParkBelow
-	}
-	return d.buffer.fill+unreported < below && d.capacity.storesBusy() < 0.5
 }
 
 // backlog is the live events that are neither durable nor given up.
@@ -234,7 +222,8 @@ func (d *Dispatcher) allowed(b backlog) float64 {
 // A shortage is expected to go on for as long as it has lasted, and a step then needs Timing.Park to take effect.
 func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
 	least := leastBacklog
-	if !d.capacity.flowing() {
+	// A pause may be the start of a delay at a readout. On a small farm that has long been short, it is only a train of busy events.
+	if c := &d.capacity; !c.flowing() && (c.bottleneck() != theFarm || lasted < d.timing.Park) {
 		least = sureBacklog
 	}
 	expected := max(d.coming(b), b.unfinished) + shortfall*(lasted+d.timing.Park).Seconds()
@@ -291,18 +280,4 @@ func (d *Dispatcher) lowestStep(needed, most float64) int {
 		}
 	}
 	return l.at
-}
-
-// parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
-// Unless the step parks everything, only a slice that takes far longer than the others is cut short.
-func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Duration {
-	switch {
-	case d.buffer.fill >= d.buffer.marks().parkStragglersBelow, a.Range.First < d.inMemoryFrom(now):
-		return 0
-	case s.parking == parkAll:
-		return time.Millisecond
-	case d.ladder.short || d.ladder.overloaded:
-		return max(2*d.timing.Park, 2*d.flow.typical)
-	}
-	return max(d.timing.Park-a.Age-d.sizer.fetching, leastJudging, 2*d.flow.typical)
 }

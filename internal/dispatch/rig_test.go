@@ -47,6 +47,8 @@ type shape struct {
 	lowLine float64
 	// judging is stage one's part of a builder's time, and protected is the protected lines' part of that, if it is not startShare.
 	judging, protected float64
+	// parkingCost is what parking an event unjudged takes a builder, in fetches of it, if that is not 2.
+	parkingCost float64
 	// trains is what trains of busy events add to stage one. One slice in eight has one.
 	trains float64
 	// hidden is the share of an attempt's wait for a readout that its builder takes for its own work, as it does behind a full window.

@@ -94,7 +94,7 @@ func (n *node) obey(o Order) {
 		stageOne *= 1 + 8*n.trains
 	}
 	if o.ParkBusy {
-		stageOne, j.Result.Unjudged = stageOne*0.8, int(o.Range.Len()/200)
+		stageOne, j.Result.Unjudged = stageOne*0.8, int(o.Range.End/200-o.Range.First/200)
 	}
 	j.toFetch, j.toJudge = (1-n.judging)*(n.grants*rigSliceBytes/rigEventBytes+(1-n.grants)*events*n.bytesOf(o.Assign)), events*n.judging*stageOne
 	j.judging, j.Result.Bytes = j.toJudge, int(rigEventBytes*float64(o.Range.Len())*n.bytesOf(o.Assign))
@@ -171,7 +171,7 @@ func (n *node) advance(j *job, budget float64) float64 {
 	default:
 		if j.ParkAfter > 0 && n.now-j.since >= max(j.ParkAfter, min(2*j.Result.Fetching, n.timing.Park)) && !j.parked {
 			j.parked, j.Result.Unjudged = true, int(float64(j.Range.Len())*j.toJudge/j.judging)
-			j.toJudge = 2 * float64(j.Result.Unjudged) * (1 - n.judging) // what is left is to send them to two stores
+			j.toJudge = cmp.Or(n.parkingCost, 2) * float64(j.Result.Unjudged) * (1 - n.judging) // what is left is to send them to two stores
 		}
 		spent := min(budget, j.toJudge)
 		j.toJudge, budget, j.Result.JudgingCPU = j.toJudge-spent, budget-spent, j.Result.JudgingCPU+time.Duration(spent*float64(time.Microsecond)*100)

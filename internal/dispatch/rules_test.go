@@ -221,6 +221,12 @@ func TestRule5StepsComeInOrder(t *testing.T) {
 			t.Error("nothing was parked, or too much")
 		}
 	})
+	forSeeds(t, "so does parking every event", shortOfStageOne(0), func(t *testing.T, r *rig) {
+		r.farm, r.fillOut = 0.75, 0.02
+		if r.run(18 * s); r.unjudged < 0.3 || r.peakFill > ShedAbove || r.lost() > 0 {
+			t.Error("only the busy events were parked, or too much")
+		}
+	})
 	forSeeds(t, "a slow port sheds nothing while the spill lasts", func(sh *shape) { sh.spill = 10 }, func(t *testing.T, r *rig) {
 		r.ports[slowMachine].speed, r.spillCost = 0.7, 0
 		if r.run(15 * s); r.early+r.lost() > 0 {

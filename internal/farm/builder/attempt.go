@@ -71,6 +71,7 @@ type Attempt struct {
 	room    Room
 	built   *slice // once nothing more is to be fetched
 	busy    []int  // the events that are parked without being looked at
+	sized   bool   // the first step has chosen those
 	last    lastBoards
 	stage   wire.Stage
 	since   time.Duration
@@ -143,6 +144,10 @@ func (a *Attempt) Next(now time.Duration, err error) wire.Stage {
 	return a.enter(now, Ended)
 }
 
+// Copied tells that the Parcel has been copied for the stores. The time until then was this builder's own work, which
+// must not make the stores look slow.
+func (a *Attempt) Copied(now time.Duration) { a.Result.Packing, a.since = now-a.since, now }
+
 func (a *Attempt) enter(now time.Duration, next wire.Stage) wire.Stage {
 	a.took[a.stage] += now - a.since
 	a.stage, a.since = next, now
@@ -185,8 +190,8 @@ func (a *Attempt) fetched() wire.Stage {
 			a.Skip[i] = lost || a.Outcomes[i].Reason.Final() // an earlier step may have rejected it
 		}
 	}
-	if a.ParkBusy && a.Partly {
-		a.busy = busyEvents(j)
+	if a.ParkBusy && !a.sized {
+		a.busy, a.sized = busyEvents(j), true
 	}
 	for _, i := range a.busy {
 		a.Skip[i] = true

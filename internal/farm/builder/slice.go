@@ -111,7 +111,7 @@ func deadParcel(heading parcel.Sheet, r ids.Range) *parcel.Parcel {
 // pack makes the parcel. The events that it holds are gathered in *held.
 func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBudget) *parcel.Parcel {
 	p := &parcel.Parcel{Sheet: s.sheet}
-	*held = (*held)[:0]
+	*held = slices.Grow((*held)[:0], s.heldBytes(outcomes))
 	for id := s.Range.First; id < s.Range.End; {
 		e, rest := s.event(id), outcomes[id-s.Range.First:]
 		v := s.verdict(&e, rest[0], samples)
@@ -132,6 +132,18 @@ func (s *slice) pack(outcomes []parcel.Outcome, held *[]byte, samples *sampleBud
 		p.Sheet.Add(v)
 	}
 	return p
+}
+
+// heldBytes estimates the size of the events that stage one has not rejected. Growing that memory step by step would
+// delay the first slices that are parked whole by hundreds of milliseconds.
+func (s *slice) heldBytes(outcomes []parcel.Outcome) int {
+	held := 0
+	for i := range outcomes {
+		if !outcomes[i].Reason.Final() {
+			held++
+		}
+	}
+	return s.Bytes / len(outcomes) * (held + held/8)
 }
 
 // ordinary reports whether an event's verdict follows from its outcome alone.

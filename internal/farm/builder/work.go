@@ -108,6 +108,7 @@ func (w *work) write(ctx context.Context) error {
 	}
 	w.offerSpotChecks()
 	durable := w.writer.Write(w.Parcel)
+	w.Copied(w.now())
 	w.freeSlot()
 	select {
 	case err := <-durable:

@@ -48,6 +48,8 @@ type Result struct {
 	ProtectedBytes int
 	// Fetching, Judging and Writing are how long those stages took.
 	Fetching, Judging, Writing time.Duration
+	// Packing is how long the builder took to make and copy the parcel. Writing leaves that out.
+	Packing time.Duration
 	// Busy is the attempt's part of the time in which its builder was fetching or judging.
 	// Attempts that do so at the same moment share that moment equally.
 	Busy time.Duration
@@ -153,7 +155,7 @@ func (r *Report) Append(dst []byte) []byte {
 		}
 		for _, e := range r.Results {
 			b = appendNumbers(b, e.Attempt, uint64(e.Ending), uint64(e.Bytes), uint64(e.ParkedBytes), uint64(e.ProtectedBytes),
-				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Busy), uint64(e.JudgingCPU),
+				uint64(e.Fetching), uint64(e.Judging), uint64(e.Writing), uint64(e.Packing), uint64(e.Busy), uint64(e.JudgingCPU),
 				uint64(e.Slowest), uint64(e.Waited), share(e.LastShare), uint64(e.Unjudged), bit(e.Masked))
 			b = e.DeadTime.Append(e.Incomplete.Append(e.GivenUp.Append(e.Released.Append(b))))
 			b = e.Findings.append(b)
@@ -183,7 +185,7 @@ func DecodeReport(body []byte) (Report, error) {
 	for len(f.Rest) > 0 && !f.Bad {
 		r.Results = append(r.Results, Result{
 			Attempt: f.Number(), Ending: Ending(f.UpTo(uint64(TooLarge))), Bytes: int(f.UpTo(1 << 40)), ParkedBytes: int(f.UpTo(1 << 40)), ProtectedBytes: int(f.UpTo(1 << 40)),
-			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
+			Fetching: f.duration(), Judging: f.duration(), Writing: f.duration(), Packing: f.duration(), Busy: f.duration(), JudgingCPU: f.duration(),
 			Slowest: f.count(), Waited: f.duration(), LastShare: f.share(), Unjudged: f.count(), Masked: f.flag(),
 			Released: f.set(), GivenUp: f.set(), Incomplete: f.set(), DeadTime: f.set(), Findings: f.findings(),
 		})
