@@ -88,8 +88,6 @@ type capacity struct {
 	recent sums
 	fresh  sums // since recent was last brought up to date
 	limits []limit
-	// parking is the events a second that one builder can park unjudged. Its perS is 0 until that has been measured.
-	parking limit
 	// measured means that recent has covered its full time at least once.
 	measured bool
 	// builders is the number of builders that are present.
@@ -198,27 +196,18 @@ func (c *capacity) revise(elapsed float64, needed bool) {
 	if met && c.limitOf(bottleneck) == nil {
 		c.limits = append(c.limits, limit{resource: bottleneck})
 	}
-	c.reviseParking(elapsed, met && bottleneck == theFarm)
 	for i := range c.limits {
 		switch l := &c.limits[i]; {
 		case l.kind == model.ReadoutResource && c.machines.all[l.machine].sending > 0: // followLinks moves it
-		case met && l.resource == bottleneck && bottleneck == theFarm && c.mostlyParking():
-			l.perS = max(l.perS, c.delivered(theFarm)) // anything less is parking's fault
 		case met && l.resource == bottleneck:
 			l.follow(c.delivered(bottleneck), elapsed, c.timing.Buffer.Seconds())
 		case l.kind == model.ReadoutResource && c.machines.all[l.machine].spared > c.recent.done.events/8:
 			l.perS = max(l.perS, c.shown(l.resource)) // a probe will show when it has recovered
 		default:
-			l.forget(elapsed)
-			l.perS = max(l.perS, c.shown(l.resource))
+			l.unmet += elapsed
+			l.perS = max(l.perS*(1+forgetting*min(1+l.unmet, mostForgetting)*elapsed), c.shown(l.resource))
 		}
 	}
-}
-
-// forget raises a limit that has not held work up for so many more seconds.
-func (l *limit) forget(elapsed float64) {
-	l.unmet += elapsed
-	l.perS *= 1 + forgetting*min(1+l.unmet, mostForgetting)*elapsed
 }
 
 // follow moves a limit towards what its resource has delivered while work waited. It averages over longest seconds at most.
@@ -351,8 +340,7 @@ func (c *capacity) bottleneck() resource {
 // seconds is how long some work keeps a resource busy, by its limit.
 func (c *capacity) seconds(l limit, w work) float64 {
 	if l.resource == theFarm {
-		byPrice := c.cost(theFarm, w) / max(l.perS*c.builders, math.SmallestNonzeroFloat32)
-		return max(byPrice, ratio(c.judgingSeconds(l, w)+ratio(w.unjudged, c.parking.perS), c.builders))
+		return c.cost(theFarm, w) / max(l.perS*c.builders, math.SmallestNonzeroFloat32)
 	}
 	return ratio(c.cost(l.resource, w), l.perS)
 }

@@ -190,7 +190,7 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement
 		l.overloaded = true
 	case l.overloaded:
-		l.overloaded = whole < d.rate*(1+tolerance)
+		l.overloaded = whole < d.rate*(1+tolerance) || b.queued > heldBacklog*b.room
 	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !d.spills.absorbs:
 		l.overloaded = d.outgrowsMemory(b, d.rate-whole, now-l.shortSince)
 	}

@@ -18,6 +18,8 @@ const mostNeed = model.MostNeed
 // builders fall silent and return. A load is the inverse of a speed, so a mean of such loads would be far too high.
 type farmSpeed struct {
 	eventsPerS float64
+	// judgingPerS is the mean for one builder, over the time in which it judged most of its events.
+	judgingPerS float64
 	// covered is the time over which it is the mean. That grows slowly, since the first samples are from the middle of a change.
 	covered time.Duration
 }
@@ -29,7 +31,13 @@ func (s *farmSpeed) follow(c *capacity, elapsed time.Duration) {
 		return
 	}
 	s.covered = min(s.covered+elapsed/2, c.timing.Buffer)
-	s.eventsPerS += (l.perS*c.builders - s.eventsPerS) * min(ratio(elapsed.Seconds(), s.covered.Seconds()), 1)
+	weight, perS := min(ratio(elapsed.Seconds(), s.covered.Seconds()), 1), l.perS
+	if c.mostlyParking() { // parking can cost several times its price, and the limit then falls although judging is no slower
+		perS = max(perS, s.judgingPerS)
+	} else {
+		s.judgingPerS += (perS - s.judgingPerS) * weight
+	}
+	s.eventsPerS += (perS*c.builders - s.eventsPerS) * weight
 }
 
 // farmLoad is the share of the farm that the beam needs with nothing shed.

@@ -1,6 +1,6 @@
 package dispatch
 
-// This file decides when events are parked unjudged, and measures what that costs the farm.
+// This file decides when events are parked unjudged.
 
 import (
 	"time"
@@ -40,24 +40,3 @@ func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Du
 
 // mostlyParking reports whether so many recent events were parked unjudged that they set the farm's speed.
 func (c *capacity) mostlyParking() bool { return c.recent.done.unjudged > c.recent.done.events/4 }
-
-// reviseParking moves the limit on parking on by so many seconds. met means that work has been waiting for the farm.
-//
-// An event that is parked unjudged is copied, packed and sent to two stores. That can take a builder several times
-// as long as its price says. Booking the difference to the farm's limit would make judging seem slower than it is.
-func (c *capacity) reviseParking(elapsed float64, met bool) {
-	switch farm, s := c.limitOf(theFarm), &c.recent; {
-	case farm == nil:
-		c.parking = limit{}
-	case met && c.mostlyParking() && farm.perS > 0:
-		spent := max(s.staffed-c.judgingSeconds(*farm, s.done), s.staffed/4)
-		c.parking.follow(ratio(s.done.unjudged, spent), elapsed, c.timing.Buffer.Seconds())
-	default:
-		c.parking.forget(elapsed)
-	}
-}
-
-// judgingSeconds is how long one builder takes for those events of some work that it does not park unjudged.
-func (c *capacity) judgingSeconds(farm limit, w work) float64 {
-	return ratio(c.cost(theFarm, w.plus(-w.unjudged, unjudgedEvent)), farm.perS)
-}
