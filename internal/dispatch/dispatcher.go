@@ -205,6 +205,6 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)
 	d.steerBuffer(now)
 	if c.builders > 0 { // no step would help a site that has no builder
-		d.climb(now, b)
+		d.climb(now, elapsed, b)
 	}
 }

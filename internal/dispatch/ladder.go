@@ -45,6 +45,7 @@ type ladder struct {
 	// probe finds out when those readouts have recovered.
 	last  parcel.Set
 	probe probe
+	retry retry
 	// short means that the site cannot carry the beam at the lowest step, which judges every event in full.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
@@ -170,7 +171,7 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 }
 
 // climb computes the step from the capacities and the backlog.
-func (d *Dispatcher) climb(now time.Duration, b backlog) {
+func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
 	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
 		l.inherited, l.overloaded = Rung{}, true
@@ -198,7 +199,7 @@ func (d *Dispatcher) climb(now time.Duration, b backlog) {
 		l.overloaded = l.overloaded && d.carries(step{}) < d.rate
 	}
 	switch {
-	case !l.overloaded:
+	case d.retrying(now, elapsed, b, whole), !l.overloaded:
 		l.at = 0
 	case losing:
 		l.at = d.lowestStep(math.Inf(1), most)
@@ -224,6 +225,10 @@ func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Du
 	least := leastBacklog
 	// A pause may be the start of a delay at a readout. On a small farm that has long been short, it is only a train of busy events.
 	if c := &d.capacity; !c.flowing() && (c.bottleneck() != theFarm || lasted < d.timing.Park) {
+		least = sureBacklog
+	}
+	// A spill that would only take processor time from the farm is not counted on, but it makes waiting for longer safe.
+	if d.config.SpillBytes > 0 && d.spills.competes && !d.spills.lagged && d.spills.fill < spillFull && !d.readoutLacksProcessor() {
 		least = sureBacklog
 	}
 	expected := max(d.coming(b), b.unfinished) + shortfall*(lasted+d.timing.Park).Seconds()

@@ -49,6 +49,8 @@ type shape struct {
 	judging, protected float64
 	// parkingCost is what parking an event unjudged takes a builder, in fetches of it, if that is not 2.
 	parkingCost float64
+	// earlyCost, unless it is 0, is what an event in two steps really takes a builder at any level, in whole events.
+	earlyCost float64
 	// trains is what trains of busy events add to stage one. One slice in eight has one.
 	trains float64
 	// hidden is the share of an attempt's wait for a readout that its builder takes for its own work, as it does behind a full window.

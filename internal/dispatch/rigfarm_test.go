@@ -97,6 +97,9 @@ func (n *node) obey(o Order) {
 		stageOne, j.Result.Unjudged = stageOne*0.8, int(o.Range.End/200-o.Range.First/200)
 	}
 	j.toFetch, j.toJudge = (1-n.judging)*(n.grants*rigSliceBytes/rigEventBytes+(1-n.grants)*events*n.bytesOf(o.Assign)), events*n.judging*stageOne
+	if o.Setting.Early && n.earlyCost > 0 {
+		j.toFetch = n.earlyCost*events - j.toJudge
+	}
 	j.judging, j.Result.Bytes = j.toJudge, int(rigEventBytes*float64(o.Range.Len())*n.bytesOf(o.Assign))
 	n.jobs = append(n.jobs, j)
 	n.session.Open(n.now, j.Attempt)

@@ -70,13 +70,20 @@ func (d *Dispatcher) weighSpill(now time.Duration, b backlog, whole float64) {
 // spillCompetes reports whether spilling so many events a second would take a processor that is short. That is so if the bottleneck is
 // a readout's processor, since spilling costs it about as much as sending. It is also so for a heavy spill on a crowded machine that others share.
 func (d *Dispatcher) spillCompetes(excess float64) bool {
-	r, machines := d.capacity.bottleneck(), d.capacity.machines.all
+	machines := d.capacity.machines.all
 	eventBytes := d.sizer.eventBytes / float64(len(machines))
-	if m := &machines[r.machine]; r.kind == model.ReadoutResource && (m.heldUp || m.dedicated && m.saturated()) {
+	if d.readoutLacksProcessor() {
 		return d.rate*eventBytes > lightSpill
 	}
 	busiest := machines[d.capacity.machines.of[d.memory.busiest]]
 	return !busiest.dedicated && d.memory.busy > crowdedAbove && excess*eventBytes > heavySpill
+}
+
+// readoutLacksProcessor reports whether the bottleneck is a readout's processor.
+func (d *Dispatcher) readoutLacksProcessor() bool {
+	r := d.capacity.bottleneck()
+	m := &d.capacity.machines.all[r.machine]
+	return r.kind == model.ReadoutResource && (m.heldUp || m.dedicated && m.saturated())
 }
 
 // HoldsSpill reports whether the readouts are to hold their spills. Each slice says so too, but none is given out while a long queue

@@ -1,0 +1,35 @@
+package dispatch
+
+import "testing"
+
+func TestAStallNearTheLimitLeavesNoTraceThoughTwoStepsSaveNothing(t *testing.T) {
+	forSeeds(t, "the farm has 3% to spare", func(sh *shape) {
+		seed := sh.seed
+		*sh = small(12, len(charmPrescales), 1.03, 0)
+		sh.seed, sh.nominal, sh.lowLine, sh.earlyCost = seed, 138_000, 1-startShare, 1.03
+	}, func(t *testing.T, r *rig) {
+		r.setPorts(100)
+		r.run(2 * s)
+		r.farm = 0.5
+		if r.run(1100 * ms); r.Ladder() == (Rung{}) {
+			t.Fatal("the stall did not start the ladder")
+		}
+		r.farm = 1.03
+		if r.run(react); r.measure(10*s).early > 0 || r.lost() > 0 {
+			t.Error("events are still being shed")
+		}
+	})
+}
+
+func TestAStallShedsNothingWhileASpillStandsBehindTheMemory(t *testing.T) {
+	r := newRig(small(12, len(charmPrescales), 1.3, 2).with(func(sh *shape) { sh.nominal = 138_000 }))
+	r.capacity.machines.all[0].dedicated = false // so that the spill would take processor time from the farm
+	r.setPorts(1.1)
+	r.run(3 * s)
+	r.farm = 0.8
+	r.run(2800 * ms)
+	r.farm = 1.3
+	if r.run(8 * s); r.early+r.unjudged+r.lost() > 0 {
+		t.Error(r)
+	}
+}
