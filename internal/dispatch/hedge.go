@@ -88,7 +88,7 @@ func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
 func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
 	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.
-	queueing := 2*d.flow.waited > d.flow.typical && d.trend.eventsPerS() < d.rate/apart
+	queueing := d.capacity.machines.onLinks() || 2*d.flow.waited > d.flow.typical && d.trend.eventsPerS() < d.rate/apart
 	if elsewhere && d.flow.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.capacity.pressed() && !queueing || d.due(now, a)) {
 		c.budget = max(c.budget-1, 0)
 		return true

@@ -223,16 +223,24 @@ func (d *Dispatcher) allowed(b backlog) float64 {
 // A shortage is expected to go on for as long as it has lasted, and a step then needs Timing.Park to take effect.
 func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
 	least := leastBacklog
-	// A pause may be the start of a delay at a readout. On a small farm that has long been short, it is only a train of busy events.
-	if c := &d.capacity; !c.flowing() && (c.bottleneck() != theFarm || lasted < d.timing.Park) {
-		least = sureBacklog
-	}
-	// A spill that would only take processor time from the farm is not counted on, but it makes waiting for longer safe.
-	if d.config.SpillBytes > 0 && d.spills.competes && !d.spills.lagged && d.spills.fill < spillFull && !d.readoutLacksProcessor() {
+	if d.needsCertainty(lasted) {
 		least = sureBacklog
 	}
 	expected := max(d.coming(b), b.unfinished) + shortfall*(lasted+d.timing.Park).Seconds()
 	return b.reach > least*b.room && expected > d.allowed(b)
+}
+
+// needsCertainty reports whether a shortage that has lasted for so long must show in a long backlog before it counts.
+func (d *Dispatcher) needsCertainty(lasted time.Duration) bool {
+	c, s := &d.capacity, &d.spills
+	switch {
+	case d.config.SpillBytes > 0 && s.competes && !s.lagged && s.fill < spillFull && !d.readoutLacksProcessor():
+		return true // the spill is held only for the farm's sake, and makes a longer wait safe
+	case c.flowing() || c.machines.onLinks():
+		return false
+	}
+	// A pause may be the start of a delay at a readout. On a small farm that has long been short, it is only a train of busy events.
+	return c.bottleneck() != theFarm || lasted < d.timing.Park
 }
 
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.

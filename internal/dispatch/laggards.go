@@ -87,7 +87,7 @@ func (l *lag) standsOut(t timing.Timing, now time.Duration) bool {
 
 func (d *Dispatcher) noteLaggards(now time.Duration, laggards []wire.Laggard) {
 	// A builder that waits for many readouts is more likely to be slow itself.
-	few := len(laggards) < wire.MostLaggards && float64(len(laggards)) <= mostLast*float64(len(d.lags))
+	few := len(laggards) < wire.MostLaggards && len(laggards) <= (len(d.lags)+2)/4
 	if !few {
 		d.sweeping++
 	}

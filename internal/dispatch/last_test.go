@@ -106,15 +106,17 @@ func TestFetchingLastOutlastsPausesAndBursts(t *testing.T) {
 }
 
 func TestANewDispatcherMeasuresASlowReadoutBeforeAnySliceHasEnded(t *testing.T) {
-	b := newBench(0)
-	b.Dispatcher = New(Config{Timing: b.timing, Readouts: 8, EventBytes: 1000})
-	builder := b.Join("farm-0", 1<<20)
-	for b.now = 0; b.now < s; b.now += TickEvery {
-		b.Mark(b.now, uint64(b.now/ms), []uint64{0}[b.Blocks():], false)
-		b.Report(b.now, builder, wire.Report{Credit: 3, Laggards: []wire.Laggard{{Readout: 5, Waited: s, Records: 2.5}}})
-		b.Tick(b.now, nil)
-	}
-	if load := b.Loads()[0]; !slices.Equal(load.Nodes, []string{"readout-5"}) || math.Abs(load.Need()-4) > 0.4 {
-		t.Errorf("readout-5 sends a quarter of the beam, and the scarcest resource is %+v", load)
+	for _, readouts := range []int{3, 48} {
+		b := newBench(0)
+		b.Dispatcher = New(Config{Timing: b.timing, Readouts: readouts, EventBytes: 1000})
+		builder := b.Join("farm-0", 1<<20)
+		for b.now = 0; b.now < s; b.now += TickEvery {
+			b.Mark(b.now, uint64(b.now/ms), []uint64{0}[b.Blocks():], false)
+			b.Report(b.now, builder, wire.Report{Credit: 3, Laggards: []wire.Laggard{{Readout: 1, Waited: s, Records: 2.5}}})
+			b.Tick(b.now, nil)
+		}
+		if load := b.Loads()[0]; !slices.Equal(load.Nodes, []string{"readout-1"}) || math.Abs(load.Need()-4) > 0.4 {
+			t.Errorf("readout-1 of %d sends a quarter of the beam, and the scarcest resource is %+v", readouts, load)
+		}
 	}
 }
