@@ -16,6 +16,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -40,6 +41,7 @@ type bucket struct {
 	client            minio.Core
 	name, prefix, url string
 	lease             time.Duration // of its lock
+	versioned         atomic.Bool   // the server has given a version to something that was written
 }
 
 // openBucket talks only to the endpoint that the user names.
@@ -113,19 +115,46 @@ func (b *bucket) explain(name string, err error) error {
 		return nil
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case answer.Code == "InvalidObjectState":
+		err = ErrCold
 	case answer.StatusCode == http.StatusForbidden:
 		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials)", err)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
 }
 
+// whileOverloaded repeats a request that the server has answered with a status which asks for that, for about 6 s.
+// The library cannot repeat a request whose body is a stream, and its own limit on tries is low because it also applies
+// to a server that hangs.
+func whileOverloaded(ctx context.Context, request func() error) error {
+	for pause := 100 * time.Millisecond; ; pause *= 2 {
+		err := request()
+		status := minio.ToErrorResponse(err).StatusCode
+		overloaded := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+		if !overloaded || pause > 4*time.Second || !pace.Sleep(ctx, pause) {
+			return err
+		}
+	}
+}
+
 // put sends the content's MD5 ahead of it, without which a bucket with Object Lock refuses a file.
 // A block is too large to hold in memory for that, so the content is produced twice.
-func (b *bucket) put(ctx context.Context, name string, content func(io.Writer) error, options minio.PutObjectOptions) (err error) {
+func (b *bucket) put(ctx context.Context, name string, content func(io.Writer) error, options minio.PutObjectOptions) error {
 	sum := countingHash{Hash: md5.New()}
 	if err := content(&sum); err != nil {
 		return err
 	}
+	var unproduced error
+	err := whileOverloaded(ctx, func() (err error) {
+		unproduced, err = b.send(ctx, name, content, sum, options)
+		return err
+	})
+	return cmp.Or(unproduced, b.explain(name, err))
+}
+
+// send makes one try at a put. It returns the error of content, and that of the request.
+func (b *bucket) send(ctx context.Context, name string, content func(io.Writer) error, sum countingHash, options minio.PutObjectOptions) (unproduced, err error) {
+	var stored minio.UploadInfo
 	body, sink := io.Pipe()
 	produced := make(chan error, 1)
 	go func() {
@@ -134,16 +163,19 @@ func (b *bucket) put(ctx context.Context, name string, content func(io.Writer) e
 		produced <- err
 	}()
 	if options.DisableContentSha256 = true; sum.bytes <= maxPutBytes { // the MD5 is signed
-		_, err = b.client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
+		stored, err = b.client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
 	} else {
 		options.PartSize, options.SendContentMd5 = partBytes, true
-		_, err = b.client.Client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, options)
+		stored, err = b.client.Client.PutObject(ctx, b.name, b.key(name), body, sum.bytes, options)
 	}
 	_ = body.Close() // it cannot fail
 	if failure := <-produced; failure != nil && !errors.Is(failure, io.ErrClosedPipe) {
-		return failure
+		return failure, nil
 	}
-	return b.explain(name, err)
+	if stored.VersionID != "" && stored.VersionID != "null" {
+		b.versioned.Store(true)
+	}
+	return nil, err
 }
 
 type countingHash struct {
@@ -157,7 +189,12 @@ func (c *countingHash) Write(p []byte) (int, error) {
 }
 
 func (b *bucket) get(ctx context.Context, name string, options minio.GetObjectOptions, read func(io.Reader) error) (etag string, err error) {
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), options)
+	var body io.ReadCloser
+	var info minio.ObjectInfo
+	err = whileOverloaded(ctx, func() (err error) {
+		body, info, _, err = b.client.GetObject(ctx, b.name, b.key(name), options)
+		return err
+	})
 	if err == nil {
 		err = errors.Join(read(body), body.Close())
 	}
@@ -192,8 +229,16 @@ func (b *bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64
 	return err
 }
 
+func (b *bucket) stat(ctx context.Context, name string) (info minio.ObjectInfo, err error) {
+	err = whileOverloaded(ctx, func() (err error) {
+		info, err = b.client.StatObject(ctx, b.name, b.key(name), uncached())
+		return err
+	})
+	return info, err
+}
+
 func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
-	info, err := b.client.StatObject(ctx, b.name, b.key(name), uncached())
+	info, err := b.stat(ctx, name)
 	return info.Size, b.explain(name, err)
 }
 

@@ -1,10 +1,12 @@
 package destination
 
 // S3 has no locks, so a bucket's is a lease in a file. Every write of that file is conditional on the
-// version that the writer last read, and so of two writers that race, one is refused. The holder changes
-// the file every few seconds. Another writer takes over once it has watched the file stay the same for a
-// whole lease, which needs no agreement between clocks. The holder reads the file before each of its
-// writes, and so stops if it was cut off or suspended for long enough to be replaced.
+// version that the writer last read, and so of two writers that race, one is refused. A writer that finds
+// the lock held marks it as *asked*. The holder reads the file every few seconds, and answers by changing it. The other
+// writer takes over once it has waited a whole lease for an answer, which needs no agreement between clocks. The holder
+// also reads the file before each of its writes, and so stops if it was cut off or suspended for long enough to be replaced.
+//
+// A holder that nobody asks writes nothing, because a bucket with Object Lock keeps every version of the file.
 
 import (
 	"context"
@@ -14,6 +16,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +26,7 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// leasePeriod is how long a holder may be silent. It renews the lease beatsInLease times as often.
+// leasePeriod is how long a holder may be silent. It looks at the lock beatsInLease times as often.
 const leasePeriod, beatsInLease = 30 * time.Second, 6
 
 type bucketWriter struct {
@@ -33,8 +36,14 @@ type bucketWriter struct {
 	renewing sync.WaitGroup
 }
 
-func (b *bucket) Lock(ctx context.Context) (Writer, error) {
-	exists, err := b.client.BucketExists(ctx, b.name)
+func (b *bucket) Lock(ctx context.Context) (Writer, error) { return b.LockInTurn(ctx, Turn{}) }
+
+func (b *bucket) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
+	var exists bool
+	err := whileOverloaded(ctx, func() (err error) {
+		exists, err = b.client.BucketExists(ctx, b.name)
+		return err
+	})
 	if err == nil && !exists {
 		err = errors.New("there is no such bucket; create it first")
 	}
@@ -42,6 +51,7 @@ func (b *bucket) Lock(ctx context.Context) (Writer, error) {
 		return nil, b.explain("", err)
 	}
 	w := &bucketWriter{bucket: b, self: thisProcess()}
+	w.self.Turn = turn
 	etag, err := w.awaitVacancy(ctx)
 	if err == nil {
 		err = b.writeLock(ctx, w.self, etag)
@@ -53,8 +63,10 @@ func (b *bucket) Lock(ctx context.Context) (Writer, error) {
 	w.stop = stop
 	w.renewing.Go(func() {
 		for renewed := w.self; pace.Sleep(renewals, b.lease/beatsInLease); {
-			renewed.Beat++
-			_ = w.replaceLock(renewals, renewed) // if the lease is lost, the next write says so
+			if h, etag, err := b.readLock(renewals); err == nil && h.Token == renewed.Token && h.Asked {
+				renewed.Beat++
+				_ = b.writeLock(renewals, renewed, etag) // if the lease is lost, the next write says so
+			}
 		}
 	})
 	return w, nil
@@ -63,7 +75,7 @@ func (b *bucket) Lock(ctx context.Context) (Writer, error) {
 // awaitVacancy returns the version of a lock that nobody holds.
 func (w *bucketWriter) awaitVacancy(ctx context.Context) (etag string, err error) {
 	first, etag, err := w.readLock(ctx)
-	if err != nil || first.Token == "" {
+	if err != nil || first.Token == "" || w.self.Turn.ends(first.Turn) {
 		return etag, err
 	}
 	if first.Machine != "" && first.Machine == w.self.Machine {
@@ -71,6 +83,12 @@ func (w *bucketWriter) awaitVacancy(ctx context.Context) (etag string, err error
 			return "", first.busy(w.place())
 		}
 		return etag, nil
+	}
+	if !first.Asked {
+		first.Asked = true
+		if err := w.writeLock(ctx, first, etag); err != nil {
+			return "", err
+		}
 	}
 	const looks = 4 * beatsInLease
 	for range looks {
@@ -122,6 +140,9 @@ func (b *bucket) writeLock(ctx context.Context, h holder, etag string) error {
 		err = b.put(ctx, lockName, Bytes(text), ifStill(etag))
 	}
 	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok && slices.Contains([]int{http.StatusPreconditionFailed, http.StatusConflict}, answer.StatusCode) {
+		if found, _, err := b.readLock(ctx); err == nil && found == h { // an earlier try took effect, though it was answered with an error
+			return nil
+		}
 		return holder{}.busy(b.place())
 	} else if ok && answer.StatusCode == http.StatusNotImplemented {
 		return fmt.Errorf("the server must take conditional writes, which keep a second writer out: %w", err)
@@ -159,12 +180,14 @@ func (w *bucketWriter) Unlock() {
 	_ = w.replaceLock(ctx, holder{}) // otherwise the lease runs out
 }
 
-// Put writes the manifest only over the version that it finds, since a request that was given up may still arrive after
-// later ones. Any other name has the same content each time.
+func (w *bucketWriter) KeepsVersions() bool { return w.versioned.Load() }
+
+// Put writes a file only over the version that it finds, since a request that was given up may still arrive after
+// later ones. Segments and tar files need no such care, since their names stand for their contents.
 func (w *bucketWriter) Put(ctx context.Context, name string, content func(io.Writer) error) error {
 	var options minio.PutObjectOptions
-	if name == ManifestName {
-		found, err := w.client.StatObject(ctx, w.name, w.key(name), uncached())
+	if ending := path.Ext(name); ending != ".seg" && ending != ".tar" {
+		found, err := w.stat(ctx, name)
 		if err = w.explain(name, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

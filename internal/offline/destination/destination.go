@@ -24,6 +24,8 @@ type Destination interface {
 	// Lock makes the caller the only writer, and removes what interrupted writers left.
 	// It fails with ErrBusy if there is another writer, of any site or command.
 	Lock(ctx context.Context) (Writer, error)
+	// LockInTurn is like Lock, but it takes the lock at once from a writer of an earlier Turn, even if that is still alive.
+	LockInTurn(ctx context.Context, turn Turn) (Writer, error)
 	// ReadBack copies a whole file to w. It reads the storage and no cache on this machine, unless CheckKeeps says otherwise.
 	ReadBack(ctx context.Context, name string, w io.Writer) error
 	// ReadAt fills p from a file.
@@ -36,6 +38,19 @@ type Destination interface {
 	CheckKeeps(ctx context.Context, names ...string) error
 }
 
+// Turn is a site's permission for one of its own processes to write. The site gives out turns with rising numbers, and
+// each turn ends the one before it. The zero Turn is that of a user's command, which neither takes a lock away nor loses one.
+type Turn struct {
+	Site   string `json:"site"`
+	Number uint64 `json:"number"`
+}
+
+// ends reports whether a writer in this turn may take the lock from a writer in another. Within one turn, a lock that is
+// still held was left behind by an attempt that failed.
+func (t Turn) ends(other Turn) bool {
+	return t.Site != "" && t.Site == other.Site && t.Number >= other.Number
+}
+
 // Writer holds a destination's lock. It is safe for concurrent use.
 type Writer interface {
 	// Put makes or replaces a file in one step, and returns once that is durable. It fails
@@ -45,6 +60,8 @@ type Writer interface {
 	Remove(ctx context.Context, name string) error
 	// Held fails with ErrBusy if the lock has been removed or taken over.
 	Held(ctx context.Context) error
+	// KeepsVersions reports whether the storage keeps the old contents of a file that is replaced.
+	KeepsVersions() bool
 	// Unlock cannot fail: the lock of a process that has ended is taken over.
 	Unlock()
 }
@@ -61,6 +78,7 @@ func Bytes(data []byte) func(io.Writer) error {
 var (
 	ErrBusy  = errors.New("a folder has one writer at a time")
 	ErrUnfit = errors.New("it cannot be trusted with the only copy")
+	ErrCold  = errors.New("the bucket has moved this file to tape, and it must be restored there before it can be read")
 )
 
 // ErrUnanswered marks a failure to read a segment that says nothing of whether the destination has it intact.

@@ -30,7 +30,7 @@ func (b *bucket) CheckKeeps(ctx context.Context, names ...string) error {
 	group.SetLimit(requestsAtOnce)
 	for _, name := range names {
 		group.Go(func() error {
-			info, err := b.client.StatObject(ctx, b.name, b.key(name), uncached())
+			info, err := b.stat(ctx, name)
 			if err == nil && !info.Expiration.IsZero() {
 				err = fmt.Errorf("the bucket's lifecycle rule %q will delete it on %s, so %w", info.ExpirationRuleID, info.Expiration.Format(time.DateOnly), ErrUnfit)
 			}

@@ -17,7 +17,9 @@ const lockName = ".lock"
 // holder is the content of a lock. A bucket's lock is released by writing one with no Token, since a bucket may forbid deleting.
 type holder struct {
 	Token string `json:"token,omitempty"` // drawn for each time that the lock is taken
-	Beat  uint64 `json:"beat"`            // rises while the holder lives
+	Beat  uint64 `json:"beat"`            // rises each time that the holder shows that it lives
+	Asked bool   `json:"asked,omitempty"` // another writer wants to know whether the holder lives
+	Turn  Turn   `json:"turn,omitzero"`
 	Host  string `json:"host,omitempty"`
 	// Machine, Process and Started let a writer on the same machine see at once whether the holder still exists.
 	Machine string `json:"machine,omitempty"` // the boot, and the namespace of process IDs

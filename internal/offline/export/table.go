@@ -3,7 +3,10 @@ package export
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"valmont.example/kestrel/internal/offline/archive"
@@ -40,7 +43,8 @@ type table struct {
 
 func newTable(dir string, format Format, columns []column) (t *table, err error) {
 	t = &table{failures: Failures{}}
-	if t.file, err = os.CreateTemp(dir, destination.PartialPrefix+"*"); err != nil {
+	name := filepath.Join(dir, fmt.Sprint(destination.PartialPrefix, rand.Uint64()))
+	if t.file, err = os.OpenFile(name, os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o666); err != nil { // os.CreateTemp would ignore the umask
 		return nil, err
 	}
 	if format == Parquet {
@@ -78,7 +82,7 @@ func (t *table) finish(path string, notes []note) error {
 	}
 	closeWriter := t.close
 	t.close = nil
-	if err := errors.Join(closeWriter(notes), t.file.Chmod(0o644), t.file.Sync(), noteChecksum(t.file, path)); err != nil {
+	if err := errors.Join(closeWriter(notes), t.file.Sync(), noteChecksum(t.file, path)); err != nil {
 		return errors.Join(err, t.discard())
 	}
 	return errors.Join(os.Rename(t.file.Name(), path), t.file.Close())

@@ -59,10 +59,11 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 	}
 	if o.SHA256 != "" {
 		replaceable := !destroyed(b) && !t.onlyCopy(b) // a last copy is not given up on an error that may pass
-		if err = t.verify(ctx, o.Entry); err != nil && !spoiled(err) && (!replaceable || !unreadable(err)) {
+		err = t.verifyAgain(ctx, b, o.Entry)
+		if err != nil && !spoiled(err) && (!replaceable || !unreadable(err) && !cold(err)) {
 			return o, err
 		}
-		if o.Resumed = err == nil; !o.Resumed && (earlier.File == o.File || t.onlyCopy(b)) {
+		if o.Resumed = err == nil; !o.Resumed && !cold(err) && (earlier.File == o.File || t.onlyCopy(b)) {
 			t.noteLoss(b.Block)
 		}
 	}
@@ -114,6 +115,9 @@ func (t *transfer) copy(ctx context.Context, b model.Block, source model.Source)
 // spoiled reports whether an error proves that a file is gone or altered, and not just out of reach.
 func spoiled(err error) bool { return errors.Is(err, errDiffers) || errors.Is(err, fs.ErrNotExist) }
 
+// cold reports whether a file could not be read because its bucket has moved it to tape.
+func cold(err error) bool { return errors.Is(err, destination.ErrCold) }
+
 // unreadable reports whether a folder's disk could not give a file's bytes.
 func unreadable(err error) bool {
 	failure, ok := errors.AsType[*fs.PathError](err)
@@ -139,4 +143,15 @@ func (t *transfer) verify(ctx context.Context, e Entry) error {
 		return err
 	}
 	return fmt.Errorf("%s %w", e.File, errDiffers)
+}
+
+// verifyAgain checks a file that an earlier transfer may have written. A file that has gone to tape cannot be read. It
+// is accepted by its size, if the ledger or a sound manifest shows that it was read back from this place before.
+func (t *transfer) verifyAgain(ctx context.Context, b model.Block, e Entry) error {
+	readBefore := t.onlyCopy(b) && e.File == siteFile(b)
+	t.tell(func() { readBefore = readBefore || t.own[e.File] })
+	if err := t.verify(ctx, e); !cold(err) || !readBefore {
+		return err
+	}
+	return nil
 }

@@ -44,7 +44,7 @@ func (e Entry) outlives(b model.Block) bool {
 func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e Entry, err error) {
 	last, rival := t.lastListed(b.Block), siteFile(b)
 	if last.outlives(b) {
-		if err := t.verify(ctx, last); err == nil {
+		if err := t.verifyAgain(ctx, b, last); err == nil {
 			e, rival = last, last.File
 		} else if !spoiled(err) {
 			return e, err

@@ -41,6 +41,9 @@ type Manifest struct {
 	Withdrawn []Entry `json:"withdrawn,omitempty"`
 	// Replaced names the files that this site once wrote here, and no longer lists. Only such a file is ever removed.
 	Replaced []string `json:"replaced,omitempty"`
+
+	// unknownKey is set if the stored text has a key that this program does not know, and so would drop.
+	unknownKey error
 }
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
@@ -113,9 +116,27 @@ func readManifest(ctx context.Context, from destination.Destination) (Manifest, 
 	case m.Checksum != "" && m.Checksum != checksumOf(text.Bytes(), m.Checksum):
 		return m.Manifest, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), errAltered)
 	default:
+		m.unknownKey = findUnknownKey(text.Bytes())
 		return m.Manifest, nil
 	}
 	return Manifest{}, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), err)
+}
+
+// findUnknownKey looks at the keys of a manifest and of its entries. It passes over the records of the run and its
+// blocks, which a transfer takes afresh from the ledger.
+func findUnknownKey(text []byte) error {
+	type entry struct {
+		Entry
+		Record json.RawMessage `json:"record"`
+	}
+	var m struct {
+		sealed
+		Run    json.RawMessage `json:"run"`
+		Blocks []entry         `json:"blocks"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&m)
 }
 
 // earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
@@ -129,6 +150,8 @@ func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, damage, err
 	case errors.Is(damage, errGarbled):
 	case err == nil && (m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start)):
 		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
+	case m.unknownKey != nil:
+		err = fmt.Errorf("%s in %s was written by a later version of Kestrel (%w); use that version", destination.ManifestName, t.to.URL(), m.unknownKey)
 	}
 	return m, damage, err
 }
@@ -163,12 +186,16 @@ func (t *transfer) writeManifest(ctx context.Context, m Manifest) error {
 		return err
 	}
 	text = bytes.Replace(text, []byte(`""`), []byte(`"`+checksumOf(text, "")+`"`), 1)
+	sum := sha256.Sum256(text)
+	written := Entry{File: destination.ManifestName, Bytes: int64(len(text)), SHA256: hex.EncodeToString(sum[:])}
+	if t.writer.KeepsVersions() && t.verify(ctx, written) == nil {
+		return nil
+	}
 	return retry(ctx, func() error {
 		if err := t.writer.Put(ctx, destination.ManifestName, destination.Bytes(text)); err != nil {
 			return err
 		}
-		sum := sha256.Sum256(text)
-		return t.verify(ctx, Entry{File: destination.ManifestName, Bytes: int64(len(text)), SHA256: hex.EncodeToString(sum[:])})
+		return t.verify(ctx, written)
 	})
 }
 

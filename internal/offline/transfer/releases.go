@@ -74,7 +74,10 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 		return nil
 	}
 	err := releasestore.CheckTar(ctx, t.to.ReadBack, hash)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, release.ErrDamaged) || unreadable(err) {
+	if cold(err) && r.listed[hash] != "" { // it was read back before it was listed
+		err = nil
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, release.ErrDamaged) || unreadable(err) || cold(err) {
 		if r.listed[hash] != "" && !slices.Contains(r.lost, name) {
 			r.lost = append(r.lost, name)
 			t.tell(func() { t.Notice("warning: %s had lost or altered %s", t.to.URL(), name) })

@@ -37,6 +37,8 @@ const (
 	// maxFailures ends a transfer early, since that many failed blocks probably have one cause, such as the
 	// destination.
 	maxFailures = 8
+	// longestCheckpointPeriod bounds how long a block that has been copied can wait to be listed, and so to be freed.
+	longestCheckpointPeriod = 15 * time.Minute
 )
 
 // Config says what to transfer.
@@ -87,6 +89,7 @@ type transfer struct {
 	Config
 	to     destination.Destination
 	writer destination.Writer
+	began  time.Time
 	origin model.Block // the run's first, for its Fill and FillBlock
 
 	// These belong to the goroutine that polls the ledger.
@@ -135,9 +138,8 @@ func revisionOf(b model.Block) revision {
 
 // Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
 func Run(ctx context.Context, c Config) (Result, error) {
-	began := time.Now()
 	t := &transfer{
-		Config: c, visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
+		Config: c, began: time.Now(), visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
 		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{},
 	}
@@ -168,7 +170,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if len(t.failures) > maxFailures {
 		failures = append(failures, fmt.Errorf("%d blocks failed in all", len(t.failures)))
 	}
-	t.result.Seconds = time.Since(began).Seconds()
+	t.result.Seconds = time.Since(t.began).Seconds()
 	return t.result, cmp.Or(ctx.Err(), errors.Join(append(failures, err)...))
 }
 
@@ -449,7 +451,7 @@ func (t *transfer) note(o outcome) error {
 func retry(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := step()
-		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) ||
+		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) || cold(err) ||
 			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit) || errors.Is(err, releasestore.ErrLost)
 		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
 			return err
@@ -457,8 +459,12 @@ func retry(ctx context.Context, step func() error) error {
 	}
 }
 
-// checkpointPeriod grows with the run, since the whole manifest is written each time.
+// checkpointPeriod grows with the run, since the whole manifest is written each time. Storage that keeps every
+// version gets manifests at geometrically growing intervals, so that together they are only a few times the last one.
 func (t *transfer) checkpointPeriod() (period time.Duration) {
 	t.tell(func() { period = time.Second + time.Duration(min(t.run.Blocks, 30_000))*time.Millisecond })
+	if t.writer.KeepsVersions() {
+		period = max(period, min(time.Since(t.began)/3, longestCheckpointPeriod))
+	}
 	return period
 }

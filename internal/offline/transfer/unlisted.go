@@ -60,7 +60,7 @@ func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, 
 				c, err := t.readFile(ctx, name, t.readVerdicts)
 				if err == nil && c.ofRun && len(c.decided) > 0 {
 					t.tell(func() { t.addFile(c.Entry); results = append(results, c.Entry) })
-				} else if spoiled(err) { // it is copied again, or accountForFiles names it
+				} else if spoiled(err) || cold(err) { // it is copied again, or accountForFiles names it
 					return nil
 				}
 				return err

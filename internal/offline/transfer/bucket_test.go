@@ -1,0 +1,127 @@
+package transfer_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+// bucket is as much of an S3 server as a transfer needs. It counts the versions of each file.
+type bucket struct {
+	sync.Mutex
+	url      string
+	files    map[string][]byte
+	versions map[string]int
+	cold     map[string]bool
+	// The request with the number unlucky is answered with 503.
+	requests, unlucky int
+}
+
+func newBucket(t *testing.T) *bucket {
+	b := &bucket{files: map[string][]byte{}, versions: map[string]int{}, cold: map[string]bool{}}
+	server := httptest.NewServer(b)
+	t.Cleanup(server.Close)
+	b.url = "s3://tape?region=test&endpoint=" + server.URL
+	return b
+}
+
+func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	b.Lock()
+	defer b.Unlock()
+	key := strings.TrimPrefix(r.URL.Path, "/tape/")
+	data, exists := b.files[key]
+	refuse := func(status int, code string) { http.Error(w, "<Error><Code>"+code+"</Code></Error>", status) }
+	switch b.requests++; {
+	case b.requests == b.unlucky:
+		refuse(http.StatusServiceUnavailable, "SlowDown")
+	case r.URL.Query().Has("lifecycle"):
+		refuse(http.StatusForbidden, "AccessDenied")
+	case key == "":
+		var list strings.Builder
+		for _, key := range slices.Sorted(maps.Keys(b.files)) {
+			list.WriteString("<Contents><Key>" + key + "</Key></Contents>")
+		}
+		_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", &list)
+	case r.Method == http.MethodPut:
+		b.files[key], b.cold[key] = body, false
+		b.versions[key]++
+		w.Header().Set("x-amz-version-id", fmt.Sprint(b.versions[key]))
+	case !exists:
+		refuse(http.StatusNotFound, "NoSuchKey")
+	case b.cold[key] && r.Method == http.MethodGet:
+		refuse(http.StatusForbidden, "InvalidObjectState")
+	default:
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(data)))
+		w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+		http.ServeContent(w, r, key, time.Time{}, bytes.NewReader(data))
+	}
+}
+
+func (r rig) toBucket(b *bucket, free bool) (transfer.Result, error) {
+	c := r.config(free)
+	c.To, c.Control = b.url, trusting{}
+	return transfer.Run(r.Context(), c)
+}
+
+// trusting stands in for control, and frees whatever it is told to.
+type trusting struct{}
+
+func (trusting) Free(context.Context, userapi.Free) (int, error) { return 0, nil }
+
+func TestNoSingleRefusalOfAnOverloadedServerEndsATransfer(t *testing.T) {
+	r, calm := newRig(t), newBucket(t)
+	_, err := r.toBucket(calm, true)
+	r.must(err)
+	for unlucky := 1; unlucky <= calm.requests; unlucky++ {
+		b := newBucket(t)
+		b.unlucky = unlucky
+		if got, err := r.toBucket(b, true); err != nil || got.Freed != 3 {
+			t.Errorf("with a 503 for request %d: %+v, %v", unlucky, got, err)
+		}
+	}
+}
+
+func TestATransferResumesOnceItsFilesAreOnTape(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	_, err := r.toBucket(b, false)
+	r.must(err)
+	for key := range b.files {
+		b.cold[key] = strings.HasSuffix(key, ".seg")
+	}
+	if got, err := r.toBucket(b, true); err != nil || got.Resumed != 3 || got.Freed != 3 {
+		t.Errorf("%+v, %v", got, err)
+	}
+	// Without the manifest, nothing shows that the files were ever read back.
+	delete(b.files, "run-1/manifest.json")
+	if got, err := r.toBucket(b, true); err != nil || got.Copied != 3 || got.Freed != 3 {
+		t.Errorf("with no manifest: %+v, %v", got, err)
+	}
+	b.cold["run-1/manifest.json"] = true
+	if _, err := r.toBucket(b, true); err == nil || !strings.Contains(err.Error(), "moved this file to tape") {
+		t.Errorf("with the manifest on tape: %v", err)
+	}
+}
+
+func TestAManifestThatHasNotChangedGetsNoFurtherVersion(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	_, err := r.toBucket(b, false)
+	r.must(err)
+	before := b.versions["run-1/manifest.json"]
+	if _, err := r.toBucket(b, false); err != nil || b.versions["run-1/manifest.json"] != before {
+		t.Errorf("the manifest had %d versions, and now the bucket has %v: %v", before, b.versions, err)
+	}
+}
