@@ -136,6 +136,7 @@ linters:
             - {pkg: valmont.example/kestrel/internal/site/scenario, desc: a node is not told that it is being tested}
             - {pkg: valmont.example/kestrel/internal/site/sitefile, desc: it knows scenarios; use site.Site}
             - {pkg: valmont.example/kestrel/internal/offline, desc: these are tools for users}
+            - {pkg: valmont.example/kestrel/internal/mover, desc: it runs the users' tools}
             - {pkg: valmont.example/kestrel/internal/launch, desc: it starts nodes from outside}
         harness:
           files: ["**/internal/**", "**/{event,feeder,detector,trigger}/*.go", "!**/internal/harness/**", "!**/bench/**", "!$test"]

@@ -24,7 +24,7 @@ var idleFlagRules = []idleFlags{
 	{[]string{"search"}, []string{"dir"}, unset("host"), "without --site and --host, each fill takes a temporary folder"},
 	{[]string{"site init"}, []string{"dir"}, nil, "the site file says where everything goes"},
 	{[]string{"site init", "site check"}, []string{"site", "dir"}, namesAnotherSite, "the argument names the site file"},
-	{[]string{"up", "readout", "farm", "store", "control", "detector"}, []string{"json"}, nil, "it prints no results"},
+	{[]string{"up", "readout", "farm", "store", "control", "mover", "detector"}, []string{"json"}, nil, "it prints no results"},
 	{[]string{"scenario show", "scenario random"}, []string{"json"}, nil, "it prints a scenario file, which is YAML"},
 	{[]string{"detector"}, []string{"spare"}, unset("tcp"), "a ring cannot move to a spare; add --tcp"},
 	{[]string{"lumi"}, []string{"allow", "cms"}, unset("good"), "it applies to the list of good blocks; add --good"},

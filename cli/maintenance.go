@@ -33,8 +33,8 @@ func choosingNodes(o *options, cmd *cobra.Command, run func(*cobra.Command, *con
 			nodes.Rack = &rack
 		}
 		for _, role := range roles {
-			if nodes.Roles = append(nodes.Roles, site.Role(role)); !slices.Contains(site.Roles, site.Role(role)) {
-				return fmt.Errorf("--role takes some of %v, not %q", site.Roles, role)
+			if nodes.Roles = append(nodes.Roles, site.Role(role)); !slices.Contains(site.AllRoles, site.Role(role)) {
+				return fmt.Errorf("--role takes some of %v, not %q", site.AllRoles, role)
 			}
 		}
 		switch byName, byHost, byRack := len(names) > 0, nodes.Host != "", nodes.Rack != nil; {

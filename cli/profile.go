@@ -31,7 +31,7 @@ func newProfileCommand(o *options) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, number, _ := strings.Cut(args[0], "-")
 			index, err := strconv.Atoi(number)
-			if err != nil || !slices.Contains(site.Roles, site.Role(role)) {
+			if err != nil || !slices.Contains(site.AllRoles, site.Role(role)) {
 				return fmt.Errorf("%q is not a node's name, such as farm-3", args[0])
 			} else if length <= 0 {
 				return errors.New("--for must be a time such as 10s")

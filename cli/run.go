@@ -195,12 +195,12 @@ func newRunListCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tSTARTED BY", func(r model.RunInfo) []any {
+			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tCOPIED\tFREED\tSTARTED BY", func(r model.RunInfo) []any {
 				if r.Lost {
-					return []any{r.Number, runState(r), "?", "?", "?", "?", "?", "?", "?", "?", r.Fill, r.StartedBy}
+					return []any{r.Number, runState(r), "?", "?", "?", "?", "?", "?", "?", "?", r.Fill, "?", "?", r.StartedBy}
 				}
 				return []any{r.Number, runState(r), r.Start.Local().Format(time.DateTime), r.IDs.Len(),
-					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.Fill, r.StartedBy}
+					r.Totals.Saved, r.Totals.Incomplete, r.Totals.DeadTime, r.Blocks, r.Complete, r.Damaged, r.Fill, copiedText(r), freedText(r), r.StartedBy}
 			})
 		}),
 	}

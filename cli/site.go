@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,7 +106,8 @@ func layoutRow(n site.Node) []any {
 }
 
 func printSiteSummary(o *options, cmd *cobra.Command, s *sitefile.File) error {
-	err := printRows(o, cmd, site.Roles, "ROLE\tNODES\tHOSTS\tRACKS", func(role site.Role) []any {
+	roles := slices.DeleteFunc(slices.Clone(site.AllRoles), func(role site.Role) bool { return len(s.Of(role)) == 0 })
+	err := printRows(o, cmd, roles, "ROLE\tNODES\tHOSTS\tRACKS", func(role site.Role) []any {
 		nodes, hosts, racks := s.Of(role), map[string]bool{}, map[int]bool{}
 		for _, n := range nodes {
 			hosts[n.Host], racks[n.Rack] = true, true

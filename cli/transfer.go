@@ -24,7 +24,9 @@ func newTransferCommand(o *options) *cobra.Command {
 in a manifest. Run the command again to resume, or to verify a finished copy.
 
 With --free the stores then keep only the decisions, and every command reads the events from
-the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
+the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.
+
+A site whose file has the key "transfer" does all this by itself, for every run.`,
 		Example: `  kestrel transfer --run 7 --to file:///mnt/tape
   kestrel transfer --run 7 --to 's3://physics/2027?endpoint=https://s3.valmont.example' --follow --free`,
 		Args: cobra.NoArgs,
@@ -51,6 +53,7 @@ the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_K
 	flags.BoolVar(&c.Follow, "follow", false, "copy blocks as they complete, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to copy at a time")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("run"), cmd.MarkFlagRequired("to")))
+	cmd.AddCommand(newTransferStatusCommand(o), newTransferTrustCommand(o))
 	return cmd
 }
 

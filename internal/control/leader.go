@@ -62,6 +62,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	}
 	config := ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}
 	config.WriteOffAfter = cmp.Or(s.site.WriteOffAfter, site.DefaultWriteOffAfter)
+	config.Transfer = s.site.Transfer
 	lg, err := ledger.Open(config, stored, time.Now())
 	if err != nil {
 		return err

@@ -57,6 +57,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, nodeapi.CallReportBlocks, (*leader).reportBlocks)
 	route(mux, s, nodeapi.CallReportBoards, (*leader).reportBoards)
 	route(mux, s, nodeapi.CallStoreSync, (*leader).storeSync)
+	route(mux, s, nodeapi.CallMoverSync, (*leader).moverSync)
 	route(mux, s, nodeapi.CallLease, (*leader).lease)
 	route(mux, s, nodeapi.CallRenew, (*leader).renew)
 	route(mux, s, nodeapi.CallCommit, (*leader).commit)
@@ -112,6 +113,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallRecover, (*leader).recover)
 	route(mux, s, userapi.CallCloseBlock, (*leader).closeBlock)
 	route(mux, s, userapi.CallFree, (*leader).free)
+	route(mux, s, userapi.CallTrustDestinations, (*leader).trustDestinations)
 	route(mux, s, userapi.CallPutNote, (*leader).putNote)
 	mux.HandleFunc("POST /", s.refuseUnknownCall)
 	return mux

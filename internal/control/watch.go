@@ -34,6 +34,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 		s.FillRuns = lg.RunsOfLastFills(monitor.FillsShown)
 		s.InForce, _ = lg.Menu("") // zero if there is none
 		s.Trouble, s.Stale, s.Foreign = monitor.Trouble(lg.Trouble()), lg.Stale(), lg.Foreign()
+		s.Status.Transfer = lg.TransferStatus(now)
 		s.Contradiction = lg.Contradiction()
 		s.LateRun, s.LostRunNews = lg.LateRun(now), lg.LostRunNews(now)
 		s.Unchecked, s.UncheckedAction = lg.Unchecked()

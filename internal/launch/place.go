@@ -78,7 +78,7 @@ func asSaved(s sitefile.File) (*sitefile.File, error) {
 
 func sameRacks(a, b *sitefile.File) bool {
 	for i, n := range a.Nodes {
-		if n.Rack != b.Nodes[i].Rack {
+		if n.Role != site.Mover && n.Rack != b.Nodes[i].Rack { // movers come last, and may come and go
 			return false
 		}
 	}

@@ -111,7 +111,7 @@ func quorumAlarms(o *observation) {
 }
 
 func nameAlarms(o *observation) {
-	names, _ := o.flagged("names_unresolved", site.Roles...)
+	names, _ := o.flagged("names_unresolved", site.AllRoles...)
 	o.blame(names, model.Alarm{
 		Name: "names_unresolved", Severity: model.Warning, Message: "DNS gives no address for some of the site's hosts, as seen from",
 		Action: "Running nodes keep the addresses that they have, but a restarted one needs DNS. Their logs name the hosts.",
@@ -120,7 +120,7 @@ func nameAlarms(o *observation) {
 
 func certificateAlarms(o *observation) {
 	var nodes, due []string
-	for _, role := range site.Roles {
+	for _, role := range site.AllRoles {
 		for n, p := range o.live(role) {
 			for holder, at := range telemetry.Family(p.last.Metrics.Gauges, "certificate_ends_at") {
 				if at > 0 {

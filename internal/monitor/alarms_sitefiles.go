@@ -29,7 +29,7 @@ func outdatedFileAlarm(o *observation) {
 		right = nodeapi.SumOfReadouts(listed)
 	}
 	var names []string
-	for _, role := range site.Roles {
+	for _, role := range site.AllRoles {
 		for n, p := range o.live(role) {
 			named := func(m Misfit) bool { return m.Name == n.Name } // by node_mismatch
 			if sum := p.last.ReadoutsSum; sum != 0 && sum != right && n.Standing == model.Present && !slices.ContainsFunc(o.ledger.Misfits, named) {

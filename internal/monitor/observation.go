@@ -20,6 +20,7 @@ var rules = []func(*observation){
 	disputeAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm,
 	boardAlarms, spoilerAlarm,
 	releaseAlarms,
+	transferAlarms,
 	clockAlarm,
 	stuckBoardAlarm,
 	feederAlarms,

@@ -1,4 +1,4 @@
-// Package node is what the four roles share: a folder, credentials, logs, metrics and heartbeats to control.
+// Package node is what the roles share: a folder, credentials, logs, metrics and heartbeats to control.
 package node
 
 import (

@@ -18,6 +18,7 @@ type Config struct {
 	// AutoMask is nil on a site where only operators mask boards.
 	AutoMask *AutoMask
 	Upkeep
+	Transfer Transfer
 	// BoardProgram is the command that a readout starts to have its rings written. It is nil for the
 	// synthetic detector, and empty if the boards' drivers or feeders are started by other means.
 	BoardProgram []string

@@ -14,16 +14,20 @@ import (
 // Role is the job of one process.
 type Role string
 
-// The four roles.
+// The roles. Every site has the first four, and only one with a transfer policy has movers.
 const (
 	Readout Role = "readout"
 	Farm    Role = "farm"
 	Store   Role = "store"
 	Control Role = "control"
+	Mover   Role = "mover"
 )
 
-// Roles lists the roles in the order in which data meets them.
-var Roles = []Role{Readout, Farm, Store, Control}
+// Roles lists the roles that every site has, in the order in which data meets them. AllRoles adds the optional ones.
+var (
+	Roles    = []Role{Readout, Farm, Store, Control}
+	AllRoles = append(slices.Clone(Roles), Mover)
+)
 
 // FileName is the name of the site file in a local cluster's folder.
 const FileName = "site.yaml"
@@ -34,7 +38,7 @@ const PortsPerNode = 4
 // DefaultPort is the first port of a role on each host. All lie below the
 // kernel's ephemeral range, so that no outgoing connection can take the port of
 // a node that is restarting.
-var DefaultPort = map[Role]int{Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
+var DefaultPort = map[Role]int{Mover: 11200, Control: 11300, Store: 11400, Readout: 12000, Farm: 14000}
 
 // Node is one process, or one disk of a process that serves several stores. It listens on Host's address only, and dials from it.
 type Node struct {
@@ -90,7 +94,7 @@ func IsLoopback(host string) bool {
 
 // Site is a whole cluster. It is not changed once loaded.
 type Site struct {
-	// Nodes is ordered by role, as in Roles, and then by index.
+	// Nodes is ordered by role, as in AllRoles, and then by index.
 	Nodes []Node
 	Config
 	// ScenarioText is the YAML that makes a synthetic detector's events. Control records it with each run.

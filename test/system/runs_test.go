@@ -93,9 +93,14 @@ func TestRunNextCostsNothingDuringAFault(t *testing.T) {
 				t.Errorf("an ID of run 3, looked up in run 1: %s", said)
 			}
 			m.Do("transfer --run 2 --free --to file://" + m.NewTape())
-			for _, run := range runs {
-				freed := func(b archive.Summary) bool { return b.FreedTo != "" }
-				if blocks := rig.RowsOf[archive.Summary](m, fmt.Sprint("blocks --run ", run.Number)); slices.ContainsFunc(blocks, freed) != (run.Number == 2) {
+			for i, run := range runs {
+				blocks := rig.RowsOf[archive.Summary](m, fmt.Sprint("blocks --run ", run.Number))
+				for _, b := range blocks {
+					if b.FreedTo != "" {
+						runs[i].FreedBlocks++
+					}
+				}
+				if (runs[i].FreedBlocks > 0) != (run.Number == 2) {
 					t.Errorf("run 2 was freed, and run %d has %+v", run.Number, blocks)
 				}
 			}

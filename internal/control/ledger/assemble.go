@@ -48,6 +48,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.thirdCopies = &thirdCopies{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, wanted: config.ArchiveCopies,
 	}
+	l.transfers = &transfers{txn: l.txn, fills: l.fills, policy: config.Transfer, byRun: map[ids.Run]*transferRecord{}}
 	l.leases = &leases{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, tasks: l.tasks,
 		segments: l.segments, gates: l.gates,
@@ -104,7 +105,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.freeing = &freeing{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, segments: l.segments,
-		volumes: l.volumes,
+		volumes: l.volumes, transfers: l.transfers,
 	}
 	l.results = &results{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, tasks: l.tasks, segments: l.segments, leases: l.leases,
@@ -130,7 +131,11 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.queries = &queries{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, menus: l.menus, segments: l.segments,
 		volumes: l.volumes, pages: l.pages, leases: l.leases, blocks: l.blocks, allClear: l.allClear, releases: l.releases,
-		gates: l.gates,
+		gates: l.gates, transfers: l.transfers,
+	}
+	l.movers = &movers{
+		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, transfers: l.transfers, queries: l.queries,
+		heard: map[string]moverWord{},
 	}
 	l.pressure = &pressure{txn: l.txn, fills: l.fills, gates: l.gates, leases: l.leases, queries: l.queries, opened: now}
 	return l

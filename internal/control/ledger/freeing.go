@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -64,6 +65,8 @@ type freeing struct {
 	segments *segments
 	volumes  *volumes
 
+	transfers *transfers
+
 	replacements []*replacement
 }
 
@@ -83,6 +86,9 @@ func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waitin
 			return 0, rpc.ErrNotFound.With("run %d has no block %d", r.Number, number)
 		}
 		b, err := fr.checkFree(r.fill, r.First+number, freed)
+		if err == nil && request.Turn != 0 {
+			err = fr.transfers.checkPolicyFrees(request.Turn, r, b, freed)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -148,14 +154,16 @@ func (fr *freeing) askReplacement(old segment.ID) *replacement {
 func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed) {
 	b.Freed = &freed
 	fr.fills.saveBlock(f, b)
+	r := f.runOfBlock(b.Block)
+	fr.transfers.change(r.Number).Freed.Add(ids.One(b.Block - r.First))
 	if len(b.Gone.Set) > 0 { // readers will be told that the block is sealed, which no recovery may undo
 		fr.commits.NoteDecision(f.Number, b.Block)
 	}
-	detail := fmt.Sprintf("run %d to %s", f.runOfBlock(b.Block).Number, freed.URL)
+	detail := fmt.Sprintf("run %d to %s", r.Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {
 		fr.history.record(who, freeAction, detail)
 	}
-	sealed := fmt.Sprintf("run %d: the dead time of its freed blocks is final, and any result that turns up for it is only kept", f.runOfBlock(b.Block).Number)
+	sealed := fmt.Sprintf("run %d: the dead time of its freed blocks is final, and any result that turns up for it is only kept", r.Number)
 	if len(b.Dead.Set) > 0 && !fr.history.has(who, sealAction, sealed) {
 		fr.history.record(who, sealAction, sealed)
 	}

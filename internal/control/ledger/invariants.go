@@ -32,6 +32,7 @@ func (l *Ledger) CheckInvariants() error {
 		c.checkBlockRanges(f)
 		c.checkClosedBlocks(f)
 		c.checkOpenBlocks(f)
+		c.checkFreedCounts(f)
 	}
 	return c.err()
 }

@@ -43,6 +43,8 @@ type Config struct {
 	WriteOffAfter time.Duration
 	// Speaks is the site versions that the leader speaks; zero for those of this program.
 	Speaks siteversion.Range
+	// Transfer is the policy that movers carry out.
+	Transfer site.Transfer
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -72,32 +74,34 @@ type Ledger struct {
 
 	thirdCopies *thirdCopies // how many racks are to hold saved events
 	*versions                // the site's version, and the nodes' programs
+	transfers   *transfers   // what has been copied out of the site, and freed
 
 	// These parts take an event from its claim to its archive.
-	*leases                // work that is given out
-	deletions   *deletions // what may be deleted
-	blocks      *blocks    // closing and reopening
-	rounds      *rounds    // has the stores offer all that they hold
-	claims      *claims    // which offer wins an ID
-	mirrors     *mirrors   // sends commits to the stores
-	*allClear              // whether all that was released is on two racks
-	*schedules             // where a menu or mask begins
-	*calibrating           // payloads for blocks and for stage one, and holds on runs
-	*runControl            // starting and stopping runs
-	*endings               // blocks' ranges and fills' ends
-	filing      *filing    // moves closed blocks into volumes, and back
-	paging      *paging    // moves waiting segments into pages, and back
-	repairs     *repairs   // makes lost copies again
-	*freeing               // drops transferred events
-	*results               // accepts the output of tasks
-	*presence              // nodes that join, restart or are written off
-	*upkeep                // nodes that are drained, dead or gone
-	*recovery              // rebuilds a stale ledger
+	*leases                 // work that is given out
+	deletions    *deletions // what may be deleted
+	blocks       *blocks    // closing and reopening
+	rounds       *rounds    // has the stores offer all that they hold
+	claims       *claims    // which offer wins an ID
+	mirrors      *mirrors   // sends commits to the stores
+	*allClear               // whether all that was released is on two racks
+	*schedules              // where a menu or mask begins
+	*calibrating            // payloads for blocks and for stage one, and holds on runs
+	*runControl             // starting and stopping runs
+	*endings                // blocks' ranges and fills' ends
+	filing       *filing    // moves closed blocks into volumes, and back
+	paging       *paging    // moves waiting segments into pages, and back
+	repairs      *repairs   // makes lost copies again
+	*freeing                // drops transferred events
+	*results                // accepts the output of tasks
+	*presence               // nodes that join, restart or are written off
+	*upkeep                 // nodes that are drained, dead or gone
+	*recovery               // rebuilds a stale ledger
 
 	// These parts serve the calls that need many of the others.
 	*storeSync // a store's report and orders
 	*queries   // users' questions
 	*pressure  // ends the wait for payloads before the buffer is full
+	*movers    // a mover's report and orders
 
 	contradiction string // see Contradiction
 }

@@ -67,6 +67,8 @@ func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
 		{runPrefix, loads(l.fills.loadRun)},
+		{transferPrefix, loads(l.transfers.load)},
+		{moversKey, loads(func(_ string, m *moversRecord) error { l.transfers.current = *m; return nil })},
 		{claimedPrefix, loads(l.fills.loadClaimed)},
 		{reachPrefix, loads(l.fills.loadReach)},
 		{volumePrefix, loads(l.volumes.load)},
@@ -134,6 +136,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		return err
 	}
 	l.claims.inherit(stored)
+	l.transfers.noteUncounted(l.history.entries)
 	for _, f := range l.fills.list {
 		l.claims.upgradeDeadTime(f)
 		if err := l.blocks.resume(f); err != nil {

@@ -29,10 +29,15 @@ type queries struct {
 	allClear *allClear
 	releases *releases
 	gates    *gates
+
+	transfers *transfers
 }
 
 // Runs lists every run, oldest first.
-func (qu *queries) Runs() []model.RunInfo {
+func (qu *queries) Runs() []model.RunInfo { return qu.runsWhere(func(*run) bool { return true }) }
+
+// runsWhere lists the chosen runs, oldest first.
+func (qu *queries) runsWhere(chosen func(*run) bool) []model.RunInfo {
 	qu.answers.requireCurrent()
 	// A run whose commit is not known to be safe cannot be left out of the list, because an earlier leader may have
 	// shown it.
@@ -42,9 +47,11 @@ func (qu *queries) Runs() []model.RunInfo {
 		seq, _ := qu.commits.UnsafeIn(f.Number)
 		qu.answers.await(seq, false)
 	}
-	list := make([]model.RunInfo, len(runs))
-	for i, r := range runs {
-		list[i] = qu.info(r)
+	list := []model.RunInfo{}
+	for _, r := range runs {
+		if chosen(r) {
+			list = append(list, qu.info(r))
+		}
 	}
 	return list
 }
@@ -85,6 +92,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		}
 		info.Complete, info.Damaged = info.Complete-lost, info.Damaged+lost
 	}
+	info.RunTransfer = qu.transfers.describe(r, info)
 	return info
 }
 

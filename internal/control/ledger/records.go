@@ -11,6 +11,8 @@ package ledger
 //	commands              the tokens of the latest commands, and their replies
 //	run/FILL              a fill, and with it its first run
 //	label/RUN             a further run of a fill, or a first run that has changed
+//	transfer/RUN          which of a run's blocks are at each destination, and which are freed
+//	movers                the mover that has the turn, and the destinations that have lost files
 //	claimed/FILL/N        some of the IDs that have been won in a fill
 //	reach/FILL/N          where the claims end in a block whose range is not known
 //	block/FILL/N          a block whose range is known, until it is filed

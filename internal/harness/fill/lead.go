@@ -60,6 +60,7 @@ func (l *lead) finish(ctx context.Context) (*Report, error) {
 	l.sample(true)
 	l.announce(func(b *bulletin) { b.Drained = true })
 	if drained && l.await(ctx, "recovery", l.config.Patience, l.unsettled) {
+		l.awaitTransfer(ctx)
 		l.scrub(ctx)
 	}
 	report := l.examine(ctx, drained)

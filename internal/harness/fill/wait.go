@@ -19,9 +19,10 @@ const statusTimeout = 3 * time.Second
 // cluster that goes round in circles makes no progress.
 type headway struct {
 	blocks, closed uint64
-	backlog        int   // the last count; only newly decided IDs can raise it
-	crashes        int64 // confirmed, up to a few for each suspect event
-	repairs, level int   // the lowest counts
+	backlog        int    // the last count; only newly decided IDs can raise it
+	untransferred  uint64 // likewise
+	crashes        int64  // confirmed, up to a few for each suspect event
+	repairs, level int    // the lowest counts
 }
 
 func newHeadway() headway { return headway{repairs: math.MaxInt, level: math.MaxInt} }
@@ -33,6 +34,7 @@ func (h *headway) note(s model.Status) bool {
 		h.blocks, h.closed = max(h.blocks, s.Run.Blocks), max(h.closed, s.Run.Complete+s.Run.Damaged)
 	}
 	h.backlog = s.Backlog.Segments
+	h.untransferred = untransferredCount(s.Transfer)
 	h.crashes = max(h.crashes, min(sumOf(s, model.AlgorithmFatal), 4*sumOf(s, model.AlgorithmStops)))
 	h.level = min(h.level, s.Level)
 	h.repairs = min(h.repairs, s.Storage.UnderReplicated+s.Storage.Chores)

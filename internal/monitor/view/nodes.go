@@ -35,7 +35,7 @@ type Cell struct {
 const namesShown = 6
 
 func roles(nodes []model.NodeStatus) (list []Map) {
-	for _, role := range site.Roles {
+	for _, role := range site.AllRoles {
 		racks, all, versions := map[int][]Cell{}, []Cell{}, map[string]int{}
 		var covered []string
 		for _, n := range nodes {
@@ -47,6 +47,9 @@ func roles(nodes []model.NodeStatus) (list []Map) {
 					covered = append(covered, n.Name)
 				}
 			}
+		}
+		if len(all) == 0 && !slices.Contains(site.Roles, role) {
+			continue
 		}
 		m := Map{Name: string(role), Summary: summary(all, slices.Clone, "silent", "absent", "full", "unready", "waiting", "drained", "retired"), Groups: []Group{}}
 		if len(covered) > 0 {

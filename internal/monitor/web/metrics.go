@@ -36,6 +36,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.flow(last.answer)
 		out.costs(last.answer.Costs)
 		out.margins(last.answer)
+		out.transfer(last.answer)
 		out.alarms(last.answer)
 		out.run(last.answer)
 		out.fills(last.answer.Fills)
@@ -145,6 +146,17 @@ func (out exporter) margins(s model.Status) {
 		"under_replicated": s.Storage.UnderReplicated, "unreachable": s.Storage.Unreachable, "gone": s.Storage.Gone,
 	} {
 		out.gauge("segments", "Segments on the stores. The states overlap.", float64(n), "state", state)
+	}
+}
+
+func (out exporter) transfer(s model.Status) {
+	if s.Transfer == nil {
+		return
+	}
+	out.gauge("transfer_freeable_blocks", "Complete blocks that are at every destination, and that the site has yet to free.", float64(s.Transfer.FreeableBlocks))
+	for _, d := range s.Transfer.Destinations {
+		out.gauge("transfer_waiting_blocks", "Closed blocks that have yet to be copied to a destination.", float64(d.WaitingBlocks), "destination", d.URL)
+		out.gauge("transfer_behind_seconds", "An estimate of how long the oldest of those has waited.", d.BehindS, "destination", d.URL)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -34,8 +35,6 @@ const (
 	partBytes   = 64 << 20
 )
 
-var errSecret = errors.New("a destination is recorded, so it may hold no user, password or key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-
 // bucket is a destination in S3-compatible storage.
 type bucket struct {
 	client            minio.Core
@@ -46,21 +45,10 @@ type bucket struct {
 
 // openBucket talks only to the endpoint that the user names.
 func openBucket(u *url.URL, below []string) (Destination, error) {
-	query, err := url.ParseQuery(u.RawQuery)
-	if err != nil || u.Host == "" {
-		return nil, errForm
-	}
-	for key := range query {
-		if key != "endpoint" && key != "region" && key != "use_path_style" {
-			return nil, fmt.Errorf("s3:// takes endpoint, region and use_path_style, and nothing else; %w", errSecret)
-		}
-	}
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")))
-	switch {
-	case err == nil && endpoint.User != nil:
-		return nil, errSecret
-	case err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "":
-		return nil, errors.New("name the S3 server with ?endpoint=https://HOST:PORT, or with AWS_ENDPOINT_URL")
+	query := u.Query()
+	endpoint, err := site.ParseEndpoint(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")))
+	if err != nil {
+		return nil, err
 	}
 	options := &minio.Options{
 		Creds:  credentials.New(keys{}),

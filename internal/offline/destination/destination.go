@@ -9,10 +9,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
+	"path/filepath"
 	"strings"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -84,23 +85,16 @@ var (
 // ErrUnanswered marks a failure to read a segment that says nothing of whether the destination has it intact.
 var ErrUnanswered = errors.New("the destination could not be asked")
 
-var errForm = errors.New("a destination is file:///FOLDER or s3://BUCKET/PREFIX?endpoint=https://HOST")
-
 // Open returns the folder that a URL names, or one below it. It touches nothing yet.
 // Its errors do not repeat the URL, in which a user may have put a secret.
 func Open(location string, below ...string) (Destination, error) {
-	u, err := url.Parse(location)
-	switch {
-	case err != nil || u.Opaque != "" || u.Fragment != "":
-		return nil, errForm
-	case u.User != nil:
-		return nil, errSecret
-	case u.Scheme == "file":
-		return openFolder(u, below)
-	case u.Scheme == "s3":
+	u, err := site.ParseDestination(location)
+	if err != nil {
+		return nil, err
+	} else if u.Scheme == "s3" {
 		return openBucket(u, below)
 	}
-	return nil, errForm
+	return Folder(filepath.Join(u.Path, filepath.Join(below...))), nil
 }
 
 // FileName is the name under which a segment is kept.

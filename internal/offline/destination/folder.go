@@ -22,13 +22,6 @@ const ioBytes = 1 << 20
 // Folder is a destination in this machine's file system.
 type Folder string
 
-func openFolder(u *url.URL, below []string) (Destination, error) {
-	if u.Host != "" && u.Host != "localhost" || !filepath.IsAbs(u.Path) || u.RawQuery != "" {
-		return nil, errors.New("a folder is given by its absolute path alone, as in file:///mnt/tape")
-	}
-	return Folder(filepath.Join(u.Path, filepath.Join(below...))), nil
-}
-
 // URL is as in Destination.
 func (f Folder) URL() string { return (&url.URL{Scheme: "file", Path: string(f)}).String() }
 

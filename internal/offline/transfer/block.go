@@ -150,6 +150,9 @@ func (t *transfer) verify(ctx context.Context, e Entry) error {
 func (t *transfer) verifyAgain(ctx context.Context, b model.Block, e Entry) error {
 	readBefore := t.onlyCopy(b) && e.File == siteFile(b)
 	t.tell(func() { readBefore = readBefore || t.own[e.File] })
+	if readBefore && t.Supervisor != nil && t.Supervisor.Verified(b.Block) { // a Freer reads it again before it is the only copy
+		return checkSize(ctx, t.to, e.File, e.Bytes)
+	}
 	if err := t.verify(ctx, e); !cold(err) || !readBefore {
 		return err
 	}

@@ -46,7 +46,11 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 		return fmt.Errorf("not freeing: %w", err)
 	}
 	names = append(names, releases...)
-	if err := retry(ctx, func() error { return errors.Join(t.to.CheckKeeps(ctx, names...), t.writer.Held(ctx)) }); err != nil {
+	err = retry(ctx, func() error { return t.to.CheckKeeps(ctx, names...) })
+	if err == nil && t.writer != nil { // a Freer has no lock, and control checks its turn instead
+		err = retry(ctx, func() error { return t.writer.Held(ctx) })
+	}
+	if err != nil {
 		return fmt.Errorf("not freeing: %w", err)
 	}
 	return nil
@@ -54,7 +58,7 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 
 // free returns once the stores have given up the events of some blocks.
 func (t *transfer) free(ctx context.Context, batch []outcome) error {
-	request := userapi.Free{Run: t.result.Run, Blocks: map[uint64]model.Freed{}}
+	request := userapi.Free{Run: t.result.Run, Turn: t.Turn.Number, Blocks: map[uint64]model.Freed{}}
 	for _, o := range batch {
 		request.Blocks[o.Block] = *o.free
 	}

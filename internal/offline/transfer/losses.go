@@ -30,12 +30,15 @@ const (
 	everyFile    = math.MaxInt
 	// blocksSampled is how many of another run's first blocks are looked for.
 	blocksSampled = 64
+	// runsSampled is how many of the latest freed runs a mover looks at. It frees every run, so it cannot look at all each time.
+	runsSampled = 8
 )
 
 // noteLoss records that a block's file has gone or changed since it was verified.
 func (t *transfer) noteLoss(block uint64) {
 	t.unlist(block)
 	t.tell(func() { t.lost.Add(ids.One(block)) })
+	t.supervised(func(s Supervisor) { s.Lost(t.loss("", ids.Of(ids.One(block)))) })
 }
 
 // lossError is nil if the destination has lost none of the run's files.
@@ -96,8 +99,13 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, run := range slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number || run.Lost }) {
-		folder, err := openRun(t.To, run.Number)
+	runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number || run.Number < t.FirstRun || run.Lost })
+	if t.Turn.Number != 0 {
+		runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.FreedBlocks == 0 && !run.FreedUncounted })
+		runs = runs[max(len(runs)-runsSampled, 0):]
+	}
+	for _, run := range runs {
+		folder, err := RunFolder(t.To, run.Number)
 		if err != nil {
 			return err
 		}

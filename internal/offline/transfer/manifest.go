@@ -57,6 +57,8 @@ type Entry struct {
 	File     string           `json:"file,omitempty"`
 	Bytes    int64            `json:"bytes,omitempty"`
 	SHA256   string           `json:"sha256,omitempty"`
+	// Rows is the number of events in the file, if that is a table.
+	Rows *uint64 `json:"rows,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
 	// results, which their files do not show.
@@ -107,7 +109,7 @@ func readManifest(ctx context.Context, from destination.Destination) (Manifest, 
 	switch {
 	case errors.As(err, new(*json.SyntaxError)):
 		err = errGarbled
-	case m.Format != manifestFormat:
+	case m.Format != manifestFormat && m.Format != tablesFormat:
 		err = errors.New("is not a manifest of Kestrel's; choose another destination")
 	case m.Version != manifestVersion:
 		err = fmt.Errorf("has format version %d, and this program reads %d", m.Version, manifestVersion)
@@ -148,17 +150,29 @@ func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, damage, err
 	case damage == nil && errors.Is(err, fs.ErrNotExist):
 		return m, nil, nil
 	case errors.Is(damage, errGarbled):
-	case err == nil && (m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start)):
-		err = fmt.Errorf("%s in %s is of another site's run %d; choose another destination", destination.ManifestName, t.to.URL(), m.Run.Number)
-	case m.unknownKey != nil:
-		err = fmt.Errorf("%s in %s was written by a later version of Kestrel (%w); use that version", destination.ManifestName, t.to.URL(), m.unknownKey)
+	case err == nil:
+		err = t.checkOwn(m)
 	}
 	return m, damage, err
 }
 
+// checkOwn fails unless this transfer may continue a manifest.
+func (t *transfer) checkOwn(m Manifest) error {
+	name := destination.ManifestName + " in " + t.to.URL()
+	switch {
+	case m.Run.Number != t.run.Number || !m.Run.Start.Equal(t.run.Start):
+		return fmt.Errorf("%s is of another site's run %d; choose another destination", name, m.Run.Number)
+	case m.Format != t.format():
+		return fmt.Errorf("%s has the format %s, and one folder cannot hold both archives and tables; choose another destination", name, m.Format)
+	case m.unknownKey != nil:
+		return fmt.Errorf("%s was written by a later version of Kestrel (%w); use that version", name, m.unknownKey)
+	}
+	return nil
+}
+
 // manifest describes the folder as it is now. The caller holds t.mu.
 func (t *transfer) manifest() Manifest {
-	m := Manifest{Format: manifestFormat, Version: manifestVersion, Run: t.run, Menus: maps.Clone(t.menus), Blocks: []Entry{}}
+	m := Manifest{Format: t.format(), Version: manifestVersion, Run: t.run, Menus: maps.Clone(t.menus), Blocks: []Entry{}}
 	for _, block := range slices.Sorted(maps.Keys(t.cuts)) {
 		if _, listed := t.entries[block]; !listed {
 			m.Pending = append(m.Pending, t.cuts[block])
@@ -171,7 +185,7 @@ func (t *transfer) manifest() Manifest {
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
 	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[block]
-		if !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 {
+		if t.Tables || !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 {
 			e.Record = nil
 		}
 		m.Blocks = append(m.Blocks, e)
@@ -214,8 +228,13 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 	t.tell(func() { m, news, changed, t.news, t.changed = t.manifest(), t.news, t.changed, nil, false })
 	if changed {
 		if err = retry(ctx, func() error { return t.fetchMenus(ctx, &m, news) }); err == nil {
-			t.placeReleases(ctx, &m)
+			if !t.Tables { // those are read without running any physics code
+				t.placeReleases(ctx, &m)
+			}
 			err = t.writeManifest(ctx, m)
+		}
+		if err == nil {
+			t.supervised(func(s Supervisor) { s.Listed(m) })
 		}
 	}
 	if len(gone) > 0 {

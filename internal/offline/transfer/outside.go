@@ -58,7 +58,7 @@ func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 	entries, _ := os.ReadDir(s.Dir) // there is none on a machine that runs no node
 	for _, e := range entries {
 		role, number, _ := strings.Cut(e.Name(), "-")
-		if _, err := strconv.Atoi(number); err != nil || !slices.Contains(site.Roles, site.Role(role)) {
+		if _, err := strconv.Atoi(number); err != nil || !slices.Contains(site.AllRoles, site.Role(role)) {
 			continue
 		}
 		dir := filepath.Join(s.Dir, e.Name())

@@ -62,7 +62,7 @@ func Open(ctx context.Context, url string, run ids.Run) (*Copy, error) {
 }
 
 func findRun(ctx context.Context, url string, run ids.Run) (folder destination.Destination, m Manifest, err error) {
-	if folder, err = openRun(url, run); err != nil {
+	if folder, err = RunFolder(url, run); err != nil {
 		return nil, m, err
 	}
 	if run != 0 {
@@ -80,6 +80,8 @@ func findRun(ctx context.Context, url string, run ids.Run) (folder destination.D
 		err = fmt.Errorf("%s has no run-%d/%s, which `kestrel transfer` writes", folder.URL(), run, destination.ManifestName)
 	case errors.Is(err, errAltered):
 		err = fmt.Errorf("%w. Transfer the run there again; or, to read it as it is, take out its key `checksum`", err)
+	case err == nil && m.Format == tablesFormat:
+		err = fmt.Errorf("%s holds tables, which are for other programs to read; --from needs a destination with archives", folder.URL())
 	case err == nil && run != 0 && m.Run.Number != run:
 		err = fmt.Errorf("%s holds run %d, not run %d", folder.URL(), m.Run.Number, run)
 	}

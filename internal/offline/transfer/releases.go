@@ -19,6 +19,9 @@ import (
 	"valmont.example/kestrel/internal/selection/release"
 )
 
+// errNotCopied is what a Freer makes of a release that the destination lacks, since it writes nothing.
+var errNotCopied = errors.New("its file is not there")
+
 // releaseFiles is what a transfer knows of the run's releases. It belongs to the goroutine that writes the manifest.
 type releaseFiles struct {
 	listed   map[release.Hash]string // the files that an earlier transfer's manifest names
@@ -81,6 +84,10 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 		if r.listed[hash] != "" && !slices.Contains(r.lost, name) {
 			r.lost = append(r.lost, name)
 			t.tell(func() { t.Notice("warning: %s had lost or altered %s", t.to.URL(), name) })
+			t.supervised(func(s Supervisor) { s.Lost(t.loss(name, nil)) })
+		}
+		if t.writer == nil {
+			return errNotCopied
 		}
 		if err = t.writer.Put(ctx, name, func(w io.Writer) error { return t.Reader.Releases.WriteTar(ctx, hash, w) }); err == nil {
 			err = releasestore.CheckTar(ctx, t.to.ReadBack, hash)

@@ -19,7 +19,7 @@ func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 		}
 		var run model.RunInfo
 		err := retry(ctx, func() (err error) {
-			run, err = t.Reader.Run(ctx, t.result.Run)
+			run, err = t.describeRun(ctx)
 			return err
 		})
 		if err != nil || run.Revisions == t.run.Revisions {

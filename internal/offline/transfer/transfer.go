@@ -31,7 +31,9 @@ import (
 )
 
 const (
-	pollPeriod = 200 * time.Millisecond
+	// A following transfer asks for the blocks that it lacks again and again. Behind a long backlog those are many, so it
+	// then asks less often, and keeps control busy for at most a tenth of the time.
+	pollPeriod, longestPoll = 200 * time.Millisecond, 3 * time.Second
 	// A step is tried this many times, with pauses that double, which takes 15 s in all.
 	attempts, firstPause = 7, 250 * time.Millisecond
 	// maxFailures ends a transfer early, since that many failed blocks probably have one cause, such as the
@@ -58,6 +60,17 @@ type Config struct {
 	// the user should know. Calls do not overlap.
 	Progress func(Progress)
 	Notice   func(format string, args ...any)
+
+	// The other fields are for the transfers that a site runs by itself.
+
+	// Turn is that of the mover. See destination.Turn.
+	Turn       destination.Turn
+	Supervisor Supervisor
+	// Tables means that the destination holds a table of each block, which Maker makes, and not the block's archive.
+	Tables bool
+	Maker  TableMaker
+	// FirstRun is the oldest run whose files the destination is still expected to have.
+	FirstRun ids.Run
 }
 
 // Progress is a block that is at the destination.
@@ -93,8 +106,9 @@ type transfer struct {
 	origin model.Block // the run's first, for its Fill and FillBlock
 
 	// These belong to the goroutine that polls the ledger.
-	visited map[uint64]revision
-	settled ids.Set // visited blocks that need no further look while the run's Revisions stay the same
+	visited     map[uint64]revision
+	settled     ids.Set // visited blocks that need no further look while the run's Revisions stay the same
+	listingTook time.Duration
 
 	// These belong to the goroutine that writes the manifest.
 	fetched  map[string]bool // menus
@@ -136,16 +150,20 @@ func revisionOf(b model.Block) revision {
 	return r
 }
 
-// Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
-func Run(ctx context.Context, c Config) (Result, error) {
-	t := &transfer{
+func newTransfer(c Config) *transfer {
+	return &transfer{
 		Config: c, began: time.Now(), visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
-		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{},
+		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{}, releases: newReleaseFiles(nil),
 	}
+}
+
+// Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
+func Run(ctx context.Context, c Config) (Result, error) {
+	t := newTransfer(c)
 	err := t.checkRequest(ctx)
 	if err == nil {
-		t.writer, err = t.to.Lock(ctx)
+		t.writer, err = t.to.LockInTurn(ctx, c.Turn)
 	}
 	if err != nil {
 		return Result{}, err
@@ -174,12 +192,12 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	return t.result, cmp.Or(ctx.Err(), errors.Join(append(failures, err)...))
 }
 
-// checkRequest refuses all that it can before anything is written.
-func (t *transfer) checkRequest(ctx context.Context) (err error) {
-	if t.run, err = t.Reader.Run(ctx, t.Run); err != nil {
+// openDestination finds the run and its folder, and refuses a folder that is in the wrong place.
+func (t *transfer) openDestination(ctx context.Context) (err error) {
+	if t.run, err = t.describeRun(ctx); err != nil {
 		return err
 	}
-	if t.to, err = openRun(t.To, t.run.Number); err != nil {
+	if t.to, err = RunFolder(t.To, t.run.Number); err != nil {
 		return err
 	}
 	t.result = Result{Run: t.run.Number, URL: t.to.URL()}
@@ -194,6 +212,14 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 		if t.Free && inMemory(string(folder)) && !allInMemory(stores, t.NodeDirs) {
 			return fmt.Errorf("%s is in memory, so a restart would lose the events that the stores had freed; choose a folder on a disk", folder)
 		}
+	}
+	return nil
+}
+
+// checkRequest refuses all that it can before anything is written.
+func (t *transfer) checkRequest(ctx context.Context) (err error) {
+	if err := t.openDestination(ctx); err != nil {
+		return err
 	}
 	if !t.run.Drained && !t.Follow {
 		return fmt.Errorf("run %d is not finished; add --follow to copy its blocks as they complete", t.run.Number)
@@ -210,8 +236,8 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 	return err
 }
 
-// openRun returns a run's folder at a destination.
-func openRun(url string, run ids.Run) (destination.Destination, error) {
+// RunFolder returns a run's folder at a destination.
+func RunFolder(url string, run ids.Run) (destination.Destination, error) {
 	return destination.Open(url, fmt.Sprint("run-", run))
 }
 
@@ -275,6 +301,7 @@ func (t *transfer) resume(ctx context.Context) error {
 // copyRest copies blocks as they close. Now and then it lists them in the manifest, and frees them.
 func (t *transfer) copyRest(ctx context.Context) error {
 	checkpoint := func(ctx context.Context, watch int) error {
+		t.supervised(t.reportTroubles)
 		news, err := t.list(ctx, watch)
 		if err != nil {
 			return err
@@ -290,7 +317,7 @@ func (t *transfer) copyRest(ctx context.Context) error {
 			if done || err != nil {
 				return err
 			}
-			if t.Follow && !pace.Sleep(working, pollPeriod) {
+			if t.Follow && !pace.Sleep(working, max(pollPeriod, min(10*t.listingTook, longestPoll))) {
 				return working.Err()
 			}
 		}
@@ -329,7 +356,7 @@ func (t *transfer) pass(ctx context.Context, chosen func(model.Block) bool) (don
 }
 
 func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, chosen func(model.Block) bool) (done bool, err error) {
-	run, err := t.Reader.Run(ctx, t.result.Run)
+	run, err := t.describeRun(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -343,6 +370,7 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 	})
 	// All blocks are listed before any is copied, so that the manifest can say which it lacks.
 	var changed []model.Block
+	began := time.Now()
 	for _, blocks := range t.settled.Missing(ids.Range{End: run.Blocks}) {
 		err := t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: blocks}, func(b model.Block) error {
 			t.tell(func() { t.cuts[b.Block] = b.BlockCut })
@@ -358,6 +386,7 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 			return false, err
 		}
 	}
+	t.listingTook = time.Since(began)
 	for _, b := range changed {
 		if t.visited[b.Block] = revisionOf(b); revisionOf(b).final {
 			t.settled.Add(ids.One(b.Block))
@@ -381,8 +410,12 @@ func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	place := t.place
+	if t.Tables {
+		place = t.placeTable
+	}
 	err := retry(ctx, func() error {
-		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []model.Block{b}, 1, t.place, t.note))
+		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []model.Block{b}, 1, place, t.note))
 	})
 	if err == nil || ctx.Err() != nil || errors.Is(err, destination.ErrBusy) {
 		return cmp.Or(ctx.Err(), err)
@@ -392,6 +425,9 @@ func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	// Blocks that are lost for good must not keep the others from being copied.
 	if t.failures[b.Block] = err; !errors.Is(err, errLost) {
 		t.troubles++
+		if t.Supervisor != nil && !t.run.Drained { // nobody would start the transfer again before the run's end
+			t.putOff.Add(ids.One(b.Block))
+		}
 	}
 	if t.troubles < maxFailures {
 		return nil
@@ -420,14 +456,14 @@ func (t *transfer) note(o outcome) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.own[o.File] = t.own[o.File] || o.File == siteFile(o.block)
+	t.own[o.File] = t.own[o.File] || o.File == siteFile(o.block) || t.Tables
 	o.Adopted = o.File != "" && !t.own[o.File]
 	t.noteRevised(o.Entry)
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)
 	delete(t.apart, o.Block)
-	if t.addFile(o.Entry); o.File != siteFile(o.block) {
+	if t.addFile(o.Entry); o.File != siteFile(o.block) && !t.Tables {
 		t.apart[o.Block] = o.block
 	}
 	r, block := &t.result, ids.One(o.Block)
@@ -451,7 +487,7 @@ func (t *transfer) note(o outcome) error {
 func retry(ctx context.Context, step func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := step()
-		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) || cold(err) ||
+		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) || cold(err) || errors.Is(err, errNotCopied) ||
 			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit) || errors.Is(err, releasestore.ErrLost)
 		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
 			return err

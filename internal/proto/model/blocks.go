@@ -94,6 +94,7 @@ type RunInfo struct {
 	MaskExceptions []MaskException `json:"mask_exceptions,omitempty"`
 	// Moves are those that apply to its undecided events.
 	Moves []Move `json:"moves,omitempty"`
+	RunTransfer
 	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
 	Step time.Duration `json:"-"`
 }

@@ -65,6 +65,8 @@ type Status struct {
 	Storage   Storage   `json:"storage"`
 
 	Costs Costs `json:"costs"`
+	// Transfer is nil if the site has no transfer policy.
+	Transfer *TransferStatus `json:"transfer,omitempty"`
 
 	Nodes []NodeStatus `json:"nodes"` // by role, then index
 	// Metrics is the merge of the last heartbeat of every node, and counts from each process's start. Its histograms

@@ -45,8 +45,8 @@ func (s NodeSelection) check() error {
 		return errors.New(`"roles" goes only with "host" or "rack"`)
 	}
 	for _, role := range s.Roles {
-		if !slices.Contains(site.Roles, role) {
-			return fmt.Errorf("%q is none of the roles %v", role, site.Roles)
+		if !slices.Contains(site.AllRoles, role) {
+			return fmt.Errorf("%q is none of the roles %v", role, site.AllRoles)
 		}
 	}
 	return nil

@@ -19,10 +19,18 @@ const (
 type Free struct {
 	Run    ids.Run                `json:"run"`
 	Blocks map[uint64]model.Freed `json:"blocks"`
+	// Turn is set only by a mover. The request is then refused unless the site's transfer policy allows it.
+	Turn uint64 `json:"turn,omitempty"`
 }
 
 // Free has the stores give up the blocks' events, and returns for how many blocks that is
 // still to do. Repeat it until there are none. A block that was freed before is pointed to its new place.
 func (c *Client) Free(ctx context.Context, request Free) (waiting int, _ error) {
 	return rpc.Do(ctx, c.conn, CallFree, request, 0)
+}
+
+// TrustDestinations lets the site free blocks by itself again, after a destination has lost files. It returns the URLs
+// of the destinations that were not trusted.
+func (c *Client) TrustDestinations(ctx context.Context) ([]string, error) {
+	return rpc.Command(ctx, c.conn, CallTrustDestinations, rpc.None{}, 0)
 }

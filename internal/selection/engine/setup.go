@@ -45,7 +45,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 	}()
 	w := &Worker{engine: e, process: p, warm: make([]bool, len(e.instances))}
 	if err = w.attach(ctx, arena); err == nil && idle {
-		err = lowerPriority(p.Pid)
+		err = LowerPriority(p.Pid)
 	}
 	if err == nil && e.copy != nil { // the set-up may have read a file that had just been changed
 		if err = e.copy.Untouched(); err != nil {

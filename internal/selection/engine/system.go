@@ -16,9 +16,9 @@ import (
 // SCHED_IDLE would give 0.3%, too little for the only thing that frees the buffer.
 const idleNice = 15
 
-// lowerPriority lowers each of a process's threads, since Linux keeps a priority for each. New threads inherit it, and the
+// LowerPriority lowers each of a process's threads, since Linux keeps a priority for each. New threads inherit it, and the
 // second pass finds any that began during the first.
-func lowerPriority(pid int) error {
+func LowerPriority(pid int) error {
 	for range 2 {
 		for _, thread := range threadsOf(pid) {
 			// EACCES means that the priority is lower still, and ESRCH that the thread ended.

@@ -39,6 +39,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	}
 	s.checkEvents(c)
 	s.checkCluster(c)
+	s.checkTransfer(c)
 	s.CheckFor(c, min(s.Cluster.Racks, s.Cluster.Store))
 	if !s.Plays() { // an export brings its own boards, and the site checks against those
 		s.AutoMask.Check(c, s.Detector.Boards)
@@ -127,11 +128,11 @@ func (s Scenario) checkStep(c *yamlfile.Checker, key string, step Step) {
 		c.Require(step.Role == "" && step.Count == 0 && step.Rack == nil && !step.Leader, key, "%s takes no role, count, rack or leader", step.Do)
 		return
 	}
-	yamlfile.OneOf(c, key+".role", step.Role, "readout", "farm", "store", "control")
+	yamlfile.OneOf(c, key+".role", step.Role, "readout", "farm", "store", "control", "mover")
 	c.Require(step.Count > 0 || c.Lines[key+".count"] == 0, key+".count", "must be at least 1")
 	c.Require(!step.Leader || step.Role == "control" || step.Role == "farm", key+".leader", "only control and the farm have a leader")
 	c.Require(!step.Leader || step.Count <= 1 && step.Rack == nil, key+".leader", "names one node, so it takes no count or rack")
 	c.Require(step.Do != Slow || step.Factor > 1 && step.Factor <= 1000, key+".factor", "slow needs a factor above 1, up to 1000")
 	c.Require(step.Do != KillDisk || step.Role == "store", key+".role", "kill_disk is only for stores")
-	c.Require(step.Do != CorruptDisk || step.Role != "farm", key+".role", "a farm node has no data files to corrupt")
+	c.Require(step.Do != CorruptDisk || step.Role != "farm" && step.Role != "mover", key+".role", "a %s node has no data files to corrupt", step.Role)
 }

@@ -100,8 +100,10 @@ func (s Scenario) Marshal() ([]byte, error) {
 	return yaml.Dump(&root, yaml.WithIndent(2), yaml.WithLineWidth(-1))
 }
 
-// Text is Marshal without the error. A scenario is plain data, so marshalling cannot fail.
+// Text is the scenario as it is recorded with a run. That leaves out the transfer policy, which has no bearing on the
+// events. A scenario is plain data, so marshalling cannot fail.
 func (s Scenario) Text() string {
+	s.Transfer = nil
 	text, err := s.Marshal()
 	if err != nil {
 		panic(err)

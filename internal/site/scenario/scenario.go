@@ -32,6 +32,7 @@ type Scenario struct {
 	PageSegments  int             `yaml:"page_segments,omitempty"`  // in a page of the backlog; 0 for the default
 	Play          Play            `yaml:"play,omitempty"`
 	AutoMask      *AutoMask       `yaml:"auto_mask,omitempty,flow"`
+	Transfer      *Transfer       `yaml:"transfer,omitempty"`
 	Keeping       `yaml:",inline"`
 	Upkeep        `yaml:",inline"`
 }

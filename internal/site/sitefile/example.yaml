@@ -17,6 +17,9 @@ store:
 control:
   - {hosts: 127.0.0.1, nodes: 3}
 
+# To have every run copied to long-term storage, and freed from the stores three days later:
+# transfer: {to: [file:///mnt/tape], free: 72h}
+
 # The detector, buffer sizes and generator: a scenario file's path, or its keys.
 scenario:
   rate: 1000

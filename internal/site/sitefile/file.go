@@ -44,6 +44,7 @@ type document struct {
 	Farm        []group   `yaml:"farm"`
 	Store       []group   `yaml:"store"`
 	Control     []group   `yaml:"control"`
+	Mover       []group   `yaml:"mover,omitempty"`
 	Scenario    yaml.Node `yaml:"scenario,omitempty"`
 
 	UnconfinedReleases bool `yaml:"unconfined_releases,omitempty"`
@@ -72,7 +73,7 @@ func (g *group) SetShort(text string) error {
 }
 
 func (f *document) groups() map[site.Role]*[]group {
-	return map[site.Role]*[]group{site.Readout: &f.Readout, site.Farm: &f.Farm, site.Store: &f.Store, site.Control: &f.Control}
+	return map[site.Role]*[]group{site.Readout: &f.Readout, site.Farm: &f.Farm, site.Store: &f.Store, site.Control: &f.Control, site.Mover: &f.Mover}
 }
 
 // Load reads a site file. Paths in it are relative to the file's folder.
@@ -101,6 +102,9 @@ func Parse(path string, text []byte) (*File, error) {
 	}
 	if p := f.BoardProgram; p != nil && len(*p) > 0 && strings.ContainsRune((*p)[0], filepath.Separator) {
 		(*p)[0] = resolve(base, (*p)[0])
+	}
+	if t := f.Transfer; t != nil && len(t.OnFile) > 0 && strings.ContainsRune(t.OnFile[0], filepath.Separator) {
+		t.OnFile[0] = resolve(base, t.OnFile[0])
 	}
 	s := &File{stated: f.stated, Site: &site.Site{Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}}
 	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {

@@ -38,14 +38,19 @@ func (s *File) layOut(f *document, lines yamlfile.Lines) error {
 		}
 	}
 	// Where roles share hosts, stores and control choose the racks: they need the spread.
-	for _, role := range []site.Role{site.Store, site.Control, site.Readout, site.Farm} {
+	for _, role := range []site.Role{site.Store, site.Control, site.Readout, site.Farm, site.Mover} {
 		for i, g := range *groups[role] {
 			if err := l.add(role, g); err != nil {
 				return lines.Errorf(fmt.Sprintf("%s[%d]", role, i), "%v", err)
 			}
 		}
 	}
-	slices.SortStableFunc(l.nodes, func(a, b site.Node) int { return slices.Index(site.Roles, a.Role) - slices.Index(site.Roles, b.Role) })
+	if err := l.completeMovers(s.transferKeys(), lines); err != nil {
+		return err
+	}
+	slices.SortStableFunc(l.nodes, func(a, b site.Node) int {
+		return slices.Index(site.AllRoles, a.Role) - slices.Index(site.AllRoles, b.Role)
+	})
 	s.Nodes, s.Disks = l.nodes, l.disks
 	if slices.ContainsFunc(s.Nodes, func(n site.Node) bool { return n.RackByTurn }) {
 		s.racks = f.Racks

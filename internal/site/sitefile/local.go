@@ -20,9 +20,12 @@ func Local(sc scenario.Scenario, dir string) *File {
 	s := &File{Scenario: sc, GivesScenario: true, Site: &site.Site{ScenarioText: sc.Text(), Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
 	c := sc.Cluster
 	counts := map[site.Role]int{site.Readout: c.Readout, site.Farm: c.Farm, site.Store: c.Store, site.Control: c.Control}
+	if sc.Transfer != nil {
+		counts[site.Mover] = defaultMovers
+	}
 	a, b := 1+rand.IntN(254), rand.IntN(256)
 	k := 0 // processes so far
-	for _, role := range site.Roles {
+	for _, role := range site.AllRoles {
 		for i := range counts[role] {
 			n := site.Node{Role: role, Index: i, Port: site.DefaultPort[role], Rack: i % max(c.Racks, 1)}
 			n.Host = fmt.Sprintf("127.%d.%d.%d", a, (b+k/254)%256, 1+k%254)

@@ -27,6 +27,7 @@ type stated struct {
 	BoardProgram  *command        `yaml:"board_program,omitempty,flow"`
 
 	AutoMask *scenario.AutoMask `yaml:"auto_mask,omitempty,flow"`
+	Transfer *scenario.Transfer `yaml:"transfer,omitempty"`
 
 	scenario.Keeping `yaml:",inline"`
 	scenario.Upkeep  `yaml:",inline"`
@@ -56,6 +57,7 @@ func ConfigOf(sc scenario.Scenario) site.Config {
 	return site.Config{
 		PageSegments:  sc.PageSegments,
 		Upkeep:        sc.SiteUpkeep(),
+		Transfer:      sc.Transfer.Policy(),
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes), Keeping: sc.WithDefaults(),
 		AutoMask: sc.AutoMask.Policy(),
@@ -68,6 +70,7 @@ func (s *File) stateAll() stated {
 		new(s.Boards()), new(s.EventBytes()), &s.PeakRate, &s.ReadoutBuffer, s.stated.PageSegments, &s.Block,
 		new(yamlfile.Bytes(s.BufferBytes)), new(yamlfile.Bytes(s.SpillBytes)), new(command(s.BoardProgram)),
 		cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask),
+		s.stated.Transfer,
 		s.stated.Or(s.Scenario.Keeping),
 		s.stated.Over(s.Scenario.Upkeep),
 	}
@@ -102,6 +105,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	s.Keeping = st.Or(sc.Keeping).WithDefaults()
 	s.AutoMask = cmp.Or(st.AutoMask, sc.AutoMask).Policy()
 	s.Upkeep = st.Over(sc.Upkeep).SiteUpkeep()
+	s.Transfer = s.transferKeys().Policy()
 	if st.Rate != nil {
 		s.Rate, s.PeakRate = *st.Rate, *st.Rate
 	}
@@ -155,6 +159,7 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 	s.stated.Or(s.Scenario.Keeping).CheckFor(c, len(racks))
 	cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask).Check(c, d.Boards)
 	s.stated.Over(s.Scenario.Upkeep).CheckUpkeep(c, len(s.Of(site.Farm)), len(s.Of(site.Store)), len(racks))
+	s.stated.Transfer.Check(c)
 	readouts := len(s.Of(site.Readout))
 	c.Require(readouts <= d.Boards, "readout[0]", "%d readouts are more than the detector's %d boards", readouts, d.Boards)
 	c.Require(cabled == 0 || cabled == d.Boards, "boards", "the readouts are cabled to %d boards, not %d", cabled, d.Boards)

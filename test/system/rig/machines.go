@@ -3,7 +3,6 @@ package rig
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,15 +61,10 @@ control: [N7]
 
 // newMachines writes the files of a site, and starts no node. In layout, N stands for the first three parts of an address.
 func newMachines(t *testing.T, scenario, layout string) *Machines {
-	m := &Machines{Scratch: New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*Program{}}
+	m := NewMachines(t)
 	m.Write("scenario.yaml", scenario)
 	m.Write("site.yaml", "dir: data\nscenario: scenario.yaml"+strings.ReplaceAll(layout, "N", m.Net))
 	m.Run("site init site.yaml", 0)
-	t.Cleanup(func() {
-		for _, p := range m.Programs {
-			_ = p.Wait() // the test's context has ended them
-		}
-	})
 	return m
 }
 

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+func newTransferStatusCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show how far each destination of the site's own transfers is behind",
+		Args:  cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			status, err := c.Control.Status(cmd.Context())
+			if err != nil {
+				return err
+			}
+			transfer := status.Transfer
+			if transfer == nil {
+				return errors.New("this site transfers nothing by itself, since control's site file has no key `transfer`")
+			}
+			err = printRows(o, cmd, transfer.Destinations, "DESTINATION\tWAITING BLOCKS\tWAITING RUNS\tBEHIND\tTROUBLE", func(d model.DestinationStatus) []any {
+				return []any{d.URL, d.WaitingBlocks, d.WaitingRuns, time.Duration(d.BehindS) * time.Second, cmp.Or(d.Loss, d.Trouble, "none")}
+			})
+			notice(cmd, "%s has the turn. %d blocks are at every destination, and wait to be freed.", cmp.Or(transfer.Mover, "NO MOVER"), transfer.FreeableBlocks)
+			if transfer.FreeingTrouble != "" {
+				notice(cmd, "FAILING: %s", transfer.FreeingTrouble)
+			}
+			return err
+		}),
+	}
+}
+
+func newTransferTrustCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "trust",
+		Short: "Let the site free blocks again, after a destination has lost files",
+		Long: `A destination that has lost one file may lose the next, so the site stops freeing blocks
+when it finds such a loss. Give this command once you have made sure that the storage is sound.`,
+		Args: cobra.NoArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			urls, err := c.Control.TrustDestinations(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return o.sayDone(cmd, map[string][]string{"trusted": urls}, "every destination is trusted", "the site trusts %s again", strings.Join(urls, " and "))
+		}),
+	}
+}
+
+// copiedText is the column COPIED of `run list`.
+func copiedText(r model.RunInfo) string {
+	if r.CopiedBlocks == nil {
+		return "-"
+	}
+	return fmt.Sprint(*r.CopiedBlocks)
+}
+
+// freedText is the column FREED of `run list`.
+func freedText(r model.RunInfo) string {
+	if r.FreedUncounted {
+		return fmt.Sprint(r.FreedBlocks, "+")
+	}
+	return fmt.Sprint(r.FreedBlocks)
+}

@@ -1,0 +1,205 @@
+package ledger
+
+// Movers carry out the site's transfer policy. One of them has the *turn* and works, while the others stand by. The turn
+// passes on when its holder falls silent, is taken out of use, or says that it is stuck. Each turn has a higher number
+// than the last, which fences the earlier holder twice: the ledger ignores its reports and its requests to free, and
+// its successor takes its locks at the destinations.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+)
+
+// maxRunsForMover bounds a mover's orders. They have so many runs to copy and so many to free, and the newest run.
+const maxRunsForMover = 128
+
+// movers gives out the turn, and records what its holder reports.
+type movers struct {
+	*txn
+	fills     *fills
+	members   *members
+	answers   *answers
+	history   *history
+	transfers *transfers
+	queries   *queries
+
+	// heard has each mover's last report to this leader, by name.
+	heard map[string]moverWord
+	// listeningSince is the start of the present stretch in which this leader has kept hearing movers. A leader that is new,
+	// or was itself away, cannot tell that the holder has been silent.
+	listeningSince, lastHeard time.Time
+	closings                  map[ids.Run][]closing // see transferlag.go
+}
+
+type moverWord struct {
+	nodeapi.MoverReport
+	at time.Time
+	// lastTurn is the last turn that this leader gave to the mover, or 0.
+	lastTurn uint64
+}
+
+// MoverSync takes a mover's report, and returns its orders.
+func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nodeapi.MoverOrders, _ error) {
+	mv.now = now
+	if m := mv.members.byName[report.Node]; m == nil || m.Node.Role != site.Mover {
+		return none, rpc.ErrNotFound.With("%s is not in control's site file", report.Node)
+	}
+	if err := mv.answers.refuseInDoubt(); err != nil {
+		return none, err
+	}
+	last := mv.heard[report.Node]
+	if mv.answering(last) && cmp.Or(cmp.Compare(report.Boot, last.Boot), cmp.Compare(report.Seq, last.Seq)) < 0 {
+		return none, rpc.ErrConflict.With("control has had a later report from %s; is it running twice?", report.Node)
+	}
+	if now.Sub(mv.lastHeard) > SilentAfter/2 {
+		mv.listeningSince = now
+	}
+	mv.heard[report.Node], mv.lastHeard = moverWord{report, now, last.lastTurn}, now
+	if report.Policy != nodeapi.SumOfPolicy(mv.transfers.policy) {
+		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
+	}
+	current := &mv.transfers.current
+	if report.Turn != 0 && report.Turn == current.Turn {
+		mv.record(report)
+	}
+	if mv.reviewTurn(); current.Mover != report.Node || current.Boot != report.Boot {
+		return none, nil
+	}
+	return mv.orders(), nil
+}
+
+func (mv *movers) answering(word moverWord) bool { return mv.now.Sub(word.at) < SilentAfter }
+
+// fit reports whether a mover could be given the turn.
+func (mv *movers) fit(word moverWord) bool {
+	return mv.answering(word) && word.Policy == nodeapi.SumOfPolicy(mv.transfers.policy) && mv.inUse(word.Node)
+}
+
+func (mv *movers) inUse(name string) bool {
+	m := mv.members.byName[name]
+	return m != nil && m.Standing == model.Present && !m.Drain.InForce()
+}
+
+// reviewTurn passes the turn on, if its holder cannot use it.
+func (mv *movers) reviewTurn() {
+	current := &mv.transfers.current
+	holder, wasHeard := mv.heard[current.Mover]
+	var next moverWord // the fit mover that has waited longest for a turn
+	for _, name := range slices.Sorted(maps.Keys(mv.heard)) {
+		if word := mv.heard[name]; name != current.Mover && mv.fit(word) && (next.Node == "" || word.lastTurn < next.lastTurn) {
+			next = word
+		}
+	}
+	switch {
+	case current.Mover == "" && next.Node == "":
+	case current.Mover == "":
+		mv.giveTurn(next, "no mover had it")
+	case !mv.inUse(current.Mover):
+		mv.giveTurn(next, current.Mover+" is out of use")
+	case wasHeard && mv.answering(holder) && !mv.fit(holder):
+		mv.giveTurn(next, current.Mover+" has another policy than control")
+	case mv.answering(holder) && holder.Boot != current.Boot:
+		mv.giveTurn(holder, "it has restarted")
+	case next.Node == "":
+	case !mv.answering(holder) && mv.now.Sub(mv.listeningSince) >= SilentAfter:
+		mv.giveTurn(next, current.Mover+" is silent")
+	case holder.Stuck && holder.Turn == current.Turn:
+		mv.giveTurn(next, current.Mover+" makes no progress")
+	}
+}
+
+// giveTurn begins a new turn. If to is the zero value, nobody has that turn.
+func (mv *movers) giveTurn(to moverWord, why string) {
+	current := &mv.transfers.current
+	current.Mover, current.Boot, current.Turn = to.Node, to.Boot, mv.next()
+	mv.dirty[moversKey] = current
+	if to.Node != "" {
+		to.lastTurn = current.Turn
+		mv.heard[to.Node] = to
+	}
+	mv.history.record("ledger", "transfer turn", cmp.Or(to.Node, "no mover")+" has the turn, since "+why)
+}
+
+// record stores what the holder of the turn has done.
+func (mv *movers) record(report nodeapi.MoverReport) {
+	tr := mv.transfers
+	for _, c := range report.Copies {
+		if known := tr.of(c.Run).Copies; mv.fills.run(c.Run) != nil && !known[c.URL].Equal(c.RunCopy) {
+			copies := map[string]model.RunCopy{}
+			maps.Copy(copies, known)
+			copies[c.URL] = c.RunCopy
+			tr.change(c.Run).Copies = copies
+		}
+	}
+	for _, spent := range report.Spent {
+		if mv.fills.run(spent.Run) == nil {
+			continue
+		}
+		record := tr.change(spent.Run)
+		if record.Empty.AddSet(spent.Empty); record.Uncounted {
+			record.Freed.AddSet(spent.Freed)
+		}
+	}
+	for _, url := range slices.Sorted(maps.Keys(report.Losses)) {
+		if tr.current.Losses[url] != "" {
+			continue
+		}
+		losses := map[string]string{url: report.Losses[url]}
+		maps.Copy(losses, tr.current.Losses)
+		tr.current.Losses, mv.dirty[moversKey] = losses, &tr.current
+		mv.history.record(report.Node, "transfer loss", report.Losses[url])
+	}
+}
+
+func (mv *movers) orders() nodeapi.MoverOrders {
+	tr := mv.transfers
+	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.distrusted() == ""}
+	var toCopy, toFree int
+	unfinished := func(r *run) bool {
+		needsCopying, needsFreeing := mv.mayNeedCopying(r), len(tr.freeable(r)) > 0
+		if needsCopying {
+			toCopy++
+		}
+		if needsFreeing {
+			toFree++
+		}
+		return needsCopying && (toCopy <= maxRunsForMover || r.Number == lastNumber(mv.fills.runs)) || needsFreeing && toFree <= maxRunsForMover
+	}
+	for _, info := range mv.queries.runsWhere(unfinished) {
+		orders.Runs = append(orders.Runs, nodeapi.RunWork{Run: info, Copies: tr.of(info.Number).Copies, Freeable: tr.freeable(mv.fills.run(info.Number))})
+	}
+	return orders
+}
+
+// mayNeedCopying is a cheap test that passes over the runs which are finished at every destination. Those are most runs.
+func (mv *movers) mayNeedCopying(r *run) bool {
+	tr := mv.transfers
+	sketch, copies := model.RunInfo{Drained: r.drained(), Revisions: r.Revisions, Complete: r.complete}, tr.of(r.Number).Copies
+	lacks := func(d site.Destination) bool { return !copies[d.URL].Done(sketch) }
+	return tr.covers(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
+}
+
+// TrustDestinations records an operator's word that the destinations which have lost files are sound again. It returns
+// their URLs.
+func (mv *movers) TrustDestinations(who string, now time.Time) ([]string, error) {
+	mv.now = now
+	if err := mv.answers.beginChange(); err != nil {
+		return nil, err
+	}
+	current := &mv.transfers.current
+	urls := slices.AppendSeq([]string{}, maps.Keys(current.Losses))
+	slices.Sort(urls)
+	for _, url := range urls {
+		current.Losses, mv.dirty[moversKey] = nil, current
+		mv.history.record(who, "transfer trust", url)
+	}
+	return urls, nil
+}

@@ -1,0 +1,95 @@
+package ledger
+
+// The time at which a block closed is filed on the stores with the block, so the ledger cannot cheaply look up how long
+// the oldest block has waited to be copied. Instead the leader notes how many blocks each run had closed at what time.
+// A destination that has N blocks of a run has been behind since the run had more than N.
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+)
+
+// closing says that a run's closed blocks up to this count closed at about this time.
+type closing struct {
+	count uint64
+	at    time.Time
+}
+
+// noteClosings returns a run's closings, brought up to date. Those that follow each other within a hundredth of the
+// time that the list spans are merged, which keeps the list short through a long outage.
+func noteClosings(list []closing, count uint64, at time.Time) []closing {
+	last := len(list) - 1
+	switch {
+	case last >= 0 && count <= list[last].count:
+	case last >= 0 && at.Sub(list[last].at) < at.Sub(list[0].at)/100:
+		list[last].count = count
+	default:
+		list = append(list, closing{count, at})
+	}
+	return list
+}
+
+// TransferStatus says how the site's own transfers are getting on. It is nil if the site has no transfer policy. Call it
+// every second or so, since it also notes when blocks close.
+func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
+	tr := mv.transfers
+	if len(tr.policy.To) == 0 {
+		return nil
+	}
+	mv.now = now
+	status := &model.TransferStatus{AlarmAfterS: tr.policy.AlarmAfter.Seconds()}
+	for name, word := range mv.heard {
+		if mv.answering(word) && word.Policy != nodeapi.SumOfPolicy(tr.policy) {
+			status.Outdated = append(status.Outdated, name)
+		}
+	}
+	slices.Sort(status.Outdated)
+	var holder moverWord
+	if word := mv.heard[tr.current.Mover]; mv.fit(word) {
+		holder = word
+	}
+	status.Mover, status.FreeingTrouble = holder.Node, holder.FreeingTrouble
+	for _, d := range tr.policy.To {
+		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: tr.current.Losses[d.URL]})
+	}
+	closings := map[ids.Run][]closing{}
+	for _, r := range mv.fills.runs {
+		status.FreeableBlocks += tr.freeable(r).Len()
+		if mv.mayNeedCopying(r) {
+			closings[r.Number] = mv.addLag(status, r, holder.Copies)
+		}
+	}
+	mv.closings = closings
+	return status
+}
+
+// addLag adds what each destination lacks of a run to the status. It returns the run's closings that are still needed.
+func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeapi.CopyReport) []closing {
+	info := mv.queries.info(r)
+	closed := info.Complete + info.Damaged
+	list := noteClosings(mv.closings[r.Number], closed, info.LastClosed)
+	firstNeeded := len(list) - 1
+	for i := range status.Destinations {
+		d := &status.Destinations[i]
+		record := mv.transfers.of(r.Number).Copies[d.URL]
+		copied := record.Current(r.Revisions).Len()
+		if at := slices.IndexFunc(reported, func(c nodeapi.CopyReport) bool { return c.Run == r.Number && c.URL == d.URL }); at >= 0 {
+			copied += reported[at].Unlisted
+		}
+		if info.Drained && !record.Done(info) {
+			if d.WaitingRuns++; closed > 0 {
+				d.BehindS = max(d.BehindS, mv.now.Sub(info.LastClosed).Seconds())
+			}
+		}
+		if copied < closed {
+			oldest := slices.IndexFunc(list, func(c closing) bool { return c.count > copied })
+			d.WaitingBlocks += closed - copied
+			d.BehindS, firstNeeded = max(d.BehindS, mv.now.Sub(list[oldest].at).Seconds()), min(firstNeeded, oldest)
+		}
+	}
+	return list[firstNeeded:]
+}

@@ -1,0 +1,205 @@
+package mover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// gaugeLag is how long the room that freeing has made takes to show in the orders. It passes through a store's
+// heartbeat, so a mover that went on sooner would free for the same excess twice.
+const gaugeLag = 4 * time.Second
+
+// freeing frees blocks by age and by room, during one turn. It belongs to one goroutine.
+type freeing struct {
+	*turn
+	// freers are kept from one round to the next, since each reads its run's releases back only once.
+	freers map[ids.Run]*transfer.Freer
+	// failures has the runs whose last freeing failed. They rest, and hold up no other run.
+	failures map[ids.Run]freeingFailure
+}
+
+type freeingFailure struct {
+	err              error
+	since, notBefore time.Time
+}
+
+func (f *freeing) keepFreeing() {
+	f.freers, f.failures = map[ids.Run]*transfer.Freer{}, map[ids.Run]freeingFailure{}
+	for rest := syncPeriod; pace.Sleep(f.ctx, rest); {
+		rest = f.round()
+		var trouble error
+		if len(f.failures) > 0 {
+			run := slices.Min(slices.Collect(maps.Keys(f.failures)))
+			trouble = fmt.Errorf("freeing run %d: %w", run, f.failures[run].err)
+		}
+		f.locked(func() { f.freeingTrouble = trouble })
+	}
+}
+
+// mayFree is false from the moment when this mover finds a loss, which is before control knows of it.
+func (f *freeing) mayFree() (may bool) {
+	f.locked(func() { may = f.orders.MayFree && len(f.losses) == 0 })
+	return may
+}
+
+// round frees one batch of each run that has blocks due, oldest first. It returns how long to rest before the next.
+func (f *freeing) round() (rest time.Duration) {
+	var orders nodeapi.MoverOrders
+	f.locked(func() { orders = f.orders })
+	runs := slices.DeleteFunc(slices.Clone(orders.Runs), func(work nodeapi.RunWork) bool { return len(work.Freeable) == 0 })
+	settled := func(run ids.Run) bool {
+		return !slices.ContainsFunc(runs, func(work nodeapi.RunWork) bool { return work.Run.Number == run })
+	}
+	maps.DeleteFunc(f.freers, func(run ids.Run, _ *transfer.Freer) bool { return settled(run) })
+	maps.DeleteFunc(f.failures, func(run ids.Run, _ freeingFailure) bool { return settled(run) })
+
+	demand := demand{after: f.policy.FreeAfter, now: orders.Now, excess: maps.Clone(orders.Excess)}
+	if after := f.policy.FreeAfter; after != nil { // each batch reads whole manifests, so blocks are not freed one by one as they come of age
+		rest = min(*after/100, time.Minute)
+	}
+	var fruitless time.Duration // spent in looking through blocks of which none was due
+	for _, work := range runs {
+		run := work.Run.Number
+		if !f.mayFree() || time.Now().Before(f.failures[run].notBefore) {
+			continue
+		}
+		began := time.Now()
+		due, err := f.choose(work, &demand)
+		if len(due) == 0 {
+			fruitless += time.Since(began)
+		} else if err == nil {
+			err = f.free(run, due)
+		}
+		f.note(run, err)
+		if err == nil && len(due) == userapi.MaxFreeBlocks { // the rest of this run comes before any younger block
+			rest = 0
+			break
+		}
+	}
+	if len(orders.Excess) > 0 {
+		rest = gaugeLag
+	}
+	return max(rest, syncPeriod, min(20*fruitless, time.Minute))
+}
+
+// demand says which blocks the policy wants freed now.
+type demand struct {
+	after  *time.Duration
+	now    time.Time        // by control's clock, which also dates the blocks
+	excess map[string]int64 // the bytes that each store still has too many
+}
+
+// horizon returns the blocks of a run that may be due. No block closes before its beam time.
+func (d *demand) horizon(run model.RunInfo) ids.Range {
+	switch {
+	case len(d.excess) > 0 || d.after != nil && *d.after == 0:
+		return archive.AllBlocks
+	case d.after == nil || d.now.Sub(run.Start) < *d.after:
+		return ids.Range{}
+	}
+	return ids.Range{End: uint64((d.now.Sub(run.Start)-*d.after)/run.Block) + 1}
+}
+
+// take reports whether a block is due. If so, its bytes are taken off the excess of the stores that hold it.
+func (d *demand) take(b model.Block) bool {
+	old := d.after != nil && max(d.now.Sub(b.Closed), 0) >= *d.after
+	if !old && !slices.ContainsFunc(b.Archive.Stores, func(store string) bool { return d.excess[store] > 0 }) {
+		return false
+	}
+	for _, store := range b.Archive.Stores {
+		if left := d.excess[store] - b.Archive.Segment.Bytes; left > 0 {
+			d.excess[store] = left
+		} else {
+			delete(d.excess, store)
+		}
+	}
+	return true
+}
+
+var errBatchFull = errors.New("the batch is full")
+
+// choose returns a run's oldest blocks that are due, up to one request's worth. It also notes for control the blocks
+// that turn out to need no freeing.
+func (f *freeing) choose(work nodeapi.RunWork, d *demand) (due []model.Block, err error) {
+	spent := nodeapi.SpentBlocks{Run: work.Run.Number}
+	for _, blocks := range work.Freeable.Within(d.horizon(work.Run)) {
+		err = f.mover.reader.EachBlock(f.ctx, archive.Query{Run: work.Run.Number, Blocks: blocks}, func(b model.Block) error {
+			switch {
+			case len(due) == userapi.MaxFreeBlocks || !d.horizon(work.Run).Has(b.Block):
+				return errBatchFull
+			case b.State != model.Complete:
+			case b.Freed != nil:
+				spent.Freed.Add(ids.One(b.Block))
+			case b.Archive == nil:
+				spent.Empty.Add(ids.One(b.Block))
+			case b.Freeable() && d.take(b):
+				due = append(due, b)
+			}
+			return nil
+		})
+		if err != nil {
+			break
+		}
+	}
+	if len(spent.Empty) > 0 || len(spent.Freed) > 0 && work.Run.FreedUncounted {
+		f.locked(func() { f.spent = append(f.spent, spent) })
+	}
+	if errors.Is(err, errBatchFull) {
+		err = nil
+	}
+	return due, err
+}
+
+// free reads blocks back from every destination, and frees them into the first one that has archives.
+func (f *freeing) free(run ids.Run, blocks []model.Block) error {
+	if f.freers[run] == nil {
+		home := slices.IndexFunc(f.policy.To, func(to site.Destination) bool { return to.Format == "" })
+		var configs []transfer.Config
+		for i, to := range f.policy.To {
+			c := f.config(run, to)
+			c.Free, c.FirstRun = i == home, ids.Run(f.policy.FromRun)
+			configs = append(configs, c)
+		}
+		freer, err := transfer.NewFreer(f.ctx, configs)
+		if err != nil {
+			return err
+		}
+		f.freers[run] = freer
+	}
+	return f.freers[run].Free(f.ctx, blocks)
+}
+
+// note records how the freeing of a run went. A loss is handed to the run's job, which copies the file again.
+func (f *freeing) note(run ids.Run, err error) {
+	since := cmp.Or(f.failures[run].since, time.Now())
+	if delete(f.failures, run); err == nil || f.ctx.Err() != nil {
+		return
+	}
+	f.mover.Log.Warn("blocks could not be freed", "run", run, "error", err)
+	delete(f.freers, run)
+	loss, isLoss := errors.AsType[*transfer.LossError](err)
+	if !isLoss {
+		f.failures[run] = freeingFailure{err, since, time.Now().Add(restAfterFailing(since))}
+		return
+	}
+	f.locked(func() {
+		if j := f.jobs[jobKey{run, loss.To}]; j != nil {
+			if j.noteLoss(loss); j.stop != nil {
+				j.stop() // only a new attempt looks again at files that it has placed
+			}
+		}
+	})
+}

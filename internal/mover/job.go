@@ -1,0 +1,239 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/export"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/site"
+)
+
+// A job that has failed rests for a quarter of the time that it has been failing, within these limits.
+const leastRest, mostRest = time.Second, 10 * time.Minute
+
+func restAfterFailing(since time.Time) time.Duration {
+	return min(max(time.Since(since)/4, leastRest), mostRest)
+}
+
+// job copies one run to one destination, in as many attempts as that takes. It is the transfer.Supervisor of each attempt.
+// The turn's mutex guards its fields. Reports share its sets, so those are replaced and never changed.
+type job struct {
+	turn   *turn
+	number ids.Run
+	to     site.Destination
+
+	run      model.RunInfo // as control last described it
+	has      model.RunCopy // as control is to record it
+	unlisted ids.Set       // blocks that have been read back, and that no manifest lists yet
+	doubted  ids.Set       // blocks that the manifest may list, although their files have been found lost
+	hasLost  bool          // the destination has lost one of the run's files, so the next attempt reads all of them back
+
+	stop         context.CancelFunc // nil unless an attempt is under way
+	hook         *hook              // of that attempt; nil if the site has no hook
+	resumed      bool               // that attempt has written a manifest
+	failingSince time.Time          // when the first attempt ended that no progress has followed
+	notBefore    time.Time
+	lastFailure  error // with which that or a later attempt ended
+	obstacle     error // that the present attempt has met
+}
+
+// hasWork reports whether an attempt would have anything to do now.
+func (j *job) hasWork() bool {
+	if j.run.Drained {
+		return !j.has.Done(j.run)
+	}
+	copied := j.has.Current(j.run.Revisions).Len()
+	if j.stop != nil {
+		copied += j.unlisted.Len()
+	}
+	return copied < j.run.Complete+j.run.Damaged
+}
+
+func (j *job) trouble() error {
+	if j.hasWork() && j.lastFailure != nil {
+		return j.lastFailure
+	} else if j.hook != nil {
+		return cmp.Or(j.obstacle, j.hook.failure)
+	}
+	return j.obstacle
+}
+
+// progressed notes that the job has done something that it had not done before.
+func (j *job) progressed() {
+	j.failingSince, j.lastFailure = time.Time{}, nil
+	delete(j.turn.waitingSince, j.to.URL)
+}
+
+// start begins an attempt.
+func (j *job) start() {
+	ctx, stop := context.WithCancel(j.turn.ctx)
+	j.stop, j.unlisted, j.resumed = stop, nil, false
+	if len(j.turn.policy.OnFile) > 0 {
+		j.hook = newHook(j)
+	}
+	j.turn.working.Go(func() {
+		defer stop()
+		err := j.attempt(ctx)
+		log := j.turn.mover.Log.With("run", j.number, "to", j.to.URL)
+		if err == nil {
+			log.Info("the run is transferred")
+		} else if ctx.Err() == nil {
+			log.Warn("the transfer failed, and will be tried again", "error", err)
+		}
+		j.turn.locked(func() { j.ended(err, ctx.Err() != nil) })
+	})
+}
+
+// ended notes the outcome of an attempt. Even one that succeeded is followed by a rest, in case it has left work.
+func (j *job) ended(err error, stopped bool) {
+	j.stop, j.hook, j.obstacle, j.unlisted = nil, nil, nil, nil
+	if stopped {
+		return
+	}
+	j.has.Finished, j.lastFailure = err == nil, err
+	j.failingSince = cmp.Or(j.failingSince, time.Now())
+	j.notBefore = time.Now().Add(restAfterFailing(j.failingSince))
+}
+
+// attempt follows the run to its end, and has the hook called for its files.
+func (j *job) attempt(ctx context.Context) error {
+	c := j.turn.config(j.number, j.to)
+	c.Follow, c.Supervisor, c.Progress = true, j, j.placed
+	if c.Tables {
+		maker, discard, err := j.newMaker(ctx, c)
+		if err != nil {
+			return err
+		}
+		defer discard()
+		c.Maker = maker
+	}
+	copyRun := func() error {
+		_, err := transfer.Run(ctx, c)
+		return err
+	}
+	if j.hook == nil {
+		return copyRun()
+	}
+	return j.hook.accompany(ctx, copyRun)
+}
+
+// newMaker returns a maker of the job's tables, and a function that closes it and removes its folder.
+func (j *job) newMaker(ctx context.Context, c transfer.Config) (_ *export.Maker, discard func(), err error) {
+	config := export.Config{Reader: c.Reader, Run: c.Run, Workers: c.Workers, Format: export.Format(j.to.Format), Stream: j.to.Stream, Columns: j.to.Columns}
+	if j.to.Payloads {
+		detector, err := c.Reader.Detector(ctx, c.Run)
+		if err != nil {
+			return nil, nil, err
+		}
+		for board := range detector.Boards {
+			config.Payloads = append(config.Payloads, board)
+		}
+	}
+	scratch := j.turn.mover.scratch
+	if err = os.MkdirAll(scratch, 0o750); err == nil {
+		config.Dir, err = os.MkdirTemp(scratch, "")
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	maker, err := export.NewMaker(ctx, config)
+	if err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(config.Dir))
+	}
+	return maker, func() {
+		maker.Close()
+		_ = os.RemoveAll(config.Dir) // the mover's next start removes what this cannot
+	}, nil
+}
+
+// placed is called for each block whose file an attempt has found or put at the destination.
+func (j *job) placed(p transfer.Progress) {
+	j.turn.mu.Lock()
+	defer j.turn.mu.Unlock()
+	block := ids.Of(ids.One(p.Block))
+	j.doubted = j.doubted.Minus(block)
+	if !p.Resumed {
+		j.has.Announced = j.has.Announced.Minus(block) // the file is new
+	}
+	if !j.has.Current(j.run.Revisions).Has(p.Block) {
+		j.unlisted = with(j.unlisted, p.Block)
+		j.progressed()
+	}
+}
+
+// with returns a copy of a set, with one more block.
+func with(blocks ids.Set, block uint64) ids.Set {
+	blocks = blocks.Clone()
+	blocks.Add(ids.One(block))
+	return blocks
+}
+
+// Run is as in transfer.Supervisor.
+func (j *job) Run() (run model.RunInfo) {
+	j.turn.locked(func() { run = j.run })
+	return run
+}
+
+// Verified is as in transfer.Supervisor.
+func (j *job) Verified(block uint64) (verified bool) {
+	j.turn.locked(func() { verified = j.has.Complete.Has(block) && !j.hasLost })
+	return verified
+}
+
+// Troubled is as in transfer.Supervisor.
+func (j *job) Troubled(err error) { j.turn.locked(func() { j.obstacle = err }) }
+
+// Listed is as in transfer.Supervisor.
+func (j *job) Listed(m transfer.Manifest) {
+	var complete, damaged ids.Set
+	for _, e := range m.Blocks {
+		if e.State == model.Complete {
+			complete.Add(ids.One(e.Block))
+		} else {
+			damaged.Add(ids.One(e.Block))
+		}
+	}
+	j.turn.mu.Lock()
+	defer j.turn.mu.Unlock()
+	// An attempt's first manifest has every complete block of the one that it found, apart from those that Lost was told of.
+	// If it lacks others, the earlier manifest has gone. The likely cause is that this machine lacks the destination's mount.
+	if dropped := j.has.Complete.Minus(complete); len(dropped) > 0 && !j.resumed {
+		j.noteLoss(&transfer.LossError{Folder: j.folderURL(), File: destination.ManifestName, Blocks: dropped})
+	}
+	j.has.Complete, j.has.Damaged = complete.Minus(j.doubted), damaged.Minus(j.doubted)
+	j.has.Revisions, j.has.Finished, j.resumed = m.Run.Revisions, false, true
+	j.unlisted = j.unlisted.Minus(complete).Minus(damaged)
+	if j.hook != nil {
+		j.hook.take(m)
+	}
+}
+
+// folderURL is that of the run's folder at the destination.
+func (j *job) folderURL() string {
+	folder, err := transfer.RunFolder(j.to.URL, j.number)
+	if err != nil { // the site file's check has passed, so this cannot happen
+		return j.to.URL
+	}
+	return folder.URL()
+}
+
+// Lost is as in transfer.Supervisor.
+func (j *job) Lost(loss *transfer.LossError) { j.turn.locked(func() { j.noteLoss(loss) }) }
+
+// noteLoss takes lost blocks off the record, and has the loss reported. A block that is already off the record is not
+// reported again, or an operator could never trust a destination that has lost an only copy.
+func (j *job) noteLoss(loss *transfer.LossError) {
+	if loss.File != "" || len(j.has.Current(j.has.Revisions).Intersect(loss.Blocks)) > 0 {
+		j.turn.losses[j.to.URL] = cmp.Or(j.turn.losses[j.to.URL], loss.Error())
+	}
+	j.has.Complete, j.has.Damaged, j.has.Finished = j.has.Complete.Minus(loss.Blocks), j.has.Damaged.Minus(loss.Blocks), false
+	j.doubted.AddSet(loss.Blocks)
+	j.hasLost = true
+}

@@ -1,0 +1,193 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// runsAtOnce is how many runs are copied to one destination at a time.
+	runsAtOnce = 3
+	// maxTroubleBytes bounds an error's text in a report. The mover's log has all of it.
+	maxTroubleBytes = 600
+)
+
+// turn is a mover's work during one turn. Nothing of it is carried over to a later turn.
+type turn struct {
+	destination.Turn
+	mover   *mover
+	policy  site.Transfer
+	began   time.Time
+	ctx     context.Context
+	end     context.CancelFunc
+	working sync.WaitGroup
+
+	// mu guards the fields below, and those of every job. It is never held during I/O.
+	mu     sync.Mutex
+	orders nodeapi.MoverOrders // the latest
+	jobs   map[jobKey]*job
+	// waitingSince has, for each destination that has work waiting, the time since which it has made no progress.
+	waitingSince map[string]time.Time
+	longestWait  time.Duration
+	// These wait for the next report.
+	losses         map[string]string
+	spent          []nodeapi.SpentBlocks
+	freeingTrouble error
+}
+
+type jobKey struct {
+	run ids.Run
+	url string
+}
+
+func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn {
+	t := &turn{
+		Turn: destination.Turn{Site: orders.Ledger, Number: orders.Turn}, mover: m, policy: m.Site.Transfer, began: time.Now(),
+		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{}, losses: map[string]string{},
+	}
+	t.ctx, t.end = context.WithCancel(ctx)
+	if t.policy.Frees() {
+		t.working.Go((&freeing{turn: t}).keepFreeing)
+	}
+	return t
+}
+
+func (t *turn) locked(fn func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fn()
+}
+
+// await waits for the turn's work to end, but no longer than limit.
+func (t *turn) await(limit time.Duration) {
+	ended, cancel := context.WithTimeout(context.Background(), limit)
+	go func() {
+		defer cancel()
+		t.working.Wait()
+	}()
+	<-ended.Done()
+}
+
+// config returns what every transfer of this turn has in common.
+func (t *turn) config(run ids.Run, to site.Destination) transfer.Config {
+	m := t.mover
+	return transfer.Config{
+		Reader: m.reader, Control: m.Control, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
+		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
+		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
+	}
+}
+
+// describe adds the turn's progress to a report.
+func (t *turn) describe(report *nodeapi.MoverReport) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	report.Turn, report.Losses, report.Spent = t.Number, maps.Clone(t.losses), slices.Clone(t.spent)
+	report.Troubles, report.FreeingTrouble = map[string]string{}, troubleText(t.freeingTrouble)
+	for _, work := range t.orders.Runs {
+		for _, to := range t.policy.To {
+			j := t.jobs[jobKey{work.Run.Number, to.URL}]
+			if len(j.unlisted) > 0 || !j.has.Equal(work.Copies[to.URL]) {
+				report.Copies = append(report.Copies, nodeapi.CopyReport{Run: work.Run.Number, URL: to.URL, RunCopy: j.has, Unlisted: j.unlisted.Len()})
+			}
+			if text := troubleText(j.trouble()); text != "" {
+				report.Troubles[to.URL] = cmp.Or(report.Troubles[to.URL], fmt.Sprintf("run %d to %s: %s", work.Run.Number, to.URL, text))
+			}
+		}
+	}
+}
+
+// troubleText shortens an error for a report. It passes over outages of the site itself, which have alarms of their own.
+func troubleText(err error) string {
+	if err == nil || archive.Away(err) {
+		return ""
+	}
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return strings.ToValidUTF8(line[:min(len(line), maxTroubleBytes)], "")
+}
+
+// delivered forgets the news that control has now recorded.
+func (t *turn) delivered(report nodeapi.MoverReport) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spent = t.spent[len(report.Spent):]
+	t.orders.MayFree = t.orders.MayFree && len(report.Losses) == 0 // until the reply to that report is followed
+	maps.DeleteFunc(t.losses, func(url, _ string) bool { return report.Losses[url] != "" })
+}
+
+// follow makes sure that there is a job for each destination and each run of the orders, and starts those that have work.
+func (t *turn) follow(orders nodeapi.MoverOrders, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.orders = orders
+	jobs := map[jobKey]*job{}
+	for _, to := range t.policy.To {
+		var queue []*job
+		for _, work := range orders.Runs {
+			key := jobKey{work.Run.Number, to.URL}
+			j := t.jobs[key]
+			if j == nil {
+				j = &job{turn: t, number: key.run, to: to, has: work.Copies[to.URL]}
+			}
+			j.run, jobs[key], queue = work.Run, j, append(queue, j)
+		}
+		t.schedule(to.URL, queue, now)
+	}
+	for key, j := range t.jobs {
+		if jobs[key] == nil && j.stop != nil {
+			j.stop()
+		}
+	}
+	t.jobs = jobs
+}
+
+// schedule starts the jobs of one destination, which are given oldest first. The newest run that has work goes first, so
+// that the destination keeps up with the beam while it catches up on a backlog.
+func (t *turn) schedule(url string, jobs []*job, now time.Time) {
+	waiting := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.hasWork() })
+	if len(waiting) == 0 {
+		delete(t.waitingSince, url)
+		return
+	}
+	t.waitingSince[url] = cmp.Or(t.waitingSince[url], now)
+	running := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.stop == nil })
+	newest := waiting[len(waiting)-1]
+	for _, j := range slices.Concat([]*job{newest}, waiting) {
+		if j.stop != nil || now.Before(j.notBefore) {
+			continue
+		}
+		if j == newest || len(running) < runsAtOnce {
+			j.start()
+			running = append(running, j)
+		} else if idle := slices.IndexFunc(running, func(j *job) bool { return !j.hasWork() && len(j.unlisted) == 0 }); idle >= 0 {
+			running[idle].stop() // it only waits for stage two, which may take days
+		}
+	}
+}
+
+// stuckFor returns the longest time for which any destination has had work waiting and made no progress.
+func (t *turn) stuckFor(now time.Time) (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, since := range t.waitingSince {
+		longest = max(longest, now.Sub(since))
+	}
+	t.longestWait = max(t.longestWait, longest)
+	return longest
+}
+
+// excuse keeps an outage of control from counting as this mover's lack of progress.
+func (t *turn) excuse() { t.locked(func() { clear(t.waitingSince) }) }

@@ -1,0 +1,100 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// Freer frees blocks of one run that earlier transfers have copied to several destinations. Days may have passed since,
+// so it first reads each block's file back again from every destination. It writes nothing there, and so takes no lock.
+type Freer struct {
+	places []*transfer
+	home   *transfer // the place from which the site will read the events
+}
+
+// NewFreer takes a Config for each destination. Exactly one must have Free set, and that one must hold archives.
+func NewFreer(ctx context.Context, configs []Config) (*Freer, error) {
+	f := &Freer{}
+	for _, c := range configs {
+		t := newTransfer(c)
+		if err := t.openDestination(ctx); err != nil {
+			return nil, err
+		}
+		if f.places = append(f.places, t); c.Free {
+			f.home = t
+		}
+	}
+	return f, f.home.checkOtherRuns(ctx)
+}
+
+// Free returns once the stores have given up the events of some complete blocks. It frees none of them unless all are
+// intact at every destination. Its error is a *LossError if a destination has lost something.
+func (f *Freer) Free(ctx context.Context, blocks []model.Block) error {
+	group, checking := errgroup.WithContext(ctx)
+	for _, t := range f.places {
+		group.Go(func() error { return t.checkHolds(checking, blocks) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var batch []outcome
+	for _, b := range blocks {
+		e := f.home.listed(b.Block)
+		batch = append(batch, outcome{Progress: Progress{Entry: e}, block: b, free: &model.Freed{URL: f.home.to.URL(), Segment: b.Archive.Segment, SHA256: e.SHA256}})
+	}
+	return f.home.freeListed(ctx, batch)
+}
+
+// checkHolds fails unless the manifest lists the blocks as they are now, and their files and releases read back intact.
+func (t *transfer) checkHolds(ctx context.Context, blocks []model.Block) error {
+	m, err := readManifest(ctx, t.to)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errGarbled) || errors.Is(err, errAltered) {
+		return t.loss(destination.ManifestName, nil)
+	} else if err != nil {
+		return err
+	} else if err := t.checkOwn(m); err != nil {
+		return err
+	}
+	clear(t.entries)
+	for _, e := range m.Blocks {
+		t.entries[e.Block], t.own[e.File] = e, true
+	}
+	group, checking := errgroup.WithContext(ctx)
+	group.SetLimit(t.Workers)
+	for _, b := range blocks {
+		group.Go(func() error { return t.checkHoldsBlock(checking, b) })
+	}
+	if err := group.Wait(); err != nil || t.Tables {
+		return err
+	}
+	t.releases.listed = m.Releases
+	t.placeReleases(ctx, &m)
+	if lost := t.releases.lost; len(lost) > 0 {
+		return t.loss(lost[0], nil)
+	}
+	_, err = t.checkReleases(ctx)
+	return err
+}
+
+func (t *transfer) checkHoldsBlock(ctx context.Context, b model.Block) error {
+	e, lost := t.listed(b.Block), t.loss("", ids.Of(ids.One(b.Block)))
+	if e.File == "" {
+		return lost
+	}
+	if e.State != b.State || e.Revision != b.Revision || !t.Tables && e.File != siteFile(b) {
+		return fmt.Errorf("%s does not yet have the present revision of block %d", t.to.URL(), b.Block)
+	}
+	err := t.verifyAgain(ctx, b, e)
+	if spoiled(err) || unreadable(err) {
+		return lost
+	}
+	return err
+}

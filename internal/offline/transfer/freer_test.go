@@ -1,0 +1,98 @@
+package transfer_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/offline/export"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// tables returns a rig for a second destination of the same run, and the Config that writes Parquet tables there.
+func (r rig) tables() (rig, transfer.Config) {
+	r.to = r.TempDir()
+	maker, err := export.NewMaker(r.Context(), export.Config{Reader: r.Reader, Run: 1, Format: export.Parquet, Dir: r.TempDir(), Columns: []string{"event"}, Workers: 2})
+	r.must(err)
+	r.Cleanup(maker.Close)
+	c := r.config(false)
+	c.Tables, c.Maker = true, maker
+	return r, c
+}
+
+func (r rig) run(c transfer.Config) transfer.Result {
+	r.Helper()
+	result, err := transfer.Run(r.Context(), c)
+	r.must(err)
+	return result
+}
+
+func TestAFreerFreesNothingUnlessEveryDestinationStillHasIt(t *testing.T) {
+	r := newRig(t)
+	second, tables := r.tables()
+	blocks := []model.Block{r.Block(0), r.Block(1), r.Block(2)}
+	free := func() error {
+		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{tables, r.config(true)})
+		r.must(err)
+		return freer.Free(r.Context(), blocks)
+	}
+	for _, place := range []rig{r, second} {
+		for name, damage := range map[string]func(){
+			"a flipped bit":   func() { place.spoil(1) },
+			"a lost file":     func() { r.must(os.Remove(place.path(place.manifest().Blocks[1].File))) },
+			"a lost manifest": func() { r.must(os.Remove(place.path("manifest.json"))) },
+		} {
+			r.run(r.config(false))
+			r.run(tables)
+			damage()
+			err := free()
+			if loss, ok := errors.AsType[*transfer.LossError](err); !ok || loss.To != "file://"+place.to || r.Block(0).Freed != nil || r.Block(1).Freed != nil {
+				t.Fatalf("after %s in %s: %v", name, place.to, err)
+			}
+		}
+	}
+	r.run(tables)
+	if r.must(free()); r.Block(1).Freed == nil || !strings.Contains(r.Block(1).Freed.URL, r.to) {
+		t.Errorf("block 1 is freed as %+v", r.Block(1).Freed)
+	}
+}
+
+func TestATableIsReplacedByALaterRevisionAndNeverByLess(t *testing.T) {
+	r := newRig(t)
+	revise := r.CloseWithDeadTime(t, 1)
+	r, tables := r.tables()
+	wantRows := func(copied int, rows uint64) {
+		t.Helper()
+		result := r.run(tables)
+		files, _ := filepath.Glob(r.path("*block000001*"))
+		if e := r.manifest().Blocks[1]; result.Copied != copied || *e.Rows != rows || len(files) != 1 {
+			t.Fatalf("%+v gives %d rows in %v, want %d copied and %d rows", result, *e.Rows, files, copied, rows)
+		}
+	}
+	part := r.Block(1).Counts.Saved
+	wantRows(4, part)
+	wantRows(0, part)
+	revise()
+	whole := r.Block(1).Counts.Saved
+	if wantRows(1, whole); whole <= part {
+		t.Fatal("the revision adds no event")
+	}
+	r.WriteOff(t, 1)
+	wantRows(0, whole)
+
+	r.wantRefused("cannot hold both archives and tables")
+	if _, err := transfer.Open(r.Context(), tables.To, 1); err == nil || !strings.Contains(err.Error(), "holds tables") {
+		t.Errorf("reading it as a run gives %v", err)
+	}
+}
+
+func TestAManifestWithAnUnknownKeyIsNotRewritten(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	_, rest, _ := strings.Cut(string(r.read(r.path("manifest.json"))), ",") // without its checksum
+	r.must(os.WriteFile(r.path("manifest.json"), []byte(`{"summaries_of_a_later_version": [],`+rest), 0o600))
+	r.wantRefused("later version of Kestrel")
+}

@@ -1,0 +1,73 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// Supervisor follows a transfer that the site runs by itself, where a user would watch the command's output. Its methods
+// may be called from several goroutines at once.
+type Supervisor interface {
+	// Run describes the run as it was a moment ago, which saves the transfer from asking control for the list of runs.
+	Run() model.RunInfo
+	// Verified reports whether a block's file is on record as read back. A transfer that resumes then checks only its size.
+	Verified(block uint64) bool
+	// Listed is called with each manifest, once that has been read back.
+	Listed(Manifest)
+	// Lost is called when a file that had been read back has gone or changed.
+	Lost(*LossError)
+	// Troubled is called now and then with an error that keeps some block or release from being copied, or with nil.
+	Troubled(error)
+}
+
+// LossError says that a destination has lost or altered a file that had been read back from it.
+type LossError struct {
+	To     string  // as in Config
+	Folder string  // the URL of the run's folder
+	Blocks ids.Set // those that must be copied again
+	File   string  // set if the file is not a block's
+}
+
+func (e *LossError) Error() string {
+	return fmt.Sprintf("%s has lost or altered %s, which had been verified there", e.Folder, cmp.Or(e.File, "the file of block "+archive.RangesText(e.Blocks)))
+}
+
+func (t *transfer) loss(file string, blocks ids.Set) *LossError {
+	return &LossError{To: t.To, Folder: t.to.URL(), Blocks: blocks, File: file}
+}
+
+// supervised calls tell if the transfer has a Supervisor.
+func (t *transfer) supervised(tell func(Supervisor)) {
+	if t.Supervisor != nil {
+		tell(t.Supervisor)
+	}
+}
+
+// describeRun returns the run's present state.
+func (t *transfer) describeRun(ctx context.Context) (run model.RunInfo, err error) {
+	if t.Supervisor != nil {
+		run = t.Supervisor.Run()
+	} else {
+		run, err = t.Reader.Run(ctx, cmp.Or(t.result.Run, t.Run))
+	}
+	run.RunTransfer = model.RunTransfer{} // the manifest has no use for these counts, which change as it is written
+	return run, err
+}
+
+// reportTroubles tells the Supervisor of the first failure that stands.
+func (t *transfer) reportTroubles(s Supervisor) {
+	first := t.releases.failure()
+	t.tell(func() {
+		if len(t.failures) > 0 {
+			first = t.failures[slices.Min(slices.Collect(maps.Keys(t.failures)))]
+		}
+	})
+	s.Troubled(first)
+}
