@@ -220,7 +220,13 @@ func TestABusyEventIsParkedWholeAndUnjudgedOnlyOnTheDispatchersWord(t *testing.T
 	if _, whole := event.Parse(d.Parcel.Events[1].Data, 1, 6, 8); !whole {
 		t.Error("it is parked in part")
 	}
-	d = (&driver{spoil: shower}).run(wire.Assign{ParkBusy: true})
+	everywhere := func(id uint64, board int, fragment []byte) []byte {
+		if id == 6 {
+			return event.AppendFragment(nil, uint16(board), 1, id, 7, make([]byte, fragmentBytes))
+		}
+		return fragment
+	}
+	d = (&driver{spoil: everywhere}).run(wire.Assign{ParkBusy: true})
 	if v, _ := d.Parcel.Sheet.Find(6); v.Reason != parcel.Unjudged || !v.Held || d.Result.Unjudged != 1 || slices.Contains(d.judgedWhole, 6) {
 		t.Errorf("built in one step it has %+v, with %d unjudged and %v judged", v, d.Result.Unjudged, d.judgedWhole)
 	}
