@@ -37,6 +37,9 @@ func choosingNodes(o *options, cmd *cobra.Command, run func(*cobra.Command, *con
 				return fmt.Errorf("--role takes some of %v, not %q", site.AllRoles, role)
 			}
 		}
+		if wait, _ := cmd.Flags().GetDuration("wait"); wait < 0 { // 0 for a command without that flag
+			return errors.New("--wait must not be negative")
+		}
 		switch byName, byHost, byRack := len(names) > 0, nodes.Host != "", nodes.Rack != nil; {
 		case byName == (byHost || byRack), byHost && byRack, !byHost && cmd.Flags().Changed("host"):
 			return errors.New("choose the nodes in one way: by names such as store-2 or 'farm-[10-19]', by --host, or by --rack")

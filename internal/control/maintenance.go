@@ -50,6 +50,9 @@ func (l *leader) resume(c caller, request userapi.ResumeNodes) (userapi.NodeName
 		}
 		reply.Nodes = namesOf(chosen)
 		_, err = ledger.Once(lg, c.command, func() (rpc.None, error) {
+			if err := roll.checkNotExpired(chosen); err != nil && request.Restarted {
+				return rpc.None{}, err
+			}
 			down := namesWhere(chosen, func(m ledger.Member) bool { return roll.awaited(m, request.Restarted) })
 			if len(down) > 0 && !request.Force {
 				return rpc.None{}, rpc.ErrNotReady.With("not back yet: %s. The drain goes on. To end it without them, so that repair replaces any copies that they hold, "+
@@ -59,6 +62,17 @@ func (l *leader) resume(c caller, request userapi.ResumeNodes) (userapi.NodeName
 		})
 		return reply, err
 	})
+}
+
+// checkNotExpired fails if some nodes are down and none is drained. A script must not take that for a finished reboot.
+func (c rollCall) checkNotExpired(chosen []ledger.Member) error {
+	down := namesWhere(chosen, func(m ledger.Member) bool {
+		return m.Standing == model.Present && c.answered[m.Node.Name()].Heartbeat == nil
+	})
+	if len(down) == 0 || slices.ContainsFunc(chosen, func(m ledger.Member) bool { return m.Drain.InForce() }) {
+		return nil
+	}
+	return rpc.ErrConflict.With("down, and not drained: %s. If there was a drain, it has ended; see `kestrel history`", view.SomeOf(down))
 }
 
 // awaited reports whether a drained node has yet to come back. A farm node is never ready while it is drained, and a

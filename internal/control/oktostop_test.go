@@ -79,3 +79,15 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {
+	chosen, roll := smallSite()[:1], rollCall{answered: map[string]pulse{}}
+	if roll.checkNotExpired(chosen) == nil {
+		t.Error("a node that is down, and not drained, counts as restarted")
+	}
+	roll.answered["readout-0"] = pulse{Heartbeat: &nodeapi.Heartbeat{Boot: 7}}
+	chosen[0].Drain = model.Drain{Until: time.Unix(1, 0), Boot: 7}
+	if roll.checkNotExpired(chosen) != nil || !roll.awaited(chosen[0], true) || roll.awaited(chosen[0], false) {
+		t.Error("a drained node that has not stopped yet is misjudged")
+	}
+}

@@ -71,7 +71,7 @@ func TestARackIsDrainedAndRebootedUnderBeamWithNothingCopied(t *testing.T) {
 	for _, name := range machines {
 		m.StartNode(name, "")
 	}
-	m.Do(fmt.Sprint("node resume --wait 2m --rack ", rack))
+	m.Do(fmt.Sprint("node resume --restarted --wait 2m --rack ", rack))
 	m.Do(fmt.Sprint("node ok-to-stop --wait 2m --rack ", other))
 	m.Do("stage2 resume")
 	m.Do("run stop --drain")

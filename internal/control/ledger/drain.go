@@ -199,7 +199,7 @@ func (up *upkeep) recallFarm() {
 	recalled := slices.ContainsFunc(ms.drained, runs)
 	if recalled {
 		for _, m := range ms.byName {
-			if runs(m) && !m.Drain.InForce() {
+			if runs(m) && !m.Drain.InForce() && !ms.lostToDispatcher(m) {
 				recalled = false
 				break
 			}
@@ -212,6 +212,12 @@ func (up *upkeep) recallFarm() {
 	}
 	ms.farmRecalled = recalled
 	up.orders.revise()
+}
+
+// lostToDispatcher reports whether a farm node has missed heartbeats, and the dispatcher lacks it too. That shows its
+// death seconds before its silence alone does.
+func (ms *members) lostToDispatcher(m *member) bool {
+	return ms.buildersAt.Sub(m.beatAt) > ms.notice() && !ms.builders.Has(uint64(m.Node.Index))
 }
 
 // getsWork reports whether a farm node is to be given slices and leases, and may host the dispatcher.

@@ -246,7 +246,7 @@ func TestDrainedFarmNodesTakeTheBeamWhileNoOthersRun(t *testing.T) {
 	r := newRig(t, 2)
 	r.withFarm(time.Second, 0, 1)
 	r.drainNodes("farm-0", time.Hour)
-	if r.withFarm(2*SilentAfter, 0); len(r.Orders().Retired) > 0 {
+	if r.withFarm(time.Second, 0); len(r.Orders().Retired) > 0 {
 		t.Error("with farm-1 dead, farm-0 still gets no work")
 	}
 	if r.withFarm(time.Second, 0, 1); len(r.Orders().Retired) == 0 {

@@ -117,7 +117,7 @@ func (r ResumeNodes) check() error {
 
 // Resume puts drained nodes back to use. It returns ErrNotReady, and changes nothing, while one of them is down.
 func (c *Client) Resume(ctx context.Context, request ResumeNodes) (NodeNames, error) {
-	return rpc.Command(ctx, c.conn, CallResume, request, RollCallWait)
+	return rpc.CommandWithin(ctx, c.conn, CallResume, request, RollCallWait, 0)
 }
 
 // Forget takes nodes that have left the site off control's list.
