@@ -36,7 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No control leader answers, so stage two has stopped and the buffer is filling.
-          description: Start every control node. One that restarts with no leader alive waits for all the others.
+          description: Start the control nodes. A majority of them goes on within half a minute, if the stores answer.
       - alert: KestrelResidenceHigh
         expr: >
           max without (instance, of) (kestrel_residence_seconds{of="p99"})

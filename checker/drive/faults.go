@@ -68,6 +68,8 @@ func (s *session) apply(ctx context.Context, st step) error {
 		return errors.Join(err, s.cluster.whileDown(st.nodes, s.forget), s.cluster.startAll(st.nodes))
 	case record.HideResults:
 		return s.hideResults(ctx, st)
+	case record.KillMember, record.PauseMember:
+		return s.loseMember(ctx, st)
 	case record.Absent:
 		return s.without(ctx, st, "node", "absent", "present")
 	case record.MaskDead:

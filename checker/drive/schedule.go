@@ -45,13 +45,14 @@ const (
 	Recovery    Drill = "recovery"
 	Tail        Drill = "tail"
 	LateResults Drill = "late-results"
+	Majority    Drill = "majority"
 )
 
 // overloads reports whether the drill takes the site past its limit.
 func (d Drill) overloads() bool { return d == ShortFarm || d == Recovery }
 
 // Drills is in the order in which seeds pick them.
-var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect, Commands, LateRun, BadInput, Recovery, Tail, LateResults}
+var Drills = []Drill{KillAll, WipeDisks, LoseReadout, Succession, LoseLedger, ShortFarm, AllClear, PowerCut, StaleClear, OldOrders, Reconnect, Commands, LateRun, BadInput, Recovery, Tail, LateResults, Majority}
 
 // A planner draws faults that stay within the promises: data is destroyed in one rack of stores between two
 // all-clears, and at most one readout is absent. No node is planned two faults at once.
@@ -179,6 +180,8 @@ func (p *planner) addDrill(drill Drill, lostRack int, lostMember []record.Node) 
 	case LateResults:
 		old := slices.Concat(p.rack(lostRack), p.rack((lostRack+1)%racks))
 		p.steps = append(p.steps, step{do: record.HideResults, nodes: p.nodes, then: old, at: p.between(p.span/4, p.span/2), length: p.between(time.Second, 3*time.Second), lasting: true})
+	case Majority:
+		p.addMajority(lostMember[0], coin)
 	case BadInput:
 		for _, n := range p.role("readout") {
 			p.steps = append(p.steps, step{do: record.BadInput, nodes: []record.Node{n}, length: p.span * 2 / 3})

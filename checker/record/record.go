@@ -265,6 +265,9 @@ const (
 	PowerCut Action = "power_cut"
 	// HideResults is a power cut after which two racks have old disks. Their newer results return after the drain.
 	HideResults Action = "hide_results"
+	// KillMember and PauseMember keep the first of their control nodes away until the drain, and restart others meanwhile.
+	KillMember  Action = "kill_member"
+	PauseMember Action = "pause_member"
 	// LoseLedger wipes or rolls back all of control with one rack gone, and recovers.
 	LoseLedger Action = "lose_ledger"
 	// ScrubAndWipe wipes a rack, and another as soon as a scrub has returned.

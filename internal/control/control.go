@@ -31,7 +31,7 @@ func Run(ctx context.Context, env node.Env) error {
 	s := &server{site: env.Site, node: env.Node, log: env.Log}
 	member := quorum.New(quorum.Config{
 		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Era: ledger.Era,
-		Confirmed: s.confirmed, OwnsProcess: true,
+		Confirmed: s.confirmed, Vouched: s.vouched, OwnsProcess: true,
 	})
 	s.hint, s.handovers.to = member.Leader, member.HandOver
 

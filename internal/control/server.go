@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -38,6 +39,7 @@ type server struct {
 
 	callers   callers
 	handovers handovers
+	witnesses witnesses
 	// calls lists all that routes serves. docs/openapi.json is made from it.
 	calls []rpc.Signature
 }
@@ -150,6 +152,8 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if l == nil {
 			if strings.HasPrefix(call.Path, nodeapi.CallHeartbeat.Path) {
 				s.callers.note(body)
+			} else if strings.HasPrefix(call.Path, nodeapi.CallStoreSync.Path) {
+				s.witnesses.note(body, time.Now())
 			}
 			return nil, rpc.ErrNotLeader
 		}

@@ -49,7 +49,7 @@ func mismatchAlarm(o *observation) {
 		}
 	}
 	o.raiseIf(len(names) > 0, model.Critical, "node_mismatch", "Control and "+someOf(names)+" disagree: "+cause,
-		"Give every node the same program and site file, restart those that had others, and run each node only once.",
+		"Give those nodes the right program and site file, restart them, and run each node only once.",
 		model.Parties(model.PartyNode, names...)...)
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // CheckRecord finds damage in one stored record, whatever its format version.
@@ -22,9 +23,13 @@ func Era(key string, value []byte) (era int64, tells bool) {
 	if key != mirrorKey {
 		return 0, false
 	}
-	// A record that cannot be read has no era, and Open reports it.
-	_ = loads(func(_ string, m *commitlog.Record) error { era = m.At.Era; return nil })(key, value)
-	return era, true
+	return LastCommit(value).Era, true
+}
+
+// LastCommit reads how far a ledger reaches, from the same record as Era. It is zero if the record cannot be read, which Open reports.
+func LastCommit(value []byte) (at mirrorwire.Position) {
+	_ = loads(func(_ string, m *commitlog.Record) error { at = m.At; return nil })(mirrorKey, value)
+	return at
 }
 
 // Confirmed reports whether the stores have shown that no later ledger exists, and have mirrored this one.

@@ -75,6 +75,11 @@ func fencedWrite(entry *raftpb.Entry) (fence int64, sum []byte) {
 	return guards[0].GetModRevision(), ops[len(ops)-1].GetRequestPut().GetValue()
 }
 
+// snapshotPath is where the database that came with the log's snapshot lies, until etcd has put it in place.
+func (d disk) snapshotPath(log logInfo) string {
+	return filepath.Join(d.config.SnapDir(), fmt.Sprintf("%016x.snap.db", log.start.GetIndex()))
+}
+
 // verifyApplied checks that a verified database has applied the log as far as it says.
 func (d disk) verifyApplied(log logInfo) error {
 	a, err := readApplied(d.config.BackendPath())
@@ -82,7 +87,7 @@ func (d disk) verifyApplied(log logInfo) error {
 		return err
 	}
 	if a.Index < log.start.GetIndex() { // etcd then takes the database that came with the snapshot
-		if _, err := os.Stat(filepath.Join(d.config.SnapDir(), fmt.Sprintf("%016x.snap.db", log.start.GetIndex()))); err == nil {
+		if _, err := os.Stat(d.snapshotPath(log)); err == nil {
 			return nil
 		}
 	} else if a.Index <= log.end.Index && a.Term <= max(log.term, log.end.Term) && a.fits(log.entries) {

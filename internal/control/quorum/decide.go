@@ -27,6 +27,7 @@ const (
 	damaged    state = "damaged"    // waiting, with a log or a database that is not sound
 	leaderless state = "leaderless" // it votes, and knows of no leader
 	led        state = "led"        // it leads or follows
+	inviting   state = "inviting"   // it takes no part yet, and offers its state for a new founding
 )
 
 // report is a member's answer to one that is starting.
@@ -60,11 +61,14 @@ func (r report) String() string {
 type action string
 
 const (
-	copyState   action = "copying the state of a live quorum"
-	useOwnDisk  action = "starting from its own disk"
-	awaitAll    action = "waiting for a live quorum, or for all members to compare logs"
-	awaitLeader action = "waiting for the members with newer logs to elect a leader"
-	keepDisk    action = "keeping its disk, which is from another founding of control than the others have, until the stores " +
+	copyState     action = "copying the state of a live quorum"
+	useOwnDisk    action = "starting from its own disk"
+	awaitAll      action = "waiting for a live quorum, or for all members to compare logs"
+	awaitLeader   action = "waiting for the members with newer logs to elect a leader"
+	awaitStores   action = "waiting for the other members, or for the stores to show that its log has every commit"
+	foundAfresh   action = "founded control afresh from its own log, with a majority of the members"
+	followFounder action = "took the log of the member that founds control afresh"
+	keepDisk      action = "keeping its disk, which is from another founding of control than the others have, until the stores " +
 		"confirm their ledger; if this disk is the right one, put back the other members' too, and otherwise run `kestrel recover`"
 )
 
@@ -99,7 +103,8 @@ func founding(reports []report) (best *identity) {
 // as far as a majority needs them, so that they can never be a majority by
 // themselves, and every election needs the vote of a member with the newest log.
 // The rest wait for that leader, and copy. Logs of different foundings cannot be
-// compared, so only those of one take part (see also era.go).
+// compared, so only those of one take part (see also era.go). If this rule leads
+// nowhere, that of founder.go applies.
 func decide(self int, reports []report) action {
 	some := func(s state) bool {
 		return slices.ContainsFunc(reports, func(r report) bool { return r.State == s })
@@ -108,6 +113,9 @@ func decide(self int, reports []report) action {
 		return copyState
 	}
 	id, earlier := founding(reports), superseded(reports)
+	if some(inviting) || outlived(id, reports) {
+		return awaitLeader
+	}
 	if id.differs(reports[self].Identity) || earlier[self] {
 		return keepDisk
 	}

@@ -235,9 +235,9 @@ func saveDatabase(path string, from io.Reader) error {
 	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(filepath.Dir(path)))
 }
 
-// writeLog writes a log that holds nothing but a snapshot at the given position.
+// writeLog writes a log that holds a snapshot at the given position, and any entries that follow it.
 // The member's vote in term is recorded as spent, since it may have been.
-func writeLog(draft config.ServerConfig, id identity, at position, term uint64) error {
+func writeLog(draft config.ServerConfig, id identity, at position, term uint64, entries ...*raftpb.Entry) error {
 	self := id.Members[draft.Name]
 	header, err := proto.Marshal(&pb.Metadata{NodeID: &self, ClusterID: &id.Cluster})
 	if err != nil {
@@ -250,7 +250,7 @@ func writeLog(draft config.ServerConfig, id identity, at position, term uint64) 
 	members := &raftpb.ConfState{Voters: slices.Sorted(maps.Values(id.Members))}
 	return errors.Join(
 		w.SaveSnapshot(&walpb.Snapshot{Index: &at.Index, Term: &at.Term, ConfState: members}),
-		w.Save(&raftpb.HardState{Term: &term, Vote: &self, Commit: &at.Index}, nil),
+		w.Save(&raftpb.HardState{Term: &term, Vote: &self, Commit: &at.Index}, entries),
 		w.Close())
 }
 

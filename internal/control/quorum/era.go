@@ -25,12 +25,18 @@ func (d disk) readAge(path string) (found age, err error) {
 	if err != nil || d.era == nil {
 		return found, err
 	}
+	found.Applied = a.Index
+	found.Era, _, err = d.readEra(path)
+	return found, err
+}
+
+// readEra returns a verified database's era, and the record that tells it.
+func (d disk) readEra(path string) (era int64, record []byte, err error) {
 	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true})
 	if err != nil {
-		return found, err
+		return 0, nil, err
 	}
 	defer func() { _ = db.Close() }() // only read
-	found.Applied = a.Index
 	err = db.View(func(tx *bolt.Tx) error {
 		if tx.Bucket(schema.Key.Name()) == nil {
 			return nil
@@ -41,11 +47,13 @@ func (d disk) readAge(path string) (found age, err error) {
 			if err := proto.Unmarshal(value, &kv); err != nil {
 				return err
 			}
-			found.Era, tells = d.era(strings.TrimPrefix(string(kv.Key), dataPrefix), kv.Value)
+			if era, tells = d.era(strings.TrimPrefix(string(kv.Key), dataPrefix), kv.Value); tells {
+				record = kv.Value
+			}
 		}
 		return nil
 	})
-	return found, err
+	return era, record, err
 }
 
 // supersedes reports whether another member's disk is of an earlier history than this one's, and is not merely behind.

@@ -22,6 +22,7 @@ const (
 	copyPath      = "/kestrel/v1/copy"
 	doubtPath     = "/kestrel/v1/doubt"
 	confirmedPath = "/kestrel/v1/confirmed"
+	seedPath      = "/kestrel/v1/seed/" // followed by the caller's name
 
 	// barrierTimeout is short, because a donor whose leader has just died would
 	// otherwise keep the caller waiting for a proposal that was lost.
@@ -37,6 +38,7 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.report(d)) })
 	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("POST "+seedPath+"{member}", m.serveSeed)
 	mux.HandleFunc("POST "+doubtPath, func(http.ResponseWriter, *http.Request) { m.doubted.Ask() })
 	mux.HandleFunc("GET "+confirmedPath, func(w http.ResponseWriter, _ *http.Request) {
 		if m.config.Confirmed == nil || !m.config.Confirmed() {

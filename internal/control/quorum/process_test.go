@@ -45,7 +45,9 @@ func TestMain(m *testing.M) {
 		_, err := os.Stat(filepath.Join(s.Dir, confirmedFile))
 		return err == nil
 	}
-	panic(New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds, Confirmed: confirmed, OwnsProcess: true}).Run(context.Background(), count))
+	member := New(Config{Site: s.Site, Node: n, Dir: s.NodeDir(n), Credentials: creds, Confirmed: confirmed, OwnsProcess: true})
+	askStores(member, s.Dir)
+	panic(member.Run(context.Background(), count))
 }
 
 // confirmedFile stands in for the stores' word that the ledger is current.

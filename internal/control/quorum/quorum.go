@@ -3,7 +3,7 @@
 // even if the others return with old or empty ones.
 //
 // For that it adds one rule to etcd: a starting member does not trust its own disk, since it cannot tell an old disk
-// from a current one. The function decide has the rule.
+// from a current one. The function decide has the rule, and founder.go says how a majority goes on without the others.
 package quorum
 
 import (
@@ -46,6 +46,9 @@ type Config struct {
 	// Confirmed, if set, reports whether this member leads with a state that is known to be the site's. Only such a
 	// state takes the place of a disk from another founding.
 	Confirmed func() bool
+	// Vouched, if set, is given the record of Era as it is at the end of this member's log. It reports whether the stores
+	// know of no later commit. Only then does a majority go on from that log without the other members.
+	Vouched func(record []byte) bool
 	// OwnsProcess lets the member restart the whole process when a full disk has stopped etcd (restart.go).
 	OwnsProcess bool
 }
@@ -55,14 +58,17 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	// Tests replace these five fields.
+	// Tests replace these six fields.
 	listen        func(addr string, config *tls.Config) (net.Listener, error)
 	freeBytes     func() int64 // on the member's disk
 	shrinkAbove   int64
 	keepRevisions time.Duration
 	verifyEvery   time.Duration
+	refoundAfter  time.Duration
 
-	patience      time.Duration // see awaitStale
+	patience      time.Duration              // see awaitStale
+	founderSince  time.Time                  // see dueToRefound
+	invitation    atomic.Pointer[invitation] // while this member is a founder
 	databaseBytes atomic.Int64
 	lacksRoom     atomic.Bool  // it is waiting for room on its disk
 	shrinking     atomic.Bool  // it is defragmenting, or asking whether it may
@@ -84,7 +90,7 @@ func New(c Config) *Member {
 	return &Member{
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
 		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
-		doubted: pace.NewWakeUp(), verifyEvery: verifyEvery,
+		doubted: pace.NewWakeUp(), verifyEvery: verifyEvery, refoundAfter: refoundAfter,
 		freeBytes: func() int64 {
 			if space, err := folders.Folder(c.Dir).Space(); err == nil && space.Bytes > 0 {
 				return space.FreeBytes
@@ -132,16 +138,17 @@ func (m *Member) run(ctx context.Context, lead func(context.Context, Store) erro
 }
 
 // runWhileFit runs the server until ctx ends, or the disk turns out to be full, damaged, or of another founding than the
-// quorum's. This process wrote the disk itself a moment ago, so any other restart of the server needs no rejoining.
+// quorum's, or control is to be founded afresh.
+// This process wrote the disk itself a moment ago, so any other restart of the server needs no rejoining.
 func (m *Member) runWhileFit(ctx context.Context, d disk, lead func(context.Context, Store) error) error {
 	for {
 		why := m.runServer(ctx, d, lead)
-		full := errors.Is(why, errNoRoom)
-		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) && !full {
+		leaves := errors.Is(why, errNoRoom) || errors.Is(why, errRefound)
+		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) && !leaves {
 			return why
 		}
 		m.config.Log.Warn("connecting to the other members afresh", "why", why)
-		if unfit := full || m.outvoted(ctx); unfit || errors.Is(why, errDamaged) {
+		if unfit := leaves || m.outvoted(ctx); unfit || errors.Is(why, errDamaged) {
 			if own, err := m.inspect(d); err != nil || unfit || own.State == damaged {
 				m.tell(own)
 				return err
@@ -166,6 +173,7 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.doubtOften(ctx); return nil })
 	group.Go(func() error { m.giveWayIfStuck(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
+	group.Go(func() error { return m.awaitRefounding(ctx, d, server) })
 	group.Go(func() error { return m.keepRoom(ctx, d) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })

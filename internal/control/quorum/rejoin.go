@@ -44,6 +44,7 @@ func (m *Member) rejoin(ctx context.Context, d disk) error {
 	var last action
 	var spoiled []site.Node // they are told last, since the quorum may need them until this member is back
 	defer func() { m.doubt(ctx, spoiled...) }()
+	lastCommit := sync.OnceValue(d.lastCommit) // the disk stays as it is until this function returns
 	for ; ctx.Err() == nil; pace.Sleep(ctx, surveyPause) {
 		reports := m.survey(ctx, spoiled...)
 		own, next := reports[m.config.Node.Index], decide(m.config.Node.Index, reports)
@@ -51,11 +52,14 @@ func (m *Member) rejoin(ctx context.Context, d disk) error {
 		if at >= 0 && own.Identity.differs(reports[at].Identity) && !m.quorumConfirmed(ctx) {
 			next = keepDisk
 		}
-		if next != last {
+		did, ready := m.tryRefounding(ctx, d, reports, lastCommit)
+		if next = cmp.Or(did, next); next != last {
 			m.config.Log.Info(string(next), "members", fmt.Sprint(reports))
 			last = next
 		}
 		switch {
+		case ready:
+			return nil
 		case next == useOwnDisk && (founding(reports) != nil || m.config.Node.Index == 0): // the first member founds a cluster
 			return m.useOwnDisk(d, reports)
 		case next != copyState:
@@ -147,23 +151,32 @@ func (m *Member) ask(ctx context.Context, member site.Node) report {
 	defer func() { _ = body.Close() }()
 	var r report
 	if json.NewDecoder(io.LimitReader(body, 1<<10)).Decode(&r) != nil ||
-		!slices.Contains([]state{waiting, damaged, leaderless, led}, r.State) || r.State == led && r.Identity == nil {
+		!slices.Contains([]state{waiting, damaged, leaderless, led, inviting}, r.State) || r.State == led && r.Identity == nil {
 		return report{}
 	}
 	return r
 }
 
-func (m *Member) copyFrom(ctx context.Context, donor site.Node, id identity, d disk) (position, error) {
+func (m *Member) copyFrom(ctx context.Context, donor site.Node, id identity, d disk) (at position, err error) {
+	err = m.download(ctx, donor, copyPath, func(database io.Reader) (err error) {
+		at, err = d.install(id, database)
+		return err
+	})
+	return at, err
+}
+
+// download passes a long reply to use, and gives up if the donor stops sending.
+func (m *Member) download(ctx context.Context, donor site.Node, path string, use func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(copyIdle, cancel)
 	defer watchdog.Stop()
-	body, err := m.request(ctx, http.MethodPost, donor, copyPath)
+	body, err := m.request(ctx, http.MethodPost, donor, path)
 	if err != nil {
-		return position{}, err
+		return err
 	}
 	defer func() { _ = body.Close() }()
-	return d.install(id, watched{body, watchdog})
+	return use(watched{body, watchdog})
 }
 
 // watched is a reader that holds off a watchdog while it makes progress.

@@ -27,6 +27,22 @@ func (w *world) restartControl(down time.Duration, records map[string][]byte) {
 	w.calmAt = max(w.calmAt, w.now+down+time.Second)
 }
 
+// refoundControl has a majority of control go on from some records, while the leader is paused for a time. Unlike in a
+// restore, that leader wakes up again, and still believes that its own ledger is current.
+func (w *world) refoundControl(away time.Duration, records map[string][]byte) {
+	for _, m := range w.controls {
+		if l := w.quorum.leader; l != nil && m.running == l.process {
+			m.pause(away)
+			w.seen["refounding beside a leader"]++
+		} else {
+			crashAll([]*machine{m}, 4*leastRestore)
+		}
+	}
+	w.quorum = quorum{records: records, tampered: true}
+	w.operator.repeating = true
+	w.calmAt = max(w.calmAt, w.now+away+time.Second)
+}
+
 func wipeControl(w *world, lasts time.Duration) { replaceControl(w, lasts, map[string][]byte{}) }
 
 func restoreControl(w *world, lasts time.Duration) {

@@ -142,6 +142,8 @@ var plantedBugs = []plantedBug{
 	{"a block with two settings is refused", "format/parcel/shares.go", "return g[0].Setting == s.Setting", "return true"},
 	{"what was never judged is called destroyed", "control/ledger/deadtime.go", "*f.Released < b.End {", "false {"},
 	{"a mask is ordered before it is mirrored", "control/ledger/orders.go", " && od.changedIn <= cm.Safe().Seq", ""},
+	{"a majority lacks commits that no store has", "control/ledger/orders.go", " && od.changedIn <= cm.Safe().Seq", ""},
+	{"a majority lacks commits that a silent store has", "control/ledger/mirrors.go", "&& !mr.staleCheck.knowsOf(word) {", "&& mr.commits.New && !mr.staleCheck.knowsOf(word) {"},
 	{"a mask is ordered once the mirrors stall", "control/ledger/masks.go", "err := sd.answers.announce(commitlog.NoRun); err", "err := sd.answers.beginChange(); err"},
 	{"a failed write keeps a store from its ledger", "store/segfiles/ledger.go", `err == nil && left != ""`, `false && left != ""`},
 	{"a file that could not be removed stays", "store/segfiles/files.go", "s.leftovers = append(s.leftovers, file)", "_ = file"},
@@ -152,8 +154,9 @@ var plantedBugs = []plantedBug{
 
 // plantedWith names, for a bug that a second check would hide, the bug that takes that check away.
 var plantedWith = map[string]string{
-	"a segment that is in no record is deleted": "a stale ledger goes on",
-	"a paged winner is deleted as a loser":      "the pages are not searched for an offer",
-	"the pages are not searched for an offer":   "a paged winner is deleted as a loser",
-	"a mask is ordered before it is mirrored":   "a mask is ordered once the mirrors stall",
+	"a segment that is in no record is deleted":  "a stale ledger goes on",
+	"a paged winner is deleted as a loser":       "the pages are not searched for an offer",
+	"the pages are not searched for an offer":    "a paged winner is deleted as a loser",
+	"a majority lacks commits that no store has": "a mask is ordered once the mirrors stall",
+	"a mask is ordered before it is mirrored":    "a mask is ordered once the mirrors stall",
 }

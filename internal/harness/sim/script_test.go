@@ -90,6 +90,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 	return map[string]func(w *world, lasts time.Duration){
 		"backup-control":    func(w *world, _ time.Duration) { backup = maps.Clone(w.quorum.records) },
 		"restore-control":   func(w *world, lasts time.Duration) { w.restartControl(lasts, maps.Clone(backup)) },
+		"refound-control":   func(w *world, lasts time.Duration) { w.refoundControl(lasts, maps.Clone(backup)) },
 		"wipe-control":      func(w *world, lasts time.Duration) { w.restartControl(lasts, map[string][]byte{}) },
 		"mask-feeder-ahead": maskFeederAhead,
 		"elect":             changeLeader,
