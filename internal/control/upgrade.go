@@ -44,7 +44,7 @@ func (l *leader) checkProgram(w http.ResponseWriter, r *http.Request, access rpc
 	if siteversion.Spoken().Check(site.version) != nil {
 		return rpc.ErrNotLeader // a node has told of a later version, so this process ends at its own next heartbeat
 	}
-	if access == rpc.ForOperators && speaks == (siteversion.Range{}) {
+	if access != rpc.ForNodes && speaks == (siteversion.Range{}) {
 		return nil
 	}
 	if err := speaks.Check(site.version); err != nil {
