@@ -1,5 +1,4 @@
 # For half-farm.sh. The farm is about 70% busy when half of it is killed, and there is no spill.
-# With `pause` in place of `kill`, that half hangs instead.
 name: half-farm
 seed: 3
 rate: 2000
