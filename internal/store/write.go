@@ -73,7 +73,12 @@ func (a *appender) run() error {
 			return storewire.Ended
 		}
 		end := a.take(now, n)
-		if due := a.syncDue(); !due.IsZero() && (end != nil || !now.Before(due) || a.open.Taken()-a.acked >= syncBytes) {
+		due, gathering := a.syncDue(), false
+		switch forced := end != nil || a.open.Taken()-a.acked >= syncBytes; {
+		case due.IsZero(), !forced && now.Before(due):
+		case !forced && a.moreIsWaiting():
+			gathering = true
+		default:
 			if err := a.sync(now); err != nil {
 				return err
 			}
@@ -85,7 +90,7 @@ func (a *appender) run() error {
 			return end
 		}
 		next := a.syncDue()
-		if next.IsZero() {
+		if next.IsZero() || gathering {
 			next = a.endsAt
 		}
 		if !next.Equal(deadline) {
@@ -93,6 +98,13 @@ func (a *appender) run() error {
 			a.readUntil(deadline)
 		}
 	}
+}
+
+// moreIsWaiting reports whether bytes have arrived that are not yet read. Those join a sync that is due. A disk whose
+// syncs take longer than syncGap would otherwise get one sync for each parcel, just when it can least afford them.
+func (a *appender) moreIsWaiting() bool {
+	socket, can := a.socket.(interface{ Unread() int })
+	return can && socket.Unread() > 0
 }
 
 // take accounts for n new bytes, and returns an error if the segment must end.
