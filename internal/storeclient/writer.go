@@ -24,6 +24,10 @@ const MaxQueuedBytes = 256 << 20
 // worth its processor time (journal/packing-parked-events.md).
 const packFromBytes = 2 << 20
 
+// packFor is how long packing then goes on. Packing shortens the queue, and would otherwise stop before the disks had
+// any slack for their next stall (journal/a-slow-disk.md).
+const packFor = 5 * time.Second
+
 // ErrClosed means that the Writer was closed before a parcel was confirmed.
 var ErrClosed = errors.New("the store writer is closed")
 
@@ -49,6 +53,7 @@ type Writer struct {
 	legs          map[placement.Leg]*leg
 	queued        map[uint64]queued
 	queuedBytes   map[bool]int // by whether the parcels park events
+	packUntil     time.Duration
 }
 
 type queued struct {
@@ -86,7 +91,11 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 // only while MaxQueuedBytes are unconfirmed.
 func (w *Writer) Write(p *parcel.Parcel) <-chan error {
 	w.mu.Lock()
-	pack := w.queuedBytes[true] >= packFromBytes
+	now := w.client.config.Clock.Now().Sub(w.start)
+	if w.queuedBytes[true] >= packFromBytes {
+		w.packUntil = now + packFor
+	}
+	pack := now < w.packUntil
 	w.mu.Unlock()
 	q := queued{records: encode(p, pack), parks: len(p.Events) > 0, done: make(chan error, 1)}
 	size := len(q.records.bytes)
