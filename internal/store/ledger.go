@@ -97,23 +97,6 @@ func (s *Store) belongTo(ledger string) error {
 	return nil
 }
 
-// deleteDoomed removes one file at a time, since an unlink can stall the disk.
-func (s *Store) deleteDoomed(ctx context.Context) (err error) {
-	for _, id := range s.syncState.ToDelete() {
-		switch {
-		case ctx.Err() != nil:
-		case s.syncState.IsToSetAside(id):
-			err = errors.Join(err, s.files.SetAside(id, s.syncState.Doomed))
-		default:
-			if id.Kind == segment.Archive && s.files.Has(id) {
-				s.Log.Info("deleting a copy of an archive, as the ledger has ordered", "segment", id)
-			}
-			err = errors.Join(err, s.files.Delete(id, s.syncState.Doomed))
-		}
-	}
-	return err
-}
-
 // describe reads the sheets of segments that must be offered with their IDs.
 func (s *Store) describe(ctx context.Context) (err error) {
 	for _, id := range s.syncState.ToDescribe() {

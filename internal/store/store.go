@@ -69,7 +69,8 @@ type Store struct {
 
 	ledgerID atomic.Pointer[string]
 
-	pageListsSaved uint64 // the version on the disk, which only savePageLists uses
+	putOff         map[segment.ID]time.Time // since when each deletion has waited, which only deleteDoomed uses
+	pageListsSaved uint64                   // the version on the disk, which only savePageLists uses
 
 	// These are used only by the goroutine that calls the ledger.
 	mirror      *mirror.Replica

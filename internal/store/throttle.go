@@ -87,6 +87,13 @@ func (p *throttle) liveSync(idleFrom, began, now time.Time) {
 	p.syncingS, p.writingS, p.syncedAt = p.syncingS*kept+now.Sub(began).Seconds(), p.writingS*kept+now.Sub(idleFrom).Seconds(), now
 }
 
+// beamWaits reports whether the beam's last few syncs took so long that each was due before the previous one had ended.
+func (p *throttle) beamWaits(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now.Sub(p.syncedAt) <= memory && p.recentSyncS > p.recentSyncs*syncGap.Seconds()
+}
+
 // reserve books up to burstBytes, and returns how long their mover must wait.
 func (p *throttle) reserve(now time.Time, u urgency, bytes int) time.Duration {
 	p.mu.Lock()
