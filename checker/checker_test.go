@@ -67,6 +67,7 @@ func TestCutsAndPower(t *testing.T) {
 		{drive.LoseLedger, 102, []string{"links_cut"}},
 		{drive.Tail, 103, []string{"links_cut", "late_runs", "stop_labels"}},
 		{drive.LateResults, 104, []string{"blocks_revised", "outdated_exports"}},
+		{drive.Majority, 108, nil},
 	} {
 		t.Run(string(check.drill), func(t *testing.T) {
 			t.Parallel()

@@ -104,6 +104,9 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 
 func (l *leader) stopRun(c caller, request userapi.StopRun) (model.Run, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {
+		if err := lg.AwaitBoundary(request.Run, now); err != nil {
+			return model.Run{}, err
+		}
 		return lg.StopOnce(c.command, c.who, request, now)
 	})
 }

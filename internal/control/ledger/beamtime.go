@@ -35,6 +35,7 @@ const (
 
 // beamEvidence is what this leader has learnt of a fill's beam time. It is not stored.
 type beamEvidence struct {
+	since time.Time // when this leader first knew of the fill
 	clock model.HeardClock
 	// clockIsSound means that the fill's start on the monotonic clock comes from a wall clock that was read as the fill
 	// began, by this leader or by a node whose time the dispatcher has handed on. No later step can have moved it.

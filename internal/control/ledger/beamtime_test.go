@@ -122,6 +122,24 @@ func TestAStopIgnoresTheLeadersClockIfTheMarksBearOutTheDispatchers(t *testing.T
 	}
 }
 
+func TestANewLeaderRecordsAStopTogetherWithItsBoundary(t *testing.T) {
+	r, beamTime := steppedRig(t, 0)
+	for firstReport := r.clock.Add(3 * time.Second); errors.Is(r.AwaitBoundary(1, r.clock), ErrAgain); {
+		if r.pass(200 * time.Millisecond); r.clock.After(firstReport) {
+			r.report(frontAt(beamTime(), beamTime(), beamTime()))
+		}
+	}
+	_, err := r.StopRun("op", 1, r.clock)
+	r.must(err)
+	if late := time.Duration(r.fills.get(1).TailFrom)*time.Second - beamTime(); late < 0 || late > 2*time.Second {
+		t.Errorf("the run ends %v after its stop was recorded", late)
+	}
+
+	r, _ = steppedRig(t, 0)
+	r.pass(findLeaderWithin)
+	r.must(r.AwaitBoundary(1, r.clock)) // no dispatcher reports, as after a power cut
+}
+
 // Two dispatchers each repeat a report that the last leader did not answer. Both are equally old, so they agree.
 func TestTwoReportsThatWereHeldUpAlikeDoNotProveAClock(t *testing.T) {
 	r, beamTime := steppedRig(t, -40*time.Second)

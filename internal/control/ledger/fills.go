@@ -22,7 +22,7 @@ type fills struct {
 // add enters a fill and its first run.
 func (fs *fills) add(record fillRecord) *fill {
 	f := &fill{
-		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, evidence: beamEvidence{clock: model.HeardClock{Dated: fs.now}},
+		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, evidence: beamEvidence{since: fs.now, clock: model.HeardClock{Dated: fs.now}},
 		blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{},
 	}
 	fs.list = append(fs.list, f)

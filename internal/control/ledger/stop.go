@@ -39,6 +39,24 @@ func (r *run) cutShortNs() int64 {
 	return f.CutShortNs
 }
 
+// findLeaderWithin is how long the dispatcher may need to report to a new leader. Its call can first spend 4 s on a control
+// node that hangs.
+const findLeaderWithin = 6 * time.Second
+
+// AwaitBoundary should be called before a stop. It returns ErrAgain while a new leader expects the news of the beam that it
+// needs to place the stop, so that the run ends when the history says that it was stopped. The boards stop no later for this.
+// If no news comes, the stop is recorded all the same, and is placed afterwards.
+func (rc *runControl) AwaitBoundary(number ids.Run, now time.Time) error {
+	r := rc.stoppable(number)
+	if r == nil || r.fill.Stop || rc.answers.staleError() != nil {
+		return nil
+	}
+	if e := &r.fill.evidence; !e.clockIsSound && e.pace.start.IsZero() && now.Sub(e.since) < findLeaderWithin {
+		return ErrAgain
+	}
+	return nil
+}
+
 // StopRun stops the fill whose last run is named. Number 0 means the current run. Naming an earlier run changes
 // nothing, since it has already ended.
 func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.Run, error) {
