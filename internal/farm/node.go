@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
@@ -39,8 +40,14 @@ func Run(ctx context.Context, env node.Env) error {
 	defer func() { _ = peers.Close() }()
 	var meter strain.Meter
 	busy := func() float64 { share, _ := meter.Read(); return share }
-	engines := engine.NewHost(newReleaseSource(env, stores, busy))
-	b, err := builder.New(env, workers, engines, fetcher, stores)
+	var b *builder.Builder
+	engines := engine.NewHost(newReleaseSource(env, stores, func() float64 {
+		if !b.Ready() { // the node takes no slices yet, so the beam is best served by haste
+			return 1
+		}
+		return releasestore.ShareUnderBeam(busy(), workers)
+	}))
+	b, err = builder.New(env, workers, engines, fetcher, stores)
 	if err != nil {
 		return err
 	}

@@ -32,10 +32,10 @@ type releaseSource struct {
 	shown map[string]*time.Timer // the timer that clears each gauge, by its name
 }
 
-func newReleaseSource(env node.Env, stores *storeclient.Client, busy func() float64) *releaseSource {
+func newReleaseSource(env node.Env, stores *storeclient.Client, share func() float64) *releaseSource {
 	s := &releaseSource{env: env, shown: map[string]*time.Timer{}}
 	s.cache = releasestore.NewCache(releasestore.CacheConfig{
-		Folder: filepath.Join(env.Dir, releasesFolder), Origin: releasestore.FromStoresUnderBeam(env.Control, stores, busy),
+		Folder: filepath.Join(env.Dir, releasesFolder), Origin: releasestore.FromStoresUnderBeam(env.Control, stores), Share: share,
 		MayRunUnconfined: env.Site.UnconfinedReleases,
 		OnDamage: func(hash release.Hash, damage error) {
 			env.Log.Error("this node's copy of a release is damaged; fetching it again", "release", model.ShortHash(hash), "error", damage)

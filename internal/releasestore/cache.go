@@ -30,6 +30,8 @@ type CacheConfig struct {
 	// Folder belongs to the cache alone. If it is empty, the cache makes a temporary folder once it needs one, and Close removes that.
 	Folder string
 	Origin Origin
+	// Share, if set, returns the share of one core that fetching or checking a copy may now take. It must be above 0.
+	Share func() float64
 	// MayRunUnconfined allows the copies to run on a kernel that cannot confine them.
 	MayRunUnconfined bool
 	// OnDamage, if set, is called when a copy turns out to differ from its release. The copy is then fetched again.
@@ -127,7 +129,7 @@ func (c *Cache) hold(ctx context.Context, hash release.Hash) (*localCopy, error)
 	}
 	defer endTurn()
 	if held := c.holdExisting(hash); held != nil {
-		damage := held.contents.Verify(ctx, held.files())
+		damage := newRests(c.Share).verify(ctx, held.contents, held.files())
 		if damage == nil {
 			return held, nil
 		}
@@ -191,7 +193,7 @@ func (c *Cache) download(ctx context.Context, hash release.Hash) (*localCopy, er
 		return nil, err
 	}
 	defer remove(folder) // which is left only after a failure
-	draft := &Draft{folder: filepath.Join(folder, filesName), nearby: c.filesByHash()}
+	draft := &Draft{folder: filepath.Join(folder, filesName), nearby: c.filesByHash(), rests: newRests(c.Share)}
 	if err := c.Origin(ctx, hash, draft); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ type Origin func(ctx context.Context, hash release.Hash, into *Draft) error
 type Draft struct {
 	folder string
 	nearby map[release.Hash]string // the paths of the other copies' files, by the hashes that they should have
+	rests  *rests
 
 	contents release.Contents
 	complete map[string]bool // the files that begin has already written, by their paths
@@ -31,28 +32,28 @@ type Draft struct {
 func (d *Draft) begin(ctx context.Context, contents release.Contents) error {
 	d.contents, d.complete = contents, map[string]bool{}
 	for _, f := range contents {
-		err := errors.Join(ctx.Err(), os.MkdirAll(filepath.Dir(d.place(f)), 0o755))
+		err := errors.Join(d.rests.take(ctx), os.MkdirAll(filepath.Dir(d.place(f)), 0o755))
 		if err == nil {
 			err = os.WriteFile(d.place(f), nil, 0o600)
 		}
 		if err != nil {
 			return err
 		}
-		d.complete[f.Path] = f.Bytes == 0 || d.copyNearby(f)
+		d.complete[f.Path] = f.Bytes == 0 || d.copyNearby(ctx, f)
 	}
 	return nil
 }
 
 // copyNearby reports whether it has copied an intact file from another copy. It makes no hard link, since damage to one
 // file would then stop two releases.
-func (d *Draft) copyNearby(f release.File) bool {
+func (d *Draft) copyNearby(ctx context.Context, f release.File) bool {
 	source, err := os.Open(d.nearby[f.Hash])
 	if err != nil {
 		return false
 	}
 	defer func() { _ = source.Close() }() // it was only read
 	sum := sha256.New()
-	err = d.copyAt(f, io.TeeReader(io.LimitReader(source, f.Bytes), sum), 0)
+	err = d.copyAt(f, io.TeeReader(io.LimitReader(d.rests.reader(ctx, source), f.Bytes), sum), 0)
 	return err == nil && hex.EncodeToString(sum.Sum(nil)) == string(f.Hash)
 }
 
@@ -80,7 +81,7 @@ func (d *Draft) finish(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.contents.Verify(ctx, d.folder)
+	return d.rests.verify(ctx, d.contents, d.folder)
 }
 
 func modeOf(f release.File) fs.FileMode {

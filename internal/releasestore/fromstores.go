@@ -42,10 +42,10 @@ func FromStores(control Locator, stores *storeclient.Client) Origin {
 	return storesOrigin{control: control, stores: stores, readers: piecesAtOnce, requestBytes: maxPieceBytes, patience: userPatience}.download
 }
 
-// FromStoresUnderBeam is the Origin of a farm node. It has only one small request under way at a time, and it rests
-// after each piece while the machine is short of processor time. busy returns the share of that time which is in use.
-func FromStoresUnderBeam(control Locator, stores *storeclient.Client, busy func() float64) Origin {
-	return storesOrigin{control: control, stores: stores, readers: 1, requestBytes: farmRequestBytes, patience: farmPatience, busy: busy}.download
+// FromStoresUnderBeam is the Origin of a farm node. It has only one small request under way at a time. It is the only
+// Origin that reads the stores and suits a cache with a Share.
+func FromStoresUnderBeam(control Locator, stores *storeclient.Client) Origin {
+	return storesOrigin{control: control, stores: stores, readers: 1, requestBytes: farmRequestBytes, patience: farmPatience}.download
 }
 
 type storesOrigin struct {
@@ -54,7 +54,6 @@ type storesOrigin struct {
 	readers      int
 	requestBytes int
 	patience     time.Duration
-	busy         func() float64 // nil if the download need not rest
 
 	holders map[segment.ID][]string // as control gave them, for one download
 }
@@ -77,29 +76,10 @@ func (o storesOrigin) download(ctx context.Context, hash release.Hash, into *Dra
 	readers.SetLimit(o.readers)
 	for _, i := range rand.Perm(len(x.pieces)) { // so that nodes which start together do not all ask the same stores
 		if slices.ContainsFunc(extents[i], func(e extent) bool { return into.lacks(e.file) }) {
-			readers.Go(func() error {
-				began := time.Now()
-				err := o.copyPiece(ctx, x.pieces[i], extents[i], into)
-				if err == nil && o.busy != nil {
-					pace.Sleep(ctx, restAfter(time.Since(began), o.busy()))
-				}
-				return err
-			})
+			readers.Go(func() error { return o.copyPiece(ctx, x.pieces[i], extents[i], into) })
 		}
 	}
 	return readers.Wait()
-}
-
-// restAfter returns how long to rest after a piece that took the given time. On a busy machine the download then takes
-// about 3% of one core, and still advances by a piece every few seconds. The rest is random, so that nodes which share a
-// machine or a store do not all resume together.
-func restAfter(took time.Duration, busy float64) time.Duration {
-	const busyFrom, restFactor, longestMean = 0.8, 30, 3 * time.Second
-	if busy < busyFrom {
-		return 0
-	}
-	mean := min(restFactor*took, longestMean)
-	return mean/2 + rand.N(mean+1)
 }
 
 // locate asks control which stores have each segment. The result is empty if control does not answer in time.
@@ -149,7 +129,7 @@ func (o storesOrigin) copyPiece(ctx context.Context, piece reference, extents []
 		}
 		data = data[e.bytes:]
 	}
-	return nil
+	return into.rests.take(ctx)
 }
 
 // read returns the data of a segment. It tries again, with growing pauses, until its patience is over.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"valmont.example/kestrel/internal/selection/release"
 )
@@ -36,11 +35,4 @@ func FuzzDecodeIndex(f *testing.F) {
 			t.Errorf("%q is read as %+v", data, x)
 		}
 	})
-}
-
-func TestADownloadRestsOnlyOnABusyMachineAndNeverStops(t *testing.T) {
-	const quick, slow = 10 * time.Millisecond, time.Minute
-	if idle, busy, starved := restAfter(quick, 0.5), restAfter(quick, 0.9), restAfter(slow, 1); idle != 0 || busy < 10*quick || starved > 5*time.Second {
-		t.Errorf("it rests for %v, %v and %v", idle, busy, starved)
-	}
 }

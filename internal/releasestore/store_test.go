@@ -79,7 +79,7 @@ func newFarmNode(t *testing.T, stores *storetest.Cluster, folder string) *farmNo
 	client := storeclient.New(config)
 	t.Cleanup(client.Close)
 	n.Cache = releasestore.NewCache(releasestore.CacheConfig{
-		Folder: folder, Origin: releasestore.FromStoresUnderBeam(nil, client, func() float64 { return 0 }),
+		Folder: folder, Origin: releasestore.FromStoresUnderBeam(nil, client),
 		OnDamage: func(hash release.Hash, _ error) { n.damaged = append(n.damaged, hash) },
 	})
 	return n
@@ -239,5 +239,22 @@ func TestATarFileGivesTheReleaseBackOrIsRefused(t *testing.T) {
 	for _, length := range []int{0, 100, 600, tar.Len() / 2} {
 		check(os.WriteFile(path, tar.Bytes()[:length], 0o600))
 		want(fmt.Sprint("a file cut at ", length), release.ErrDamaged)
+	}
+}
+
+func TestTheCheckOfACopyRestsLikeItsDownload(t *testing.T) {
+	local := releasetest.Seal(t, t.TempDir(), map[string][]byte{"model": make([]byte, 64<<20)})
+	var rests int
+	cache := releasestore.NewCache(releasestore.CacheConfig{
+		Folder: t.TempDir(), Share: func() float64 { rests++; return 0.5 },
+		Origin: func(ctx context.Context, _ release.Hash, into *releasestore.Draft) error {
+			return local.CopyTo(ctx, into)
+		},
+	})
+	for _, work := range []string{"making a copy", "checking the copy that is there"} {
+		rests = 0
+		if must(cache.Fetch(t.Context(), local.Hash())).Done(); rests == 0 {
+			t.Errorf("there was no rest in %s", work)
+		}
 	}
 }

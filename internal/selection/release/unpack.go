@@ -61,6 +61,36 @@ func (f File) verify(r io.Reader) error {
 
 // Verify checks that a folder has exactly the release's files. An extra file is damage too, since the code could read it.
 func (c Contents) Verify(ctx context.Context, folder string) error {
+	if err := c.verifyNames(folder); err != nil {
+		return err
+	}
+	return c.eachFile(ctx, func(f *File) error { return f.verifyIn(folder, func(file io.Reader) io.Reader { return file }) })
+}
+
+// VerifyInTurn is Verify on one core. It reads each file through a wrapper, with which the caller can slow it down.
+func (c Contents) VerifyInTurn(ctx context.Context, folder string, wrap func(io.Reader) io.Reader) error {
+	if err := c.verifyNames(folder); err != nil {
+		return err
+	}
+	for _, f := range c {
+		if err := errors.Join(f.verifyIn(folder, wrap), ctx.Err()); err != nil {
+			return fmt.Errorf("%s: %w", f.Path, err)
+		}
+	}
+	return nil
+}
+
+func (f File) verifyIn(folder string, wrap func(io.Reader) io.Reader) error {
+	copied, err := os.Open(filepath.Join(folder, f.Path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = copied.Close() }() // only read
+	return f.verify(wrap(copied))
+}
+
+// verifyNames checks which files a folder has, and their modes.
+func (c Contents) verifyNames(folder string) error {
 	files := 0
 	err := fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -83,12 +113,5 @@ func (c Contents) Verify(ctx context.Context, folder string) error {
 	if files < len(c) {
 		return fmt.Errorf("%s lacks %d of the release's files: %w", folder, len(c)-files, ErrDamaged)
 	}
-	return c.eachFile(ctx, func(f *File) error {
-		copied, err := os.Open(filepath.Join(folder, f.Path))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = copied.Close() }() // only read
-		return f.verify(copied)
-	})
+	return nil
 }
