@@ -46,3 +46,11 @@ At 2,000 events/s on only two readout machines, the middle size also spilled and
 
 A farm node that waits for a run takes 0.012 cores at this size, against 0.027 in the start that failed, when it was still opening links and calling control in vain. It still has 12 threads, and its judging processes five each.
 It no longer rewrites metrics that have not changed; that was not measured by itself. The leader's processor time was not cut severalfold.
+
+## The second attempt
+
+These questions were written before the runs. One machine has neither the memory nor the cores for 2,683 nodes and a million links.
+
+1. Does residence stay under 1 s with no spill, through a change of dispatcher, a change of leader, and a rack's loss and return?
+2. Does a release of 500 MB reach 300 busy farm nodes without holding up the beam?
+3. On a network of tunnels, whose cost falls on the processors, does packing help or hurt? A quarter of the site of [twice the rate](twice-the-rate.md) fits on the same machines.

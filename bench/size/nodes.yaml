@@ -2,7 +2,7 @@
 name: many-nodes
 rate: 500
 buffer_bytes: 64MiB # which also keeps each builder's slots small
-spill_bytes: 64MiB
+spill_bytes: 0
 beam: [{for: 5s, rate: 0.1, to: 1.0}, {for: 75s, rate: 1.0}]
 steps:
   - {at: 15s, do: kill, role: farm, leader: true, for: 5s}
