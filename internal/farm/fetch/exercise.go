@@ -5,16 +5,18 @@ import (
 	"errors"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// exerciseEvents is about what a slice has.
+// exerciseEvents is about what a slice has, unless the beam is too thin to gather so many.
 const exerciseEvents = 256
 
 // exercise has a new link carry padding of a piece's size, within the window. A network's
 // first large packets are its slowest, and no event should wait for them.
 func (r *receiver) exercise(ctx context.Context) error {
-	bytes := min(int(exerciseEvents*r.source.eventBytes), r.PieceBytes())
+	gathered := r.env.Site.PeakRate * timing.For(len(r.sources), r.env.Site.ReadoutBuffer).Gather.Seconds()
+	bytes := min(int(min(exerciseEvents, max(gathered, 1))*r.source.eventBytes), r.PieceBytes())
 	done, err := r.Admit(ctx, min(bytes, wire.MaxExerciseBytes))
 	if err != nil {
 		return err

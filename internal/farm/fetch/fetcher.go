@@ -34,6 +34,8 @@ type Fetcher struct {
 	dialing chan struct{} // bounds the handshakes under way
 	start   time.Time     // of the window's clock
 
+	firstLinks firstLinks
+
 	windowBytes             *telemetry.Gauge
 	pieces, lossy, received *telemetry.Counter
 
@@ -51,13 +53,14 @@ type Fetcher struct {
 // New makes a fetcher, which connects once Run is called.
 func New(env node.Env) *Fetcher {
 	f := &Fetcher{
-		env: env, dialing: make(chan struct{}, 32), start: time.Now(),
+		env: env, dialing: make(chan struct{}, mostHandshakes), start: time.Now(),
 		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
 		received: env.Metrics.Counter("bytes_received"),
 	}
 	for _, n := range env.Site.Of(site.Readout) {
 		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
 	}
+	f.firstLinks = newFirstLinks(len(f.sources), len(env.Site.Of(site.Farm)))
 	f.turn, f.window.links = rand.N(len(f.sources)), len(f.sources)
 	return f
 }

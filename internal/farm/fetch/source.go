@@ -132,6 +132,11 @@ func (f *Fetcher) keepConnected(ctx context.Context, s *source) {
 func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	opened := func() {}
+	if !s.exercised {
+		opened = f.firstLinks.await(ctx.Done())
+		defer opened()
+	}
 	f.dialing <- struct{}{}
 	address := f.Address(s.Index)
 	conn, err := f.env.Dial(ctx, address, wire.Hello{Purpose: wire.ForGrants})
@@ -152,6 +157,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	} else if stalled && r.retry(segmentBytes) != nil { // it may pass small packets and no others
 		return false
 	}
+	opened()
 	inFlight := r.throttle.adjust(r.linkBytes, conn.Path())
 	f.change(func() {
 		s.inFlight = inFlight
