@@ -59,6 +59,7 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
+	conn.ProbeAmong(r.builders)
 	for {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {

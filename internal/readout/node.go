@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/rawio"
 )
@@ -28,11 +29,13 @@ type readout struct {
 	duty    *duty
 	packing *packing
 	chores  chores
+
+	builders int // in the site file
 }
 
 // Run is one readout node, until ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	r := &readout{Env: env, intake: newIntake(env), packing: newPacking()}
+	r := &readout{Env: env, intake: newIntake(env), packing: newPacking(), builders: len(env.Site.Of(site.Farm))}
 	defer r.intake.close()
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf

@@ -34,6 +34,7 @@ type Fetcher struct {
 	dialing chan struct{} // bounds the handshakes under way
 	start   time.Time     // of the window's clock
 
+	builders   int // in the site file
 	firstLinks firstLinks
 
 	windowBytes             *telemetry.Gauge
@@ -60,7 +61,8 @@ func New(env node.Env) *Fetcher {
 	for _, n := range env.Site.Of(site.Readout) {
 		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
 	}
-	f.firstLinks = newFirstLinks(len(f.sources), len(env.Site.Of(site.Farm)))
+	f.builders = len(env.Site.Of(site.Farm))
+	f.firstLinks = newFirstLinks(len(f.sources), f.builders)
 	f.turn, f.window.links = rand.N(len(f.sources)), len(f.sources)
 	return f
 }

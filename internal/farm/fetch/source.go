@@ -144,6 +144,8 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	if err != nil {
 		return false
 	}
+	conn.ProbeAmong(f.builders)
+	_ = conn.SetLinger(0) // a link then ends with one packet in place of four, and a rack has hundreds of thousands
 	r := receiver{Fetcher: f, source: s, in: wire.NewReader(countedReader{conn, &s.lag.received}), socket: conn, throttle: throttle{socket: conn}}
 	segmentBytes := conn.Path().SegmentBytes
 	var stalled bool
