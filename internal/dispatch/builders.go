@@ -104,10 +104,11 @@ func (q *ranking) Pop() any {
 // farm is the builders that are connected.
 type farm struct {
 	ranking   ranking
-	doubted   []*Builder   // those of weight over 1, in the order of their turns for a trial
-	suspended []suspension // oldest first
-	aside     []*Builder   // those that can build nothing that is queued, during Assign
-	lightest  int          // the least weight of those that are present
+	doubted   []*Builder    // those of weight over 1, in the order of their turns for a trial
+	suspended []suspension  // oldest first
+	aside     []*Builder    // those that can build nothing that is queued, during Assign
+	lightest  int           // the least weight of those that are present
+	pingAfter time.Duration // as timing.PingAfter
 	// took and expected are the means of the sound builders' own times, and of the usual times for that work.
 	took, expected time.Duration
 }

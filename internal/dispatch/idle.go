@@ -1,19 +1,19 @@
 package dispatch
 
-// A builder that has no work pings the dispatcher about four times a second. When a rack falls silent, its idle builders
+// A builder that has no work pings the dispatcher regularly. When a rack falls silent, its idle builders
 // stop doing so. Without this file each of them would be found out only by holding up a slice, and that slice's retry
 // could go to another of them (journal/two-thousand-nodes.md).
 
 import "time"
 
-// quietAfter is how much longer than the other builders an idle one may say nothing. It is longer than the time between
-// two pings.
-const quietAfter = 400 * time.Millisecond
+// pingSlack is how much later than its time an idle builder's ping may come.
+const pingSlack = 150 * time.Millisecond
 
 // Ping records a sign of life from a builder. It counts only if the builder is idle, since one with work must report on it.
-func (d *Dispatcher) Ping(now time.Duration, b *Builder) {
+// every is the time between the pings of an idle builder.
+func (d *Dispatcher) Ping(now time.Duration, b *Builder, every time.Duration) {
 	if b.open == 0 {
-		b.heard, b.pings = now, true
+		b.heard, b.pings, d.builders.pingAfter = now, true, every
 	}
 }
 
@@ -24,6 +24,7 @@ func (f *farm) noteQuiet() {
 	for _, b := range f.ranking {
 		newest = max(newest, b.heard)
 	}
+	quietAfter := f.pingAfter + pingSlack
 	var changed []*Builder
 	for _, b := range f.ranking {
 		if quiet := b.pings && b.open == 0 && newest-b.heard > quietAfter; quiet != b.quiet {

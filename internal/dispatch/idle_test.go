@@ -11,7 +11,7 @@ func TestARackOfIdleBuildersThatHangsHoldsUpNoSliceTwice(t *testing.T) {
 		for range d / ms {
 			for i, builder := range b.all {
 				if b.hung[builder] = rack[builder] || builder.open == 0 && b.now > 0; !rack[builder] && (int(b.now/ms)+i)%270 == 0 {
-					b.Ping(b.now, builder)
+					b.Ping(b.now, builder, 250*ms)
 				}
 			}
 			worst = max(worst, b.worstLag(ms))

@@ -52,8 +52,8 @@ func (s *Server) tell(ctx context.Context, take func(*Node, time.Time)) {
 
 // summon asks a farm node's builder to come to this dispatcher. The builder answers on the same connection as if it had
 // dialled, so it leaves its old dispatcher only for one that it can reach. A builder that cannot be reached comes by
-// itself later.
-func (s *Server) summon(ctx context.Context, farmNode site.Node) {
+// itself later. answered is called once the builder has answered.
+func (s *Server) summon(ctx context.Context, farmNode site.Node, answered func()) {
 	conn, hangUp, err := s.connect(ctx, farmNode, wire.ForSummons)
 	if wrong, is := errors.AsType[wire.WrongPeerError](err); is && wrong.Found.Role == site.Farm {
 		conn, hangUp, err = s.connect(ctx, wrong.Found, wire.ForSummons) // control has given it another number than the site file does
@@ -68,6 +68,7 @@ func (s *Server) summon(ctx context.Context, farmNode site.Node) {
 	}
 	in := wire.NewReader(conn)
 	if hello, err := wire.ReadJSON[wire.Hello](in, wire.KindHello); giveUp.Stop() && err == nil {
+		answered()
 		_ = s.ServeBuilder(ctx, conn, in, hello) // it ends with the connection
 	}
 }

@@ -58,6 +58,7 @@ type Node struct {
 	// lostReadouts counts the peers that are lost.
 	lostReadouts int
 	lacksControl bool
+	obeyed       bool // control has given this process orders
 
 	lead     *lead // nil unless this node dispatches
 	sessions uint64
@@ -82,7 +83,7 @@ func (n *Node) Epoch() model.Epoch { return n.orders.Epoch() }
 // Obey takes orders from control.
 func (n *Node) Obey(now time.Time, orders model.Orders) {
 	n.Adopt(now, &orders)
-	n.open = orders.Open
+	n.open, n.obeyed = orders.Open, true
 }
 
 // Adopt takes orders from any node, if they are newer than those known.
@@ -136,7 +137,8 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 		period = n.standbyPeriod()
 	}
 	next = n.untilBeat(now, period, 0)
-	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl, n.watchRound())
+	// A watcher that has just started has not been silent for long, but that does not show that it can reach control.
+	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl || n.lead == nil && !n.obeyed, n.watchRound())
 	if heldUp := n.turn.Step(now, next); heldUp > 0 && n.lead != nil { // the others' silence was its own
 		n.lead.watchAnew(now)
 		n.lead.delay.add(now, heldUp)

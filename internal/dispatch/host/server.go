@@ -114,8 +114,8 @@ func (s *Server) Run(ctx context.Context) {
 				}
 			}
 		})
-		for _, farmNode := range out.Summon {
-			running.Go(func() { s.summon(ctx, farmNode) })
+		if len(out.Summon) > 0 {
+			running.Go(func() { s.summonAll(ctx, out.Summon) })
 		}
 	}
 }

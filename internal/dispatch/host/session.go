@@ -26,6 +26,7 @@ type session struct {
 	said       int                                   // how many have
 	reaching   []int                                 // by readout: how many of those can reach it
 	names      map[*dispatch.Builder]string
+	joined     map[string]int // how many of the builders have each name
 	spoke      map[*dispatch.Builder]time.Time
 	own        *dispatch.Builder // that of the hosting node itself, or nil
 	spoken     time.Time         // when any other builder last spoke
@@ -45,7 +46,7 @@ func newSession(l *lead) *session {
 	s := &session{
 		lead: l, number: n.Boot + n.sessions, setup: &wire.Setup{}, unasked: slices.Repeat([]uint64{never}, len(n.Readouts)),
 		obstacles: map[*dispatch.Builder]*wire.Obstacles{}, reaching: make([]int, len(n.Readouts)),
-		names: map[*dispatch.Builder]string{}, spoke: map[*dispatch.Builder]time.Time{}, unheardServed: map[int]time.Time{},
+		names: map[*dispatch.Builder]string{}, joined: map[string]int{}, spoke: map[*dispatch.Builder]time.Time{}, unheardServed: map[int]time.Time{},
 	}
 	config := n.Dispatch
 	config.Stamp = s.stamp

@@ -5,24 +5,28 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
 
 const (
-	// buildersSilentAfter is longer than the time between the pings of a builder that has no work.
-	buildersSilentAfter = 450 * time.Millisecond
+	// pingSlack is how much later than its time an idle builder's ping may come.
+	pingSlack = 200 * time.Millisecond
 	// spareOwnFrom is the farm size from which the hosting node's own builder gets no slices, so that building cannot
 	// starve the dispatcher. That costs such a farm at most 3% of its capacity. A smaller farm needs little
 	// dispatching.
 	spareOwnFrom = 32
+	// ownWaitsFor is how long a new dispatcher of such a farm turns its own builder away while few others have come. That
+	// builder would be the first to arrive, and would get the oldest slices just when its node is busiest.
+	ownWaitsFor = time.Second
 )
 
 // Ping records a sign of life from a builder that has nothing to report.
 func (n *Node) Ping(now time.Time, b *dispatch.Builder) {
 	if s := n.sessionOf(b); s != nil {
 		s.heard(now, b)
-		s.dispatcher.Ping(s.beamTime(now), b)
+		s.dispatcher.Ping(s.beamTime(now), b, timing.PingAfter(len(n.Farm)))
 	}
 }
 
@@ -40,37 +44,37 @@ func (s *session) heard(now time.Time, b *dispatch.Builder) {
 
 // staffed reports whether the session has builders that have recently spoken.
 func (s *session) staffed(now time.Time) bool {
-	return len(s.builders) > 0 && now.Sub(s.spoken) < buildersSilentAfter
+	return len(s.builders) > 0 && now.Sub(s.spoken) < timing.PingAfter(len(s.lead.node.Farm))+pingSlack
 }
 
 // missing returns the site file's farm nodes that have no builder at this dispatcher. Farm nodes that joined the site
 // later find the dispatcher by themselves.
 func (s *session) missing() (farm []site.Node) {
-	joined := make(map[string]bool, len(s.names))
-	for _, name := range s.names {
-		joined[name] = true
-	}
 	for _, node := range s.lead.node.Farm {
-		if !joined[node.Name()] {
+		if s.joined[node.Name()] == 0 {
 			farm = append(farm, node)
 		}
 	}
 	return farm
 }
 
-// Join adds a builder. It returns nil unless this node dispatches.
+// Join adds a builder. It returns nil if the builder must ask again, as it must unless this node dispatches.
 func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builder {
 	n.turn.Asked(now, name)
 	if n.followTurn(now); n.lead == nil {
 		return nil
 	}
 	s := n.lead.session
+	if name == n.Self.Name() && len(n.Farm) > spareOwnFrom && len(s.builders) < spareOwnFrom && now.Sub(n.lead.began) < ownWaitsFor {
+		return nil
+	}
 	if len(s.builders) == 0 {
 		n.lead.rejoined(now)
 	}
 	s.revise()
 	b := s.dispatcher.Join(name, sliceBytes)
 	s.builders, s.obstacles[b] = append(s.builders, b), nil
+	s.joined[name]++
 	if s.names[b] = name; name == n.Self.Name() {
 		s.own = b
 	}
@@ -133,6 +137,7 @@ func (n *Node) Leave(now time.Time, b *dispatch.Builder) {
 		s.dispatcher.Leave(b)
 		s.setObstacles(b, nil)
 		delete(s.obstacles, b)
+		s.joined[s.names[b]]--
 		delete(s.names, b)
 		delete(s.spoke, b)
 		if b == s.own {

@@ -36,6 +36,7 @@ import (
 type Builder struct {
 	node.Env
 	readouts []site.Node
+	builders int // in the site file
 	farmSize int
 	limits   Limits
 	start    time.Time
@@ -66,6 +67,7 @@ type Builder struct {
 	orders    atomic.Pointer[model.Orders]
 	summonses chan *summons
 	lateUntil atomic.Int64 // by now
+	givenAt   atomic.Int64 // when the last slice came, by now
 
 	events, bytes, parked, unjudged *telemetry.Counter
 	stageUs                         [wire.Stages]*telemetry.Histogram
@@ -74,7 +76,7 @@ type Builder struct {
 // New makes a builder with so many stage-one workers, which get their releases from engines.
 func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
-		Env: env, readouts: env.Site.Of(site.Readout), farmSize: len(env.Site.Of(site.Farm)), fetcher: fetcher, stores: stores,
+		Env: env, readouts: env.Site.Of(site.Readout), farmSize: len(env.Site.Of(site.Farm)), builders: len(env.Site.Of(site.Farm)), fetcher: fetcher, stores: stores,
 		start: time.Now(), summonses: make(chan *summons),
 		events: env.Metrics.Counter("events_built"), bytes: env.Metrics.Counter("bytes_built"),
 		parked: env.Metrics.Counter("events_parked"), unjudged: env.Metrics.Counter("events_unjudged"),
@@ -97,7 +99,7 @@ func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher
 	b.preparer = newPreparer(b.pool.Prepare)
 	b.preparer.settingUp = b.pool.SettingUp
 	b.spotChecker = judge.NewSpotChecker(engines, workers, func(c judge.Case, o parcel.Outcome) { tally.SpotCheck(env.Metrics, c.Setting, o) })
-	b.writer = stores.NewWriter(timing.SealAfter(len(env.Site.Of(site.Farm))))
+	b.writer = stores.NewWriter(timing.SealAfter(b.builders))
 	return b, nil
 }
 
@@ -112,6 +114,7 @@ func (b *Builder) Ready() bool {
 // noteAge takes the age at which a slice was given to this builder. Gathering its events and marking them take
 // a little time, and much more than that means that the slice has waited.
 func (b *Builder) noteAge(age time.Duration) {
+	b.givenAt.Store(int64(b.now()))
 	if t := b.limits.Timing; age > t.Gather+t.Buffer/20 {
 		b.lateUntil.Store(int64(b.now() + t.Park))
 	}

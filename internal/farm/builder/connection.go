@@ -61,7 +61,7 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 	next, silent := following, new(atomic.Bool)
 	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
 	c.session = NewSession(b.now(), b.limits.Timing, Link{
-		Able: c.able, BufferFill: b.writer.Fill, BufferBytes: b.writer.BufferBytes, Last: &b.last, Laggards: b.fetcher.Laggards,
+		Able: c.able, BufferFill: b.writer.Fill, BufferBytes: b.writer.BufferBytes, Last: &b.last, Builders: b.builders, Laggards: b.fetcher.Laggards,
 		Close: func() { silent.Store(true); c.out.Close() },
 		Obstacles: func() wire.Obstacles {
 			return wire.Obstacles{Menus: c.lackingMenus(), Unreached: b.fetcher.Unreached()}

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// A dispatcher that has been quiet for pingAfter is asked for a sign of life, and left after leaveAfter.
-	pingAfter  = 250 * time.Millisecond
-	leaveAfter = 750 * time.Millisecond
+	// A dispatcher is left if it does not answer a ping within pongWithin.
+	pongWithin = 500 * time.Millisecond
 	// maxWriting bounds the parcels that wait for their stores.
 	maxWriting = 256
 )
@@ -41,6 +40,8 @@ type Link struct {
 	Send        func(wire.Report)
 	Ping        func()
 	Close       func()
+	// Builders is the size of the farm.
+	Builders int
 	// Last is shared by all of the node's sessions.
 	Last *LastSlice
 }
@@ -166,9 +167,9 @@ func (s *Session) Tick(now time.Duration) {
 		s.Report(now)
 	}
 	switch unanswered := s.pinged > s.heard; {
-	case unanswered && now-s.pinged > leaveAfter-pingAfter:
+	case unanswered && now-s.pinged > pongWithin:
 		s.link.Close()
-	case !unanswered && now-s.heard > pingAfter:
+	case !unanswered && now-s.heard > timing.PingAfter(s.link.Builders):
 		s.pinged = now
 		s.link.Ping()
 	}

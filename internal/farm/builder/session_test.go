@@ -25,3 +25,10 @@ func TestAttemptsShareTheBuildersBusyTime(t *testing.T) {
 		t.Errorf("they were busy for %v and %v of %v; want 20ms and 15ms of 35ms", first.Result.Busy, second.Result.Busy, busy)
 	}
 }
+
+func TestOnlyTheIdleBuildersOfALargeFarmSpreadOutTheirAsking(t *testing.T) {
+	small, busy, idle := askingSpread(12, time.Minute), askingSpread(2000, 50*time.Millisecond), askingSpread(2000, time.Minute)
+	if small != 0 || busy > 50*time.Millisecond || idle < time.Second {
+		t.Errorf("the spread is %v on a small farm, and on a large one %v for a busy builder and %v for an idle one", small, busy, idle)
+	}
+}

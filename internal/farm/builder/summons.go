@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -59,17 +60,25 @@ func (b *Builder) findWork(ctx context.Context, attempts *sync.WaitGroup) {
 		if summoned = <-interrupted; summoned == nil {
 			select {
 			case summoned = <-b.summonses:
-			case <-time.After(b.limits.Timing.Gather):
+			case <-time.After(b.limits.Timing.Gather + rand.N(askingSpread(b.builders, b.now()-time.Duration(b.givenAt.Load()))+1)):
 			}
 		}
 	}
+}
+
+// askingSpread is the longest extra time that a builder waits before it asks another node for work. The builders of a large
+// farm would otherwise all arrive at a new dispatcher together. A builder that has lately had a slice does not wait, since
+// the beam needs it, and a summons ends any wait.
+func askingSpread(builders int, idleFor time.Duration) time.Duration {
+	const largeFarm, perBuilder = 100, time.Millisecond
+	return min(time.Duration(max(builders-largeFarm, 0))*perBuilder, idleFor)
 }
 
 // answer works for the dispatcher that has sent a summons, and returns the node to try next.
 func (b *Builder) answer(ctx context.Context, s *summons, attempts *sync.WaitGroup) site.Node {
 	hello := b.hello()
 	hello.Version, hello.Speaks, hello.From, hello.To = wire.Version, siteversion.Spoken(), b.Node.Name(), s.from.Name()
-	if wire.Send(s.conn, wire.JSON(wire.KindHello, hello), leaveAfter) != nil {
+	if wire.Send(s.conn, wire.JSON(wire.KindHello, hello), pongWithin) != nil {
 		return s.from
 	}
 	return b.serve(ctx, s.from, s.conn, s.in, attempts)

@@ -74,6 +74,12 @@ func SliceBytes(readouts int) int {
 // holds four slices, so this costs it about half a gigabyte for each of its first two workers.
 func BuilderSliceBytes(workers int) int { return min(workers, 2) * 120 << 20 }
 
+// PingAfter is how long a builder hears nothing from its dispatcher before it asks for a sign of life. It grows with the
+// farm, so that an idle farm sends the dispatcher fewer than 2,000 pings a second.
+func PingAfter(builders int) time.Duration {
+	return min(max(250*time.Millisecond, time.Duration(builders)*600*time.Microsecond), 1500*time.Millisecond)
+}
+
 // SealAfter is how long a builder's segment stays open. It grows with the farm,
 // so that the ledger gets at most about 120 segments a second.
 func SealAfter(builders int) time.Duration {
