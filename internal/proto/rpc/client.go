@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -31,6 +32,8 @@ const (
 	// doubles after every two hung tries so that a slow leader is heard in the end.
 	firstTimeout = 2 * time.Second
 	retryPause   = 100 * time.Millisecond
+	// A site of more than crowdFrom nodes pauses for longer.
+	crowdFrom, longestCrowdPause = 100, 2 * time.Second
 	// A node pings a member that has been quiet for pingAfter, and drops the connection after as long again.
 	pingAfter = 3 * time.Second
 
@@ -50,6 +53,9 @@ type Client struct {
 	tries     *tries
 	answered  atomic.Pointer[time.Time] // by a leader, or when the client was made
 	notice    atomic.Pointer[siteversion.Notice]
+	// crowdPause is the most that a node of a large site adds to retryPause. Thousands of nodes that all tried every
+	// member ten times a second would leave the members no time to elect a leader.
+	crowdPause time.Duration
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the
@@ -82,6 +88,7 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 		// That one connection must not wait out TCP's backoff after a cut, or control would take the node for silent.
 		dial = link.DialTLSWithoutBackoff
+		c.crowdPause = min(time.Duration(max(len(s.Nodes)-crowdFrom, 0))*time.Millisecond, longestCrowdPause)
 	} else if u, err := user.Current(); err == nil {
 		c.user = url.PathEscape(u.Username)
 	}
@@ -166,7 +173,7 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 			c.leader.CompareAndSwap(at, c.after(at, hint, try))
 		}
 		if try%len(c.members) == 0 {
-			pace.Sleep(ctx, retryPause)
+			pace.Sleep(ctx, retryPause+c.crowdPause/2+rand.N(c.crowdPause/2+1))
 		}
 		if caller.Err() != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, caller.Err())
