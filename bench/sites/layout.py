@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Prints the site file for 480 one-board readouts on machines of one size.
+"""Prints the site file for 480 one-board readouts.
 
 layout.py --readout 120 --store 20 HOST... > site.yaml
 
 List the hosts from the fastest to the slowest. The readouts get the fastest machines, since every event waits for the
-slowest readout. Control and the stores get the next, and the farm gets the rest. The two farm nodes that dispatch
-share control's machines.
+slowest readout. The two farm nodes that dispatch, control and the stores get the next, and the farm gets the rest.
 """
 import argparse
 import json
@@ -35,12 +34,12 @@ def main() -> None:
     parser.add_argument("hosts", nargs="+")
     args = parser.parse_args()
     hosts = iter(args.hosts)
-    readout, control, store = (list(islice(hosts, count)) for count in (args.readout, args.control, args.store))
+    readout, dispatchers, control, store = (list(islice(hosts, count)) for count in (args.readout, DISPATCHERS, args.control, args.store))
     site = {
         "readout": [{"hosts": host, "nodes": len(list(boards))} for host, boards in groupby(place_boards(args.boards, readout))],
         "control": [{"hosts": host, "rack": i} for i, host in enumerate(control)],
         "store": [{"hosts": host, "rack": i % RACKS} for i, host in enumerate(store)],
-        "farm": [{"hosts": host, "rack": i, "workers": 1, "dispatcher": True} for i, host in enumerate(control[:DISPATCHERS])]
+        "farm": [{"hosts": host, "rack": i, "workers": 1, "dispatcher": True} for i, host in enumerate(dispatchers)]
         + [{"hosts": host, "rack": i % RACKS, "workers": args.workers} for i, host in enumerate(hosts)],
     }
     print(f"racks: {RACKS}")

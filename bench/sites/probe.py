@@ -1,59 +1,60 @@
 #!/usr/bin/env python3
-"""Prints what the network costs this machine, in processor seconds for each gigabyte, and the seconds that the probe took.
+"""Prints the megabytes a second that this machine sends and receives while all machines exchange data as fast as they can.
 
-probe.py THIS_HOST NEXT_HOST
+probe.py --at UNIX_TIME THIS_HOST OTHER_HOST...
 
-Run it on all machines at once, in a ring. Each sends to the next at a steady rate, and receives from the one before.
-Time that the host of a virtual machine has taken counts as a cost.
+Run it on all machines with the same time, which must leave them all a few seconds to start. Give each the next few
+machines of a ring as its others, so that one slow machine does not hide the speed of its neighbours.
 """
 import argparse
+import contextlib
 import socket
 import threading
 import time
 
-from record import machine_ticks
-
-PORT, MESSAGE_BYTES, PATIENCE_S = 11999, 1 << 18, 40
+PORT, MESSAGE_BYTES = 11999, 1 << 18
 
 
-def receive(listener: socket.socket) -> None:
-    connection, memory = listener.accept()[0], bytearray(MESSAGE_BYTES)
-    while connection.recv_into(memory):
-        pass
+def receive(connection: socket.socket, received: list[int]) -> None:
+    memory = bytearray(MESSAGE_BYTES)
+    with contextlib.suppress(OSError):
+        while count := connection.recv_into(memory):
+            received.append(count)
 
 
-def connect(host: str) -> socket.socket:
-    deadline = time.monotonic() + PATIENCE_S
+def listen(listener: socket.socket, received: list[int]) -> None:
     while True:
-        try:
-            return socket.create_connection((host, PORT), PATIENCE_S)
-        except ConnectionRefusedError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.1)
+        threading.Thread(target=receive, args=(listener.accept()[0], received), daemon=True).start()
+
+
+def send(host: str, sent: list[int]) -> None:
+    message = bytes(MESSAGE_BYTES)
+    with contextlib.suppress(OSError), socket.socket() as connection:  # a broken link shows as a low rate
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MESSAGE_BYTES)
+        connection.connect((host, PORT))
+        while True:
+            sent.append(connection.send(message))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--megabytes-per-s", type=float, default=250)
-    parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--at", type=float, required=True, metavar="UNIX_TIME")
+    parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("this_host")
-    parser.add_argument("next_host")
+    parser.add_argument("other_hosts", nargs="+")
     args = parser.parse_args()
-    receiver = threading.Thread(target=receive, args=(socket.create_server((args.this_host, PORT)),), daemon=True)
-    before, message = machine_ticks(), bytes(MESSAGE_BYTES)
-    receiver.start()
-    messages = int(args.megabytes_per_s * 1e6 * args.seconds / MESSAGE_BYTES)
-    with connect(args.next_host) as connection:
-        began = time.monotonic()
-        for sent in range(messages):
-            time.sleep(max(began + args.seconds * sent / messages - time.monotonic(), 0))
-            connection.sendall(message)
-    took = time.monotonic() - began
-    receiver.join(PATIENCE_S)
-    after = machine_ticks()
-    used_s = sum(after[kind] - before[kind] for kind in ("busy", "stolen")) / 100
-    print(f"{used_s / (2 * messages * MESSAGE_BYTES / 1e9):.2f} {took:.1f}")
+    sent: list[int] = []
+    received: list[int] = []
+    threading.Thread(target=listen, args=(socket.create_server((args.this_host, PORT)), received), daemon=True).start()
+    time.sleep(max(args.at - time.time(), 0))
+    for host in args.other_hosts:
+        threading.Thread(target=send, args=(host, sent), daemon=True).start()
+    time.sleep(args.seconds / 2)  # for the links to reach their speed
+    sent.clear()
+    received.clear()
+    time.sleep(args.seconds)
+    print(*(round(sum(counts) / args.seconds / 1e6) for counts in (sent, received)))
 
 
 if __name__ == "__main__":

@@ -137,8 +137,10 @@ func (n *Node) Step(now time.Time) (next time.Duration) {
 		period = n.standbyPeriod()
 	}
 	next = n.untilBeat(now, period, 0)
-	// A watcher that has just started has not been silent for long, but that does not show that it can reach control.
-	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl || n.lead == nil && !n.obeyed, n.watchRound())
+	if !n.obeyed {
+		n.turn.ControlUnproven(now)
+	}
+	n.turn.SetLacks(n.lackedReadouts(), n.lacksControl, n.watchRound())
 	if heldUp := n.turn.Step(now, next); heldUp > 0 && n.lead != nil { // the others' silence was its own
 		n.lead.watchAnew(now)
 		n.lead.delay.add(now, heldUp)

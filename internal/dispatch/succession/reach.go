@@ -66,6 +66,10 @@ func (t *Turn) SetLacks(readouts int, control bool, round time.Duration) {
 	t.reach.own, t.reach.round = wire.Lacks{Readouts: readouts, Control: control}, round
 }
 
+// ControlUnproven records that control has never answered this process. A process that has just started has not missed
+// control for long, but that is no evidence that it would do better than the dispatcher.
+func (t *Turn) ControlUnproven(now time.Time) { t.reach.controlLevel = now }
+
 // Asked records that a builder has come to this node for work. A watcher takes over at once from a dispatcher that lacks
 // part of the farm, if the builder cannot reach that dispatcher. It then begins with this builder, which no summons may
 // reach.
