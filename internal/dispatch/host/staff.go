@@ -125,8 +125,11 @@ func (s *session) countReach(obstacles *wire.Obstacles, by int) {
 	}
 	s.said += by
 	for i := range s.reaching {
-		if !slices.Contains(obstacles.Unreached, i) {
-			s.reaching[i] += by
+		s.reaching[i] += by
+	}
+	for _, i := range obstacles.Unreached {
+		if i >= 0 && i < len(s.reaching) { // the builder's site file may have more readouts
+			s.reaching[i] -= by
 		}
 	}
 }

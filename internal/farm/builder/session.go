@@ -23,6 +23,7 @@ type Session struct {
 	open                 []openAttempt   // oldest first
 	offered              int             // the last credit sent
 	told                 *wire.Obstacles // the last sent
+	toldAt               time.Duration
 	spoke, heard, pinged time.Duration
 	charged              time.Duration // when the busy time was last shared out
 	busy                 time.Duration // since the last report
@@ -159,8 +160,8 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 // Tick speaks when silence would be taken for a hang, or when the builder
 // becomes able or unable to work, and leaves a dispatcher that is gone.
 func (s *Session) Tick(now time.Duration) {
-	if o := s.link.Obstacles(); s.told == nil || !slices.Equal(o.Menus, s.told.Menus) || !slices.Equal(o.Unreached, s.told.Unreached) {
-		s.told = new(o)
+	if o := s.link.Obstacles(); s.mustTell(now, o) {
+		s.told, s.toldAt = new(o), now
 		s.link.Hinder(o)
 	}
 	if len(s.open) > 0 && now-s.spoke > s.timing.NoteEvery() || (s.credit(now) == 0) != (s.offered == 0) {
@@ -173,4 +174,15 @@ func (s *Session) Tick(now time.Duration) {
 		s.pinged = now
 		s.link.Ping()
 	}
+}
+
+// mustTell reports whether the dispatcher must hear of the builder's obstacles now. A builder that is still opening
+// hundreds of links tells of its progress only once a second, since a whole rack may be doing the same.
+func (s *Session) mustTell(now time.Duration, o wire.Obstacles) bool {
+	const manyLinks = 8
+	if s.told == nil || !slices.Equal(o.Menus, s.told.Menus) {
+		return true
+	}
+	opening := len(o.Unreached) > manyLinks && len(o.Unreached) < len(s.told.Unreached) && s.offered == 0
+	return !slices.Equal(o.Unreached, s.told.Unreached) && (!opening || now-s.toldAt >= time.Second)
 }

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +31,22 @@ func TestOnlyTheIdleBuildersOfALargeFarmSpreadOutTheirAsking(t *testing.T) {
 	small, busy, idle := askingSpread(12, time.Minute), askingSpread(2000, 50*time.Millisecond), askingSpread(2000, time.Minute)
 	if small != 0 || busy > 50*time.Millisecond || idle < time.Second {
 		t.Errorf("the spread is %v on a small farm, and on a large one %v for a busy builder and %v for an idle one", small, busy, idle)
+	}
+}
+
+func TestABuilderThatOpensManyLinksTellsOfThemOnceASecondAndOfTheLastAtOnce(t *testing.T) {
+	var told []int
+	unreached := make([]int, 480)
+	s := NewSession(0, timing.For(480, 2*time.Second), Link{
+		Able: func() bool { return false }, Obstacles: func() wire.Obstacles { return wire.Obstacles{Unreached: unreached} },
+		Hinder: func(o wire.Obstacles) { told = append(told, len(o.Unreached)) },
+	})
+	for now := time.Duration(0); len(unreached) > 0; now += 50 * ms {
+		unreached = unreached[10:]
+		s.Heard(now)
+		s.Tick(now)
+	}
+	if want := []int{470, 270, 70, 0}; !slices.Equal(told, want) {
+		t.Errorf("it told of %v unreached readouts, want %v", told, want)
 	}
 }
