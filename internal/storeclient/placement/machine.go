@@ -138,7 +138,9 @@ type Machine struct {
 	pairs   []*pair // oldest first
 	current *pair   // the last of pairs, or nil
 	next    *opening
-	inUse   [2]*leg // of the last pair that was current
+	// Before openAt, the search for a new pair begins only for a parcel.
+	openAt time.Duration
+	inUse  [2]*leg // of the last pair that was current
 
 	// WallOffset turns the machine's times into times since 1970, on which all writers roughly agree.
 	WallOffset time.Duration
@@ -207,6 +209,7 @@ func (m *Machine) Broke(now time.Duration, id Leg) {
 		m.dropLegs(l, func(other *leg) bool { return other == g })
 	} else {
 		m.end(l)
+		m.putOffOpening(now)
 	}
 	m.Tick(now)
 }

@@ -22,7 +22,7 @@ func (m *Machine) Tick(now time.Duration) {
 	// The search for a new pair starts at half the patience, so that a pair is ready when the patience runs out.
 	if !expired && m.held == 0 && silence < patience/2 {
 		m.stopOpening()
-	} else {
+	} else if len(m.parcels) > 0 || now >= m.openAt {
 		need := m.held
 		if expired || silence >= patience/2 {
 			need = 0 // any pair will do: parcels without events must keep flowing
@@ -38,6 +38,15 @@ func (m *Machine) Tick(now time.Duration) {
 	m.retire(now)
 	m.resurvey(now)
 	m.timeHold(now)
+}
+
+// putOffOpening lets a writer that has no parcel wait before it replaces a broken pair. When a rack of stores is lost, most
+// of the farm needs a new pair, and the writers that do have a parcel would queue behind all the others. Only a large farm
+// waits, which is known by its segments staying open for over a second.
+func (m *Machine) putOffOpening(now time.Duration) {
+	if spread := (m.sealAfter - time.Second) / 2; spread > 0 {
+		m.openAt = now + time.Duration(m.random.Int64N(int64(spread)))
+	}
 }
 
 // timeHold measures for how long a parcel has been waiting for room. A short wait means only that one store is full.
