@@ -4,7 +4,7 @@
 record.py --nodes /var/lib/kestrel --into traces/f0 -- kestrel fill s.yaml --site site.yaml --host f0
 
 The trace has each second's processor time and TCP counts, and the nodes' logs with a line for each slice.
-timeline.py joins the traces of all machines.
+join_traces.py joins the traces of all machines.
 """
 import argparse
 import contextlib

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a fill's timeline from the traces that record.py made on each machine, and then where the processor time went.
 
-timeline.py --every 2 traces/*
+join_traces.py --every 2 traces/*
 
 A slice's age is that of its first event when the slice ended, which is a little less than its residence.
 Times are in milliseconds. The slowest readouts are those for which slices waited longest, with their shares of all waiting.
