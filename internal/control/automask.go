@@ -36,8 +36,8 @@ const deadAtStartAfter = 20 * time.Second
 // withoutMaskable leaves the dead readouts out of the members that a fill's start waits for, if the site's auto_mask may mask
 // them all.
 //
-// A farm node is ready only while it is connected to every unmasked readout. So if none is ready, the readouts are masked
-// now. Otherwise a builder may still reach them, and the policy decides under beam.
+// A readout that no builder reaches is masked now, since builders are not ready while they lack one that is unmasked. For
+// any other, the policy decides under beam.
 func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now time.Time) []ledger.Member {
 	policy, orders := l.site.AutoMask, lg.Orders()
 	if policy == nil {
@@ -46,7 +46,7 @@ func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now 
 	var rest []ledger.Member
 	var dead []nodeapi.DeadReadout
 	var boards parcel.Set
-	var farmRuns, farmReady bool
+	var farm []pulse
 	for i, p := range l.roster.pulses(needed) {
 		node, silence := needed[i].Node, now.Sub(cmp.Or(p.at, l.roster.began))
 		if node.Role == site.Readout && silence >= max(deadAtStartAfter, policy.After) {
@@ -54,14 +54,17 @@ func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now 
 			continue
 		}
 		if rest = append(rest, needed[i]); node.Role == site.Farm && p.alive(now) {
-			farmRuns, farmReady = true, farmReady || p.Ready
+			farm = append(farm, p)
 		}
 	}
 	if boards.Union(orders.AutoMasked).Len() > policy.AtMost || slices.ContainsFunc(policy.Never, boards.Has) ||
 		boards.Union(orders.Masked).Len() >= l.site.Boards() {
 		return needed
 	}
-	if farmRuns && !farmReady && lg.MaskForStart(policy, dead, model.DetectorOf(l.site), now) != nil {
+	dead = slices.DeleteFunc(dead, func(readout nodeapi.DeadReadout) bool {
+		return slices.ContainsFunc(farm, func(p pulse) bool { return !slices.Contains(p.Unreached, readout.Index) })
+	})
+	if len(farm) > 0 && lg.MaskForStart(policy, dead, model.DetectorOf(l.site), now) != nil {
 		return needed
 	}
 	return rest

@@ -59,6 +59,9 @@ func TestAFillStartsWithADeadReadoutThatThePolicyMayMask(t *testing.T) {
 	m.Do("run stop --drain")
 	m.Kill("readout-1")
 	run := rig.RowsOf[model.Run](m, "run start --for 1s --wait 2m --number 50")[0]
+	if history := m.Do("history"); !strings.Contains(history, "(no builder reaches readout-1)") {
+		t.Fatalf("the run has started with no mask:\n%s\n%s", history, m.Do("status"))
+	}
 	newest := func() model.RunInfo { runs := m.Runs(); return runs[len(runs)-1] }
 	m.Eventually("the run drained", func() bool { return newest().Drained })
 	if totals := newest().Totals; run.Number != 50 || totals.Masked != 200 {

@@ -127,7 +127,10 @@ func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
 // Amend adds to a heartbeat the stores that take the builder's parcels.
-func (b *Builder) Amend(beat *nodeapi.Heartbeat) { beat.WroteTo = b.writer.WroteTo() }
+func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
+	beat.Unreached = b.fetcher.Unreached()
+	beat.WroteTo = b.writer.WroteTo()
+}
 
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
 func (b *Builder) Obey(orders model.Orders) {

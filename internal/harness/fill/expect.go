@@ -94,8 +94,8 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	}
 	judged := float64(r.Rejected + r.Saved - r.Incomplete - r.Debug)
 	check := func(key string, share float64, got uint64, kept float64) {
-		_, high := bounds(share * judged)
-		low, _ := bounds(share * max(judged-float64(r.Masked), 0)) // a masked board may be one that the menu needs
+		low, high := bounds(share * max(judged-float64(r.Masked), 0))
+		high += float64(r.Masked) // a line can select fewer events without a board, or more
 		low *= kept
 		f.unless(float64(got) >= low && float64(got) <= high,
 			"menu.%s: %d of %.0f events, where a share of %v means %.0f to %.0f", key, got, judged, share, low, high)

@@ -36,6 +36,8 @@ type Heartbeat struct {
 	HeldVersion uint64 `json:"held_version,omitempty"`
 	// Lacked is the IDs, by fill, for which a readout has answered that it has nothing. It may have a few more.
 	Lacked map[ids.Fill]ids.Set `json:"lacked,omitempty"`
+	// Unreached is the readouts, by index, to which a farm node has no connection.
+	Unreached []int `json:"unreached,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
