@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/program"
 )
@@ -145,13 +147,24 @@ func (u upgradeCheck) nodesByProgram() (lines []string) {
 	return lines
 }
 
+// namesInList splits a list at the commas that are not inside brackets.
+var namesInList = regexp.MustCompile(`(?:\[[^\]]*\]|[^,])+`)
+
 func newUpgradeFinishCommand(o *options) *cobra.Command {
-	request := userapi.FinishUpgrade{To: siteversion.Spoken().Newest}
+	var without []string
 	cmd := &cobra.Command{
 		Use:   "finish",
 		Short: "Raise the site's version to this program's. No node can go back afterwards",
 		Args:  cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
+			request := userapi.FinishUpgrade{To: siteversion.Spoken().Newest}
+			for _, pattern := range namesInList.FindAllString(strings.Join(without, ","), -1) {
+				names, err := site.Expand("node", pattern)
+				if err != nil {
+					return err
+				}
+				request.Without = append(request.Without, names...)
+			}
 			now, err := c.Control.FinishUpgrade(cmd.Context(), request)
 			if err != nil {
 				return explainMissingUpgrade(err)
@@ -160,6 +173,6 @@ func newUpgradeFinishCommand(o *options) *cobra.Command {
 				fmt.Sprintf("the site is at version %d, which is the newest that this program speaks", now), "The site is now at version %d.", now)
 		}),
 	}
-	cmd.Flags().StringSliceVar(&request.Without, "without", nil, "silent `nodes` not to wait for; each is refused until it has the new program")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "silent `nodes` not to wait for, such as farm-3,store-[10-19]; each is refused until it has the new program")
 	return cmd
 }

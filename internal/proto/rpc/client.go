@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"net/url"
 	"os/user"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -155,6 +157,7 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 	defer cancel()
 	timeout := firstTimeout
 	hung := 0
+	followers := map[string]bool{} // the members that have answered that they do not lead
 	for try := 1; ; try++ {
 		at := c.leader.Load()
 		reply, hint, did, err := c.post(ctx, c.members[at], path, body, wait+timeout)
@@ -163,6 +166,9 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 		if err == nil || errors.As(err, &refusal) && !errors.Is(err, ErrNotLeader) {
 			c.answered.Store(new(time.Now()))
 			return reply, err
+		}
+		if errors.Is(err, ErrNotLeader) {
+			followers[c.members[at].Name()] = true
 		}
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			hung++
@@ -178,7 +184,10 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 		if caller.Err() != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, caller.Err())
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && len(followers) > 0 {
+			return nil, fmt.Errorf("%w after %v; %d of the %d control nodes run and do not lead (%s). Start the others, and see docs/control-quorum.md if this lasts a minute",
+				ErrUnavailable, Patience, len(followers), len(c.members), strings.Join(slices.Sorted(maps.Keys(followers)), ", "))
+		} else if ctx.Err() != nil {
 			return nil, fmt.Errorf("%w after %v; is the cluster up? (%s: %v)", ErrUnavailable, Patience, c.members[at].Name(), err)
 		}
 	}
