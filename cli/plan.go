@@ -28,6 +28,9 @@ func newPlanCommand(o *options) *cobra.Command {
 		ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			n := needs
+			if cmd.Flags().Changed("one-machine") && n.OneMachineCores == 0 {
+				return errors.New("the one machine must have at least one core")
+			}
 			if err := o.findNeeds(cmd, args, &n); err != nil {
 				return err
 			}
@@ -45,6 +48,7 @@ func newPlanCommand(o *options) *cobra.Command {
 	flags.Int("event-bytes", 0, "mean size of an event, likewise")
 	flags.Float64("pass", 0, "`share` of events that pass stage one, likewise")
 	flags.BoolVar(&needs.Given, "given", false, "keep the scenario's or site's nodes and buffer_bytes, and show what they absorb")
+	flags.IntVar(&needs.OneMachineCores, "one-machine", 0, "put all the given nodes on one machine with so many `cores`, and with one disk as fast as --store-disk")
 	flags.Duration("stage1", needs.Stage1, "median time of stage one, as a fill reports it")
 	flags.Duration("stage2", needs.Stage2, "median time of stage two, as a fill reports it")
 	flags.DurationVar(&needs.Lag, "lag", needs.Lag, "how far stage two may be behind at the end of a fill")
@@ -58,6 +62,11 @@ func newPlanCommand(o *options) *cobra.Command {
 		if m != &needs.Farm {
 			flags.Float64Var(&m.DiskMBS, role+"-disk", m.DiskMBS, "`MB/s` of synced writes on each "+role+" node")
 		}
+	}
+	for _, unused := range []string{
+		"readout-cores", "readout-link", "readout-disk", "farm-cores", "farm-link", "store-cores", "store-link", "store-failures", "rack-failures",
+	} {
+		cmd.MarkFlagsMutuallyExclusive("one-machine", unused)
 	}
 	return cmd
 }

@@ -44,6 +44,8 @@ type Needs struct {
 	StoreFailures, RackFailures float64
 
 	Readout, Farm, Store Machine
+	// OneMachineCores, unless it is 0, means that all the Given nodes share one machine with so many cores, and Store's disk.
+	OneMachineCores int
 }
 
 // Machine is what one node of a role has.
@@ -74,6 +76,8 @@ func (n Needs) check() error {
 		return fmt.Errorf("the load is %v, and must be above 0 and at most 1", n.Load)
 	case !(min(n.StoreFailures, n.RackFailures) >= 0 && max(n.StoreFailures, n.RackFailures) <= 1):
 		return errors.New("the shares of stores and of racks that fail in a year must be from 0 to 1")
+	case n.OneMachineCores < 0:
+		return errors.New("the one machine must have at least one core")
 	case n.Stage1 < 0 || n.Stage2 < 0:
 		return errors.New("a stage cannot take less than no time")
 	case n.Fill <= 0 || n.Lag < 0 || n.Lag > n.Fill:
@@ -100,6 +104,8 @@ type Plan struct {
 	Store   Role    `json:"store"`
 	// StoreRackLost is the stores that are left after a rack's loss, while they repair it.
 	StoreRackLost Role `json:"store_rack_lost"`
+	// OneMachine is set if all nodes share a machine. Its CPUShare is of the cores' time that such a machine can use.
+	OneMachine *Role `json:"one_machine,omitempty"`
 	// CeilingRate is where the first core, link or disk is used up, and Bottleneck says which.
 	CeilingRate float64    `json:"ceiling_rate"`
 	Bottleneck  Bottleneck `json:"bottleneck"`
@@ -158,7 +164,7 @@ func (r Role) busiest() float64 { return max(r.CPUShare, r.LinkShare, r.DiskShar
 
 // Bottleneck is something that a site can run out of.
 type Bottleneck struct {
-	// Resource is named as in a fill's report.
+	// Resource is named as in a fill's report, or is OneMachineResource.
 	Resource model.Resource `json:"resource"`
 	// Part is "cores", "link" or "disk".
 	Part string `json:"part"`
@@ -178,4 +184,8 @@ func demands(readout, farm, store Role) (all []demand) {
 	return all
 }
 
-var nodeNouns = map[model.Resource]string{model.ReadoutResource: "readout", model.FarmResource: "farm node", model.StoresResource: "store"}
+// busiest names the node of each kind whose load a plan gives.
+var busiest = map[model.Resource]string{
+	model.ReadoutResource: "the busiest readout", model.FarmResource: "the busiest farm node", model.StoresResource: "the busiest store",
+	OneMachineResource: "the one machine",
+}

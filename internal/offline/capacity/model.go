@@ -57,6 +57,7 @@ type sizing struct {
 func newModel(n Needs) sizing {
 	sc := n.Scenario
 	n.DisksPerMachine = cmp.Or(n.DisksPerMachine, sc.Cluster.Disks, 1)
+	n.Given = n.Given || n.OneMachineCores > 0
 	m := sizing{Needs: n, rate: sc.PeakRate(), keepUp: 1 - n.Lag.Seconds()/n.Fill.Seconds()}
 	m.bytes = m.rate * float64(sc.Detector.EventBytes)
 	if m.BoardBytes = slices.Clone(n.BoardBytes); m.BoardBytes == nil {
@@ -82,13 +83,16 @@ func Make(n Needs) (Plan, error) {
 	}
 	m, nodes := newModel(n), n.Scenario.Cluster
 	nodes.Store *= max(nodes.Disks, 1) // each disk is a store
-	if !n.Given {
+	if !m.Given {
 		nodes = m.chooseNodes()
 	}
 	p := Plan{
 		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Basis: n.Basis, Warnings: []string{},
 		Readout: m.readouts(nodes.Readout), Farm: m.farm(nodes.Readout, nodes.Farm), Store: m.stores(nodes.Store),
 		StoreRackLost: m.storesRackLost(nodes.Store), PiecesPerS: m.piecesPerS(nodes.Readout),
+	}
+	if m.OneMachineCores > 0 {
+		p.OneMachine = new(m.oneMachine(nodes.Readout))
 	}
 	p.CeilingRate, p.Bottleneck = m.ceiling(nodes)
 	p.SliceBytes, p.SlicesPerS = float64(p.SliceEvents)*m.bytes/m.rate, m.rate/float64(p.SliceEvents)
@@ -108,6 +112,9 @@ func (m sizing) ceiling(nodes scenario.Cluster) (rate float64, first Bottleneck)
 		at, factor := m, float64(rate)/m.rate
 		at.rate, at.bytes, at.parkedBytes = float64(rate), m.bytes*factor, m.parkedBytes*factor
 		all := demands(at.readouts(nodes.Readout), at.farm(nodes.Readout, nodes.Farm), at.stores(nodes.Store))
+		if m.OneMachineCores > 0 {
+			all = oneMachineDemands(at.oneMachine(nodes.Readout))
+		}
 		return slices.MaxFunc(all, func(a, b demand) int { return cmp.Compare(a.share, b.share) })
 	}
 	most := sort.Search(mostRate, func(rate int) bool { return scarcest(rate+1).share > 1 })
@@ -289,9 +296,16 @@ func (m sizing) warn(p *Plan) {
 			p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 		}
 	}
-	for _, d := range demands(p.Readout, p.Farm, p.Store) {
-		warn(d.share > m.Load, "the busiest %s needs %.0f%% of its %s", nodeNouns[d.Resource], 100*d.share, d.Part)
+	overloaded := func(all []demand) {
+		for _, d := range all {
+			warn(d.share > m.Load, "%s needs %.0f%% of its %s", busiest[d.Resource], 100*d.share, d.Part)
+		}
 	}
+	if p.OneMachine != nil {
+		overloaded(oneMachineDemands(*p.OneMachine))
+		return
+	}
+	overloaded(demands(p.Readout, p.Farm, p.Store))
 	for _, d := range demands(Role{}, Role{}, p.StoreRackLost) {
 		warn(d.share > m.Load, "with a rack lost, each store needs %.0f%% of its %s", 100*d.share, d.Part)
 	}

@@ -40,7 +40,31 @@ func (p Plan) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&text, "\n  %-10s"+format, append([]any{label}, args...)...)
 	}
-	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s, set by the %s of the busiest %s:", count(p.Rate), count(p.CeilingRate), p.Bottleneck.Part, nodeNouns[p.Bottleneck.Resource])
+	fmt.Fprintf(&text, "At %s events/s, with a ceiling of %s, set by the %s of %s:", count(p.Rate), count(p.CeilingRate), p.Bottleneck.Part, busiest[p.Bottleneck.Resource])
+	if m := p.OneMachine; m != nil {
+		line("machine", "%.1f cores in use, which is %.0f%% of what its nodes can use together; disk %.0f%%", m.Cores, 100*m.CPUShare, 100*m.DiskShare)
+		p.describeSlices(line)
+	} else {
+		p.describeSite(line)
+	}
+	for _, basis := range p.Basis {
+		line("basis", "%s", basis)
+	}
+	for _, warning := range p.Warnings {
+		line("WARNING", "%s", warning)
+	}
+	return text.String()
+}
+
+// lineWriter adds a labelled line to a plan's text.
+type lineWriter func(label, format string, args ...any)
+
+func (p Plan) describeSlices(line lineWriter) {
+	line("slices", "%s a second, of %s events (%s), sent in %s pieces a second", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes), count(p.PiecesPerS))
+}
+
+// describeSite writes the lines for a site whose nodes have machines of their own.
+func (p Plan) describeSite(line lineWriter) {
 	for i, r := range []Role{p.Readout, p.Farm, p.Store} {
 		line([]string{"readout", "farm", "store"}[i], "%s, with %.1f cores in use; the busiest has CPU %.0f%%, link %.0f%%, disk %.0f%%",
 			count(float64(r.Nodes)), r.Cores, 100*r.CPUShare, 100*r.LinkShare, 100*r.DiskShare)
@@ -51,7 +75,7 @@ func (p Plan) String() string {
 		line("rack loss", "%s stores go on, each with CPU %.0f%%, link %.0f%%, and disk %.0f%% including repair",
 			count(float64(left.Nodes)), 100*left.CPUShare, 100*left.LinkShare, 100*left.DiskShare)
 	}
-	line("slices", "%s a second, of %s events (%s), sent in %s pieces a second", count(p.SlicesPerS), count(float64(p.SliceEvents)), size(p.SliceBytes), count(p.PiecesPerS))
+	p.describeSlices(line)
 	line("memory", "%s on the busiest readout", size(p.ReadoutMemoryBytes))
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
 	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", math.Floor(100*p.FarmSpare), math.Floor(100*p.FarmMayLose))
@@ -64,11 +88,4 @@ func (p Plan) String() string {
 		line("loss", "the chance in a year is %s for parked events, and %s for saved ones in %d copies",
 			chance(p.Repair.ParkedLossPerYear), chance(p.Repair.SavedLossPerYear), p.Repair.ArchiveCopies)
 	}
-	for _, basis := range p.Basis {
-		line("basis", "%s", basis)
-	}
-	for _, warning := range p.Warnings {
-		line("WARNING", "%s", warning)
-	}
-	return text.String()
 }
