@@ -110,7 +110,6 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 		if err := r.read(*whole); err != nil {
 			return nil, nil, err
 		}
-		r.change(r.giveRoom) // so that the port has the next piece to carry while this one is unpacked
 		unpacker.Rest = *whole
 	}
 	v := j.verifier(asked, &r.piece, at)
@@ -179,17 +178,10 @@ func (r *receiver) place() (asked Request, at int, err error) {
 	return asked, at, nil
 }
 
-// giveRoom frees the oldest grant's room in the window, once its bytes have crossed the port. It may be called again.
-func (r *receiver) giveRoom() {
-	asked := &r.source.granted[0]
-	r.window.give(asked.bytes)
-	asked.bytes = 0
-}
-
 func (r *receiver) answered() {
 	s := r.source
 	r.chargeTrickle(s.granted[0].job)
-	r.giveRoom()
+	r.window.give(s.granted[0].bytes)
 	now := time.Now()
 	s.lag.answered(now.Sub(r.start), s.granted[0].at, r.piece.Answer)
 	s.granted, s.owingSince = s.granted[1:], now
