@@ -92,6 +92,10 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [no-erasure-coding.md](no-erasure-coding.md): Why there is no erasure coding.
 - [placing-by-room.md](placing-by-room.md): Placing segments by free room, on few pairs.
 - [repair-beside-the-beam.md](repair-beside-the-beam.md): Repair and archiving beside the beam.
+- [a-slow-disk.md](a-slow-disk.md): When the disk is slow for a moment.
+- [automatic-masks.md](automatic-masks.md): Masking sick boards by a policy.
+- [draining-nodes.md](draining-nodes.md): Draining nodes for maintenance.
+- [going-on-with-dead-hardware.md](going-on-with-dead-hardware.md): Going on with dead hardware.
 
 ## The synthetic detector
 
@@ -144,6 +148,11 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [continuing-the-mirrors.md](continuing-the-mirrors.md): A new leader continues the mirrors.
 - [idle-readouts.md](idle-readouts.md): What an idle readout costs.
 - [paging-the-backlog.md](paging-the-backlog.md): Keeping a long backlog out of control.
+- [measuring-a-readout-on-its-links.md](measuring-a-readout-on-its-links.md): Measuring a slow readout on the builders' links.
+- [tipping-over.md](tipping-over.md): Why a site of 480 readouts tipped over.
+- [trying-the-lowest-step-again.md](trying-the-lowest-step-again.md): Trying the lowest step again.
+- [twice-the-rate.md](twice-the-rate.md): Twice the rate, from 480 sources.
+- [what-parking-costs.md](what-parking-costs.md): What parking costs a short farm.
 
 ## Bugs
 
@@ -162,6 +171,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-builder-paused-between-its-two-writes.md](bugs/a-builder-paused-between-its-two-writes.md): A builder that was paused between its two writes could release a result with one copy.
 - [a-burst-of-huge-events.md](bugs/a-burst-of-huge-events.md): Part of a burst of huge events over TCP was dead time.
 - [a-change-that-had-begun-was-lifted.md](bugs/a-change-that-had-begun-was-lifted.md): A mask or menu that had begun was lifted again.
+- [a-clone-shuts-out-its-original.md](bugs/a-clone-shuts-out-its-original.md): A stale clone shut its original out.
 - [a-connection-outlasts-its-certificate.md](bugs/a-connection-outlasts-its-certificate.md): An operator kept her rights after her certificate had ended.
 - [a-copy-keeps-its-fingerprints.md](bugs/a-copy-keeps-its-fingerprints.md): `menu try` refused an edited copy of a stored menu.
 - [a-copy-of-a-returned-result.md](bugs/a-copy-of-a-returned-result.md): Repair's copy of a returned result was deleted as a late attempt.
@@ -189,6 +199,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-held-up-leader-blames-the-mirrors.md](bugs/a-held-up-leader-blames-the-mirrors.md): A leader that had been held up blamed the stores.
 - [a-host-takes-a-duty-it-cannot-keep.md](bugs/a-host-takes-a-duty-it-cannot-keep.md): With most of the farm dead, a host kept taking the dispatcher's duty and losing it.
 - [a-hung-disk-is-not-named.md](bugs/a-hung-disk-is-not-named.md): A store whose disk hung was shown as up.
+- [a-hung-disk-kept-its-place.md](bugs/a-hung-disk-kept-its-place.md): A hung disk kept its place, and a dead store was awaited again.
 - [a-joined-store-under-another-index.md](bugs/a-joined-store-under-another-index.md): A joined store started empty under another index.
 - [a-jump-in-the-last-block.md](bugs/a-jump-in-the-last-block.md): A jump of one readout's counter in the last block invented a run.
 - [a-jump-of-the-counter.md](bugs/a-jump-of-the-counter.md): A jump of the trigger's counter kept the farm busy for hours.
@@ -255,6 +266,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-stop-behind-a-masked-readout.md](bugs/a-stop-behind-a-masked-readout.md): A stop was set behind a masked readout's marks.
 - [a-stop-in-the-past.md](bugs/a-stop-in-the-past.md): A stop ended a fed run in the past.
 - [a-stop-outlives-its-run.md](bugs/a-stop-outlives-its-run.md): `run stop` crashed if a recovery lost its run while it waited.
+- [a-stop-was-placed-long-after-its-record.md](bugs/a-stop-was-placed-long-after-its-record.md): A stop was placed long after its record.
 - [a-store-is-not-who-it-is-taken-for.md](bugs/a-store-is-not-who-it-is-taken-for.md): A store was not the one it was taken for.
 - [a-store-starts-empty-beside-its-machines-data.md](bugs/a-store-starts-empty-beside-its-machines-data.md): A store started empty beside its machine's data.
 - [a-store-with-an-old-list-of-users.md](bugs/a-store-with-an-old-list-of-users.md): A store with an old list served a revoked user.
