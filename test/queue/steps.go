@@ -71,7 +71,7 @@ func kindOf(dir string) kind {
 	switch {
 	case strings.HasPrefix(dir+"/", "internal/harness/sim/"):
 		return simulated
-	case strings.HasPrefix(dir+"/", "test/system/"):
+	case dir == "test/system":
 		return system
 	case dir == "checker":
 		return checker
