@@ -57,6 +57,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.deletions = &deletions{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
 		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, standIns: map[segment.ID]standIn{}, forGood: map[segment.ID]bool{},
+		beatenBy: map[uint64]segment.ID{},
 	}
 	l.blocks = &blocks{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,

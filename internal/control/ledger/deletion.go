@@ -5,6 +5,7 @@ package ledger
 //   - a buffer segment that has won: its committed result (results.go)
 //   - a buffer segment that has lost: a winner for each of its IDs (losers.go)
 //   - a result or an archive: the archives of its blocks
+//   - a second judgement of a kept result: the judgement that was committed (keptresults.go)
 //   - a manifest: other records of all its blocks (standins.go)
 //   - a page: the ordinary records of its segments (pagein.go)
 //   - a surplus copy: two verified copies (trim.go)
@@ -75,7 +76,8 @@ type deletions struct {
 	kept         map[segment.ID]*keptSegment
 	keptReviewed time.Time
 	standIns     map[segment.ID]standIn
-	forGood      map[segment.ID]bool // see keepForGood
+	forGood      map[segment.ID]bool   // see keepForGood
+	beatenBy     map[uint64]segment.ID // by the number of a lease; see noteRivals
 }
 
 func (dl *deletions) note(why string, id segment.ID, st *store) {
@@ -156,6 +158,9 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 	case segment.Page: // it was loaded, or was given up before it replaced any record
 		return proven
 	case segment.Result:
+		if winner, beaten := dl.beatenBy[o.Segment.Name]; beaten && dl.segments.byID[winner] != nil {
+			return dl.segments.byID[winner].replacesRivals()
+		}
 		o.Parts = dl.fills.locate(o.Parts)
 	case segment.Archive:
 	default:

@@ -33,6 +33,31 @@ func (re *results) keepResult(result *seg, selected []model.Part) {
 	}
 }
 
+// noteRivals is called when a lease commits its result. Other leases on the same kept result, such as a hedge, may have
+// written a result too. No archive has those verdicts, so the committed result is what replaces them. A new leader
+// does not know this, and keeps such files.
+func (dl *deletions) noteRivals(held *lease, result *seg) {
+	if held.partial || held.seg.Salvage != nil { // another lease may have judged more
+		return
+	}
+	for _, number := range held.leased {
+		if number != held.number {
+			dl.beatenBy[number] = result.id
+		}
+	}
+}
+
+// replacesRivals says whether a committed kept result is safe enough for its rivals to be deleted.
+func (s *seg) replacesRivals() proof {
+	switch {
+	case s.Gone || s.Salvage != nil:
+		return wanting
+	case s.danger > leaving:
+		return notYet
+	}
+	return proven
+}
+
 // keepsNothing reports whether a kept result has been judged, and has no ID that is worth keeping.
 func (s *seg) keepsNothing() bool {
 	return s.WonSum == 0 && !slices.ContainsFunc(s.IDs, func(set ids.Set) bool { return len(set) > 0 })

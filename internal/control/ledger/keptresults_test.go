@@ -161,3 +161,29 @@ func TestALoserLeavesTheBufferBeforeItsBlockCloses(t *testing.T) {
 		r.wantKept(0, kept)
 	}
 }
+
+func TestASecondJudgementOfAKeptResultIsDeleted(t *testing.T) {
+	r := allDead(t, 1)
+	r.freeFirstBlockWholly()
+	r.park(span(20, 50), 0, 2)
+	var rival nodeapi.Commit
+	for range 200 {
+		r.pass(TickPeriod)
+		task := r.Lease("farm-0", r.clock)
+		if task == nil {
+			continue
+		}
+		if commit, _ := r.perform(task, 1, 3); task.Kept && rival.Lease == 0 {
+			rival = commit
+			r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Reason: "the stores' answers were lost"}, r.clock)
+		} else {
+			r.must(r.Commit(commit, r.clock))
+		}
+	}
+	if rival.Lease == 0 {
+		t.Fatal("the kept result was never judged")
+	}
+	r.pass(3 * reviewKeptEvery)
+	r.wantKept(0, 30)
+	r.wantOn(rival.Segment)
+}

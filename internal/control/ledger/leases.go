@@ -138,6 +138,9 @@ func (ls *leases) grant(t *task, out *nodeapi.Task, node string) *nodeapi.Task {
 		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
 	}
 	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)
+	if t.seg != nil && t.seg.Kept != nil {
+		t.leased = append(t.leased, out.Lease)
+	}
 	return out
 }
 

@@ -77,6 +77,7 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		s.attach(st)
 	}
 	if held.seg != nil {
+		re.deletions.noteRivals(held, s)
 		re.commitResult(s, held.seg, written, commit)
 	} else {
 		re.commitArchive(s, held, commit)

@@ -18,6 +18,7 @@ type task struct {
 	holders    []*lease // oldest first; none while it is queued
 	bytes      int64    // the size of its inputs, plus fixedBytes
 	menus      []string // the menus that it needs and that some node has refused
+	leased     []uint64 // the numbers of all its leases so far, if it judges a kept result
 	// These fields belong to gates.go.
 	gate         gate
 	unforeseen   []string  // the menus with conditions that a node has found in the segment, against the ledger's forecast
