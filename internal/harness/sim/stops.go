@@ -51,11 +51,12 @@ func (c *checker) expectStop(fill ids.Fill) {
 			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, epoch.Add(w.now).Sub(asked))
 		}
 	}
+	unheard := c.absent // the dispatcher does not listen to these readouts, so the time that they have kept is of no use
 	w.after(stopWithin, func() {
 		if calm() {
 			c.calmStops = append(c.calmStops, fill)
 		}
-		if w.beamTimeMayBeLost() {
+		if w.beamTimeMayBeLost(unheard...) {
 			w.after(stepDelaysStop, wantEnded)
 		} else {
 			wantEnded()

@@ -78,8 +78,10 @@ func stepClocks(w *world, lasts time.Duration) {
 
 // beamTimeMayBeLost reports whether a clock has been set, and every readout's machine has lost power since the fill was
 // ordered. No node may then have the time by which the fill was dated, so the boards may stop early or late.
-func (w *world) beamTimeMayBeLost() bool {
-	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
+// The readouts with the given indexes are left out.
+func (w *world) beamTimeMayBeLost(leftOut ...int) bool {
+	keptTime := func(m *machine) bool { return m.darkUntil == 0 && !slices.Contains(leftOut, m.node.Index) }
+	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, keptTime)
 }
 
 // stepLooksLikeLag reports whether no node that control hears can know that the beam is past a given time. That needs a
