@@ -47,9 +47,12 @@ The site has 11 nodes and no spill, with stage two on hold except on the way bac
 
 A second test takes a backlog under `f2fe9f4`, kills the new program 13 times during its first start, and then starts it beside old nodes. That site also saved the same events as its twin. No migration had to be written, since each old format is read as it is.
 
+The manual's steps, with `node drain` and one `kestrel up` for each of 14 nodes, took 45 s at 400 events/s with no spill. There was no dead time, and the worst residence was 0.39 s.
+
 Nothing was run at a high rate or on many machines.
 
 ## What was missed at first
 
 - The check of a caller's versions let through operators' scripts by naming their kind of access. A calibration job's script, whose kind of access was added at the same time, would have been refused. The test now goes through every call.
+- A refused node's one heartbeat made it count as running. A service manager restarts such a node without end, so `node resume` took it to be back. This showed when the manual's steps were run with the wrong program.
 - `kestrel up` writes a local site's file afresh, with every key. A later program's new keys would keep the old one from starting, so the site file's keys are in the recorded list too.

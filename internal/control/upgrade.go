@@ -73,7 +73,9 @@ func (l *leader) admitProgram(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	if at, isReadout := lg.ReadoutAt(beat.Node.Name()); isReadout {
 		member.Node = at
 	}
-	return verdict{misfit: err, refused: true, stranger: !known || !member.Node.SameAddress(beat.Node)}
+	// A program that has site versions ends when it is refused, so its heartbeat must not make the node count as running.
+	ends := beat.Speaks != siteversion.Range{}
+	return verdict{misfit: err, refused: true, stranger: ends || !known || !member.Node.SameAddress(beat.Node)}
 }
 
 func (l *leader) upgrade(c caller, _ rpc.None) (userapi.Upgrade, error) {

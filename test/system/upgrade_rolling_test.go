@@ -135,6 +135,9 @@ func (s *mixedSite) finishWithNodesAway(old, next string, useNewFormats func()) 
 		s.Eventually("an alarm that names "+name, func() bool {
 			return slices.ContainsFunc(s.status().Alarms, func(a model.Alarm) bool { return a.Name == "node_mismatch" && strings.Contains(a.Message, name) })
 		})
+		if slices.ContainsFunc(s.status().Nodes, func(n model.NodeStatus) bool { return n.Name == name && n.Alive }) {
+			s.Errorf("%s counts as running", name)
+		}
 		back[name] = next
 	}
 	s.bringBack(back)
