@@ -77,9 +77,10 @@ func (c rollCall) checkNotExpired(chosen []ledger.Member) error {
 
 // awaited reports whether a drained node has yet to come back. A farm node is never ready while it is drained, and a
 // store with a bad disk is as far back as it will get. A control node is back only once it has joined the quorum.
+// A node that has come back with the wrong site file is not, so that a rolling restart stops at the first such machine.
 func (c rollCall) awaited(m ledger.Member, restarted bool) bool {
 	p, answered := c.answered[m.Node.Name()]
-	back := answered && (p.Ready || m.Node.Role != site.Control) && (!restarted || p.Boot != m.Drain.Boot)
+	back := answered && (p.Obstacle == nil || !p.Obstacle.Lasting) && (p.Ready || m.Node.Role != site.Control) && (!restarted || p.Boot != m.Drain.Boot)
 	return !back && m.Drain.InForce() && !m.Drain.WasDown && m.Standing == model.Present
 }
 

@@ -91,3 +91,11 @@ func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {
 		t.Error("a drained node that has not stopped yet is misjudged")
 	}
 }
+
+func TestANodeThatReturnsMisconfiguredIsNotBack(t *testing.T) {
+	m := ledger.Member{Node: site.Node{Role: site.Farm}, Standing: model.Present, Drain: model.Drain{Until: time.Unix(1, 0)}}
+	beat := &nodeapi.Heartbeat{Boot: 2, Obstacle: &model.Obstacle{Cause: "another site file", Lasting: true}}
+	if roll := (rollCall{answered: map[string]pulse{"farm-0": {Heartbeat: beat}}}); !roll.awaited(m, true) {
+		t.Error("the node counts as back")
+	}
+}
