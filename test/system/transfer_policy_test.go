@@ -185,3 +185,42 @@ transfer: {to: [file://`+tape+`], free: true}`)
 		t.Errorf("the destination has %d events of %d", got, want)
 	}
 }
+
+func TestAPolicyThatIsAddedLaterMovesPayloadsAndFreesNothingWithoutThem(t *testing.T) {
+	t.Parallel()
+	s := newDigitSite(t, rig.Small, "")
+	m, tape := s.Machines, s.NewTape()
+	payload := filepath.Join(tape, "run-2", "payload-"+s.put(2, 1, "--run 2")+".tar")
+	file, err := os.ReadFile(m.Path("site.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	restartControlWith := func(free bool) {
+		m.Write("site.yaml", fmt.Sprintf("%s\ntransfer: {to: [%[2]s, {url: %[2]s, format: parquet}], from_run: 2, free: %v}", file, "file://"+tape, free))
+		m.Kill("control-0")
+		m.StartNode("control-0", "")
+	}
+	awaitTransferred := func() { s.awaitRun(2, "is transferred", func(r model.RunInfo) bool { return r.Transferred }) }
+	restartControlWith(false)
+	m.StartNode("mover-0", "")
+	s.awaitTaken(2)
+	m.Do("run stop")
+	awaitTransferred()
+	if err := os.Remove(payload); err != nil {
+		t.Fatal(err)
+	}
+
+	restartControlWith(true)
+	m.AwaitAlarm("transfer_policy_differs", "mover-0")
+	m.StartNode("mover-1", "")
+	awaitAlarmSaying(m, "destination_lost_files", filepath.Base(payload))
+	if awaitTransferred(); m.Runs()[1].FreedBlocks > 0 {
+		t.Fatal("blocks were freed into a folder that had lost their payload")
+	}
+	m.Do("transfer trust")
+	s.awaitRun(2, "is freed", func(r model.RunInfo) bool { return r.FreedBlocks > 0 })
+	m.Run("replay --run 2 --from file://"+tape, 0)
+	if first := m.Runs()[0]; first.CopiedBlocks != nil || first.FreedBlocks > 0 {
+		t.Errorf("the run before from_run is %+v", first.RunTransfer)
+	}
+}

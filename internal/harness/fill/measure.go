@@ -22,7 +22,7 @@ func metricsAge(nodes int) time.Duration { return node.MetricsPeriod(site.Readou
 // generator stands for the board programs among the roles that use CPU time.
 const generator site.Role = "generator"
 
-var cpuRoles = append([]site.Role{generator}, site.Roles...)
+var cpuRoles = append([]site.Role{generator}, site.AllRoles...)
 
 // cpuSeconds is CPU time by role.
 type cpuSeconds map[site.Role]float64

@@ -180,7 +180,9 @@ func (e evidence) addMeasurements(r *Report) {
 	}
 	r.CPUS, r.BeamCPUS = map[site.Role]float64{}, map[site.Role]float64{}
 	for _, role := range cpuRoles {
-		r.CPUS[role], r.BeamCPUS[role] = round(cpu[role]), round(beamCPU[role])
+		if role != site.Mover || cpu[role] > 0 { // most sites have none
+			r.CPUS[role], r.BeamCPUS[role] = round(cpu[role]), round(beamCPU[role])
+		}
 	}
 	// Readouts spill their parts of mostly the same events, so those do not add up.
 	r.SpilledEvents = uint64(spilled) + e.run.Totals.Late

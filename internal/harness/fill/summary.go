@@ -106,7 +106,9 @@ func (s Spread) describe(unit string) string {
 func (r *Report) describeCPU() string {
 	var parts []string
 	for _, role := range cpuRoles {
-		parts = append(parts, fmt.Sprintf("%s %.1f s", role, r.CPUS[role]))
+		if seconds, present := r.CPUS[role]; present {
+			parts = append(parts, fmt.Sprintf("%s %.1f s", role, seconds))
+		}
 	}
 	return strings.Join(parts, ", ")
 }
