@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/storeclient"
@@ -69,6 +70,9 @@ func openReader(ctx context.Context, env node.Env) (*archive.Reader, error) {
 	for {
 		stores := storeclient.New(storeclient.Config{Dial: dial.Redial, Stores: env.Site.Of(site.Store)})
 		if reader, err := archive.NewReader(ctx, env.Site, env.Control.Client, stores); err == nil {
+			cache := reader.Releases.CacheConfig
+			cache.Folder = filepath.Join(env.Dir, "releases") // a mover that is killed would leave a temporary folder behind
+			reader.Releases = releasestore.NewCache(cache)
 			return reader, nil
 		} else if !pace.Sleep(ctx, syncPeriod) { // the heartbeats log that control is away
 			return nil, ctx.Err()

@@ -169,11 +169,14 @@ func (t *turn) schedule(url string, jobs []*job, now time.Time) {
 		if j.stop != nil || now.Before(j.notBefore) {
 			continue
 		}
+		idle := slices.IndexFunc(running, func(j *job) bool { return !j.hasWork() && len(j.unlisted) == 0 })
+		if idle >= 0 && len(running) >= runsAtOnce {
+			running[idle].stop() // it only waits for stage two, which may take days
+			running = slices.Delete(running, idle, idle+1)
+		}
 		if j == newest || len(running) < runsAtOnce {
 			j.start()
 			running = append(running, j)
-		} else if idle := slices.IndexFunc(running, func(j *job) bool { return !j.hasWork() && len(j.unlisted) == 0 }); idle >= 0 {
-			running[idle].stop() // it only waits for stage two, which may take days
 		}
 	}
 }
