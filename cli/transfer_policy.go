@@ -29,7 +29,7 @@ func newTransferStatusCommand(o *options) *cobra.Command {
 			err = printRows(o, cmd, transfer.Destinations, "DESTINATION\tWAITING BLOCKS\tWAITING RUNS\tBEHIND\tTROUBLE", func(d model.DestinationStatus) []any {
 				return []any{d.URL, d.WaitingBlocks, d.WaitingRuns, time.Duration(d.BehindS) * time.Second, cmp.Or(d.Loss, d.Trouble, "none")}
 			})
-			notice(cmd, "%s has the turn. %d blocks are at every destination, and wait to be freed.", cmp.Or(transfer.Mover, "NO MOVER"), transfer.FreeableBlocks)
+			notice(cmd, "%s has the turn. Blocks that every destination has, and that wait to be freed: %d.", cmp.Or(transfer.Mover, "NO MOVER"), transfer.FreeableBlocks)
 			if transfer.FreeingTrouble != "" {
 				notice(cmd, "FAILING: %s", transfer.FreeingTrouble)
 			}

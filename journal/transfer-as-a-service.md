@@ -62,6 +62,7 @@ In the long test, twenty fills passed in 138 s while two disks, two farm nodes, 
 
 - The first run on real processes crashed in the code that frees, which used a table that only a resumed transfer had set up. The movers were restarted 147 times, and still finished copying the run to all four destinations.
 - A mover at first trusted the sizes of its other files even after one had been found altered. A destination with many bad files would then have needed `transfer trust` once for each batch. After a loss, the run's next attempt now reads everything back.
+- A trial swapped a destination for an empty folder, and gave `transfer trust` while six freed blocks were still missing. The rest of the run was then freed there, because only other runs' freed files were looked for. The run's own are now looked for too.
 
 ## What was left out
 

@@ -60,11 +60,12 @@ func (f *freeing) round() (rest time.Duration) {
 	var orders nodeapi.MoverOrders
 	f.locked(func() { orders = f.orders })
 	runs := slices.DeleteFunc(slices.Clone(orders.Runs), func(work nodeapi.RunWork) bool { return len(work.Freeable) == 0 })
-	settled := func(run ids.Run) bool {
-		return !slices.ContainsFunc(runs, func(work nodeapi.RunWork) bool { return work.Run.Number == run })
+	lacks := func(list []nodeapi.RunWork, run ids.Run) bool {
+		return !slices.ContainsFunc(list, func(work nodeapi.RunWork) bool { return work.Run.Number == run })
 	}
-	maps.DeleteFunc(f.freers, func(run ids.Run, _ *transfer.Freer) bool { return settled(run) })
-	maps.DeleteFunc(f.failures, func(run ids.Run, _ freeingFailure) bool { return settled(run) })
+	// What a Freer has checked no longer counts after a loss.
+	maps.DeleteFunc(f.freers, func(run ids.Run, _ *transfer.Freer) bool { return lacks(orders.Runs, run) || !f.mayFree() })
+	maps.DeleteFunc(f.failures, func(run ids.Run, _ freeingFailure) bool { return lacks(runs, run) })
 
 	demand := demand{after: f.policy.FreeAfter, now: orders.Now, excess: maps.Clone(orders.Excess)}
 	if after := f.policy.FreeAfter; after != nil { // each batch reads whole manifests, so blocks are not freed one by one as they come of age

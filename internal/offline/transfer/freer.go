@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -32,7 +33,29 @@ func NewFreer(ctx context.Context, configs []Config) (*Freer, error) {
 			f.home = t
 		}
 	}
+	if err := f.home.checkOnlyCopies(ctx); err != nil {
+		return nil, err
+	}
 	return f, f.home.checkOtherRuns(ctx)
+}
+
+// checkOnlyCopies fails if the destination lacks a file that a block of this run was freed into.
+func (t *transfer) checkOnlyCopies(ctx context.Context) error {
+	var freed []Entry
+	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: archive.AllBlocks}, func(b model.Block) error {
+		if t.onlyCopy(b) {
+			freed = append(freed, Entry{Block: b.Block, File: siteFile(b), Bytes: b.Freed.Segment.Bytes})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	gone, err := t.missing(ctx, t.to, freed)
+	if err != nil || len(gone) == 0 {
+		return err
+	}
+	return onlyCopyLost(t.to, t.run.Number, gone)
 }
 
 // Free returns once the stores have given up the events of some complete blocks. It frees none of them unless all are

@@ -96,3 +96,16 @@ func TestAManifestWithAnUnknownKeyIsNotRewritten(t *testing.T) {
 	r.must(os.WriteFile(r.path("manifest.json"), []byte(`{"summaries_of_a_later_version": [],`+rest), 0o600))
 	r.wantRefused("later version of Kestrel")
 }
+
+func TestAFreerFreesNothingBesideALostOnlyCopy(t *testing.T) {
+	r := newRig(t)
+	r.run(r.config(false))
+	configs := []transfer.Config{r.config(true)}
+	freer, err := transfer.NewFreer(r.Context(), configs)
+	r.must(err)
+	r.must(freer.Free(r.Context(), []model.Block{r.Block(0)}))
+	r.must(os.Remove(r.path(r.manifest().Blocks[0].File)))
+	if _, err := transfer.NewFreer(r.Context(), configs); err == nil || !strings.Contains(err.Error(), "lost the only copy of blocks 0 of run 1") {
+		t.Errorf("got %v", err)
+	}
+}

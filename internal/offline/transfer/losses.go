@@ -126,11 +126,15 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 		if gone, err := t.missing(ctx, folder, freed); err != nil {
 			return err
 		} else if len(gone) > 0 {
-			return fmt.Errorf("%s has lost the only copy of blocks %s of run %d, so nothing is freed beside it. "+
-				"Put the files back, or transfer that run to where they are now; or choose another destination", folder.URL(), archive.RangesText(gone), run.Number)
+			return onlyCopyLost(folder, run.Number, gone)
 		}
 	}
 	return nil
+}
+
+func onlyCopyLost(folder destination.Destination, run ids.Run, gone ids.Set) error {
+	return fmt.Errorf("%s has lost the only copy of blocks %s of run %d, so nothing is freed beside it. "+
+		"Put the files back, or transfer that run to where they are now; or choose another destination", folder.URL(), archive.RangesText(gone), run)
 }
 
 // firstListed returns the first files in a folder's own manifest, or none if the folder has no manifest.
