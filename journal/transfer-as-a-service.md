@@ -43,7 +43,7 @@ The whole site ran on two cores of a busy machine, with the stores in memory and
 |---|---|---|---|
 | 3 blocks, 0.1 MB | 0.12 to 0.15 s | 0.11 to 0.13 s | 1.3 to 1.5 s |
 | 20 blocks, 1,334 MB | 3.2 to 3.8 s | 3.5 to 4.5 s | 5.0 to 7.2 s |
-MANYROW
+| 2,000 blocks, 33 MB | 3.6 to 6.1 s | 3.8 to 5.5 s | 8.0 to 9.5 s |
 
 About 1.3 s of a mover's time is its start and its reports, which come twice a second. It used 3.0 to 4.3 s of processor time for each GB. By arithmetic, production's 360 MB/s needs 1.1 to 1.6 cores for each destination of archives.
 
