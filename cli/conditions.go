@@ -155,7 +155,7 @@ func rangeDetail(r model.PayloadRange) string {
 
 // withTrialPayloads returns a menu with the payloads that `menu try` is to use. Those in files, which are given as
 // NAME=FILE, come first, then any that the menu's version names, and then the last ones of the run that is sampled.
-func (o *options) withTrialPayloads(cmd *cobra.Command, m *menu.Menu, files []string, ofRun conditions.Set) (*menu.Menu, error) {
+func (o *options) withTrialPayloads(m *menu.Menu, files []string, ofRun conditions.Set) (*menu.Menu, error) {
 	payloads := m.Payloads.Completed(m.Conditions, ofRun, 1, 2)
 	for _, value := range files {
 		name, path, named := strings.Cut(value, "=")
@@ -170,12 +170,15 @@ func (o *options) withTrialPayloads(cmd *cobra.Command, m *menu.Menu, files []st
 		payloads = payloads.With(m.Conditions, conditions.Payload{Name: name, Hash: hash})
 		o.releases.sealed = append(o.releases.sealed, releasestore.Named{Local: local})
 	}
+	return m.WithPayloads(payloads), nil
+}
+
+func noticePayloads(cmd *cobra.Command, m *menu.Menu) {
 	for _, rule := range m.Conditions {
 		for stage, reads := range rule.ReadIn {
 			if reads {
-				notice(cmd, "Stage %d uses the payload %s for %s.", stage+1, cmp.Or(model.ShortHash(payloads.HashIn(stage+1, rule.Name)), conditions.Default), rule.Name)
+				notice(cmd, "Stage %d uses the payload %s for %s.", stage+1, cmp.Or(model.ShortHash(m.Payloads.HashIn(stage+1, rule.Name)), conditions.Default), rule.Name)
 			}
 		}
 	}
-	return m.WithPayloads(payloads), nil
 }

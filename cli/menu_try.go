@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
@@ -23,6 +25,7 @@ type trialSample struct {
 	scenario string
 	limit    int
 	payloads []string // as NAME=FILE
+	against  string   // the menu to compare with
 }
 
 func newMenuTryCommand(o *options) *cobra.Command {
@@ -31,7 +34,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "try MENU [RAW-FILE-OR-FOLDER...]",
 		Short: "Measure each line's rate, overlaps, efficiency and CPU on a sample",
-		Long: "Measure each line's rate, overlaps, efficiency and CPU time on a sample: the generator's collisions, " +
+		Long: "Measure each line's rate, overlaps, efficiency and CPU time, and each stream's bytes, on a sample: the generator's collisions, " +
 			"a run's unbiased stream, or exported raw files. Only --run needs a cluster." + menuArgumentHelp,
 		Example: "  kestrel menu try mine.yaml\n  kestrel menu try mine.yaml --run 1",
 		Args:    cobra.MinimumNArgs(1),
@@ -53,10 +56,14 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			} else if rate > 0 {
 				report.Rate = rate
 			}
-			if err := o.say(cmd, report, "%s", report); err != nil || report.Panics == 0 {
+			switch err := o.say(cmd, report, "%s", report); {
+			case err == nil && report.Panics > 0:
+				return fmt.Errorf("algorithms failed on %d of the %d events; the first: %s", report.Panics, report.Events, report.FirstPanic)
+			case err == nil && report.NotCompared != "" && sample.against != "":
+				return fmt.Errorf("--against %s: %s", sample.against, report.NotCompared)
+			default:
 				return err
 			}
-			return fmt.Errorf("algorithms failed on %d of the %d events; the first: %s", report.Panics, report.Events, report.FirstPanic)
 		},
 	}
 	flags := cmd.Flags()
@@ -67,14 +74,46 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("parked", "stream")
 	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
 	flags.StringArrayVar(&sample.payloads, "condition", nil, "take a condition's payload from a file, as `NAME=FILE` (default: the run's last payload, or the release's default)")
+	flags.StringVar(&sample.against, "against", "", "compare with this `MENU` on the same events, or with none if it is empty (default: current, if the sample is a run's)")
 	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's, or the run's mean)")
 	return cmd
 }
 
+// menus gives the tried menu its payloads, and adds the menu to compare it with. That one has no payloads from
+// --condition, so that the comparison shows their effect too.
+func (s trialSample) menus(cmd *cobra.Command, o *options, m *menu.Menu, ofRun conditions.Set) (menus trial.Menus, err error) {
+	if menus.Tried, err = o.withTrialPayloads(m, s.payloads, ofRun); err != nil {
+		return menus, err
+	}
+	noticePayloads(cmd, menus.Tried)
+	byDefault := s.recorded && !cmd.Flags().Changed("against")
+	if s.against == "" && !byDefault {
+		return menus, nil
+	}
+	argument := cmp.Or(s.against, "current")
+	other, err := o.loadMenu(cmd.Context(), argument)
+	if err == nil && argument == "current" { // the payloads in force may be for later events than the sample's
+		other = other.WithPayloads(conditions.Sets{}.Completed(other.Conditions, m.Payloads[0], 1).Completed(other.Conditions, m.Payloads[1], 2))
+	}
+	if err == nil {
+		other, err = o.withTrialPayloads(other, nil, ofRun)
+	}
+	switch {
+	case err != nil && !byDefault:
+		return menus, fmt.Errorf("--against %s: %w", s.against, err)
+	case err != nil:
+		notice(cmd, "There is no comparison with the menu in force: %v", err)
+	case !byDefault || other.Version != menus.Tried.Version:
+		menus.Against = other
+	}
+	return menus, nil
+}
+
 func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (_ trial.Report, err error) {
 	ctx := cmd.Context()
+	var menus trial.Menus
 	if !s.recorded {
-		if m, err = o.withTrialPayloads(cmd, m, s.payloads, nil); err != nil {
+		if menus, err = s.menus(cmd, o, m, nil); err != nil {
 			return trial.Report{}, err
 		}
 	}
@@ -87,7 +126,7 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (_ trial.
 			return trial.Report{}, err
 		}
 		o.releases.lookBeside(paths)
-		return trial.Files(ctx, o.releaseSource(), m, paths, s.limit)
+		return trial.Files(ctx, o.releaseSource(), menus, paths, s.limit)
 	case s.recorded:
 		return s.tryRun(cmd, o, m)
 	case fromScenario:
@@ -95,17 +134,17 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (_ trial.
 		if err != nil {
 			return trial.Report{}, err
 		}
-		return trial.Generated(ctx, o.releaseSource(), m, sc)
+		return trial.Generated(ctx, o.releaseSource(), menus, sc)
 	}
 	notice(cmd, "The sample is the toy detector's generated collisions. For your own events, give raw files or --run.")
 	if !namesSite(cmd) {
-		return trial.Generated(ctx, o.releaseSource(), m, scenario.Default())
+		return trial.Generated(ctx, o.releaseSource(), menus, scenario.Default())
 	}
 	at, err := o.loadSite()
 	if err != nil {
 		return trial.Report{}, err
 	}
-	report, err := trial.Generated(ctx, o.releaseSource(), m, at.Scenario)
+	report, err := trial.Generated(ctx, o.releaseSource(), menus, at.Scenario)
 	report.Rate = at.Rate
 	return report, err
 }
@@ -116,13 +155,14 @@ func (s trialSample) tryRun(cmd *cobra.Command, o *options, m *menu.Menu) (repor
 	}
 	err = o.withReader(cmd, func(reader *archive.Reader) error {
 		last, err := reader.LastPayloads(cmd.Context(), s.run)
-		if err == nil {
-			m, err = o.withTrialPayloads(cmd, m, s.payloads, last)
-		}
 		if err != nil {
 			return err
 		}
-		report, err = trial.Run(cmd.Context(), m, reader, s.run, s.stream, s.limit)
+		menus, err := s.menus(cmd, o, m, last)
+		if err != nil {
+			return err
+		}
+		report, err = trial.Run(cmd.Context(), menus, reader, s.run, s.stream, s.limit)
 		return err
 	})
 	if errors.Is(err, trial.ErrEmpty) && s.parked {

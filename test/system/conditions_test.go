@@ -129,7 +129,7 @@ func TestEachRunIsDecidedWithItsOwnPayloadWhileNodesDie(t *testing.T) {
 	if output := s.Run("--site site.yaml conditions put wanted_digit bad.txt --run 2", 1); !strings.Contains(output, "must begin with a digit") {
 		t.Errorf("a malformed payload is refused with: %s", output)
 	}
-	if output := s.Do("menu try digits.yaml --run 2 --parked --condition wanted_digit=" + s.digitFile(7)); !strings.Contains(output, "Stage 2 uses the payload 7902699be42c") {
+	if output := s.Do("menu try digits.yaml --run 2 --parked --condition wanted_digit=" + s.digitFile(7)); !regexp.MustCompile(`(?s)Stage 2 uses the payload 7902699be42c.*AGAINST.*line by_stage_two`).MatchString(output) {
 		t.Errorf("a trial with a payload's file says: %s", output)
 	}
 

@@ -104,7 +104,7 @@ func tryRun(ctx context.Context, reader *archive.Reader, run model.RunInfo) (typ
 		m, err = menu.ParseStored(m.Version, m.Text)
 	}
 	if err == nil {
-		saved, err = trial.Run(ctx, m, reader, run.Number, "", measuredEvents)
+		saved, err = trial.Run(ctx, trial.Menus{Tried: m}, reader, run.Number, "", measuredEvents)
 	}
 	if errors.Is(err, trial.ErrEmpty) {
 		err = fmt.Errorf("run %d saved no event to measure; take one under a menu with a line that has only a `sample`", run.Number)
@@ -115,7 +115,7 @@ func tryRun(ctx context.Context, reader *archive.Reader, run model.RunInfo) (typ
 	for i, stream := range m.Streams {
 		selects := func(l menu.Line) bool { return !l.Blind && slices.Contains(l.Streams, i) }
 		if run.Totals.Streams[stream.Name] >= fewestUnbiased && !slices.ContainsFunc(m.Lines, selects) {
-			typical, err = trial.Run(ctx, m, reader, run.Number, stream.Name, measuredEvents)
+			typical, err = trial.Run(ctx, trial.Menus{Tried: m}, reader, run.Number, stream.Name, measuredEvents)
 			return typical, saved, err
 		}
 	}

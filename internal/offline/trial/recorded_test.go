@@ -56,7 +56,7 @@ func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Files(t.Context(), nil, m, []string{path}, 10)
+	r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, 10)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,7 +73,7 @@ func TestASampleHasItsStreamsEventsInDebug(t *testing.T) {
 		debug += b.Sheet.Counts().Debug
 	}
 	m := menutest.Parse(t, string(reco.ReferenceMenu(0, false)))
-	if r, err := Run(t.Context(), m, run.Serve(t).Reader, 0, archive.DebugStream, 1000); err != nil || uint64(r.Events) != debug || r.Unbiased {
+	if r, err := Run(t.Context(), Menus{Tried: m}, run.Serve(t).Reader, 0, archive.DebugStream, 1000); err != nil || uint64(r.Events) != debug || r.Unbiased {
 		t.Errorf("%d events are in debug; got %v and\n%s", debug, err, r)
 	}
 }

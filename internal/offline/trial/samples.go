@@ -14,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -31,13 +30,13 @@ var processNames = map[collision.Process]string{
 
 // Generated tries a menu on every collision of a scenario's library, each
 // weighted by how often the beam shows it. The classes are the true processes.
-func Generated(ctx context.Context, releases release.Source, m *menu.Menu, sc scenario.Scenario) (Report, error) {
+func Generated(ctx context.Context, releases release.Source, menus Menus, sc scenario.Scenario) (Report, error) {
 	boards := sc.Detector.Boards
 	library, err := collision.NewLibrary(sc, 0, boards)
 	if err != nil {
 		return Report{}, err
 	}
-	t, err := New(releases, m)
+	t, err := New(releases, menus)
 	if err != nil {
 		return Report{}, err
 	}
@@ -82,7 +81,7 @@ func weigh(library *collision.Library) []float64 {
 }
 
 // Run tries a menu on up to limit events that a run saved to a stream, or that are in archive.ParkedSample.
-func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number ids.Run, stream string, limit int) (Report, error) {
+func Run(ctx context.Context, menus Menus, reader *archive.Reader, number ids.Run, stream string, limit int) (Report, error) {
 	run, err := reader.Run(ctx, number)
 	if err == nil {
 		err = reader.CheckStream(ctx, run, stream)
@@ -90,7 +89,7 @@ func Run(ctx context.Context, m *menu.Menu, reader *archive.Reader, number ids.R
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := recorded(ctx, reader.Releases, m, limit, func(s *sample) error {
+	report, err := recorded(ctx, reader.Releases, menus, limit, func(s *sample) error {
 		s.debug = stream != "" // all saved events together serve to measure what the usual ones cost
 		return s.readRun(ctx, reader, run.Number, stream)
 	})
@@ -109,8 +108,8 @@ func inputRate(run model.RunInfo) float64 {
 }
 
 // Files tries a menu on up to limit events of exported raw files.
-func Files(ctx context.Context, releases release.Source, m *menu.Menu, paths []string, limit int) (Report, error) {
-	return recorded(ctx, releases, m, limit, func(s *sample) error { return s.readFiles(ctx, paths) })
+func Files(ctx context.Context, releases release.Source, menus Menus, paths []string, limit int) (Report, error) {
+	return recorded(ctx, releases, menus, limit, func(s *sample) error { return s.readFiles(ctx, paths) })
 }
 
 // ErrEmpty means that a recorded sample holds no event to try a menu on.
@@ -118,8 +117,8 @@ var ErrEmpty = errors.New("the sample has no saved events")
 
 // recorded is a trial on stored events. The classes are the lines that selected them. Each counts for those
 // too that prescales dropped in its place.
-func recorded(ctx context.Context, releases release.Source, m *menu.Menu, limit int, read func(*sample) error) (Report, error) {
-	t, err := New(releases, m)
+func recorded(ctx context.Context, releases release.Source, menus Menus, limit int, read func(*sample) error) (Report, error) {
+	t, err := New(releases, menus)
 	if err != nil {
 		return Report{}, err
 	}

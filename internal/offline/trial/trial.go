@@ -45,7 +45,12 @@ type Report struct {
 	Streams  []Share `json:"streams"`
 	// ParkedByLevel is the share that is parked at each prescale level.
 	ParkedByLevel []float64 `json:"parked_by_level"`
-	Classes       []*Class  `json:"classes"`
+	// ParkedBytes is the mean number of bytes parked for each input event, at level 0 and before compression.
+	ParkedBytes float64  `json:"parked_bytes"`
+	Classes     []*Class `json:"classes"`
+	// Changes is nil if the trial had no other menu, or if that one could not be run. NotCompared then says why not.
+	Changes     *Changes `json:"changes,omitempty"`
+	NotCompared string   `json:"not_compared,omitempty"`
 	// BoardBytes is the mean size of each board's fragment.
 	BoardBytes []float64 `json:"-"`
 	// Panics is the number of events that would go to debug. The lines that could judge them count them as usual.
@@ -55,16 +60,18 @@ type Report struct {
 
 // Share is the share of events saved to a stream.
 type Share struct {
-	Name  string  `json:"name"`
-	Saved float64 `json:"saved"`
+	Name string `json:"name"`
+	Output
+	sums outputSums
 }
 
 // Line is what one line does, or the whole menu.
 type Line struct {
-	Name   string  `json:"name"`
-	Owner  string  `json:"owner,omitempty"`
-	Passed float64 `json:"stage1"`
-	Saved  float64 `json:"saved"`
+	Name        string  `json:"name"`
+	Owner       string  `json:"owner,omitempty"`
+	Passed      float64 `json:"stage1"`
+	PassedError float64 `json:"stage1_error"`
+	Output
 	// Alone is the share that this line saves and no other does.
 	Alone float64 `json:"alone"`
 	// Overlaps is the share that it saves together with each line, if it saves any.
@@ -75,17 +82,26 @@ type Line struct {
 	// each that passes stage one, if there were no other lines to share work with.
 	Stage1Micros float64 `json:"stage1_us"`
 	Stage2Micros float64 `json:"stage2_us"`
+
+	passed, saved outputSums
 }
 
 // Class is the efficiency for one kind of event: shares of that kind.
 type Class struct {
-	Name   string    `json:"name"`
-	Events int       `json:"events"`
-	Passed float64   `json:"stage1"`
-	Saved  float64   `json:"saved"`
-	Lines  []float64 `json:"lines"` // saved by each line
-	weight float64
+	Name        string    `json:"name"`
+	Events      int       `json:"events"`
+	Passed      float64   `json:"stage1"`
+	PassedError float64   `json:"stage1_error"`
+	Saved       float64   `json:"saved"`
+	SavedError  float64   `json:"saved_error"`
+	Lines       []float64 `json:"lines"` // saved by each line
+
+	weights       weights
+	passed, saved moments
 }
+
+// Menus is the menu that a trial measures, and the menu to compare it with, which may be nil.
+type Menus struct{ Tried, Against *menu.Menu }
 
 // Trial judges a sample on all cores, in the same supervised processes as the farm.
 // The program must call judge.ChildMain first.
@@ -95,10 +111,11 @@ type Trial struct {
 	idle     chan *[]byte // a buffer for each event that may be under way
 	running  sync.WaitGroup
 	fatal    atomic.Int64 // events that have killed or hung a process
+	pairing  *pairing     // nil without a menu to compare with
 
 	mu      sync.Mutex
 	waiting []waitingEvent // too few for a batch so far
-	weight  float64
+	totals  totals
 	sums    Report // weights, not yet shares
 	err     error
 }
@@ -107,13 +124,17 @@ type Trial struct {
 const maxFatal = 10
 
 // New starts a trial of a menu. The caller must call Finish.
-func New(releases release.Source, m *menu.Menu) (_ *Trial, err error) {
+func New(releases release.Source, menus Menus) (_ *Trial, err error) {
+	m := menus.Tried
 	t := &Trial{menu: m, sums: Report{Menu: m.Version, Total: Line{Name: "all"}, ParkedByLevel: make([]float64, m.Levels())}}
 	for _, l := range m.Lines {
 		t.sums.Lines = append(t.sums.Lines, Line{Name: l.Name, Owner: l.Owner})
 	}
 	for _, s := range m.Streams {
 		t.sums.Streams = append(t.sums.Streams, Share{Name: s.Name})
+	}
+	if menus.Against != nil {
+		t.pairing = newPairing(menus)
 	}
 	t.idle = make(chan *[]byte, 2*runtime.GOMAXPROCS(0)*t.batchSize())
 	for range cap(t.idle) {
@@ -157,13 +178,14 @@ func (t *Trial) judge(batch []waitingEvent) {
 		return
 	}
 	t.running.Go(func() {
-		events, cases, found := make([]Event, len(batch)), make([]judge.Case, len(batch)), make([]finding, len(batch))
+		ctx, events := batch[0].ctx, make([]Event, len(batch))
 		for i, waiting := range batch {
 			events[i] = waiting.build()
-			cases[i] = events[i].Case
-			cases[i].Menu, cases[i].Examine = t.menu, func(ev *menu.Evaluator) { found[i] = find(ev) }
 		}
-		_, err := t.examiner.Replay(batch[0].ctx, cases)
+		found, err := t.examine(ctx, t.menu, events)
+		if t.pairing != nil && err == nil {
+			t.pairing.compare(events, found, func(other *menu.Menu) ([]finding, error) { return t.examine(ctx, other, events) })
+		}
 		for i, waiting := range batch {
 			if t.count(events[i], found[i], err); found[i].Fatal {
 				t.fatal.Add(1)
@@ -171,6 +193,16 @@ func (t *Trial) judge(batch []waitingEvent) {
 			t.idle <- waiting.buffer
 		}
 	})
+}
+
+func (t *Trial) examine(ctx context.Context, m *menu.Menu, events []Event) ([]finding, error) {
+	cases, found := make([]judge.Case, len(events)), make([]finding, len(events))
+	for i, e := range events {
+		cases[i] = e.Case
+		cases[i].Menu, cases[i].Examine = m, func(ev *menu.Evaluator) { found[i] = find(ev) }
+	}
+	_, err := t.examiner.Replay(ctx, cases)
+	return found, err
 }
 
 // finding is what a menu would do with one event if there were no samples or prescales.
@@ -181,6 +213,14 @@ type finding struct {
 	BoardBytes []int
 	Failure    string
 	Fatal      bool
+}
+
+// lines returns the lines that pass the event in stage one, and those that fire.
+func (f finding) lines(m *menu.Menu) (passed, fired []int) {
+	if f.Failure != "" && m.Rules == 1 { // a failure takes the event from every line
+		return nil, nil
+	}
+	return f.Passed, f.Fired
 }
 
 func find(ev *menu.Evaluator) (f finding) {
@@ -246,20 +286,17 @@ func (t *Trial) count(e Event, f finding, err error) {
 	}
 	t.countCosts(e.Weight, f)
 	t.countBytes(e.Weight, f.BoardBytes)
-	passed, fired := f.Passed, f.Fired
+	passed, fired := f.lines(t.menu)
 	t.sums.Events++
-	t.weight += e.Weight
+	t.totals.add(e.weighed())
 	if f.Failure != "" {
 		if t.sums.Panics++; t.sums.Panics == 1 {
 			t.sums.FirstPanic = f.Failure
 		}
-		if t.menu.Rules == 1 { // a failure takes the event from every line
-			passed, fired = nil, nil
-		}
 	}
-	t.countLines(e.Weight, passed, fired)
-	for s, lines := range t.byStream(fired) {
-		t.sums.Streams[s].Saved += e.Weight * chance(t.menu, lines...)
+	t.countLines(e.weighed(), passed, fired)
+	for s, lines := range byStream(t.menu, fired) {
+		t.sums.Streams[s].sums.add(e.weighed(), chance(t.menu, lines...))
 	}
 	t.countLevels(e.Weight, passed)
 	for _, name := range e.Classes {
@@ -267,20 +304,20 @@ func (t *Trial) count(e Event, f finding, err error) {
 	}
 }
 
-func (t *Trial) countLines(weight float64, passed, fired []int) {
+func (t *Trial) countLines(e weighed, passed, fired []int) {
 	m, total := t.menu, &t.sums.Total
-	total.Passed += weight * chance(m, passed...)
-	total.Saved += weight * chance(m, fired...)
+	total.passed.add(e, chance(m, passed...))
+	total.saved.add(e, chance(m, fired...))
 	total.SavedEvents += min(len(fired), 1)
 	chances := make([]float64, len(fired))
 	for at, i := range fired {
 		chances[at] = chance(m, i)
 	}
 	for _, i := range passed {
-		t.sums.Lines[i].Passed += weight * chance(m, i)
+		t.sums.Lines[i].passed.add(e, chance(m, i))
 	}
 	for at, i := range fired {
-		sum, saved := &t.sums.Lines[i], weight*chances[at]
+		sum, saved := &t.sums.Lines[i], e.weight*chances[at]
 		if sum.Overlaps == nil {
 			sum.Overlaps = make([]float64, len(m.Lines))
 		}
@@ -290,15 +327,16 @@ func (t *Trial) countLines(weight float64, passed, fired []int) {
 				alone, sum.Overlaps[j] = alone*(1-chances[other]), sum.Overlaps[j]+saved*chances[other]
 			}
 		}
-		sum.Saved, sum.Alone, sum.SavedEvents = sum.Saved+saved, sum.Alone+alone, sum.SavedEvents+1
+		sum.saved.add(e, chances[at])
+		sum.Alone, sum.SavedEvents = sum.Alone+alone, sum.SavedEvents+1
 		sum.Overlaps[i] += saved
 	}
 }
 
-func (t *Trial) byStream(lines []int) map[int][]int {
+func byStream(m *menu.Menu, lines []int) map[int][]int {
 	feeding := map[int][]int{}
 	for _, i := range lines {
-		for _, s := range t.menu.Lines[i].Streams {
+		for _, s := range m.Lines[i].Streams {
 			feeding[s] = append(feeding[s], i)
 		}
 	}
@@ -309,7 +347,7 @@ func (t *Trial) byStream(lines []int) map[int][]int {
 // several streams. Such a line is treated as if it drew its own prescales, and did not share those of other lines.
 func (t *Trial) countLevels(weight float64, passed []int) {
 	var apart []int
-	feeding := t.byStream(slices.DeleteFunc(slices.Clone(passed), func(i int) bool {
+	feeding := byStream(t.menu, slices.DeleteFunc(slices.Clone(passed), func(i int) bool {
 		l := &t.menu.Lines[i]
 		if l.Sample > 1 && len(l.Streams) > 1 {
 			apart = append(apart, i)
@@ -341,9 +379,9 @@ func (t *Trial) class(name string) *Class {
 
 func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 	c.Events++
-	c.weight += weight
-	c.Passed += weight * chance(t.menu, passed...)
-	c.Saved += weight * chance(t.menu, fired...)
+	c.weights.add(weight)
+	c.passed.add(weight, chance(t.menu, passed...))
+	c.saved.add(weight, chance(t.menu, fired...))
 	for _, i := range fired {
 		c.Lines[i] += weight * chance(t.menu, i)
 	}
@@ -353,25 +391,36 @@ func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 func (t *Trial) Finish() (Report, error) {
 	t.judge(t.waiting)
 	t.running.Wait()
-	r := t.sums
-	finish := func(l *Line) {
-		divide(l.Passed, &l.Stage2Micros)
-		divide(t.weight, &l.Passed, &l.Saved, &l.Alone, &l.Stage1Micros)
-		divideAll(t.weight, l.Overlaps)
+	r, m, weight := t.sums, t.menu, t.totals.weights.sum
+	every := slices.Collect(m.AllLines().All())
+	finish := func(l *Line, lines ...int) {
+		l.Passed, l.PassedError = l.passed.events.estimate(t.totals.weights, reach(m, 1, lines...))
+		l.Output = l.saved.output(t.totals, reach(m, 2, lines...))
+		divide(l.Passed*weight, &l.Stage2Micros)
+		divide(weight, &l.Alone, &l.Stage1Micros)
+		divideAll(weight, l.Overlaps)
 	}
-	finish(&r.Total)
+	finish(&r.Total, every...)
 	for i := range r.Lines {
-		finish(&r.Lines[i])
+		finish(&r.Lines[i], i)
 		r.Total.Alone += r.Lines[i].Alone
 	}
-	for i := range r.Streams {
-		divide(t.weight, &r.Streams[i].Saved)
+	feeding := byStream(m, every)
+	for i, s := range r.Streams {
+		r.Streams[i].Output = s.sums.output(t.totals, reach(m, 2, feeding[i]...))
 	}
-	divideAll(t.weight, r.ParkedByLevel)
-	divideAll(t.weight, r.BoardBytes)
+	r.ParkedBytes = r.Total.passed.output(t.totals, 0).Bytes
+	divideAll(weight, r.ParkedByLevel)
+	divideAll(weight, r.BoardBytes)
 	for _, c := range r.Classes {
-		divide(c.weight, &c.Passed, &c.Saved)
-		divideAll(c.weight, c.Lines)
+		c.Passed, c.PassedError = c.passed.estimate(c.weights, reach(m, 1, every...))
+		c.Saved, c.SavedError = c.saved.estimate(c.weights, reach(m, 2, every...))
+		divideAll(c.weights.sum, c.Lines)
+	}
+	if p := t.pairing; p != nil && p.err != nil {
+		r.NotCompared = p.err.Error()
+	} else if p != nil {
+		r.Changes = p.changes(t.totals)
 	}
 	return r, errors.Join(t.err, t.examiner.Close())
 }

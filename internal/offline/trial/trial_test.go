@@ -30,7 +30,7 @@ func toyCase(e menutest.Event) judge.Case {
 
 func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
 	t.Parallel()
-	trial, err := New(nil, menutest.Parse(t, menutest.Text))
+	trial, err := New(nil, Menus{Tried: menutest.Parse(t, menutest.Text)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestWhatFailsUnderBeamFailsInATrial(t *testing.T) {
 }
 
 func TestSharesWorkedByHand(t *testing.T) {
-	trial, err := New(nil, menutest.Parse(t, withBlindLine))
+	trial, err := New(nil, Menus{Tried: menutest.Parse(t, withBlindLine)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +96,7 @@ func TestGeneratedSampleGivesTheScenariosMix(t *testing.T) {
 	}
 	sc := scenario.Default()
 	sc.Detector.Boards, sc.Detector.EventBytes = 48, 12000
-	r, err := Generated(t.Context(), nil, menutest.Parse(t, string(reco.ReferenceMenu(0, false))), sc)
+	r, err := Generated(t.Context(), nil, Menus{Tried: menutest.Parse(t, string(reco.ReferenceMenu(0, false)))}, sc)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,13 +113,13 @@ func TestRunSample(t *testing.T) {
 		saved += counts.Saved - counts.Debug
 	}
 	reader, m := run.Serve(t).Reader, menutest.Parse(t, string(reco.ReferenceMenu(0, false)))
-	if r, err := Run(t.Context(), m, reader, 0, "", 1000); err != nil || uint64(r.Events) != saved || r.Unbiased || r.Total.Saved < 0.9 {
+	if r, err := Run(t.Context(), Menus{Tried: m}, reader, 0, "", 1000); err != nil || uint64(r.Events) != saved || r.Unbiased || r.Total.Saved < 0.9 {
 		t.Errorf("%d events were saved; got %v and\n%s", saved, err, r)
 	}
-	if r, err := Run(t.Context(), m, reader, 0, "", 2); err != nil || r.Events != 2 {
+	if r, err := Run(t.Context(), Menus{Tried: m}, reader, 0, "", 2); err != nil || r.Events != 2 {
 		t.Errorf("a limit of 2 gave %d events and %v", r.Events, err)
 	}
-	if _, err := Run(t.Context(), m, reader, 0, "nonesuch", 2); err == nil {
+	if _, err := Run(t.Context(), Menus{Tried: m}, reader, 0, "nonesuch", 2); err == nil {
 		t.Error("a stream that does not exist gave a sample")
 	}
 }
@@ -143,7 +143,7 @@ func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r, err := Files(t.Context(), nil, m, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
+	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
 		t.Errorf("got %v and\n%s", err, r)
 	}
 }
