@@ -1,0 +1,40 @@
+# Calibrating during a fill
+
+## The problem
+
+Experiments park events so that stage two can use the same fill's calibration. Kestrel had one hold for the whole site, and constants only inside the menu. In a trial as a trigger group, stage two was resumed for two calibrated runs. It decided a third run too, with stale constants, and saved 0 of its 800 signal events.
+
+[The manual](../docs/calibrating.md) describes what was built.
+
+## The choices
+
+None of the rejected options was built, except where a later section says so.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a decision record its payloads? | Store a new menu for each payload. Control keeps every menu's text, and a menu of 1,000 lines has over 100 KB. A new field in each sheet was rejected too, since every reader that compares or caches by version would have had to learn of it, and one that forgot would replay with the wrong payload | The version itself becomes `MENU.SET1.SET2`. Whatever is keyed by version is then right without a change, and a set is a record of about 100 bytes |
+| Where are payloads kept? | A store of their own | As releases with one file. They get two racks, repair, recovery, distribution and transfer from code that exists. A payload's name is the plain SHA-256 of its file, so a job can check it |
+| When is a block's payload fixed? | When `fallback_after` passes. A job that came a minute late would then lose every block of a backlog that stage two had not even reached | When the first lease on the block is granted. A new payload may still replace it until a result is committed, and the leases are then withdrawn |
+| What of a segment with events of a ready run and a waiting one? | Let it wait, which keeps the older run from draining for as long as the newer one waits. Or seal all segments at each boundary, which cannot serve ranges of blocks that are named afterwards | The task is split. It decides the ready events and copies the others, as it does with suspects. It first waits for up to 30 s, so that payloads that come block by block do not copy the same events many times |
+| Who finds a malformed payload? | Stage two, by failing. Its events would be quarantined for a fault that is not theirs | The farm sets the menu up with the payload before control records it |
+| What ends a wait when the buffer fills? | Fall back at the first sign of pressure | The declared prescales come first. They lose only low-priority events, and by a known factor. Stale constants lose protected ones, and nobody knows how many |
+
+## What went wrong on the way
+
+- **The first rule for a full buffer gave up nearly the whole backlog.** It let blocks fall back until the fill was below a mark. But the stores report freed room late, and stage two is fast: 27 of 31 waiting blocks fell back. The ledger now works out how many bytes must be freed, counts those of tasks under way, and grants no more.
+- **The first mark, 82%, came too early**, before the prescales had had their effect. It is now 86%.
+- **A block's counts by stream were lost** when its two stages had different versions, because they were joined by a function that adds only totals. The simulation missed this. A test on real processes found it by counting each block's saved events.
+- **A clock that was set back delayed a fallback by 13 minutes** in the simulation (seed 16027). A block's wait now begins no later than the moment when the leader first sees that it has ended.
+- **Each new version compiled all 1,000 lines again** on every worker. Versions that differ only in payloads now share that work, and stage one changes at most every 5 s. A payload took 0.35 s at first, and takes 0.20 s now. Those are single runs on a crowded machine.
+
+## Memory under many payloads
+
+[bench/conditions/run.sh](../bench/conditions/run.sh) takes a run of 5,000 blocks under a menu of 1,000 lines, and then gives it payloads. The site had one farm node and one control node, on three cores. The figures are resident megabytes, from one run each.
+
+MEMTABLE
+
+The farm's memory is flat. **Control's is not**, which was the aim. My first reading was that payloads leak, but much of the growth is there with ten payloads too. A complete block keeps 8 KB of counts for its lines, and a record of 2 KB, until it is filed.
+
+Heap profiles put a payload's own cost at about 5 KB, whatever the menu's size, and the garbage collector doubles that. It is the records of the payload's three segments, its range, its set and its entry in the history, with etcd's index of each. A bounded part comes on top: each command rewrites the record of recent commands, which has 57 KB, and etcd keeps up to 2,500 entries of its log.
+
+A payload a minute for 200 days would thus take 1.4 GB of heap. Removing that needs those records to be filed on the stores as blocks' are, with their repair. That was not attempted.
