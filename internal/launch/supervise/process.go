@@ -51,7 +51,7 @@ type Process struct {
 	down     int // faults of each kind that are in force
 	paused   int
 	diskFull int
-	spent    time.Duration // CPU time of the groups that have ended
+	spent    time.Duration // CPU time of the groups and orphans that have ended
 	deaths   []string
 }
 
@@ -153,8 +153,7 @@ func (p *Process) spawn() (int, error) {
 func (p *Process) reap(pid int) (death error) {
 	// The leader stays a zombie until the lock is held, so its ID cannot be reused
 	// while a fault may still signal it.
-	for errors.Is(unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
-	}
+	p.reapOrphansUntilEnd(pid)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.signal(unix.SIGKILL)
