@@ -29,9 +29,16 @@ None of the rejected options was built, except where a later section says so.
 
 ## Memory under many payloads
 
-[bench/conditions/run.sh](../bench/conditions/run.sh) takes a run of 5,000 blocks under a menu of 1,000 lines, and then gives it payloads. The site had one farm node and one control node, on three cores. The figures are resident megabytes, from one run each.
+[bench/conditions/run.sh](../bench/conditions/run.sh) takes a run of 5,000 blocks under a menu of 1,000 lines, and then gives it payloads. The site had one farm node and one control node, on three cores. The figures are resident megabytes. There were two runs with a payload for each block, and one with ten payloads in all.
 
-MEMTABLE
+| Blocks calibrated | 0 | 500 | 1,500 | 2,500 | 3,000 | 3,500 | 5,000 |
+|---|---|---|---|---|---|---|---|
+| Farm, a payload each | 82; 86 | 128; 104 | 122; 119 | 120; 125 | 116; 97 | 124; 125 | |
+| Control, a payload each | 35; 35 | 62; 66 | 104; 115 | 211; 163 | 177; 240 | 206; 184 | |
+| Farm, ten payloads | 81 | 100 | 122 | 129 | 115 | 91 | 101 |
+| Control, ten payloads | 37 | 47 | 72 | 92 | 105 | 115 | 201 |
+
+Neither run reached 5,000 payloads. I stopped the first for lack of time. The second failed before 4,000 because the machine had no process IDs left. A release's workers lose their parent when it is put away, and `kestrel up` adopted them but reaped them only when their node ended. So each payload left about seven zombies, which no figure for memory shows. It now reaps them at once. That was checked with a test and with 100 payloads, and the long run has not been repeated.
 
 The farm's memory is flat. **Control's is not**, which was the aim. My first reading was that payloads leak, but much of the growth is there with ten payloads too. A complete block keeps 8 KB of counts for its lines, and a record of 2 KB, until it is filed.
 
