@@ -42,7 +42,7 @@ The stores are asked twice. The ledger's own check after the election is the pro
 | Test | Result |
 |---|---|
 | Real members that commit a counter: 20 random rounds each on three and five members, with kills during refoundings, and a wiped or old disk in each round | 30 refoundings, and none of 3,069 commits was lost or made twice |
-| The checker's drill `majority`, with cuts and power losses, on eight seeds | Six held every promise. One found [a late stop](bugs/a-stop-was-placed-long-after-its-record.md), and held after the fix. In one, the machine ran out of process IDs |
+| The checker's drill `majority`, with cuts and power losses, on eight seeds | Six held every promise. One found [a late stop](bugs/a-stop-was-placed-long-after-its-record.md), and held after the fix. In one, the machine ran out of process IDs, and that seed held when it was repeated |
 | Two scripts of the simulation, with 40 seeds each. The majority lacks unmirrored commits in one and mirrored ones in the other, and the old leader wakes up afterwards | Every promise held, and each script catches its planted bug |
 
 The simulation has no raft, so it shows only that the ledger bears what a refounding can lose. The rule itself is tested on real etcd.
