@@ -37,6 +37,8 @@ type Builder struct {
 	heard       time.Duration // its last word, or the end of its last idle time
 	given       time.Duration // its last attempt
 	silent      bool          // until its next word
+	pings       bool          // it has been idle for long enough to ping
+	quiet       bool          // it is idle, and has stopped pinging
 	suspensions int
 	gone        bool
 
@@ -64,6 +66,8 @@ func (b *Builder) free() int {
 func (b *Builder) finish() int {
 	if b.free() == 0 {
 		return 1 << 30
+	} else if b.quiet {
+		return max(b.weight, doubtedWeight+1) * (b.open + 1)
 	}
 	return b.weight * (max(0, timing.Depth-b.free()) + 1)
 }
@@ -100,10 +104,11 @@ func (q *ranking) Pop() any {
 // farm is the builders that are connected.
 type farm struct {
 	ranking   ranking
-	doubted   []*Builder   // those of weight over 1, in the order of their turns for a trial
-	suspended []suspension // oldest first
-	aside     []*Builder   // those that can build nothing that is queued, during Assign
-	lightest  int          // the least weight of those that are present
+	doubted   []*Builder    // those of weight over 1, in the order of their turns for a trial
+	suspended []suspension  // oldest first
+	aside     []*Builder    // those that can build nothing that is queued, during Assign
+	lightest  int           // the least weight of those that are present
+	pingAfter time.Duration // as timing.PingAfter
 	// took and expected are the means of the sound builders' own times, and of the usual times for that work.
 	took, expected time.Duration
 }
@@ -248,17 +253,17 @@ func (f *farm) first() *Builder {
 }
 
 // quickest is the builder with the best pace among those that rank with the first. It prefers those that have spoken
-// since a given time: an idle builder says nothing, so it may have gone with the one whose slice it would get.
+// since a given time: any other may have gone with the one whose slice it would get.
 func (f *farm) quickest(since time.Duration) *Builder {
 	best := f.ranking[0]
 	for _, b := range f.ranking {
 		switch alive := b.heard >= since; {
-		case b.finish() != best.finish() || b.pace == 0:
+		case b.finish() != best.finish():
 		case alive != (best.heard >= since):
 			if alive {
 				best = b
 			}
-		case best.pace == 0 || b.pace < best.pace:
+		case b.pace > 0 && (best.pace == 0 || b.pace < best.pace):
 			best = b
 		}
 	}
@@ -271,7 +276,9 @@ func (f *farm) suspend(b *Builder, until time.Duration) {
 	f.reorder(b)
 }
 
+// wake ends the suspensions that are over, and follows the idle builders' pings.
 func (f *farm) wake(now time.Duration) {
+	f.noteQuiet()
 	for ; len(f.suspended) > 0 && f.suspended[0].until <= now; f.suspended = f.suspended[1:] {
 		b := f.suspended[0].builder
 		b.suspensions--

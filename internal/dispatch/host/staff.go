@@ -26,6 +26,7 @@ const (
 func (n *Node) Ping(now time.Time, b *dispatch.Builder) {
 	if s := n.sessionOf(b); s != nil {
 		s.heard(now, b)
+		s.dispatcher.Ping(s.beamTime(now), b, timing.PingAfter(len(n.Farm)))
 	}
 }
 
