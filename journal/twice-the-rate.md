@@ -8,4 +8,9 @@ One machine cannot answer this. It carries an eighth of that rate, and it has ne
 
 ## The rule for choosing machines
 
-This rule was written before the first run. The site has 250 virtual machines of four cores. `bench/sites/probe.py` measures what a gigabyte of network traffic costs each of them. The readouts get the cheapest machines, then control, then the stores, and the farm gets the rest (`bench/sites/layout.py`). No machine is replaced for being slow. Both programs run on the same layout.
+This rule was written before the first run at full size, and after the trials with a quarter of the site. The site has 29 virtual machines of four cores and 294 of three, which is 998 cores. `bench/sites/probe.py` measures how much each can send and receive.
+
+- The 24 fastest machines of four cores each get one hot board. The other five run control and the two farm nodes that dispatch.
+- The 114 fastest machines of three cores get the other boards, the next 30 get the stores, and the slowest 150 are the farm.
+
+No machine is replaced for being slow. Both programs run on the same layout, which `bench/sites/layout.py` writes.

@@ -35,8 +35,10 @@ def main() -> None:
     args = parser.parse_args()
     hosts = iter(args.hosts)
     readout, dispatchers, control, store = (list(islice(hosts, count)) for count in (args.readout, DISPATCHERS, args.control, args.store))
+    # Some virtual networks are slow between machines that have not lately spoken. One board keeps a dispatcher in touch with the farm.
+    places = place_boards(args.boards - DISPATCHERS, readout) + dispatchers
     site = {
-        "readout": [{"hosts": host, "nodes": len(list(boards))} for host, boards in groupby(place_boards(args.boards, readout))],
+        "readout": [{"hosts": host, "nodes": len(list(boards))} for host, boards in groupby(places)],
         "control": [{"hosts": host, "rack": i} for i, host in enumerate(control)],
         "store": [{"hosts": host, "rack": i % RACKS} for i, host in enumerate(store)],
         "farm": [{"hosts": host, "rack": i, "workers": 1, "dispatcher": True} for i, host in enumerate(dispatchers)]
