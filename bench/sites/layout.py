@@ -41,7 +41,7 @@ def main() -> None:
         "readout": [{"hosts": host, "nodes": len(list(boards))} for host, boards in groupby(places)],
         "control": [{"hosts": host, "rack": i} for i, host in enumerate(control)],
         "store": [{"hosts": host, "rack": i % RACKS} for i, host in enumerate(store)],
-        "farm": [{"hosts": host, "rack": i, "workers": 1, "dispatcher": True} for i, host in enumerate(dispatchers)]
+        "farm": [{"hosts": host, "workers": 1, "dispatcher": True} for host in dispatchers]
         + [{"hosts": host, "rack": i % RACKS, "workers": args.workers} for i, host in enumerate(hosts)],
     }
     print(f"racks: {RACKS}")
