@@ -14,3 +14,5 @@ This rule was written before the first run at full size, and after the trials wi
 - The 114 fastest machines of three cores get the other boards, the next 30 get the stores, and the slowest 150 are the farm.
 
 No machine is replaced for being slow. Both programs run on the same layout, which `bench/sites/layout.py` writes.
+
+**The second rule** was written after three fills on that layout, and before any on the next. The probe had not foretold which machines their hosts would starve. Each machine is now ranked by the processor time that it used or had stolen in those fills, against the median of the machines with the same work. The best 150 get the readouts, each in proportion to its speed, and a hot board goes only to a machine that sent at least 300 MB/s in the probe. The stores and control stay where they were, and the farm gets the other 138.

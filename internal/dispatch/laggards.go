@@ -114,7 +114,7 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 	for i := range d.lags {
 		l, m := &d.lags[i], &machines.all[machines.of[i]]
 		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
-		if !l.standsOut(t, now) || l.singledOut < 2*d.sweeping {
+		if !l.standsOut(t, now) || l.singledOut < max(2*d.sweeping, d.leastWitnesses()) {
 			continue
 		}
 		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause {
@@ -126,6 +126,13 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 			d.measuringLaggard = true
 		}
 	}
+}
+
+// leastWitnesses is how many recent reports must name a readout before its speed on the lagging links counts as its whole
+// speed. A queue at a readout holds up every attempt. On a large farm a few links always lag by chance, as after a lost
+// packet, and they carry only a small part of what the readout sends (journal/twice-the-rate.md).
+func (d *Dispatcher) leastWitnesses() float64 {
+	return min(float64(d.flying), d.capacity.builders) - leastInFlight
 }
 
 // cautiousEvents is the most events that may be in flight while a new dispatcher finds out how slow a readout is, or

@@ -1,0 +1,40 @@
+package dispatch
+
+// These tests use figures from a site of 140 builders on a slow network, where each attempt takes about 0.4 s.
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func busyLargeSite() *Dispatcher {
+	d := New(Config{Timing: timing.For(480, 2*s), Readouts: 480, EventBytes: 120_000})
+	d.rate, d.flying, d.capacity.builders, d.capacity.measured = 280_000, 130, 140, true
+	return d
+}
+
+func TestAFewLaggingLinksOfALargeFarmDoNotGiveAReadoutsSpeed(t *testing.T) {
+	for waiting, measured := range map[int]bool{4: false, 120: true} {
+		d := busyLargeSite()
+		for now := time.Duration(0); now < s; now += d.timing.NoteEvery() / time.Duration(waiting) {
+			d.noteLaggards(s+now, []wire.Laggard{{Readout: 7, Waited: 200 * ms, Records: 100}})
+		}
+		if d.surveyLaggards(2 * s); (d.capacity.machines.all[7].sending > 0) != measured {
+			t.Errorf("with %d builders waiting, the readout is said to send %.0f events a second", waiting, d.capacity.machines.all[7].sending)
+		}
+	}
+}
+
+func TestAReadoutsLimitAllowsAsMuchInFlightAsItTakesToMeetIt(t *testing.T) {
+	d := busyLargeSite()
+	d.flow = flow{typical: 450 * ms, waited: 30 * ms, writing: 150 * ms}
+	d.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 200_000}}
+	d.inFlight, d.ladder.overloaded = wholeEvent.times(200_000*d.flow.typical.Seconds()), true
+	if !d.roomInFlight(&Builder{credit: timing.Depth}) {
+		t.Error("work is held back although the readout has no queue")
+	}
+}
