@@ -258,7 +258,7 @@ func (f *farm) quickest(since time.Duration) *Builder {
 	best := f.ranking[0]
 	for _, b := range f.ranking {
 		switch alive := b.heard >= since; {
-		case b.finish() != best.finish():
+		case b.finish() != best.finish() || b.pace == 0 && !b.pings:
 		case alive != (best.heard >= since):
 			if alive {
 				best = b

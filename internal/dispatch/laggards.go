@@ -114,10 +114,10 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 	for i := range d.lags {
 		l, m := &d.lags[i], &machines.all[machines.of[i]]
 		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
-		if !l.standsOut(t, now) || l.singledOut < max(2*d.sweeping, d.leastWitnesses()) {
+		if !l.standsOut(t, now) || l.singledOut < 2*d.sweeping {
 			continue
 		}
-		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause {
+		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < d.leastLag(m) {
 			continue
 		}
 		if m.standsOut = true; l.sent-l.since >= lagMemory(t) && now-l.sent <= lagMemory(t) {
@@ -128,11 +128,16 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 	}
 }
 
-// leastWitnesses is how many recent reports must name a readout before its speed on the lagging links counts as its whole
-// speed. A queue at a readout holds up every attempt. On a large farm a few links always lag by chance, as after a lost
-// packet, and they carry only a small part of what the readout sends (journal/twice-the-rate.md).
-func (d *Dispatcher) leastWitnesses() float64 {
-	return min(float64(d.flying), d.capacity.builders) - leastInFlight
+// leastLag is the shortest wait from which builders measure a readout on its links. Only the links that lag are counted, so
+// the speed comes out far too low unless nearly all of them do. On a large farm some links always lag by chance, as after
+// a lost packet, so there the wait must be long beside an ordinary attempt, unless the attempts that have ended
+// have spent much of their time waiting for the same machine (journal/twice-the-rate.md).
+func (d *Dispatcher) leastLag(m *machine) time.Duration {
+	const largeFarm = 32
+	if c := &d.capacity; c.builders < largeFarm || m.waited > c.recent.building/4 {
+		return 0
+	}
+	return max(d.timing.Patience, 2*(d.flow.typical-d.flow.waited))
 }
 
 // cautiousEvents is the most events that may be in flight while a new dispatcher finds out how slow a readout is, or

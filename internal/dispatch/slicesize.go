@@ -18,6 +18,9 @@ const paceRecovery = 10 * time.Second
 // leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
 const leastInherited = 64
 
+// leastTimeShare is the least time that an event is expected to take at any step of the ladder, in whole events.
+const leastTimeShare = 0.4
+
 // sliceSize remembers how quickly the builders worked before the site became busy.
 //
 // A site that is short of processor time makes every slice slow. Smaller slices would bring more messages, which make
@@ -53,6 +56,8 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	if d.flow.pace > 0 {
 		worthwhile := eventsIn(d.config.Readouts * timing.MessageBytes)
 		grown = min(within(d.timing.SliceTime(), cmp.Or(d.sliceSize.easyPace, d.flow.pace)), within(d.timing.Park, d.flow.pace), worthwhile)
+		// A slice in two steps takes little processor time, but it waits for the network twice, and has more events to write.
+		grown *= min(prices.farm(each)/(leastTimeShare*prices.farm(wholeEvent)), 1)
 	}
 	if d.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
 		modest = max(min(modest, within(d.timing.Park/2, d.flow.pace)), modest/4)

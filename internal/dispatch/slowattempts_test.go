@@ -17,14 +17,15 @@ func busyLargeSite() *Dispatcher {
 	return d
 }
 
-func TestAFewLaggingLinksOfALargeFarmDoNotGiveAReadoutsSpeed(t *testing.T) {
-	for waiting, measured := range map[int]bool{4: false, 120: true} {
+func TestShortLagsOnALargeFarmDoNotGiveAReadoutsSpeed(t *testing.T) {
+	for waited, measured := range map[time.Duration]bool{220 * ms: false, 700 * ms: true} {
 		d := busyLargeSite()
-		for now := time.Duration(0); now < s; now += d.timing.NoteEvery() / time.Duration(waiting) {
-			d.noteLaggards(s+now, []wire.Laggard{{Readout: 7, Waited: 200 * ms, Records: 100}})
+		d.flow = flow{typical: 330 * ms, waited: 90 * ms}
+		for now := time.Duration(0); now < s; now += d.timing.NoteEvery() / 4 {
+			d.noteLaggards(s+now, []wire.Laggard{{Readout: 7, Waited: waited, Records: 100}})
 		}
 		if d.surveyLaggards(2 * s); (d.capacity.machines.all[7].sending > 0) != measured {
-			t.Errorf("with %d builders waiting, the readout is said to send %.0f events a second", waiting, d.capacity.machines.all[7].sending)
+			t.Errorf("after waits of %v, the readout is said to send %.0f events a second", waited, d.capacity.machines.all[7].sending)
 		}
 	}
 }

@@ -26,7 +26,9 @@ const (
 func (n *Node) Ping(now time.Time, b *dispatch.Builder) {
 	if s := n.sessionOf(b); s != nil {
 		s.heard(now, b)
-		s.dispatcher.Ping(s.beamTime(now), b, timing.PingAfter(len(n.Farm)))
+		if len(n.Farm) >= spareOwnFrom { // a smaller farm has few idle builders, and each gets a slice as often as it would ping
+			s.dispatcher.Ping(s.beamTime(now), b, timing.PingAfter(len(n.Farm)))
+		}
 	}
 }
 
