@@ -102,9 +102,7 @@ func (d *Dispatcher) roomInFlight(b *Builder) bool {
 		return false
 	}
 	// Builders take some of a wait for their own work, so a queue must not be allowed for as time that is spent elsewhere.
-	// A write is never such a wait. If less were allowed than an attempt takes with no queue, each round would deliver less
-	// than the last, and the limit would follow it down (journal/twice-the-rate.md).
-	elsewhere := min(f.typical-f.waited, longest/2+f.writing)
+	elsewhere := min(f.typical-f.waited, longest/2)
 	for _, l := range c.limits {
 		var allowed time.Duration
 		switch l.resource {

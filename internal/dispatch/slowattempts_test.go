@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -30,12 +29,11 @@ func TestShortLagsOnALargeFarmDoNotGiveAReadoutsSpeed(t *testing.T) {
 	}
 }
 
-func TestAReadoutsLimitAllowsAsMuchInFlightAsItTakesToMeetIt(t *testing.T) {
-	d := busyLargeSite()
-	d.flow = flow{typical: 450 * ms, waited: 30 * ms, writing: 150 * ms}
-	d.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 200_000}}
-	d.inFlight, d.ladder.overloaded = wholeEvent.times(200_000*d.flow.typical.Seconds()), true
-	if !d.roomInFlight(&Builder{credit: timing.Depth}) {
-		t.Error("work is held back although the readout has no queue")
+func TestASliceInTwoStepsHasAtMostAFewTimesTheEventsOfAWholeOne(t *testing.T) {
+	d, b := busyLargeSite(), &Builder{sliceBytes: timing.BuilderSliceBytes(2)}
+	d.flow.pace, d.capacity.prices.fetchShare = 250_000, 0.95
+	whole, twoSteps := d.sliceEvents(b, wholeEvent), d.sliceEvents(b, step{early: true}.work([]wire.LevelCost{{Examined: 0.12, Fetched: 0.12}}))
+	if twoSteps <= whole || twoSteps > 3*whole {
+		t.Errorf("a whole slice has %d events, and one in two steps %d", whole, twoSteps)
 	}
 }
