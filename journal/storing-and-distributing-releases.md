@@ -54,6 +54,20 @@ Farm nodes could also have passed pieces to each other. That was not built. At p
 
 One trial covered the whole change. Six farm nodes took 2,000 events a second, with stage two held and a node killed every 40 s, while a release of 500 MB with a set-up of 90 s replaced another. The menu took effect after 138 s. Nothing was dead, spilled or shed, the worst residence was 138 ms, and the audit judged all 68,000 parked events again.
 
+### Resting during the check as well
+
+The trials were repeated on two cores that no other site used. A plain download of 500 MB spilled nothing in three of three. The spill came back when the new release shared its large file with the old one, as next week's release usually does. Each node then copied and hashed that file with no rest at all.
+
+All work on a release now rests between turns of 5 ms, and the rests lengthen as the machine gets busier. In these trials the beam alone took over 85% of the farm.
+
+| Build | Events spilled | Worst residence, ms | Time to get the release |
+|---|---|---|---|
+| Resting only in the download | 32,238; 13,014; 35,047 | 1,202; 1,210; 1,294 | Under 20 s |
+| At least 3% of a core, side by side with that | 0; 0; 0 | 563; 486; 535 | Longer than the 60 s of beam |
+| At least 5%, which was kept | 0; 0; 136 | 538; 461; 881 | 120, 122 and 157 s |
+
+On 65 machines, 326 farm nodes then fetched 500 MB under `bench/release/release.yaml`. Their machines were 87% busy. The worst residence was 612 ms and nothing was shed, but 45 events were parked unjudged, and no node had the release after 150 s. Each wait for a store had earned a rest as if it were work, which is now mended. The next fill there never started, because a machine was lost.
+
 ## How much of the farm is enough
 
 Waiting for every node is what control does for the built-in algorithms. With a set-up of 90 s, one restart anywhere in every 90 s would hold a switch up forever. A fixed share such as 90% has the same fault on a small farm, and is too little for a farm that is 95% loaded. So the share follows the load that the dispatcher measures. Nodes count equally, which is wrong for a farm of very unequal machines.

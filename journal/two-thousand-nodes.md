@@ -54,3 +54,28 @@ These questions were written before the runs. One machine has neither the memory
 1. Does residence stay under 1 s with no spill, through a change of dispatcher, a change of leader, and a rack's loss and return?
 2. Does a release of 500 MB reach 300 busy farm nodes without holding up the beam?
 3. On a network of tunnels, whose cost falls on the processors, does packing help or hurt? A quarter of the site of [twice the rate](twice-the-rate.md) fits on the same machines.
+
+The site had 65 machines of four cores, and no spill. Each row is one fill of `bench/size/nodes.yaml`, and none had dead time.
+
+| Fill | Worst residence in all, ms | Partly built | Verdict |
+|---|---|---|---|
+| With changes 1 to 3 below. The dispatchers shared control's machines | 8,760. The change of dispatcher alone reached 1,863 | 4,055 | Failed |
+| With 4 to 7 too, and machines of their own for the dispatchers | 1,672. The change of dispatcher reached 477, and the rack's loss 1,086 | 4,359 | Failed |
+| With 8 and 9 too, and the readouts on the machines that a probe found fastest | **948** | 0 | Passed |
+| The same with `nodes-hung.yaml`, in which the nodes hang | **737** | 0 | Passed |
+
+We had expected the links to the readouts to be the whole trouble, and mended those first. The first fill was then worse than before. Its trace showed that the dispatcher's duty changed hands dozens of times. Nearly every cause had one shape: thousands of nodes did the same thing at the same moment, and the beam waited behind them.
+
+| | What happened | Change |
+|---|---|---|
+| 1 | A returning rack had 21,000 handshakes under way, and asked for 20 GB of padding | The whole farm opens about one link at a time for each readout. Padding is no larger than a slice at the site's rate |
+| 2 | The dispatcher ignored the silence of idle builders. In a model, a hung rack still got 169 slices after it had been silent for a second | On a large farm, builders that have stopped pinging rank last. The model's rack then gets none |
+| 3 | A million idle links were probed every 15 s, and each took up to four packets to close | Probes are rarer on a large farm, and a builder ends a link with one packet |
+| 4 | Idle builders sent 7,400 pings a second, which with their tunnel kept the dispatcher's machine half busy | Pings are rarer on a large farm |
+| 5 | A new dispatcher met thousands of handshakes at once, seemed slow, and was replaced. Its own starved builder held the oldest slices for 1.1 s | It summons 16 builders at a time, idle builders wait before they ask, and its own builder comes last |
+| 6 | A host that had just restarted counted as reaching control, and took the duty while control was down for all | Only an answer from control counts |
+| 7 | Every node tried every member of control ten times a second, and elections took 7 and 13 s | Nodes of a large site pause for up to 2 s. Elections then took 1 to 4 s |
+| 8 | Each returning builder sent its list of unreached readouts 26 times a second, and the dispatcher searched each list 480 times | The list is sent once a second, and read once |
+| 9 | After a rack's loss a write took 959 ms, while every idle builder looked for a new pair of stores | Idle writers of a large farm wait for a random time |
+
+The changes were measured only in these three groups, and the layout changed with each group. The price is that a large farm is slower to come back: on these machines a rack's links took about half a minute to open, most of it while its processes were starting.
