@@ -35,7 +35,7 @@ These runs had three readouts at 1,000 events/s with no spill. One readout was k
 |---|---|---|
 | No builder has a connection to the readout | 1.3 s, 3.4 s, 3.2 s | 8,295 |
 | Also if builders wait for it in vain, and no slice is built with it | 1.3 s, 1.2 s, 1.3 s | 1,479 |
-| The same, and the dispatcher waits up to 0.28 s longer for control's answer | 1.3 s, 1.2 s, 1.3 s | 0 in two runs, of which one had 480 boards and events of 120 KB |
+| The same, and the dispatcher waits up to 0.28 s longer for control's answer | 1.3 s, 1.2 s, 1.3 s | 0 in three runs, of which one had 480 boards and events of 120 KB |
 
 I had wrongly taken an open connection for reach. A connection to a frozen machine stays open for 3 s, and for ever if it is idle. I had also guessed that a commit takes 20 ms, but a mask must reach the stores' mirrors first, and stores call every 200 ms. In the second run, one mask lost that race by about 50 ms.
 
@@ -46,14 +46,21 @@ I had wrongly taken an open connection for reach. A connection to a frozen machi
 - **All or nothing at the limit.** Masking 8 of 60 dead boards makes no event whole.
 - **The wait before an unmask backs off, and the wait before a mask does not.** A flapping board would otherwise cost more incomplete events each time.
 
+## What later trials found
+
+- When all feeders were paused together, the policy masked 8 of 12 sound boards. Feeders stop at slightly different marks, and my test had stopped them at exactly the same one. A readout now counts as unfed only for the beam that the others have marked since.
+- When a mask came just after its readout had been given up, the run did not record that it had been built without that readout, and `audit` failed.
+- I had assumed that a mask can only make lines select less. Two of three seeds saved more than the scenario's share allows, so a fill now bounds that share only for unmasked events.
+- One start in seven with a dead readout never drained. The likely cause, which I could not reproduce, was that I took a ready builder for one that reaches the readout. Heartbeats now list the readouts that a builder lacks.
+
 ## Measured
 
-All runs were on two cores, with no spill and the default times. None had dead time.
+All runs were on two cores, with no spill and the default times. None had dead time. The third row is one run, and each other row is three runs on different seeds.
 
 | Scenario | Masked, after the fault | Put back, after the recovery |
 |---|---|---|
-| `examples/scenarios/auto-mask.yaml`: a silent, a garbled and a slipped board | 1.1 s each | 5.1 s each |
-| Control's leader killed 0.5 s after the fault, and again 1 s before the unmask was due | 2.0 s | 5.5 s |
+| `examples/scenarios/auto-mask.yaml`: a silent, a garbled and a slipped board | 1.1 s each | 5.1 to 5.2 s |
+| Control's leader killed 0.5 s after the fault, and again 1 s before the unmask was due | 1.8 to 2.0 s | 5.4 to 5.5 s |
 | One board in each of 8 readouts, at 20 events/s | 1.1 s | 5.3 s, and 10.3 s after a relapse |
 | Sound boards, while farm nodes and the dispatcher were killed, paused, cut off and slowed | No mask | |
 

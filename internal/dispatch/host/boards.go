@@ -99,9 +99,17 @@ func (l *lead) awaitsMask(now time.Time, readout int) bool {
 func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReadout, is bool) {
 	s, p, f := l.session, &l.peers[readout], &t.readouts[readout]
 	if !l.silent(now, readout) {
+		// Feeders that stop together stop at slightly different marks, so only the beam that the others have had since counts.
+		var missed time.Duration
+		for i := range t.readouts {
+			if other := &t.readouts[i]; other.Counts() {
+				missed = max(missed, time.Duration(other.BeamNs-f.BeamNs))
+			}
+		}
+		missed = min(missed, now.Sub(f.moved))
 		// The farm has taken all that the readout had, so it is not the farm that holds its feeder back.
-		unfed := p.givenUp && now.Sub(f.moved) > l.stuckAfter() && s.firstUnreleased() >= f.NextID
-		return nodeapi.DeadReadout{Index: readout, For: now.Sub(f.moved), Unfed: true}, unfed
+		unfed := p.givenUp && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
+		return nodeapi.DeadReadout{Index: readout, For: missed, Unfed: true}, unfed
 	}
 	silence := max(now.Sub(p.heard), now.Sub(p.reached))
 	spillFill, memoryFill := l.fullest(now, t)

@@ -82,6 +82,7 @@ func TestAReadoutWhoseBoardsHaveStoppedIsMaskedUnlessAllHave(t *testing.T) {
 	r := newPolicedRig(t, 0.9)
 	for _, m := range r.machines {
 		m.stalled = true
+		r.run(20 * ms) // feeders never stop at quite the same mark
 	}
 	r.police(10*time.Second, "while no readout is fed", "")
 
@@ -105,4 +106,20 @@ func TestThePolicysMasksOutliveALeaderAndYieldToAnOperator(t *testing.T) {
 	report.Sick = report.Sound
 	r.must(r.ledger.ApplyMaskPolicy(testPolicy, report, r.now))
 	r.police(time.Second, "after a report that the unmask has overtaken", parcel.SetOf(5))
+}
+
+func TestAReadoutThatIsMaskedJustAfterItWasGivenUpIsRecordedAsLacking(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	r.kill(2)
+	r.down = true
+	r.run(1600 * ms)
+	r.mask(true, 4, 5)
+	for range 3 {
+		r.stepControl()
+	}
+	r.down = false
+	r.run(time.Second)
+	if run := r.ledger.Runs()[0]; len(r.ids(1, without(2))) == 0 || len(run.Absent) != 1 {
+		t.Errorf("the events %v were built without the readout, and the run lists %v as absent", r.ids(1, without(2)), run.Absent)
+	}
 }

@@ -69,6 +69,11 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 	report.Front.Stale = !l.hearsMarks(now, t)
 	if t == l.session.fill {
 		report.Skipped = l.node.Health(now).Skipped
+		for i := range l.peers {
+			if l.peers[i].givenUp && t.late == nil && l.masked(t, i) { // some events were incomplete before its mask came
+				report.Skipped = append(report.Skipped, i)
+			}
+		}
 	}
 	closed, settled := v.Wanted(), l.settled(t)
 	if l.unsure || t.late != nil { // a late fill's blocks are made from what the stores offer

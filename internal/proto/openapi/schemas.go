@@ -75,7 +75,7 @@ func (s *schemas) of(t reflect.Type) *jsonschema.Schema {
 	for name, definition := range schema.Definitions {
 		if s.byName[name] == nil {
 			allowNulls(definition, s.types[name])
-			s.byName[name] = definition
+			s.byName[name] = orNull(definition, s.types[name])
 		}
 	}
 	schema.Version, schema.Definitions = "", nil
