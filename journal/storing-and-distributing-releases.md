@@ -48,7 +48,7 @@ With 25 lightly loaded nodes and 160 MB, neither build spilled. Resting lowered 
 
 Three trials with 100 nodes on the two cores all failed, and show nothing: the same site failed with no large file at all, since the nodes' own upkeep filled the cores.
 
-A site with 300 real farm nodes has not been tried. In its place, one process ran 300 copies of the farm's download code, without rests, against a site of three stores and four farm nodes that was taking 2,000 events a second. All 300 had a release of 17 MB after 12 s, which is 5.2 GB in all. The beam's worst residence was 115 ms, with nothing retried or spilled. That was one trial, and it shows only the stores' side.
+Before a site with 300 real farm nodes was tried, one process ran 300 copies of the farm's download code, without rests, against a site of three stores and four farm nodes that was taking 2,000 events a second. All 300 had a release of 17 MB after 12 s, which is 5.2 GB in all. The beam's worst residence was 115 ms, with nothing retried or spilled. That was one trial, and it shows only the stores' side.
 
 Farm nodes could also have passed pieces to each other. That was not built. At production's size each of 200 stores sends 5 GB for a release of 500 MB, which is seconds of its link.
 
@@ -66,7 +66,14 @@ All work on a release now rests between turns of 5 ms, and the rests lengthen as
 | At least 3% of a core, side by side with that | 0; 0; 0 | 563; 486; 535 | Longer than the 60 s of beam |
 | At least 5%, which was kept | 0; 0; 136 | 538; 461; 881 | 120, 122 and 157 s |
 
-On 65 machines, 326 farm nodes then fetched 500 MB under `bench/release/release.yaml`. Their machines were 87% busy. The worst residence was 612 ms and nothing was shed, but 45 events were parked unjudged, and no node had the release after 150 s. Each wait for a store had earned a rest as if it were work, which is now mended. The next fill there never started, because a machine was lost.
+On 65 machines, 326 farm nodes then fetched 500 MB under `bench/release/release.yaml`. Their machines were 87% busy. The worst residence was 612 ms and nothing was shed, but 45 events were parked unjudged, and no node had the release after 150 s. Each wait for a store earns a rest as if it were work, so we made a build that does not count the waits. Its first fill never started, because a machine was lost. These fills then ran on 65 other machines, and the release arrived in neither.
+
+| Build | Beam | Dead time, events | Parked unjudged | Worst residence, ms |
+|---|---|---|---|---|
+| Waits earn no rest | 160 s | 165,139 | 348,541 | 3,479, and past 1,000 within 11 s of the switch |
+| An earlier build, in which they do | 50 s | 0 | 48 | 571 |
+
+That change was taken back. The two builds differ in other ways too, so this is not proof. We think that a busy machine makes the waits longer, so that counting them slows the download just when the beam needs the room. It is still not shown that a large release reaches 300 busy nodes and leaves the beam alone.
 
 ## How much of the farm is enough
 

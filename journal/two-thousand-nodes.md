@@ -63,6 +63,8 @@ The site had 65 machines of four cores, and no spill. Each row is one fill of `b
 | With 4 to 7 too, and machines of their own for the dispatchers | 1,672. The change of dispatcher reached 477, and the rack's loss 1,086 | 4,359 | Failed |
 | With 8 and 9 too, and the readouts on the machines that a probe found fastest | **948** | 0 | Passed |
 | The same with `nodes-hung.yaml`, in which the nodes hang | **737** | 0 | Passed |
+| `nodes.yaml` again, with a later build on other machines | **570** | 0 | Passed |
+| `nodes-hung.yaml` again | | | Stopped before its beam, to free the machines |
 
 We had expected the links to the readouts to be the whole trouble, and mended those first. The first fill was then worse than before. Its trace showed that the dispatcher's duty changed hands dozens of times. Nearly every cause had one shape: thousands of nodes did the same thing at the same moment, and the beam waited behind them.
 

@@ -129,7 +129,7 @@ func (o storesOrigin) copyPiece(ctx context.Context, piece reference, extents []
 		}
 		data = data[e.bytes:]
 	}
-	return into.rests.takeAfterDownload(ctx, piece.Bytes)
+	return into.rests.take(ctx)
 }
 
 // read returns the data of a segment. It tries again, with growing pauses, until its patience is over.

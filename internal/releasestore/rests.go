@@ -57,16 +57,6 @@ func (r *rests) take(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// takeAfterDownload is take after a turn that has downloaded so many bytes. Most of such a turn is spent waiting for a store,
-// so it counts for no longer than those bytes can have occupied a processor.
-func (r *rests) takeAfterDownload(ctx context.Context, bytes int64) error {
-	const costliestByte = 8 * time.Nanosecond // as on a network of tunnels
-	if r != nil {
-		r.since = time.Now().Add(-min(time.Since(r.since), max(time.Duration(bytes)*costliestByte, turnLength)))
-	}
-	return r.take(ctx)
-}
-
 // reader returns a reader that takes rests between the reads of a file.
 func (r *rests) reader(ctx context.Context, file io.Reader) io.Reader {
 	return readerFunc(func(p []byte) (int, error) {

@@ -32,13 +32,3 @@ func TestWorkOnAReleaseTakesLessOfABusierMachineAndNeverStops(t *testing.T) {
 		})
 	}
 }
-
-func TestAWaitForAStoreEarnsNoRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRests(func() float64 { return 0.5 })
-		time.Sleep(time.Second)
-		if began := time.Now(); r.takeAfterDownload(t.Context(), maxPieceBytes) != nil || time.Since(began) > 60*time.Millisecond {
-			t.Errorf("it rested for %v", time.Since(began))
-		}
-	})
-}
