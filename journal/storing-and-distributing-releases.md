@@ -66,12 +66,13 @@ All work on a release now rests between turns of 5 ms, and the rests lengthen as
 | At least 3% of a core, side by side with that | 0; 0; 0 | 563; 486; 535 | Longer than the 60 s of beam |
 | At least 5%, which was kept | 0; 0; 136 | 538; 461; 881 | 120, 122 and 157 s |
 
-On 65 machines, 326 farm nodes then fetched 500 MB under `bench/release/release.yaml`. Their machines were 87% busy. The worst residence was 612 ms and nothing was shed, but 45 events were parked unjudged, and no node had the release after 150 s. Each wait for a store earns a rest as if it were work, so we made a build that does not count the waits. Its first fill never started, because a machine was lost. These fills then ran on 65 other machines, and the release arrived in neither.
+On 65 machines, 326 farm nodes then fetched 500 MB under `bench/release/release.yaml`. Their machines were 87% busy. The worst residence was 612 ms and nothing was shed, but 45 events were parked unjudged, and no node had the release after 150 s. Each wait for a store earns a rest as if it were work, so we made a build that does not count the waits. Its first fill never started, because a machine was lost. These fills then ran on 65 other machines, and only the small release arrived.
 
 | Build | Beam | Dead time, events | Parked unjudged | Worst residence, ms |
 |---|---|---|---|---|
 | Waits earn no rest | 160 s | 165,139 | 348,541 | 3,479, and past 1,000 within 11 s of the switch |
 | An earlier build, in which they do | 50 s | 0 | 48 | 571 |
+| Waits earn no rest, with only 1 MB to fetch | 50 s | 0 | 3 | 549 |
 
 That change was taken back. The two builds differ in other ways too, so this is not proof. We think that a busy machine makes the waits longer, so that counting them slows the download just when the beam needs the room. It is still not shown that a large release reaches 300 busy nodes and leaves the beam alone.
 
