@@ -14,13 +14,23 @@ shared_cores=$(IFS=,; echo "${cores[*]:farm_nodes}")
 taskset -c "$shared_cores" "$kestrel" fill "$@" --dir "$work/data" &
 fill=$!
 
+children_of() { cat /proc/"$1"/task/*/children 2>/dev/null || true; }
+
+# farm_node N prints the process of that farm node, and fails if it has not started.
+farm_node() {
+  for child in $(children_of $fill); do
+    if [[ $(tr '\0' ' ' </proc/"$child"/cmdline) == *" farm --index $1 "* ]]; then echo "$child" && return; fi
+  done 2>/dev/null
+  return 1
+}
+
 # pin PID CORE moves a process and its workers. Workers that start later inherit the core.
 pin() {
   taskset -a -p -c "$2" "$1" >/dev/null 2>&1 || true
-  for child in $(pgrep -P "$1"); do pin "$child" "$2"; done
+  for child in $(children_of "$1"); do pin "$child" "$2"; done
 }
 for ((node = 0; node < farm_nodes; node++)); do
-  until pid=$(pgrep -P $fill -f " farm --index $node "); do kill -0 $fill; sleep 0.1; done
+  until pid=$(farm_node $node); do kill -0 $fill; sleep 0.1; done
   pin "$pid" "${cores[node]}"
 done
 wait $fill

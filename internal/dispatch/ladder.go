@@ -45,7 +45,10 @@ type ladder struct {
 	// probe finds out when those readouts have recovered.
 	last  parcel.Set
 	probe probe
-	retry retry
+	// usualRate is the beam's rate before any lull, and the lull counts as one until lullEnds.
+	usualRate float64
+	lullEnds  time.Duration
+	retry     retry
 	// short means that the site cannot carry the beam at the lowest step, which judges every event in full.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.

@@ -25,8 +25,8 @@ const (
 type lag struct {
 	// since is when the stretch began, and heard is the time of its last report. They are equal if there has been none.
 	since, heard time.Duration
-	// sent is when the readout was last seen to send anything.
-	sent time.Duration
+	// The readout has been sending without a pause from steadySince until sent.
+	steadySince, sent time.Duration
 	// beganWithPause means that it sent nothing at first. A delay begins like that, and a queue does not.
 	beganWithPause bool
 	// records is what it has sent in the stretch. The sum fades with the time constant lagMemory.
@@ -59,11 +59,14 @@ func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amon
 	if l.lasted(t, now) == 0 {
 		// A longer wait began under an earlier dispatcher, so this one cannot tell how it began.
 		since := now - min(report.Waited, timing.LagAfter+t.NoteEvery())
-		*l = lag{since: since, heard: now, sent: since, standsOutUntil: since}
+		*l = lag{since: since, heard: now, steadySince: since, sent: since, standsOutUntil: since}
 	}
 	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > lagMemory(t)
 	// Each builder's first report may count bytes that came before the readout began to lag.
 	if report.Records > 0 && now-l.since > timing.LagAfter+t.NoteEvery() {
+		if now-l.sent > t.Patience {
+			l.steadySince = now
+		}
 		l.sent = now
 	}
 	kept := faded(t, now-l.heard)
@@ -116,6 +119,9 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
 		if !l.standsOut(t, now) || l.singledOut < 2*d.sweeping {
 			continue
+		}
+		if !l.beganWithPause && l.sent-l.steadySince >= lagMemory(t) { // whatever pauses there were, they are not the cause of this wait
+			d.waits.pause = 0
 		}
 		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < d.leastLag(m) {
 			continue

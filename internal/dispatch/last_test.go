@@ -120,3 +120,29 @@ func TestANewDispatcherMeasuresASlowReadoutBeforeAnySliceHasEnded(t *testing.T) 
 		}
 	}
 }
+
+func TestASlowReadoutStaysFetchedLastThroughALullInTheBeam(t *testing.T) {
+	forSeeds(t, "of four seconds", portBound, func(t *testing.T, r *rig) {
+		r.ports[slowMachine].speed, r.spillCost = 0.33, 0
+		r.run(3 * s)
+		r.load = 0.01
+		if r.run(4 * s); r.Ladder().FetchedLast.Empty() {
+			t.Error("a beam that any port could carry was taken to prove its recovery")
+		}
+		if r.run(longestLull + react); !r.Ladder().FetchedLast.Empty() {
+			t.Error("it is still fetched last, although the beam has long been light")
+		}
+	})
+}
+
+func TestAReadoutThatPausedOnceIsStillFetchedLast(t *testing.T) {
+	forSeeds(t, "when it slows half a second later", portBound, func(t *testing.T, r *rig) {
+		r.setPorts(100)
+		r.ports[slowMachine].freeAt, r.farm, r.spillCost = r.now+400*ms, 6, 0
+		r.run(900 * ms)
+		r.ports[slowMachine].speed = 0.33
+		if r.run(4 * s); r.dropped+r.lost() > 0 {
+			t.Error("events were lost or left unexamined")
+		}
+	})
+}

@@ -8,6 +8,9 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
+// longestLull is how long readouts stay fetched last while the beam is too light to test them.
+const longestLull = 20 * time.Second
+
 // probe finds out whether the readouts that are fetched last have recovered. Fetching them last hides their speed, and
 // simply going back to whole events would give a readout that is still slow a long queue.
 //
@@ -58,10 +61,25 @@ func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
 	}
 }
 
+// inLull reports whether the beam has lately fallen so far that a readout could pass a probe without having recovered.
+func (d *Dispatcher) inLull(now time.Duration) bool {
+	l := &d.ladder
+	switch {
+	case l.last.Empty() || now > l.lullEnds:
+		l.usualRate = d.rate
+	case d.rate < l.usualRate/2:
+		return true
+	default:
+		l.usualRate += (d.rate - l.usualRate) * TickEvery.Seconds() / d.timing.Buffer.Seconds()
+	}
+	l.lullEnds = now + longestLull
+	return false
+}
+
 // judgeProbe ends a round when its time is up, and begins the next.
 func (d *Dispatcher) judgeProbe(now time.Duration) {
 	p, c, round := &d.ladder.probe, &d.capacity, d.timing.Park
-	if !d.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
+	if d.inLull(now) || !d.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
 		*p = probe{ends: now + round}
 	}
 	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
