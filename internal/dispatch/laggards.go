@@ -157,8 +157,11 @@ func (d *Dispatcher) cautiousEvents() float64 {
 
 // Sends reports whether builders are waiting for a readout, which sends them a useful part of the beam.
 func (d *Dispatcher) Sends(now time.Duration, readout int) bool {
-	l := &d.lags[readout]
-	return l.lasted(d.timing, now) > 0 && l.eventsPerS(d.timing) > uselessBelow*d.rate
+	l, useful := &d.lags[readout], uselessBelow*d.rate
+	if d.step().early { // it may then be asked for no more than that
+		useful *= fairShare / 2
+	}
+	return l.lasted(d.timing, now) > 0 && l.eventsPerS(d.timing) > useful
 }
 
 // WaitsInVainFor reports whether builders are waiting for a readout, and the ladder cannot make up for that. It is so if

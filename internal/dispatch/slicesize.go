@@ -71,6 +71,7 @@ func (d *Dispatcher) longestAt(r resource) time.Duration {
 	case r.kind != model.ReadoutResource:
 	case m.queues(): // its processor is busy, and smaller slices would cost it more messages
 		return d.timing.Buffer / 2 / leastInFlight
+	case m.heldUp: // its process runs only now and then, and must find enough to do each time
 	case (m.sending > 0 || m.last > 0) && d.waits.provenDelay() < timing.LagAfter:
 		return d.timing.Park / 2 / leastInFlight
 	}

@@ -166,7 +166,7 @@ func (l *lead) judgePeers(now time.Time) {
 		case p.excused && t.late != nil: // no later mask reaches an ended fill, so only this lets it go on
 			p.givenUp = true
 		case l.session.dispatcher.Carrying(l.session.beamTime(now)): // it is still sending fragments, and only its answers or its newest marks are late
-		case l.silent(now, i) && l.servesBuilders(now, i):
+		case l.servesBuilders(now, i):
 		case !p.givenUp && !p.excused && len(l.session.builders) > 0:
 			p.givenUp = sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i) && !l.awaitsMask(now, i))
 		}
@@ -174,13 +174,13 @@ func (l *lead) judgePeers(now time.Time) {
 	l.regardPeers(now, t, spillFill, memoryFill)
 }
 
-// servesBuilders reports whether a readout is sending fragments or is in every builder's reach, and no builder waits for
-// it in vain. Such a readout may still seem silent, because calls queue behind fragments at a slow port, be it the
-// readout's or this dispatcher's own. Building without that readout would spoil events that the overload ladder can save.
+// servesBuilders reports whether a readout that seems stuck is only slow. Its answers may be queued behind fragments at a
+// slow port, be it the readout's or this dispatcher's own. Or its marks may be late because it lacks processor time.
+// Building without that readout would spoil events that the overload ladder can save.
 func (l *lead) servesBuilders(now time.Time, readout int) bool {
-	s := l.session
-	sending := s.dispatcher.Sends(s.beamTime(now), readout)
-	return s.said > 0 && (sending || s.reaching[readout] == s.said) && !s.dispatcher.WaitsInVainFor(s.beamTime(now), readout)
+	s, at := l.session, l.session.beamTime(now)
+	onlyUnheard := l.silent(now, readout) && s.said > 0 && s.reaching[readout] == s.said
+	return (onlyUnheard || s.dispatcher.Sends(at, readout)) && !s.dispatcher.WaitsInVainFor(at, readout)
 }
 
 // hopeful reports whether spilled events should still wait for a readout for which the live beam no longer waits.

@@ -35,3 +35,20 @@ func TestAReadoutThatAnswersNoCallIsSkippedOnlyIfBuildersWaitForItInVain(t *test
 		})
 	}
 }
+
+func TestAReadoutWhoseMarksAreLateIsNotSkippedWhileItSends(t *testing.T) {
+	const starved = 4
+	r := newRig(t, 6)
+	r.startRun()
+	r.run(time.Second)
+	r.machines[starved].stalled, r.machines[1].spillFill = true, spillPressed
+	r.builder.held, r.builder.laggards = true, []wire.Laggard{{Readout: starved, Waited: time.Second, Records: 1}}
+	skipped := func() []int { return r.machines[r.builder.at].Health(r.now).Skipped }
+	if r.run(1700 * ms); len(skipped()) > 0 {
+		t.Error("it is skipped, although it sends a tenth of the beam")
+	}
+	r.builder.laggards[0].Records = 0
+	if r.run(time.Second); !slices.Equal(skipped(), []int{starved}) {
+		t.Errorf("a second after it has stopped sending, %v are skipped", skipped())
+	}
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// Unless it rests, the meter wakes once in each period, and a reading covers that number of wakings.
 	period, wakings = 130 * time.Millisecond, 4
+	// After a late waking it looks again sooner, so that a starved readout is known before its spill begins.
+	againAfter = 35 * time.Millisecond
 	// If the meter wakes more than lateBy after it was due, the process was not allowed to run.
 	lateBy = 5 * time.Millisecond
 )
@@ -52,7 +54,9 @@ func (m *Meter) Run(ctx context.Context) error {
 		default:
 		}
 		pause, interrupt := period, pace.WakeUp(nil)
-		if prompt <= 0 && r.late&1 == 0 && m.rest > period {
+		if r.late&1 != 0 {
+			pause = againAfter
+		} else if prompt <= 0 && m.rest > period {
 			pause, interrupt = m.rest, m.alert
 		}
 		began := time.Now()
