@@ -16,6 +16,7 @@ var Steps = []Step{
 	{
 		Version: First,
 		Summary: "Nodes can be upgraded one at a time.",
+		Commit:  "257b3d278381c43838d24488fa9ab29a27ad2338",
 		// Its formats are in testdata/version-1.txt. CHANGELOG.md says how they differ from those of earlier programs.
 	},
 	// The next site version goes here.
