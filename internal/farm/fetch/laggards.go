@@ -18,13 +18,16 @@ type linkLag struct {
 	longest time.Duration
 	// putOff is the time of the first grant in an unbroken series that the readout answered with NotYet, or 0.
 	putOff time.Duration
+	// refusing means that the newest answer, finished or not, is NotYet. delivered means that some other answer has
+	// ended since the last report.
+	refusing, delivered bool
 }
 
 // answered takes the answer to a grant that was sent at the given time.
 func (l *linkLag) answered(now, granted time.Duration, answer wire.Answer) {
 	switch {
 	case answer != wire.NotYet:
-		l.putOff = 0
+		l.putOff, l.delivered = 0, true
 	case l.putOff == 0:
 		l.putOff = granted
 	default:
@@ -61,11 +64,15 @@ func (f *Fetcher) Laggards() (laggards []wire.Laggard) {
 		if len(s.granted) > 0 {
 			waited = max(waited, now-s.granted[0].at)
 		}
+		// Refusals are no records. If they counted, a readout whose feeder has stopped would pass for one with a slow port.
+		if s.lag.refusing && !s.lag.delivered {
+			s.lag.reported = received
+		}
 		if waited > timing.LagAfter {
 			records := float64(received-s.lag.reported) / (s.eventBytes*(1-s.saved) + indexEntryBytes)
 			laggards = append(laggards, wire.Laggard{Readout: s.Index, Waited: waited, Records: records})
 		}
-		s.lag.longest, s.lag.reported = 0, received
+		s.lag.longest, s.lag.reported, s.lag.delivered = 0, received, false
 	}
 	return laggards
 }

@@ -58,6 +58,15 @@ func TestAReadoutThatKeepsAnsweringNotYetLags(t *testing.T) {
 		}
 		return long
 	})
+	for range 3 {
+		before := r.sources[2].lag.received.Load()
+		r.await("it answers again", func() bool { return r.sources[2].lag.received.Load() > before })
+		for _, l := range r.Laggards() {
+			if l.Readout == 2 && l.Records > 0 {
+				t.Errorf("its refusals count as %v records", l.Records)
+			}
+		}
+	}
 }
 
 func TestLaggardsTakeTurnsIfOneReportCannotHoldThem(t *testing.T) {

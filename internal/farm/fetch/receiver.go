@@ -148,6 +148,7 @@ func unpack(from *packed.Unpacker, records []byte, index []uint32) {
 func (r *receiver) place() (asked Request, at int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.source.lag.refusing = r.piece.Answer == wire.NotYet
 	s := r.source
 	if len(s.granted) == 0 {
 		return asked, 0, fmt.Errorf("%w: a piece that was not granted", wire.ErrMalformed)
