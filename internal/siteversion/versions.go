@@ -9,6 +9,8 @@ package siteversion
 const (
 	// First is the first version from which a site can be upgraded without a stop.
 	First Version = 1
+	// Second adds the records and messages that some guards against lost data and wrong decisions need.
+	Second Version = 2
 )
 
 // Steps lists the site versions, oldest first.
@@ -18,6 +20,13 @@ var Steps = []Step{
 		Summary: "Nodes can be upgraded one at a time.",
 		Commit:  "257b3d278381c43838d24488fa9ab29a27ad2338",
 		// Its formats are in testdata/version-1.txt. CHANGELOG.md says how they differ from those of earlier programs.
+	},
+	{
+		Version: Second,
+		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
+		Changes: map[string]string{
+			// Each package that has changed has one entry.
+		},
 	},
 	// The next site version goes here.
 }
