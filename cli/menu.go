@@ -41,21 +41,29 @@ func newMenuCommand(o *options) *cobra.Command {
 
 var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
 
-// menuText finds the menu that an argument stands for. The result's Version is set only for a stored menu.
-func (o *options) menuText(ctx context.Context, argument string) (model.Menu, error) {
-	_, fileErr := os.Stat(argument)
-	version := argument
-	switch {
+// findMenu finds the menu that an argument stands for, which is either a stored one or a new one.
+func (o *options) findMenu(cmd *cobra.Command, argument string, chooser menu.Chooser) (stored model.Menu, fresh *menu.Menu, err error) {
+	switch _, fileErr := os.Stat(argument); {
 	case fileErr == nil:
-		text, err := o.readMenuFile(ctx, argument)
-		return model.Menu{Text: text}, err
+		if fresh, err = chooser.ReadFile(argument); err == nil {
+			o.noticeCode(cmd, fresh)
+		}
 	case argument == "reference":
-		return model.Menu{Text: reco.ReferenceMenu(0, false)}, nil
+		chooser.Site = nil // it is written for the built-in algorithms
+		if fresh, err = chooser.Parse(argument, reco.ReferenceMenu(0, false)); err == nil && len(fresh.Releases()) > 0 {
+			o.noticeCode(cmd, fresh)
+		}
 	case argument == "current":
-		version = ""
+		stored, err = o.storedMenu(cmd.Context(), "")
 	case !errors.Is(fileErr, fs.ErrNotExist) || !versionPrefix.MatchString(argument):
-		return model.Menu{}, fmt.Errorf("%q is not a menu's version, and no file either: %w", argument, fileErr)
+		err = fmt.Errorf("%q is not a menu's version, and no file either: %w", argument, fileErr)
+	default:
+		stored, err = o.storedMenu(cmd.Context(), argument)
 	}
+	return stored, fresh, err
+}
+
+func (o *options) storedMenu(ctx context.Context, version string) (model.Menu, error) {
 	c, err := o.connect()
 	if err != nil {
 		return model.Menu{}, err
@@ -70,32 +78,34 @@ func (o *options) menuText(ctx context.Context, argument string) (model.Menu, er
 
 // storeMenu stores the menu that an argument stands for, unless it is stored already. If the menu uses this program's
 // own algorithms, storeMenu first stores the program as a release.
-func (o *options) storeMenu(ctx context.Context, c *connection, argument string) (model.Menu, error) {
-	found, err := o.menuText(ctx, argument)
-	if err != nil || found.Version != "" {
-		return found, err
+func (o *options) storeMenu(cmd *cobra.Command, c *connection, argument string, followed followedMenus) (model.Menu, error) {
+	ctx := cmd.Context()
+	stored, m, err := o.findMenu(cmd, argument, o.chooser(ctx, func() (menu.SiteCode, error) { return siteCode(ctx, c, followed) }))
+	if err != nil || m == nil {
+		return stored, err
 	}
-	file := userapi.MenuFile{Name: argument, Text: found.Text}
-	program, err := o.programFor(ctx, found.Text)
-	if program != nil {
-		file.Release = string(program.Hash())
-		err = o.storeProgram(ctx, c, file, program)
+	if o.releases.program != nil {
+		if err := o.storeProgram(ctx, c, argument, m); err != nil {
+			return model.Menu{}, err
+		}
 	}
-	if err != nil {
-		return model.Menu{}, err
+	// The text now names any release that was chosen, and pins every algorithm and constant.
+	stored, err = c.Control.PutMenuFile(ctx, userapi.MenuFile{Name: argument, Text: m.Text, Release: menu.BuiltIn})
+	if err == nil && stored.Version != m.Version {
+		return model.Menu{}, fmt.Errorf("%s is version %s to this program, but version %s to control: give the command with the program that control runs", argument, m.Version, stored.Version)
 	}
-	return c.Control.PutMenuFile(ctx, file)
+	return stored, err
 }
 
 // storeProgram stores this program as the release of a menu. Releases are kept forever, so it first checks here what
 // control will check.
-func (o *options) storeProgram(ctx context.Context, c *connection, file userapi.MenuFile, program *releasestore.Named) error {
-	m, err := o.parseNewMenu(ctx, file.Name, file.Text)
+func (o *options) storeProgram(ctx context.Context, c *connection, name string, m *menu.Menu) error {
+	err := checkExportable(name, m)
 	if err == nil {
 		_, err = judge.Admit(m, !c.Site.Synthetic())
 	}
 	if err == nil {
-		_, err = releasestore.PutOnSite(ctx, c.Control, c.Site.Site, c.Credentials, program.Name, program.Local)
+		_, err = releasestore.PutOnSite(ctx, c.Control, c.Site.Site, c.Credentials, o.releases.program.Name, o.releases.program.Local)
 	}
 	return err
 }
@@ -105,7 +115,7 @@ func (o *options) storeProgram(ctx context.Context, c *connection, file userapi.
 func (o *options) chooseMenu(cmd *cobra.Command, c *connection, name string, request *userapi.StartRun) (err error) {
 	var chosen model.Menu
 	if request.DefaultMenu = c.Site.GivesScenario; name != "" {
-		chosen, err = o.storeMenu(cmd.Context(), c, name)
+		chosen, err = o.storeMenu(cmd, c, name, comingEvents)
 		request.Menu = chosen.Version
 	} else if err = launch.OfferMenu(cmd.Context(), c.Control, c.Site); err == nil {
 		chosen, _ = c.Control.Menu(cmd.Context(), "") // if none is in force, the start's refusal says so
@@ -122,7 +132,7 @@ func (o *options) loadMenus(cmd *cobra.Command, arguments ...string) (menus []*m
 		return nil, err
 	}
 	for _, argument := range arguments {
-		m, err := o.loadMenu(cmd.Context(), argument)
+		m, err := o.loadMenu(cmd, argument)
 		if err != nil {
 			return nil, err
 		}
@@ -131,33 +141,27 @@ func (o *options) loadMenus(cmd *cobra.Command, arguments ...string) (menus []*m
 	return menus, o.releases.checkGivenAreUsed(menus...)
 }
 
-func (o *options) loadMenu(ctx context.Context, argument string) (*menu.Menu, error) {
-	found, err := o.menuText(ctx, argument)
-	switch {
-	case err != nil:
+func (o *options) loadMenu(cmd *cobra.Command, argument string) (*menu.Menu, error) {
+	stored, m, err := o.findMenu(cmd, argument, o.trialChooser(cmd.Context()))
+	if err != nil {
 		return nil, err
-	case found.Version != "":
-		m, err := menu.ParseStored(found.Version, found.Text)
-		if err == nil {
-			err = judge.Check(ctx, m)
-		}
-		return m, err
+	} else if m != nil {
+		return m, checkExportable(argument, m)
 	}
-	return o.parseNewMenu(ctx, argument, found.Text)
+	if m, err = menu.ParseStored(stored.Version, stored.Text); err == nil {
+		err = judge.Check(cmd.Context(), m)
+	}
+	return m, err
 }
 
 func init() { control.CheckForReaders = export.CheckNames }
 
-// parseNewMenu also refuses names that export could not tell apart.
-func (o *options) parseNewMenu(ctx context.Context, name string, text []byte) (*menu.Menu, error) {
-	m, err := o.parseMenu(ctx, name, text)
-	if err != nil {
-		return nil, err
-	}
+// checkExportable refuses a new menu with names that export could not tell apart.
+func checkExportable(name string, m *menu.Menu) error {
 	if err := export.CheckNames(m); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
-	return m, nil
+	return nil
 }
 
 func newMenuCheckCommand(o *options) *cobra.Command {
@@ -226,15 +230,11 @@ func newMenuShowCommand(o *options) *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			argument := append(args, "current")[0]
-			found, err := o.menuText(cmd.Context(), argument)
+			found, m, err := o.findMenu(cmd, argument, o.trialChooser(cmd.Context()))
 			if err != nil {
 				return err
 			}
-			if found.Version == "" { // a stored menu is shown even if this binary lacks its algorithms
-				m, err := o.parseMenu(cmd.Context(), argument, found.Text)
-				if err != nil {
-					return err
-				}
+			if m != nil { // a stored menu is shown even if this binary lacks its algorithms
 				found = model.Menu{Version: m.Version, Name: m.Name, Text: m.Text}
 			}
 			return o.say(cmd, map[string]string{"version": found.Version, "name": found.Name, "text": string(found.Text)},
@@ -251,7 +251,7 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 			"If the menu has a release, the command first waits for the farm to set that up, while the old menu goes on judging." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-			found, err := o.storeMenu(cmd.Context(), c, args[0])
+			found, err := o.storeMenu(cmd, c, args[0], comingEvents)
 			if err == nil {
 				err = awaitFarm(cmd, c, found)
 			}
@@ -278,11 +278,11 @@ func newMenuDiffCommand(o *options) *cobra.Command {
 			if len(args) == 1 {
 				args = []string{"current", args[0]}
 			}
-			from, err := o.loadMenu(cmd.Context(), args[0])
+			from, err := o.loadMenu(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			to, err := o.loadMenu(cmd.Context(), args[1])
+			to, err := o.loadMenu(cmd, args[1])
 			if err != nil {
 				return err
 			}
@@ -336,7 +336,7 @@ func (o *options) algorithmsOf(ctx context.Context, nameOrHash string) (specs []
 	if nameOrHash == "" {
 		return trigger.All(), nil
 	}
-	_, manifest, err := o.releaseFinder(ctx, noDefaultRelease)(nameOrHash)
+	_, manifest, err := o.releaseFinder(ctx)(nameOrHash)
 	if err != nil {
 		return nil, fmt.Errorf("release %s: %w", nameOrHash, err)
 	}

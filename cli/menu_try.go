@@ -91,7 +91,7 @@ func (s trialSample) menus(cmd *cobra.Command, o *options, m *menu.Menu, ofRun c
 		return menus, nil
 	}
 	argument := cmp.Or(s.against, "current")
-	other, err := o.loadMenu(cmd.Context(), argument)
+	other, err := o.loadMenu(cmd, argument)
 	if err == nil && argument == "current" { // the payloads in force may be for later events than the sample's
 		other = other.WithPayloads(conditions.Sets{}.Completed(other.Conditions, m.Payloads[0], 1).Completed(other.Conditions, m.Payloads[1], 2))
 	}

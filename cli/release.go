@@ -111,6 +111,9 @@ func (o *options) sealOrUnpack(cmd *cobra.Command, path string) (releasestore.Lo
 	if err != nil {
 		return releasestore.Local{}, err
 	}
+	if libraries := sealed.Libraries(); len(libraries) > 0 {
+		notice(cmd, "%s is sealed with these libraries: %s", path, strings.Join(libraries, ", "))
+	}
 	return releasestore.OfSealed(sealed), nil
 }
 

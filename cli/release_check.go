@@ -59,7 +59,7 @@ func (o *options) compareRelease(cmd *cobra.Command, reader *archive.Reader, nam
 	if err != nil {
 		return nil, err
 	}
-	candidate, err := inForce.WithRelease(name, o.releaseFinder(ctx, noDefaultRelease))
+	candidate, err := inForce.WithRelease(name, o.releaseFinder(ctx))
 	if err != nil {
 		return nil, err
 	}

@@ -6,19 +6,16 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/builtin"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -34,10 +31,11 @@ type commandReleases struct {
 	given      []string // the values of the flag --release
 	boards     int      // of the detector to seal for, if that is not the site's
 
-	sealed     []releasestore.Named // the releases that this command has sealed
-	program    *releasestore.Named  // the one of them that is this program, once a menu has needed it
-	tarFolders []string             // folders that may have releases as tar files
-	cache      *releasestore.Cache  // made when it is first needed
+	sealed     []releasestore.Named    // the releases that this command has sealed
+	program    *releasestore.Named     // the one of them that is this program, once a menu has needed it
+	names      map[release.Hash]string // of the releases that this command has looked up
+	tarFolders []string                // folders that may have releases as tar files
+	cache      *releasestore.Cache     // made when it is first needed
 }
 
 // These commands can run a release that is not this program, and these can take one from a folder.
@@ -121,97 +119,49 @@ func noticeOtherBuild(cmd *cobra.Command, c *connection, m model.Menu) {
 	}
 }
 
-// programFor returns this program as a release, if a menu's text names no release and uses this program's own
-// algorithms. Otherwise it returns nil.
-func (o *options) programFor(ctx context.Context, text []byte) (*releasestore.Named, error) {
-	if !hasOwnAlgorithms() {
-		return nil, nil
-	}
-	m, err := menu.ParseWith("", text, o.releaseFinder(ctx, noDefaultRelease))
-	if err != nil || !m.NeedsRelease() { // whoever reads the menu next reports any error
-		return nil, nil
-	}
+// sealProgram makes a release of this program, and returns its name.
+func (o *options) sealProgram(ctx context.Context) (string, error) {
 	if o.releases.program == nil {
 		sealed, err := sealing.Program(ctx, o.sealingOptions())
 		if err != nil {
-			return nil, fmt.Errorf("cannot make a release of this program's algorithms: %w", err)
+			return "", fmt.Errorf("cannot make a release of this program's algorithms: %w", err)
 		}
 		o.releases.program = &releasestore.Named{Name: programPrefix + model.ShortHash(sealed.Hash()), Local: releasestore.OfSealed(sealed)}
 		o.releases.sealed = append(o.releases.sealed, *o.releases.program)
 	}
-	return o.releases.program, nil
+	return o.releases.program.Name, nil
 }
 
-// parseMenu reads a new menu as control would, if this command stored it.
-func (o *options) parseMenu(ctx context.Context, name string, text []byte) (*menu.Menu, error) {
-	return menu.ParseWith(name, text, o.releaseFinder(ctx, func() (string, error) {
-		program, err := o.programFor(ctx, text)
-		if err != nil {
-			return "", err
-		} else if program != nil {
-			return program.Name, nil
-		}
-		return o.releaseInForce(ctx), nil
-	}))
-}
-
-// readMenuFile returns the text of a menu's file, joined with any files that it includes. If this program has the
-// menu's algorithms, the text gets no release yet, so that it is then treated like the text of a single file.
-func (o *options) readMenuFile(ctx context.Context, path string) ([]byte, error) {
-	if text, err := menu.ReadFileWith(path, o.releaseFinder(ctx, noDefaultRelease)); err == nil || errors.Is(err, rpc.ErrUnavailable) {
-		return text, err
+// releaseFinder looks releases up among those that this command has sealed, and then on the site.
+func (o *options) releaseFinder(ctx context.Context) menu.Finder {
+	if o.releases.names == nil {
+		o.releases.names = map[release.Hash]string{}
 	}
-	return menu.ReadFileWith(path, o.releaseFinder(ctx, func() (string, error) { return o.releaseInForce(ctx), nil }))
-}
-
-func noDefaultRelease() (string, error) { return "", nil }
-
-// releaseInForce returns the hash of the release that stage one uses on the site. It is empty if there is none, or no
-// site answers soon: the likelier reason for asking is a misspelt algorithm, which the user should hear of at once.
-func (o *options) releaseInForce(ctx context.Context) string {
-	c, err := o.connect()
-	if err != nil {
-		return ""
-	}
-	defer c.Control.Close()
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	inForce, _ := c.Control.Menu(ctx, "")
-	return cmp.Or(inForce.Releases...)
-}
-
-// releaseFinder looks releases up among those that this command has sealed, and then on the site. byDefault names
-// the release of a menu that names none, or returns "" if there is no such release.
-func (o *options) releaseFinder(ctx context.Context, byDefault func() (string, error)) menu.Finder {
-	return func(nameOrHash string) (_ release.Hash, _ *release.Manifest, err error) {
-		if nameOrHash == "" {
-			if nameOrHash, err = byDefault(); nameOrHash == "" {
-				return "", nil, err
-			}
-		}
-		hash, text, err := o.findManifest(ctx, nameOrHash)
+	return func(nameOrHash string) (release.Hash, *release.Manifest, error) {
+		found, err := o.findRelease(ctx, nameOrHash)
 		if err != nil {
 			return "", nil, err
 		}
-		manifest, err := release.ParseManifest(text)
-		return hash, manifest, err
+		o.releases.names[release.Hash(found.Hash)] = found.Name
+		manifest, err := release.ParseManifest(found.Manifest)
+		return release.Hash(found.Hash), manifest, err
 	}
 }
 
-func (o *options) findManifest(ctx context.Context, nameOrHash string) (release.Hash, []byte, error) {
+func (o *options) findRelease(ctx context.Context, nameOrHash string) (model.Release, error) {
 	for _, sealed := range o.releases.sealed {
 		if sealed.Name == nameOrHash || string(sealed.Hash()) == nameOrHash {
 			text, err := sealed.Manifest()
-			return sealed.Hash(), text, err
+			return model.Release{Name: sealed.Name, Hash: string(sealed.Hash()), Manifest: text}, err
 		}
 	}
 	c, err := o.connect()
 	if err != nil {
-		return "", nil, fmt.Errorf("it is looked up on a site, and there is %w", err)
+		return model.Release{}, fmt.Errorf("it is looked up on a site, and there is %w", err)
 	}
 	defer c.Control.Close()
 	found, err := c.Control.Release(ctx, nameOrHash)
-	return release.Hash(found.Hash), found.Manifest, err
+	return found.Release, err
 }
 
 // releaseSource supplies releases to a command that judges events without an archive.Reader.

@@ -42,7 +42,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			"It is refused if it would halve what a line saves of them. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-			stored, err := o.storeMenu(cmd.Context(), c, args[0])
+			stored, err := o.storeMenu(cmd, c, args[0], backlogOf(run))
 			if err == nil && !force {
 				err = o.withReader(cmd, func(reader *archive.Reader) error {
 					return tryMove(cmd.Context(), reader, run, stored.Version, func(text string) { notice(cmd, "%s", text) })

@@ -149,7 +149,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", err
 	}
 	if m.Rules == 1 {
-		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text}, func(*menu.Menu) error { return nil })
+		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text, Release: menu.BuiltIn}, func(*menu.Menu) error { return nil })
 		if err != nil {
 			return "", err
 		}

@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/release"
+	"valmont.example/kestrel/internal/site"
 )
 
 func (l *leader) releases(c caller, _ rpc.None) ([]model.ReleaseInfo, error) {
@@ -80,20 +81,42 @@ func areSegmentsOf(contents release.Contents, segments []segment.ID) bool {
 var errNeedsRelease = errors.New("the menu uses algorithms that are not built in, and names no release. " +
 	"Give `run start --menu` or `menu switch` with the program that registers them, which then stores itself as a release; or name a stored release")
 
+// CodeOf describes the code of a site that runs those menus, and stores those releases. On a site with its own boards,
+// the built-in algorithms are rarely meant, so they are held against every release that still has a name.
+func CodeOf(s *site.Site, running []model.Menu, stored []model.ReleaseInfo) (menu.SiteCode, error) {
+	code := menu.SiteCode{Names: map[release.Hash]string{}}
+	for _, m := range running {
+		outline, err := menu.Outline(m.Version, m.Text)
+		if err != nil {
+			return menu.SiteCode{}, err
+		}
+		code.Running = append(code.Running, outline)
+	}
+	for _, r := range slices.Backward(stored) {
+		if hash := release.Hash(r.Hash); !r.Superseded && code.Names[hash] == "" {
+			if code.Names[hash] = r.Name; !s.Synthetic() {
+				code.Stored = append(code.Stored, hash)
+			}
+		}
+	}
+	return code, nil
+}
+
 // parseUploaded reads a new menu, and resolves the releases that it names.
 func (l *leader) parseUploaded(c caller, file userapi.MenuFile) (*menu.Menu, error) {
-	// The same text means another menu once a name has passed to another release, or the default has changed.
-	var meaning string
-	l.apply(func(lg *ledger.Ledger, _ time.Time) {
-		inForce, _ := lg.Menu("")
-		file.Release = cmp.Or(file.Release, cmp.Or(inForce.Releases...))
-		meaning = fmt.Sprint(file.Name, " ", file.Release, " ", lg.ReleasesStored())
+	var running []model.Menu
+	var stored []model.ReleaseInfo
+	var meaning string // the same text means another menu once a name has passed to another release, or the site runs other code
+	l.apply(func(lg *ledger.Ledger, now time.Time) {
+		stored, meaning = lg.Releases(), fmt.Sprint(file.Name, " ", file.Release, " ", lg.ReleasesStored())
+		for _, version := range append([]string{""}, lg.MovedTo(now)...) {
+			if m, err := lg.Menu(version); err == nil {
+				running, meaning = append(running, m), meaning+" "+m.Version
+			}
+		}
 	})
-	parsed, err := l.algorithms.uploaded.of(meaning, file.Text, func() (*menu.Menu, error) {
-		return menu.ParseWith(cmp.Or(file.Name, "menu"), file.Text, func(nameOrHash string) (release.Hash, *release.Manifest, error) {
-			return l.findRelease(cmp.Or(nameOrHash, file.Release))
-		})
-	})
+	chooser := menu.Chooser{Find: l.findRelease, Given: file.Release, Site: func() (menu.SiteCode, error) { return CodeOf(l.site, running, stored) }}
+	parsed, err := l.algorithms.uploaded.of(meaning, file.Text, func() (*menu.Menu, error) { return chooser.Parse(cmp.Or(file.Name, "menu"), file.Text) })
 	if err == nil {
 		return parsed, nil
 	}
@@ -106,9 +129,6 @@ func (l *leader) parseUploaded(c caller, file userapi.MenuFile) (*menu.Menu, err
 }
 
 func (l *leader) findRelease(nameOrHash string) (_ release.Hash, _ *release.Manifest, err error) {
-	if nameOrHash == "" {
-		return "", nil, nil
-	}
 	var found model.Release
 	if l.apply(func(lg *ledger.Ledger, _ time.Time) { found, err = lg.Release(nameOrHash) }); err != nil {
 		return "", nil, err

@@ -22,7 +22,7 @@ func OfferMenu(ctx context.Context, control *userapi.Client, s *sitefile.File) e
 	if _, err := control.Menu(ctx, ""); !errors.Is(err, rpc.ErrNotFound) {
 		return err
 	}
-	stored, err := control.PutMenu(ctx, "the scenario's menu", MenuText(s.Scenario, 0))
+	stored, err := control.PutMenuFile(ctx, userapi.MenuFile{Name: "the scenario's menu", Text: MenuText(s.Scenario, 0), Release: menu.BuiltIn})
 	if err == nil {
 		err = control.OfferMenu(ctx, stored.Version)
 	}

@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/releasestore"
 )
 
@@ -141,8 +142,9 @@ func (f *fill) tidy(ctx context.Context, status model.Status) error {
 
 // putMenu stores a variant of the scenario's menu, or one of those given. Variant 0 starts the run.
 func (a *agent) putMenu(ctx context.Context, variant int, given ...[]byte) (model.Menu, error) {
-	if len(given) > 0 {
-		return a.Control.PutMenu(ctx, "--menu", given[variant%len(given)])
+	file := userapi.MenuFile{Name: "the scenario's menu", Text: launch.MenuText(a.Layout.Scenario, variant), Release: menu.BuiltIn}
+	if len(given) > 0 { // their code has been chosen, so they name any release that they have
+		file.Name, file.Text = "--menu", given[variant%len(given)]
 	}
-	return a.Control.PutMenu(ctx, "the scenario's menu", launch.MenuText(a.Layout.Scenario, variant))
+	return a.Control.PutMenuFile(ctx, file)
 }

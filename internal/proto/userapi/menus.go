@@ -26,8 +26,8 @@ func (c *Client) SwitchLines(ctx context.Context, request SwitchLines) (model.Me
 type MenuFile struct {
 	Name string `json:"name"` // for error messages
 	Text []byte `json:"text"`
-	// Release is the stored release to use if the text names none, and needs more than the built-in algorithms. The
-	// default is the release of the menu in force.
+	// Release is the stored release to use if the text names none, or "built-in". Without it, such a text gets the built-in
+	// algorithms or the release of the menu in force, and is refused if it could mean more than one.
 	Release string `json:"release,omitempty"`
 }
 

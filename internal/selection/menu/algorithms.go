@@ -40,7 +40,8 @@ func (p *parser) find(name string) (trigger.Spec, error) {
 }
 
 // findIn finds the pinned version of an algorithm in a stage's release, or else the newest. A pin that stage one's release
-// meets does not bind a separate release for stage two, which is usually newer.
+// meets does not bind a separate release for stage two, which is usually newer. In a copy of a stored menu, stage two keeps
+// its own version unless the pin has been edited.
 func (p *parser) findIn(stage int, name string) (trigger.Spec, error) {
 	c := p.catalogs[stage-1]
 	versions := c.versions(name)
@@ -54,6 +55,9 @@ func (p *parser) findIn(stage int, name string) (trigger.Spec, error) {
 	}
 	isPinned := func(s trigger.Spec) bool { return s.Version == p.pins[name] }
 	at := slices.IndexFunc(versions, isPinned)
+	if c.copied[name] != 0 && p.pins[name] != 0 && p.pins[name] == p.catalogs[0].copied[name] {
+		at = slices.IndexFunc(versions, func(s trigger.Spec) bool { return s.Version == c.copied[name] })
+	}
 	if at < 0 && p.pins[name] != 0 && !slices.ContainsFunc(p.catalogs[0].versions(name), isPinned) {
 		p.metUnknown = true
 		return trigger.Spec{}, fmt.Errorf("the menu needs version %d of algorithm %s, which %s lacks (its newest is %d)", p.pins[name], name, c.owner, versions[0].Version)

@@ -12,25 +12,17 @@ import (
 
 const maxFiles = 1024
 
-// ReadFile is ReadFileWith for a caller that has no releases.
-func ReadFile(path string) ([]byte, error) { return ReadFileWith(path, nil) }
-
-// ReadFileWith returns a menu as one self-contained document. If its file includes other files, they are checked while they
-// are put together, so that errors can name the file and the line.
-func ReadFileWith(path string, find Finder) ([]byte, error) {
+// ReadFile is [Chooser.Parse] for a file. The menu's text is one self-contained document. If the file includes other files,
+// they are checked while they are put together, so that errors can name the file and the line.
+func (c Chooser) ReadFile(path string) (*Menu, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	document, err := loadDocument(text, false)
-	if err != nil || valueOf(document.Content[0], "include") == nil {
-		return text, nil // Parse will say what is wrong with it
+	if document, err := loadDocument(text, false); err != nil || valueOf(document.Content[0], "include") == nil {
+		return c.Parse(path, text)
 	}
-	m, err := withDefaultRelease(find, func(p *parser) (*Menu, error) { return assemble(p, path, text) })
-	if err != nil {
-		return nil, err
-	}
-	return m.Text, nil
+	return c.choose(func(p *parser) (*Menu, error) { return assemble(p, path, text) })
 }
 
 func assemble(p *parser, path string, text []byte) (*Menu, error) {

@@ -27,7 +27,11 @@ lines:
 			t.Fatal(err)
 		}
 	}
-	return menu.ReadFile("menu.yaml")
+	m, err := menu.Chooser{}.ReadFile("menu.yaml")
+	if err != nil {
+		return nil, err
+	}
+	return m.Text, nil
 }
 
 func TestFilesMakeOneDocument(t *testing.T) {

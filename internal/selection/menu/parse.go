@@ -9,47 +9,15 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/selection/formula"
-	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // Parse is ParseWith for a caller that has no releases.
 func Parse(name string, text []byte) (*Menu, error) { return ParseWith(name, text, nil) }
 
-// ParseWith reads a new menu, and checks it against the algorithms of its releases, or else against those in this binary.
-// Errors begin with name, which is usually the file's, and give the line.
+// ParseWith is [Chooser.Parse] for a caller that has no site. A menu that names no release gets none.
 func ParseWith(name string, text []byte, find Finder) (*Menu, error) {
-	m, err := withDefaultRelease(find, func(p *parser) (*Menu, error) {
-		m, document, err := p.parse(text)
-		if err != nil {
-			return nil, err
-		}
-		return pinned(m, document)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	return m, nil
-}
-
-// withDefaultRelease reads a menu. If the menu names no release and the built-in algorithms are not enough for it, it
-// reads the menu again with the default release. An error of find's is returned as it is, so that callers can test it.
-func withDefaultRelease(find Finder, read func(*parser) (*Menu, error)) (*Menu, error) {
-	p := &parser{finder: find}
-	m, err := read(p)
-	if find == nil || p.namesRelease || err == nil && !m.NeedsRelease() || err != nil && !p.metUnknown {
-		return m, err
-	}
-	hash, manifest, findErr := find("")
-	if findErr != nil || hash == "" {
-		return m, cmp.Or(findErr, err)
-	}
-	return read(&parser{defaultRelease: hash, finder: func(name string) (release.Hash, *release.Manifest, error) {
-		if name == string(hash) {
-			return hash, manifest, nil
-		}
-		return find(name)
-	}})
+	return Chooser{Find: find}.Parse(name, text)
 }
 
 // ParseStored parses the text that was stored under a version, and fails unless it means the same to this binary.
@@ -109,10 +77,10 @@ type parser struct {
 	stored   bool                  // the text was checked when it was stored, by the rules and algorithms of its day
 
 	finder         Finder // if it is nil, releases are known only by the text's own descriptions
-	defaultRelease release.Hash
+	defaultRelease string
 	catalogs       [2]*catalog // by stage
-	namesRelease   bool
-	metUnknown     bool // the text names an algorithm or a constant that the catalogs lack
+	openStages     int         // how many stages, from the first, the text names no release for
+	metUnknown     bool        // the text names an algorithm or a constant that the catalogs lack
 
 	unknownConstants  []string // that a stored text sets, and no algorithm has
 	unlistedConstants []string // that an algorithm in use has, and the text does not set
@@ -166,7 +134,9 @@ func (p *parser) document(root *yaml.Node) {
 		p.failf(fields["include"], "only a menu that is read from a file can include others")
 	}
 	p.menu.Name = p.text(p.required(root, fields, "name"), "name")
-	p.namesRelease = fields[releaseKeys[0]] != nil
+	for p.openStages < len(releaseKeys) && fields[releaseKeys[p.openStages]] == nil {
+		p.openStages++
+	}
 	if p.readReleases(root, fields); !p.outline {
 		p.readPins(fields["algorithms"])
 		p.readDefinitions(fields["define"])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"go.yaml.in/yaml/v4"
 
@@ -14,8 +15,7 @@ import (
 	"valmont.example/kestrel/trigger"
 )
 
-// Finder finds a release by its name or its hash. Given an empty name, it returns the release for a menu that names none
-// but needs more than the built-in algorithms, or an empty hash if there is no such release.
+// Finder finds a release by its name or its hash.
 type Finder func(nameOrHash string) (release.Hash, *release.Manifest, error)
 
 // BuiltIn stands in a menu's text for the running program's own algorithms.
@@ -34,6 +34,7 @@ type catalog struct {
 	specs     []trigger.Spec // by name, and then newest first
 	described *release.Manifest
 	consulted map[string]int // the version of each algorithm that the menu has looked up
+	copied    map[string]int // the version of each that the text describes, if it is a copy of a stored menu
 }
 
 func newCatalog(owner string, described *release.Manifest) *catalog {
@@ -57,6 +58,12 @@ func (c *catalog) versions(name string) []trigger.Spec {
 	return c.specs[from:to]
 }
 
+// hideNamesakes leaves out the versions that this program has added to built-in algorithms.
+func (c *catalog) hideNamesakes() {
+	isBuiltIn := func(s trigger.Spec) bool { return builtin.Has(s.Name, s.Version) }
+	c.specs = slices.DeleteFunc(slices.Clone(c.specs), func(s trigger.Spec) bool { return !isBuiltIn(s) && slices.ContainsFunc(c.versions(s.Name), isBuiltIn) })
+}
+
 // describe returns an algorithm's entry in its release's manifest. The entry is empty if there is no release.
 func (c *catalog) describe(spec trigger.Spec) *release.Algorithm {
 	if c.described == nil {
@@ -66,7 +73,7 @@ func (c *catalog) describe(spec trigger.Spec) *release.Algorithm {
 }
 
 func (p *parser) readReleases(root *yaml.Node, fields map[string]*yaml.Node) {
-	name := cmp.Or(string(p.defaultRelease), BuiltIn)
+	name := cmp.Or(p.defaultRelease, BuiltIn)
 	for s, key := range releaseKeys {
 		if fields[key] != nil {
 			if name = p.text(fields[key], key); name == "" {
@@ -77,6 +84,9 @@ func (p *parser) readReleases(root *yaml.Node, fields map[string]*yaml.Node) {
 			break
 		}
 		p.catalogs[s] = &catalog{owner: "this binary", specs: trigger.All(), consulted: map[string]int{}}
+		if name == BuiltIn && fields[key] != nil && !p.stored {
+			p.catalogs[s].hideNamesakes()
+		}
 		if name == BuiltIn || p.err != nil {
 			continue
 		} else if p.menu.Release[s] = release.Hash(name); p.outline {
@@ -88,10 +98,25 @@ func (p *parser) readReleases(root *yaml.Node, fields map[string]*yaml.Node) {
 			continue
 		}
 		p.menu.Release[s], p.catalogs[s] = hash, newCatalog("release "+name, manifest)
+		p.catalogs[s].copied = p.describedVersions(hash, fields[descriptionsKey])
 	}
 	if !p.menu.split() {
 		p.catalogs[1] = p.catalogs[0]
 	}
+}
+
+// describedVersions gives the version of each algorithm that a text describes under a release.
+func (p *parser) describedVersions(hash release.Hash, descriptions *yaml.Node) map[string]int {
+	versions := map[string]int{}
+	for _, e := range p.entries(descriptions, descriptionsKey) {
+		var described []release.Algorithm
+		if e.key.Value == string(hash) && !p.stored && e.value.Decode(&described) == nil {
+			for _, a := range described {
+				versions[a.Name] = a.Version
+			}
+		}
+	}
+	return versions
 }
 
 func (p *parser) findRelease(name string, descriptions *yaml.Node) (release.Hash, *release.Manifest, error) {
@@ -146,14 +171,15 @@ func writeReleases(root *yaml.Node, releases [2]release.Hash, descriptions []*ya
 	addSection(root, descriptionsKey).Content = descriptions
 }
 
-// withStageOneOf is the menu with its own release in stage two, and another menu's release in stage one.
+// withStageOneOf is the menu with its own release in stage two, and another menu's release in stage one. Stage one's
+// algorithms keep the versions that they have in the other menu.
 func (m *Menu) withStageOneOf(other *Menu) (*Menu, error) {
 	document, err := loadDocument(other.Text, true)
 	if err != nil {
 		return nil, err
 	}
 	releases := [2]release.Hash{other.Release[0], m.Release[1]}
-	return m.edited(func(root *yaml.Node) {
+	joined, err := m.edited(func(root *yaml.Node) {
 		var descriptions []*yaml.Node
 		for s, from := range [2]*yaml.Node{document.Content[0], root} {
 			if releases[s] == "" {
@@ -167,10 +193,26 @@ func (m *Menu) withStageOneOf(other *Menu) (*Menu, error) {
 			}
 		}
 		writeReleases(root, releases, descriptions)
+		pins := map[string]string{}
+		for name, used := range other.used[0] {
+			if pins[name] = strconv.Itoa(used.version); len(m.Algorithms) > 0 {
+				remove(resolve(valueOf(root, "algorithms")), name)
+			}
+		}
+		complete(root, "algorithms", pins)
 		if remove(root, "fingerprints"); other.Fingerprints != nil {
 			*addSection(root, "fingerprints") = *valueOf(document.Content[0], "fingerprints")
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.used[1])) {
+		if got, want := joined.used[1][name].version, m.used[1][name].version; got != want {
+			return nil, fmt.Errorf("stage one keeps version %d of algorithm %s, so stage two cannot take version %d from the same program", got, name, want)
+		}
+	}
+	return joined, nil
 }
 
 func addMissingAlgorithms(to, from *yaml.Node) {

@@ -23,11 +23,7 @@ func benchedMenu(b *testing.B) *menu.Menu {
 	if *menuFile == "" {
 		return referenceMenu(b, 0, false)
 	}
-	text, err := menu.ReadFile(*menuFile)
-	if err != nil {
-		b.Fatal(err)
-	}
-	m, err := menu.Parse(*menuFile, text)
+	m, err := menu.Chooser{}.ReadFile(*menuFile)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -42,16 +42,17 @@ func Seal(ctx context.Context, folder string) (*Sealed, error) {
 	if err := s.addFolder([]string{root}, ""); err != nil {
 		return nil, err
 	}
-	return s.seal(ctx)
+	return s.seal(ctx, root)
 }
 
 // SealProgram is Seal for a folder that would hold only one executable file, under the given name.
 func SealProgram(ctx context.Context, place, name string) (*Sealed, error) {
-	return (&Sealed{sources: map[string]string{name: place}}).seal(ctx)
+	return (&Sealed{sources: map[string]string{name: place}}).seal(ctx, "")
 }
 
-func (s *Sealed) seal(ctx context.Context) (*Sealed, error) {
-	libraries, err := gatherLibraries(ctx, s.sources)
+// seal completes the list of files. root is the author's folder, if there is one.
+func (s *Sealed) seal(ctx context.Context, root string) (*Sealed, error) {
+	libraries, err := gatherLibraries(ctx, root, s.sources)
 	if err != nil {
 		return nil, err
 	}

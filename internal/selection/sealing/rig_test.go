@@ -124,7 +124,7 @@ func (r *rig) find(name string) (release.Hash, *release.Manifest, error) {
 // menu returns a menu as a node reads it, without the releases.
 func (r *rig) menu(text string) *menu.Menu {
 	r.t.Helper()
-	m, err := menu.ParseWith("menu", []byte(text), r.find)
+	m, err := menu.Chooser{Find: r.find, Program: func() (string, error) { return "program", nil }}.Parse("menu", []byte(text))
 	must(r.t, err)
 	m, err = menu.ParseStored(m.Version, m.Text)
 	must(r.t, err)

@@ -108,17 +108,17 @@ func TestAGoProgramIsAReleaseWhoseSoundAlgorithmsCanBeUsed(t *testing.T) {
 	r := newRig(t)
 	s, err := Program(t.Context(), Options{Boards: menutest.Boards})
 	must(t, err)
-	r.keep("", s)
+	r.keep("program", s)
 	if m := r.menu(menutest.Text); m.NeedsRelease() || m.Release[1] != s.Hash() || r.decide(m, 30) != parcel.Saved {
 		t.Errorf("the menu has the releases %v", m.Release)
 	}
-	hash, manifest, err := r.find("")
+	hash, manifest, err := r.find("program")
 	for algorithm, want := range map[string]string{
 		"borrower": "<nil> []", "constant": "<nil> [algorithm constant gives the same rows", "decoder": "algorithm decoder gives no rows",
 		"orphan": "it needs retired", "counter": "must not depend on earlier events", "model_by_path": "or embed it in the program",
 	} {
 		text := "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [{algorithm: " + algorithm + "}]}]}"
-		m, err := menu.ParseWith("menu", []byte(text), func(string) (release.Hash, *release.Manifest, error) { return hash, manifest, err })
+		m, err := menu.Chooser{Given: "program", Find: func(string) (release.Hash, *release.Manifest, error) { return hash, manifest, err }}.Parse("menu", []byte(text))
 		var warnings []string
 		if err == nil {
 			warnings, err = judge.Admit(m, true)

@@ -1,0 +1,40 @@
+package release
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAReleaseHasTheLibraryThatItsProgramLoadsOrIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		scales            map[string]int // by folder; the release's is "r"
+		runPath, variable string
+		want              string
+	}{
+		"linked to one of two":   {scales: map[string]int{"r/lib": 7, "r/lib.old": 6}, runPath: "$ORIGIN/lib", want: "7 done"},
+		"the user names one":     {scales: map[string]int{"r/lib": 7, "r/backup": 6}, variable: "r/lib", want: "7 done"},
+		"only in the folder":     {scales: map[string]int{"r/lib": 7}, want: "7 done"},
+		"two that are alike":     {scales: map[string]int{"r/lib": 7, "r/backup": 7}, want: "7 done"},
+		"two that differ":        {scales: map[string]int{"r/lib": 7, "r/backup": 6}, want: "needs libscale.so, which could be"},
+		"linked to one outside":  {scales: map[string]int{"r/lib": 7, "opt": 6}, runPath: "$ORIGIN/../opt", want: "the folder has another library of that name"},
+		"the user names another": {scales: map[string]int{"r/lib": 7, "opt": 6}, variable: "opt", want: "the folder has another library of that name"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir() + "/"
+			for folder, scale := range c.scales {
+				compileLibrary(t, top+folder, scale)
+			}
+			compile(t, "-pthread", "-o", top+"r/probe", "testdata/probe.c", "-L"+top+"r/lib", "-lscale", "-Wl,--enable-new-dtags,-rpath,/nowhere:"+c.runPath+"/")
+			t.Setenv("LD_LIBRARY_PATH", top+c.variable)
+			s, err := Seal(t.Context(), top+"r")
+			got := fmt.Sprint(err)
+			if err == nil {
+				got = runProbe(t, s, unpack(t, s), "thread", "")
+			}
+			if !strings.Contains(got, c.want) {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}

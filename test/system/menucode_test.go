@@ -1,0 +1,33 @@
+package system
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/test/system/rig"
+)
+
+func TestAFileThatNamesNoReleaseNeverUndoesAMend(t *testing.T) {
+	t.Parallel()
+	s := newReleaseSite(rig.StartMachines(t, rig.Small, false))
+	s.put(1)
+	s.Write("build/notes", "mended")
+	s.Do("release put build --name mended")
+	text, err := os.ReadFile(s.Path("week1.yaml"))
+	s.must(err)
+	s.Write("unnamed.yaml", strings.Replace(string(text), "release: week1\n", "", 1))
+	s.Write("mended.yaml", "stage2_release: mended\n"+string(text))
+	s.Do("menu switch week1.yaml")
+	if out := s.Do("menu switch unnamed.yaml"); !strings.Contains(out, "runs release week1") {
+		t.Errorf("the switch does not say what it chose: %s", out)
+	}
+	for _, mend := range []string{"stage2 move --force mended.yaml", "menu switch mended.yaml"} {
+		s.Do(mend)
+		for _, command := range []string{"menu check", "menu switch", "stage2 move --force"} {
+			if out := s.Run(command+" unnamed.yaml --site site.yaml", 1); !strings.Contains(out, "judging with week1 and mended") {
+				t.Errorf("after %s, %s gives %s", mend, command, out)
+			}
+		}
+	}
+}
