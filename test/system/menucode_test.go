@@ -30,4 +30,5 @@ func TestAFileThatNamesNoReleaseNeverUndoesAMend(t *testing.T) {
 			}
 		}
 	}
+	s.Do("run stop --drain")
 }

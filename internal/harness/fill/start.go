@@ -10,8 +10,8 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 // startOrResume starts the fill's run once every node is ready, unless this
