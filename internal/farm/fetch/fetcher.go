@@ -34,6 +34,10 @@ type Fetcher struct {
 	dialing chan struct{} // bounds the handshakes under way
 	start   time.Time     // of the window's clock
 
+	// standstill is left out of all waits for readouts. timing keeps it read while there are any.
+	standstill pace.Standstill
+	timing     pace.Chore
+
 	builders   int // in the site file
 	firstLinks firstLinks
 
@@ -54,7 +58,7 @@ type Fetcher struct {
 // New makes a fetcher, which connects once Run is called.
 func New(env node.Env) *Fetcher {
 	f := &Fetcher{
-		env: env, dialing: make(chan struct{}, mostHandshakes), start: time.Now(),
+		env: env, dialing: make(chan struct{}, mostHandshakes), start: time.Now(), timing: pace.NewChore(),
 		windowBytes: env.Metrics.Gauge("window_bytes"), pieces: env.Metrics.Counter("pieces"), lossy: env.Metrics.Counter("lossy_pieces"),
 		received: env.Metrics.Counter("bytes_received"),
 	}
@@ -75,6 +79,7 @@ func (f *Fetcher) Run(ctx context.Context) {
 	for _, i := range rand.Perm(len(f.sources)) {
 		links.Go(func() { f.keepConnected(ctx, f.sources[i]) })
 	}
+	links.Go(func() { f.watchStandstill(ctx) })
 	for pace.Sleep(ctx, stallTimeout/8) {
 		f.change(func() {
 			f.windowBytes.Set(float64(f.window.limit()))
@@ -117,6 +122,7 @@ func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
 			at = 0
 		}
 		f.jobs = slices.Insert(f.jobs, at, j)
+		f.timing.Rouse()
 	})
 	select {
 	case <-j.step.done:
@@ -166,7 +172,8 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 		j.Finish(ErrSourceLost)
 		return nil, false
 	}
-	r.at = time.Since(f.start)
+	now, stood := f.standstill.Read()
+	r.at, r.stood = now.Sub(f.start), stood
 	f.window.portShort = f.port.short(r.at)
 	allowed := f.window.allow(r.Events.Len(), s.bytesOf(&r)*j.weight()+indexEntryBytes, s.sentShareOf(&r), s.inFlight)
 	if r.bytes = allowed.room; !f.window.take(r.bytes) {

@@ -94,6 +94,7 @@ type Request struct {
 	// These are set when it is granted.
 	bytes int // as expected, and counted against the window
 	at    time.Duration
+	stood time.Duration // how long the process had stood still by then
 }
 
 // AskAll begins the only step of a job that builds every event whole.

@@ -53,7 +53,7 @@ func (c countedReader) Read(p []byte) (int, error) {
 func (f *Fetcher) Laggards() (laggards []wire.Laggard) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now := time.Since(f.start)
+	now := f.ran()
 	for range f.sources {
 		if len(laggards) == wire.MostLaggards {
 			break
@@ -62,7 +62,7 @@ func (f *Fetcher) Laggards() (laggards []wire.Laggard) {
 		f.laggardTurn = (f.laggardTurn + 1) % len(f.sources)
 		waited, received := s.lag.longest, s.lag.received.Load()
 		if len(s.granted) > 0 {
-			waited = max(waited, now-s.granted[0].at)
+			waited = max(waited, now-s.granted[0].ranAt())
 		}
 		// Refusals are no records. If they counted, a readout whose feeder has stopped would pass for one with a slow port.
 		if s.lag.refusing && !s.lag.delivered {

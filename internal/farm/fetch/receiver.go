@@ -163,7 +163,7 @@ func (r *receiver) place() (asked Request, at int, err error) {
 		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
 	}
 	if !j.step.over {
-		j.waits.add(s.Index, time.Since(r.start)-asked.at)
+		j.waits.add(s.Index, r.ran()-asked.ranAt())
 	}
 	if at = j.Place(&asked, p); at < 0 {
 		return asked, at, nil
@@ -183,7 +183,6 @@ func (r *receiver) answered() {
 	s := r.source
 	r.chargeTrickle(s.granted[0].job)
 	r.window.give(s.granted[0].bytes)
-	now := time.Now()
-	s.lag.answered(now.Sub(r.start), s.granted[0].at, r.piece.Answer)
-	s.granted, s.owingSince = s.granted[1:], now
+	s.lag.answered(r.ran(), s.granted[0].ranAt(), r.piece.Answer)
+	s.granted, s.owingSince = s.granted[1:], time.Now()
 }

@@ -1,6 +1,32 @@
 package fetch
 
-import "time"
+import (
+	"context"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// ran is the clock by which waits for readouts are timed. It stops while this process does not run. Otherwise a builder
+// that is starved would charge each of its own pauses to the readout whose piece it had yet to read.
+func (f *Fetcher) ran() time.Duration {
+	now, stood := f.standstill.Read()
+	return now.Sub(f.start) - stood
+}
+
+// ranAt is the time of the grant by that clock.
+func (r *Request) ranAt() time.Duration { return r.at - r.stood }
+
+// watchStandstill keeps that clock going whenever a readout may be waited for, until ctx ends.
+func (f *Fetcher) watchStandstill(ctx context.Context) {
+	for waiting := false; f.timing.Wait(ctx, pace.System, pace.StandstillPeriod, waiting); {
+		f.standstill.Read()
+		f.mu.Lock()
+		waiting = len(f.jobs) > 0 || slices.ContainsFunc(f.sources, func(s *source) bool { return len(s.granted) > 0 })
+		f.mu.Unlock()
+	}
+}
 
 // waits records, for each readout, how long a job's grants waited for their answers.
 type waits []struct {
@@ -36,11 +62,11 @@ func (j *Job) Slowest() (readout int, waited time.Duration) {
 // chargeUnanswered adds the grants that were still waiting when a job was cut short. The readout
 // that holds jobs up until they are given up would otherwise be the one for which no wait is seen.
 func (f *Fetcher) chargeUnanswered(j *Job) {
-	now := time.Since(f.start)
+	now := f.ran()
 	for _, s := range f.sources {
 		for i := range s.granted {
 			if r := &s.granted[i]; r.job == j {
-				j.waits.add(s.Index, now-r.at)
+				j.waits.add(s.Index, now-r.ranAt())
 			}
 		}
 	}
@@ -50,9 +76,9 @@ func (f *Fetcher) chargeUnanswered(j *Job) {
 // time beyond what copying them can take is a wait for that readout.
 func (r *receiver) read(memory []byte) error {
 	const slowestCopy = 5 * time.Nanosecond // for a byte
-	began := time.Now()
+	began := r.ran()
 	err := r.in.Fill(memory)
-	r.trickled += max(time.Since(began)-time.Duration(len(memory))*slowestCopy, 0)
+	r.trickled += max(r.ran()-began-time.Duration(len(memory))*slowestCopy, 0)
 	return err
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 func TestOnlyAWaitThatTheOtherReadoutsDoNotShareIsBlamedOnOne(t *testing.T) {
@@ -51,5 +53,29 @@ func TestAJobThatIsCutShortBlamesTheReadoutThatHeldItUp(t *testing.T) {
 		if readout, waited := j.Slowest(); readout != 1 || waited <= 0 {
 			t.Errorf("a job that was %s blames readout %d for %v", ending, readout, waited)
 		}
+	}
+}
+
+func TestABuildersOwnPauseIsNoWaitForAReadout(t *testing.T) {
+	for name, want := range map[string]time.Duration{"it runs": 200 * time.Millisecond, "it stands still": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			j := &Job{waits: make(waits, 2)}
+			f := &Fetcher{start: time.Now(), timing: pace.NewChore(), sources: []*source{{}, {granted: []Request{{job: j}}}}}
+			f.sources[1].Index = 1
+			f.standstill.Read()
+			if want > 0 {
+				f.timing.Rouse()
+				go f.watchStandstill(t.Context())
+			}
+			time.Sleep(200 * time.Millisecond)
+			var reported time.Duration
+			for _, l := range f.Laggards() {
+				reported += l.Waited
+			}
+			f.chargeUnanswered(j)
+			if _, waited := j.Slowest(); waited != want || reported != want {
+				t.Errorf("if %s, its job has waited for %v and its link for %v, want %v", name, waited, reported, want)
+			}
+		})
 	}
 }
