@@ -13,6 +13,15 @@ import (
 // unmarkedAfterS is how long a readout may have no mark.
 const unmarkedAfterS = 2
 
+// feederSilentS is how long a readout's feeder is known to have sent no mark. A readout that is kept from running cannot
+// know, since the marks may be waiting for it to take them.
+func (p pulse) feederSilentS() float64 {
+	if p.gauge("held_up") > 0 {
+		return 0
+	}
+	return p.gauge("unmarked_s")
+}
+
 // feederAlarms names the readouts that are up, but whose boards have stopped feeding them. Masked boards hold up no
 // event, so they raise no alarm.
 func feederAlarms(o *observation) {
@@ -20,7 +29,7 @@ func feederAlarms(o *observation) {
 	var boards, rate float64
 	for n, p := range o.live(site.Readout) {
 		rate = max(rate, p.gauge("beam_rate"))
-		if unfed := p.gauge("unfed_boards"); n.Standing == model.Present && !o.allMasked(n) && (unfed > 0 || p.gauge("unmarked_s") >= unmarkedAfterS) {
+		if unfed := p.gauge("unfed_boards"); n.Standing == model.Present && !o.allMasked(n) && (unfed > 0 || p.feederSilentS() >= unmarkedAfterS) {
 			names, boards = append(names, n.Name), boards+unfed
 		}
 	}

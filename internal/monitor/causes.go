@@ -190,7 +190,7 @@ func first(lists ...[]model.Party) []model.Party {
 func (o *observation) blameFeeders() {
 	feeders := o.named(model.PartyFeeder)
 	for n, p := range o.live(site.Readout) {
-		if !o.late(n) && p.gauge("unmarked_s") >= unmarkedAfterS/2 { // the dispatcher may notice before the feeder's own alarm
+		if !o.late(n) && p.feederSilentS() >= unmarkedAfterS/2 { // the dispatcher may notice before the feeder's own alarm
 			feeders = append(feeders, model.Party{Kind: model.PartyFeeder, Name: n.Name})
 		}
 	}

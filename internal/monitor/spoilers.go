@@ -11,6 +11,9 @@ import (
 // This file tells a faulty farm node from a faulty board. Both make events incomplete, and in both cases the farm node
 // counts the missing fragments against boards. But a faulty board spoils events on every farm node alike. If only
 // some nodes' events are incomplete while the others build the same beam whole, those nodes are *spoilers*.
+//
+// Events that a readout has not supplied are left out. A readout that comes and goes spoils whole slices, and which
+// nodes get those is chance.
 
 const (
 	// spoilingShare is the share of a node's events that must be incomplete in each heartbeat of a streak.
@@ -29,11 +32,17 @@ type streak struct {
 	wholeAfter time.Time
 }
 
+// supplied returns how many events a node has built from all readouts' parts, and how many of those were incomplete.
+func supplied(count func(counter string) float64) (built, incomplete float64) {
+	unsupplied := count("events_unsupplied")
+	return count("events_built") - unsupplied, max(count("events_incomplete")-unsupplied, 0)
+}
+
 // hear takes the node's counters at its previous heartbeat and at its new one.
 func (s *streak) hear(before, now telemetry.Snapshot, beforeAt, at time.Time) {
 	rise := func(counter string) float64 { return float64(now.Counters[counter] - before.Counters[counter]) }
-	switch built := rise("events_built"); {
-	case built > 0 && rise("events_incomplete") >= spoilingShare*built:
+	switch built, incomplete := supplied(rise); {
+	case built > 0 && incomplete >= spoilingShare*built:
 		if s.beats++; s.beats == 1 {
 			s.since = at
 		}
@@ -62,8 +71,8 @@ func (o *observation) findSpoilers() (found spoilers) {
 		} else if p.streak.wholeAfter.After(wholeAfter) {
 			wholeAfter = p.streak.wholeAfter
 		}
-		if built := p.rate("events_built"); built > 0 {
-			group.nodes, group.built, group.incomplete = group.nodes+1, group.built+built, group.incomplete+p.rate("events_incomplete")
+		if built, incomplete := supplied(p.rate); built > 0 {
+			group.nodes, group.built, group.incomplete = group.nodes+1, group.built+built, group.incomplete+incomplete
 		}
 	}
 	if suspects.nodes == 0 || others.nodes == 0 || spoilerContrast*share(others.incomplete, others.built) > share(suspects.incomplete, suspects.built) {
@@ -72,7 +81,7 @@ func (o *observation) findSpoilers() (found spoilers) {
 	found.suspected = map[string]bool{}
 	for n, p := range o.live(site.Farm) {
 		found.suspected[n.Name] = p.streak.beats > 0
-		if p.streak.beats >= spoilerBeats && p.rate("events_incomplete") > 0 && !wholeAfter.Before(p.streak.since) {
+		if _, incomplete := supplied(p.rate); p.streak.beats >= spoilerBeats && incomplete > 0 && !wholeAfter.Before(p.streak.since) {
 			found.proven = append(found.proven, n.Name)
 		}
 	}

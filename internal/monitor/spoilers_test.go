@@ -53,6 +53,20 @@ func TestABoardsFaultIsNeverBlamedOnTheFarm(t *testing.T) {
 	}
 }
 
+func TestSlicesThatAReadoutHasNotSuppliedAreNeverBlamedOnTheirBuilders(t *testing.T) {
+	r := newRig(t)
+	r.pass(5, r.garbling())
+	r.pass(6, func() {
+		r.garbling()()
+		for _, counter := range []string{"events_incomplete", "board_incomplete/3", "events_unsupplied"} {
+			r.nodes["farm-2"].Counter(counter).Add(beamRate / 2)
+		}
+	})
+	if blamed := r.records("farm_spoils_events"); len(blamed) > 0 {
+		t.Errorf("the history has %+v", blamed)
+	}
+}
+
 func TestANodeWithAnOutdatedSiteFileIsNamed(t *testing.T) {
 	r := newRig(t)
 	for _, n := range r.nodes {

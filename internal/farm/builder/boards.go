@@ -12,6 +12,13 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
+// sliceFaults says why a slice's events are incomplete.
+type sliceFaults struct {
+	boards boardFaults
+	// unsupplied counts the events that lack a readout's whole part, for which neither a board nor this node is to blame.
+	unsupplied int64
+}
+
 // boardFaults counts the events that each board has made incomplete, by cause.
 type boardFaults map[boardFault]int64
 
@@ -43,8 +50,11 @@ func (b boardFaults) addOutOfStep(boards []uint16) {
 }
 
 // report adds the counts to a node's metrics, from which control raises the alarms.
-func (b boardFaults) report(metrics *telemetry.Set) {
-	for f, events := range b {
+func (s sliceFaults) report(metrics *telemetry.Set) {
+	if s.unsupplied > 0 {
+		metrics.Counter("events_unsupplied").Add(s.unsupplied)
+	}
+	for f, events := range s.boards {
 		metrics.Counter(telemetry.Labelled(f.cause, strconv.Itoa(f.board))).Add(events)
 	}
 }

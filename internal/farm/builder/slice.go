@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -20,14 +21,14 @@ type slice struct {
 	sheet    parcel.Sheet
 	flaws    map[uint64][]fetch.Flaw
 	missing  map[uint64][]uint16 // the boards of each event that is not whole
-	faults   boardFaults
+	faults   sliceFaults
 	tooLarge []error // one for each event that is dead time for its size
 }
 
 // newSlice takes a job that has been fetched. It makes Absent, in the job's offsets,
 // the boards that are masked or out of step, so that no algorithm sees them.
 func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice {
-	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}, missing: map[uint64][]uint16{}, faults: boardFaults{}}
+	s := &slice{Job: job, readouts: readouts, sheet: heading, flaws: map[uint64][]fetch.Flaw{}, missing: map[uint64][]uint16{}, faults: sliceFaults{boards: boardFaults{}}}
 	// An earlier attempt may have had a board that this one lacks, and been released. A restarted readout cannot tell,
 	// so every such sheet is provisional, and the ledger lets the earlier one win.
 	s.sheet.Provisional = len(job.Absent) > 0 || heading.Covered
@@ -42,24 +43,45 @@ func newSlice(job *fetch.Job, readouts []site.Node, heading parcel.Sheet) *slice
 			s.inspect(s.event(id), inStep)
 		}
 	}
+	s.faults.unsupplied = s.unsupplied()
 	return s
 }
 
 // inspect finds the boards that an event lacks, and why.
 func (s *slice) inspect(e event.Event, inStep bool) {
 	for _, f := range s.flaws[e.ID] {
-		s.faults.addFlaw(f, s.readouts[f.Readout], e, s.sheet.Masked)
+		s.faults.boards.addFlaw(f, s.readouts[f.Readout], e, s.sheet.Masked)
 	}
 	missing := s.sheet.Mask(e.Offsets) // first, since a masked board has no vote
 	if !inStep {
 		outvoted := e.Outvote()
-		s.faults.addOutOfStep(outvoted)
+		s.faults.boards.addOutOfStep(outvoted)
 		missing = append(missing, outvoted...)
 		slices.Sort(missing)
 	}
 	if len(missing) > 0 {
 		s.missing[e.ID] = missing
 	}
+}
+
+// unsupplied counts the events that no builder could have made whole, because a readout with unmasked boards was not
+// to be asked, or had lost its part.
+func (s *slice) unsupplied() (events int64) {
+	needed := func(readout int) bool {
+		return readout < len(s.readouts) && !model.AllMasked(s.readouts[readout], s.sheet.Masked)
+	}
+	if slices.ContainsFunc(s.Absent, needed) {
+		return int64(s.Range.Len())
+	}
+	gone := func(f fetch.Flaw) bool {
+		return (f.Entry == wire.Lost || f.Entry == wire.Overflow) && needed(f.Readout)
+	}
+	for _, flaws := range s.flaws {
+		if slices.ContainsFunc(flaws, gone) {
+			events++
+		}
+	}
+	return events
 }
 
 // unjudgeable marks the events that stage one is not to see.

@@ -87,8 +87,11 @@ func TestWhatASheetSaysOfAnEvent(t *testing.T) {
 		if graded := p.Sheet.Graded(parcel.ProvisionalIncomplete).Has(5); graded != c.missing {
 			t.Errorf("%s: a whole result would beat it: %v", name, graded)
 		}
-		if c.fault == "" && len(s.faults) > 0 || c.fault != "" && !maps.Equal(s.faults, boardFaults{{c.fault, 2}: 1}) {
-			t.Errorf("%s: blames %v", name, s.faults)
+		if unsupplied := s.faults.unsupplied == 1; unsupplied != (c.missing && c.fault == "") {
+			t.Errorf("%s: it counts as not supplied by its readout: %v", name, unsupplied)
+		}
+		if c.fault == "" && len(s.faults.boards) > 0 || c.fault != "" && !maps.Equal(s.faults.boards, boardFaults{{c.fault, 2}: 1}) {
+			t.Errorf("%s: blames %v", name, s.faults.boards)
 		}
 	}
 }
