@@ -28,10 +28,10 @@ const (
 	// programLastPause.
 	programCheck     = 100 * time.Millisecond
 	programLastPause = 5 * time.Second
-	// programSettles is how long a site's own program must have run before a run may start without it attached. A
-	// feeder of protocol version 1 attaches only during a run. A program that attaches some of its boards must attach
-	// all within attachPatience.
+	// A failure is forgotten once the restarted program has outlived the failed one by programSettles.
 	programSettles = 2 * time.Second
+	// A start is refused, and no longer waits, once a program has been refused or has attached no further board for
+	// attachPatience.
 	attachPatience = 10 * time.Second
 	// lastWordsBytes is how much of a failed program's output is shown to the user.
 	lastWordsBytes = 400
@@ -48,6 +48,9 @@ type boardProgram struct {
 	// failedAfter is how long the program ran before it last failed. The failure is reported until the restarted
 	// program has attached, or has run for longer than that.
 	failedAfter time.Duration
+	// fedBoards is how many boards have been attached since fedSince.
+	fedBoards uint64
+	fedSince  time.Time
 }
 
 // command returns the site's board program, or else the command for this binary's synthetic detector.
@@ -86,6 +89,9 @@ func (p *boardProgram) obstacle(masked parcel.Set) *model.Obstacle {
 		age = time.Since(p.started)
 	}
 	fed, refusal := p.feeders.Fed()
+	if fed.Len() != p.fedBoards {
+		p.fedBoards, p.fedSince = fed.Len(), time.Now()
+	}
 	if age > 0 && (len(fed) > 0 || !p.Site.Synthetic() && age > p.failedAfter+programSettles) {
 		p.hindrance = nil
 	}
@@ -103,12 +109,12 @@ func (p *boardProgram) obstacle(masked parcel.Set) *model.Obstacle {
 	case !p.Site.Synthetic() && len(p.Site.BoardProgram) == 0:
 		return nil
 	case len(fed) > 0:
-		return &model.Obstacle{Lasting: age > attachPatience, Cause: fmt.Sprintf(
+		return &model.Obstacle{Lasting: time.Since(p.fedSince) > attachPatience, Cause: fmt.Sprintf(
 			"its board program feeds %d of its %d boards, and not board %d: correct the program, or mask what it lacks", fed.Len(), p.Node.Boards, unfed)}
-	case p.Site.Synthetic() || age < programSettles:
-		return &model.Obstacle{Cause: "its board program is starting"}
+	case !p.Site.Synthetic() && age > 0 && p.feeders.KnockedSince(p.started):
+		return nil
 	}
-	return nil
+	return &model.Obstacle{Cause: "its board program is starting, and has attached no board yet"}
 }
 
 // keep starts the command whenever it is not running, until ctx ends, and then leaves it running. inRun reports whether

@@ -65,6 +65,8 @@ type Server struct {
 	mu      sync.Mutex
 	changed chan struct{}
 	rings   []*sharedRing
+	// knocked is when a feeder of version 1 last said hello.
+	knocked time.Time
 	// attached lists the feeders of version 2 that could take a fill.
 	attached []*session
 	// refusal is why a feeder's boards or ring were last refused.
@@ -103,6 +105,20 @@ func (s *Server) Fed() (boards ids.Set, refusal error) {
 		refusal = s.refusal
 	}
 	return boards, refusal
+}
+
+// KnockedSince reports whether a feeder of version 1 has said hello since then. Such a feeder serves all boards, and is
+// turned away until there is a run, so that is the only sign that it is ready.
+func (s *Server) KnockedSince(then time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.knocked.After(then)
+}
+
+func (s *Server) noteKnock() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.knocked = time.Now()
 }
 
 // FedOverTCP reports whether a feeder has been pointed at this readout, and is connected.

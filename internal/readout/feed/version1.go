@@ -28,6 +28,7 @@ func (f *session) speakVersion1(r io.Reader, withRing bool) error {
 	if withRing {
 		return board.Refuse(board.CodeVersion, "a ring needs version 2 of the board protocol")
 	}
+	f.noteKnock()
 	f.hello.Lanes, f.protocol, f.in = 1, &version1{session: f}, &decoder{in: bufio.NewReaderSize(r, 256<<10)}
 	return nil
 }
