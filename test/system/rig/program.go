@@ -59,6 +59,7 @@ func (s Scratch) StartAs(executable, line string) *Program {
 	if err := p.Start(); err != nil {
 		s.Fatal(err)
 	}
+	s.Cleanup(func() { s.showIfFailed(p, line) })
 	return p
 }
 

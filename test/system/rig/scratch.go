@@ -31,6 +31,7 @@ func New(t *testing.T) Scratch {
 	if err := os.Mkdir(s.Path("tmp"), 0o700); err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(s.keepIfFailed)
 	t.Cleanup(s.AwaitNoProcess)
 	return s
 }
@@ -44,6 +45,16 @@ func (s Scratch) Write(name, text string) {
 	if err := os.WriteFile(s.Path(name), []byte(text), 0o600); err != nil {
 		s.Fatal(err)
 	}
+}
+
+// Read returns the text of a file in the folder.
+func (s Scratch) Read(name string) string {
+	s.Helper()
+	text, err := os.ReadFile(s.Path(name))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return string(text)
 }
 
 // Report reads a file that `kestrel fill --report` wrote.
