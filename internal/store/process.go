@@ -241,7 +241,7 @@ func (l *life) config(label disks.Label, peers *storeclient.Client) Config {
 	return Config{
 		Node: l.Node, Boot: l.Boot, FS: revocableFS{disk.Folder(l.Place.Folder), &l.abandoned}, Disk: label.ID, OnRoot: l.Place.OnRoot(), BufferBytes: l.Site.BufferOf(l.Node),
 		RepairShare: site.RepairShare(l.Site.Of(site.Store), l.Node.Rack), StoresOnDisk: l.Place.Sharers, ScrubPeriod: l.Site.ScrubPeriod,
-		Ledger: l.Control, CallsInStep: l.Control.Shared(), Peers: peers, Metrics: l.Metrics, Log: l.Log,
+		Ledger: l.Control, CallsInStep: l.Control.Shared(), Peers: peers, ListStores: l.Control.Stores, Metrics: l.Metrics, Log: l.Log,
 	}
 }
 

@@ -30,8 +30,8 @@ type session struct {
 	storewire.Conn
 	socket net.Conn
 	isNode bool
-	// mayStore reports whether the client is a user who may store releases or payloads, whose segments are alike.
-	mayStore func() bool
+	// user returns who the client is, if it is no node.
+	user func() credentials.Identity
 }
 
 func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) {
@@ -49,7 +49,7 @@ func (s *Store) accept(ctx context.Context, listener net.Listener, isNode bool) 
 			defer s.Clock.AfterFunc(ctx, hangUp)()
 			direct := link.Direct(socket)
 			c := session{Store: s, Conn: storewire.Conn{Stream: direct}, socket: direct, isNode: isNode}
-			c.mayStore = func() bool { return credentials.CallerOn(socket).CanCalibrate() }
+			c.user = func() credentials.Identity { return credentials.CallerOn(socket) }
 			if err := c.serve(ctx); errors.Is(err, storewire.ErrMalformed) || errors.Is(err, segment.ErrDamaged) {
 				s.Log.Warn("dropped a client", "client", socket.RemoteAddr(), "error", err)
 			}
@@ -72,7 +72,7 @@ func (c *session) serve(ctx context.Context) error {
 			err = c.reply(storewire.OK, c.bufferOnOffer())
 		case request.Op == storewire.Check:
 			c.suspect(request.Segment)
-		case !c.isNode && (request.Segment.Kind != segment.Release || !c.mayStore()):
+		case !c.isNode && (request.Segment.Kind != segment.Release || request.Op == storewire.Append || !c.user().CanCalibrate()):
 			return c.reply(storewire.Refused, 0)
 		case !request.To.Is(c.Node, c.ledger()):
 			return c.reply(storewire.Misdirected, 0)

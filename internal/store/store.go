@@ -52,6 +52,8 @@ type Config struct {
 	Renumber func(index int, newID bool)
 	// Dismissed, if set, is called while the store is retired and can be switched off.
 	Dismissed func()
+	// ListStores asks control for every store that may hold data.
+	ListStores func(context.Context) ([]site.Node, error)
 }
 
 // Store is one node's segments and the work on them.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -166,7 +167,12 @@ func (c *session) put(ctx context.Context, request storewire.Request) error {
 	if err != nil {
 		return c.refuse(err)
 	}
-	if err := c.receiveWhole(ctx, open); err != nil {
+	if c.isNode || c.user().CanOperate() {
+		err = c.receiveWhole(ctx, open, c.socket)
+	} else {
+		err = c.receivePayload(ctx, open)
+	}
+	if err != nil {
 		open.Discard()
 		return c.refuse(err)
 	}
@@ -177,7 +183,7 @@ func (c *session) put(ctx context.Context, request storewire.Request) error {
 	return c.reply(storewire.OK, id.Bytes)
 }
 
-func (c *session) receiveWhole(ctx context.Context, open *segfiles.OpenSegment) error {
+func (c *session) receiveWhole(ctx context.Context, open *segfiles.OpenSegment, from io.Reader) error {
 	steps := stepwise{throttle: c.throttle, urgency: archiving, open: open}
 	err := c.reply(storewire.OK, c.files.Spare())
 	for err == nil && !open.Ended() {
@@ -187,7 +193,7 @@ func (c *session) receiveWhole(ctx context.Context, open *segfiles.OpenSegment) 
 		}
 		c.readUntil(c.Clock.Now().Add(putTimeout))
 		var n int
-		if n, err = c.socket.Read(open.Space()); err == nil {
+		if n, err = from.Read(open.Space()); err == nil {
 			err = open.Advance(n)
 		}
 	}

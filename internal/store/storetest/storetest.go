@@ -3,6 +3,7 @@ package storetest
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/segfiles"
 	"valmont.example/kestrel/internal/storeclient"
+	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -32,6 +34,8 @@ type Cluster struct {
 	dir     string
 	configs []store.Config
 	stops   []func()
+	// credentials, once they are set, put the users' ports behind TLS.
+	credentials *credentials.Set
 
 	mu    sync.Mutex
 	addrs map[port]string // of the stores that are running
@@ -52,6 +56,7 @@ func Start(t testing.TB, n int, adjust ...func(*store.Config)) *Cluster {
 		config := store.Config{
 			Node: node, FS: disk.Folder(filepath.Join(c.dir, node.Name())), BufferBytes: 4 << 30,
 			Ledger: noLedger{}, Peers: c.Client(), Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler),
+			ListStores: func(context.Context) ([]site.Node, error) { return c.Nodes, nil },
 		}
 		for _, change := range adjust {
 			change(&config)
@@ -78,6 +83,9 @@ func (c *Cluster) Restart(i int) {
 		c.t.Fatal(err)
 	}
 	data, users := c.listen(port{i, false}), c.listen(port{i, true})
+	if c.credentials != nil {
+		users = c.credentials.Admitting(tls.NewListener(users, c.credentials.ServerTLS()))
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.Serve(ctx, data, users) })
