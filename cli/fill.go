@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/harness/fill"
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func init() { commands = append(commands, newFillCommand) }
@@ -28,7 +29,8 @@ Exits 0 only if every promise and expectation held.
 
 With no scenario it runs a demonstration of under a minute, sized to this machine.
 With no --dir it works in a temporary folder, which it keeps only if the fill fails.
-On a site, run it on each machine, in any order, with --site and --host.`,
+On a site, run it on each machine, in any order, with --site and --host.
+Add --dir there, since a fill is refused where a run exists that no fill began.`,
 		Example: `  kestrel fill
   kestrel fill reference.yaml --rate 50000 --dir data --report report.json
   kestrel fill --play export/ --menu mine.yaml --rate 2000
@@ -41,13 +43,18 @@ On a site, run it on each machine, in any order, with --site and --host.`,
 			}
 			fallback := fill.Demonstration()
 			if config.Site != nil { // every machine must choose the same
-				fallback = config.Site.Scenario
+				if fallback = config.Site.Scenario; o.dir != "" {
+					fallback.Transfer = nil // which names the site's own destinations
+				}
 			}
 			if config.Scenario, err = readScenario(cmd, args, fallback); err != nil {
 				return err
 			}
 			if _, err := os.Stat(filepath.Dir(reportFile)); err != nil && filepath.Clean(filepath.Dir(reportFile)) != filepath.Clean(config.Dir) {
 				return fmt.Errorf("--report: %w", err)
+			}
+			if config.Place, err = o.rehearsalPlace(config.Place, config.Scenario); err != nil {
+				return err
 			}
 			if err := beam.apply(cmd, o, &config, len(args) == 0); err != nil {
 				return err
@@ -80,6 +87,17 @@ func (o *options) place(host string) (launch.Place, error) {
 	}
 	s, err := o.loadSite()
 	return launch.Place{Site: s, Host: host}, err
+}
+
+// rehearsalPlace keeps a fill that has both --site and --dir apart from the site's own disks and destinations.
+func (o *options) rehearsalPlace(place launch.Place, sc scenario.Scenario) (_ launch.Place, err error) {
+	if place.Site == nil || o.dir == "" {
+		return place, nil
+	}
+	if place.Site, err = sitefile.Load(o.siteFile); err != nil {
+		return place, err
+	}
+	return place, place.Site.RehearseIn(o.dir, sc)
 }
 
 // readScenario reads the file in args, if any, and applies --rate and --seed.

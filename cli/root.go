@@ -128,7 +128,7 @@ func (o *options) loadSite() (*sitefile.File, error) {
 	}
 	s, err := sitefile.Load(o.siteFile)
 	if err == nil && o.dir != "" {
-		s.Dir, err = filepath.Abs(o.dir)
+		err = s.MoveTo(o.dir)
 	}
 	return s, err
 }

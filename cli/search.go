@@ -44,6 +44,9 @@ keep each fill as a run, so give --dir to keep them apart from real data.`,
 				if config.Place, err = o.place(host); err != nil {
 					return err
 				}
+				if config.Place, err = o.rehearsalPlace(config.Place, sc); err != nil {
+					return err
+				}
 				config.Progress = cmd.ErrOrStderr() // It says which machine is awaited.
 			} else if sc.Transfer != nil {
 				return errors.New("each fill of a search is run 1 of a new site, and a destination takes only one site's run 1; take `transfer` out of the scenario, or search on a --site")

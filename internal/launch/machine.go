@@ -41,13 +41,15 @@ type Machine struct {
 
 	janitor  *janitor.Janitor
 	locked   *os.File
-	saving   sync.Mutex  // of the nodes' copy of the site file
-	followed []site.Node // control's nodes in the operator's file, when that copy was made
+	movers   chan struct{} // closed once the movers may start
+	saving   sync.Mutex    // of the nodes' copy of the site file
+	followed []site.Node   // control's nodes in the operator's file, when that copy was made
 }
 
-// Start starts this machine's nodes of s, by running this program again.
+// Start starts this machine's nodes of s, by running this program again. The movers wait for StartMovers.
 func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine, err error) {
 	m := &Machine{Place: place, Layout: s, janitor: sweeper, Own: place.Nodes(s), followed: s.Of(site.Control), Processes: map[site.Node]*supervise.Process{}}
+	m.movers = make(chan struct{})
 	if m.locked, err = place.lock(s); err != nil {
 		return nil, err
 	}
@@ -84,6 +86,9 @@ func Start(place Place, s *sitefile.File, sweeper *janitor.Janitor) (_ *Machine,
 	return m, nil
 }
 
+// StartMovers starts the nodes that copy runs and free them. Call it once.
+func (m *Machine) StartMovers() { close(m.movers) }
+
 func (m *Machine) startNode(n site.Node) error {
 	dir := m.Layout.NodeDir(n)
 	_ = os.MkdirAll(dir, 0o750) // for the log; the node itself says so if it cannot have its folder
@@ -98,8 +103,12 @@ func (m *Machine) startNode(n site.Node) error {
 	if m.Site != nil {
 		args = append(args, "--site", m.File(m.Layout, site.FileName))
 	}
+	var after chan struct{}
+	if n.Role == site.Mover {
+		after = m.movers
+	}
 	process, err := supervise.Start(supervise.Config{
-		Path: program, Args: args, Env: m.environment(n.Role), TimerSlack: timerSlack, Log: filepath.Join(dir, LogName),
+		After: after, Path: program, Args: args, Env: m.environment(n.Role), TimerSlack: timerSlack, Log: filepath.Join(dir, LogName),
 		Watch: func(group int, alive bool) {
 			if m.janitor.Set(janitor.Item{Group: group}, alive); !alive {
 				m.beforeRestart()

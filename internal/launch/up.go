@@ -58,6 +58,7 @@ func Up(ctx context.Context, config UpConfig) (err error) {
 		return err
 	}
 	defer m.Close()
+	m.StartMovers()
 	own, err := credentials.Load(s.Credentials, credentials.Node) // any user's may be revoked
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
@@ -63,6 +64,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	}
 	info := model.RunInfo{
 		Run: r.describe(), Fill: f.Number, OffsetNs: int64(r.offset()), Late: r.unasked(), Lost: f.lost(),
+		Rehearsal: strings.HasPrefix(r.fill.Token, model.RehearsalToken),
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(), MaskExceptions: r.maskExceptions(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
 		Drained: r.drained(), LastClosed: r.LastClosed, CutShortNs: r.cutShortNs(),

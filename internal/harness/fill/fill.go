@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 // rollbackFolder holds the copies for rollbacks. It is deleted at the end, so its name must not be one of the user's.
@@ -91,6 +93,8 @@ type fill struct {
 	// asked means that a request to start the run went unanswered, so the newest
 	// run may be this fill's own.
 	asked bool
+	// siteFile is the text that the nodes' site file had before the fill, if there was such a file.
+	siteFile []byte
 }
 
 // Run takes the fill. An error means that it could not be taken; a fill that
@@ -156,6 +160,9 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 	for _, n := range place.Nodes(s) {
 		f.stale = append(f.stale, metricsFiles(s.NodeDir(n))...)
 	}
+	if f.siteFile, err = os.ReadFile(place.File(s, site.FileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if f.Machine, err = launch.Start(place, s, sweeper); err != nil {
 		return err
 	}
@@ -183,8 +190,12 @@ func (f *fill) take(ctx context.Context) (Result, error) {
 	defer cancel()
 	run, leading, err := f.join(ctx)
 	if err != nil {
+		if f.siteFile != nil { // or else a later `kestrel up` would apply the scenario's policies
+			err = errors.Join(err, durable.WriteFile(f.File(f.Layout, site.FileName), f.siteFile, 0o644))
+		}
 		return Result{}, err
 	}
+	f.StartMovers()
 	f.screen.Say("Control room: %s", web.URL(f.Layout.Of(site.Control)[0])) // only now does it answer
 	f.begin(ctx, run)
 	if leading != f.Name() {

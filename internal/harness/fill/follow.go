@@ -19,7 +19,7 @@ var errLeadSilent = errors.New("the lead is silent")
 // awaitBulletin waits until a lead announces a run that is not over.
 func (f *fill) awaitBulletin(ctx context.Context) (*bulletin, error) {
 	f.screen.Say("Waiting for %s to start the run.", f.Leads()[0])
-	period := f.PollPeriod()
+	period, checked := f.PollPeriod(), false
 	for deadline := time.Now().Add(f.config.StartWait); ; {
 		if f.config.Turn > 0 {
 			_ = f.post(ctx, turnTopic, f.config.Turn) // repeated until the run starts
@@ -32,6 +32,12 @@ func (f *fill) awaitBulletin(ctx context.Context) (*bulletin, error) {
 			return b, nil
 		case time.Now().After(deadline):
 			return nil, errors.Join(fmt.Errorf("%s started no run within %v", f.Leads()[0], f.config.StartWait), err)
+		}
+		if err == nil && !checked {
+			if err = f.refuseRealRuns(ctx); errors.Is(err, errRealRun) {
+				return nil, err
+			}
+			checked = err == nil
 		}
 		pace.Sleep(ctx, jitter(period))
 		if err := errors.Join(f.CheckStarts(), ctx.Err()); err != nil {

@@ -18,7 +18,7 @@ import (
 // machine has been restarted in the middle of it.
 func (f *fill) startOrResume(ctx context.Context) (run model.Run, leading string, err error) {
 	sc, began := f.Layout.Scenario, time.Now()
-	request := userapi.StartRun{Token: rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
+	request := userapi.StartRun{Token: model.RehearsalToken + rand.Text(), Rate: sc.Rate, Block: sc.Block, Beam: sc.Beam, Faults: sc.BoardFaults()}
 	err = f.RetryStart(ctx, f.screen, f.config.StartWait, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {
@@ -73,8 +73,10 @@ func (f *fill) unfinished(ctx context.Context, status model.Status) (run model.R
 }
 
 func (f *fill) startRun(ctx context.Context, status model.Status, request userapi.StartRun) (model.Run, error) {
-	if err := checkUnused(status); err != nil && f.Site != nil {
-		return model.Run{}, err
+	if status.Run != nil {
+		if err := f.refuseRealRuns(ctx); err != nil {
+			return model.Run{}, err
+		}
 	}
 	if !f.asked {
 		if err := f.tidy(ctx, status); err != nil {
@@ -102,18 +104,6 @@ func (f *fill) startRun(ctx context.Context, status model.Status, request userap
 	run, err := f.Control.StartRun(ctx, request)
 	f.asked = errors.Is(err, rpc.ErrUnavailable)
 	return run, err
-}
-
-// checkUnused refuses a site whose last run is no fill's, and is still taking beam or has a backlog that is held.
-func checkUnused(status model.Status) error {
-	switch last := status.Run; {
-	case last == nil || last.Drained || !last.External && len(last.Beam) > 0:
-	case !last.Ended && !last.Stop:
-		return rpc.ErrConflict.With("the site is taking run %d, which no fill began; end it with `kestrel run stop` first", last.Number)
-	case status.Backlog.Held:
-		return rpc.ErrConflict.With("stage two is held with a backlog of run %d, which no fill began; give `kestrel stage2 resume` first", last.Number)
-	}
-	return nil
 }
 
 // tidy undoes what an earlier fill left in force, and is ErrNotReady until that

@@ -25,6 +25,9 @@ const (
 
 // Config describes one process.
 type Config struct {
+	// After, unless it is nil, puts off the first start until it is closed.
+	After <-chan struct{}
+
 	Path string
 	Args []string // from the program's name on
 	Env  []string
@@ -85,6 +88,13 @@ func (p *Process) run() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.config.TimerSlack), 0, 0, 0)
 	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
 	defer close(p.ended)
+	if p.config.After != nil {
+		select {
+		case <-p.config.After:
+		case <-p.closing:
+			return
+		}
+	}
 	for pause := firstPause; ; {
 		pid, err := p.spawn()
 		if errors.Is(err, os.ErrClosed) {

@@ -58,6 +58,9 @@ type Block struct {
 	Freed *Freed `json:"freed,omitempty"`
 }
 
+// RehearsalToken begins the token with which `kestrel fill` starts a run.
+const RehearsalToken = "kestrel-rehearsal:"
+
 // RunInfo is a run and how far it has got. A run is a range of a fill's blocks. Its own
 // block numbers and beam times count from its Start, and IDs go on through the fill.
 type RunInfo struct {
@@ -72,6 +75,8 @@ type RunInfo struct {
 	// Lost marks a run whose records `recover --lose-data` went on without. Its counts are zero because they are not
 	// known. The run may well have had events.
 	Lost bool `json:"lost,omitempty"`
+	// Rehearsal marks the runs of a fill that `kestrel fill` began.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// CutShortNs is the beam time before the run's stop for which no feeder has been heard. Nobody knows how many
 	// collisions it had.
 	CutShortNs int64 `json:"cut_short_ns,omitempty"`
