@@ -26,6 +26,7 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
+			"proto/model": "A run says whether a rehearsal began it.",
 		},
 	},
 	// The next site version goes here.
