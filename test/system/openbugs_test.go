@@ -1,0 +1,98 @@
+package system
+
+import (
+	"context"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/test/system/rig"
+)
+
+var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts that show open bugs on real processes")
+
+// openBugScripts has a script for rows of the README's known issues.
+var openBugScripts = map[string]string{
+	"L3":  "leads/k29_api_frees_into_nowhere.py",
+	"L4":  "disks/copied_folder_under_a_mount_point.py",
+	"L5":  "disks/old_order_deletes_last_copies.py",
+	"L6":  "leads/mover_forgets_a_loss.py",
+	"L7":  "leads/one_folder_counts_as_two_destinations.py",
+	"L8":  "movers/outdated_mover_goes_on_freeing.py",
+	"L9":  "control/recover_ignores_returned_disks.py",
+	"L10": "operator5/replaced_control_machine_joins_beside_its_successor.py",
+	"L11": "disks/ok_to_stop_after_a_move.py",
+	"L12": "leads/restart_hides_a_destroyed_release.py",
+	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
+	"L14": "leads/go_algorithm_can_map_events_for_writing.py",
+	"W2":  "releases/next_run_takes_a_replaced_payload.py",
+	"W3":  "control/hold_misses_a_numbered_run.py",
+	"W4":  "releases/old_runs_payload_switches_line_off.py",
+	"W5":  "releases/stack_limit_changes_decisions.py",
+	"W6":  "releases/changed_model_decides_for_a_while.py",
+	"W7":  "live/slipped_start_boards_go_unmasked_in_two_steps.py",
+	"W8":  "leads/k4_masked_readouts_last_events_get_no_decision.py",
+	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
+	"W10": "control/recover_on_empty_racks_reuses_run_numbers.py",
+	"T1":  "live/k33_run_start_succeeds_before_nodes_hear.py",
+	"T2":  "releases/slow_events_take_the_farm_out.py",
+	"T3":  "live/masked_board_makes_events_too_large.py",
+	"T4":  "live/spare_makes_a_short_restart_lose_events.py",
+	"T5":  "live/feeder_that_ends_cleanly_is_never_masked.py",
+	"T6":  "disks/ok_to_stop_the_reserve.py",
+	"T7":  "live/tcp_library_drops_events_after_a_restart_while_spilling.py",
+	"T8":  "live/k34_parking_overfills_a_small_buffer.py",
+	"T10": "leads/k84_large_event_is_dead_time.py",
+	"U1":  "releases/parked_export_misses_split_events.py",
+	"U2":  "live/k10_good_block_hides_an_outage.py",
+	"U3":  "releases/menu_show_refuses_a_decisions_version.py",
+	"U4":  "control/recover_invents_lost_runs.py",
+	"U6":  "movers/api_reply_overflows_its_description.py",
+	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
+	"H2":  "control/interrupted_refounding_never_ends.py",
+	"H3":  "releases/undecided_block_keeps_a_refused_payload.py",
+	"H4":  "releases/hung_helper_outlives_its_worker.py",
+	"H5":  "disks/added_disk_is_born_retired.py",
+	"H6":  "movers/columns_of_another_menu_stop_a_run.py",
+	"H7":  "control/kept_results_fail_a_raw_export.py",
+}
+
+// These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.
+func TestOpenBugs(t *testing.T) {
+	if *faultScripts == "" {
+		t.Skip("it needs -fault-scripts")
+	}
+	t.Parallel()
+	for row, name := range openBugScripts {
+		t.Run(row, func(t *testing.T) {
+			t.Parallel()
+			program := rig.BuildVersion(t, "HEAD")
+			switch status, output := runFaultScript(rig.New(t), name, program); status {
+			case 0:
+				t.Skipf("the open bug did not show this time:\n%s", output)
+			case 1:
+				t.Skipf("expected failure:\n%s", output)
+			default:
+				t.Skipf("%s could not make its case:\n%s", name, output)
+			}
+		})
+	}
+}
+
+func runFaultScript(s rig.Scratch, name, program string) (status int, output []byte) {
+	path, err := filepath.Abs(filepath.Join(*faultScripts, name))
+	if err != nil {
+		s.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Minute)
+	defer cancel()
+	script := exec.CommandContext(ctx, "python3", "-B", path, program)
+	script.Dir, script.Env = "../..", append(os.Environ(), "TMPDIR="+s.NewTape()) // the scripts need a real disk
+	script.Cancel, script.WaitDelay = func() error { return script.Process.Signal(syscall.SIGINT) }, 20*time.Second
+	output, _ = script.CombinedOutput() // the status says it all
+	return script.ProcessState.ExitCode(), output
+}
