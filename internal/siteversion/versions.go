@@ -26,7 +26,8 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
-			"proto/model": "A run says whether a rehearsal began it.",
+			"proto/nodeapi": "A mover reports the blocks whose files a destination has lost.",
+			"proto/model":   "A run's record at a destination lists the blocks whose files are lost. A run says whether a rehearsal began it.",
 		},
 	},
 	// The next site version goes here.
