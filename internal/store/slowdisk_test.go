@@ -83,6 +83,7 @@ func TestSpentSegmentsAreDeletedLateOnlyWhileTheBeamWaitsAndThereIsRoom(t *testi
 				if now := time.Now(); now.Sub(began) <= c.beamLasts {
 					s.throttle.liveSync(now.Add(-chorePeriod), now.Add(-c.syncTakes), now)
 				}
+				s.renewOrders(time.Now())
 				if p.check(s.deleteDoomed(p.ctx)); !s.files.Has(spent[0]) {
 					break
 				}

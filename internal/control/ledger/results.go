@@ -62,6 +62,14 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: err.Error()}, now)
 		return err
 	}
+	output := &seg{}
+	for _, st := range stores {
+		output.copies = append(output.copies, replica{store: st, seen: st.inventory})
+	}
+	if output.safeOn(twoRacks) != proven {
+		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: "a store of its output is silent, or has a faulty disk"}, now)
+		return rpc.ErrLeaseLost
+	}
 	re.leases.end(held)
 	if held.seg != nil && held.seg.Salvage != nil { // it may have been read before some of the damage
 		for i, p := range held.seg.Salvage.Spoiled {

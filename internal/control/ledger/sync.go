@@ -288,6 +288,9 @@ func (sy *storeSync) finishInventory(st *store, unconfirmedPages []uint64) {
 			missing = append(missing, s)
 		}
 	}
+	if len(missing) > 0 {
+		sy.members.withdrawDeletions()
+	}
 	for _, s := range missing {
 		sy.segments.forgetCopy(s, st)
 	}
@@ -330,6 +333,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
+	st.endWithdrawn()
 	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.Safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
 	reply.Emptied = st.Emptied
 	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })
