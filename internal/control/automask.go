@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -32,6 +34,14 @@ func (l *leader) reportBoards(c caller, report nodeapi.BoardReport) (orders *mod
 
 // deadAtStartAfter is how long a readout must have been silent for a fill to start without it. It outlasts a restart.
 const deadAtStartAfter = 20 * time.Second
+
+// lacksOnlyNodes reports whether the ledger would start a fill for a request if the nodes were ready. It changes nothing.
+// No board may be masked for a start that is then refused for what it asks.
+func lacksOnlyNodes(lg *ledger.Ledger, who string, request userapi.StartRun, now time.Time) bool {
+	trial := errors.New("only a trial")
+	_, err := lg.StartRun(who, request, trial, now)
+	return errors.Is(err, trial)
+}
 
 // withoutMaskable leaves the dead readouts out of the members that a fill's start waits for, if the site's auto_mask may mask
 // them all.

@@ -62,6 +62,7 @@ func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.T
 	for i, p := range r.pulses(members) {
 		m, name := members[i], members[i].Node.Name()
 		role, ready := byRole[m.Node.Role], m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) && p.Ready
+		ready = ready && (m.Node.Role != site.Readout || !r.late(p, now))
 		if role == nil {
 			continue
 		} else if ready {
