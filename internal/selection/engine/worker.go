@@ -32,10 +32,6 @@ type Worker struct {
 	placed   []uint32  // each request's index, by event and instance
 	warm     []bool    // by instance, whether it has been given a request
 	round    Round
-
-	replacementTime time.Duration
-	left            *DeathError // not nil while it is LeftBehind; the watch's lock guards it
-	replied         bool        // to the last round
 }
 
 func (w *Worker) attach(ctx context.Context, arena *Arena) (err error) {
@@ -101,7 +97,7 @@ func (w *Worker) Close() {
 	_ = unix.Munmap(w.memory) // it fails only if nothing was mapped
 }
 
-// DeathError says that a worker died during a round, or was LeftBehind.
+// DeathError says that a worker died during a round.
 type DeathError struct {
 	Death Death
 	// Events has the places in the batch of the events that the worker was on. It is empty if no event is to blame.
@@ -110,15 +106,6 @@ type DeathError struct {
 	Tag int
 	// Exit is how the process ended, if that is known.
 	Exit error
-	// Reading means that a worker which was LeftBehind may still read the batch's events. Otherwise it is in a set-up, and
-	// its Answers so far may be taken.
-	Reading bool
-}
-
-func (e *DeathError) blame(call []request) {
-	for _, r := range call {
-		e.Events, e.Tag = append(e.Events, r.event), r.tag
-	}
 }
 
 func (e *DeathError) Error() string { return fmt.Sprint("a judging process died: ", e.Exit) }
@@ -129,7 +116,9 @@ var errGarbled = errors.New("an algorithm has overwritten the memory that it sha
 func (w *Worker) died() *DeathError {
 	e := &DeathError{Death: w.process.death()}
 	if e.Exit = w.process.exit; e.Death != Frozen && e.Death != Dismissed {
-		e.blame(w.running())
+		for _, r := range w.running() {
+			e.Events, e.Tag = append(e.Events, r.event), r.tag
+		}
 	}
 	return e
 }
@@ -147,18 +136,10 @@ func (w *Worker) running() []request {
 func (w *Worker) task() task {
 	settingUp, call := w.exchange.SettingUp.Load() != 0, w.running()
 	t := task{progress: w.exchange.Progress.Load(), hangsAt: w.engine.limits.Event * time.Duration(max(len(call), 1))}
-	switch {
-	case settingUp:
-		t.hangsAt, t.leaveAt = w.engine.limits.SetUp, stateLooks*watchPeriod
-	case w.left != nil:
-		t.setAsideAt = w.replacementTime
-	case len(call) > 0 && w.round.SetAsideAt != nil:
-		if t.leaveAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call), call[0].first); t.leaveAt > 0 {
-			t.setAsideAt = max(t.leaveAt, w.replacementTime)
-		}
-	}
-	if t.leaveAt > 0 && w.round.MayLeave && w.left == nil {
-		t.leave = func() { w.leave(call) }
+	if settingUp {
+		t.hangsAt = w.engine.limits.SetUp
+	} else if len(call) > 0 && w.round.SetAsideAt != nil {
+		t.setAsideAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call), call[0].first)
 	}
 	return t
 }

@@ -33,16 +33,14 @@ type job struct {
 	abandoned atomic.Bool
 
 	// The pool's lock guards these.
-	todo       []int // the events that no lane has
-	singly     []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
-	events     int
-	wanted     int // lanes
-	lanes      []*lane
-	deaths     int
-	err        error
-	finished   bool
-	stragglers int    // workers that its lanes have left behind, and that may still read its events
-	giveBack   func() // unless nil, ends the loan of its memory
+	todo     []int // the events that no lane has
+	singly   []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
+	events   int
+	wanted   int // lanes
+	lanes    []*lane
+	deaths   int
+	err      error
+	finished bool
 
 	// results guards these, and the caller's memory that the batch refers to.
 	results sync.RWMutex
@@ -78,20 +76,17 @@ func (p *Pool) spread(j *job) (ready bool) {
 	return j.plan.has(func(c *crew) bool { return c.alive > 0 })
 }
 
-// leave abandons whatever is left of a job. A worker whose event may have been overwritten must be set up again. So it gets
-// time to finish its current event, or else the job's memory is borrowed for it.
+// leave abandons whatever is left of a job. It gives the workers a moment to finish their current events, because a
+// worker whose event may have been overwritten must set that algorithm up again.
 func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 	p.mu.Lock()
 	j.abandoned.Store(true)
 	j.eachWorker((*engine.Worker).Stop)
 	p.settle(j)
-	finished, err, replacement := j.finished, j.err, j.replacementTime()
+	finished, err := j.finished, j.err
 	p.mu.Unlock()
-	costly := replacement > setAsideLimit
 	if grace := leavingGrace; !finished {
-		if costly && j.Borrow == nil {
-			grace = replacement
-		} else if !costly && len(j.Menu.Releases()) > 0 { // its calls may be long
+		if len(j.Menu.Releases()) > 0 { // its calls may be long, and its set-ups far longer
 			grace = setAsideLimit
 		}
 		select {
@@ -100,11 +95,7 @@ func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 		}
 	}
 	p.mu.Lock()
-	if j.stragglers > 0 || costly && j.Borrow != nil && j.isRead() {
-		j.giveBack = j.Borrow()
-	} else {
-		j.eachWorker((*engine.Worker).Overwritten)
-	}
+	j.eachWorker((*engine.Worker).Overwritten)
 	j.plan.users--
 	p.mu.Unlock()
 	j.results.Lock()
@@ -185,7 +176,7 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 			j.todo = append(j.todo, l.entries[at].index)
 		}
 	}
-	if death != nil && len(death.Events) == 0 && !slices.Contains([]engine.Death{engine.Frozen, engine.Dismissed, engine.LeftBehind}, death.Death) {
+	if death != nil && len(death.Events) == 0 && death.Death != engine.Frozen && death.Death != engine.Dismissed {
 		if j.deaths++; j.deaths > maxBlamelessDeaths+p.config.Workers {
 			j.err = errKeepDying
 		}
@@ -195,15 +186,10 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 		return true
 	}
 	for i, w := range l.workers {
-		if w == l.straggler {
-			p.awaitStraggler(j, j.plan.crews[i], w, death.Reading)
-		} else {
-			j.plan.crews[i].takeBack(w)
-		}
+		j.plan.crews[i].takeBack(w)
 	}
 	j.lanes = slices.DeleteFunc(j.lanes, func(other *lane) bool { return other == l })
-	l.job, l.straggler, l.workers, p.lanes = nil, nil, l.workers[:0], append(p.lanes, l)
-	j.endLoan()
+	l.job, l.workers, p.lanes = nil, l.workers[:0], append(p.lanes, l)
 	p.settle(j)
 	p.assign()
 	return false
