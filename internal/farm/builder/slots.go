@@ -2,6 +2,8 @@ package builder
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -13,16 +15,24 @@ import (
 	"valmont.example/kestrel/internal/util/hugepage"
 )
 
+const (
+	usualSlots = timing.Depth + 1 // a cancelled slice may linger
+	// reserveSlots stand in for slots that are lent to workers which their slices have left behind. They are untouched until then.
+	reserveSlots = 4
+)
+
 // slot is one slice's memory, in the arena that the judging processes can read.
 type slot struct {
 	from, to int
 	scratch  Scratch
+	holders  int // its slice, and each loan; the lock of slots guards it
 }
 
 // slots hands out the slot that was used last, which is likeliest to be in cache.
 type slots struct {
 	arena *engine.Arena
-	count *semaphore.Weighted
+	count *semaphore.Weighted // of the slices that have a slot
+	held  *semaphore.Weighted // of the slots that are not free
 	mu    sync.Mutex
 	free  []*slot
 }
@@ -30,16 +40,18 @@ type slots struct {
 // newSlots makes room for slices of up to sliceBytes, with as much again for
 // uneven events and refetching. Only what usual slices need is touched, and so paid for.
 func newSlots(sliceBytes, usualBytes int) (*slots, error) {
-	const count = timing.Depth + 1 // a cancelled slice may linger
+	const count = usualSlots
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
-	arena, err := engine.NewArena(count * size)
+	reserve := max(0, min(reserveSlots, math.MaxInt32/size-count))
+	arena, err := engine.NewArena((count + reserve) * size)
 	if err != nil {
 		return nil, err
 	}
-	s := &slots{arena: arena, count: semaphore.NewWeighted(count)}
-	for i := range count {
-		s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size})
-		arena.Populate(i*size, usualBytes+usualBytes/8)
+	s := &slots{arena: arena, count: semaphore.NewWeighted(count), held: semaphore.NewWeighted(int64(count + reserve))}
+	for i := count + reserve - 1; i >= 0; i-- {
+		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < count {
+			arena.Populate(i*size, usualBytes+usualBytes/8)
+		}
 	}
 	return s, nil
 }
@@ -48,10 +60,14 @@ func (s *slots) take(ctx context.Context) (*slot, error) {
 	if err := s.count.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	if err := s.held.Acquire(ctx, 1); err != nil {
+		s.count.Release(1)
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	taken := s.free[len(s.free)-1]
-	s.free = s.free[:len(s.free)-1]
+	s.free, taken.holders = s.free[:len(s.free)-1], 1
 	return taken, nil
 }
 
@@ -61,10 +77,30 @@ func (s *slots) room(in *slot) Room {
 }
 
 func (s *slots) give(taken *slot) {
-	s.mu.Lock()
-	s.free = append(s.free, taken)
-	s.mu.Unlock()
+	s.letGo(taken)
 	s.count.Release(1)
+}
+
+// lend keeps a slot that has been taken from any further slice, until giveBack is called.
+func (s *slots) lend(taken *slot) (giveBack func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken.holders++
+	return func() { s.letGo(taken) }
+}
+
+func (s *slots) letGo(taken *slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if taken.holders--; taken.holders > 0 {
+		return
+	}
+	at := len(s.free)
+	if taken.from >= usualSlots*(taken.to-taken.from) { // a reserve is not on huge pages, so it is used last
+		at = 0
+	}
+	s.free = slices.Insert(s.free, at, taken)
+	s.held.Release(1)
 }
 
 // UsualSliceBytes is the largest slice that a builder with so many workers gets while the site keeps up. A slice then

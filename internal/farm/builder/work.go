@@ -25,6 +25,7 @@ type work struct {
 	menuText []byte     // if the setup carries it
 	menu     *menu.Menu // nil for dead time under a menu that is not held
 	slot     *slot      // while it has one
+	tableAt  int        // the place in the arena of the job's offsets
 	prober   *prober
 	probe    *probe // that is made beside this slice, or nil
 }
@@ -46,7 +47,7 @@ func (w *work) run(connected, building context.Context, entered func(wire.Stage)
 			entered(w.Next(w.now(), err))
 			return err
 		}
-		room = w.slots.room(w.slot)
+		room, w.tableAt = w.slots.room(w.slot), w.slot.from
 	}
 	for stage := w.Begin(w.now(), room, w.startBoards()); ; stage = w.Next(w.now(), err) {
 		switch entered(stage); stage {
@@ -78,6 +79,21 @@ func (w *work) freeSlot() {
 	}
 }
 
+// lendSlot leaves the slice's events as they are, for a worker that is still reading one. A further step only adds
+// fragments, but it changes the offsets, so it gets a copy of those.
+func (w *work) lendSlot() (giveBack func()) {
+	if j := &w.Job; w.Partly {
+		if at := (j.To - 4*len(j.Offsets)) &^ 63; at < j.From {
+			j.To = j.From // the further step finds the slice too large
+		} else {
+			copied := w.slots.arena.Offsets(at, len(j.Offsets))
+			copy(copied, j.Offsets)
+			j.Offsets, j.To, w.tableAt = copied, at, at
+		}
+	}
+	return w.slots.lend(w.slot)
+}
+
 func (w *work) judge(ctx context.Context) error {
 	inTime, cancel := ctx, func() {}
 	if w.JudgeFor > 0 {
@@ -86,7 +102,7 @@ func (w *work) judge(ctx context.Context) error {
 	defer cancel()
 	batch := judge.Batch{
 		Menu: w.menu, Setting: w.Setting, Fill: w.Job.Fill, Boards: w.Boards(), Partly: w.Partly, Asked: w.Asked,
-		OffsetsAt: w.slot.from, Skip: w.Skip, Progress: &w.Judged,
+		OffsetsAt: w.tableAt, Skip: w.Skip, Progress: &w.Judged, Borrow: w.lendSlot,
 	}
 	batch.IDs = make([]uint64, len(w.Outcomes))
 	for i := range batch.IDs {

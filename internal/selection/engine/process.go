@@ -43,6 +43,7 @@ type process struct {
 	socket   *net.UnixConn
 	profiler *profiler.Helper // nil unless the process runs this very executable
 	output   *output          // nil if the process was forked
+	began    time.Time
 	exited   chan struct{}
 	exit     error         // how it ended, if that is known; set before exited is closed
 	killedAs atomic.Uint32 // the Death for which Kestrel has killed it, if Kestrel has
@@ -112,7 +113,7 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &process{exited: make(chan struct{})}
+	p := &process{began: time.Now(), exited: make(chan struct{})}
 	cmd.ExtraFiles = make([]*os.File, 2)
 	if p.socket, cmd.ExtraFiles[0], err = newSocket(); err != nil {
 		return nil, err
@@ -191,7 +192,7 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	}
 	err = p.command(life, limit, boundary.Fork, 0, other)
 	closeFiles(other)
-	child := &process{socket: socket, exited: make(chan struct{})}
+	child := &process{socket: socket, began: time.Now(), exited: make(chan struct{})}
 	var pid, handle int
 	if err == nil {
 		stop := context.AfterFunc(life, func() { _ = socket.SetReadDeadline(time.Now()) })

@@ -113,12 +113,15 @@ type Round struct {
 	Singly bool
 	// SetAsideAt, unless it is nil, may give one call of an algorithm a lower limit than its release's. It returns 0 for none.
 	// first means that the worker has not run the algorithm before, which may then have caches to fill.
+	// The worker is ended only once the call has also taken its ReplacementTime.
 	SetAsideAt func(algorithm string, events int, first bool) time.Duration
+	// MayLeave lets the round leave the worker behind, if it lives past that limit or is slow to set an algorithm up afresh.
+	MayLeave bool
 	// Working, unless it is nil, is called every few hundredths of a second while the worker gets on.
 	Working func()
 }
 
-// Run has the worker compute all that has been asked. Unless Run returns nil, the worker is dead.
+// Run has the worker compute all that has been asked. Unless Run returns nil, the worker is dead or LeftBehind.
 func (w *Worker) Run(r Round) *DeathError {
 	w.round = r
 	w.post()
@@ -127,7 +130,9 @@ func (w *Worker) Run(r Round) *DeathError {
 	if err == nil {
 		_, err = w.reply.Read(w.signal[:])
 	}
-	if w.process.watch.end(); err != nil {
+	if left := w.endRound(err == nil); left != nil {
+		return left
+	} else if err != nil {
 		return w.died()
 	}
 	if !w.answersAreSound() {

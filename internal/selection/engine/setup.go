@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -57,6 +58,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 		return nil, cmp.Or(e.Err(), ctx.Err(), err)
 	}
 	e.started.Store(true)
+	w.replacementTime = time.Since(p.began)
 	return w, nil
 }
 

@@ -20,18 +20,19 @@ const (
 	stateLooks = 4
 )
 
-// Death is how a process ended.
+// Death is how a process ended, or why a round went on without it.
 type Death uint8
 
 // These are the deaths.
 const (
-	Alive     Death = iota
-	Crashed         // by itself
-	Hung            // at its release's limit
-	SetAside        // at the lower limit that its round had
-	Killed          // from outside, or for want of memory
-	Frozen          // it was stopped from outside, so its events are not to blame
-	Dismissed       // it was no longer wanted, so its events are not to blame
+	Alive      Death = iota
+	Crashed          // by itself
+	Hung             // at its release's limit
+	SetAside         // at the lower limit that its round had
+	Killed           // from outside, or for want of memory
+	Frozen           // it was stopped from outside, so its events are not to blame
+	Dismissed        // it was no longer wanted, so its events are not to blame
+	LeftBehind       // it lives, but held up its round; see [Worker.CatchUp]
 )
 
 // task is what a process is doing, as the watchdog sees it. Limits are never in wall time, which also passes while a node
@@ -40,6 +41,8 @@ type task struct {
 	progress   uint64 // changes whenever the process gets further
 	hangsAt    time.Duration
 	setAsideAt time.Duration // 0 if there is no such limit
+	leaveAt    time.Duration
+	leave      func() // unless nil, is called at leaveAt
 }
 
 // watch is the watchdog's view of one process.
@@ -124,6 +127,8 @@ func (w *watcher) look(p *process) (busy bool) {
 		p.kill(Hung)
 	case s.used >= t.setAsideAt && t.setAsideAt > 0:
 		p.kill(SetAside)
+	case s.used >= t.leaveAt && t.leave != nil:
+		t.leave()
 	}
 	return true
 }

@@ -32,6 +32,10 @@ type Worker struct {
 	placed   []uint32  // each request's index, by event and instance
 	warm     []bool    // by instance, whether it has been given a request
 	round    Round
+
+	replacementTime time.Duration
+	left            *DeathError // not nil while it is LeftBehind; the watch's lock guards it
+	replied         bool        // to the last round
 }
 
 func (w *Worker) attach(ctx context.Context, arena *Arena) (err error) {
@@ -97,7 +101,7 @@ func (w *Worker) Close() {
 	_ = unix.Munmap(w.memory) // it fails only if nothing was mapped
 }
 
-// DeathError says that a worker died during a round.
+// DeathError says that a worker died during a round, or was LeftBehind.
 type DeathError struct {
 	Death Death
 	// Events has the places in the batch of the events that the worker was on. It is empty if no event is to blame.
@@ -106,6 +110,15 @@ type DeathError struct {
 	Tag int
 	// Exit is how the process ended, if that is known.
 	Exit error
+	// Reading means that a worker which was LeftBehind may still read the batch's events. Otherwise it is in a set-up, and
+	// its Answers so far may be taken.
+	Reading bool
+}
+
+func (e *DeathError) blame(call []request) {
+	for _, r := range call {
+		e.Events, e.Tag = append(e.Events, r.event), r.tag
+	}
 }
 
 func (e *DeathError) Error() string { return fmt.Sprint("a judging process died: ", e.Exit) }
@@ -116,9 +129,7 @@ var errGarbled = errors.New("an algorithm has overwritten the memory that it sha
 func (w *Worker) died() *DeathError {
 	e := &DeathError{Death: w.process.death()}
 	if e.Exit = w.process.exit; e.Death != Frozen && e.Death != Dismissed {
-		for _, r := range w.running() {
-			e.Events, e.Tag = append(e.Events, r.event), r.tag
-		}
+		e.blame(w.running())
 	}
 	return e
 }
@@ -136,10 +147,18 @@ func (w *Worker) running() []request {
 func (w *Worker) task() task {
 	settingUp, call := w.exchange.SettingUp.Load() != 0, w.running()
 	t := task{progress: w.exchange.Progress.Load(), hangsAt: w.engine.limits.Event * time.Duration(max(len(call), 1))}
-	if settingUp {
-		t.hangsAt = w.engine.limits.SetUp
-	} else if len(call) > 0 && w.round.SetAsideAt != nil {
-		t.setAsideAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call), call[0].first)
+	switch {
+	case settingUp:
+		t.hangsAt, t.leaveAt = w.engine.limits.SetUp, stateLooks*watchPeriod
+	case w.left != nil:
+		t.setAsideAt = w.replacementTime
+	case len(call) > 0 && w.round.SetAsideAt != nil:
+		if t.leaveAt = w.round.SetAsideAt(w.engine.instances[call[0].instance].Name, len(call), call[0].first); t.leaveAt > 0 {
+			t.setAsideAt = max(t.leaveAt, w.replacementTime)
+		}
+	}
+	if t.leaveAt > 0 && w.round.MayLeave && w.left == nil {
+		t.leave = func() { w.leave(call) }
 	}
 	return t
 }

@@ -34,13 +34,18 @@ type Batch struct {
 	// Progress, unless nil, rises every few hundredths of a second while workers
 	// are on this batch or on those ahead of it.
 	Progress *atomic.Uint64
+	// Borrow, unless nil, lets Judge return while a worker that is slow to replace still reads an event. Judge then calls it
+	// first. The batch's offsets and fragments must stay as they are until giveBack is called, from any goroutine.
+	// Without Borrow, Judge waits for such a worker for as long as a replacement would take.
+	Borrow func() (giveBack func())
 
-	alone    bool                        // its worker has done nothing else, and gets its full time
-	repeated bool                        // the events have been counted before
-	fatal    parcel.Set                  // instances that fail without running
-	examine  []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
-	onProbe  func(longest time.Duration) // unless nil, gets the time of each judgement alone
-	onResult func(i int, r *result)
+	alone      bool                        // it has a worker to itself, and gets its full time
+	usedWorker bool                        // that worker has judged other events, so its failures count for nothing
+	repeated   bool                        // the events have been counted before
+	fatal      parcel.Set                  // instances that fail without running
+	examine    []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
+	onProbe    func(longest time.Duration) // unless nil, gets the time of each judgement alone
+	onResult   func(i int, r *result)
 }
 
 // judgesWhole reports whether the batch's events are judged with all the boards that they will ever have.

@@ -24,7 +24,7 @@ type crew struct {
 	life   context.Context // its cause says why the crew has ended
 	end    context.CancelCauseFunc
 	plans  int
-	alive  int
+	alive  int // leaves out those that a batch has left behind
 	// established means that the crew has had all its workers. It then counts as set up, even while they keep dying.
 	established bool
 	emptiedAt   time.Time // when its last worker died
@@ -104,12 +104,16 @@ func (p *Pool) employ(c *crew, w *engine.Worker) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if c.alive--; c.alive == 0 {
-		c.emptiedAt = time.Now()
-	}
-	if at := slices.Index(c.idle, w); at >= 0 { // otherwise a lane has it, and will give it to takeBack
+	c.countOut()
+	if at := slices.Index(c.idle, w); at >= 0 { // otherwise it is yet to be given to takeBack
 		c.idle = slices.Delete(c.idle, at, at+1)
 		w.Close()
+	}
+}
+
+func (c *crew) countOut() {
+	if c.alive--; c.alive == 0 {
+		c.emptiedAt = time.Now()
 	}
 }
 

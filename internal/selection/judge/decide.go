@@ -141,7 +141,7 @@ func (l *lane) publish() {
 	}
 	for _, at := range finished {
 		i, r := l.entries[at].index, &l.entries[at].result
-		if (r.death != engine.Alive || len(r.failures) > 0) && l.incomplete(&j.Batch, i) {
+		if (r.death != engine.Alive || len(r.failures) > 0) && (j.usedWorker || l.incomplete(&j.Batch, i)) {
 			r.failures = nil
 		} else if r.death != engine.Alive {
 			l.measures.recordDeath(r, &j.Batch)

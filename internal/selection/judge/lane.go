@@ -18,6 +18,7 @@ type lane struct {
 	*Pool
 	job       *job
 	workers   []*engine.Worker // one from each of the plan's crews
+	straggler *engine.Worker   // the one of them that it has left behind, if any
 	evaluator *menu.Evaluator
 	singly    bool
 	entries   []entry
@@ -71,13 +72,18 @@ func (l *lane) work() {
 }
 
 func (l *lane) judgeEntries() *engine.DeathError {
-	round := engine.Round{Singly: l.singly, SetAsideAt: l.setAsideAt, Working: l.showProgress}
+	round := engine.Round{Singly: l.singly, SetAsideAt: l.setAsideAt, MayLeave: l.job.Borrow != nil, Working: l.showProgress}
 	for l.evaluate(); len(l.pending) > 0 && !l.job.abandoned.Load(); l.evaluate() {
 		for _, w := range l.workers {
 			if !w.Asked() {
 				continue
 			}
 			if death := w.Run(round); death != nil {
+				if death.Death == engine.LeftBehind {
+					if l.straggler = w; !death.Reading {
+						l.setFailuresAside(w)
+					}
+				}
 				l.blame(death)
 				return death
 			}
@@ -124,12 +130,13 @@ func (l *lane) evaluate() {
 func (l *lane) blame(death *engine.DeathError) {
 	if death.Death == engine.Dismissed {
 		return
+	} else if death.Death != engine.LeftBehind {
+		l.config.Metrics.Counter("judge_deaths").Add(1)
 	}
-	l.config.Metrics.Counter("judge_deaths").Add(1)
 	if death.Death == engine.Hung && len(death.Events) > 0 {
 		l.limits.noteHang(l.job.Menu.Algorithms[l.job.Menu.AlgorithmOf(death.Tag)].Name)
 	}
-	if len(death.Events) == 1 {
+	if len(death.Events) == 1 && slices.Contains(l.pending, death.Events[0]) {
 		blamed := death.Events[0]
 		l.entries[blamed].result = result{outcome: parcel.Outcome{Reason: parcel.Suspect}, death: death.Death, culprit: death.Tag}
 		l.pending, l.finished = slices.DeleteFunc(l.pending, func(at int) bool { return at == blamed }), append(l.finished, blamed)

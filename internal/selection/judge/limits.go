@@ -9,7 +9,7 @@ import (
 
 const (
 	// setAsideLimit replaces a release's limit for one event where other events are waiting. The event becomes Suspect, and
-	// gets its full time later, alone. The limit is several times what starting a new worker costs.
+	// gets its full time later, alone. Its worker is ended then only if a new one starts sooner than this.
 	setAsideLimit = 100 * time.Millisecond
 	// A hang makes stage two set that algorithm's slow events aside for this long.
 	hangMemory = time.Minute

@@ -68,6 +68,7 @@ type Pipeline struct {
 
 	waiting atomic.Bool
 	pool    *Pool
+	trials  trials
 	chunks  []chunk // a ring
 	next    int
 }
@@ -118,7 +119,12 @@ func NewPipelines(config PoolConfig, chunksOfEach ...int) (_ *Pipelines, err err
 }
 
 // Close ends the workers. No pipeline may be in use.
-func (ps *Pipelines) Close() error { return errors.Join(ps.Pool.Close(), ps.Pool.config.Arena.Close()) }
+func (ps *Pipelines) Close() error {
+	for _, p := range ps.All {
+		p.trials.close()
+	}
+	return errors.Join(ps.Pool.Close(), ps.Pool.config.Arena.Close())
+}
 
 func (c *chunk) empty() {
 	c.IDs, c.Skip, c.out, c.judged = c.IDs[:0], c.Skip[:0], c.out[:0], c.judged[:0]
@@ -201,7 +207,7 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 		for i := range c.out {
 			j := &c.judged[i]
 			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
-				j.Outcome, j.Fatal, err = judgeAlone(ctx, p.pool.config, c.part(i, i+1), &j.Panicked)
+				j.Outcome, j.Fatal, err = p.trials.judge(ctx, p.pool.config, c.part(i, i+1), &j.Panicked)
 			}
 		}
 		c.done <- err

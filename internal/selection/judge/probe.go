@@ -14,7 +14,7 @@ import (
 const (
 	// probeMemory is how soon a suspect must follow the last to be probed.
 	probeMemory = 20 * time.Second
-	// longestProbePause leaves a hang's probes a fifth of one core.
+	// longestProbePause leaves a hang's probes a fifth of one core. Probes that need a long set-up get no more.
 	longestProbePause = 8 * time.Second
 )
 
@@ -52,11 +52,13 @@ func (p *Pool) runProbes() {
 			if time.Since(since) > probeMemory {
 				pause = 0
 			} else {
+				began := time.Now()
 				if err := p.try(next); err != nil && p.closed.Err() == nil {
 					slog.Warn("cannot try a suspect alone", "error", err)
 				}
+				longest := max(longestProbePause, 4*time.Since(began))
 				pace.Sleep(p.closed, pause)
-				pause = min(2*pause+time.Second, longestProbePause)
+				pause = min(2*pause+time.Second, longest)
 			}
 			p.probes.wanted.Store(true)
 		}

@@ -33,14 +33,16 @@ type job struct {
 	abandoned atomic.Bool
 
 	// The pool's lock guards these.
-	todo     []int // the events that no lane has
-	singly   []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
-	events   int
-	wanted   int // lanes
-	lanes    []*lane
-	deaths   int
-	err      error
-	finished bool
+	todo       []int // the events that no lane has
+	singly     []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
+	events     int
+	wanted     int // lanes
+	lanes      []*lane
+	deaths     int
+	err        error
+	finished   bool
+	stragglers int    // workers that its lanes have left behind, and that may still read its events
+	giveBack   func() // unless nil, ends the loan of its memory
 
 	// results guards these, and the caller's memory that the batch refers to.
 	results sync.RWMutex
@@ -76,17 +78,20 @@ func (p *Pool) spread(j *job) (ready bool) {
 	return j.plan.has(func(c *crew) bool { return c.alive > 0 })
 }
 
-// leave abandons whatever is left of a job. It gives the workers a moment to finish their current events, because a
-// worker whose event may have been overwritten must set that algorithm up again.
+// leave abandons whatever is left of a job. A worker whose event may have been overwritten must be set up again. So it gets
+// time to finish its current event, or else the job's memory is borrowed for it.
 func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 	p.mu.Lock()
 	j.abandoned.Store(true)
 	j.eachWorker((*engine.Worker).Stop)
 	p.settle(j)
-	finished, err := j.finished, j.err
+	finished, err, replacement := j.finished, j.err, j.replacementTime()
 	p.mu.Unlock()
+	costly := replacement > setAsideLimit
 	if grace := leavingGrace; !finished {
-		if len(j.Menu.Releases()) > 0 { // its calls may be long, and its set-ups far longer
+		if costly && j.Borrow == nil {
+			grace = replacement
+		} else if !costly && len(j.Menu.Releases()) > 0 { // its calls may be long
 			grace = setAsideLimit
 		}
 		select {
@@ -95,7 +100,11 @@ func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 		}
 	}
 	p.mu.Lock()
-	j.eachWorker((*engine.Worker).Overwritten)
+	if j.stragglers > 0 || costly && j.Borrow != nil && j.isRead() {
+		j.giveBack = j.Borrow()
+	} else {
+		j.eachWorker((*engine.Worker).Overwritten)
+	}
 	j.plan.users--
 	p.mu.Unlock()
 	j.results.Lock()
@@ -176,7 +185,7 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 			j.todo = append(j.todo, l.entries[at].index)
 		}
 	}
-	if death != nil && len(death.Events) == 0 && death.Death != engine.Frozen && death.Death != engine.Dismissed {
+	if death != nil && len(death.Events) == 0 && !slices.Contains([]engine.Death{engine.Frozen, engine.Dismissed, engine.LeftBehind}, death.Death) {
 		if j.deaths++; j.deaths > maxBlamelessDeaths+p.config.Workers {
 			j.err = errKeepDying
 		}
@@ -186,10 +195,15 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 		return true
 	}
 	for i, w := range l.workers {
-		j.plan.crews[i].takeBack(w)
+		if w == l.straggler {
+			p.awaitStraggler(j, j.plan.crews[i], w, death.Reading)
+		} else {
+			j.plan.crews[i].takeBack(w)
+		}
 	}
 	j.lanes = slices.DeleteFunc(j.lanes, func(other *lane) bool { return other == l })
-	l.job, l.workers, p.lanes = nil, l.workers[:0], append(p.lanes, l)
+	l.job, l.straggler, l.workers, p.lanes = nil, nil, l.workers[:0], append(p.lanes, l)
+	j.endLoan()
 	p.settle(j)
 	p.assign()
 	return false

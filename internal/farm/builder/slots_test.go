@@ -1,0 +1,34 @@
+package builder
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
+	s, err := newSlots(1<<20, 1<<10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.arena.Close() })
+	w := &work{Builder: &Builder{slots: s}, Attempt: &Attempt{Partly: true}}
+	w.slot, _ = s.take(t.Context())
+	lent, table := w.slot, s.room(w.slot).Table(2)
+	table[0], w.Job.Offsets, w.Job.From, w.Job.To = 7, table, lent.from+64, lent.to
+	giveBack := w.lendSlot()
+	if w.Job.Offsets[1] = 8; table[1] != 0 || !slices.Equal(s.arena.Offsets(w.tableAt, 2), []uint32{7, 8}) || w.Job.To > w.tableAt {
+		t.Errorf("the worker has the offsets %v, and the next step %v", table, w.Job.Offsets)
+	}
+	w.freeSlot()
+	var other *slot
+	for range usualSlots {
+		if other, _ = s.take(t.Context()); other == lent {
+			t.Fatal("another slice got the slot")
+		}
+	}
+	giveBack()
+	s.give(other)
+	if next, _ := s.take(t.Context()); next != lent {
+		t.Error("the slot is not used again")
+	}
+}

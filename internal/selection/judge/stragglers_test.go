@@ -1,0 +1,144 @@
+package judge
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/trigger"
+)
+
+const gateVariable = "JUDGE_TEST_GATES"
+
+// The algorithm gated takes two seconds to set up. It panics on event 7. On event 5, and in its set-up, it leaves a file and
+// then waits for as long as the test keeps that gate shut.
+func init() {
+	pass := func(gate string) {
+		gate = filepath.Join(os.Getenv(gateVariable), gate)
+		_ = os.WriteFile(fmt.Sprint(gate, "-", os.Getpid(), "-", time.Now().UnixNano()), nil, 0o600)
+		for _, err := os.Stat(gate); err == nil; _, err = os.Stat(gate) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	trigger.Register(trigger.Spec{
+		Name: "gated", Version: 1, Stage: 1, Columns: []string{"x"}, Calibration: map[string]float64{"gates": 0},
+		New: func(trigger.Setup) trigger.Algorithm {
+			if os.Getenv(gateVariable) == "" {
+				return trigger.Func(func(*trigger.Input, *trigger.Table) {})
+			}
+			pass("set-up")
+			time.Sleep(2 * time.Second)
+			return trigger.Func(func(in *trigger.Input, _ *trigger.Table) {
+				if in.Event.ID == 7 {
+					panic("poison")
+				}
+				if in.Event.ID == 5 {
+					pass("event")
+				}
+			})
+		},
+	})
+}
+
+// gatedRig has one worker and its spare.
+type gatedRig struct {
+	*rig
+	folder string
+	loans  atomic.Int32
+}
+
+func newGatedRig(t *testing.T) *gatedRig {
+	r := &gatedRig{folder: t.TempDir()}
+	t.Setenv(gateVariable, r.folder)
+	r.rig = newRig(t, PoolConfig{Workers: 1, Quiet: true})
+	r.menu = menutest.Parse(t, "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [{algorithm: gated}]}]}")
+	r.prepare(t)
+	return r
+}
+
+func (r *gatedRig) shut(gate string) (open func()) {
+	if err := os.WriteFile(filepath.Join(r.folder, gate), nil, 0o600); err != nil {
+		r.t.Fatal(err)
+	}
+	return func() { _ = os.Remove(filepath.Join(r.folder, gate)) }
+}
+
+func (r *gatedRig) arrivals(gate string) int {
+	files, _ := filepath.Glob(filepath.Join(r.folder, gate+"-*"))
+	return len(files)
+}
+
+func (r *gatedRig) slice(events int) Batch {
+	b := r.load(make([]toy, events)...)
+	b.Full, b.Borrow = false, func() func() {
+		r.loans.Add(1)
+		return func() { r.loans.Add(-1) }
+	}
+	return b
+}
+
+func (r *gatedRig) wantBothWorkersBack(t *testing.T, setUps int) {
+	t.Helper()
+	eventually(t, "both workers are idle", func() bool { return len(r.idleWorkers()) == 2 })
+	if r.arrivals("set-up") != setUps || r.loans.Load() != 0 {
+		t.Errorf("there were %d set-ups, where %d would do, and %d loans are open", r.arrivals("set-up"), setUps, r.loans.Load())
+	}
+}
+
+func TestASlowEventIsSetAsideAndItsCostlyWorkerLives(t *testing.T) {
+	r := newGatedRig(t)
+	open := r.shut("event")
+	if got := r.judge(t.Context(), r.slice(7)); got[5].Reason != parcel.Suspect || got[4].Reason != parcel.Stage1 || got[6].Reason != parcel.Stage1 || r.loans.Load() != 1 {
+		t.Errorf("got %+v, with %d loans", got, r.loans.Load())
+	}
+	open()
+	r.wantBothWorkersBack(t, 2)
+}
+
+func TestACancelledSliceCostsNoSetUp(t *testing.T) {
+	r := newGatedRig(t)
+	open := r.shut("event")
+	ctx, cancel := context.WithCancel(t.Context())
+	left := make(chan []parcel.Outcome)
+	go func() { left <- r.judge(ctx, r.slice(7)) }()
+	eventually(t, "the slow event has begun", func() bool { return r.arrivals("event") == 1 })
+	cancel()
+	if <-left; r.loans.Load() != 1 {
+		t.Error("the slice's memory was not borrowed")
+	}
+	open()
+	r.wantBothWorkersBack(t, 2)
+	r.judge(t.Context(), r.slice(1))
+	r.wantBothWorkersBack(t, 2)
+}
+
+func TestAWorkerHoldsNoEventsWhileItIsSetUpAfterAPanic(t *testing.T) {
+	r := newGatedRig(t)
+	open := r.shut("set-up")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if got := r.judge(ctx, r.slice(30).part(6, 30)); got[1].Failed.Empty() || got[0].Reason != parcel.Stage1 || got[23].Reason != parcel.Stage1 || r.loans.Load() != 0 {
+		t.Errorf("got %+v, with %d loans", got, r.loans.Load())
+	}
+	open()
+	r.wantBothWorkersBack(t, 3)
+}
+
+func TestSoundSuspectsShareACostlyWorkerButOnlyAFreshOneBlames(t *testing.T) {
+	r := newGatedRig(t)
+	var suspects trials
+	defer suspects.close()
+	b := r.load(make([]toy, 8)...)
+	for _, step := range []struct{ id, setUps int }{{0, 3}, {1, 3}, {7, 4}} {
+		var panicked bool
+		if _, _, err := suspects.judge(t.Context(), r.config, b.part(step.id, step.id+1), &panicked); err != nil || panicked != (step.id == 7) || r.arrivals("set-up") != step.setUps {
+			t.Errorf("event %d gave %v and %v, after %d set-ups", step.id, panicked, err, r.arrivals("set-up"))
+		}
+	}
+}
