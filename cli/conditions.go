@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,24 +29,29 @@ func newConditionsPutCommand(o *options) *cobra.Command {
 	var request userapi.GivePayload
 	var blocks string
 	cmd := &cobra.Command{
-		Use:   "put NAME FILE",
+		Use:   "put NAME FILE [NAME FILE]...",
 		Short: "Store a file as a condition's payload for a run, or for some of its blocks",
 		Long: `Store a file of up to 1 GiB on two racks, have the farm set its algorithms up with it, and
-make it the payload of a condition for a run. The run may also be the next one to begin.
+make it the payload of a condition for a run. The run need not have begun. Payloads that depend
+on each other go in one command, and are then tried together and take effect together.
 
 Stage two uses the payload for each of those blocks that it has not begun to decide, in place of
 any earlier one. Stage one takes it at a coming block boundary, and keeps it until there is a
 payload for later blocks. This needs an operator's or a calibrator's credentials.`,
 		Example: "  kestrel conditions put alignment velo.bin --run 7\n  kestrel conditions put alignment velo.bin --run 7 --block 0-599",
-		Args:    cobra.ExactArgs(2),
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) == 0 || len(args)%2 != 0 {
+				return errors.New("give a condition's name and then its file, for each payload")
+			}
+			return nil
+		},
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) (err error) {
 			if request.Blocks, err = archive.ParseBlocks(blocks); err != nil {
 				return err
 			} else if request.Run == 0 {
 				return errors.New("--run must be a run's number, since the newest run may have changed while the payload was being made")
 			}
-			request.Name = args[0]
-			given, err := putPayload(cmd, c, request, args[1])
+			given, err := putPayloads(cmd, c, &request, args)
 			if err != nil {
 				return err
 			}
@@ -53,10 +59,17 @@ payload for later blocks. This needs an operator's or a calibrator's credentials
 				notice(cmd, "Warning: the payload comes too late for %s, which stage two had begun to decide. `kestrel conditions list --run %d` shows what those use.",
 					english.Plural(int(given.TooLate), "block", ""), given.Run)
 			}
-			if given.Unread {
-				notice(cmd, "Warning: no stored menu reads a condition %s, so no algorithm has tried this payload.", given.Name)
+			var names, lines []string
+			for _, p := range request.Payloads() {
+				names = append(names, p.Name)
+				lines = append(lines, fmt.Sprintf("payload %s is the %s of %s", p.Hash, p.Name, model.PayloadRange{Run: given.Run, Blocks: given.Blocks}.Place()))
 			}
-			done := fmt.Sprintf("payload %s is the %s of %s", given.Hash, given.Name, model.PayloadRange{Run: given.Run, Blocks: given.Blocks}.Place())
+			if given.Unread && len(names) == 1 {
+				notice(cmd, "Warning: no stored menu reads a condition %s, so no algorithm has tried this payload.", given.Name)
+			} else if given.Unread {
+				notice(cmd, "Warning: at least one of %s is read by no stored menu, so no algorithm has tried its payload.", english.WordSeries(names, "and"))
+			}
+			done := strings.Join(lines, "\n")
 			return o.sayDone(cmd, given, done, "%s", done)
 		}),
 	}
@@ -67,32 +80,44 @@ payload for later blocks. This needs an operator's or a calibrator's credentials
 	return cmd
 }
 
-// putPayload stores a file, waits for the farm to try it, and then gives it to the request's blocks.
-func putPayload(cmd *cobra.Command, c *connection, request userapi.GivePayload, path string) (none userapi.PayloadGiven, _ error) {
+// putPayloads stores some files, waits for the farm to try them, and then gives them to the request's blocks. pairs has each
+// condition's name and then its file, and those are added to the request.
+func putPayloads(cmd *cobra.Command, c *connection, request *userapi.GivePayload, pairs []string) (none userapi.PayloadGiven, _ error) {
 	ctx := cmd.Context()
 	if !c.Credentials.CanCalibrate() {
 		return none, errors.New("only an operator or a calibrator may store a payload, and these are a reader's credentials")
 	}
-	local, err := releasestore.OfPayloadFile(path)
-	if err != nil {
+	var files []releasestore.Named
+	request.Name, request.With = pairs[0], map[string]string{}
+	for pair := range slices.Chunk(pairs, 2) {
+		local, err := releasestore.OfPayloadFile(pair[1])
+		if err != nil {
+			return none, err
+		} else if request.With[pair[0]] != "" {
+			return none, fmt.Errorf("condition %s is named twice", pair[0])
+		}
+		request.With[pair[0]], _ = local.Hash().Payload()
+		files = append(files, releasestore.Named{Local: local})
+	}
+	request.Hash = request.With[request.Name]
+	delete(request.With, request.Name)
+	if _, err := c.Control.TryPayload(ctx, *request); err != nil { // payloads are kept forever, so check the request before storing
 		return none, err
 	}
-	request.Hash, _ = local.Hash().Payload()
-	if _, err := c.Control.TryPayload(ctx, request); err != nil { // payloads are kept forever, so check the request before storing
-		return none, err
-	}
-	sending := noticeIfSlow(cmd, "sending the payload to the stores")
-	_, err = releasestore.PutOnSite(ctx, releasestore.Payloads{Control: c.Control}, c.Site.Site, c.Credentials, "", local)
-	if sending(); err != nil {
-		return none, err
+	for _, file := range files {
+		sending := noticeIfSlow(cmd, "sending the payload to the stores")
+		_, err := releasestore.PutOnSite(ctx, releasestore.Payloads{Control: c.Control}, c.Site.Site, c.Credentials, "", file.Local)
+		if sending(); err != nil {
+			return none, err
+		}
 	}
 	for show := farmProgressShower(cmd); ; {
-		progress, err := c.Control.TryPayload(ctx, request)
+		progress, err := c.Control.TryPayload(ctx, *request)
 		if err != nil {
 			return none, err
 		}
 		if show(progress); progress.Enough {
-			return c.Control.GivePayload(ctx, request)
+			return c.Control.GivePayload(ctx, *request)
 		}
 	}
 }

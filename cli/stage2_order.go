@@ -31,9 +31,9 @@ func newStageTwoHoldCommand(o *options, held bool) *cobra.Command {
 		}),
 	}
 	if held {
-		cmd.Use, cmd.Short, cmd.Long = "hold", "Give out no more stage-two work, or none on one run", ""
+		cmd.Use, cmd.Short, cmd.Long = "hold", "Have stage two decide no more events, or none of one run", ""
 	}
-	cmd.Flags().Uint32Var((*uint32)(&hold.Run), "run", 0, "the `number` of a run, or of the next one to begin (default: all of stage two)")
+	cmd.Flags().Uint32Var((*uint32)(&hold.Run), "run", 0, "the `number` of a run, which need not have begun (default: all of stage two)")
 	return cmd
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -54,43 +55,108 @@ func (l *leader) storePayload(c caller, request userapi.NewRelease) (userapi.Rel
 }
 
 func (l *leader) tryPayload(c caller, request userapi.GivePayload) (userapi.FarmProgress, error) {
-	version, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (string, error) { return lg.VersionToTry(request, now) })
-	if err != nil || version == "" {
-		return userapi.FarmProgress{Enough: true}, err
+	progress, _, err := l.runTrials(c, request)
+	return progress, err
+}
+
+// runTrials has the farm try a request's payloads. It returns the progress of the first trial that has yet to pass.
+func (l *leader) runTrials(c caller, request userapi.GivePayload) (progress userapi.FarmProgress, trials [][]string, err error) {
+	trials, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) ([][]string, error) { return lg.VersionsToTry(request, now) })
+	if err != nil || len(trials) == 0 {
+		return userapi.FarmProgress{Enough: true}, nil, err
 	}
-	if !l.algorithms.trial.await(c.ctx, version) {
-		return userapi.FarmProgress{Version: version, Summary: "the farm is trying another payload first"}, c.ctx.Err()
+	if !l.algorithms.trial.await(c.ctx, trials[0][0]) {
+		return userapi.FarmProgress{Version: trials[0][0], Summary: "the farm is trying another payload first"}, trials, c.ctx.Err()
 	}
-	progress, err := l.awaitSetUp(c.ctx, version, progressPeriod)
+	for _, versions := range trials {
+		if progress, err = l.awaitAny(c.ctx, versions, progressPeriod); err != nil || !progress.Enough {
+			break
+		}
+	}
 	if errors.Is(err, rpc.ErrConflict) {
-		l.endTrial(version)
+		l.endTrials(trials)
 		err = rpc.ErrConflict.With("the payload is refused, since it cannot be used on %s", describeRefusals(progress.Refusals))
+	}
+	return progress, trials, err
+}
+
+// awaitAny is awaitSetUp for the first of some versions that the farm does not refuse.
+func (l *leader) awaitAny(ctx context.Context, versions []string, wait time.Duration) (progress userapi.FarmProgress, err error) {
+	for _, version := range versions {
+		if progress, err = l.awaitSetUp(ctx, version, wait); !errors.Is(err, rpc.ErrConflict) {
+			break
+		}
 	}
 	return progress, err
 }
 
 func (l *leader) givePayload(c caller, request userapi.GivePayload) (userapi.PayloadGiven, error) {
-	progress, untried := l.tryPayload(c, request)
+	progress, tried, untried := l.runTrials(c, request)
 	if untried == nil && !progress.Enough {
 		untried = rpc.ErrNotReady.With("%s; try again", progress.Summary)
 	} else if untried == nil {
-		defer l.endTrial(progress.Version)
+		defer l.endTrials(tried)
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.PayloadGiven, error) {
 		if untried != nil { // only here, since a repeat gets its first reply whatever has happened since
 			return userapi.PayloadGiven{}, untried
 		}
 		// The payload may have become safe, or been given a reader, since the check above found nothing to try.
-		if version, _ := lg.VersionToTry(request, now); version != "" && progress.Version == "" {
+		if trials, _ := lg.VersionsToTry(request, now); len(trials) > len(tried) {
 			return userapi.PayloadGiven{}, rpc.ErrNotReady.With("the farm has yet to try the payload; try again")
 		}
 		return lg.GivePayload(c.who, request, now)
 	})
 }
 
-func (l *leader) endTrial(version string) {
-	l.algorithms.farm.stopAsking(version)
-	l.algorithms.trial.end(version)
+func (l *leader) endTrials(trials [][]string) {
+	for _, version := range slices.Concat(trials...) {
+		l.algorithms.farm.stopAsking(version)
+		l.algorithms.trial.end(version)
+	}
+}
+
+// awaitStageTwo has the farm try a version that is to come into force with the payloads that stage two would get unasked.
+// chosen is the number of the run that is to start with it, if its caller chooses one.
+func (l *leader) awaitStageTwo(ctx context.Context, version string, chosen ids.Run, wait time.Duration) (userapi.FarmProgress, error) {
+	var versions []string
+	if l.apply(func(lg *ledger.Ledger, now time.Time) { versions = lg.StageTwoTrial(version, chosen, now) }); len(versions) == 0 {
+		return userapi.FarmProgress{Enough: true}, nil
+	}
+	return l.awaitAny(ctx, versions, wait)
+}
+
+// checkStageTwo fails unless that trial has passed.
+func (l *leader) checkStageTwo(ctx context.Context, version string, chosen ids.Run) error {
+	progress, err := l.awaitStageTwo(ctx, version, chosen, firstAnswerWait)
+	if errors.Is(err, rpc.ErrConflict) {
+		var sets conditions.Sets
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { sets, _ = lg.PayloadsOf(progress.Version) })
+		return rpc.ErrConflict.With("stage two would give menu %s the payloads %v, with which it cannot run on %s. "+
+			"First give the run payloads that the menu can use, or hold it with `kestrel stage2 hold --run N` until it has them",
+			conditions.Base(version), sets[1], describeRefusals(progress.Refusals))
+	} else if err == nil && !progress.Enough {
+		return rpc.ErrNotReady.With("%s. They carry on, so try again", progress.Summary)
+	}
+	return err
+}
+
+// runnableInBothStages is runnable for a menu that is to come into force, and so must pass checkStageTwo as well.
+func (l *leader) runnableInBothStages(c caller, menu string, chosen ids.Run) (string, error) {
+	version, err := l.runnable(c, menu, chosen)
+	if err != nil {
+		return version, err
+	}
+	return version, l.checkStageTwo(c.ctx, version, chosen)
+}
+
+// checkStillNewest fails if a fill would start with other payloads in stage one than its first block now has. That happens if
+// a payload is given while the farm sets the menu up.
+func checkStillNewest(lg *ledger.Ledger, request userapi.StartRun, now time.Time) error {
+	if m, _ := lg.Menu(request.Menu); len(m.Releases) > 0 && lg.WithPayloadsFor(m.Version, request.Number, now) != m.Version {
+		return rpc.ErrNotReady.With("the run has been given a payload that the farm has yet to set up; try again")
+	}
+	return nil
 }
 
 // stopAsking lets the farm put a version away, unless it is in force.
@@ -166,7 +232,7 @@ func (l *leader) takeDuePayloads(ctx context.Context) (taken bool, obstacle stri
 }
 
 // withNewestPayloads returns the version under which a stored menu would come into force now.
-func (l *leader) withNewestPayloads(menu string) (version string) {
-	l.apply(func(lg *ledger.Ledger, now time.Time) { version = lg.WithNewestPayloads(menu, now) })
+func (l *leader) withNewestPayloads(menu string, chosen ids.Run) (version string) {
+	l.apply(func(lg *ledger.Ledger, now time.Time) { version = lg.WithPayloadsFor(menu, chosen, now) })
 	return version
 }

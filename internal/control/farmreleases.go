@@ -141,5 +141,14 @@ func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgres
 	if err != nil {
 		return userapi.FarmProgress{}, err
 	}
-	return l.awaitSetUp(c.ctx, l.withNewestPayloads(stored.Version), progressPeriod)
+	version := l.withNewestPayloads(stored.Version, 0)
+	progress, err := l.awaitSetUp(c.ctx, version, progressPeriod)
+	if err != nil || !progress.Enough {
+		return progress, err
+	}
+	// A refusal in stage two is left to the switch or start, since the menu may be meant for a move or for another run.
+	if second, err := l.awaitStageTwo(c.ctx, version, 0, progressPeriod); err == nil && !second.Enough {
+		return second, nil
+	}
+	return progress, nil
 }

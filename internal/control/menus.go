@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -143,7 +144,8 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 // runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
 // is the menu's own version with stage one's newest payloads, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
 // stored again under the present rules.
-func (l *leader) runnable(c caller, version string) (string, error) {
+// chosen is the number of the run that is to start with it, if its caller chooses one.
+func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, error) {
 	m, err := l.parseStored(version)
 	if err != nil {
 		return "", err
@@ -153,7 +155,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		return l.runnable(c, renewed.Version)
+		return l.runnable(c, renewed.Version, chosen)
 	}
 	if err := judge.Check(c.ctx, m); errors.As(err, new(menu.ChangedError)) {
 		return "", rpc.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
@@ -164,7 +166,7 @@ func (l *leader) runnable(c caller, version string) (string, error) {
 		return "", err
 	}
 	if len(m.Releases()) > 0 {
-		version = l.withNewestPayloads(m.Version)
+		version = l.withNewestPayloads(m.Version, chosen)
 		return version, l.checkSetUp(c.ctx, version)
 	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
@@ -179,7 +181,7 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 			l.algorithms.farm.askInForce(inForce.Version)
 		}
 	})
-	version, err := l.runnable(c, ref.Version)
+	version, err := l.runnableInBothStages(c, ref.Version, 0)
 	if err != nil {
 		return model.Menu{}, err
 	}

@@ -41,7 +41,7 @@ func (l *leader) tryMove(c caller, request userapi.MoveBacklog, version string) 
 }
 
 func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Moved, error) {
-	version, err := l.runnable(c, request.Menu)
+	version, err := l.runnable(c, request.Menu, 0)
 	if err != nil {
 		return userapi.Moved{}, err
 	}

@@ -72,7 +72,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	var version string
 	var unrunnable error
 	if !request.Next { // which keeps its fill's menu, and so must not wait for a node that is setting that up
-		version, unrunnable = l.runnable(c, request.Menu)
+		version, unrunnable = l.runnableInBothStages(c, request.Menu, request.Number)
 		// A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
 		_, _ = read(l, c, func(lg *ledger.Ledger) rpc.None { lg.ProbeMirrors(); return rpc.None{} })
 	}
@@ -96,7 +96,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}
 			question := startQuestion{request: request, needs: l.site.StartNeeds, demand: lg.Demand().At(request.Rate), first: lg.Orders().Fill == nil}
-			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now))
+			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now), checkStillNewest(lg, request, now))
 		}
 		return lg.StartRun(c.who, request, notReady, now)
 	})

@@ -200,10 +200,12 @@ func (an *answers) findRun(number ids.Run) (*run, error) {
 	return nil, rpc.ErrNotFound.With("there is no run %d; the newest is %d", number, lastNumber(an.fills.runs))
 }
 
-// findRunOrNext is findRun for a command that may also name the next run to begin. For that one it returns no run.
+// findRunOrNext is findRun for a command that may also name any number that a run may still get. For such a number it
+// returns no run.
 func (an *answers) findRunOrNext(number ids.Run) (ids.Run, *run, error) {
-	if number == an.fills.nextNumber() {
-		return number, nil, nil
+	if number >= an.fills.nextNumber() {
+		_, err := an.fills.unusedBefore(number)
+		return number, nil, err
 	}
 	r, err := an.findRun(number)
 	if err != nil {

@@ -30,7 +30,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.gates = &gates{txn: l.txn, fills: l.fills, history: l.history, menus: l.menus, payloads: l.payloads, epoch: 1}
 	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
-		txn: l.txn, commits: l.commits, answers: l.answers, history: l.history, gates: l.gates,
+		txn: l.txn, commits: l.commits, gates: l.gates,
 		judges: queue[*task]{before: segmentFirst}, suspects: queue[*task]{before: segmentFirst}, archives: queue[*task]{before: blockFirst},
 		comparisons: queue[*task]{before: blockFirst}, later: newTimers[*task](),
 	}
@@ -85,7 +85,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.runControl = &runControl{
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
-		orders: l.orders, schedules: l.schedules,
+		orders: l.orders, schedules: l.schedules, gates: l.gates,
 	}
 	l.endings = &endings{
 		txn: l.txn, commits: l.commits, fills: l.fills, answers: l.answers, history: l.history, orders: l.orders,
@@ -138,6 +138,6 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, transfers: l.transfers, queries: l.queries,
 		heard: map[string]moverWord{},
 	}
-	l.pressure = &pressure{txn: l.txn, fills: l.fills, gates: l.gates, leases: l.leases, queries: l.queries, opened: now}
+	l.pressure = &pressure{txn: l.txn, fills: l.fills, gates: l.gates, leases: l.leases, pages: l.pages, queries: l.queries, opened: now}
 	return l
 }

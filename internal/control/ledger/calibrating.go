@@ -36,15 +36,49 @@ type calibrating struct {
 // givenTo is where a payload would go.
 type givenTo struct {
 	userapi.PayloadGiven
-	// blocks is those that do not have the payload yet, and can take it.
-	blocks ids.Set
-	// menu is a stored menu that reads the condition, and others has the payloads that are likely to go with this one.
-	menu   string
-	others conditions.Sets
+	run *run // nil if it has yet to begin
+	// blocks is those that do not have the payload yet, and can take it. tooLate is those that cannot.
+	blocks, tooLate ids.Set
 }
 
-// place checks a request, and works out which blocks would get its payload.
-func (ca *calibrating) place(request userapi.GivePayload) (p givenTo, _ error) {
+// placeAll is place for each of a request's payloads. They go to a block together or not at all, since they may depend on
+// each other.
+func (ca *calibrating) placeAll(request userapi.GivePayload) (all []givenTo, _ error) {
+	var tooLate ids.Set
+	for range 2 { // the first round finds the blocks for which any of them is too late
+		all = nil
+		for _, payload := range request.Payloads() {
+			if slices.ContainsFunc(all, func(p givenTo) bool { return p.Name == payload.Name }) {
+				return nil, rpc.ErrInvalid.With("condition %s is named twice", payload.Name)
+			}
+			one := request
+			one.Name, one.Hash = payload.Name, payload.Hash
+			p, err := ca.place(one, tooLate)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, p)
+			tooLate.AddSet(p.tooLate)
+		}
+	}
+	return all, nil
+}
+
+// isRepeat reports whether all the blocks have their payloads already.
+func isRepeat(all []givenTo) bool {
+	return !slices.ContainsFunc(all, func(p givenTo) bool { return len(p.blocks) > 0 })
+}
+
+// checkSafe fails unless all the payloads are on two racks.
+func (ca *calibrating) checkSafe(all []givenTo) (err error) {
+	for _, p := range all {
+		err = cmp.Or(err, ca.releases.checkPayloadSafe(p.Hash))
+	}
+	return err
+}
+
+// place checks a request, and works out which blocks would get its payload. Those in barred do not.
+func (ca *calibrating) place(request userapi.GivePayload, barred ids.Set) (p givenTo, _ error) {
 	if err := conditions.CheckName(request.Name); err != nil {
 		return p, rpc.ErrInvalid.With("%v", err)
 	}
@@ -66,14 +100,20 @@ func (ca *calibrating) place(request userapi.GivePayload) (p givenTo, _ error) {
 		}
 	}
 	tooLate := ca.decidedIn(r, request.Name, asked).Minus(have)
+	tooLate.AddSet(barred)
 	valid := tooLate.Missing(asked)
 	if len(valid) == 0 || r != nil && r.ended() && valid[0].First >= r.blocks().Len() {
 		return p, rpc.ErrConflict.With("the payload comes too late, since stage two has begun to decide all those blocks of run %d, and a decision never changes; "+
 			"`kestrel conditions list --run %[1]d` shows what they used", number)
 	}
 	p.PayloadGiven = userapi.PayloadGiven{Name: request.Name, Run: number, Hash: request.Hash, Blocks: valid.Span(), TooLate: tooLate.Len()}
-	p.blocks = valid.Minus(have)
-	return p, ca.findReader(&p, r, request.Force)
+	p.run, p.blocks, p.tooLate = r, valid.Minus(have), tooLate
+	p.Unread = len(ca.readers(p)) == 0
+	if names := ca.conditionsAt(p.first()); p.Unread && len(names) > 0 && !request.Force {
+		return p, rpc.ErrNotFound.With("no stored menu reads a condition %q, and the menu of run %d reads: %s. If a coming menu will read it, add --force",
+			p.Name, p.Run, strings.Join(names, ", "))
+	}
+	return p, nil
 }
 
 // decidedIn returns those of a run's blocks for which a payload of a condition would reach back to a decision.
@@ -81,116 +121,83 @@ func (ca *calibrating) decidedIn(r *run, name string, asked ids.Range) (decided 
 	if r == nil {
 		return nil
 	}
-	f, end := r.fill, r.fill.count()
-	for number := range f.reach { // stage two can be ahead of the blocks whose range is known
-		end = max(end, number+1)
-	}
+	f, end, drained := r.fill, r.fill.reached(), r.drained()
 	for block := asked.First; block < asked.End && r.First+block < end && f.runOfBlock(r.First+block) == r; block++ {
-		if !f.begunInStageTwo(r.First + block) {
-			continue
-		}
-		// A block that has closed without the payload that its menu needs had nothing to judge. A late result may still bring it some.
 		rule, _ := conditions.RuleFor(ca.menus.rules[f.decidingMenu(r.First+block)], name)
-		if _, settled := ca.payloads.table.At(name, r.Number, block); settled || !rule.ReadIn[1] || r.drained() {
+		_, recorded := ca.payloads.table.At(name, r.Number, block)
+		// A block that has closed without the payload that its menu needs had nothing to judge. A late result may still bring it some.
+		if drained || !rule.ReadIn[1] && !f.takes(r.First+block) || (recorded || !rule.ReadIn[1]) && f.decidedInStageTwo(r.First+block) {
 			decided.Add(ids.One(block))
 		}
 	}
 	return decided
 }
 
-// findReader chooses the menu with which the farm is to try a payload. That is the menu of the payload's first block if
-// it reads the condition, or else the menu in force, or else the newest stored menu that does.
-func (ca *calibrating) findReader(p *givenTo, r *run, force bool) error {
-	own, parked := conditions.Base(ca.head.Menu), ca.head.Menu
-	if r != nil {
-		own, parked = r.fill.decidingMenu(r.First+p.Blocks.First), r.fill.parkedUnder(r.First+p.Blocks.First)
-	}
-	candidates := []string{own, conditions.Base(ca.head.Menu)}
-	for _, stored := range slices.Backward(ca.menus.list) {
-		candidates = append(candidates, stored.Version)
-	}
-	at := slices.IndexFunc(candidates, func(menu string) bool {
-		_, reads := conditions.RuleFor(ca.menus.rules[menu], p.Name)
-		return reads
-	})
-	if p.Unread = at < 0; p.Unread {
-		var names []string
-		for _, rule := range ca.menus.rules[own] {
-			names = append(names, rule.Name)
-		}
-		if len(names) > 0 && !force {
-			return rpc.ErrNotFound.With("no stored menu reads a condition %q, and the menu of run %d reads: %s. If a coming menu will read it, add --force",
-				p.Name, p.Run, strings.Join(names, ", "))
-		}
-		return nil
-	}
-	p.menu = candidates[at]
-	inStageOne := ca.menus.sets[conditions.ParseVersion(parked).Sets[0]]
-	for _, rule := range ca.menus.rules[p.menu] {
-		if payload, found := inStageOne.Find(rule.Name); found && rule.ReadIn[0] {
-			p.others[0] = append(p.others[0], payload)
-		}
-		if rule.ReadIn[1] {
-			p.others[1] = append(p.others[1], conditions.Payload{Name: rule.Name, Hash: ca.payloads.table.LastGiven(rule.Name, p.Run, p.Blocks.First)})
-		}
-	}
-	return nil
-}
-
-// VersionToTry checks a request, and returns the version that the farm must set up before the payload may be given. It is
-// empty if there is nothing to try, as it is while the payload is not stored.
-func (ca *calibrating) VersionToTry(request userapi.GivePayload, now time.Time) (string, error) {
-	ca.now = now
-	if err := ca.answers.refuseInDoubt(); err != nil {
-		return "", err
-	}
-	p, err := ca.place(request)
-	if err != nil || p.Unread || len(p.blocks) == 0 || ca.releases.checkPayloadSafe(request.Hash) != nil {
-		return "", err
-	}
-	return ca.menus.putSets(p.menu, p.others.With(ca.menus.rules[p.menu], conditions.Payload{Name: p.Name, Hash: p.Hash})), nil
-}
-
-// GivePayload makes a stored payload valid for those of the blocks asked for that stage two has not begun to decide. The
-// same commit ends the leases that would decide any of those blocks with another payload.
+// GivePayload makes stored payloads valid for those of the blocks asked for that stage two has not begun to decide. The
+// same commit ends the leases that would decide any block with another payload than it now has.
 func (ca *calibrating) GivePayload(who string, request userapi.GivePayload, now time.Time) (userapi.PayloadGiven, error) {
 	ca.now = now
-	p, err := ca.place(request)
+	all, err := ca.placeAll(request)
 	if err != nil {
 		return userapi.PayloadGiven{}, err
-	} else if len(p.blocks) == 0 {
-		return p.PayloadGiven, ca.answers.beginChange()
 	}
-	if err := cmp.Or(ca.releases.checkPayloadSafe(request.Hash), ca.answers.refuseUnsafeChange()); err != nil {
+	given := all[0].PayloadGiven
+	if given.Unread = slices.ContainsFunc(all, func(p givenTo) bool { return p.Unread }); isRepeat(all) {
+		return given, ca.answers.beginChange()
+	}
+	if err := cmp.Or(ca.checkSafe(all), ca.answers.refuseUnsafeChange()); err != nil {
 		return userapi.PayloadGiven{}, err
 	}
 	ca.answers.confirm()
-	var texts []string
-	for _, blocks := range p.blocks {
-		ca.payloads.set(model.PayloadRange{Name: p.Name, Run: p.Run, Blocks: blocks, State: model.Given, Hash: p.Hash, AddedBy: who})
-		texts = append(texts, model.BlocksText(blocks))
+	for _, p := range all {
+		var texts []string
+		for _, blocks := range p.blocks {
+			r := model.PayloadRange{Name: p.Name, Run: p.Run, Blocks: blocks, State: model.Given, Hash: p.Hash, AddedBy: who}
+			if blocks.First > 0 && p.tooLate.Has(blocks.First-1) {
+				r.Cause = afterDecided(blocks.First)
+			}
+			ca.payloads.set(r)
+			texts = append(texts, model.BlocksText(blocks))
+		}
+		if len(texts) > 0 {
+			ca.history.record(who, "conditions put", fmt.Sprintf("%s %s for run %d, blocks %s", p.Name, p.Hash, p.Run, strings.Join(texts, ",")))
+		}
 	}
-	ca.history.record(who, "conditions put", fmt.Sprintf("%s %s for run %d, blocks %s", p.Name, p.Hash, p.Run, strings.Join(texts, ",")))
 	ca.gates.changed()
 	ca.leases.endOutdated()
-	return p.PayloadGiven, nil
+	return given, nil
+}
+
+// comingBlock is the first block that a change of menu would reach now. Between fills that is the first block of the next
+// run, for which a number may be chosen.
+func (ca *calibrating) comingBlock(chosen ids.Run) spot {
+	at := spot{number: max(chosen, ca.fills.nextNumber())}
+	for _, f := range ca.fills.open() {
+		at = f.spot(ca.schedules.dueBlock(f))
+	}
+	return at
+}
+
+// stageOneSet returns the payloads that a menu's stage one should have for a block.
+func (ca *calibrating) stageOneSet(at spot, menu string) (set conditions.Set) {
+	for _, rule := range ca.menus.rules[conditions.Base(menu)] {
+		if hash := ca.gates.lastGiven(at, rule.Name); rule.ReadIn[0] && hash != "" {
+			set = append(set, conditions.Payload{Name: rule.Name, Hash: hash})
+		}
+	}
+	return set
 }
 
 // WithNewestPayloads returns the version under which a stored menu should come into force now. For each condition that
 // stage one reads, it has the payload that was last given for the coming block or for one before it.
 func (ca *calibrating) WithNewestPayloads(menu string, now time.Time) string {
+	return ca.WithPayloadsFor(menu, 0, now)
+}
+
+// WithPayloadsFor is WithNewestPayloads for a fill that is to start with a chosen number, or with the next if that is 0.
+func (ca *calibrating) WithPayloadsFor(menu string, chosen ids.Run, now time.Time) string {
 	ca.now = now
-	run, block := ca.fills.nextNumber(), uint64(0)
-	for _, f := range ca.fills.open() {
-		run, block = f.place(ca.schedules.dueBlock(f))
-	}
-	var set conditions.Set
-	for _, rule := range ca.menus.rules[conditions.Base(menu)] {
-		if hash := ca.payloads.table.LastGiven(rule.Name, run, block); rule.ReadIn[0] && hash != "" {
-			set = append(set, conditions.Payload{Name: rule.Name, Hash: hash})
-		}
-	}
-	return ca.menus.putSets(menu, conditions.Sets{set})
+	return ca.menus.putSets(menu, conditions.Sets{ca.stageOneSet(ca.comingBlock(chosen), menu)})
 }
 
 // PayloadsDue returns the menu in force with its newest payloads, or "" if stage one has been given those already.
@@ -221,6 +228,27 @@ func (ca *calibrating) TakePayloads(version string, now time.Time) error {
 	ca.history.record("control", "conditions switch", "stage one takes its newest payloads, as menu "+version)
 	ca.orders.revise()
 	return nil
+}
+
+// HoldStageTwo stops or resumes all judging. A hold ends the leases, so no event is decided afterwards. It leaves the holds
+// on single runs as they are.
+func (ca *calibrating) HoldStageTwo(who string, held bool, now time.Time) {
+	ca.now = now
+	if ca.answers.beginChange() != nil || held == ca.head.Held && len(ca.gates.order.ResumedRuns) == 0 {
+		return
+	}
+	if order := ca.gates.order; len(order.ResumedRuns) > 0 {
+		order.ResumedRuns = nil
+		ca.gates.saveOrder(order)
+	}
+	ca.head.Held = held
+	ca.saveHead()
+	ca.leases.endOutdated()
+	if held {
+		ca.history.record(who, "stage2 hold", "")
+	} else {
+		ca.history.record(who, "stage2 resume", "")
+	}
 }
 
 // HoldRun stops or resumes stage two's work on one run. A hold ends the leases on that run, so no event of it is decided

@@ -3,9 +3,8 @@ package ledger
 // Stage two may judge a block only if the block's *gate* is open. A gate is shut while an operator holds the block's run,
 // and while the block waits for a payload.
 //
-// A block's payloads are *settled* when the first lease on it is granted: from then on each condition that stage two reads
-// has a range with that block. A block that may fall back is settled no earlier than that, so a payload that comes late
-// still gets every block that stage two has not reached.
+// A lease's *terms* name the payloads of its open blocks (blockpayloads.go). A grant records nothing about the blocks. A
+// commit is accepted only if the same terms would still be granted, and it then records the ranges that it has used.
 //
 // A segment usually has events of several blocks. If only some of their gates are open, its task may be *split*. It then
 // decides the events of the open blocks, and copies the others into its result, where they wait as suspects do.
@@ -13,12 +12,12 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -41,8 +40,10 @@ type gates struct {
 	menus    *menus
 	payloads *payloads
 
-	order  model.RunOrder
-	toFree int64 // see pressure.go
+	order model.RunOrder
+	// toFree and pressedTo belong to pressure.go.
+	toFree    int64
+	pressedTo blockKey
 	// epoch rises whenever anything but the passing of time may have opened or shut a gate.
 	epoch uint64
 }
@@ -59,9 +60,12 @@ func (gs *gates) saveOrder(order model.RunOrder) {
 	gs.changed()
 }
 
-// standingOrder is the order without the runs that have drained, to which it no longer matters.
+// standingOrder is the order without the runs that have drained and the numbers that were passed over.
 func (gs *gates) standingOrder() model.RunOrder {
-	drained := func(number ids.Run) bool { return gs.fills.run(number) != nil && gs.fills.run(number).drained() }
+	drained := func(number ids.Run) bool {
+		r := gs.fills.run(number)
+		return r != nil && r.drained() || r == nil && number < gs.fills.nextNumber()
+	}
 	order := gs.order
 	order.HeldRuns, order.ResumedRuns = slices.DeleteFunc(slices.Clone(order.HeldRuns), drained), slices.DeleteFunc(slices.Clone(order.ResumedRuns), drained)
 	if drained(order.FirstRun) {
@@ -74,9 +78,9 @@ func (gs *gates) standingOrder() model.RunOrder {
 // and no gate need be shut.
 func (gs *gates) allHeld() bool { return gs.head.Held && len(gs.order.ResumedRuns) == 0 }
 
-// held reports whether a run's gates are shut by a hold.
+// held reports whether a hold forbids stage two to decide a run's events.
 func (gs *gates) held(run ids.Run) bool {
-	return slices.Contains(gs.order.HeldRuns, run) || gs.head.Held && !gs.allHeld() && !slices.Contains(gs.order.ResumedRuns, run)
+	return slices.Contains(gs.order.HeldRuns, run) || gs.head.Held && !slices.Contains(gs.order.ResumedRuns, run)
 }
 
 // parkedUnder returns the version that a block's events should have been parked under. It is only a forecast, since the
@@ -105,33 +109,6 @@ func (gs *gates) menusIn(f *fill, number uint64, unforeseen []string) []string {
 		return append([]string{expected}, unforeseen...)
 	}
 	return unforeseen
-}
-
-// rangeFor returns the range that gives a block its payload of one condition. If the block is not settled, that is the
-// range that would settle it now, or else one that says what the block waits for.
-func (gs *gates) rangeFor(f *fill, number uint64, rule conditions.Rule) (_ model.PayloadRange, settled bool) {
-	r, table := f.runOfBlock(number), gs.payloads.table
-	if found, ok := table.At(rule.Name, r.Number, number-r.First); ok {
-		return found, true
-	}
-	own := model.PayloadRange{Name: rule.Name, Run: r.Number, Blocks: ids.One(number - r.First), State: model.CarriedOver}
-	waiting := f.waitingRange(number, rule)
-	switch inherited, inherits := gs.payloads.inherited(r, rule.Name); {
-	case inherits:
-		own.Hash = inherited
-		return own, false
-	case !rule.Wait:
-	case rule.FallbackAfter > 0 && !gs.now.Before(waiting.FallbackAt):
-		own.State, own.Cause = model.FellBack, fmt.Sprint("no payload came within ", rule.FallbackAfter)
-	case gs.pressed():
-		own.State, own.Cause = model.FellBack, causeFullBuffer
-	default:
-		return waiting, false
-	}
-	if !rule.FallbackToDefault {
-		own.Hash = table.LastGiven(rule.Name, r.Number, own.Blocks.First)
-	}
-	return own, false
 }
 
 // waitClock is what the gates last saw of a fill's times.
@@ -172,7 +149,9 @@ func (f *fill) waitingRange(number uint64, rule conditions.Rule) model.PayloadRa
 // gate sums up the gates of some blocks.
 type gate struct {
 	open, held, waiting bool // whether any of the blocks is so
-	first               bool // an open block is in the run that goes first
+	first               bool // a block is in the run that goes first, and is open whatever the buffer's fill
+	// oldest and newest are among the blocks that wait.
+	oldest, newest blockKey
 
 	// The sum holds until the epoch changes, or until the time opensAt if that is not zero.
 	epoch   uint64
@@ -196,7 +175,7 @@ func (gs *gates) look(memory *gate, blocks []blockKey, unforeseen []string) gate
 
 // include adds one block to a gate.
 func (gs *gates) include(g *gate, f *fill, number uint64, unforeseen []string) {
-	run := f.runOfBlock(number).Number
+	at, k := f.spot(number), keyOf(f.Number, number)
 	lookAgainAt := func(at time.Time) {
 		if !at.IsZero() && (g.opensAt.IsZero() || at.Before(g.opensAt)) {
 			g.opensAt = at
@@ -205,20 +184,29 @@ func (gs *gates) include(g *gate, f *fill, number uint64, unforeseen []string) {
 	if number >= f.count() { // the block may yet turn out to have another menu, or to be in a tail
 		lookAgainAt(gs.now.Add(time.Second))
 	}
-	if gs.held(run) {
+	if gs.held(at.number) && (!gs.allHeld() || slices.Contains(gs.order.HeldRuns, at.number)) {
 		g.held = true
 		return
 	}
-	open := true
+	ready := true
 	for _, menu := range gs.menusIn(f, number, unforeseen) {
 		for rule := range gs.menus.stageTwoRules(menu) {
-			if r, _ := gs.rangeFor(f, number, rule); r.State == model.Waiting {
-				open, g.waiting = false, true
-				lookAgainAt(r.FallbackAt)
+			if _, waits := gs.rangeFor(at, rule); waits {
+				ready = false
+				lookAgainAt(f.waitingRange(number, rule).FallbackAt)
 			}
 		}
 	}
-	g.open, g.first = g.open || open, g.first || open && run == gs.order.FirstRun
+	if ready || gs.presses(k) {
+		g.open, g.first = true, g.first || ready && at.number == gs.order.FirstRun
+		return
+	}
+	if !g.waiting || k.compare(g.oldest) < 0 {
+		g.oldest = k
+	}
+	if g.waiting = true; k.compare(g.newest) > 0 {
+		g.newest = k
+	}
 }
 
 func (gs *gates) ofTask(t *task) gate { return gs.look(&t.gate, t.seg.undecidedBlocks(), t.unforeseen) }
@@ -241,14 +229,13 @@ func (gs *gates) admits(t *task) bool {
 	return gs.now.Sub(t.partlyOpenAt) >= min(2*time.Duration(len(blocks)-1)*gs.fills.get(blocks[0].fill()).Block, longestSplitWait)
 }
 
-// settle settles the payloads of a task's open blocks, and returns the terms for each of its undecided blocks. The caller
-// grants a lease in the same commit.
-func (gs *gates) settle(t *task) (terms []nodeapi.BlockTerms) {
+// terms returns the terms for each of a task's undecided blocks. The caller grants a lease on them.
+func (gs *gates) terms(t *task) (terms []nodeapi.BlockTerms) {
 	if t.seg == nil || !gs.inUse() {
 		return nil
 	}
 	for _, k := range t.seg.undecidedBlocks() {
-		terms = append(terms, gs.settleBlock(k, t.unforeseen))
+		terms = append(terms, gs.termsOf(k, t.unforeseen))
 	}
 	if t.job() == judgeJob {
 		gs.press(gs.toFree - t.seg.id.Bytes)
@@ -256,7 +243,7 @@ func (gs *gates) settle(t *task) (terms []nodeapi.BlockTerms) {
 	return terms
 }
 
-func (gs *gates) settleBlock(k blockKey, unforeseen []string) nodeapi.BlockTerms {
+func (gs *gates) termsOf(k blockKey, unforeseen []string) nodeapi.BlockTerms {
 	f, number := gs.fills.get(k.fill()), k.block()
 	var g gate
 	gs.include(&g, f, number, unforeseen)
@@ -267,68 +254,41 @@ func (gs *gates) settleBlock(k blockKey, unforeseen []string) nodeapi.BlockTerms
 	if terms.Leave {
 		return terms
 	}
-	for _, menu := range gs.menusIn(f, number, unforeseen) {
-		var set conditions.Set
-		for rule := range gs.menus.stageTwoRules(menu) {
-			r, settled := gs.rangeFor(f, number, rule)
-			if !settled {
-				gs.record(r)
-			}
-			set = append(set, r.Payload())
-		}
-		terms.Payloads[menu] = gs.menus.putSet(set)
+	menus := gs.menusIn(f, number, unforeseen)
+	ranges := gs.rangesFor(f.spot(number), menus)
+	for _, menu := range menus {
+		terms.Payloads[menu] = gs.menus.putSet(gs.setOf(menu, ranges))
 	}
 	return terms
 }
 
-// record stores a range that the ledger has settled by itself.
-func (gs *gates) record(r model.PayloadRange) {
-	last := gs.payloads.lastFallback
-	if r.State == model.FellBack && (r.Run > last.Run || gs.now.Sub(last.Added) > fallbackNewsGap) {
-		gs.history.record("ledger", "conditions fallback", fmt.Sprintf("%s from %s on, with payload %s: %s", r.Name, r.Place(), cmp.Or(r.Hash, conditions.Default), r.Cause))
-	}
-	gs.payloads.set(r)
-}
+// splitOf settles a lease whose commit has been accepted.
+func splitOf(held *lease, commit nodeapi.Commit) *splitResult { return held.gates.settle(held, commit) }
 
-// outdated reports whether a lease would decide events that are now held, or whose payloads have changed since its grant.
-func (gs *gates) outdated(held *lease) bool {
-	if held.seg == nil {
-		return false
+// settle records the ranges that a lease has used, and returns what its result's record must say of the blocks in which it
+// decided nothing. The caller has accepted the commit, and has yet to add the result.
+func (gs *gates) settle(held *lease, commit nodeapi.Commit) *splitResult {
+	if len(held.terms) == 0 {
+		return nil
+	}
+	var left []blockKey
+	decided := groupByBlock(commit.Parts)
+	if commit.Decided != nil {
+		decided = groupByBlock(gs.fills.locate(commit.Decided))
 	}
 	for i, k := range held.seg.undecidedBlocks() {
-		var terms nodeapi.BlockTerms
-		if i < len(held.terms) {
-			terms = held.terms[i]
+		if held.termsAt(i).Leave || len(decided[k]) == 0 {
+			left = append(left, k)
 		}
-		run, block := gs.fills.get(k.fill()).place(k.block())
-		if !terms.Leave && gs.held(run) {
-			return true
-		}
-		for _, set := range terms.Payloads {
-			for _, p := range gs.menus.sets[set] {
-				if r, found := gs.payloads.table.At(p.Name, run, block); !found || r.Payload() != p {
-					return true
-				}
+		// A block with no decision gets its ranges too, so that they join up. They do not bind it.
+		at := gs.fills.get(k.fill()).spot(k.block())
+		for _, r := range gs.rangesFor(at, slices.Collect(maps.Keys(held.termsAt(i).Payloads))) {
+			if recorded, found := gs.payloads.table.At(r.Name, at.number, at.block); !found || r.Payload() != recorded.Payload() || r.Cause != recorded.Cause {
+				gs.record(r)
 			}
-		}
-	}
-	return false
-}
-
-// splitResult is in the record of a result whose task was split.
-type splitResult struct {
-	// Left lists the blocks of which the task decided no event.
-	Left []blockKey `json:"left"`
-	// Undecided lists the blocks that still have undecided events in the result.
-	Undecided []blockKey `json:"undecided"`
-}
-
-// splitOf returns what a result's record must say of the lease that made it. That is nil unless its task was split.
-func splitOf(held *lease, commit nodeapi.Commit) *splitResult {
-	var left []blockKey
-	for i, terms := range held.terms {
-		if terms.Leave {
-			left = append(left, held.seg.undecidedBlocks()[i])
+			if r.Cause == causeFullBuffer && !fixed(r) { // the block's other segments need wait no longer
+				gs.changed()
+			}
 		}
 	}
 	if len(left) == 0 {
@@ -337,21 +297,57 @@ func splitOf(held *lease, commit nodeapi.Commit) *splitResult {
 	return &splitResult{left, groupByBlock(commit.Suspects).keys()}
 }
 
+// record stores a range that nobody has given.
+func (gs *gates) record(r model.PayloadRange) {
+	last := gs.payloads.lastFallback
+	if r.State == model.FellBack && (r.Run > last.Run || gs.now.Sub(last.Added) > fallbackNewsGap) {
+		gs.history.record("ledger", "conditions fallback", fmt.Sprintf("%s from %s on, with payload %s: %s", r.Name, r.Place(), cmp.Or(r.Hash, conditions.Default), r.Cause))
+	}
+	gs.payloads.set(r)
+}
+
+// termsAt returns the terms of one of the segment's undecided blocks.
+func (held *lease) termsAt(i int) (terms nodeapi.BlockTerms) {
+	if i < len(held.terms) {
+		terms = held.terms[i]
+	}
+	return terms
+}
+
+// outdated reports whether a lease would decide events that are now held, or with other payloads than a grant would name
+// now. A lease that was granted to make room stays good, since it is what ends the pressure.
+func (gs *gates) outdated(held *lease) bool {
+	if held.seg == nil {
+		return false
+	}
+	for i, k := range held.seg.undecidedBlocks() {
+		terms, at := held.termsAt(i), gs.fills.get(k.fill()).spot(k.block())
+		if !terms.Leave && gs.held(at.number) {
+			return true
+		}
+		ranges := gs.rangesFor(at, slices.Collect(maps.Keys(terms.Payloads)))
+		for menu, set := range terms.Payloads {
+			if gs.setOf(menu, ranges).ID() != set {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// splitResult is in the record of a result whose task decided no event in some of its blocks, because it was split or
+// because nothing was parked there.
+type splitResult struct {
+	// Left lists the blocks of which the task decided no event.
+	Left []blockKey `json:"left"`
+	// Undecided lists the blocks that still have undecided events in the result.
+	Undecided []blockKey `json:"undecided"`
+}
+
 // undecidedBlocks lists the blocks in which the segment may have undecided events.
 func (s *seg) undecidedBlocks() []blockKey {
 	if s.Split != nil {
 		return s.Split.Undecided
 	}
 	return s.Blocks
-}
-
-// begunInStageTwo reports whether stage two may have decided any of a block's events.
-func (f *fill) begunInStageTwo(number uint64) bool {
-	if number < f.count() && !f.takes(number) {
-		return true
-	}
-	w := f.open[number]
-	return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool {
-		return s.id.Kind != segment.Buffer && (s.Split == nil || !slices.Contains(s.Split.Left, keyOf(f.Number, number)))
-	})
 }

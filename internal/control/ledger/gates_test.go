@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -28,6 +29,10 @@ type gateRig struct {
 	order []uint64
 	// undecided has what each result of a split task has left.
 	undecided map[segment.ID][]model.Part
+	// versions has the version under which each block was decided.
+	versions map[uint64]string
+	// nothingParked makes the farm node find only stage one's rejections.
+	nothingParked bool
 }
 
 var waitForever = conditions.Rule{Name: "alignment", ReadIn: [2]bool{true, true}, Wait: true}
@@ -45,7 +50,7 @@ func newGateRig(t *testing.T, rules ...conditions.Rule) *gateRig {
 	r.config.PageSegments = testPageSegments
 	r.elect()
 	r.pass(time.Second)
-	return &gateRig{rig: r, used: map[uint64]string{}, undecided: map[segment.ID][]model.Part{}}
+	return &gateRig{rig: r, used: map[uint64]string{}, versions: map[uint64]string{}, undecided: map[segment.ID][]model.Part{}}
 }
 
 // beginRun labels the fill's blocks from that one on as the next run.
@@ -89,14 +94,19 @@ func (r *gateRig) give(letter string, run ids.Run, blocks ids.Range) userapi.Pay
 func (r *gateRig) finish(task *nodeapi.Task) error {
 	commit, _ := r.perform(task, 4, 5)
 	if task.Kind != nodeapi.Judge {
+		commit.Shares = []model.Share{{Setting: parcel.Setting{Menu: cmp.Or(r.versions[task.Block], "v1")}, Counts: commit.Counts}}
 		return r.Commit(commit, r.clock)
 	}
 	if task.Suspects {
 		commit.Parts = r.undecided[task.Inputs[0].Segment]
 	}
 	var decided []model.Part
-	letters := map[uint64]string{}
+	letters, versions := map[uint64]string{}, map[uint64]string{}
 	for _, p := range commit.Parts {
+		if r.nothingParked {
+			commit.Decided, decided = []model.Part{}, append(decided, p)
+			continue
+		}
 		var terms nodeapi.BlockTerms
 		if at := slices.IndexFunc(task.Terms, func(terms nodeapi.BlockTerms) bool { return terms.Block == p.Block }); at >= 0 {
 			terms = task.Terms[at]
@@ -105,7 +115,11 @@ func (r *gateRig) finish(task *nodeapi.Task) error {
 			commit.Suspects = append(commit.Suspects, p)
 			continue
 		}
-		payload, _ := r.menus.sets[terms.Payloads["v1"]].Find("alignment")
+		parked := parcel.Sheet{Fill: p.Fill, Block: p.Block, Setting: parcel.Setting{Menu: "v1"}}
+		parked.Add(parcel.Verdict{Range: p.IDs.Span(), Outcome: parcel.Outcome{Reason: parcel.Parked}})
+		menu := model.AfterMoves([]parcel.Sheet{parked}, task.Moves)[0].Menu
+		versions[p.Block] = conditions.WithStageTwo(menu, terms.Payloads[menu])
+		payload, _ := r.menus.sets[terms.Payloads[menu]].Find("alignment")
 		if decided, letters[p.Block] = append(decided, p), (payload.Hash + "-")[:1]; payload.FellBack {
 			letters[p.Block] += "!"
 		}
@@ -116,7 +130,10 @@ func (r *gateRig) finish(task *nodeapi.Task) error {
 		return err
 	}
 	for _, p := range decided {
-		if r.used[p.Block] == "" {
+		if r.nothingParked {
+			break
+		}
+		if r.versions[p.Block] = versions[p.Block]; r.used[p.Block] == "" {
 			r.order = append(r.order, p.Block)
 		}
 		if r.used[p.Block] != letters[p.Block] {
@@ -212,7 +229,7 @@ func TestAPayloadNeedsTwoRacksAndAKnownNameAndRun(t *testing.T) {
 		t.Errorf("giving it returns %v", err)
 	}
 	r.store("a", 0, 1)
-	for _, bad := range []userapi.GivePayload{{Name: "alinement", Run: 1}, {Name: "a/b", Run: 1}, {Name: "alignment", Run: 3}, {Name: "alignment", Run: 1, Blocks: ids.Range{First: 3, End: 2}}} {
+	for _, bad := range []userapi.GivePayload{{Name: "alinement", Run: 1}, {Name: "a/b", Run: 1}, {Name: "alignment", Run: maxRuns + 1}, {Name: "alignment", Run: 1, Blocks: ids.Range{First: 3, End: 2}}} {
 		bad.Hash = request.Hash
 		if _, err := r.GivePayload("job", bad, r.clock); err == nil {
 			t.Errorf("%+v is accepted", bad)

@@ -147,6 +147,7 @@ func (ls *leases) hedge(request nodeapi.LeaseRequest) *nodeapi.Task {
 		switch {
 		case ls.byNumber[first.number] == nil || request.Suspects != (j == suspectsJob) || !ls.tasks.mayLease(j):
 		case slices.ContainsFunc(t.holders, func(held *lease) bool { return held.node == request.Node }):
+		case t.seg != nil && !ls.gates.ofTask(t).open: // its holder was let through to make room
 		case ls.gains(t, ls.speedOf(request.Node, j)):
 			if out, inputs := ls.describeTask(t); out != nil && !ls.isForOthers(request, t, out) && !slices.ContainsFunc(inputs, (*seg).silent) {
 				return ls.grant(t, out, request.Node)

@@ -125,7 +125,7 @@ func (bl *blocks) takeLate(f *fill) {
 	if f.lateHeard = bl.now; !f.final() {
 		return
 	}
-	r := bl.fills.beginRun(f.furtherRun())
+	r := bl.tasks.gates.beginUnasked(f.furtherRun())
 	f.EndsAtBoundary = false
 	f.reopenEnd()
 	bl.fills.save(f)

@@ -24,6 +24,7 @@ type lease struct {
 	gone     ids.Set              // the IDs that an archive task was told have no verdict
 	partial  bool                 // the task may leave events undecided, besides new suspects
 	terms    []nodeapi.BlockTerms // for each of its segment's undecided blocks, unless no gate was in use
+	gates    *gates               // that made the terms
 	step     model.Step
 	progress uint64
 	advanced time.Time // when progress last changed
@@ -130,11 +131,11 @@ func (ls *leases) grant(t *task, out *nodeapi.Task, node string) *nodeapi.Task {
 	for _, input := range out.Inputs {
 		t.bytes += input.Segment.Bytes
 	}
-	ls.starved, out.Terms = ls.starved && t.job() != judgeJob, ls.gates.settle(t)
+	ls.starved, out.Terms = ls.starved && t.job() != judgeJob, ls.gates.terms(t)
 	split := slices.ContainsFunc(out.Terms, func(terms nodeapi.BlockTerms) bool { return terms.Leave })
 	held := &lease{
 		task: t, number: out.Lease, node: node, expires: ls.now.Add(nodeapi.LeaseLife), gone: out.Gone, advanced: ls.now,
-		partial: out.Partial || split, terms: out.Terms,
+		partial: out.Partial || split, terms: out.Terms, gates: ls.gates,
 		began: ls.now, due: ls.now.Add(ls.speedOf(node, t.job()).timeFor(t.bytes)), milestones: []milestone{{at: ls.now}},
 	}
 	ls.byNumber[out.Lease], t.holders = held, append(t.holders, held)

@@ -1,8 +1,8 @@
 package ledger
 
 // This file keeps the record of which payload is valid for which blocks. Package conditions defines the terms. The
-// payloads' bytes are kept as releases are (releases.go), gates.go decides when a block may be judged, and
-// calibrating.go has the commands.
+// payloads' bytes are kept as releases are (releases.go), blockpayloads.go says which payloads a block gets, gates.go
+// decides when it may be judged, and calibrating.go has the commands.
 
 import (
 	"fmt"
@@ -51,18 +51,4 @@ func (pl *payloads) noteFallback(r model.PayloadRange) {
 	if r.State == model.FellBack && !r.Added.Before(pl.lastFallback.Added) {
 		pl.lastFallback = r
 	}
-}
-
-// inherited returns the payload that a tail or a late run takes over from the last block before it, if one was given for
-// that block. No calibration job expects such a run, so it would otherwise always fall back.
-func (pl *payloads) inherited(r *run, name string) (hash string, found bool) {
-	if !r.unasked() {
-		return "", false
-	}
-	before := currentOf(r.fill.runs)
-	if before == nil {
-		return "", false
-	}
-	last, _ := pl.table.At(name, before.Number, max(before.blocks().Len(), 1)-1)
-	return last.Hash, last.State == model.Given
 }

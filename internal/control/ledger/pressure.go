@@ -21,6 +21,8 @@ const (
 	freeingTime = 500 * time.Millisecond
 	// markWait is how long a new leader waits to hear where the prescales begin.
 	markWait = 3 * time.Second
+	// pageWait is how long newer blocks are spared while a page with older ones is being read.
+	pageWait = 2 * time.Second
 )
 
 // pressure decides how many bytes of the buffer stage two must free, whatever their blocks wait for.
@@ -29,10 +31,12 @@ type pressure struct {
 	fills   *fills
 	gates   *gates
 	leases  *leases
+	pages   *pages
 	queries *queries
 
 	opened      time.Time // when this leader opened the ledger
 	prescalesAt float64
+	widenedAt   time.Time // when further blocks were last opened
 	blockedAt   time.Time // when the dispatcher last said that the builders find no room
 }
 
@@ -79,15 +83,56 @@ func (pr *pressure) step() {
 	if pr.gates.pressed() || ls.starved && excess(pressedFrom) > 0 {
 		pr.gates.press(int64(excess(pressedUntil)))
 	}
+	if pr.gates.pressed() && ls.starved {
+		pr.openOldest()
+	}
+}
+
+// openOldest ends the wait of the oldest blocks that still wait, as far as that should free the room. If the farm cannot
+// take those, it runs out of work again, and the next ones are opened.
+func (pr *pressure) openOldest() {
+	type waiter struct {
+		oldest, newest blockKey
+		bytes          int64
+	}
+	var waiters []waiter
+	gs := pr.gates
+	for _, p := range pr.pages.list {
+		if !pr.pages.canRead(p) {
+			continue
+		}
+		if g := gs.look(&p.gate, pr.pages.fileOf(p).Blocks, nil); g.open && !p.SetAside && pr.now.Sub(pr.widenedAt) < pageWait {
+			return
+		} else if g.waiting { // its segments are counted once it is loaded, and one open block sees to that
+			waiters = append(waiters, waiter{g.oldest, g.oldest, gs.toFree})
+		}
+	}
+	for _, t := range pr.leases.tasks.shut {
+		if g := gs.ofTask(t); g.waiting && t.seg.awaitsJudging() {
+			waiters = append(waiters, waiter{g.oldest, g.newest, t.seg.id.Bytes})
+		}
+	}
+	slices.SortFunc(waiters, func(a, b waiter) int {
+		return cmp.Or(a.oldest.compare(b.oldest), a.newest.compare(b.newest), cmp.Compare(a.bytes, b.bytes))
+	})
+	for i, bytes := 0, gs.toFree; i < len(waiters) && bytes > 0; i++ {
+		if bytes -= waiters[i].bytes; !gs.presses(waiters[i].newest) {
+			gs.pressedTo, pr.widenedAt, pr.leases.starved = waiters[i].newest, pr.now, false
+			gs.changed()
+		}
+	}
 }
 
 // pressed reports whether waiting blocks may fall back to make room.
 func (gs *gates) pressed() bool { return gs.toFree > 0 }
 
+// presses reports whether a block is among those.
+func (gs *gates) presses(k blockKey) bool { return gs.pressed() && k.compare(gs.pressedTo) <= 0 }
+
 // press sets the bytes that are still to be freed.
 func (gs *gates) press(bytes int64) {
-	was := gs.pressed()
-	if gs.toFree = max(bytes, 0); gs.pressed() != was {
+	if gs.toFree = max(bytes, 0); !gs.pressed() && gs.pressedTo != (blockKey{}) {
+		gs.pressedTo = blockKey{}
 		gs.changed()
 	}
 }

@@ -24,6 +24,7 @@ type runControl struct {
 	menus     *menus
 	orders    *orders
 	schedules *schedules
+	gates     *gates
 }
 
 // StartRun starts a fill, whose Rate and Block the caller has filled in. With request.Next it starts a further run of
@@ -33,6 +34,7 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 	rc.now = now
 	at := slices.IndexFunc(rc.fills.runs, func(r *run) bool { return r.Token == request.Token && r.Token != "" })
 	unused, err := rc.fills.unusedBefore(request.Number)
+	err = cmp.Or(err, rc.gates.checkPassedOver(request.Number))
 	by := origin{Token: request.Token, StartedBy: who, Unused: unused}
 	switch {
 	case at >= 0 && request.Number != 0 && request.Number != rc.fills.runs[at].Number:

@@ -158,8 +158,7 @@ func (bl *blocks) openTail(f *fill, cut model.BlockCut) {
 		return
 	}
 	stopped := f.lastRun().Number
-	bl.fills.emptyRunsAhead(f)
-	tail := bl.fills.beginRun(runRecord{
+	tail := bl.tasks.gates.beginUnasked(runRecord{
 		Fill: f.Number, First: cut.Block, Marked: cut.Block, Menu: cmp.Or(cut.Menu, f.lastRun().Menu), Tail: true, origin: origin{StartedBy: "ledger"},
 	})
 	bl.history.record("ledger", "run opened", fmt.Sprintf("run %d, for IDs from %d on, which the boards took after the stop of run %d", tail.Number, cut.First, stopped))

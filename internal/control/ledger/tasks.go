@@ -55,8 +55,6 @@ func blockFirst(a, b *task) bool { return a.block.compare(b.block) < 0 }
 type tasks struct {
 	*txn
 	commits *commitlog.Log
-	answers *answers
-	history *history
 	gates   *gates
 
 	judges, suspects, archives, comparisons queue[*task] // oldest first
@@ -154,22 +152,3 @@ func (ts *tasks) mayLease(j job) bool {
 
 // HasTasks reports whether Lease may have something other than suspects for some node.
 func (ts *tasks) HasTasks() bool { return ts.nextQueue(false) != nil }
-
-// HoldStageTwo stops or resumes the leasing of judge tasks. It leaves the holds on single runs as they are.
-func (ts *tasks) HoldStageTwo(who string, held bool, now time.Time) {
-	ts.now = now
-	if ts.answers.beginChange() != nil || held == ts.head.Held && len(ts.gates.order.ResumedRuns) == 0 {
-		return
-	}
-	if order := ts.gates.order; len(order.ResumedRuns) > 0 {
-		order.ResumedRuns = nil
-		ts.gates.saveOrder(order)
-	}
-	ts.head.Held = held
-	ts.saveHead()
-	if held {
-		ts.history.record(who, "stage2 hold", "")
-	} else {
-		ts.history.record(who, "stage2 resume", "")
-	}
-}

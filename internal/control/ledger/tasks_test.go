@@ -152,9 +152,9 @@ func TestAFullBufferStopsNeitherStageTwoNorRepair(t *testing.T) {
 func TestAHoldStopsJudgingButNotArchiving(t *testing.T) {
 	r, task := leased(t, 2)
 	r.park(span(100, 200), 0, 1)
-	r.HoldStageTwo("op", true, r.clock)
 	commit, _ := r.perform(task, 2, 3)
 	r.must(r.Commit(commit, r.clock))
+	r.HoldStageTwo("op", true, r.clock)
 	r.elect()
 	if task = r.Lease("farm-0", r.clock); task == nil || task.Kind != nodeapi.Archive {
 		t.Fatalf("got %+v, want the block's archive task", task)

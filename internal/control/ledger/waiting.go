@@ -1,20 +1,20 @@
 package ledger
 
-// This file tells users which blocks wait for a payload.
+// This file tells users which payloads a run's blocks have, and which blocks wait for one.
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/control/validity"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// waitedFor lists the conditions that any of a run's menus waits for.
-func (qu *queries) waitedFor(r *run) []string {
+// readInStageTwo lists the conditions that any of a run's menus reads in stage two, or only those that one waits for.
+func (qu *queries) readInStageTwo(r *run, onlyAwaited bool) []string {
 	menus, names := map[string]bool{}, map[string]bool{}
 	for _, change := range r.fill.schedule().Menus {
 		menus[conditions.Base(change.Menu)] = true
@@ -24,7 +24,7 @@ func (qu *queries) waitedFor(r *run) []string {
 	}
 	for menu := range menus {
 		for _, rule := range qu.menus.rules[menu] {
-			if rule.Wait {
+			if rule.Wait || rule.ReadIn[1] && !onlyAwaited {
 				names[rule.Name] = true
 			}
 		}
@@ -32,19 +32,28 @@ func (qu *queries) waitedFor(r *run) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// waitingBlocks yields a range for each of a run's open blocks that has no payload of a condition, and needs one. That
-// includes a block whose time has run out, as long as stage two has not reached it.
-func (qu *queries) waitingBlocks(r *run, name string) iter.Seq[model.PayloadRange] {
-	var settled ids.Set
-	for _, given := range qu.gates.payloads.table.InRun(name, r.Number) {
-		settled.Add(given.Blocks)
+// ungiven yields a range for each of a run's open blocks that needs a payload of a condition, and was given none. A block
+// whose time has run out counts as waiting until stage two has decided some of it.
+func (qu *queries) ungiven(r *run, name string) iter.Seq[model.PayloadRange] {
+	var given ids.Set
+	for _, recorded := range qu.gates.payloads.table.InRun(name, r.Number) {
+		if recorded.State == model.Given {
+			given.Add(recorded.Blocks)
+		}
 	}
 	f := r.fill
 	return func(yield func(model.PayloadRange) bool) {
-		for _, gap := range settled.Missing(ids.Range{First: max(f.firstOpen, r.First) - r.First, End: r.blocks().Len()}) {
+		for _, gap := range given.Missing(ids.Range{First: max(f.firstOpen, r.First) - r.First, End: r.blocks().Len()}) {
 			for number := r.First + gap.First; number < r.First+gap.End; number++ {
+				if !f.takes(number) {
+					continue
+				}
 				rule, _ := conditions.RuleFor(qu.menus.rules[f.decidingMenu(number)], name)
-				if _, inherits := qu.gates.payloads.inherited(r, name); rule.Wait && !inherits && f.takes(number) && !yield(f.waitingRange(number, rule)) {
+				own, _ := qu.gates.rangeFor(f.spot(number), rule)
+				if own.State == model.FellBack && !fixed(own) {
+					own = f.waitingRange(number, rule)
+				}
+				if own.Blocks = ids.One(number - r.First); rule.ReadIn[1] && !yield(own) {
 					return
 				}
 			}
@@ -52,46 +61,41 @@ func (qu *queries) waitingBlocks(r *run, name string) iter.Seq[model.PayloadRang
 	}
 }
 
-// PayloadRanges lists a run's payloads, and its blocks that wait for one. The run may be the next one to begin.
+// PayloadRanges lists a run's payloads, and its blocks that wait for one. The run need not have begun.
 func (qu *queries) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 	number, r, err := qu.answers.findRunOrNext(number)
 	if err != nil {
 		return nil, err
 	}
 	qu.answers.awaitChanges()
-	list := []model.PayloadRange{}
-	for _, name := range qu.gates.payloads.table.Names() {
-		list = append(list, qu.gates.payloads.table.InRun(name, number)...)
+	shown := validity.Table{}
+	for name := range qu.gates.payloads.table {
+		shown[name] = slices.Clone(qu.gates.payloads.table.InRun(name, number))
 	}
 	if r != nil && !r.drained() {
-		list = qu.appendWaiting(list, r)
-	}
-	slices.SortFunc(list, func(a, b model.PayloadRange) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Blocks.First, b.Blocks.First))
-	})
-	return list, nil
-}
-
-func (qu *queries) appendWaiting(list []model.PayloadRange, r *run) []model.PayloadRange {
-	for _, name := range qu.waitedFor(r) {
-		from := len(list)
-		for block := range qu.waitingBlocks(r, name) {
-			if last := len(list) - 1; last >= from && list[last].Blocks.End == block.Blocks.First {
-				list[last].Blocks.End++
-			} else {
-				list = append(list, block)
+		for _, name := range qu.readInStageTwo(r, false) {
+			// Joined ranges keep the times of the one that is set last, and those of the first block are wanted.
+			for _, own := range slices.Backward(slices.Collect(qu.ungiven(r, name))) {
+				shown.Set(own)
 			}
 		}
 	}
-	return list
+	list := []model.PayloadRange{}
+	for _, name := range shown.Names() {
+		list = append(list, shown[name]...)
+	}
+	return list, nil
 }
 
-// LastPayloads returns, for each condition, the payload that was given for the latest blocks up to the end of a run.
+// LastPayloads returns, for each condition, the payload that was given for a run's latest block or the nearest one before it.
 func (qu *queries) LastPayloads(number ids.Run) (set conditions.Set, _ error) {
-	number, _, err := qu.answers.findRunOrNext(number)
-	table := qu.gates.payloads.table
-	for _, name := range table.Names() {
-		if hash := table.LastGiven(name, number, model.ToRunsEnd); hash != "" {
+	number, r, err := qu.answers.findRunOrNext(number)
+	at := spot{number: number, run: r}
+	if r != nil {
+		at.block = max(r.length(), 1) - 1
+	}
+	for _, name := range qu.gates.payloads.table.Names() {
+		if hash := qu.gates.lastGiven(at, name); hash != "" {
 			set = append(set, conditions.Payload{Name: name, Hash: hash})
 		}
 	}
@@ -104,10 +108,12 @@ func (qu *queries) conditionsStatus() model.ConditionsStatus {
 		if len(qu.menus.rules) == 0 || r.drained() {
 			continue
 		}
-		for _, name := range qu.waitedFor(r) {
-			for block := range qu.waitingBlocks(r, name) {
-				status.Awaited = append(status.Awaited, block)
-				break
+		for _, name := range qu.readInStageTwo(r, true) {
+			for block := range qu.ungiven(r, name) {
+				if block.State == model.Waiting {
+					status.Awaited = append(status.Awaited, block)
+					break
+				}
 			}
 		}
 	}

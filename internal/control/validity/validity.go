@@ -7,6 +7,7 @@ package validity
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -37,15 +38,15 @@ func (t Table) At(name string, run ids.Run, block uint64) (model.PayloadRange, b
 	return model.PayloadRange{}, false
 }
 
-// LastGiven returns the hash of the payload that was given for a block, or else for the nearest block before it. It is
-// empty if there is none.
-func (t Table) LastGiven(name string, run ids.Run, block uint64) string {
-	for _, r := range slices.Backward(t.begunBy(name, run, block)) {
-		if r.State == model.Given {
-			return r.Hash
+// GivenBy yields the given ranges of a condition that begin at a block or before it, the latest first.
+func (t Table) GivenBy(name string, run ids.Run, block uint64) iter.Seq[model.PayloadRange] {
+	return func(yield func(model.PayloadRange) bool) {
+		for _, r := range slices.Backward(t.begunBy(name, run, block)) {
+			if r.State == model.Given && !yield(r) {
+				return
+			}
 		}
 	}
-	return ""
 }
 
 // InRun returns a condition's ranges in one run. They are valid until the next call of Set.

@@ -2,6 +2,7 @@ package validity
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -42,7 +43,8 @@ func TestTheTableAgreesWithAnArrayOfBlocks(t *testing.T) {
 					last, stretches = hash, stretches+1
 				}
 				r, found := table.At("x", run+1, uint64(block))
-				if r.Hash != hash || found != stored[r] || table.LastGiven("x", run+1, uint64(block)) != last {
+				given := append(slices.Collect(table.GivenBy("x", run+1, uint64(block))), model.PayloadRange{})
+				if r.Hash != hash || found != stored[r] || given[0].Hash != last {
 					t.Fatalf("run %d, block %d should have %q, in %+v", run+1, block, hash, table)
 				}
 			}

@@ -27,6 +27,9 @@ func (b *Builder) Prepare(ctx context.Context, m *menu.Menu, boards int) error {
 	return b.pool.Prepare(ctx, m, boards)
 }
 
+// Want is [judge.Pool.Want] for stage one.
+func (b *Builder) Want(versions []string) { b.pool.Want(versions) }
+
 // preparer sets up a few menus at a time. A readout's spill can need hundreds, and each may start processes of its own.
 type preparer struct {
 	prepare func(ctx context.Context, m *menu.Menu, boards int) error

@@ -71,7 +71,16 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 	id, stores, err := r.Stores.Put(ctx, segment.Result, task.Lease, func(add func(*parcel.Parcel) error) error {
 		return r.writeSheets(ctx, decided, []input{j.input}, add)
 	})
-	return commitOf(task, decided, id, stores), err
+	commit := commitOf(task, decided, id, stores)
+	if len(task.Terms) > 0 {
+		commit.Decided = []model.Part{}
+		for i, s := range decided {
+			if newly := j.sheets[i].Undecided().Minus(s.Undecided()); len(newly) > 0 {
+				commit.Decided = appendPart(commit.Decided, s.Fill, s.Block, ids.Of(newly.Span()))
+			}
+		}
+	}
+	return commit, err
 }
 
 // open reads the task's sheets and their menus, and lists the events to judge.

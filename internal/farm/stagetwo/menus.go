@@ -34,6 +34,7 @@ const (
 // Preparer sets a menu's algorithms up ahead of its events, as a [judge.Pool] does.
 type Preparer interface {
 	Prepare(ctx context.Context, m *menu.Menu, boards int) error
+	Want(versions []string)
 }
 
 // menus caches the menus that this node has met, and remembers those that it cannot run.
@@ -187,6 +188,9 @@ func (ms *menus) answerControl(ctx context.Context, node string) {
 // try returns the node's refusals, and an empty reason for each of the given menus that is now set up.
 func (ms *menus) try(ctx context.Context, versions []string) (answers map[string]string, trouble error) {
 	answers = map[string]string{}
+	for _, stage := range ms.stages {
+		stage.Want(versions)
+	}
 	for _, version := range versions {
 		m, err := ms.Get(ctx, version)
 		if errors.As(err, new(judge.CannotRunError)) {

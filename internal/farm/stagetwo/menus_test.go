@@ -31,6 +31,8 @@ type preparer func(context.Context, *menu.Menu) error
 
 func (p preparer) Prepare(ctx context.Context, m *menu.Menu, _ int) error { return p(ctx, m) }
 
+func (preparer) Want([]string) {}
+
 func TestANodeThatMeetsManyMenusKeepsFewAndStillAnswersForEach(t *testing.T) {
 	stored := storedMenus{texts: map[string][]byte{}}
 	ms := newMenus(Config{Control: stored})

@@ -99,7 +99,7 @@ func start(t *testing.T) *node {
 	n.stores, n.metrics = n.cluster.Client(), telemetry.NewSet()
 	ended := make(chan error)
 	go func() {
-		ended <- Run(t.Context(), Config{Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2, Metrics: n.metrics})
+		ended <- Run(t.Context(), Config{Node: site.Node{Role: site.Farm}, Control: n, Stores: n.stores, Workers: 2, Metrics: n.metrics, StageOne: preparer(nil)})
 	}()
 	t.Cleanup(func() { n.check(<-ended) })
 	return n

@@ -211,7 +211,10 @@ func (c *checker) blockOf(fill ids.Fill, id uint64) (block uint64) {
 // fallen back, or have an earlier payload, once control has confirmed that a payload reaches it.
 func (c *checker) payloadAskedFor(run ids.Run, block uint64, used conditions.Payload) {
 	covers := func(r userapi.GivePayload) bool { return r.Run == run && r.Blocks.Has(block) }
-	if !used.FellBack && !slices.ContainsFunc(c.w.calibration.requests, func(r userapi.GivePayload) bool { return covers(r) && r.Hash == used.Hash }) {
+	gave := func(r userapi.GivePayload) bool {
+		return c.renumbered(r.Run) == run && r.Blocks.Has(block) && r.Hash == used.Hash
+	}
+	if !used.FellBack && !slices.ContainsFunc(c.w.calibration.requests, gave) {
 		c.w.failf("stale payload: block %d of run %d has used %v, which nobody gave for it", block, run, used)
 	}
 	for _, confirmed := range c.w.calibration.confirmed {
@@ -219,4 +222,21 @@ func (c *checker) payloadAskedFor(run ids.Run, block uint64, used conditions.Pay
 			c.w.failf("payload ignored: block %d of run %d has used %v, though control confirmed %s", block, run, used, confirmed.Hash)
 		}
 	}
+}
+
+// renumbered returns the run for which a command holds. If a tail or late run has passed over the number that the command
+// named, that is the run as far after it as the number was after the run before it.
+func (c *checker) renumbered(named ids.Run) ids.Run {
+	var before, after model.RunInfo
+	for _, run := range c.told {
+		if run.Number <= named && run.Number > before.Number {
+			before = run
+		} else if run.Number > named && (after.Number == 0 || run.Number < after.Number) {
+			after = run
+		}
+	}
+	if before.Number == named || !after.Late {
+		return named
+	}
+	return c.renumbered(after.Number + named - before.Number)
 }

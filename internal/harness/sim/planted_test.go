@@ -64,8 +64,8 @@ var plantedBugs = []plantedBug{
 
 	// These matter only when menus have conditions.
 	{"a payload reaches back to a block that has decisions", "control/ledger/calibrating.go", "decided.Add(ids.One(block))", "_ = block"},
-	{"a new payload fences no lease", "control/ledger/gates.go", "!found || r.Payload() != p", "!found && r.Hash != \"\""},
-	{"a block that waits is judged", "control/ledger/gates.go", "case !rule.Wait:", "case true:"},
+	{"a new payload fences no lease", "control/ledger/gates.go", "gs.setOf(menu, ranges).ID() != set", "gs.setOf(menu, ranges).ID() == set+\"?\""},
+	{"a block that waits is judged", "control/ledger/blockpayloads.go", "case !rule.Wait:", "case true:"},
 	{"a fallback is not settled", "control/ledger/gates.go", "gs.record(r)", ""},
 	{"a payload's range is not stored", "control/ledger/payloads.go", "pl.dirty[rangeKey(r)] = r", ""},
 	{"a page that waits is never loaded", "control/ledger/pageout.go", "case !p.gate.open:", "case pa.tasks.gates.inUse():"},
@@ -120,7 +120,7 @@ var plantedBugs = []plantedBug{
 	{"a late mask is forgotten in a power cut", "readout/follower/told.go", "all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)", ""},
 	{"a late mask is forgotten with the disks", "control/ledger/decided.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},
 	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)", ""},
-	{"a finished run grows", "control/ledger/late.go", "r := bl.fills.beginRun(f.furtherRun())", "r := f.lastRun()"},
+	{"a finished run grows", "control/ledger/late.go", "r := bl.tasks.gates.beginUnasked(f.furtherRun())", "r := f.lastRun()"},
 	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.latest(f)", "beamTime := time.Duration(0)"},
 
 	// These undo the fixes of bugs that the simulation found.

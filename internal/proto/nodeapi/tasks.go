@@ -169,6 +169,9 @@ type Commit struct {
 	// Better and Selected are the answer to Compare. After a Judge with Kept set, Selected is the IDs that the menu selected.
 	Better   []model.Part `json:"better,omitempty"`
 	Selected []model.Part `json:"selected,omitempty"`
+	// Decided has, for each sheet of a Judge task with Terms, the IDs from the first to the last that the task has decided.
+	// It is nil if the node does not say, and all of Parts then count.
+	Decided []model.Part `json:"decided,omitzero"`
 }
 
 // Commit makes the output visible and frees the inputs, in one step that only a

@@ -2,6 +2,8 @@ package userapi
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
@@ -47,7 +49,7 @@ func (c *Client) StorePayload(ctx context.Context, payload NewRelease) (ReleaseR
 	return rpc.Command(ctx, c.conn, CallStorePayload, payload, 0)
 }
 
-// GivePayload asks that a stored payload be valid for some of a run's blocks. The run may be the next one to begin.
+// GivePayload asks that a stored payload be valid for some of a run's blocks. The run need not have begun.
 type GivePayload struct {
 	Name string  `json:"name"`
 	Run  ids.Run `json:"run"`
@@ -56,6 +58,17 @@ type GivePayload struct {
 	Hash   string    `json:"hash"`
 	// Force accepts a name that no stored menu reads, although the run's menu reads other conditions.
 	Force bool `json:"force,omitempty"`
+	// With has the hashes of further payloads, by their conditions' names. All are tried together, and given together.
+	With map[string]string `json:"with,omitempty"`
+}
+
+// Payloads lists all of the request's payloads, beginning with that of Name.
+func (g GivePayload) Payloads() []conditions.Payload {
+	all := []conditions.Payload{{Name: g.Name, Hash: g.Hash}}
+	for _, name := range slices.Sorted(maps.Keys(g.With)) {
+		all = append(all, conditions.Payload{Name: name, Hash: g.With[name]})
+	}
+	return all
 }
 
 // TryPayload has the farm set up the run's menu with a stored payload. Repeat the call until the reply says Enough. While
@@ -82,7 +95,7 @@ func (c *Client) GivePayload(ctx context.Context, request GivePayload) (PayloadG
 	return rpc.Command(ctx, c.conn, CallGivePayload, request, MenuWait)
 }
 
-// HoldRun stops, or resumes, stage two's work on one run. The run may be the next one to begin.
+// HoldRun stops, or resumes, stage two's work on one run. The run need not have begun.
 func (c *Client) HoldRun(ctx context.Context, run ids.Run, held bool) error {
 	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, Hold{Held: held, Run: run}, 0)
 	return err

@@ -16,6 +16,8 @@ import (
 const (
 	// mostPlans is how many menus a pool keeps ready. The beam and the backlog each use one or two at a time.
 	mostPlans = 4
+	// leastUnwanted is how many further menus it keeps ready, however many are wanted.
+	leastUnwanted = 2
 	// linger is how long a menu stays set up after it was last used or prepared.
 	linger       = 30 * time.Second
 	retirePeriod = 10 * time.Second
@@ -118,9 +120,29 @@ func (p *Pool) planFor(m *menu.Menu, boards int, examining bool) (*plan, error) 
 		pl = p.newPlan(key, m)
 	}
 	pl.users, pl.usedAt, p.plans = pl.users+1, time.Now(), append(p.plans, pl)
-	excess := len(p.plans) - mostPlans
-	p.retire(func(*plan) bool { excess--; return excess >= 0 })
+	unwanted := 0
+	for _, pl := range p.plans {
+		if !slices.Contains(p.wanted, pl.version) {
+			unwanted++
+		}
+	}
+	excess := min(len(p.plans)-mostPlans, unwanted-leastUnwanted)
+	p.retire(func(pl *plan) bool {
+		if slices.Contains(p.wanted, pl.version) {
+			return false
+		}
+		excess--
+		return excess >= 0
+	})
 	return pl, nil
+}
+
+// Want names the versions that must not be put away to make room for others, in place of those that it named before. Slow
+// set-ups would otherwise push each other out, and none might end.
+func (p *Pool) Want(versions []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wanted = versions
 }
 
 func (p *Pool) newPlan(key planKey, m *menu.Menu) *plan {

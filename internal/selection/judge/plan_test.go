@@ -12,6 +12,7 @@ import (
 	"weak"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/trigger"
 )
@@ -45,6 +46,29 @@ func TestManyRecalibrationsLeaveFewWorkers(t *testing.T) {
 		}
 	}
 	eventually(t, "the old menus' workers have ended", func() bool { return len(r.idleWorkers()) <= 2*mostPlans })
+}
+
+func TestWantedSetUpsDoNotPushEachOtherOut(t *testing.T) {
+	r := newRig(t, PoolConfig{Workers: 1})
+	var menus []*menu.Menu
+	var versions []string
+	for i := range mostPlans + 2 {
+		menus = append(menus, menutest.Parse(t, strings.Replace(slowStartMenu, "2.5", fmt.Sprint(3000+i), 1)))
+		versions = append(versions, menus[i].Version)
+	}
+	r.Want(versions)
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, m := range menus {
+		if err := r.Prepare(over, m, menutest.Boards); !errors.Is(err, context.Canceled) {
+			t.Fatalf("preparing gave %v", err)
+		}
+	}
+	for i, version := range versions {
+		if !r.SettingUp(version) {
+			t.Errorf("set-up %d was put away", i)
+		}
+	}
 }
 
 func TestASetUpThatFailsSendsNoEventToDebug(t *testing.T) {

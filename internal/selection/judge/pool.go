@@ -59,10 +59,11 @@ type Pool struct {
 	running sync.WaitGroup
 
 	mu     sync.Mutex
-	jobs   []*job  // oldest first
-	lanes  []*lane // those that are free
-	plans  []*plan // the most recently used is last
-	latest *plan   // of the last batch
+	jobs   []*job   // oldest first
+	lanes  []*lane  // those that are free
+	plans  []*plan  // the most recently used is last
+	latest *plan    // of the last batch
+	wanted []string // see Want
 	crews  map[*engine.Engine]*crew
 
 	eventCPU atomic.Int64 // a moving average, in ns

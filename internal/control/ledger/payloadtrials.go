@@ -1,0 +1,132 @@
+package ledger
+
+// Before a payload or a menu takes effect, the farm tries it, by setting up a version that has it. This file chooses those
+// versions.
+
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/conditions"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+// first is the first of a payload's blocks that may still have events to judge.
+func (p givenTo) first() spot {
+	for _, blocks := range p.blocks {
+		for block := blocks.First; p.run != nil && block < min(blocks.End, p.run.length()+1); block++ {
+			if number := p.run.First + block; p.run.fill.takes(number) && p.run.fill.runOfBlock(number) == p.run {
+				return spot{p.Run, p.run, block}
+			}
+		}
+	}
+	return spot{p.Run, p.run, p.Blocks.First}
+}
+
+// menuAt returns the stored menu that should decide a block.
+func (ca *calibrating) menuAt(at spot) string {
+	if at.run == nil {
+		return conditions.Base(ca.head.Menu)
+	}
+	return at.run.fill.decidingMenu(at.inFill())
+}
+
+// conditionsAt lists the conditions that a block's menu reads.
+func (ca *calibrating) conditionsAt(at spot) (names []string) {
+	for _, rule := range ca.menus.rules[ca.menuAt(at)] {
+		names = append(names, rule.Name)
+	}
+	return names
+}
+
+// readers lists the menus with which the farm may try a payload. The first is the menu of the payload's first block if it
+// reads the condition, or else the menu in force, or else the newest stored menu that does. A run that has yet to begin may
+// well get that newest menu, and its start tries its payloads again.
+func (ca *calibrating) readers(p givenTo) []string {
+	ignores := func(menu string) bool {
+		_, reads := conditions.RuleFor(ca.menus.rules[menu], p.Name)
+		return !reads
+	}
+	menus := slices.DeleteFunc([]string{ca.menuAt(p.first()), conditions.Base(ca.head.Menu)}, ignores)
+	for _, stored := range slices.Backward(ca.menus.list) {
+		if !ignores(stored.Version) {
+			menus = append(menus, stored.Version)
+			break
+		}
+	}
+	if p.run != nil {
+		return menus[:min(len(menus), 1)]
+	}
+	return slices.Compact(menus)
+}
+
+// trialSet returns a block's payloads in stage two. For a condition that the block waits for, it has the fallback if
+// withFallback says so, and otherwise the default, which every release can use.
+func (ca *calibrating) trialSet(at spot, menu string, withFallback func(conditions.Rule) bool) (set conditions.Set) {
+	for rule := range ca.menus.stageTwoRules(menu) {
+		r, _ := ca.gates.rangeFor(at, rule)
+		if r.Payload().FellBack && !fixed(r) && !withFallback(rule) {
+			r.Hash = ""
+		}
+		set = append(set, conditions.Payload{Name: rule.Name, Hash: r.Hash})
+	}
+	return set
+}
+
+// VersionsToTry checks a request, and returns the trials that must pass before its payloads may be given. A trial passes if
+// the farm can set up any one of its versions. There is no trial while a payload is not stored.
+func (ca *calibrating) VersionsToTry(request userapi.GivePayload, now time.Time) (trials [][]string, _ error) {
+	ca.now = now
+	if err := ca.answers.refuseInDoubt(); err != nil {
+		return nil, err
+	}
+	all, err := ca.placeAll(request)
+	if err != nil || isRepeat(all) || ca.checkSafe(all) != nil {
+		return nil, err
+	}
+	for _, p := range all {
+		var versions []string
+		for _, menu := range ca.readers(p) {
+			versions = append(versions, ca.versionsWith(request.Payloads(), p.first(), menu)...)
+		}
+		if len(p.blocks) > 0 && !p.Unread && !slices.ContainsFunc(trials, func(other []string) bool { return slices.Equal(other, versions) }) {
+			trials = append(trials, versions)
+		}
+	}
+	return trials, nil
+}
+
+// versionsWith returns the versions of a menu that have some new payloads beside a block's others. Nobody knows yet what
+// the block will get for a condition that it waits for, so both the fallback and the default may stand in for that.
+func (ca *calibrating) versionsWith(payloads []conditions.Payload, at spot, menu string) (versions []string) {
+	inStageOne := ca.stageOneSet(at, menu)
+	if at.run != nil && at.inFill() < at.run.fill.reached() {
+		parked, _ := ca.menus.setsOf(at.run.fill.parkedUnder(at.inFill()))
+		inStageOne = conditions.Sets{}.Completed(ca.menus.rules[menu], parked[0], 1)[0]
+	}
+	for _, withFallback := range []bool{true, false} {
+		sets := conditions.Sets{inStageOne, ca.trialSet(at, menu, func(conditions.Rule) bool { return withFallback })}
+		for _, payload := range payloads {
+			sets = sets.With(ca.menus.rules[menu], payload)
+		}
+		versions = append(versions, ca.menus.putSets(menu, sets))
+	}
+	return slices.Compact(versions)
+}
+
+// StageTwoTrial returns the trial of the payloads that stage two would use for the coming block with no further command, if
+// a version came into force now. chosen is as for WithPayloadsFor. There is nothing to try if the block's run is held, or if
+// the version has those payloads already.
+func (ca *calibrating) StageTwoTrial(version string, chosen ids.Run, now time.Time) []string {
+	ca.now = now
+	at, menu := ca.comingBlock(chosen), conditions.Base(version)
+	sets, _ := ca.menus.setsOf(version)
+	unasked := ca.trialSet(at, menu, func(rule conditions.Rule) bool { return rule.FallbackAfter > 0 })
+	isNew := func(p conditions.Payload) bool { return p.Hash != "" && p.Hash != sets.HashIn(2, p.Name) }
+	if slices.Contains(ca.gates.order.HeldRuns, at.number) || !slices.ContainsFunc(unasked, isNew) {
+		return nil
+	}
+	withFallbacks := ca.trialSet(at, menu, func(conditions.Rule) bool { return true })
+	return slices.Compact([]string{ca.menus.putSets(menu, conditions.Sets{sets[0], withFallbacks}), ca.menus.putSets(menu, conditions.Sets{sets[0], unasked})})
+}
