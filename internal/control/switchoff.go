@@ -69,9 +69,10 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		}
 		var inForce model.Menu
 		var movedTo []string
+		var coming [2]ledger.Judging
 		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			inForce, _ = lg.Menu("")
-			movedTo = lg.MovedTo(now)
+			movedTo, coming = lg.MovedTo(now), lg.ComingJudging(now)
 		})
 		if inForce.Version != "" {
 			l.algorithms.farm.askInForce(inForce.Version) // so that a node which joins with another program is named
@@ -83,7 +84,9 @@ func (l *leader) watchAlgorithms(ctx context.Context) {
 		}
 		var list []monitor.Failing
 		for _, f := range meter.Failing(len(farm), l.witnesses) {
-			list = append(list, l.respondTo(ctx, f, inForce.Version, f.Menu == inForce.Version || slices.Contains(movedTo, f.Menu)))
+			confirms := func(version string) bool { return meter.Confirms(version, f.Algorithm, len(farm), l.witnesses(f.Menu)) }
+			lines := l.respondTo(ctx, f, inForce.Version, coming, confirms)
+			list = append(list, monitor.Failing{Failing: f, Lines: lines, InForce: f.Menu == inForce.Version || slices.Contains(movedTo, f.Menu)})
 		}
 		l.algorithms.failing.Store(&list)
 	}
@@ -104,15 +107,25 @@ func (l *leader) warningOf(version string) string {
 	return m.Warning()
 }
 
-// respondTo switches off a failing algorithm's lines in the menu current. inForce says that it fails under that menu,
-// or under one that decides that menu's events and so has the same lines.
-func (l *leader) respondTo(ctx context.Context, f failures.Failing, current string, inForce bool) monitor.Failing {
+// wouldGoOnFailing reports whether an algorithm of a stored menu has failed with the very code and payloads that would judge
+// the coming block. Only then does it help to switch its lines off. confirms answers for a result of [menu.Menu.VersionFor].
+func wouldGoOnFailing(m *menu.Menu, algorithm string, coming [2]ledger.Judging, confirms func(version string) bool) bool {
+	for i, with := range coming {
+		if next := m.WithPayloads(with.Payloads); with.Menu == m.Version && next.Runs(i+1, algorithm) && confirms(next.VersionFor(i+1, algorithm)) {
+			return true
+		}
+	}
+	return false
+}
+
+// respondTo returns a failing algorithm's lines, and switches them off in the menu current if they would go on failing.
+func (l *leader) respondTo(ctx context.Context, f failures.Failing, current string, coming [2]ledger.Judging, confirms func(version string) bool) []string {
 	m, err := l.parseStored(f.Menu)
 	if err != nil {
-		return monitor.Failing{Failing: f, InForce: inForce}
+		return nil
 	}
 	lines := m.LinesNeeding(f.Algorithm)
-	if off := lines.Intersect(m.SwitchableLines()); inForce && !f.Unconfirmed && !off.Empty() {
+	if off := lines.Intersect(m.SwitchableLines()); !f.Unconfirmed && !off.Empty() && wouldGoOnFailing(m, f.Algorithm, coming, confirms) {
 		ctx, cancel := context.WithTimeout(ctx, userapi.MenuWait) // the next tick tries again
 		defer cancel()
 		from, err := l.parseStored(current)
@@ -123,7 +136,7 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, current stri
 			l.log.Warn("cannot switch off a failing algorithm's lines", "algorithm", f.Algorithm, "error", err)
 		}
 	}
-	return monitor.Failing{Failing: f, Lines: m.LineNames(lines), InForce: inForce}
+	return m.LineNames(lines)
 }
 
 func (l *leader) switchLines(c caller, request userapi.SwitchLines) (model.Menu, error) {

@@ -200,6 +200,28 @@ func (ca *calibrating) WithPayloadsFor(menu string, chosen ids.Run, now time.Tim
 	return ca.menus.putSets(menu, conditions.Sets{ca.stageOneSet(ca.comingBlock(chosen), menu)})
 }
 
+// Judging is the stored menu and the payloads with which a stage judges a block.
+type Judging struct {
+	Menu     string
+	Payloads conditions.Sets
+}
+
+// ComingJudging says how each stage would judge the coming block. It has no payload of a condition that the block waits for.
+func (ca *calibrating) ComingJudging(now time.Time) [2]Judging {
+	ca.now = now
+	at, first := ca.comingBlock(0), conditions.Base(ca.head.Menu)
+	second, sets := first, conditions.Sets{ca.stageOneSet(at, first)}
+	if at.run != nil {
+		second = cmp.Or(at.run.ownMoves().lasting(first), first)
+	}
+	for rule := range ca.menus.stageTwoRules(second) {
+		if r, waits := ca.gates.rangeFor(at, rule); !waits {
+			sets[1] = append(sets[1], r.Payload())
+		}
+	}
+	return [2]Judging{{first, conditions.Sets{sets[0]}}, {second, sets}}
+}
+
 // PayloadsDue returns the menu in force with its newest payloads, or "" if stage one has been given those already.
 func (ca *calibrating) PayloadsDue(now time.Time) string {
 	if !ca.answers.commits.Current() {

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -64,5 +65,22 @@ func TestAMenuIsTriedWithThePayloadsThatStageTwoWouldGetUnasked(t *testing.T) {
 		r.wantTrial(r.StageTwoTrial("v1", 10, r.clock), "b")
 		r.must(r.HoldRun("op", 2, true, r.clock))
 		r.wantTrial(r.StageTwoTrial("v1", 0, r.clock), "")
+	}
+}
+
+func TestTheComingBlockIsJudgedWithItsOwnRunsMenuAndPayloads(t *testing.T) {
+	r := newGateRig(t, waitForever)
+	r.fills.get(1).evidence.clockIsSound = true
+	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waitForever}}, r.clock)
+	r.beginRun(1)
+	r.give("a", 1, ids.Range{})
+	r.pass(10 * time.Second)
+	if coming := r.ComingJudging(r.clock); coming[0].Payloads.HashIn(1, "alignment") != hashOf("a") || len(coming[1].Payloads[1]) > 0 {
+		t.Errorf("a block that waits would get %v", coming)
+	}
+	r.give("b", 2, ids.Range{})
+	r.MoveBacklog("op", 2, []string{"v1"}, "v2", r.clock)
+	if coming := r.ComingJudging(r.clock); coming[0].Menu != "v1" || coming[1].Menu != "v2" || coming[1].Payloads.HashIn(2, "alignment") != hashOf("b") {
+		t.Errorf("after a payload and a move it would get %v", coming)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -96,16 +97,33 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 	for counter, n := range counters {
 		followed := strings.HasPrefix(counter, "algorithm_") || slices.Contains(model.JudgedEvents[:], counter)
 		if rise := float64(n - before.counters[counter]); followed && rise > 0 {
-			if m.recent[counter] == nil {
-				m.recent[counter] = &count{each: map[string]float64{}}
+			m.add(counter, name, rise)
+		}
+	}
+	// A failure with certain payloads also counts for the stored menu, so that its count goes on through a change of payloads.
+	for _, family := range slices.Concat(model.AlgorithmPanics[:], model.AlgorithmCrashes[:], []string{model.AlgorithmStops, model.AlgorithmFatal}) {
+		for label, n := range telemetry.Family(counters, family) {
+			if rise := n - before.counters[telemetry.Labelled(family, label)]; rise > 0 && withoutPayloads(label) != label {
+				m.add(telemetry.Labelled(family, withoutPayloads(label)), name, float64(rise))
 			}
-			c := m.recent[counter]
-			c.faded, c.each[name], c.rose = c.faded+rise, c.each[name]+rise, m.now
 		}
 	}
 }
 
-// Failing is an algorithm that keeps crashing or hanging, as one menu runs it.
+func (m *Meter) add(counter, node string, rise float64) {
+	if m.recent[counter] == nil {
+		m.recent[counter] = &count{each: map[string]float64{}}
+	}
+	c := m.recent[counter]
+	c.faded, c.each[node], c.rose = c.faded+rise, c.each[node]+rise, m.now
+}
+
+func withoutPayloads(label string) string {
+	version, algorithm := model.SplitAlgorithmLabel(label)
+	return model.AlgorithmLabel(conditions.Base(version), algorithm)
+}
+
+// Failing is an algorithm that keeps crashing or hanging, as one stored menu runs it.
 type Failing struct {
 	Menu, Algorithm string
 	Panics          bool // it only panics, and does not kill or hang its process
@@ -122,7 +140,7 @@ func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Faili
 	labels := map[string]bool{}
 	for _, family := range append(model.AlgorithmPanics[:], model.AlgorithmStops) {
 		for label, c := range telemetry.Family(m.recent, family) {
-			if m.persists(*c) {
+			if m.persists(*c) && label == withoutPayloads(label) {
 				labels[label] = true
 			}
 		}
@@ -142,6 +160,12 @@ func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Faili
 		}
 	}
 	return list
+}
+
+// Confirms reports whether an algorithm's failures with just the payloads of one version are enough to count against it.
+func (m *Meter) Confirms(version, algorithm string, farm, witnesses int) bool {
+	label, lone := model.AlgorithmLabel(version, algorithm), witnesses < 2
+	return m.panics(label, lone).confirmed+m.deaths(label, farm, lone).confirmed > 0
 }
 
 // evidence is the events on which an algorithm has failed in one way. A number that is too low to act on is 0.
@@ -177,7 +201,7 @@ func (m *Meter) panics(label string, lone bool) (e evidence) {
 func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 	version, _ := model.SplitAlgorithmLabel(label)
 	stops, fatal := m.of(telemetry.Labelled(model.AlgorithmStops, label)), m.of(telemetry.Labelled(model.AlgorithmFatal, label))
-	trials, least := m.of(telemetry.Labelled(model.AlgorithmTrials, version)), min(leastShare*m.of(model.JudgedEvents[0]).faded, leastStopsPerNode*float64(farm))
+	trials, least := m.of(telemetry.Labelled(model.AlgorithmTrials, conditions.Base(version))), min(leastShare*m.of(model.JudgedEvents[0]).faded, leastStopsPerNode*float64(farm))
 	if !m.persists(stops) || stops.faded < least {
 		return e
 	}
@@ -195,7 +219,7 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 	}
 	if died := fatal.without(worst); died >= leastFatal {
 		share := died / (died + 2*max(trials.without(worst)-died, 0)) // a fatal event is tried twice
-		if events := min(share*m.stopsUnder(version), stops.without(sick)); events >= max(leastFailures, least) {
+		if events := min(share*m.stopsUnder(conditions.Base(version)), stops.without(sick)); events >= max(leastFailures, least) {
 			e.confirmed = events
 		}
 	}

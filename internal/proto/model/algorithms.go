@@ -33,7 +33,8 @@ var (
 	JudgedEvents = [2]string{"stage1_judged", "stage2_judged"}
 )
 
-// AlgorithmLabel names an algorithm as one version of a menu runs it.
+// AlgorithmLabel names an algorithm as one version of a menu runs it. For a failure, the version has only the payloads that
+// the algorithm reads.
 func AlgorithmLabel(menu, algorithm string) string { return algorithm + "@" + menu }
 
 // SplitAlgorithmLabel undoes AlgorithmLabel.

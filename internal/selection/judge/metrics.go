@@ -1,6 +1,9 @@
 package judge
 
 import (
+	"k8s.io/utils/lru"
+
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -12,12 +15,18 @@ type measures struct {
 	*telemetry.Set
 	stageNs [2]*telemetry.Histogram
 	judged  [2]*telemetry.Counter
+	// byPayloads has the names of the counters that are for certain payloads. Every heartbeat carries those, and a run can
+	// have thousands of payloads, so only the latest are kept.
+	byPayloads *lru.Cache
 }
+
+const mostByPayloads = 128
 
 func newMeasures(set *telemetry.Set) measures {
 	return measures{
 		set, [2]*telemetry.Histogram{set.Histogram("stage1_ns"), set.Histogram("stage2_ns")},
 		[2]*telemetry.Counter{set.Counter(model.JudgedEvents[0]), set.Counter(model.JudgedEvents[1])},
+		lru.NewWithEvictionFunc(mostByPayloads, func(name lru.Key, _ any) { set.DropCounter(name.(string)) }),
 	}
 }
 
@@ -41,9 +50,9 @@ func (m *measures) record(r *result, b *Batch) {
 		switch {
 		case f.stage < first && !b.alone:
 		case f.kind == menu.Panicked:
-			m.count(model.AlgorithmPanics[f.stage], b.Menu, f.algorithm)
+			m.count(model.AlgorithmPanics[f.stage], b.Menu.VersionFor(f.stage+1, b.Menu.Algorithms[f.algorithm].Name), b.Menu.Algorithms[f.algorithm].Name)
 		case f.kind == menu.Exhausted:
-			m.count(model.AlgorithmExhausted, b.Menu, f.algorithm)
+			m.count(model.AlgorithmExhausted, b.Menu.BaseVersion(), b.Menu.Algorithms[f.algorithm].Name)
 		}
 	}
 }
@@ -54,13 +63,13 @@ func (m *measures) recordDeath(r *result, b *Batch) {
 	if b.Partly {
 		return
 	}
-	algorithm := b.Menu.AlgorithmOf(r.culprit)
+	version, algorithm := b.Menu.VersionOfInstance(r.culprit), b.Menu.Algorithms[b.Menu.AlgorithmOf(r.culprit)].Name
 	if b.alone {
-		m.count(model.AlgorithmFatal, b.Menu, algorithm)
+		m.count(model.AlgorithmFatal, version, algorithm)
 		return
 	}
-	if m.count(model.AlgorithmStops, b.Menu, algorithm); r.death == engine.Crashed {
-		m.count(model.AlgorithmCrashes[b.countedStage()], b.Menu, algorithm)
+	if m.count(model.AlgorithmStops, version, algorithm); r.death == engine.Crashed {
+		m.count(model.AlgorithmCrashes[b.countedStage()], version, algorithm)
 	}
 }
 
@@ -69,6 +78,9 @@ func (m *measures) recordTrial(under *menu.Menu) {
 	m.Counter(telemetry.Labelled(model.AlgorithmTrials, under.BaseVersion())).Add(1)
 }
 
-func (m *measures) count(family string, of *menu.Menu, algorithm int) {
-	m.Counter(telemetry.Labelled(family, model.AlgorithmLabel(of.BaseVersion(), of.Algorithms[algorithm].Name))).Add(1)
+func (m *measures) count(family, version, algorithm string) {
+	name := telemetry.Labelled(family, model.AlgorithmLabel(version, algorithm))
+	if m.Counter(name).Add(1); version != conditions.Base(version) {
+		m.byPayloads.Add(name, nil)
+	}
 }

@@ -126,9 +126,37 @@ func (m *Menu) WithPayloads(payloads conditions.Sets) *Menu {
 // TextWithPayloads returns the text from which ParseStored would make this menu.
 func (m *Menu) TextWithPayloads() []byte { return m.Payloads.Before(m.Text) }
 
-// BaseVersion is the version of the stored menu, without the payloads. Rates and failures are counted under it, so
+// BaseVersion is the version of the stored menu, without the payloads. Rates are counted under it, so
 // that the counts go on through a change of payloads.
 func (m *Menu) BaseVersion() string { return conditions.Base(m.Version) }
+
+// VersionFor names the code and the payloads with which a stage, 1 or 2, runs an algorithm. That is BaseVersion with a set of
+// just those payloads that the algorithm reads, itself or through others. Failures are counted under it.
+func (m *Menu) VersionFor(stage int, algorithm string) string {
+	var set conditions.Set
+	for _, i := range m.withNeeds(algorithm) {
+		for _, name := range m.usedBy((stage-1)*len(m.Algorithms) + i).conditions {
+			set = set.With(conditions.Payload{Name: name, Hash: m.Payloads.HashIn(stage, name)})
+		}
+	}
+	return conditions.VersionOf(m.Version, conditions.Sets{set})
+}
+
+// VersionOfInstance is VersionFor for an instance of an algorithm.
+func (m *Menu) VersionOfInstance(instance int) string {
+	return m.VersionFor(m.stageOf(instance), m.Algorithms[m.AlgorithmOf(instance)].Name)
+}
+
+// Runs reports whether a stage, 1 or 2, runs an algorithm, and the menu names all the payloads that it then reads.
+func (m *Menu) Runs(stage int, algorithm string) bool {
+	unnamed := func(name string) bool {
+		_, named := m.Payloads[1].Find(name)
+		return stage == 2 && !named
+	}
+	return m.uses(stage, algorithm) && !slices.ContainsFunc(m.withNeeds(algorithm), func(i int) bool {
+		return slices.ContainsFunc(m.used[stage-1][m.Algorithms[i].Name].conditions, unnamed)
+	})
+}
 
 // parseWithPayloads reads a text whose version may have payloads. parse reads the stored menu.
 func parseWithPayloads(version string, text []byte, parse func(string, []byte) (*Menu, error)) (*Menu, error) {

@@ -28,6 +28,13 @@ func (s *Set) Counter(name string) *Counter {
 	return instrument[Counter](&s.counters, name)
 }
 
+// DropCounter removes a counter from the set.
+func (s *Set) DropCounter(name string) {
+	if s != nil {
+		s.counters.Delete(name)
+	}
+}
+
 // Gauge returns the gauge of that name, making it if need be.
 func (s *Set) Gauge(name string) *Gauge {
 	if s == nil {
