@@ -26,7 +26,9 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
-			"proto/model": "A run says whether a rehearsal began it.",
+			"proto/userapi": "One request can give several payloads.",
+			"proto/nodeapi": "A judge task's commit says where it has decided events.",
+			"proto/model":   "A run says whether a rehearsal began it.",
 		},
 	},
 	// The next site version goes here.
