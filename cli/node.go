@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/farm"
 	"valmont.example/kestrel/internal/launch/janitor"
 	"valmont.example/kestrel/internal/mover"
@@ -23,7 +22,7 @@ func init() {
 		nodeCommand(site.Readout, alone(readout.Run), "Run one readout node, which holds fragments until their events are judged"),
 		nodeCommand(site.Farm, alone(farm.Run), "Run one farm node, which builds and judges events"),
 		nodeCommand(site.Store, store.Run, "Run one store, which keeps parked and saved events, with the other disks of its entry"),
-		nodeCommand(site.Control, alone(control.Run), "Run one control node, which keeps the ledger and serves the control room"),
+		nodeCommand(site.Control, alone(runControl), "Run one control node, which keeps the ledger and serves the control room"),
 		nodeCommand(site.Mover, alone(mover.Run), "Run one mover, which transfers every run as the site file says"),
 		newJanitorCommand)
 }

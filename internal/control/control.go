@@ -23,12 +23,15 @@ import (
 )
 
 // Run is a control node. It returns when ctx ends.
-func Run(ctx context.Context, env node.Env) error {
+func Run(ctx context.Context, env node.Env) error { return RunWith(ctx, env, readNothing) }
+
+// RunWith is Run for a member that can check a script's word that blocks have been copied out of the site.
+func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	listener, err := listen(env.Node, env.Credentials)
 	if err != nil {
 		return fmt.Errorf("%s: %w", env.Node.Name(), err)
 	}
-	s := &server{site: env.Site, node: env.Node, log: env.Log}
+	s := &server{site: env.Site, node: env.Node, log: env.Log, readBack: readBack}
 	member := quorum.New(quorum.Config{
 		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Era: ledger.Era,
 		Confirmed: s.confirmed, Vouched: s.vouched, OwnsProcess: true,

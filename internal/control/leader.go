@@ -42,6 +42,7 @@ type leader struct {
 	demands    []model.Demand // the latest samples, which only measureDemand uses
 	version    atomic.Pointer[versionState]
 
+	readBack     ReadBack
 	commitWanted pace.WakeUp
 	tasksWaiting pace.WakeUp // wakes one caller of Lease, which wakes the next
 
@@ -77,7 +78,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	l := &leader{
 		site: s.site, layout: nodeapi.LayoutOf(s.site), name: s.node.Name(), log: s.log, ended: ctx.Done(), handovers: &s.handovers,
 		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
-		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(),
+		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(), readBack: s.readBack,
 	}
 	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
 	lg.HearRevocations(s.revoked, time.Now())

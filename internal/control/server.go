@@ -21,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
 
@@ -37,6 +38,7 @@ type server struct {
 	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
 	revoked model.Revocations
 
+	readBack  ReadBack
 	callers   callers
 	handovers handovers
 	witnesses witnesses
@@ -51,6 +53,8 @@ type caller struct {
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
 	command string // the same in all tries of one command, or empty
+	// speaksSiteVersion is true of a Kestrel program that states its site versions, which checkProgram compares.
+	speaksSiteVersion bool
 }
 
 func (s *server) routes() http.Handler {
@@ -114,7 +118,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallScrub, (*leader).scrub)
 	route(mux, s, userapi.CallRecover, (*leader).recover)
 	route(mux, s, userapi.CallCloseBlock, (*leader).closeBlock)
-	route(mux, s, userapi.CallFree, (*leader).free)
+	route(mux, s, userapi.CallFree, (*leader).freeProven)
 	route(mux, s, userapi.CallTrustDestinations, (*leader).trustDestinations)
 	route(mux, s, userapi.CallPutNote, (*leader).putNote)
 	mux.HandleFunc("POST /", s.refuseUnknownCall)
@@ -167,7 +171,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool)}
+		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {

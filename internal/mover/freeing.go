@@ -25,7 +25,7 @@ const gaugeLag = 4 * time.Second
 // freeing frees blocks by age and by room, during one turn. It belongs to one goroutine.
 type freeing struct {
 	*turn
-	// freers are kept from one round to the next, since each reads its run's releases back only once.
+	// freers are kept from one round to the next, since each goes round the destinations' files bit by bit.
 	freers map[ids.Run]*transfer.Freer
 	// failures has the runs whose last freeing failed. They rest, and hold up no other run.
 	failures map[ids.Run]freeingFailure
@@ -51,7 +51,7 @@ func (f *freeing) keepFreeing() {
 
 // mayFree is false from the moment when this mover finds a loss, which is before control knows of it.
 func (f *freeing) mayFree() (may bool) {
-	f.locked(func() { may = f.orders.MayFree && len(f.losses) == 0 })
+	f.locked(func() { may = f.orders.MayFree && len(f.mover.losses.unrecorded()) == 0 })
 	return may
 }
 
@@ -183,24 +183,31 @@ func (f *freeing) free(run ids.Run, blocks []model.Block) error {
 	return f.freers[run].Free(f.ctx, blocks)
 }
 
-// note records how the freeing of a run went. A loss is handed to the run's job, which copies the file again.
+// note records how the freeing of a run went. A new loss has an alarm of its own, and so counts as no failure.
 func (f *freeing) note(run ids.Run, err error) {
 	since := cmp.Or(f.failures[run].since, time.Now())
-	if delete(f.failures, run); err == nil || f.ctx.Err() != nil {
+	loss, isLoss := errors.AsType[*transfer.LossError](err)
+	if delete(f.failures, run); err == nil || f.ctx.Err() != nil && !isLoss {
 		return
 	}
 	f.mover.Log.Warn("blocks could not be freed", "run", run, "error", err)
 	delete(f.freers, run)
-	loss, isLoss := errors.AsType[*transfer.LossError](err)
-	if !isLoss {
+	if !isLoss || !f.reportLoss(loss) {
 		f.failures[run] = freeingFailure{err, since, time.Now().Add(restAfterFailing(since))}
-		return
 	}
-	f.locked(func() {
-		if j := f.jobs[jobKey{run, loss.To}]; j != nil {
-			if j.noteLoss(loss); j.stop != nil {
-				j.stop() // only a new attempt looks again at files that it has placed
-			}
-		}
-	})
+}
+
+// reportLoss has a loss recorded, and the file copied again. It returns false if the loss was known.
+func (t *turn) reportLoss(loss *transfer.LossError) (isNew bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	j := t.jobs[jobKey{loss.Run, loss.To}]
+	if j == nil { // the run gets a job once control knows
+		t.mover.losses.add(loss)
+		return true
+	}
+	if isNew = j.noteLoss(loss) != nil; isNew && j.stop != nil {
+		j.stop() // only a new attempt looks again at files that it has placed
+	}
+	return isNew
 }

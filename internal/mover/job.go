@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -32,16 +33,28 @@ type job struct {
 	run      model.RunInfo // as control last described it
 	has      model.RunCopy // as control is to record it
 	unlisted ids.Set       // blocks that have been read back, and that no manifest lists yet
-	doubted  ids.Set       // blocks that the manifest may list, although their files have been found lost
 	hasLost  bool          // the destination has lost one of the run's files, so the next attempt reads all of them back
 
 	stop         context.CancelFunc // nil unless an attempt is under way
 	hook         *hook              // of that attempt; nil if the site has no hook
 	resumed      bool               // that attempt has written a manifest
+	lossRecorded bool               // control has recorded a loss that that attempt found
 	failingSince time.Time          // when the first attempt ended that no progress has followed
 	notBefore    time.Time
 	lastFailure  error // with which that or a later attempt ended
 	obstacle     error // that the present attempt has met
+}
+
+// newJob begins from control's record, less what this mover knows to be lost.
+func (t *turn) newJob(work nodeapi.RunWork, to site.Destination) *job {
+	j := &job{turn: t, number: work.Run.Number, to: to, has: work.Copies[to.URL]}
+	for _, loss := range t.mover.losses.unrecorded() {
+		if loss.Run == j.number && loss.To == to.URL {
+			j.has = j.has.Losing(loss.Blocks)
+		}
+	}
+	j.hasLost = len(j.has.Lost) > 0
+	return j
 }
 
 // hasWork reports whether an attempt would have anything to do now.
@@ -74,7 +87,7 @@ func (j *job) progressed() {
 // start begins an attempt.
 func (j *job) start() {
 	ctx, stop := context.WithCancel(j.turn.ctx)
-	j.stop, j.unlisted, j.resumed = stop, nil, false
+	j.stop, j.unlisted, j.resumed, j.lossRecorded = stop, nil, false, false
 	if len(j.turn.policy.OnFile) > 0 {
 		j.hook = newHook(j)
 	}
@@ -158,7 +171,7 @@ func (j *job) placed(p transfer.Progress) {
 	j.turn.mu.Lock()
 	defer j.turn.mu.Unlock()
 	block := ids.Of(ids.One(p.Block))
-	j.doubted = j.doubted.Minus(block)
+	j.has.Lost = j.has.Lost.Minus(block)
 	if !p.Resumed {
 		j.has.Announced = j.has.Announced.Minus(block) // the file is new
 	}
@@ -191,7 +204,7 @@ func (j *job) Verified(block uint64) (verified bool) {
 func (j *job) Troubled(err error) { j.turn.locked(func() { j.obstacle = err }) }
 
 // Listed is as in transfer.Supervisor.
-func (j *job) Listed(m transfer.Manifest) {
+func (j *job) Listed(ctx context.Context, m transfer.Manifest) {
 	var complete, damaged ids.Set
 	for _, e := range m.Blocks {
 		if e.State == model.Complete {
@@ -200,14 +213,20 @@ func (j *job) Listed(m transfer.Manifest) {
 			damaged.Add(ids.One(e.Block))
 		}
 	}
-	j.turn.mu.Lock()
-	defer j.turn.mu.Unlock()
 	// An attempt's first manifest has every complete block of the one that it found, apart from those that Lost was told of.
 	// If it lacks others, the earlier manifest has gone. The likely cause is that this machine lacks the destination's mount.
-	if dropped := j.has.Complete.Minus(complete); len(dropped) > 0 && !j.resumed {
-		j.noteLoss(&transfer.LossError{Folder: j.folderURL(), File: destination.ManifestName, Blocks: dropped})
+	var dropped ids.Set
+	j.turn.locked(func() {
+		if !j.resumed {
+			dropped = j.has.Complete.Minus(complete)
+		}
+	})
+	if len(dropped) > 0 {
+		j.Lost(ctx, &transfer.LossError{To: j.to.URL, Run: j.number, Folder: j.folderURL(), File: destination.ManifestName, Blocks: dropped})
 	}
-	j.has.Complete, j.has.Damaged = complete.Minus(j.doubted), damaged.Minus(j.doubted)
+	j.turn.mu.Lock()
+	defer j.turn.mu.Unlock()
+	j.has.Complete, j.has.Damaged = complete.Minus(j.has.Lost), damaged.Minus(j.has.Lost)
 	j.has.Revisions, j.has.Finished, j.resumed = m.Run.Revisions, false, true
 	j.unlisted = j.unlisted.Minus(complete).Minus(damaged)
 	if j.hook != nil {
@@ -224,16 +243,26 @@ func (j *job) folderURL() string {
 	return folder.URL()
 }
 
-// Lost is as in transfer.Supervisor.
-func (j *job) Lost(loss *transfer.LossError) { j.turn.locked(func() { j.noteLoss(loss) }) }
-
-// noteLoss takes lost blocks off the record, and has the loss reported. A block that is already off the record is not
-// reported again, or an operator could never trust a destination that has lost an only copy.
-func (j *job) noteLoss(loss *transfer.LossError) {
-	if loss.File != "" || len(j.has.Current(j.has.Revisions).Intersect(loss.Blocks)) > 0 {
-		j.turn.losses[j.to.URL] = cmp.Or(j.turn.losses[j.to.URL], loss.Error())
+// Lost is as in transfer.Supervisor. An attempt waits only for its first loss, which is enough to stop all freeing.
+func (j *job) Lost(ctx context.Context, loss *transfer.LossError) {
+	var recorded <-chan struct{}
+	var known bool
+	if j.turn.locked(func() { recorded, known = j.noteLoss(loss), j.lossRecorded }); known || recorded == nil {
+		return
 	}
-	j.has.Complete, j.has.Damaged, j.has.Finished = j.has.Complete.Minus(loss.Blocks), j.has.Damaged.Minus(loss.Blocks), false
-	j.doubted.AddSet(loss.Blocks)
-	j.hasLost = true
+	select {
+	case <-recorded:
+		j.turn.locked(func() { j.lossRecorded = true })
+	case <-ctx.Done():
+	}
+}
+
+// noteLoss has a loss reported, and returns a channel as losses.add does. It returns nil for blocks that are already known
+// to be lost, since every attempt finds a lost only copy again.
+func (j *job) noteLoss(loss *transfer.LossError) (recorded <-chan struct{}) {
+	if loss.File != "" || len(loss.Blocks.Minus(j.has.Lost)) > 0 {
+		recorded = j.turn.mover.losses.add(loss)
+	}
+	j.has, j.hasLost = j.has.Losing(loss.Blocks), true
+	return recorded
 }

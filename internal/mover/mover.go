@@ -86,6 +86,7 @@ type mover struct {
 	scratch  string // the folder in which tables are made
 	patience time.Duration
 	turn     *turn // nil while the mover stands by
+	losses   losses
 }
 
 // serve reports to control and follows its orders. While control is away the mover keeps its turn, since no other can
@@ -98,6 +99,7 @@ func (m *mover) serve(ctx context.Context) {
 			m.turn.describe(&report)
 			report.Stuck = m.turn.stuckFor(time.Now()) > m.patience
 		}
+		m.losses.describe(&report) // last, so that no block is reported as lost before its loss is
 		orders, err := m.Control.MoverSync(ctx, report)
 		if err == nil {
 			m.follow(ctx, report, orders)
@@ -116,6 +118,7 @@ func (m *mover) serve(ctx context.Context) {
 
 // follow acts on control's reply to a report.
 func (m *mover) follow(ctx context.Context, report nodeapi.MoverReport, orders nodeapi.MoverOrders) {
+	defer m.losses.delivered(report) // they keep the turn from freeing until it has the orders that do so
 	if m.turn != nil && m.turn.Number != orders.Turn {
 		m.Log.Info("the turn has ended", "stuck", report.Stuck)
 		m.turn.end() // without waiting for its work, which may hang in a destination

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -43,7 +42,6 @@ type turn struct {
 	waitingSince map[string]time.Time
 	longestWait  time.Duration
 	// These wait for the next report.
-	losses         map[string]string
 	spent          []nodeapi.SpentBlocks
 	freeingTrouble error
 }
@@ -56,7 +54,7 @@ type jobKey struct {
 func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn {
 	t := &turn{
 		Turn: destination.Turn{Site: orders.Ledger, Number: orders.Turn}, mover: m, policy: m.Site.Transfer, began: time.Now(),
-		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{}, losses: map[string]string{},
+		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{},
 	}
 	t.ctx, t.end = context.WithCancel(ctx)
 	if t.policy.Frees() {
@@ -95,7 +93,7 @@ func (t *turn) config(run ids.Run, to site.Destination) transfer.Config {
 func (t *turn) describe(report *nodeapi.MoverReport) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	report.Turn, report.Losses, report.Spent = t.Number, maps.Clone(t.losses), slices.Clone(t.spent)
+	report.Turn, report.Spent = t.Number, slices.Clone(t.spent)
 	report.Troubles, report.FreeingTrouble = map[string]string{}, troubleText(t.freeingTrouble)
 	for _, work := range t.orders.Runs {
 		for _, to := range t.policy.To {
@@ -124,8 +122,6 @@ func (t *turn) delivered(report nodeapi.MoverReport) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.spent = t.spent[len(report.Spent):]
-	t.orders.MayFree = t.orders.MayFree && len(report.Losses) == 0 // until the reply to that report is followed
-	maps.DeleteFunc(t.losses, func(url, _ string) bool { return report.Losses[url] != "" })
 }
 
 // follow makes sure that there is a job for each destination and each run of the orders, and starts those that have work.
@@ -140,7 +136,7 @@ func (t *turn) follow(orders nodeapi.MoverOrders, now time.Time) {
 			key := jobKey{work.Run.Number, to.URL}
 			j := t.jobs[key]
 			if j == nil {
-				j = &job{turn: t, number: key.run, to: to, has: work.Copies[to.URL]}
+				j = t.newJob(work, to)
 			}
 			j.run, jobs[key], queue = work.Run, j, append(queue, j)
 		}
@@ -163,6 +159,9 @@ func (t *turn) schedule(url string, jobs []*job, now time.Time) {
 		return
 	}
 	t.waitingSince[url] = cmp.Or(t.waitingSince[url], now)
+	if len(t.mover.losses.unrecorded()) > 0 { // a new attempt would mend them
+		return
+	}
 	running := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.stop == nil })
 	newest := waiting[len(waiting)-1]
 	for _, j := range slices.Concat([]*job{newest}, waiting) {

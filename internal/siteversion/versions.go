@@ -27,8 +27,10 @@ var Steps = []Step{
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
 			"proto/userapi": "One request can give several payloads.",
-			"proto/nodeapi": "A judge task's commit says where it has decided events.",
-			"proto/model":   "A run says whether a rehearsal began it.",
+			"proto/nodeapi": "A judge task's commit says where it has decided events. " +
+				"A mover reports the blocks whose files a destination has lost.",
+			"proto/model": "A run says whether a rehearsal began it. " +
+				"A run's record at a destination lists the blocks whose files are lost.",
 		},
 	},
 	// The next site version goes here.

@@ -1,8 +1,8 @@
 package ledger
 
 // A block is freed by replacing its archive with one that has the same verdicts and no events. Two stores with room
-// write the new one. The next request for the block then swaps them, and records where the events went: only the caller
-// can vouch that its copy is still there. The old archive is deleted when that commit is safe.
+// write the new one. The next request for the block then swaps them, and records where the events went: its copy
+// has just been read back (control/freeing.go). The old archive is deleted when that commit is safe.
 // That commit also seals the block: its dead time yields to no later result (deadtime.go).
 // Repair, filing and recovery therefore need no special case for freeing.
 // Nothing is stored before the swap, so a replacement that comes too late is deleted like any other leftover.
@@ -72,8 +72,32 @@ type freeing struct {
 
 // Free starts or continues the freeing of blocks, and returns how many of them still take up room on the stores.
 func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waiting int, _ error) {
+	_, err := fr.eachFreeable(request, now, func(f *fill, b *block, freed model.Freed) {
+		if !fr.freeBlock(who, f, b, freed) {
+			waiting++
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	if fr.answers.await(0, false); waiting == 0 {
+		fr.answers.await(fr.commits.Next(), true)
+	}
+	return waiting, nil
+}
+
+// CheckFree returns the number of a request's run, or the refusal that Free would give.
+func (fr *freeing) CheckFree(request userapi.Free, now time.Time) (ids.Run, error) {
+	return fr.eachFreeable(request, now, func(*fill, *block, model.Freed) {})
+}
+
+// eachFreeable visits a request's blocks up to the first that is refused, and returns the number of its run.
+func (fr *freeing) eachFreeable(request userapi.Free, now time.Time, visit func(*fill, *block, model.Freed)) (ids.Run, error) {
 	fr.now = now
 	r, err := fr.answers.findRun(request.Run)
+	if err == nil && request.Turn != 0 {
+		err = fr.transfers.checkMoverFrees(request.Turn)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -87,19 +111,14 @@ func (fr *freeing) Free(who string, request userapi.Free, now time.Time) (waitin
 		}
 		b, err := fr.checkFree(r.fill, r.First+number, freed)
 		if err == nil && request.Turn != 0 {
-			err = fr.transfers.checkPolicyFrees(request.Turn, r, b, freed)
+			err = fr.transfers.checkPolicyFrees(r, b, freed)
 		}
 		if err != nil {
 			return 0, err
 		}
-		if !fr.freeBlock(who, r.fill, b, freed) {
-			waiting++
-		}
+		visit(r.fill, b, freed)
 	}
-	if fr.answers.await(0, false); waiting == 0 {
-		fr.answers.await(fr.commits.Next(), true)
-	}
-	return waiting, nil
+	return r.Number, nil
 }
 
 // checkFree returns a block if it can be freed, and if the segment that was transferred is its archive.

@@ -2,7 +2,7 @@ package ledger
 
 // Movers carry out the site's transfer policy. One of them has the *turn* and works, while the others stand by. The turn
 // passes on when its holder falls silent, is taken out of use, or says that it is stuck. Each turn has a higher number
-// than the last, which fences the earlier holder twice: the ledger ignores its reports and its requests to free, and
+// than the last, which fences the earlier holder twice: the ledger ignores its progress and its requests to free, and
 // its successor takes its locks at the destinations.
 
 import (
@@ -67,8 +67,13 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
 	}
 	current := &mv.transfers.current
-	if report.Turn != 0 && report.Turn == current.Turn {
+	inTurn := report.Turn != 0 && report.Turn == current.Turn
+	if inTurn {
 		mv.record(report)
+	}
+	if mv.recordLosses(report); !inTurn && len(report.Lost) > 0 && current.Mover != "" {
+		// The holder's next report would undo that, so it must begin again from the record.
+		mv.giveTurn(mv.heard[current.Mover], report.Node+" has found a loss in an earlier turn")
 	}
 	if mv.reviewTurn(); current.Mover != report.Node || current.Boot != report.Boot {
 		return none, nil
@@ -131,13 +136,9 @@ func (mv *movers) giveTurn(to moverWord, why string) {
 // record stores what the holder of the turn has done.
 func (mv *movers) record(report nodeapi.MoverReport) {
 	tr := mv.transfers
+	tr.reported = report.Copies
 	for _, c := range report.Copies {
-		if known := tr.of(c.Run).Copies; mv.fills.run(c.Run) != nil && !known[c.URL].Equal(c.RunCopy) {
-			copies := map[string]model.RunCopy{}
-			maps.Copy(copies, known)
-			copies[c.URL] = c.RunCopy
-			tr.change(c.Run).Copies = copies
-		}
+		tr.setCopy(c.Run, c.URL, c.RunCopy)
 	}
 	for _, spent := range report.Spent {
 		if mv.fills.run(spent.Run) == nil {
@@ -147,6 +148,14 @@ func (mv *movers) record(report nodeapi.MoverReport) {
 		if record.Empty.AddSet(spent.Empty); record.Uncounted {
 			record.Freed.AddSet(spent.Freed)
 		}
+	}
+}
+
+// recordLosses stores the losses that a mover has found.
+func (mv *movers) recordLosses(report nodeapi.MoverReport) {
+	tr := mv.transfers
+	for _, lost := range report.Lost {
+		tr.setCopy(lost.Run, lost.URL, tr.of(lost.Run).Copies[lost.URL].Losing(lost.Blocks))
 	}
 	for _, url := range slices.Sorted(maps.Keys(report.Losses)) {
 		if tr.current.Losses[url] != "" {
@@ -161,7 +170,7 @@ func (mv *movers) record(report nodeapi.MoverReport) {
 
 func (mv *movers) orders() nodeapi.MoverOrders {
 	tr := mv.transfers
-	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.distrusted() == ""}
+	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.distrusted() == "" && tr.lostAfterFreeing() == ""}
 	var toCopy, toFree int
 	unfinished := func(r *run) bool {
 		needsCopying, needsFreeing := mv.mayNeedCopying(r), len(tr.freeable(r)) > 0

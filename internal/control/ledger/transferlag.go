@@ -53,6 +53,9 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 		holder = word
 	}
 	status.Mover, status.FreeingTrouble = holder.Node, holder.FreeingTrouble
+	if lost := tr.lostAfterFreeing(); lost != "" {
+		status.FreeingTrouble = lost + ". Nothing more is freed until that file has been read back"
+	}
 	for _, d := range tr.policy.To {
 		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: tr.current.Losses[d.URL]})
 	}

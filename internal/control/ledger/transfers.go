@@ -6,12 +6,15 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -47,6 +50,8 @@ type transfers struct {
 	policy  site.Transfer
 	byRun   map[ids.Run]*transferRecord
 	current moversRecord
+	// reported is from the holder's last report. It has the lost blocks that a site of the first version cannot store.
+	reported []nodeapi.CopyReport
 }
 
 func (tr *transfers) load(_ string, record *transferRecord) error {
@@ -85,6 +90,19 @@ func (tr *transfers) change(number ids.Run) *transferRecord {
 	}
 	tr.dirty[numberedKey(transferPrefix, uint64(number))] = tr.byRun[number]
 	return tr.byRun[number]
+}
+
+// setCopy records what a destination has of a run.
+func (tr *transfers) setCopy(number ids.Run, url string, has model.RunCopy) {
+	if tr.SiteVersion() < siteversion.Second {
+		has.Lost = nil
+	}
+	if known := tr.of(number).Copies; tr.fills.run(number) != nil && !known[url].Equal(has) {
+		copies := map[string]model.RunCopy{}
+		maps.Copy(copies, known)
+		copies[url] = has
+		tr.change(number).Copies = copies
+	}
 }
 
 // covers reports whether the policy applies to a run.
@@ -141,14 +159,48 @@ func (tr *transfers) distrusted() string {
 	return ""
 }
 
-// checkPolicyFrees fails unless the policy lets the mover of this turn free a block. Lack of room changes none of this.
-func (tr *transfers) checkPolicyFrees(turn uint64, r *run, b *block, freed model.Freed) error {
-	number := b.Block - r.First
-	switch {
+// lostAfterFreeing describes the first freed block whose file a destination has lost, or returns "". An operator's trust
+// does not end such a loss. Only a mover that has read the file back does.
+func (tr *transfers) lostAfterFreeing() (first string) {
+	look := func(r *run, url string, lost ids.Set) {
+		if len(lost) == 0 || first != "" || r == nil || !tr.covers(r) {
+			return
+		}
+		if record := tr.of(r.Number); !record.Uncounted {
+			lost = lost.Intersect(record.Freed.Set)
+		}
+		if len(lost) > 0 {
+			first = fmt.Sprintf("%s has lost the file of block %d of run %d, which is freed", url, lost[0].First, r.Number)
+		}
+	}
+	for _, r := range tr.fills.runs {
+		for _, d := range tr.policy.To {
+			look(r, d.URL, tr.of(r.Number).Copies[d.URL].Lost)
+		}
+	}
+	for _, c := range tr.reported {
+		look(tr.fills.run(c.Run), c.URL, c.Lost)
+	}
+	return first
+}
+
+// checkMoverFrees fails unless the mover of this turn may free anything at all.
+func (tr *transfers) checkMoverFrees(turn uint64) error {
+	switch lost := tr.lostAfterFreeing(); {
 	case turn != tr.current.Turn:
 		return rpc.ErrConflict.With("this mover's turn has ended")
 	case tr.distrusted() != "":
 		return rpc.ErrConflict.With("%s has lost a file, so the site frees nothing by itself", tr.distrusted())
+	case lost != "":
+		return rpc.ErrConflict.With("%s, so the site frees nothing by itself", lost)
+	}
+	return nil
+}
+
+// checkPolicyFrees fails unless the policy lets a mover free a block. Lack of room changes none of this.
+func (tr *transfers) checkPolicyFrees(r *run, b *block, freed model.Freed) error {
+	number := b.Block - r.First
+	switch {
 	case b.Freed != nil && *b.Freed != freed:
 		return rpc.ErrConflict.With("block %d of run %d has been freed to %s, and only an operator may move it", number, r.Number, b.Freed.URL)
 	case !b.whole():

@@ -129,7 +129,7 @@ func (w *folderWriter) Unlock() {
 // Put cannot succeed once another writer has moved in, however long this one is paused on the way. The lock is checked
 // after the temporary file has been made, and a writer that takes the lock later than that removes the temporary file.
 func (w *folderWriter) Put(ctx context.Context, name string, content func(io.Writer) error) error {
-	if err := w.Held(ctx); err != nil {
+	if err := cmp.Or(ctx.Err(), w.Held(ctx)); err != nil {
 		return err
 	}
 	out, err := renameio.NewPendingFile(w.path(name), renameio.WithTempDir(string(w.Folder)), renameio.WithPermissions(0o666))

@@ -64,7 +64,7 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 			return o, err
 		}
 		if o.Resumed = err == nil; !o.Resumed && !cold(err) && (earlier.File == o.File || t.onlyCopy(b)) {
-			t.noteLoss(b.Block)
+			t.noteLoss(ctx, b.Block)
 		}
 	}
 	switch {
@@ -134,12 +134,14 @@ func checkSize(ctx context.Context, in destination.Destination, name string, byt
 }
 
 // verify reads a file back.
-func (t *transfer) verify(ctx context.Context, e Entry) error {
-	if err := checkSize(ctx, t.to, e.File, e.Bytes); err != nil {
+func (t *transfer) verify(ctx context.Context, e Entry) error { return verifyIn(ctx, t.to, e) }
+
+func verifyIn(ctx context.Context, folder destination.Destination, e Entry) error {
+	if err := checkSize(ctx, folder, e.File, e.Bytes); err != nil {
 		return err
 	}
 	hash := sha256.New()
-	if err := t.to.ReadBack(ctx, e.File, hash); err != nil || hex.EncodeToString(hash.Sum(nil)) == e.SHA256 {
+	if err := folder.ReadBack(ctx, e.File, hash); err != nil || hex.EncodeToString(hash.Sum(nil)) == e.SHA256 {
 		return err
 	}
 	return fmt.Errorf("%s %w", e.File, errDiffers)

@@ -22,11 +22,7 @@ const freePatience = 2 * time.Minute
 // freeListed takes blocks that the manifest now lists, and frees those of them that are to be freed.
 func (t *transfer) freeListed(ctx context.Context, listed []outcome) error {
 	for batch := range slices.Chunk(slices.DeleteFunc(listed, func(o outcome) bool { return o.free == nil }), userapi.MaxFreeBlocks) {
-		var names []string
-		for _, o := range batch {
-			names = append(names, o.File)
-		}
-		if err := t.checkFit(ctx, names...); err != nil {
+		if err := t.checkBatch(ctx, batch); err != nil {
 			return err
 		}
 		if err := t.free(ctx, batch); err != nil {
@@ -34,6 +30,18 @@ func (t *transfer) freeListed(ctx context.Context, listed []outcome) error {
 		}
 	}
 	return nil
+}
+
+// checkBatch fails unless the destination can be trusted with the only copies of some blocks.
+func (t *transfer) checkBatch(ctx context.Context, batch []outcome) error {
+	if err := t.patrolBefore(ctx, batch); err != nil {
+		return err
+	}
+	var names []string
+	for _, o := range batch {
+		names = append(names, o.File)
+	}
+	return t.checkFit(ctx, names...)
 }
 
 // checkFit fails unless the destination has lost no file, will not expire the named files, and has no other writer.

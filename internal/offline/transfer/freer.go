@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,13 +42,7 @@ func NewFreer(ctx context.Context, configs []Config) (*Freer, error) {
 
 // checkOnlyCopies fails if the destination lacks a file that a block of this run was freed into.
 func (t *transfer) checkOnlyCopies(ctx context.Context) error {
-	var freed []Entry
-	err := t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: archive.AllBlocks}, func(b model.Block) error {
-		if t.onlyCopy(b) {
-			freed = append(freed, Entry{Block: b.Block, File: siteFile(b), Bytes: b.Freed.Segment.Bytes})
-		}
-		return nil
-	})
+	freed, err := t.freedInto(ctx, t.to, archive.Query{Run: t.run.Number, Blocks: archive.AllBlocks})
 	if err != nil {
 		return err
 	}
@@ -55,25 +50,33 @@ func (t *transfer) checkOnlyCopies(ctx context.Context) error {
 	if err != nil || len(gone) == 0 {
 		return err
 	}
-	return onlyCopyLost(t.to, t.run.Number, gone)
+	return t.onlyCopyLost(t.to, t.run.Number, gone)
 }
 
 // Free returns once the stores have given up the events of some complete blocks. It frees none of them unless all are
 // intact at every destination. Its error is a *LossError if a destination has lost something.
 func (f *Freer) Free(ctx context.Context, blocks []model.Block) error {
+	batch, err := f.check(ctx, blocks)
+	if err != nil {
+		return err
+	}
+	return f.home.freeListed(ctx, batch)
+}
+
+// check reads some blocks back from every destination, and returns what the ledger is to be told of them.
+func (f *Freer) check(ctx context.Context, blocks []model.Block) (batch []outcome, _ error) {
 	group, checking := errgroup.WithContext(ctx)
 	for _, t := range f.places {
 		group.Go(func() error { return t.checkHolds(checking, blocks) })
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
-	var batch []outcome
 	for _, b := range blocks {
 		e := f.home.listed(b.Block)
-		batch = append(batch, outcome{Progress: Progress{Entry: e}, block: b, free: &model.Freed{URL: f.home.to.URL(), Segment: b.Archive.Segment, SHA256: e.SHA256}})
+		batch = append(batch, outcome{Progress: Progress{Entry: e}, block: b, free: &model.Freed{URL: f.home.to.URL(), Segment: archive.EventSource(b, *b.Archive).Segment, SHA256: e.SHA256}})
 	}
-	return f.home.freeListed(ctx, batch)
+	return batch, nil
 }
 
 // checkHolds fails unless the manifest lists the blocks as they are now, and their files and releases read back intact.
@@ -92,18 +95,49 @@ func (t *transfer) checkHolds(ctx context.Context, blocks []model.Block) error {
 	}
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(t.Workers)
+	var bytes int64
 	for _, b := range blocks {
+		bytes += t.listed(b.Block).Bytes
 		group.Go(func() error { return t.checkHoldsBlock(checking, b) })
 	}
-	if err := group.Wait(); err != nil || t.Tables {
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := t.checkKeptOthers(ctx); err != nil || t.Tables {
+		return err
+	}
+	if err := t.checkHasMenus(m, blocks); err != nil {
 		return err
 	}
 	t.releases.listed = m.Releases
+	t.releases.doubt(bytes)
 	t.placeReleases(ctx, &m)
 	if lost := t.releases.lost; len(lost) > 0 {
 		return t.loss(lost[0], nil)
 	}
 	_, err = t.checkReleases(ctx)
+	return err
+}
+
+// checkHasMenus fails unless a manifest has the menus of some blocks, since those name the releases and payloads.
+func (t *transfer) checkHasMenus(m Manifest, blocks []model.Block) error {
+	for _, b := range blocks {
+		for _, share := range b.EveryShare() {
+			if _, has := m.Menus.Get(share.Menu); !has && share.Menu != "" {
+				return fmt.Errorf("the manifest in %s lacks menu %s, which block %d has used", t.to.URL(), share.Menu, b.Block)
+			}
+		}
+	}
+	return nil
+}
+
+// checkKeptOthers looks for the next of the run's listed files. It passes over damaged blocks, whose files a writer may be replacing.
+func (t *transfer) checkKeptOthers(ctx context.Context) error {
+	maps.DeleteFunc(t.entries, func(_ uint64, e Entry) bool { return e.State != model.Complete })
+	gone, err := t.watch(ctx, filesWatched)
+	if len(gone) > 0 {
+		return t.loss("", gone)
+	}
 	return err
 }
 

@@ -49,7 +49,7 @@ func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e Entry, err er
 		} else if !spoiled(err) {
 			return e, err
 		} else {
-			t.noteLoss(b.Block)
+			t.noteLoss(ctx, b.Block)
 		}
 	}
 	if e.File == "" && destroyed(b) {

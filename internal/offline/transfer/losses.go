@@ -1,9 +1,9 @@
 package transfer
 
 // A destination that has lost one verified file may lose the next, so nothing more is freed into it. Losses are looked
-// for in three ways. A transfer that resumes reads back all its run's files. A transfer under way keeps checking that
-// its files exist. And before a transfer frees anything, it checks some files of every other run that was freed to the
-// same place.
+// for in four ways. A transfer that resumes reads back all its run's files. A transfer under way keeps checking that
+// its files exist. Before a transfer frees anything, it checks the first files of other runs that were freed to the
+// same place. And each batch that is freed checks some more of the only copies there (patrol.go).
 
 import (
 	"context"
@@ -34,11 +34,13 @@ const (
 	runsSampled = 8
 )
 
-// noteLoss records that a block's file has gone or changed since it was verified.
-func (t *transfer) noteLoss(block uint64) {
-	t.unlist(block)
+// noteLoss records that a block's file has gone or changed since it was verified. The block stays listed until the
+// Supervisor has the loss on record, so that a transfer which ends sooner leaves it for the next one to find.
+func (t *transfer) noteLoss(ctx context.Context, block uint64) {
 	t.tell(func() { t.lost.Add(ids.One(block)) })
-	t.supervised(func(s Supervisor) { s.Lost(t.loss("", ids.Of(ids.One(block)))) })
+	if t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss("", ids.Of(ids.One(block)))) }); ctx.Err() == nil {
+		t.unlist(block)
+	}
 }
 
 // lossError is nil if the destination has lost none of the run's files.
@@ -68,7 +70,7 @@ func (t *transfer) watch(ctx context.Context, files int) (gone ids.Set, err erro
 	gone, err = t.missing(ctx, t.to, entries)
 	for _, e := range entries {
 		if gone.Has(e.Block) {
-			t.noteLoss(e.Block)
+			t.noteLoss(ctx, e.Block)
 		}
 	}
 	return gone, err
@@ -93,15 +95,22 @@ func (t *transfer) missing(ctx context.Context, in destination.Destination, entr
 	return gone, err
 }
 
+// runsBeside lists the other runs whose files the destination may be expected to have.
+func (t *transfer) runsBeside(ctx context.Context) ([]model.RunInfo, error) {
+	runs, err := t.Reader.Ledger.Runs(ctx)
+	return slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.result.Run || run.Number < t.FirstRun || run.Lost }), err
+}
+
+func nothingFreed(run model.RunInfo) bool { return run.FreedBlocks == 0 && !run.FreedUncounted }
+
 // checkOtherRuns fails if the destination lacks files that another run was freed into.
 func (t *transfer) checkOtherRuns(ctx context.Context) error {
-	runs, err := t.Reader.Ledger.Runs(ctx)
+	runs, err := t.runsBeside(ctx)
 	if err != nil {
 		return err
 	}
-	runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.Number == t.run.Number || run.Number < t.FirstRun || run.Lost })
 	if t.Turn.Number != 0 {
-		runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.FreedBlocks == 0 && !run.FreedUncounted })
+		runs = slices.DeleteFunc(runs, nothingFreed)
 		runs = runs[max(len(runs)-runsSampled, 0):]
 	}
 	for _, run := range runs {
@@ -109,13 +118,7 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var freed []Entry
-		err = t.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}}, func(b model.Block) error {
-			if b.Freed != nil && destination.Same(b.Freed.URL, folder.URL()) {
-				freed = append(freed, Entry{Block: b.Block, File: destination.FileName(b.Freed.Segment), Bytes: b.Freed.Segment.Bytes})
-			}
-			return nil
-		})
+		freed, err := t.freedInto(ctx, folder, archive.Query{Run: run.Number, Blocks: ids.Range{End: min(run.Blocks, blocksSampled)}})
 		if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Destroyed { // the ledger may never list those blocks again
 			t.tell(func() { t.Notice("warning: %v", err) })
 			freed, err = firstListed(ctx, folder)
@@ -126,15 +129,14 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 		if gone, err := t.missing(ctx, folder, freed); err != nil {
 			return err
 		} else if len(gone) > 0 {
-			return onlyCopyLost(folder, run.Number, gone)
+			return t.onlyCopyLost(folder, run.Number, gone)
 		}
 	}
 	return nil
 }
 
-func onlyCopyLost(folder destination.Destination, run ids.Run, gone ids.Set) error {
-	return fmt.Errorf("%s has lost the only copy of blocks %s of run %d, so nothing is freed beside it. "+
-		"Put the files back, or transfer that run to where they are now; or choose another destination", folder.URL(), archive.RangesText(gone), run)
+func (t *transfer) onlyCopyLost(folder destination.Destination, run ids.Run, gone ids.Set) error {
+	return &LossError{To: t.To, Run: run, Folder: folder.URL(), Blocks: gone, OnlyCopy: true}
 }
 
 // firstListed returns the first files in a folder's own manifest, or none if the folder has no manifest.

@@ -234,7 +234,7 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 			err = t.writeManifest(ctx, m)
 		}
 		if err == nil {
-			t.supervised(func(s Supervisor) { s.Listed(m) })
+			t.supervised(func(s Supervisor) { s.Listed(ctx, m) })
 		}
 	}
 	if len(gone) > 0 {

@@ -10,9 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -71,28 +68,6 @@ func foldersOf(s *site.Site, joined []site.Node) (folders []string) {
 		}
 	}
 	return folders
-}
-
-// allInMemory reports whether every store has its folder on this machine and in memory, as a rehearsal's may.
-func allInMemory(stores []site.Node, dirs []string) bool {
-	elsewhere := func(n site.Node) bool {
-		return !slices.ContainsFunc(dirs, func(dir string) bool {
-			folder := (&site.Site{Dir: dir}).NodeDir(n)
-			_, err := os.Stat(folder)
-			return err == nil && inMemory(filepath.Join(folder, segment.Archive.String()))
-		})
-	}
-	return len(stores) > 0 && !slices.ContainsFunc(stores, elsewhere)
-}
-
-// inMemory reports whether a folder is on a file system in memory, or would be once it is made.
-func inMemory(folder string) bool {
-	var stat unix.Statfs_t
-	err := unix.Statfs(folder, &stat)
-	if parent := filepath.Dir(folder); errors.Is(err, fs.ErrNotExist) && parent != folder {
-		return inMemory(parent)
-	}
-	return err == nil && (stat.Type == unix.TMPFS_MAGIC || stat.Type == unix.RAMFS_MAGIC)
 }
 
 // resolve follows the links in a path whose end may not exist yet.

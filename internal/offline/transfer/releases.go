@@ -30,7 +30,8 @@ type releaseFiles struct {
 	verified map[release.Hash]int64 // the sizes of the files that this transfer has read back
 	failures map[release.Hash]error // of the others
 	// lost names the files that had been verified at the destination, and were later found missing or changed.
-	lost []string
+	lost      []string
+	rereading allowance
 }
 
 func newReleaseFiles(listed map[release.Hash]string) releaseFiles {
@@ -84,7 +85,7 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 		if r.listed[hash] != "" && !slices.Contains(r.lost, name) {
 			r.lost = append(r.lost, name)
 			t.tell(func() { t.Notice("warning: %s had lost or altered %s", t.to.URL(), name) })
-			t.supervised(func(s Supervisor) { s.Lost(t.loss(name, nil)) })
+			t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss(name, nil)) })
 		}
 		if t.writer == nil {
 			return errNotCopied
@@ -97,13 +98,25 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 		return err
 	}
 	size, err := t.to.Size(ctx, name)
-	if err == nil {
-		r.verified[hash] = size
+	if err != nil {
+		return err
+	}
+	if r.verified[hash] = size; t.writer != nil {
 		t.tell(func() {
 			t.Notice("release %s: %.1f MB verified at the destination", model.ShortHash(hash), float64(size)/1e6)
 		})
 	}
-	return err
+	return nil
+}
+
+// doubt has the files read back again before a batch is freed, as often as their size allows.
+func (r *releaseFiles) doubt(batchBytes int64) {
+	if r.rereading.earn(batchBytes); r.rereading > 0 {
+		for _, size := range r.verified {
+			r.rereading -= allowance(size)
+		}
+		clear(r.verified)
+	}
 }
 
 // checkReleases returns the names of the releases' files. It fails unless all have been read back, and are still there.

@@ -45,7 +45,7 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 			o.Entry, o.Resumed = earlier, true
 			return o, nil
 		case spoiled(err) || unreadable(err):
-			t.noteLoss(b.Block)
+			t.noteLoss(ctx, b.Block)
 		case !cold(err):
 			return o, err
 		}

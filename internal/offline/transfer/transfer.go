@@ -111,9 +111,10 @@ type transfer struct {
 	listingTook time.Duration
 
 	// These belong to the goroutine that writes the manifest.
-	fetched  map[string]bool // menus
-	watched  uint64          // the block from which the next look for lost files starts
-	releases releaseFiles
+	fetched            map[string]bool // menus
+	watched            uint64          // the block from which the next look for lost files starts
+	releases           releaseFiles
+	thisRun, otherRuns patrol
 
 	mu        sync.Mutex
 	run       model.RunInfo
@@ -209,8 +210,8 @@ func (t *transfer) openDestination(ctx context.Context) (err error) {
 		if err := cmp.Or(err, checkOutside(string(folder), nodeFolders(t.Reader.Site, stores, t.NodeDirs))); err != nil {
 			return err
 		}
-		if t.Free && inMemory(string(folder)) && !allInMemory(stores, t.NodeDirs) {
-			return fmt.Errorf("%s is in memory, so a restart would lose the events that the stores had freed; choose a folder on a disk", folder)
+		if t.Free {
+			return checkLasts(string(folder), t.Reader.Site, stores, t.NodeDirs)
 		}
 	}
 	return nil
@@ -238,8 +239,10 @@ func (t *transfer) checkRequest(ctx context.Context) (err error) {
 
 // RunFolder returns a run's folder at a destination.
 func RunFolder(url string, run ids.Run) (destination.Destination, error) {
-	return destination.Open(url, fmt.Sprint("run-", run))
+	return destination.Open(url, folderName(run))
 }
+
+func folderName(run ids.Run) string { return fmt.Sprint("run-", run) }
 
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
@@ -267,6 +270,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.own[name] = damage == nil
 	}
 	if damage != nil {
+		t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss(destination.ManifestName, nil)) })
 		if err := t.mend(ctx, damage); err != nil {
 			return err
 		}

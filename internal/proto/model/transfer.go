@@ -26,6 +26,8 @@ type RunCopy struct {
 	Damaged  ids.Set `json:"damaged,omitempty"`
 	// Announced is the blocks for whose files the hook has succeeded.
 	Announced ids.Set `json:"announced,omitempty"`
+	// Lost is the blocks whose files were found gone or changed, and have not been read back since.
+	Lost ids.Set `json:"lost,omitempty"`
 	// Finished means that a transfer of the whole run has succeeded.
 	Finished bool `json:"finished,omitempty"`
 	// Revisions is the run's RunInfo.Revisions when this was recorded. Damaged and Finished hold only while that stays the same.
@@ -35,7 +37,14 @@ type RunCopy struct {
 // Equal reports whether two records say the same.
 func (c RunCopy) Equal(o RunCopy) bool {
 	sameBlocks := slices.Equal(c.Complete, o.Complete) && slices.Equal(c.Damaged, o.Damaged) && slices.Equal(c.Announced, o.Announced)
-	return sameBlocks && c.Finished == o.Finished && c.Revisions == o.Revisions
+	return sameBlocks && slices.Equal(c.Lost, o.Lost) && c.Finished == o.Finished && c.Revisions == o.Revisions
+}
+
+// Losing returns the record as it is once the destination has lost a file, or the files of some blocks.
+func (c RunCopy) Losing(blocks ids.Set) RunCopy {
+	c.Complete, c.Damaged, c.Lost, c.Finished = c.Complete.Minus(blocks), c.Damaged.Minus(blocks), c.Lost.Clone(), false
+	c.Lost.AddSet(blocks)
+	return c
 }
 
 // Current returns the blocks whose copies no late result can have outdated, given the run's present sum of revisions.

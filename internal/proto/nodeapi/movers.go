@@ -24,14 +24,16 @@ type MoverReport struct {
 	Seq  uint64 `json:"seq"`
 	// Policy is SumOfPolicy for the mover's own site file.
 	Policy uint64 `json:"policy"`
+	// Losses describes files that had been read back, and have since gone or changed, and Lost has the blocks of each such
+	// find. They count in whichever turn they were found.
+	Losses map[string]string `json:"losses,omitempty"`
+	Lost   []LostBlocks      `json:"lost,omitempty"`
 
 	// Turn is the turn in which the mover works, or 0 if it stands by. The fields below count only while that turn lasts.
 	Turn   uint64       `json:"turn,omitempty"`
 	Copies []CopyReport `json:"copies,omitempty"`
 	// Spent has the blocks that the mover has found to have no events on the stores.
-	Spent []SpentBlocks `json:"spent,omitempty"`
-	// Losses describes files that had been read back, and have since gone or changed.
-	Losses         map[string]string `json:"losses,omitempty"`
+	Spent          []SpentBlocks     `json:"spent,omitempty"`
 	Troubles       map[string]string `json:"troubles,omitempty"`
 	FreeingTrouble string            `json:"freeing_trouble,omitempty"`
 	// Stuck means that the mover has long made no progress at some destination, so another should try.
@@ -45,6 +47,13 @@ type CopyReport struct {
 	model.RunCopy
 	// Unlisted counts the further blocks that have been read back, and wait for the next manifest.
 	Unlisted uint64 `json:"unlisted,omitempty"`
+}
+
+// LostBlocks is the blocks of a run whose files a destination has lost. There are none if it has lost another of the run's files.
+type LostBlocks struct {
+	Run    ids.Run `json:"run"`
+	URL    string  `json:"url"`
+	Blocks ids.Set `json:"blocks,omitempty"`
 }
 
 // SpentBlocks lists blocks of a run that need no freeing.
@@ -62,7 +71,8 @@ type MoverOrders struct {
 	Now    time.Time `json:"now,omitzero"`
 	// Runs has the runs that are still to be copied or freed, oldest first. If they are many, it has only some.
 	Runs []RunWork `json:"runs,omitempty"`
-	// MayFree is false if the site frees nothing, and while a destination that has lost files is not trusted.
+	// MayFree is false if the site frees nothing, while a destination that has lost files is not trusted, and while the
+	// file of a freed block is lost.
 	MayFree bool `json:"may_free,omitempty"`
 	// Excess says for each store that is fuller than the policy allows, by name, how many bytes it has too many.
 	Excess map[string]int64 `json:"excess,omitempty"`

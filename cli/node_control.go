@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"context"
+
+	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/storeclient"
+)
+
+// runControl runs a control node, and lends it a transfer's checks of a destination.
+func runControl(ctx context.Context, env node.Env) error {
+	return control.RunWith(ctx, env, func(ctx context.Context, request userapi.Free) error {
+		reader, err := archive.NewReader(ctx, env.Site, userapi.NewClient(env.Site, env.Credentials), storeclient.ForReader(env.Site, env.Credentials))
+		if err == nil {
+			defer reader.Close()
+			c := transfer.Config{Reader: reader, Run: request.Run, NodeDirs: []string{env.Site.Dir}, Workers: archive.BlocksAtOnce(), Notice: func(string, ...any) {}}
+			err = transfer.CheckClaims(ctx, c, request.Blocks)
+		}
+		if archive.Away(err) && ctx.Err() == nil {
+			return rpc.ErrNotReady.With("the copies cannot be checked yet: %v", err)
+		}
+		return err
+	})
+}

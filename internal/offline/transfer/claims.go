@@ -1,0 +1,70 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// CheckClaims checks somebody else's word that some blocks of c.Run have been copied out of the site, and fails unless a
+// transfer would free them there. It ignores c.To, and writes nothing.
+func CheckClaims(ctx context.Context, c Config, claims map[uint64]model.Freed) error {
+	var numbers ids.Set
+	for number := range claims {
+		numbers.Add(ids.One(number))
+	}
+	byFolder, found := map[string][]model.Block{}, 0
+	for _, blocks := range numbers {
+		err := c.Reader.EachBlock(ctx, archive.Query{Run: c.Run, Blocks: blocks}, func(b model.Block) error {
+			if found++; b.Freed == nil || *b.Freed != claims[b.Block] {
+				byFolder[claims[b.Block].URL] = append(byFolder[claims[b.Block].URL], b)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if found < len(claims) {
+		return fmt.Errorf("run %d lacks some of these blocks", c.Run)
+	}
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		if err := checkClaimsOn(ctx, c, folder, byFolder[folder], claims); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkClaimsOn(ctx context.Context, c Config, folder string, blocks []model.Block, claims map[uint64]model.Freed) error {
+	to, err := url.Parse(folder)
+	if err != nil || path.Base(to.Path) != folderName(c.Run) {
+		return fmt.Errorf("a block's URL must be that of a folder named %s", folderName(c.Run))
+	}
+	to.Path = path.Dir(path.Clean(to.Path))
+	c.To, c.Free = to.String(), true
+	f, err := NewFreer(ctx, []Config{c})
+	if err != nil {
+		return err
+	}
+	if _, err := readManifest(ctx, f.home.to); err != nil { // a Freer would call that a loss
+		return err
+	}
+	batch, err := f.check(ctx, blocks)
+	if err != nil {
+		return err
+	}
+	for _, o := range batch {
+		if claim := claims[o.Block]; claim.Segment != o.free.Segment || claim.SHA256 != o.free.SHA256 {
+			return fmt.Errorf("the file of block %d in %s is %s, with the checksum %s", o.Block, f.home.to.URL(), o.File, o.SHA256)
+		}
+	}
+	return f.home.checkBatch(ctx, batch)
+}
