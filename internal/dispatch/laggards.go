@@ -17,6 +17,8 @@ const (
 	uselessBelow = 1.0 / 32
 	// fairShare is the share of the beam that must get through for waiting to be better than building without a readout.
 	fairShare = 0.25
+	// longestPause bounds the time for which a burst of records excuses a readout, however large the buffer.
+	longestPause = 750 * time.Millisecond
 	// A readout stands out if a builder has waited for it for standsOutAfter, while most readouts did not lag at all.
 	standsOutAfter = 3 * timing.LagAfter
 )
@@ -31,6 +33,9 @@ type lag struct {
 	beganWithPause bool
 	// records is what it has sent in the stretch. The sum fades with the time constant lagMemory.
 	records float64
+	// usefulUntil is how long what it has sent lasts at the least useful speed. Unlike records, that bridges the pauses
+	// of a process that runs only now and then.
+	usefulUntil time.Duration
 	// waited is the wait in the last report.
 	waited time.Duration
 	// singledOut counts the reports that have named it among few. It fades in the same way.
@@ -59,7 +64,7 @@ func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amon
 	if l.lasted(t, now) == 0 {
 		// A longer wait began under an earlier dispatcher, so this one cannot tell how it began.
 		since := now - min(report.Waited, timing.LagAfter+t.NoteEvery())
-		*l = lag{since: since, heard: now, steadySince: since, sent: since, standsOutUntil: since}
+		*l = lag{since: since, heard: now, steadySince: since, sent: since, standsOutUntil: since, usefulUntil: since}
 	}
 	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > lagMemory(t)
 	// Each builder's first report may count bytes that came before the readout began to lag.
@@ -96,7 +101,12 @@ func (d *Dispatcher) noteLaggards(now time.Duration, laggards []wire.Laggard) {
 	}
 	for _, report := range laggards {
 		if report.Readout < len(d.lags) {
-			d.lags[report.Readout].note(d.timing, now, report, few)
+			l := &d.lags[report.Readout]
+			if l.note(d.timing, now, report, few); l.sent == now {
+				// After half of the buffer's time, a readout that stands still counts as stuck whatever it has sent.
+				lasts := max(l.usefulUntil-now, 0).Seconds() + ratio(report.Records, d.leastUseful())
+				l.usefulUntil = now + time.Duration(min(lasts, min(d.timing.Buffer/2, longestPause).Seconds())*float64(time.Second))
+			}
 		}
 	}
 	if few && len(laggards) > 0 && !d.capacity.measured { // the backlog would be given out before the next Tick
@@ -157,11 +167,16 @@ func (d *Dispatcher) cautiousEvents() float64 {
 
 // Sends reports whether builders are waiting for a readout, which sends them a useful part of the beam.
 func (d *Dispatcher) Sends(now time.Duration, readout int) bool {
-	l, useful := &d.lags[readout], uselessBelow*d.rate
+	l := &d.lags[readout]
+	return l.lasted(d.timing, now) > 0 && (l.eventsPerS(d.timing) > d.leastUseful() || now < l.usefulUntil)
+}
+
+// leastUseful is the events a second that a readout must send to be worth waiting for.
+func (d *Dispatcher) leastUseful() float64 {
 	if d.step().early { // it may then be asked for no more than that
-		useful *= fairShare / 2
+		return uselessBelow * d.rate * fairShare / 2
 	}
-	return l.lasted(d.timing, now) > 0 && l.eventsPerS(d.timing) > useful
+	return uselessBelow * d.rate
 }
 
 // WaitsInVainFor reports whether builders are waiting for a readout, and the ladder cannot make up for that. It is so if

@@ -52,3 +52,21 @@ func TestAReadoutWhoseMarksAreLateIsNotSkippedWhileItSends(t *testing.T) {
 		t.Errorf("a second after it has stopped sending, %v are skipped", skipped())
 	}
 }
+
+func TestAReadoutThatSendsInBurstsIsNotSkippedBetweenThem(t *testing.T) {
+	const starved = 4
+	r := newRig(t, 6)
+	r.startRun()
+	r.run(time.Second)
+	r.machines[starved].stalled, r.machines[1].spillFill = true, spillPressed
+	r.builder.held, r.builder.laggards = true, []wire.Laggard{{Readout: starved, Waited: time.Second}}
+	for range 6 {
+		r.builder.laggards[0].Records = 5
+		r.run(100 * ms)
+		r.builder.laggards[0].Records = 0
+		r.run(600 * ms)
+	}
+	if skipped := r.machines[r.builder.at].Health(r.now).Skipped; len(skipped) > 0 {
+		t.Errorf("%v is skipped, although it sends a fourteenth of the beam", skipped)
+	}
+}
