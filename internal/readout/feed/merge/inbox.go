@@ -32,8 +32,11 @@ func (f *Fill) Clogged(bytes, inbox int64) bool {
 	return slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
 		f.implyMark(l)
 		unmarked := l.unmarked()
+		if len(unmarked) > 0 && l.fill(unmarked[0]) > min(0.5, 1-2*float64(bytes)/float64(inbox)) && !l.dropNoise() {
+			return true
+		}
 		held += l.held
-		return held > inbox/3*2 || len(unmarked) > 0 && l.fill(unmarked[0]) > min(0.5, 1-2*float64(bytes)/float64(inbox))
+		return held > inbox/3*2
 	})
 }
 
@@ -50,7 +53,7 @@ func (f *Fill) MakeWay(needy *Stream) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.ContainsFunc(f.merger.lanes, func(l *lane) bool {
-		return l.dropEarlierDeal() || (l != needy.lane || len(l.marks) > 0) && l.makeWay()
+		return l.dropNoise() || l.dropEarlierDeal() || (l != needy.lane || len(l.marks) > 0) && l.makeWay()
 	})
 }
 

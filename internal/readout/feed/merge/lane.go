@@ -35,6 +35,8 @@ type lane struct {
 	marks    []mark
 	last     *mark
 	nextID   uint64 // after the newest packet
+	// passedID is the ID of its newest mark whose time the head has passed. It is beyond the head only if the lanes disagree.
+	passedID uint64
 	// dealtTo is the ID after the packets of the feeder's present deal. Any beyond it are from before its marks were taken back.
 	dealtTo uint64
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are
@@ -54,8 +56,8 @@ type lane struct {
 	// awaitsUnmask means that the events at the head do not need its boards, although later events do. Its ring is then
 	// no reason to go on without a lane that the events at the head need.
 	awaitsUnmask bool
-	// noisy means that it is masked and has crowded its ring. Its packets are then freed at once. Those of a quiet one are
-	// kept, since an unmask may reach the readout late.
+	// noisy means that it is masked and has crowded its ring. Its packets then stay out of the buffer, and give up the
+	// inbox when it runs short. Those of a quiet one are kept, since an unmask may reach the readout late.
 	noisy bool
 	// crampedTo is the end of the packets that were waiting when the inbox had no room, or that makeWay has moved.
 	crampedTo uint64
@@ -176,6 +178,17 @@ func (l *lane) dropEarlierDeal() bool {
 		nextID = max(nextID, l.packets[at-1].End)
 	}
 	l.dropFrom(at, nextID)
+	return true
+}
+
+// dropNoise frees the inbox of all the packets of a noisy lane, and reports whether there were any. The head may never
+// reach their IDs.
+func (l *lane) dropNoise() bool {
+	if !l.noisy || len(l.packets) == 0 || !l.packets[0].Parts[0].Lease.Reserved {
+		return false
+	}
+	l.dropFrom(0, l.packets[0].First)
+	l.crampedTo = 0
 	return true
 }
 

@@ -79,7 +79,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 // unmark puts a lane's last mark at the head, from where its feeder goes on. A feeder that sends again may deal its packets
 // to other lanes than before, so marks beyond the head no longer say that the lane has had all of its share.
 func (m *merger) unmark(l *lane) {
-	if l.marks, l.last, l.dealtTo = nil, nil, 0; m.head.Started {
+	if l.marks, l.last, l.dealtTo, l.passedID = nil, nil, 0, 0; m.head.Started {
 		l.last = &mark{beamNs: m.head.BeamNs, id: m.head.NextID}
 	}
 }
@@ -176,12 +176,16 @@ func (m *merger) advance(now time.Duration, pressed func() bool, take func(step)
 	}
 }
 
-// dropPassed drops the packets and marks that the head has passed.
+// dropPassed drops the packets and marks that the head has passed. A masked lane's packets go with the marks that cover
+// them, whatever their IDs, since its counter may be far ahead.
 func (m *merger) dropPassed() {
 	for _, l := range m.lanes {
 		l.dropBelow(m.head.NextID)
 		for len(l.marks) > 0 && m.head.Started && l.marks[0].beamNs <= m.head.BeamNs {
-			l.marks = l.marks[1:]
+			l.passedID, l.marks = l.marks[0].id, l.marks[1:]
+		}
+		if l.masked {
+			l.dropBelow(l.passedID)
 		}
 	}
 }

@@ -1,0 +1,72 @@
+package merge
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+// pair is a readout with a sound lane for board 4 and a faulty one for board 5, which share an inbox of 1 MiB.
+type pair struct {
+	*merger
+	fill          Fill
+	sound, faulty *lane
+	inbox         *ring.Reader
+	changes       []model.MaskChange
+}
+
+func newPair(maskedFrom uint64) *pair {
+	p := &pair{inbox: ring.NewReader(ring.OnHeap(1<<20), new(atomic.Bool)), changes: []model.MaskChange{{FromID: maskedFrom, Boards: parcel.SetOf(5)}}}
+	p.merger = &p.fill.merger
+	p.boards, p.patience, p.head.Started = 2, time.Second, true
+	p.sound, _ = p.join(board.Hello{FirstBoard: 4, Boards: 1, Lanes: 1})
+	p.faulty, _ = p.join(board.Hello{FirstBoard: 5, Boards: 1, Lanes: 1})
+	return p
+}
+
+// send gives a lane one event of 16 KiB, and reports whether the inbox had room.
+func (p *pair) send(l *lane, id uint64) bool {
+	data, lease := p.inbox.Reserve(16 << 10)
+	if lease != nil {
+		l.add(&eventindex.Batch{Range: ids.One(id), Parts: []eventindex.Part{{Offsets: []uint32{0, uint32(len(data))}, Data: data, Lease: lease}}})
+	}
+	return lease != nil
+}
+
+func (p *pair) run(now time.Duration) (batches []*eventindex.Batch) {
+	p.mask(p.changes, 4)
+	p.advance(now, func() bool { return false }, func(s step) bool { batches = append(batches, s.batches...); return true })
+	return batches
+}
+
+func TestAMaskedLaneWhoseCounterHasJumpedLeavesTheInboxFree(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		p := newPair(0)
+		p.cutOff = cutOff
+		for id := range uint64(2000) {
+			if !p.send(p.faulty, id+1<<20) || !p.send(p.sound, id) {
+				t.Fatalf("cut off %v: no room for event %d", cutOff, id)
+			}
+			p.mark(p.faulty, mark{beamNs: int64(id + 1), id: id + 1 + 1<<20})
+			p.mark(p.sound, mark{beamNs: int64(id + 1), id: id + 1})
+			p.run(0)
+		}
+	}
+}
+
+func TestAMaskedLaneGivesUpTheInboxWhateverItsMarksSay(t *testing.T) {
+	p := newPair(0)
+	for id := uint64(1 << 20); p.send(p.faulty, id); id++ {
+		p.run(0)
+	}
+	if !p.fill.MakeWay(&Stream{lane: p.sound}) || !p.send(p.sound, 0) {
+		t.Error("the sound lane finds no room")
+	}
+}
