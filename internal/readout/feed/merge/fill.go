@@ -46,7 +46,8 @@ func (f *Fill) readout() Readout { return f.feed.config.Readout }
 
 // take queues a lane's mark, and moves the head as far as that allows.
 func (f *Fill) take(l *lane, m mark) {
-	m.arrived, m.backlog = f.now, f.Buffer.Lag(m.beamNs) > f.Buffer.Depth()/8
+	lag := f.Buffer.Lag(m.beamNs)
+	m.arrived, m.lead, m.backlog = f.now, max(-lag, 0), lag > f.Buffer.Depth()/8
 	f.merger.mark(l, m)
 	f.advance(false)
 }

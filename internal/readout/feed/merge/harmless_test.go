@@ -70,3 +70,39 @@ func TestAMaskedLaneGivesUpTheInboxWhateverItsMarksSay(t *testing.T) {
 		t.Error("the sound lane finds no room")
 	}
 }
+
+func TestAMaskedLaneWhoseClockIsAheadDoesNotMoveOrHoldTheHead(t *testing.T) {
+	const jumpAt, jump, rate = 2, 37, 1000
+	for _, maskedAt := range []uint64{0, 5} {
+		p := newPair(maskedAt * rate)
+		var faultyNs int64
+		for second := uint64(1); second < 100; second++ {
+			now := time.Duration(second) * time.Second
+			clock := now
+			if second >= jumpAt {
+				clock += jump * time.Second
+			}
+			for faultyNs < int64(clock) { // it marks each boundary that it skips
+				faultyNs += int64(time.Second)
+				p.mark(p.faulty, mark{beamNs: faultyNs, id: second * rate, arrived: now})
+			}
+			p.run(now)
+			p.mark(p.sound, mark{beamNs: int64(now), id: second * rate, arrived: now})
+			if p.run(now); second > maskedAt+1 && (p.sound.late || p.head.BeamNs != int64(now) || p.head.NextID != second*rate) {
+				t.Errorf("masked from %d s: at %v the head is %+v, and the sound lane is late: %v", maskedAt, now, p.head, p.sound.late)
+				break
+			}
+		}
+	}
+}
+
+func TestAMaskedLanesEarlyMarkWaitsForASilentLaneFromItsOwnTime(t *testing.T) {
+	const lead = 37 * time.Second
+	p := newPair(0)
+	p.mark(p.faulty, mark{beamNs: int64(lead), id: 1, lead: lead})
+	for _, now := range []time.Duration{SilentPatience, lead + SilentPatience} {
+		if p.run(now); (p.head.BeamNs > 0) != (now > lead) {
+			t.Errorf("at %v the head is %+v", now, p.head)
+		}
+	}
+}

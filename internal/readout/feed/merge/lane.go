@@ -16,6 +16,8 @@ type mark struct {
 	id      uint64
 	end     bool
 	arrived time.Duration
+	// lead is how long before its time it came, by the readout's clock, or 0.
+	lead time.Duration
 	// backlog means that it came well after its time, so its feeder can keep events.
 	backlog bool
 	// early means that it came well before its time.
@@ -37,6 +39,8 @@ type lane struct {
 	nextID   uint64 // after the newest packet
 	// passedID is the ID of its newest mark whose time the head has passed. It is beyond the head only if the lanes disagree.
 	passedID uint64
+	// markedAt is when its newest mark arrived, on any connection.
+	markedAt time.Duration
 	// dealtTo is the ID after the packets of the feeder's present deal. Any beyond it are from before its marks were taken back.
 	dealtTo uint64
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are

@@ -62,6 +62,21 @@ func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 	m.maskedBoards = m.boards - all
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
 	m.noteComingUnmasks(changes, from)
+	m.noteDueMask(changes[from+1:])
+}
+
+// noteDueMask finds a coming change of mask whose first ID is behind the head's time, according to every lane that it
+// leaves unmasked. The head follows the lowest ID, so a faulty lane could otherwise keep it from reaching that lane's mask.
+func (m *merger) noteDueMask(coming []model.MaskChange) {
+	m.dueMaskID = 0
+	for _, c := range coming {
+		stays := func(l *lane) bool { return !l.late && !l.maskedBy(c) }
+		vouches := func(l *lane) bool { return stays(l) && !l.masked }
+		isBefore := func(l *lane) bool { return stays(l) && l.passedID < c.Begins() }
+		if slices.ContainsFunc(m.lanes, vouches) && !slices.ContainsFunc(m.lanes, isBefore) {
+			m.dueMaskID = c.Begins()
+		}
+	}
 }
 
 // noteComingUnmasks finds the lanes that await an unmask, given the index of the change that holds at the head, or -1.

@@ -48,6 +48,8 @@ type merger struct {
 	unfedMasked bool
 	// maskedBoards counts the readout's boards that are masked.
 	maskedBoards int
+	// dueMaskID is the first ID of a change of mask from which only the lanes that it masks keep the head, or 0.
+	dueMaskID uint64
 }
 
 // join returns the lane for a new connection. It also removes and returns the lanes that share boards with it but
@@ -134,7 +136,7 @@ func (m *merger) mark(l *lane, k mark) {
 	if l.stuck = l.stuck && k.id < m.head.NextID; l.stuck {
 		return
 	}
-	l.marks, l.last, l.told = append(l.marks, k), &k, false
+	l.marks, l.last, l.markedAt, l.told = append(l.marks, k), &k, k.arrived, false
 	l.late = l.late && time.Duration(m.head.BeamNs-k.beamNs) > m.bearableLag(l, k.arrived)
 }
 
@@ -203,6 +205,9 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 	if !ok {
 		return next, false
 	}
+	if !led {
+		next.arrived = m.unledSince(next)
+	}
 	patience := m.patience
 	if !pressed || !led { // to go on with only masked lanes would save no event
 		patience = max(patience, SilentPatience)
@@ -240,8 +245,20 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 			next.id = max(next.id, l.marks[0].id)
 		}
 	}
-	next.id = max(next.id, m.head.NextID)
+	next.id = max(next.id, m.head.NextID, m.dueMaskID)
 	return next, true
+}
+
+// unledSince is when a masked lane's mark began to wait for the other lanes. That lane's clock may be ahead, so the wait
+// begins no sooner than the mark's own time, or than the last mark of a lane that is not masked.
+func (m *merger) unledSince(k mark) time.Duration {
+	since := k.arrived + k.lead
+	for _, l := range m.lanes {
+		if !l.masked {
+			since = max(since, l.markedAt)
+		}
+	}
+	return since
 }
 
 // stuckAt returns the lanes whose marks say that no event has come since the head, although another lane has sent some
