@@ -106,3 +106,23 @@ func TestAMaskedLanesEarlyMarkWaitsForASilentLaneFromItsOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskedLaneMakesNoEventTooLarge(t *testing.T) {
+	p := newPair(0)
+	p.inbox = ring.NewReader(ring.OnHeap(16<<20), new(atomic.Bool))
+	p.cutOff = true // so the lane is not noisy
+	for l, offsets := range map[*lane][]uint32{p.sound: {0, 32, 64, 96}, p.faulty: {0, 40, 9 << 20, 9<<20 + 40}} {
+		data, lease := p.inbox.Reserve(int(offsets[3]))
+		l.add(&eventindex.Batch{Range: ids.Range{End: 3}, Parts: []eventindex.Part{{Offsets: offsets, Data: data, Lease: lease}}})
+		p.mark(l, mark{beamNs: 1, id: 3})
+	}
+	var sizes [3]int
+	for _, b := range p.run(0) {
+		for id := b.First; id < b.End; id++ {
+			sizes[id] += b.BytesBefore(id+1) - b.BytesBefore(id)
+		}
+	}
+	if sizes != [3]int{72, 32, 72} {
+		t.Errorf("the events have %v bytes", sizes)
+	}
+}

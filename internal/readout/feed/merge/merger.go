@@ -305,6 +305,7 @@ func (m *merger) gather(s *step) {
 	for first := m.head.NextID; first < s.id; {
 		r := ids.Range{First: first, End: s.id}
 		var having []*eventindex.Batch
+		var masked []int // indexes into having
 		var lacking []*lane
 		var fed []uint16 // the first boards of the lanes that have these IDs
 		var lost bool
@@ -320,6 +321,9 @@ func (m *merger) gather(s *step) {
 				if p.First <= first && slices.Contains(fed, l.FirstBoard) { // it was sent again on this lane
 					continue
 				} else if p.First <= first {
+					if l.masked {
+						masked = append(masked, len(having))
+					}
 					having, r.End = append(having, p), min(r.End, p.End)
 					fed = append(fed, l.FirstBoard)
 					continue
@@ -349,7 +353,7 @@ func (m *merger) gather(s *step) {
 			for _, p := range having[1:] {
 				b.Parts = append(b.Parts, p.Cut(r).Parts...)
 			}
-			s.batches = append(s.batches, b)
+			s.addBatch(b, masked)
 		}
 	}
 }
