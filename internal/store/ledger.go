@@ -57,7 +57,7 @@ func (s *Store) until(period time.Duration) time.Duration {
 
 // syncOnce makes one call to the ledger, and reports whether the ledger is waiting for the next.
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
-	request := s.syncState.Request()
+	asked, request := s.Clock.Now(), s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Disk, request.OnRoot = s.Disk, s.OnRoot
 	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
@@ -75,7 +75,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 		return false, err
 	}
 	defer s.health.writes.begin()()
-	s.syncState.Apply(request, orders)
+	if s.syncState.Apply(request, orders); !orders.Held {
+		s.renewOrders(asked)
+	}
 	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
 }

@@ -83,6 +83,7 @@ func TestSpentSegmentsAreDeletedLateOnlyWhileTheBeamWaitsAndThereIsRoom(t *testi
 				if now := time.Now(); now.Sub(began) <= c.beamLasts {
 					s.throttle.liveSync(now.Add(-chorePeriod), now.Add(-c.syncTakes), now)
 				}
+				s.renewOrders(time.Now())
 				if p.check(s.deleteDoomed(p.ctx)); !s.files.Has(spent[0]) {
 					break
 				}
@@ -92,4 +93,18 @@ func TestSpentSegmentsAreDeletedLateOnlyWhileTheBeamWaitsAndThereIsRoom(t *testi
 			}
 		})
 	}
+}
+
+func TestAnOrderToDeleteLapsesUnlessItIsRepeated(t *testing.T) {
+	onSlowDisks(t, func(p *slowPair) {
+		s := p.stores[0]
+		p.appendBacklog(1)
+		spent := s.files.List()
+		s.syncState.Apply(s.syncState.Request(), nodeapi.StoreOrders{Delete: spent})
+		s.renewOrders(time.Now())
+		time.Sleep(time.Minute)
+		if p.check(s.deleteDoomed(p.ctx)); !s.files.Has(spent[0]) {
+			t.Error("a file was deleted on an order that was a minute old")
+		}
+	})
 }

@@ -69,7 +69,8 @@ type Store struct {
 	// the disk's queue short for the live writes.
 	diskReads, repairReads, userReads chan struct{}
 
-	ledgerID atomic.Pointer[string]
+	ledgerID    atomic.Pointer[string]
+	ordersLapse atomic.Pointer[time.Time] // see orderLife
 
 	putOff         map[segment.ID]time.Time // since when each deletion has waited, which only deleteDoomed uses
 	pageListsSaved uint64                   // the version on the disk, which only savePageLists uses

@@ -55,7 +55,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		byNumber: map[uint64]*lease{}, speeds: [jobs]map[string]speed{{}, {}, {}, {}}, stalls: map[string]stall{}, refused: map[string]time.Time{},
 	}
 	l.deletions = &deletions{
-		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases,
+		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, segments: l.segments, leases: l.leases, thirdCopies: l.thirdCopies,
 		entries: map[string]*deletionEntry{}, kept: map[segment.ID]*keptSegment{}, standIns: map[segment.ID]standIn{}, forGood: map[segment.ID]bool{},
 		beatenBy: map[uint64]segment.ID{},
 	}

@@ -169,7 +169,7 @@ func (cl *claims) settle(s *seg) {
 	case !cl.canWin(s.offer):
 		cl.dismiss(s, s.offer)
 	case !cl.canClaim(s):
-	case !s.offer.provisional && s.onTwoRacks(replica.usable):
+	case !s.offer.provisional && s.onTwoRacks(replica.sound):
 		cl.claim([]*seg{s})
 	}
 }
@@ -299,7 +299,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		return p.Grade != parcel.ProvisionalDead && cl.segments.hasGone(keyOf(p.Fill, p.Block))
 	}
 	stillNeeded := func(p model.Part) bool { // a winner that has come back may be on one rack only
-		return needed(p) || cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
+		return needed(p) || cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs, twoRacks) == notYet
 	}
 	inQuestion := func() bool {
 		return slices.ContainsFunc(o.parts, cl.mayBeTheWinner) || slices.ContainsFunc(o.parts, cl.resultAtRisk)
@@ -327,7 +327,7 @@ func (cl *claims) resultAtRisk(p model.Part) bool {
 		return false
 	}
 	if w := cl.fills.get(p.Fill).open[p.Block]; w != nil {
-		return slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind != segment.Buffer && s.danger > leaving })
+		return slices.ContainsFunc(w.segments, func(s *seg) bool { return s.id.Kind != segment.Buffer && s.safeOn(twoRacks) == notYet })
 	}
-	return !cl.fills.get(p.Fill).takes(p.Block) && cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs) == notYet
+	return !cl.fills.get(p.Fill).takes(p.Block) && cl.deletions.archived(keyOf(p.Fill, p.Block), p.IDs, twoRacks) == notYet
 }

@@ -54,7 +54,7 @@ func TestDeferredVerdictsCountOnTheOperatorsWord(t *testing.T) {
 			if judged := r.judgedFrom(); judged[deferred] != 100 {
 				t.Errorf("stage two judges %v", judged)
 			}
-			r.wantStates(model.Complete, model.Damaged) // the second block's segment is still lost
+			r.wantStates(model.Complete, model.Complete) // the second block's segment had a third copy
 			r.wantOn(deferred)
 		})
 	}
@@ -87,6 +87,6 @@ func TestDeferredVerdictsAreDeletedOnceWholeOnesHaveWon(t *testing.T) {
 	r.disks[0].restart()
 	r.disks[2].restart()
 	r.judgedFrom()
-	r.wantStates(model.Complete, model.Damaged)
+	r.wantStates(model.Complete, model.Complete)
 	r.wantOn(deferred)
 }

@@ -10,7 +10,7 @@ package ledger
 //   - a page: the ordinary records of its segments (pagein.go)
 //   - a surplus copy: two verified copies (trim.go)
 //
-// That the ledger has no record of a file proves nothing.
+// That the ledger has no record of a file proves nothing. proof.go says when a replacement is safe enough.
 
 import (
 	"fmt"
@@ -23,16 +23,6 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-)
-
-// proof says whether a segment may be deleted. The zero value keeps the segment. When several answers are combined, the
-// lowest prevails.
-type proof uint8
-
-const (
-	wanting proof = iota // no replacement is known
-	notYet               // a replacement is expected, or is not on two racks yet
-	proven               // the replacement is on record and on two racks
 )
 
 // weakest combines the proofs for all the parts of a segment. A segment with no parts holds something other than
@@ -65,11 +55,12 @@ type deletionEntry struct {
 // deletions decides what may be deleted, and records what is deleted or kept outside routine turnover.
 type deletions struct {
 	*txn
-	commits  *commitlog.Log
-	fills    *fills
-	history  *history
-	segments *segments
-	leases   *leases
+	commits     *commitlog.Log
+	fills       *fills
+	history     *history
+	segments    *segments
+	leases      *leases
+	thirdCopies *thirdCopies
 
 	entries map[string]*deletionEntry // by the reason for the deletion
 
@@ -107,8 +98,8 @@ func (dl *deletions) record() {
 	}
 }
 
-// archived says whether a block's archive durably holds verdicts on the given IDs.
-func (dl *deletions) archived(k blockKey, set ids.Set) proof {
+// archived says whether a block's archive durably holds verdicts on the given IDs, in so many racks.
+func (dl *deletions) archived(k blockKey, set ids.Set, racks int) proof {
 	f := dl.fills.get(k.fill())
 	if f == nil {
 		return wanting
@@ -117,7 +108,7 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 		switch {
 		case len(set.Minus(ids.Of(v.IDs).Minus(v.Gone.Set))) > 0 || dl.archiveIsGone(k):
 			return wanting
-		case v.isDue || v.Unreachable > 0:
+		case v.isDue || v.Unreachable > 0 || !dl.holdersHaveListed(v):
 			return notYet
 		}
 		return proven
@@ -127,12 +118,22 @@ func (dl *deletions) archived(k blockKey, set ids.Set) proof {
 		return wanting
 	case b == nil || !b.closed():
 		return notYet
-	case b.Archive == nil || len(set.Minus(b.decided())) > 0 || dl.segments.byID[*b.Archive].Gone:
+	case b.Archive == nil || len(set.Minus(b.decided())) > 0:
 		return wanting
-	case dl.segments.byID[*b.Archive].danger > leaving:
-		return notYet
+	default:
+		return dl.segments.byID[*b.Archive].safeOn(racks)
 	}
-	return proven
+}
+
+// holdersHaveListed reports whether every live store with archives of a volume has said what it holds. If one lacked any,
+// or had fallen silent since the filing, the volume would be due to be unfiled.
+func (dl *deletions) holdersHaveListed(v *volume) bool {
+	for index := range v.Holdings {
+		if st := dl.segments.members.storeAt(index); st.live && !st.inventoried {
+			return false
+		}
+	}
+	return true
 }
 
 // archiveIsGone reports whether a filed block's archive is destroyed.
@@ -147,7 +148,7 @@ func (dl *deletions) archiveIsGone(k blockKey) bool {
 
 // recordArchived says whether the archives hold all the verdicts of a segment that the ledger has a record of.
 func (dl *deletions) recordArchived(s *seg) proof {
-	return weakest(len(s.Blocks), func(i int) proof { return dl.archived(s.Blocks[i], s.IDs[i]) })
+	return weakest(len(s.Blocks), func(i int) proof { return dl.archived(s.Blocks[i], s.IDs[i], dl.racksForArchive(s.Blocks[i])) })
 }
 
 // offerArchived says the same of a segment that the ledger knows only from a store's description.
@@ -173,7 +174,7 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 		case p.Grade == parcel.ProvisionalDead: // dead time is no decision, and needs no replacement
 			return proven
 		default:
-			return dl.archived(blockOf(p), p.IDs)
+			return dl.archived(blockOf(p), p.IDs, dl.segments.racksForGood()) // nothing says on how many it was
 		}
 	})
 }
@@ -193,6 +194,9 @@ func (dl *deletions) dropIfSpent(s *seg) {
 	case verdict == wanting:
 		dl.keep(s.id, func() bool { return dl.recordArchived(s) != proven })
 		return
+	case verdict == notYet:
+		dl.keepAWhile(s.id, func() bool { return dl.recordArchived(s) == notYet }, nil)
+		return
 	}
 	for _, c := range s.copies {
 		if s.id.Kind == segment.Archive {
@@ -200,6 +204,17 @@ func (dl *deletions) dropIfSpent(s *seg) {
 		}
 	}
 	dl.segments.discard(s)
+}
+
+// dropInput deletes a buffer segment that has been judged. A farm node can write to a store that the ledger does not hear.
+// The input then stays, as a loser does, until repair has copied the result or an archive has replaced it.
+func (dl *deletions) dropInput(input, result *seg) {
+	if result.safeOn(twoRacks) == proven {
+		dl.segments.discard(input)
+		return
+	}
+	dl.keepAWhile(input.id, func() bool { return dl.segments.byID[result.id] == result && result.safeOn(twoRacks) == notYet }, input.holders())
+	dl.segments.forget(input)
 }
 
 // takeOrphan handles an offered result, archive or manifest of which the ledger has no record. It reports whether the
@@ -253,12 +268,8 @@ func (dl *deletions) manifestReplaced(id segment.ID) proof {
 func (dl *deletions) superseded(id segment.ID) proof {
 	verdict := proven
 	for v := range dl.fills.volumes() {
-		switch s := dl.segments.byID[v.Manifest]; {
-		case s.id.Name < id.Name:
-		case s.Gone:
-			return wanting
-		case !s.onTwoRacks(func(c replica) bool { return c.usable() && c.store.inventoried }):
-			verdict = notYet
+		if v.Manifest.Name >= id.Name {
+			verdict = min(verdict, dl.segments.byID[v.Manifest].safeOn(twoRacks))
 		}
 	}
 	return verdict

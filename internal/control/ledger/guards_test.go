@@ -385,7 +385,7 @@ func TestNothingIsDeletedOnTheWordOfAVolumeThatIsInDoubt(t *testing.T) {
 	r, _ := transferred(t)
 	r.pass(5 * time.Second)
 	r.volumes.queue(r.fills.get(1).volumeOf(0))
-	if got := r.deletions.archived(keyOf(1, 0), ids.Of(ids.One(0))); got != notYet {
+	if got := r.deletions.archived(keyOf(1, 0), ids.Of(ids.One(0)), twoRacks); got != notYet {
 		t.Errorf("the proof is %d", got)
 	}
 }

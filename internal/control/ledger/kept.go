@@ -59,11 +59,15 @@ func (s *seg) holders() (stores []*store) {
 func (dl *deletions) keepAWhile(id segment.ID, needed func() bool, holders []*store) (isNew bool) {
 	if isNew = dl.kept[id] == nil; isNew {
 		dl.kept[id] = &keptSegment{needed: needed, holders: holders, offeredIn: map[*store]uint64{}}
-		if sooner := dl.now.Add(firstReviewWithin - reviewKeptEvery); sooner.Before(dl.keptReviewed) {
-			dl.keptReviewed = sooner
-		}
+		dl.reviewKeptSoon()
 	}
 	return isNew
+}
+
+func (dl *deletions) reviewKeptSoon() {
+	if sooner := dl.now.Add(firstReviewWithin - reviewKeptEvery); sooner.Before(dl.keptReviewed) {
+		dl.keptReviewed = sooner
+	}
 }
 
 // resumeKeeping finds the results that an earlier leader kept after their blocks had closed, so that they are deleted

@@ -49,13 +49,10 @@ func (dl *deletions) noteRivals(held *lease, result *seg) {
 
 // replacesRivals says whether a committed kept result is safe enough for its rivals to be deleted.
 func (s *seg) replacesRivals() proof {
-	switch {
-	case s.Gone || s.Salvage != nil:
+	if s.Salvage != nil {
 		return wanting
-	case s.danger > leaving:
-		return notYet
 	}
-	return proven
+	return s.safeOn(twoRacks)
 }
 
 // keepsNothing reports whether a kept result has been judged, and has no ID that is worth keeping.

@@ -122,7 +122,6 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	l.saveHead()
 	l.orders.revise()
 	l.allClear.beginSweep()
-	l.thirdCopies.step()
 	l.checkLoaded()
 	return l, nil
 }
@@ -142,7 +141,9 @@ func (l *Ledger) Tick(now time.Time) {
 	l.claims.resumeDeferred()
 	l.claims.endReturns()
 	l.claims.queueComparisons()
+	l.thirdCopies.step()
 	l.blocks.revive()
+	l.blocks.rearchive()
 	l.deletions.reviewKept()
 	l.endings.settle()
 	l.leases.expire()

@@ -34,7 +34,7 @@ func (f *fill) withoutWinnerIn(block uint64, set ids.Set) ids.Set {
 	}
 	set = set.Minus(w.covered)
 	// Any of the block's parked segments may be the winner, so all of them must be on two racks.
-	if slices.ContainsFunc(w.segments, func(s *seg) bool { return s.parked() && (s.Gone || s.danger > leaving) }) {
+	if slices.ContainsFunc(w.segments, func(s *seg) bool { return s.parked() && s.safeOn(twoRacks) != proven }) {
 		return set
 	}
 	return set.Minus(w.parked)
@@ -83,7 +83,7 @@ func (f *fill) withoutWinner(p model.Part) ids.Set {
 func (fs *fills) hasWinnerOfExactly(set byBlock) bool {
 	k, sum := set.keys()[0], set.sum()
 	w := fs.get(k.fill()).open[k.block()]
-	return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool { return s.WonSum == sum && !s.Gone && s.danger <= leaving })
+	return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool { return s.WonSum == sum && s.safeOn(twoRacks) == proven })
 }
 
 // dropLoser deletes a loser if all its verdicts are replaced, and otherwise keeps it until that changes.

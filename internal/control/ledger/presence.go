@@ -234,6 +234,9 @@ func (pr *presence) endSession(st *store) {
 		}
 	}
 	pr.filing.abandonDraftOn(st)
+	if st.begun {
+		pr.members.withdrawDeletions()
+	}
 	st.session = session{}
 }
 
@@ -265,7 +268,9 @@ func (pr *presence) noticeSilence() {
 	}
 }
 
+// reviewAll follows a change in whether, or for which rack, a store's copies count.
 func (pr *presence) reviewAll(st *store) {
+	pr.members.withdrawDeletions()
 	for s := range st.held {
 		pr.repairQueue.review(s)
 	}

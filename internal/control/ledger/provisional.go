@@ -64,7 +64,7 @@ func (cl *claims) settleProvisional() {
 	for s := range cl.segments.offers {
 		anyProvisional = anyProvisional || s.offer.provisional
 		switch {
-		case s.onTwoRacks(replica.usable) && (!s.offer.provisional || heard(s)) && cl.canClaim(s):
+		case s.onTwoRacks(replica.sound) && (!s.offer.provisional || heard(s)) && cl.canClaim(s):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)

@@ -42,14 +42,15 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 	if held.comparison != nil {
 		return re.commitComparison(held, commit)
 	}
-	// A store that has restarted or fallen silent since the lease began may have lost its copy of the output, and the
-	// all-clear may have been given since. The inputs must not be deleted while the output has only one copy.
+	// A store that has restarted, fallen silent or had a faulty disk since the lease began may have lost its copy of the
+	// output, and the all-clear may have been given since. The inputs must not be deleted while the output has only one copy.
 	unsure := func(name string) bool {
 		m := re.members.byName[name]
-		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease || m.store.silentAt.After(held.began))
+		return m != nil && m.store != nil && (m.Emptied || m.store.restarted > commit.Lease || m.store.silentAt.After(held.began) ||
+			m.store.faulty || m.store.faultyAt.After(held.began))
 	}
 	if held.seg == nil && !re.stillArchivable(held) || slices.ContainsFunc(commit.Stores, unsure) {
-		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent or retired"}, now)
+		re.leases.Fail(nodeapi.Failure{Lease: commit.Lease, Reason: "its block has had more results since, or its store has restarted, fallen silent, failed or retired"}, now)
 		return rpc.ErrLeaseLost
 	}
 	if re.leases.gates.outdated(held) { // one of its blocks has turned out to be in another run
@@ -182,7 +183,7 @@ func (re *results) commitResult(result, input *seg, written byBlock, commit node
 	case input.Contested:
 		re.segments.offerAgain(input)
 	case input.id.Kind == segment.Buffer:
-		re.segments.discard(input)
+		re.deletions.dropInput(input, result)
 	default:
 		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
 		re.segments.save(input)

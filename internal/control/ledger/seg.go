@@ -33,6 +33,8 @@ type seg struct {
 	hastened   bool   // repair has found no room for it, so stage two takes it first
 	copier     *store // the store that is making a copy now
 	refuser    *store // the store that last failed to make one
+	// resultsSought means that it is a destroyed archive whose results this leader has looked for (rearchive.go).
+	resultsSought bool
 }
 
 // segRecord is the stored part of a segment. It is kept small, since millions of buffer segments can be waiting. So a

@@ -98,6 +98,8 @@ func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
 	if c, isNew := s.attach(st); isNew || c.damaged != damaged {
 		if c.damaged = damaged; !damaged && s.Salvage != nil {
 			sg.setSalvage(s, nil)
+		} else if damaged && !isNew {
+			sg.members.withdrawDeletions()
 		}
 		sg.save(s)
 		sg.repairQueue.review(s)

@@ -221,6 +221,7 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	if s.copier == st {
 		s.cancelCopy()
 		sy.repairQueue.review(s)
+		sy.deletions.reviewKeptSoon()
 	}
 	if sy.segments.setCopy(s, st, false); beside {
 		s.replicaOn(st).place = besideBuffer
@@ -288,6 +289,9 @@ func (sy *storeSync) finishInventory(st *store, unconfirmedPages []uint64) {
 			missing = append(missing, s)
 		}
 	}
+	if len(missing) > 0 {
+		sy.members.withdrawDeletions()
+	}
 	for _, s := range missing {
 		sy.segments.forgetCopy(s, st)
 	}
@@ -297,6 +301,7 @@ func (sy *storeSync) finishInventory(st *store, unconfirmedPages []uint64) {
 		sy.allClear.noteLoss(st)
 	}
 	st.unproven = false
+	sy.deletions.reviewKeptSoon()
 	sy.repairs.cancelNeedless(st)
 }
 
@@ -330,6 +335,7 @@ func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
 }
 
 func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
+	st.endWithdrawn()
 	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.Safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
 	reply.Emptied = st.Emptied
 	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })

@@ -27,7 +27,7 @@ var plantedBugs = []plantedBug{
 	{"a stale commit", "control/ledger/leases.go", "delete(ls.byNumber, number)", `if held.node == "" { delete(ls.byNumber, number); continue }; held.node, held.expires = "", ls.now.Add(time.Minute)`},
 	{"a block closes by count", "control/ledger/block.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a call is answered before its commit", "control/term/term.go", "t.next = append(t.next, c)", "t.held = append(t.held, c)"},
-	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.provisional && s.onTwoRacks(replica.usable):", "case !s.offer.provisional:"},
+	{"a lone copy wins", "control/ledger/claims.go", "case !s.offer.provisional && s.onTwoRacks(replica.sound):", "case !s.offer.provisional:"},
 	{"provisional claims do not wait", "control/ledger/provisional.go", "return s.Order < offered[fill]", "return true"},
 	{"a wiped store is believed to have its copies", "control/ledger/sync.go", "s.replicaOn(st).seen != st.inventory", "false"},
 	{"a store is believed to have its filed copies", "control/ledger/filedcheck.go", "held.Rack = 0; sumOf(own) != held {", "len(own) > held.Count {"},

@@ -43,7 +43,7 @@ const (
 //	damaged    failed a checksum. Sent in Damaged in every call, never in Offers,
 //	           and kept until it is mended or named in Delete.
 //
-// A store deletes a sealed segment only when Delete names it.
+// A store deletes a sealed segment only while Delete names it. It offers a segment again whose order is not repeated.
 type StoreSync struct {
 	Node site.Node `json:"node"`
 	Boot uint64    `json:"boot"`
@@ -167,7 +167,7 @@ type StoreOrders struct {
 
 	Ledger   string            `json:"ledger"`
 	Accepted []segment.ID      `json:"accepted,omitempty"` // from this call's offers and inventory page
-	Delete   []segment.ID      `json:"delete,omitempty"`   // repeated until named in Deleted
+	Delete   []segment.ID      `json:"delete,omitempty"`   // repeated until named in Deleted, or withdrawn
 	Copy     []model.CopyOrder `json:"copy,omitempty"`     // repeated until offered or failed; most urgent first
 	// SetAside names those of Delete that are damaged files of unknown content. The store renames them, and keeps their bytes.
 	SetAside []segment.ID `json:"set_aside,omitempty"`

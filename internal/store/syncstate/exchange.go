@@ -138,14 +138,7 @@ func (a *State) Apply(sent nodeapi.StoreSync, orders nodeapi.StoreOrders) {
 			a.set(id, undescribed, nil)
 		}
 	}
-	for _, id := range orders.Delete {
-		// A segment that was sealed again since the request must be offered first, because the order was about the old
-		// file.
-		if e := a.segments[id]; e == nil || e.state != deleted && (e.state != unsettled || e.changed < sent.Seq) {
-			a.set(id, doomed, nil)
-			a.segments[id].setAside = slices.Contains(orders.SetAside, id)
-		}
-	}
+	a.orderDeletions(sent, orders)
 	a.orderCopies(sent, orders.Copy)
 	a.begin(orders)
 	a.pages.Apply(orders.Pages)

@@ -34,6 +34,8 @@ type entry struct {
 	described bool         // the ledger has asked for its parts, although it is not a buffer segment
 	verified  bool         // this process has written the file, or checked all its bytes
 	setAside  bool         // it is doomed, but its file is only to be renamed
+	deleting  bool         // it is doomed, and its file is being removed
+	ifSpared  state        // what it becomes if it is doomed, and the order is withdrawn
 	changed   uint64       // the last request built before its state was set
 	sent      uint64       // the last request that carried it in this state
 }

@@ -67,7 +67,7 @@ func TestInventoryIsPagedAndWhatItLeavesIsOffered(t *testing.T) {
 	same(t, "unasked", call(a, nodeapi.StoreOrders{Inventory: 9}).Inventory, nil)
 	first := a.Request().Inventory
 	same(t, "page sent again", call(a, nodeapi.StoreOrders{Inventory: 9, Accepted: first.Segments, Delete: list(doomed)}).Inventory, first)
-	same(t, "second page", call(a, nodeapi.StoreOrders{Inventory: 9}).Inventory, &nodeapi.InventoryPage{Number: 9, Page: 1, Segments: list(last), Last: true})
+	same(t, "second page", call(a, nodeapi.StoreOrders{Inventory: 9, Delete: list(doomed)}).Inventory, &nodeapi.InventoryPage{Number: 9, Page: 1, Segments: list(last), Last: true})
 	same(t, "to describe", a.ToDescribe(), list(last))
 	a.Described(last, parts)
 	sent := a.Request()
@@ -182,4 +182,17 @@ func TestRoundWaitsForTheLastPageOfAnInventory(t *testing.T) {
 	a.Described(segment.ID{Name: nodeapi.MaxInventoryPage}, parts)
 	call(a, orders)
 	same(t, "after", a.Request().Offered, 4)
+}
+
+func TestAFileIsOfferedAgainOnceItsOrderToDeleteIsNotRepeated(t *testing.T) {
+	a, id := New(), segment.ID{Kind: segment.Archive, Name: 1}
+	a.Found(id)
+	call(a, nodeapi.StoreOrders{Delete: list(id)})
+	same(t, "begun", a.BeginDeletion(id), true)
+	call(a, nodeapi.StoreOrders{})
+	same(t, "offers while it is being unlinked", a.Request().Offers, nil)
+	a.DeletionFailed(id)
+	call(a, nodeapi.StoreOrders{})
+	same(t, "begun again", a.BeginDeletion(id), false)
+	same(t, "offers", a.Request().Offers, []nodeapi.Offer{{Segment: id}})
 }
