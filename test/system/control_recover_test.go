@@ -75,6 +75,15 @@ func TestAFedRunOutlivesControlsDisksAndARack(t *testing.T) {
 	m.AwaitBlocks(2, 1)
 }
 
+// besideAMirror returns the one of a rack's two stores whose loss leaves the rack a mirror of the ledger. The mirror
+// goes to whichever store calls first.
+func besideAMirror(m *rig.Machines, first, second string) string {
+	if _, err := os.Stat(m.Path("data/" + first + "/mirror/ledger")); err != nil {
+		return first
+	}
+	return second
+}
+
 // The interrupted command leaves the leader with a mirror that is already read. The next command's first call therefore
 // completes the recovery, and the reply to that call is lost when the leader's term ends.
 func TestARecoveryThatFollowsAnInterruptedOneSaysWhatItDid(t *testing.T) {
@@ -83,17 +92,19 @@ func TestARecoveryThatFollowsAnInterruptedOneSaysWhatItDid(t *testing.T) {
 	m.Do("run stop --drain")
 	m.Do("scrub")
 	m.Kill("control-0")
-	m.KillDisk("store-1")
-	m.KillDisk("store-3")
+	dead := []string{besideAMirror(m, "store-0", "store-1"), besideAMirror(m, "store-2", "store-3")}
+	for _, name := range dead {
+		m.KillDisk(name)
+	}
 	if err := os.RemoveAll(m.Path("data/control-0")); err != nil {
 		t.Fatal(err)
 	}
 	m.StartNode("control-0", "")
 	first := m.Start("recover --site site.yaml")
-	m.Await(first, "waiting for store-1, store-3")
+	m.Await(first, "waiting for "+strings.Join(dead, ", "))
 	m.Eventually("control to give up on the dead disks", func() bool {
 		nodes := rig.RowsOf[model.Status](m, "status")[0].Nodes
-		return !slices.ContainsFunc(nodes, func(n model.NodeStatus) bool { return (n.Name == "store-1" || n.Name == "store-3") && n.Ready })
+		return !slices.ContainsFunc(nodes, func(n model.NodeStatus) bool { return slices.Contains(dead, n.Name) && n.Ready })
 	})
 	m.Signal(first, syscall.SIGKILL)
 	m.Finish(first, -1)

@@ -22,7 +22,9 @@ type Witness struct {
 	Mirror    mirrorwire.Report
 }
 
-// Unheard lists the stores that must answer before the ledger counts as current.
+// Unheard lists the stores that must answer before the ledger counts as current. If it cannot be ruled out that a later
+// safe commit was made, it also lists the blank stores, which may have had that commit: those that answer with no trace
+// of a ledger, and those that have just been written off. Waiting for them would not help.
 //
 // Any later safe commit is in two racks, so one rack may be silent or may have lost its disks. A store that the ledger
 // has recorded as silent is still given time to call, since it may have returned after the backup that this ledger came
@@ -32,25 +34,28 @@ type Witness struct {
 // An entry of the site file at which no store has ever run counts as one that is recorded as silent.
 //
 // A mirror may be of any age, so for a ledger that comes from one, no record of silence excuses a store.
-func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing []int) {
+func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing, blank []int) {
 	doubtful, restarted, mayCall := map[int]bool{}, false, false
 	for _, w := range witnesses {
 		switch {
 		case w.WrittenOff && !w.RecordedSilent: // written off since the last leader that was current
-			doubtful[w.Rack] = true
+			blank, doubtful[w.Rack] = append(blank, w.Store), true
 		case w.WrittenOff || w.Emptied:
 		case w.Answered:
 			restarted = restarted || w.Restarted
 			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && (l.At.Era != 0 || l.New) {
-				doubtful[w.Rack] = true
+				blank, doubtful[w.Rack] = append(blank, w.Store), true
 			}
 		case w.NeverCalled && l.At.Era != 0 && !l.New && !w.Live && !fromMirror:
 		case !w.RecordedSilent || w.Live || fromMirror:
 			missing, doubtful[w.Rack], mayCall = append(missing, w.Store), true, mayCall || w.Live
 		}
 	}
-	if len(doubtful) > 1 || (restarted || l.New) && mayCall {
-		return missing
+	switch {
+	case len(doubtful) > 1:
+		return missing, blank
+	case (restarted || l.New) && mayCall:
+		return missing, nil
 	}
-	return nil
+	return nil, nil
 }

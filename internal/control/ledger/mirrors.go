@@ -100,7 +100,7 @@ func (mr *mirrors) checkCurrent() {
 	if mr.commits.Current() || mr.commits.Stale != "" {
 		return
 	}
-	if missing := mr.staleCheck.unheard(mr.staleCheck.reports, false); len(missing) > 0 {
+	if missing, _ := mr.staleCheck.unheard(mr.staleCheck.reports, false); len(missing) > 0 {
 		if slices.ContainsFunc(missing, func(st *store) bool { return st.live }) {
 			mr.commits.KeepWaiting(mr.now) // some of them have not yet had time to call
 		}

@@ -38,6 +38,7 @@ type recovery struct {
 	known    knownRuns
 	who      string
 	loseData bool
+	readFrom map[*store]storeReport      // what each store reported when the reading of its mirror began
 	readable map[int]mirrorwire.Position // how far mirrors could really be read, by store
 	lacking  map[*store][]string         // the stores that know of commits which a mirror lacks
 	unusable error                       // set once a mirror has turned out to need another program; no older one may take its place
@@ -138,6 +139,23 @@ func (r *recovery) ownReports() map[int]storeReport {
 	return reports
 }
 
+// forgetChangedDisks drops what was learned from the mirrors of stores that have since restarted, or report another
+// mirror. Such a store may be on another disk.
+func (r *recovery) forgetChangedDisks() {
+	unchanged := map[*store]storeReport{}
+	for st, then := range r.readFrom {
+		if word := r.staleCheck.reports[st.Node.Index]; word.boot == then.boot && word.Copy == then.Copy {
+			unchanged[st] = then
+			continue
+		}
+		delete(r.readable, st.Node.Index)
+		if delete(r.lacking, st); st == r.from {
+			r.from, r.found = nil, nil
+		}
+	}
+	r.readFrom = unchanged
+}
+
 func (r *recovery) advance() {
 	if r.records != nil {
 		return
@@ -146,6 +164,7 @@ func (r *recovery) advance() {
 	if r.unusable != nil {
 		return
 	}
+	r.forgetChangedDisks()
 	reports := r.ownReports()
 	usable := func(st *store) bool {
 		return st != nil && reports[st.Node.Index].Copy.Era != 0 && (st.live || st == r.from && r.found != nil) && (r.lacking[st] == nil || r.loseData)
@@ -164,6 +183,9 @@ func (r *recovery) advance() {
 	}
 	if best != r.from {
 		r.from, r.reader, r.found = best, mirror.Reader{Records: map[string][]byte{}}, nil
+		if best != nil {
+			r.readFrom[best] = r.staleCheck.reports[best.Node.Index]
+		}
 	}
 	switch {
 	case r.found != nil:
@@ -184,7 +206,7 @@ func (r *recovery) advance() {
 
 // serve receives a piece of a store's mirror, and asks for the next piece.
 func (r *recovery) serve(st *store, piece *mirrorwire.Piece) mirrorwire.Orders {
-	if r.from != st || r.found != nil {
+	if r.forgetChangedDisks(); r.from != st || r.found != nil {
 		return mirrorwire.Orders{}
 	}
 	if piece != nil && piece.Offset == r.reader.Bytes {
@@ -210,7 +232,8 @@ func (r *recovery) openMirror() {
 	}
 }
 
-// conclude adopts the ledger that was found, unless a later one may exist.
+// conclude adopts the ledger that was found, unless a later one may yet be had. If a later one may merely have existed,
+// on disks that are gone, there is nothing to wait for, but its numbers must not be used again.
 func (r *recovery) conclude(reports map[int]storeReport) {
 	found, newest := r.found, r.found.commits.At
 	var later []string
@@ -242,7 +265,11 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			reports[index] = word
 		}
 	}
-	missing, back := found.staleCheck.unheard(reports, true), r.goesBack(found)
+	missing, blank := found.staleCheck.unheard(reports, true)
+	if found.commits.New && !tied {
+		blank = nil // the stores of a site that has only just begun are blank too
+	}
+	mayLack, back := len(missing)+len(blank) > 0, r.goesBack(found)
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)
@@ -269,16 +296,18 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			found.members.save(m)
 		}
 	}
-	found.now = r.now
+	if found.now = r.now; len(blank) > 0 {
+		source += fmt.Sprintf(", without any later commits that only the lost disks of %v had", namesOf(blank))
+	}
 	found.history.record(r.who, recoverAction, fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
 	found.recovery.passKnownRuns(r.known, newest.Run)
 	for _, st := range found.members.stores {
-		if _, heard := reports[st.Node.Index]; !heard && len(missing) > 0 {
+		if _, heard := reports[st.Node.Index]; !heard && mayLack {
 			found.recovery.goOnWithout(st.Node.Name())
 		}
 	}
-	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
-	if len(missing) > 0 {
+	found.recovery.goOnAfter(newest, tied, len(later) > 0 || mayLack || back != nil, forgotten)
+	if mayLack {
 		found.recovery.skipUnknownRuns()
 	}
 	puts, deletes := found.Changes()

@@ -35,13 +35,17 @@ func (sc *staleCheck) hasMark(word storeReport) bool {
 	return (word.ledger == "" || word.ledger == sc.head.ID) && sc.commits.Lineage.Contains(sc.commits.At, word.Mark)
 }
 
-// unheard lists the stores that must answer before the ledger counts as current. fromMirror means that the ledger has
-// been read from a store's mirror.
-func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (missing []*store) {
-	for _, index := range sc.commits.Unheard(sc.witnesses(reports), fromMirror) {
-		missing = append(missing, sc.members.storeAt(index))
+// unheard lists the stores that must answer before the ledger counts as current, and the blank ones that may have had a
+// later commit. fromMirror means that the ledger has been read from a store's mirror.
+func (sc *staleCheck) unheard(reports map[int]storeReport, fromMirror bool) (missing, blank []*store) {
+	stores := func(indexes []int) (list []*store) {
+		for _, index := range indexes {
+			list = append(list, sc.members.storeAt(index))
+		}
+		return list
 	}
-	return missing
+	silent, empty := sc.commits.Unheard(sc.witnesses(reports), fromMirror)
+	return stores(silent), stores(empty)
 }
 
 // witnesses describes every store, with its report if it has made one.
@@ -63,7 +67,8 @@ func (sc *staleCheck) unchecked() []string {
 	if sc.commits.Current() || sc.commits.Stale != "" || !sc.commits.Stalled(sc.now) {
 		return nil
 	}
-	return namesOf(sc.unheard(sc.reports, false))
+	missing, _ := sc.unheard(sc.reports, false)
+	return namesOf(missing)
 }
 
 // note takes a store's report.
