@@ -36,6 +36,7 @@ func TestNoRunStartsOnAReadoutWithOtherCabling(t *testing.T) {
 		t.Errorf("the alarms are %+v", alarms)
 	}
 	must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: nodeapi.LayoutOf(c.site)}))
+	defer c.readoutsListen()()
 	must(c.operator.StartRun(ctx, request))
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,12 +35,20 @@ func (l *leader) reportBoards(c caller, report nodeapi.BoardReport) (orders *mod
 // deadAtStartAfter is how long a readout must have been silent for a fill to start without it. It outlasts a restart.
 const deadAtStartAfter = 20 * time.Second
 
+// lacksOnlyNodes reports whether the ledger would start a fill for a request if the nodes were ready. It changes nothing.
+// No board may be masked for a start that is then refused for what it asks.
+func lacksOnlyNodes(lg *ledger.Ledger, who string, request userapi.StartRun, now time.Time) bool {
+	trial := errors.New("only a trial")
+	_, err := lg.StartRun(who, request, trial, now)
+	return errors.Is(err, trial)
+}
+
 // withoutMaskable leaves the dead readouts out of the members that a fill's start waits for, if the site's auto_mask may mask
 // them all.
 //
 // A readout that no builder reaches is masked now, since builders are not ready while they lack one that is unmasked. For
-// any other, the policy decides under beam.
-func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now time.Time) []ledger.Member {
+// any other, the policy decides under beam. Nothing is masked unless the request is acceptable and all else is ready.
+func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, q startQuestion, acceptable bool, now time.Time) []ledger.Member {
 	policy, orders := l.site.AutoMask, lg.Orders()
 	if policy == nil {
 		return needed
@@ -64,6 +74,9 @@ func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, now 
 	dead = slices.DeleteFunc(dead, func(readout nodeapi.DeadReadout) bool {
 		return slices.ContainsFunc(farm, func(p pulse) bool { return !slices.Contains(p.Unreached, readout.Index) })
 	})
+	if q.toMask = dead; !acceptable || l.roster.checkReady(rest, q, now) != nil {
+		return rest
+	}
 	if len(farm) > 0 && lg.MaskForStart(policy, dead, model.DetectorOf(l.site), now) != nil {
 		return needed
 	}

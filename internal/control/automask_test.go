@@ -28,7 +28,7 @@ func TestAStartWaitsForADeadReadoutUnlessThePolicyMayMaskIt(t *testing.T) {
 			others = append(others, &nodeapi.Heartbeat{Node: readout})
 		}
 		d.knock(c.silence, others...)
-		if all := d.lg.Members(); len(all)-len(d.withoutMaskable(d.lg, all, d.now)) != c.leftOut {
+		if all := d.lg.Members(); len(all)-len(d.withoutMaskable(d.lg, all, startQuestion{}, true, d.now)) != c.leftOut {
 			t.Errorf("%s, the start should go without %d readouts", name, c.leftOut)
 		}
 	}

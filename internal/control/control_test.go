@@ -72,6 +72,7 @@ type cluster struct {
 	*testing.T
 	site                   *site.Site
 	store                  *memory
+	servers                []*server
 	node, operator, reader *nodeapi.Client
 	syncStates             []*syncstate.State // of the stores, which report by themselves
 	connections            atomic.Int64       // that the members have accepted
@@ -109,6 +110,7 @@ func newCluster(t *testing.T, adjust ...func(*site.Site)) *cluster {
 		running.Go(func() { _ = s.serve(t.Context(), listener) })
 		servers = append(servers, s)
 	}
+	c.servers = servers
 	running.Go(func() {
 		for i := len(servers) - 1; i >= 0 && t.Context().Err() == nil; i-- {
 			_ = servers[i].lead(t.Context(), c.store)
@@ -140,6 +142,7 @@ func (c *cluster) startRun() model.Run {
 		c.beat(role, telemetry.Snapshot{})
 	}
 	none := must(c.operator.PutMenu(c.Context(), "none", menu.None))
+	defer c.readoutsListen()()
 	return must(c.operator.StartRun(c.Context(), userapi.StartRun{Menu: none.Version}))
 }
 
@@ -206,6 +209,7 @@ func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 	request := userapi.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
 	c.beat(site.Readout, telemetry.Snapshot{})
 	c.beat(site.Store, telemetry.Snapshot{})
+	defer c.readoutsListen()()
 	_, err := c.operator.StartRun(ctx, request)
 	if c.want(err, rpc.ErrNotReady); err.Error() != "not ready: farm-0, farm-1" {
 		t.Fatalf("got %q", err)

@@ -92,7 +92,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallHistory, (*leader).history)
 	route(mux, s, userapi.CallNotes, (*leader).getNotes)
 
-	route(mux, s, userapi.CallStartRun, (*leader).startRun)
+	route(mux, s, userapi.CallStartRun, (*leader).startHeard)
 	route(mux, s, userapi.CallStopRun, (*leader).stopRun)
 	route(mux, s, userapi.CallPutMenu, (*leader).putMenu)
 	route(mux, s, userapi.CallPutRelease, (*leader).putRelease)

@@ -37,11 +37,12 @@ func TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt(t *testing.T) {
 	done := make(chan struct{})
 	defer close(done)
 	beat := func() {
-		for _, role := range site.Roles {
+		for _, role := range []site.Role{site.Farm, site.Store, site.Control} {
 			c.beat(role, telemetry.Snapshot{})
 		}
 	}
 	beat()
+	defer c.readoutsListen()()
 	beating.Go(func() {
 		for {
 			select {

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
@@ -36,6 +37,13 @@ type startQuestion struct {
 	needs   site.StartNeeds
 	demand  model.Demand // at the fill's rate
 	first   bool         // the site has had no run
+	// toMask has the readouts that are about to be masked. A farm node that waits for one of them counts as ready.
+	toMask []nodeapi.DeadReadout
+}
+
+// readied reports whether a node that is alive is ready, or will be once the masks are set.
+func (q startQuestion) readied(p pulse) bool {
+	return p.Ready || slices.ContainsFunc(q.toMask, func(r nodeapi.DeadReadout) bool { return slices.Contains(p.Unreached, r.Index) })
 }
 
 // muster is the nodes of one role, as a start finds them.
@@ -61,7 +69,8 @@ func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.T
 	byRole := map[site.Role]*muster{site.Farm: &farm, site.Store: &stores, site.Readout: &readouts}
 	for i, p := range r.pulses(members) {
 		m, name := members[i], members[i].Node.Name()
-		role, ready := byRole[m.Node.Role], m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) && p.Ready
+		role, ready := byRole[m.Node.Role], m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) && q.readied(p)
+		ready = ready && (m.Node.Role != site.Readout || !r.late(p, now))
 		if role == nil {
 			continue
 		} else if ready {

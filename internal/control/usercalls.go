@@ -91,12 +91,13 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 		}
 		if !request.Next { // `run next` needs no more nodes than the run before it
 			needed := slices.DeleteFunc(lg.Members(), func(m ledger.Member) bool { return model.AllMasked(m.Node, lg.Orders().Masked) })
-			needed = l.withoutMaskable(lg, needed, now)
 			if request.External && l.site.ScenarioCabling != nil {
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}
 			question := startQuestion{request: request, needs: l.site.StartNeeds, demand: lg.Demand().At(request.Rate), first: lg.Orders().Fill == nil}
-			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now), checkStillNewest(lg, request, now))
+			outdated := checkStillNewest(lg, request, now)
+			needed = l.withoutMaskable(lg, needed, question, cmp.Or(notReady, outdated) == nil && lacksOnlyNodes(lg, c.who, request, now), now)
+			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now), outdated)
 		}
 		return lg.StartRun(c.who, request, notReady, now)
 	})

@@ -102,7 +102,8 @@ func (f *fill) startRun(ctx context.Context, status model.Status, request userap
 	}
 	request.Menu = stored.Version
 	run, err := f.Control.StartRun(ctx, request)
-	f.asked = errors.Is(err, rpc.ErrUnavailable)
+	refusal, refused := errors.AsType[*rpc.Error](err)
+	f.asked = errors.Is(err, rpc.ErrUnavailable) || refused && refusal.OutcomeUnknown
 	return run, err
 }
 
