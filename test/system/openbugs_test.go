@@ -36,7 +36,6 @@ var openBugScripts = map[string]string{
 	"W7":  "live/slipped_start_boards_go_unmasked_in_two_steps.py",
 	"W8":  "leads/k4_masked_readouts_last_events_get_no_decision.py",
 	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
-	"T1":  "live/k33_run_start_succeeds_before_nodes_hear.py",
 	"T2":  "releases/slow_events_take_the_farm_out.py",
 	"T3":  "live/masked_board_makes_events_too_large.py",
 	"T4":  "live/spare_makes_a_short_restart_lose_events.py",
