@@ -16,10 +16,11 @@ type report struct {
 	out   io.Writer
 	began time.Time
 
-	mu       sync.Mutex
-	steps    []*tally
-	failures []string
-	ran      map[string]bool // by package and test; false if every step has skipped the test
+	mu         sync.Mutex
+	steps      []*tally
+	failures   []string
+	complaints []string
+	ran        map[string]bool // by package and test; false if every step has skipped the test
 }
 
 // A tally counts the tests of a step. A script or a build counts as one test.
@@ -40,6 +41,9 @@ func (p *report) printf(format string, args ...any) {
 
 // uneventful matches the lines of `go test -v` that say nothing about a failure.
 var uneventful = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT)|\s*--- (PASS|SKIP):) .*\n`)
+
+// complaint matches the first line of what a test itself has logged.
+var complaint = regexp.MustCompile(`(?m)^ +\w+_test\.go:\d+: .{1,600}`)
 
 func (p *report) add(r result) {
 	p.mu.Lock()
@@ -67,6 +71,10 @@ func (p *report) add(r result) {
 	for _, name := range failures {
 		t.counts[failed]++
 		p.failures = append(p.failures, r.step+": "+name)
+	}
+	if len(failures) > 0 { // the summary repeats these lines, since the nodes' output buries them
+		lines := complaint.FindAllString(r.output, -1)
+		p.complaints = append(p.complaints, lines[max(0, len(lines)-3):]...)
 	}
 	for test, v := range r.verdicts {
 		name := r.dir + " " + test
@@ -108,6 +116,9 @@ func (p *report) close() bool {
 	}
 	for _, name := range p.failures {
 		p.printf("FAIL %s\n", name)
+	}
+	for _, line := range p.complaints {
+		p.printf("%s\n", line)
 	}
 	p.printf("\n%-16s %7s %7s %7s %8s %8s %13s\n", "step", "passed", "failed", "skipped", "from", "took", "core-minutes")
 	var passes int

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -188,9 +189,19 @@ func TestACalibrationJobThatDiesCausesNoDeadTime(t *testing.T) {
 	s := newDigitSite(t, rig.Small+"buffer_bytes: 20MiB\n", ", fallback_after: 1h")
 	hash := s.put(3, 1, "--run 2 --block 0-1")
 	raised := map[string]bool{}
+	var withoutTask []time.Time
 	s.Eventually("a fallback", func() bool {
-		for _, alarm := range rig.RowsOf[model.Status](s.Machines, "status")[0].Alarms {
+		status := rig.RowsOf[model.Status](s.Machines, "status")[0]
+		if status.Backlog.Leases == 0 {
+			withoutTask = append(withoutTask, status.Time)
+		}
+		for _, alarm := range status.Alarms {
 			raised[alarm.Name] = true
+			// A wait for a payload is no stall. A task that a node holds for 6 s, while it sets its workers up, is one.
+			during := func(at time.Time) bool { return !at.After(alarm.Since) && alarm.Since.Sub(at) < 5*time.Second }
+			if alarm.Name == "stage2_stalled" && slices.ContainsFunc(withoutTask, during) {
+				t.Fatalf("stage two had no task, and yet there is the alarm %+v", alarm)
+			}
 		}
 		return raised["payload_fallback"]
 	})
@@ -206,7 +217,7 @@ func TestACalibrationJobThatDiesCausesNoDeadTime(t *testing.T) {
 		states += fmt.Sprint(map[string]string{hash: "a", late: "b"}[b.StageTwoPayloads["wanted_digit"]], len(b.FellBack), " ")
 		prescaled = prescaled || b.Prescaled["bulk"] > 0
 	}
-	if !regexp.MustCompile(`^a0 a0 (a1 |b0 )*a1 (b0 )+$`).MatchString(states) || !prescaled || !raised["payload_late"] || raised["stage2_stalled"] {
+	if !regexp.MustCompile(`^a0 a0 (a1 |b0 )*a1 (b0 )+$`).MatchString(states) || !prescaled || !raised["payload_late"] {
 		t.Errorf("the blocks' payloads and fallbacks are %s; prescaled: %v; alarms: %v", states, prescaled, raised)
 	}
 	if output := s.Do("lumi --run 2"); !strings.Contains(output, "fallback") {

@@ -32,6 +32,8 @@ type note struct {
 	Mounted bool `json:"mounted"`
 	// Device is the kernel's number for the place's file system, which holds until the machine restarts.
 	Device uint64 `json:"device"`
+	// Under is the mount point under which the place lay.
+	Under mountPoint `json:"under,omitzero"`
 }
 
 func readNote(path string) (n note, found bool) {
@@ -127,22 +129,36 @@ func (p Place) Past() Past {
 	return Emptied
 }
 
-// Check refuses a label that has come to light under the mount point of a later disk, which is evidently not mounted.
+// Check refuses a label that has come to light under the mount point of a disk which is not mounted. The label's ID
+// proves nothing, since the folder may have been copied to that disk.
 func (p Place) Check(found Label) error {
 	for _, path := range []string{p.note, p.secondNote} {
 		last, _ := readNote(path)
-		if last.Mounted && last.Disk != "" && last.Disk != found.ID && found.Store != Unnumbered && sameMount(p.Folder, path) {
-			return fmt.Errorf("disk %s is not mounted at %s, which has the files of another store. To serve those, remove %s", last.Disk, p.Folder, path)
+		another := last.Mounted && last.Disk != "" && last.Disk != found.ID && sameMount(p.Folder, path)
+		if (another || last.Under.missingAbove(p.realFolder())) && !p.formattedSince(found, path) {
+			return fmt.Errorf("disk %s is not mounted at %s, which has the files of another store, or an old copy of that disk's. To serve those, remove %s", last.Disk, p.Folder, path)
 		}
 	}
-	return nil
+	return checkMounted(p.Folder)
+}
+
+// formattedSince reports whether an operator has formatted the place after a note was written, and so means it to be served.
+func (p Place) formattedSince(found Label, notePath string) bool {
+	label, labelErr := os.Stat(found.path(p.Folder))
+	noted, noteErr := os.Stat(notePath)
+	return found.Store == Unnumbered && (labelErr != nil || noteErr != nil || !label.ModTime().Before(noted.ModTime()))
+}
+
+func (p Place) realFolder() string {
+	folder, _ := filepath.Abs(p.Folder) // empty if the working folder is gone
+	return withoutLinks(folder)
 }
 
 // Remember notes that the place has a disk. An error concerns the first note, since credentials may well be read-only.
 func (p Place) Remember(label Label) error {
 	own := mountOf(p.Folder)
 	save := func(path string) error {
-		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device})
+		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: mountPointOf(p.realFolder())})
 		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
 			return err
 		}
