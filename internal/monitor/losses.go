@@ -40,7 +40,9 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 		m.logbook.Keep(accountRecord, m.account)
 	}
 	for cause, c := range changes {
-		costs = append(costs, costsOf(cause, c, o.ledger.Runs[0].Start)...)
+		if cause != account.LinesOff { // whose alarm has no total
+			costs = append(costs, costsOf(cause, c, o.ledger.Runs[0].Start)...)
+		}
 	}
 	o.justDropped = changes[account.Prescaled].Reported+changes[account.Unexamined].Reported > 0
 
@@ -185,6 +187,9 @@ func lostNotice(o *observation) {
 		lost, newest := r.Losses(), i == len(o.account.Runs)-1
 		if !lost.Any() || r.Noted && !newest {
 			continue
+		}
+		if !r.Noted {
+			o.logbook.Unacknowledge(eventsLost)
 		}
 		text := fmt.Sprintf("Run %d has lost events: %s", r.Number, view.Losses(lost))
 		if board := mostLacked(o.lacked); newest && board != "" && lost.Incomplete > 0 {

@@ -6,11 +6,11 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// RunsOfLastFills describes the runs of the newest fills, oldest first. It leaves out late runs.
+// RunsOfLastFills describes the runs of the newest fills, oldest first. It leaves out late runs that began after the stop.
 func (qu *queries) RunsOfLastFills(fills int) (list []model.RunInfo) {
 	var last *fill
 	for _, r := range slices.Backward(qu.fills.announced()) {
-		if r.unasked() {
+		if r.unasked() && !r.beforeStop() {
 			continue
 		}
 		if r.fill != last {

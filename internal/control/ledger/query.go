@@ -67,7 +67,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		Rehearsal: strings.HasPrefix(r.fill.Token, model.RehearsalToken),
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(), MaskExceptions: r.maskExceptions(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
-		Drained: r.drained(), LastClosed: r.LastClosed, CutShortNs: r.cutShortNs(),
+		Drained: r.drained(), LastClosed: r.LastClosed, CutShortNs: r.cutShortNs(), BeforeStop: r.beforeStop(),
 	}
 	if r.next != nil && !r.next.Late && r.next.Number > lastNumber(qu.fills.announced()) { // a recovery could still undo its end
 		info.Stop, info.Ended, info.Drained = f.Stop, false, false
@@ -79,6 +79,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		info.Moves = r.listMoves()
 	}
 	info.Totals.Merge(r.Totals) // Merge makes a deep copy
+	info.EstimateMasked()
 	for s := range qu.segments.gone {
 		k := s.Blocks[0]
 		if k.fill() != f.Number || !r.blocks().Has(k.block()) {

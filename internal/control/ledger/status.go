@@ -30,10 +30,12 @@ func (qu *queries) timedInfo(r *run, now time.Time) model.RunInfo {
 	return info
 }
 
-// RunsBefore describes those of the numbered runs that are older than newest.
-func (qu *queries) RunsBefore(newest ids.Run, numbers []ids.Run) (list []model.RunInfo) {
+// RunsBefore describes the runs before newest whose losses are to be followed. Those are the followed ones, given in
+// order, and all that have begun since. If none is followed yet, they are those that have not drained.
+func (qu *queries) RunsBefore(newest ids.Run, followed []ids.Run) (list []model.RunInfo) {
 	for _, r := range qu.fills.announced() {
-		if r.Number < newest && slices.Contains(numbers, r.Number) {
+		wanted := len(followed) == 0 && !r.drained() || len(followed) > 0 && r.Number > followed[len(followed)-1]
+		if r.Number < newest && (wanted || slices.Contains(followed, r.Number)) {
 			list = append(list, qu.timedInfo(r, qu.now))
 		}
 	}

@@ -39,6 +39,11 @@ func (r *run) cutShortNs() int64 {
 	return f.CutShortNs
 }
 
+// beforeStop reports whether this is a late run for beam time by which its fill had been cut short.
+func (r *run) beforeStop() bool {
+	return r.Late && r.fill.CutShortNs > 0 && int64(r.offset()) < r.fill.StopNs
+}
+
 // findLeaderWithin is how long the dispatcher may need to report to a new leader. Its call can first spend 4 s on a control
 // node that hangs.
 const findLeaderWithin = 6 * time.Second

@@ -56,6 +56,12 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 		t.addByStream("stream_prescaled_early", byPrescales)
 		t.unexamined = t.byStream(byPrescales)
 	}
+	for stream := range t.menu.OffStreams().All() {
+		if stream < len(counts.Unexamined) {
+			unexamined := map[string]uint64{t.menu.Streams[stream].Name: counts.Unexamined[stream]}
+			nodeapi.BlockLoss{Block: sheet.Block, LinesOff: unexamined}.Report(metrics, sheet.Fill)
+		}
+	}
 	t.finish(sheet, counts)
 }
 

@@ -79,3 +79,13 @@ func TestEarlyPrescalesAreNotBlamedForALineThatIsOff(t *testing.T) {
 		t.Errorf("the counters are %v", got)
 	}
 }
+
+func TestEventsThatALineWhichIsOffMissesAreReported(t *testing.T) {
+	m := &menu.Menu{Streams: []menu.Stream{{Name: "jets"}}, Lines: []menu.Line{{Name: "jet", Off: true, Streams: []int{0}}}}
+	sheet := parcel.Sheet{Verdicts: []parcel.Verdict{{Range: ids.Range{End: 9}, Outcome: parcel.Outcome{Reason: parcel.Stage1, Unexamined: parcel.SetOf(0)}}}}
+	metrics := telemetry.NewSet()
+	StageOne(metrics, m, &sheet)
+	if got := metrics.Report().Tallies["loss/0/0/lines_off/jets"]; !reflect.DeepEqual(got, telemetry.Tally{0, 9}) {
+		t.Errorf("the tally is %v", got)
+	}
+}

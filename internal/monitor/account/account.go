@@ -20,22 +20,25 @@ import (
 // Cause is a way in which events are lost.
 type Cause string
 
-// The causes. The last two are counted by stream.
+// The causes. The last three are counted by stream.
 const (
 	DeadTime   Cause = "dead_time"
 	Incomplete Cause = "incomplete"
 	Masked     Cause = "masked"
 	Prescaled  Cause = "prescaled"
 	Unexamined Cause = "unexamined"
+	LinesOff   Cause = "lines_off"
 )
 
-var causes = []Cause{DeadTime, Incomplete, Masked, Prescaled, Unexamined}
+var causes = []Cause{DeadTime, Incomplete, Masked, Prescaled, Unexamined, LinesOff}
 
 const (
 	// rateWindow is the time over which the rate of dead time is taken. Dead time is named in bursts.
 	rateWindow = 3 * time.Second
 	// mostRuns bounds the runs that are followed while stage two is behind or nobody acknowledges.
 	mostRuns = 64
+	// An acknowledgement covers a trickle of further losses: so many events in one update, or a tenth of the total.
+	trickle = 10
 )
 
 // Account is stored as JSON, so that a new leader goes on with it. Its zero value is ready.
@@ -66,8 +69,7 @@ type Run struct {
 	// Noted means that the crew has acknowledged the total.
 	Noted bool `json:"noted,omitempty"`
 
-	linesOff map[string]uint64 // by the ledger
-	dead     ids.Set           // reported since the count was last complete
+	dead ids.Set // reported since the count was last complete
 }
 
 // counts is events by cause, and then by stream. Causes that cost all streams are under the stream "".
@@ -95,7 +97,7 @@ func countsOf(l model.Losses) counts {
 	c.add(DeadTime, "", l.DeadTime)
 	c.add(Incomplete, "", l.Incomplete)
 	c.add(Masked, "", l.Masked)
-	for cause, streams := range map[Cause]map[string]uint64{Prescaled: l.Prescaled, Unexamined: l.Unexamined} {
+	for cause, streams := range map[Cause]map[string]uint64{Prescaled: l.Prescaled, Unexamined: l.Unexamined, LinesOff: l.LinesOff} {
 		for stream, events := range streams {
 			c.add(cause, stream, events)
 		}
@@ -107,8 +109,13 @@ func countsOf(l model.Losses) counts {
 func (r *Run) Losses() model.Losses {
 	return model.Losses{
 		DeadTime: r.Shown.total(DeadTime), Incomplete: r.Shown.total(Incomplete), Masked: r.Shown.total(Masked),
-		Prescaled: maps.Clone(r.Shown[Prescaled]), Unexamined: maps.Clone(r.Shown[Unexamined]), LinesOff: r.linesOff,
+		Prescaled: maps.Clone(r.Shown[Prescaled]), Unexamined: maps.Clone(r.Shown[Unexamined]), LinesOff: maps.Clone(r.Shown[LinesOff]),
 	}
+}
+
+// lost adds up the losses that the crew is asked to acknowledge.
+func (r *Run) lost() uint64 {
+	return r.Shown.total(DeadTime) + r.Shown.total(Incomplete) + r.Shown.total(Prescaled) + r.Shown.total(Unexamined)
 }
 
 // Report is a node's count of the losses in one block of a fill.
@@ -192,8 +199,7 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 		r.take(report, report.Block < closed || info.Drained, from, from.Add(length), changes)
 	}
 
-	ledger := info.Totals.Losses()
-	final, shown := countsOf(ledger), counts{}
+	final, shown := countsOf(info.Totals.Losses()), counts{}
 	for _, cause := range causes {
 		if info.Drained || max(r.Unsettled[cause], r.AllUnsettled) <= closed {
 			if r.Counted[cause] = final[cause]; cause == DeadTime {
@@ -211,7 +217,10 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 			changes[cause] = c
 		}
 	}
-	r.Shown, r.linesOff = shown, ledger.LinesOff
+	before := r.lost()
+	if r.Shown = shown; r.lost() > before+max(before/10, trickle) {
+		r.Noted = false
+	}
 }
 
 // take enters a report on the block with the given beam time. If the ledger has counted that block already, the report
@@ -219,7 +228,7 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 func (r *Run) take(report nodeapi.BlockLoss, counted bool, from, to time.Time, changes map[Cause]Change) {
 	dead := report.Dead.Minus(r.dead)
 	r.dead.AddSet(dead)
-	lost := model.Losses{DeadTime: dead.Len(), Incomplete: report.Incomplete, Masked: report.Masked, Prescaled: report.Prescaled, Unexamined: report.Unexamined}
+	lost := model.Losses{DeadTime: dead.Len(), Incomplete: report.Incomplete, Masked: report.Masked, Prescaled: report.Prescaled, Unexamined: report.Unexamined, LinesOff: report.LinesOff}
 	for cause, streams := range countsOf(lost) {
 		c := changes[cause]
 		if c.From.IsZero() || from.Before(c.From) {

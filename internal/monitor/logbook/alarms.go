@@ -179,6 +179,13 @@ func (b *Logbook) Acknowledge(name, who string, now time.Time) bool {
 	return true
 }
 
+// Unacknowledge has an alarm that has got worse ask for attention again.
+func (b *Logbook) Unacknowledge(name string) {
+	if e := b.episode(name); e != nil && e.AcknowledgedBy != "" {
+		e.AcknowledgedBy, b.changed = "", true
+	}
+}
+
 // AlarmsSince returns the alarms that were raised at any time from then on, in order of their start.
 func (b *Logbook) AlarmsSince(then time.Time) []model.AlarmRecord {
 	records := b.ended.where(func(r model.AlarmRecord) bool { return !r.Ended.Before(then) })

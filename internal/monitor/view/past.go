@@ -95,7 +95,7 @@ func logOf(p model.Past) []Entry {
 		}
 		lost, followed := p.Losses[r.Number]
 		if !followed {
-			lost = model.Losses{DeadTime: r.Totals.DeadTime, Incomplete: r.Totals.Incomplete, Prescaled: r.Totals.Prescaled}
+			lost = r.Totals.Losses()
 		}
 		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost))
 		log = append(log, e)

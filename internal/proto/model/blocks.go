@@ -80,6 +80,8 @@ type RunInfo struct {
 	// CutShortNs is the beam time before the run's stop for which no feeder has been heard. Nobody knows how many
 	// collisions it had.
 	CutShortNs int64 `json:"cut_short_ns,omitempty"`
+	// BeforeStop marks a late run that begins before its fill's stop, because feeders came back with those collisions.
+	BeforeStop bool `json:"before_stop,omitempty"`
 
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far

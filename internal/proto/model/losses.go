@@ -11,8 +11,7 @@ type Losses struct {
 	// Prescaled is, by stream, the selected events that prescales dropped, and Unexamined the events that they kept from its lines.
 	Prescaled  map[string]uint64 `json:"prescaled,omitempty"`
 	Unexamined map[string]uint64 `json:"unexamined,omitempty"`
-	// LinesOff is, by stream, the further events that went unexamined because a line of that stream was off. It counts
-	// only closed blocks.
+	// LinesOff is, by stream, the further events that went unexamined because a line of that stream was off.
 	LinesOff map[string]uint64 `json:"unexamined_lines_off,omitempty"`
 }
 

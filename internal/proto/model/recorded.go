@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // FillRecord says how much of one fill was recorded, and where the rest went. It adds up the fill's runs, but for
-// late runs, whose IDs came after the fill was stopped.
+// late runs whose IDs all came after the fill was stopped.
 type FillRecord struct {
 	Fill  ids.Fill  `json:"fill"`
 	Runs  []ids.Run `json:"runs"`
@@ -33,7 +34,7 @@ type FillRecord struct {
 // losses of the runs that may have lost more than their closed blocks show.
 func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillRecord) {
 	for _, r := range runs {
-		if r.Late || r.Start.IsZero() { // a run with no start stands for a number that a recovery skipped
+		if r.Late && !r.BeforeStop || r.Start.IsZero() { // a run with no start stands for a number that a recovery skipped
 			continue
 		}
 		if len(fills) == 0 || fills[len(fills)-1].Fill != r.Fill {
@@ -87,6 +88,29 @@ func (t *Totals) AddShare(s Share, menu Menu) {
 
 // bySetting reports whether AddShare has counted every event. Earlier versions stored sums without the settings.
 func (t Totals) bySetting() bool { return t.Unmasked+t.Masked+t.Incomplete == t.Rejected+t.Saved }
+
+// EstimateMasked fills in the masked events of a run whose sums were stored without their settings, from the share of its
+// IDs that had a mask. That is exact for a drained run with no dead time and no incomplete event.
+func (r *RunInfo) EstimateMasked() {
+	t := &r.Totals
+	if t.bySetting() || r.IDs.Len() == 0 {
+		return
+	}
+	var masked ids.Set
+	set := func(span ids.Set, anyBoard bool) {
+		if masked = masked.Minus(span); anyBoard {
+			masked.AddSet(span)
+		}
+	}
+	for _, change := range r.Masks {
+		set(ids.Of(r.IDs.Clip(ids.Range{First: change.Begins(), End: math.MaxUint64})), !change.Boards.Empty())
+	}
+	for _, exception := range r.MaskExceptions {
+		set(exception.IDs, !exception.Boards.Empty())
+	}
+	whole := float64(t.Rejected+t.Saved) - float64(t.Incomplete)
+	t.Masked = max(t.Masked, uint64(math.Round(max(whole, 0)*float64(masked.Len())/float64(r.IDs.Len()))))
+}
 
 // Losses sorts the counted events' losses by cause.
 func (t Totals) Losses() Losses {

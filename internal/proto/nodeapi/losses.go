@@ -18,8 +18,8 @@ type BlockLoss struct {
 	Dead       ids.Set
 	Incomplete uint64
 	Masked     uint64
-	// Prescaled and Unexamined are by stream.
-	Prescaled, Unexamined map[string]uint64
+	// These are by stream, as in model.Losses.
+	Prescaled, Unexamined, LinesOff map[string]uint64
 }
 
 // A loss's tally is named lossFamily/FILL/BLOCK/CAUSE, with /STREAM after the causes that have one.
@@ -44,6 +44,9 @@ func (l BlockLoss) Report(metrics *telemetry.Set, fill ids.Fill) {
 	for stream, events := range l.Unexamined {
 		add("unexamined/"+stream, 0, events)
 	}
+	for stream, events := range l.LinesOff {
+		add("lines_off/"+stream, 0, events)
+	}
 }
 
 // Losses yields what the node has reported with BlockLoss.Report, each with its fill.
@@ -63,6 +66,8 @@ func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
 				loss.Masked = events
 			case "prescaled":
 				loss.Prescaled = map[string]uint64{parts[3]: events}
+			case "lines_off":
+				loss.LinesOff = map[string]uint64{parts[3]: events}
 			case "unexamined":
 				loss.Unexamined = map[string]uint64{parts[3]: events}
 			}
