@@ -26,7 +26,9 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
-			"proto/userapi": "One request can give several payloads.",
+			"monitor/account": "A run's losses include what lines that are off have missed.",
+			"node/disks":      "A place's note names the mount point that it lay under.",
+			"proto/userapi":   "One request can give several payloads.",
 			"proto/nodeapi": "A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +

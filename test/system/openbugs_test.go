@@ -18,7 +18,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
 	"L3":  "leads/k29_api_frees_into_nowhere.py",
-	"L4":  "disks/copied_folder_under_a_mount_point.py",
 	"L6":  "leads/mover_forgets_a_loss.py",
 	"L7":  "leads/one_folder_counts_as_two_destinations.py",
 	"L8":  "movers/outdated_mover_goes_on_freeing.py",
