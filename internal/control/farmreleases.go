@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -141,13 +142,17 @@ func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgres
 	if err != nil {
 		return userapi.FarmProgress{}, err
 	}
-	version := l.withNewestPayloads(stored.Version, 0)
-	progress, err := l.awaitSetUp(c.ctx, version, progressPeriod)
-	if err != nil || !progress.Enough {
+	return l.prepare(c.ctx, l.withNewestPayloads(stored.Version, 0))
+}
+
+// prepare has the farm set up a version for both stages. A refusal of the coming block's payloads is left to the switch or
+// start, since the menu may be meant for a move or for another run.
+func (l *leader) prepare(ctx context.Context, version string) (userapi.FarmProgress, error) {
+	progress, err := l.awaitAny(ctx, slices.Compact([]string{version, conditions.Base(version)}), progressPeriod)
+	if err != nil || !progress.Enough || progress.Version != version {
 		return progress, err
 	}
-	// A refusal in stage two is left to the switch or start, since the menu may be meant for a move or for another run.
-	if second, err := l.awaitStageTwo(c.ctx, version, 0, progressPeriod); err == nil && !second.Enough {
+	if second, err := l.awaitStageTwo(ctx, version, 0, progressPeriod); err == nil && !second.Enough {
 		return second, nil
 	}
 	return progress, nil

@@ -70,6 +70,23 @@ func TestAMenuWithAReleaseWaitsForEnoughOfTheFarm(t *testing.T) {
 	}
 }
 
+func TestAMenuIsPreparedAlthoughItRefusesTheComingBlocksPayloads(t *testing.T) {
+	s := sitefile.Local(scenario.Default(), t.TempDir()).Site
+	synctest.Test(t, func(t *testing.T) {
+		l := &leader{roster: newRoster(len(s.Nodes), time.Now()), commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp()}
+		l.term.Ledger = must(ledger.Open(ledger.Config{Nodes: s.Nodes, NewID: "id"}, nil, time.Now()))
+		l.algorithms.farm.ask("v")
+		l.algorithms.farm.ask("v.old")
+		for _, node := range s.Of(site.Farm) {
+			l.roster.hear(nodeapi.Heartbeat{Node: node}, time.Now())
+			l.algorithms.farm.hear(nodeapi.MenuAnswers{Node: node.Name(), Refusals: map[string]string{"v": "", "v.old": "another format"}})
+		}
+		if progress, err := l.prepare(t.Context(), "v.old"); err != nil || !progress.Enough {
+			t.Errorf("the answer is %+v, %v", progress, err)
+		}
+	})
+}
+
 func TestANodeThatRestartsIsAskedOnlyAboutTheMenusThatAreWanted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var f farmMenus

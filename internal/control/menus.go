@@ -146,6 +146,11 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 // stored again under the present rules.
 // chosen is the number of the run that is to start with it, if its caller chooses one.
 func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, error) {
+	return l.runnableWith(c, version, func(menu string) string { return l.withNewestPayloads(menu, chosen) })
+}
+
+// runnableWith is runnable for the payloads that withPayloads adds to a stored menu's version.
+func (l *leader) runnableWith(c caller, version string, withPayloads func(menu string) string) (string, error) {
 	m, err := l.parseStored(version)
 	if err != nil {
 		return "", err
@@ -155,7 +160,7 @@ func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, err
 		if err != nil {
 			return "", err
 		}
-		return l.runnable(c, renewed.Version, chosen)
+		return l.runnableWith(c, renewed.Version, withPayloads)
 	}
 	if err := judge.Check(c.ctx, m); errors.As(err, new(menu.ChangedError)) {
 		return "", rpc.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
@@ -166,7 +171,7 @@ func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, err
 		return "", err
 	}
 	if len(m.Releases()) > 0 {
-		version = l.withNewestPayloads(m.Version, chosen)
+		version = withPayloads(m.Version)
 		return version, l.checkSetUp(c.ctx, version)
 	}
 	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)

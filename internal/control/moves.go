@@ -41,7 +41,10 @@ func (l *leader) tryMove(c caller, request userapi.MoveBacklog, version string) 
 }
 
 func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Moved, error) {
-	version, err := l.runnable(c, request.Menu, 0)
+	version, err := l.runnableWith(c, request.Menu, func(menu string) (version string) {
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { version = lg.WithParkedPayloads(menu, request.Run) })
+		return version
+	})
 	if err != nil {
 		return userapi.Moved{}, err
 	}

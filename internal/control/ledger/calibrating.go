@@ -210,10 +210,10 @@ type Judging struct {
 func (ca *calibrating) ComingJudging(now time.Time) [2]Judging {
 	ca.now = now
 	at, first := ca.comingBlock(0), conditions.Base(ca.head.Menu)
-	second, sets := first, conditions.Sets{ca.stageOneSet(at, first)}
-	if at.run != nil {
-		second = cmp.Or(at.run.ownMoves().lasting(first), first)
+	if at.run == nil { // nobody knows yet which run comes next, or what it will be given
+		return [2]Judging{{Menu: first}, {Menu: first}}
 	}
+	second, sets := cmp.Or(at.run.ownMoves().lasting(first), first), conditions.Sets{ca.stageOneSet(at, first)}
 	for rule := range ca.menus.stageTwoRules(second) {
 		if r, waits := ca.gates.rangeFor(at, rule); !waits {
 			sets[1] = append(sets[1], r.Payload())

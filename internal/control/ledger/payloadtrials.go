@@ -102,8 +102,7 @@ func (ca *calibrating) VersionsToTry(request userapi.GivePayload, now time.Time)
 func (ca *calibrating) versionsWith(payloads []conditions.Payload, at spot, menu string) (versions []string) {
 	inStageOne := ca.stageOneSet(at, menu)
 	if at.run != nil && at.inFill() < at.run.fill.reached() {
-		parked, _ := ca.menus.setsOf(at.run.fill.parkedUnder(at.inFill()))
-		inStageOne = conditions.Sets{}.Completed(ca.menus.rules[menu], parked[0], 1)[0]
+		inStageOne = ca.parkedSet(at, menu)
 	}
 	for _, withFallback := range []bool{true, false} {
 		sets := conditions.Sets{inStageOne, ca.trialSet(at, menu, func(conditions.Rule) bool { return withFallback })}
@@ -113,6 +112,26 @@ func (ca *calibrating) versionsWith(payloads []conditions.Payload, at spot, menu
 		versions = append(versions, ca.menus.putSets(menu, sets))
 	}
 	return slices.Compact(versions)
+}
+
+// parkedSet returns the payloads that a menu's stage one has for a block that has been taken.
+func (ca *calibrating) parkedSet(at spot, menu string) conditions.Set {
+	parked, _ := ca.menus.setsOf(at.run.fill.parkedUnder(at.inFill()))
+	return conditions.Sets{}.Completed(ca.menus.rules[menu], parked[0], 1)[0]
+}
+
+// WithParkedPayloads returns the version with which a stored menu is tried for a run's backlog. It has stage one's payloads
+// of the run's first open block. Number 0 means the current run.
+func (ca *calibrating) WithParkedPayloads(menu string, number ids.Run) string {
+	r, err := ca.answers.findRun(number)
+	if err != nil {
+		return menu // the move itself is refused
+	}
+	at := spot{r.Number, r, 0}
+	for at.block+1 < r.length() && !r.fill.takes(at.inFill()) {
+		at.block++
+	}
+	return ca.menus.putSets(menu, conditions.Sets{ca.parkedSet(at, conditions.Base(menu))})
 }
 
 // StageTwoTrial returns the trial of the payloads that stage two would use for the coming block with no further command, if

@@ -84,3 +84,21 @@ func TestTheComingBlockIsJudgedWithItsOwnRunsMenuAndPayloads(t *testing.T) {
 		t.Errorf("after a payload and a move it would get %v", coming)
 	}
 }
+
+func TestBetweenFillsNoPayloadCountsAsTheComingBlocks(t *testing.T) {
+	r := newGateRig(t, conditions.Rule{Name: "alignment", ReadIn: [2]bool{true, true}})
+	r.parkBlocks(1, 1, true)
+	r.give("a", 1, ids.Range{})
+	if coming := r.ComingJudging(r.clock)[1]; len(coming.Payloads[0])+len(coming.Payloads[1]) > 0 {
+		t.Errorf("run 1's payload can switch a line off for any later run: %v", coming)
+	}
+}
+
+func TestAMoveIsTriedWithItsOwnRunsPayloads(t *testing.T) {
+	r := newGateRig(t, waitForever)
+	r.parkBlocks(1, 1, true)
+	r.give("b", 2, ids.Range{})
+	if own, coming := r.WithParkedPayloads("v1", 1), r.WithNewestPayloads("v1", r.clock); own != "v1" || own == coming {
+		t.Errorf("the move is tried as %s, and the coming block has %s", own, coming)
+	}
+}
