@@ -206,6 +206,7 @@ struct kestrel_worker_ {
     uint32_t boards;
     const uint8_t *arena;
     struct kestrel_exchange_ *exchange;
+    size_t values; /* how many the exchange has room for, which tight resource limits can make fewer than all */
     int orders, replies;
     uint64_t wall, cpu; /* as of the stopwatch's last lap */
     kestrel_event events[KESTREL_EVENTS_];
@@ -480,9 +481,10 @@ static inline int kestrel_load_(struct kestrel_worker_ *w, struct kestrel_reques
     return 1;
 }
 
-static inline void kestrel_answer_(struct kestrel_exchange_ *x, const kestrel_event *event, uint64_t nanoseconds) {
+static inline void kestrel_answer_(struct kestrel_worker_ *w, const kestrel_event *event, uint64_t nanoseconds) {
+    struct kestrel_exchange_ *x = w->exchange;
     struct kestrel_request_ *r = event->request_;
-    kestrel_require_(x->values_used + event->length_ < KESTREL_VALUES_, "the tables of one batch are too large");
+    kestrel_require_(x->values_used + event->length_ < w->values, "the tables of one batch are too large");
     if (event->length_ > 0) memcpy(x->values + x->values_used, event->values_, event->length_ * sizeof(double));
     r->values_at = x->values_used;
     r->length = (uint32_t)(event->status_ == KESTREL_FAILED_ ? strlen((const char *)event->values_) : event->length_);
@@ -504,7 +506,7 @@ static inline void kestrel_call_(struct kestrel_worker_ *w, uint32_t first) {
     /* An event that changed while it was read can leave the algorithm in a state that no real event could. */
     if (__atomic_load_n(&x->overwritten, __ATOMIC_SEQ_CST)) _exit(0);
     uint64_t each = kestrel_lap_(w) / count;
-    for (size_t i = 0; i < count; i++) kestrel_answer_(x, &w->events[i], each);
+    for (size_t i = 0; i < count; i++) kestrel_answer_(w, &w->events[i], each);
 }
 
 static inline void kestrel_spend_(struct kestrel_worker_ *w, struct kestrel_request_ *r) {
@@ -551,7 +553,8 @@ static inline void kestrel_attach_(struct kestrel_worker_ *w, const int *files) 
     size_t size;
     w->arena = (const uint8_t *)kestrel_map_(files[0], PROT_READ, &size);
     w->exchange = (struct kestrel_exchange_ *)kestrel_map_(files[1], PROT_READ | PROT_WRITE, &size);
-    kestrel_require_(size == sizeof *w->exchange, "the shared memory has an unexpected size");
+    kestrel_require_(size > offsetof(struct kestrel_exchange_, values) && size <= sizeof *w->exchange, "the shared memory has an unexpected size");
+    w->values = (size - offsetof(struct kestrel_exchange_, values)) / sizeof(double);
     w->orders = files[2];
     w->replies = files[3];
     for (struct kestrel_instance_ *i = w->instances; i < w->instances + w->instance_count; i++) {

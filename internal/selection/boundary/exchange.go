@@ -51,10 +51,11 @@ type Exchange struct {
 // ExchangeBytes is the size of an Exchange.
 const ExchangeBytes = int(unsafe.Sizeof(Exchange{}))
 
-// ExchangeIn views memory as an Exchange.
-func ExchangeIn(memory []byte) *Exchange {
-	return (*Exchange)(unsafe.Pointer(&memory[:ExchangeBytes][0]))
-}
+// ExchangeIn views memory as an Exchange. Under tight resource limits, the memory may lack the end of Values.
+func ExchangeIn(memory []byte) *Exchange { return (*Exchange)(unsafe.Pointer(&memory[0])) }
+
+// ValuesIn is how many Values lie in that many bytes of an Exchange.
+func ValuesIn(bytes int) uint64 { return uint64(bytes-int(unsafe.Offsetof(Exchange{}.Values))) / 8 }
 
 // BoardRange is the boards from First to Last.
 type BoardRange struct{ First, Last uint32 }

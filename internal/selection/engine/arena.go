@@ -35,6 +35,10 @@ func NewArena(bytes int) (*Arena, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map %d bytes of shared memory: %w", bytes, err), a.file.Close())
 	}
+	// A worker could otherwise open its descriptor again for writing, through /proc.
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SEAL); err != nil {
+		return nil, errors.Join(fmt.Errorf("seal shared memory: %w", err), a.Close())
+	}
 	a.Bytes = a.mapping.Bytes
 	return a, nil
 }

@@ -12,13 +12,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"k8s.io/utils/lru"
 
 	"valmont.example/kestrel/internal/selection/boundary"
 	"valmont.example/kestrel/internal/selection/release"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 // Host keeps a node's engines. Stage one and stage two share it, so that a release is set up only once for both.
@@ -124,9 +122,22 @@ func (e *Engine) Close() {
 // Err says why the engine can start no more workers, or is nil.
 func (e *Engine) Err() error { return context.Cause(e.life) }
 
-// touchPeriod is how often a running release's files are checked for changes. A release with very many files is checked
-// less often, so that the checks take at most a hundredth of a core.
-const touchPeriod = time.Second
+// Sound fails if the release's files have changed. What a worker has computed counts only if Sound passes afterwards.
+func (e *Engine) Sound() error {
+	select {
+	case <-e.loaded:
+	default:
+		return nil // no worker has started
+	}
+	if e.copy == nil {
+		return nil
+	}
+	err := e.copy.StillUntouched()
+	if err != nil {
+		e.end(err)
+	}
+	return err
+}
 
 // keepLoaded fetches the release and the payloads, and returns when the engine ends or the release's files change.
 func (e *Engine) keepLoaded() (err error) {
@@ -149,11 +160,7 @@ func (e *Engine) keepLoaded() (err error) {
 		<-e.life.Done()
 		return nil
 	}
-	for pause := touchPeriod; err == nil && pace.Sleep(e.life, pause); {
-		began := time.Now()
-		err = e.copy.Untouched()
-		pause = max(touchPeriod, 100*time.Since(began))
-	}
+	err = e.copy.Watch(e.life)
 	e.end(err)
 	e.processes.Lock() // the copy is given back only once they have all ended
 	defer e.processes.Unlock()

@@ -8,6 +8,15 @@ import "time"
 // ReplacementTime is how long a worker that took this one's place would take to start.
 func (w *Worker) ReplacementTime() time.Duration { return w.replacementTime }
 
+// Forked reports whether the worker is a copy of a process that was already set up.
+func (w *Worker) Forked() bool { return w.process.output == nil }
+
+// Age is how long ago the worker's process began.
+func (w *Worker) Age() time.Duration { return time.Since(w.process.began) }
+
+// Failures counts the tables that the worker has answered as Failed.
+func (w *Worker) Failures() int { return w.failures }
+
 // leave makes Run return. The watchdog calls it, with the watch's lock.
 func (w *Worker) leave(call []request) {
 	w.Stop()

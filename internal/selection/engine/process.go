@@ -114,17 +114,18 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 		return nil, err
 	}
 	p := &process{began: time.Now(), exited: make(chan struct{})}
-	cmd.ExtraFiles = make([]*os.File, 2)
 	if p.socket, cmd.ExtraFiles[0], err = newSocket(); err != nil {
 		return nil, err
 	}
+	passed := cmd.ExtraFiles[:1]
 	if e.copy == nil {
 		p.profiler, cmd.ExtraFiles[1], err = profiler.NewHelper()
+		passed = cmd.ExtraFiles
 	}
 	if err == nil {
 		err = p.start(cmd)
 	}
-	if closeFiles(cmd.ExtraFiles...); err != nil {
+	if closeFiles(passed...); err != nil {
 		p.profiler.Close()
 		return nil, errors.Join(err, p.socket.Close())
 	}
@@ -137,6 +138,9 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 		err = fmt.Errorf("the program speaks %.40q, and this version of Kestrel speaks %q", hello, boundary.Hello)
 	} else if limit := uint64(e.limits.Memory); limit > 0 {
 		err = unix.Prlimit(p.Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil)
+	}
+	if err == nil && e.copy != nil {
+		err = giveStack(p.Pid)
 	}
 	if err != nil {
 		p.close()
@@ -154,7 +158,7 @@ func (e *Engine) command() (*exec.Cmd, error) {
 		return e.copy.Command(e.life, []string{boundary.Variable + "=release", oneThread, "GODEBUG=" + noPreemption}, title)
 	}
 	cmd := exec.CommandContext(e.life, "/proc/self/exe") // the very file that this process runs, even if it has been replaced
-	cmd.Args = []string{os.Args[0], title}
+	cmd.Args, cmd.ExtraFiles = []string{os.Args[0], title}, make([]*os.File, 2)
 	debug := strings.TrimPrefix(os.Getenv("GODEBUG")+","+noPreemption, ",")
 	cmd.Env = append(os.Environ(), boundary.Variable+"="+boundary.Profiled, oneThread, "GODEBUG="+debug)
 	return cmd, nil
@@ -174,9 +178,13 @@ func (p *process) start(cmd *exec.Cmd) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
-		p.Process = cmd.Process
+		var descendants mark
+		if p.Process = cmd.Process; err == nil {
+			descendants = newMark(p.Pid)
+		}
 		if started <- err; err == nil {
 			watchdog.during(p, func() { p.exit = cmd.Wait() })
+			descendants.killAll()
 			p.output.close()
 			close(p.exited)
 		}
@@ -206,8 +214,10 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot fork a worker: %w", err), socket.Close())
 	}
+	descendants := newMark(pid)
 	go func() {
 		watchdog.during(child, func() { awaitExit(handle) })
+		descendants.killAll()
 		if life.Err() != nil { // the child has ended with its parent
 			child.killedAs.Store(uint32(Dismissed))
 		}

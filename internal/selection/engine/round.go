@@ -186,15 +186,16 @@ func (w *Worker) eventsOfRound() (events []int) {
 func (w *Worker) answersAreSound() bool {
 	for at := w.first; at < len(w.requests); at++ {
 		own, shared := &w.requests[at], w.exchange.Requests[at]
-		if shared.Event != uint32(own.event) || shared.Instance != uint32(own.instance) || !wellFormed(&shared) {
+		if shared.Event != uint32(own.event) || shared.Instance != uint32(own.instance) || !w.wellFormed(&shared) {
 			return false
 		}
 	}
 	return w.exchange.Requests[w.first].Status != boundary.NotRun || w.exchange.Stop.Load() != 0
 }
 
-func wellFormed(r *boundary.Request) bool {
-	return r.Status <= boundary.NeedsBoard && r.Length <= boundary.MaxTableValues && r.ValuesAt < boundary.MaxValues-uint64(r.Length)
+func (w *Worker) wellFormed(r *boundary.Request) bool {
+	values := boundary.ValuesIn(len(w.memory))
+	return r.Status <= boundary.NeedsBoard && r.Length <= boundary.MaxTableValues && r.ValuesAt < values && uint64(r.Length) < values-r.ValuesAt
 }
 
 // Answers gives each table of the last round to take. The tables' values are valid until the next Begin.
@@ -202,7 +203,7 @@ func (w *Worker) Answers(take func(event, tag int, t boundary.Table)) {
 	x := w.exchange
 	for at := w.first; at < w.answered; at++ {
 		r := x.Requests[at]
-		if r.Status == boundary.NotRun || !wellFormed(&r) {
+		if r.Status == boundary.NotRun || !w.wellFormed(&r) {
 			if own := w.requests[at]; own.first {
 				w.warm[own.instance] = false
 			}
@@ -210,6 +211,7 @@ func (w *Worker) Answers(take func(event, tag int, t boundary.Table)) {
 		}
 		t := boundary.Table{Status: r.Status, Work: r.Work, Took: time.Duration(r.Nanoseconds)}
 		if r.Status == boundary.Failed {
+			w.failures++
 			t.Message = strings.ToValidUTF8(string(x.Text(r.ValuesAt, min(r.Length, boundary.MaxMessageBytes))), "?")
 		} else {
 			t.Values = x.Values[r.ValuesAt:][:r.Length:r.Length]

@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/selection/boundary"
 	"valmont.example/kestrel/internal/selection/sample"
+	"valmont.example/kestrel/internal/selection/sandbox"
 )
 
 // SetUpError says that an algorithm could not be set up.
@@ -66,8 +67,8 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 //
 // A process that has only one thread after its set-up becomes the engine's parent, and is forked for each worker. The
 // workers then share the memory of its models, and a dead worker is replaced within milliseconds. Threads do not
-// survive a fork, and forked workers would share their position in any open file. So a process with threads or open files
-// is itself the worker.
+// survive a fork, and forked workers would share their position in any open file, and any memory that is mapped as
+// shared. So a process with any of those is itself the worker.
 func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 	select {
 	case e.forking <- struct{}{}:
@@ -96,12 +97,12 @@ func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	unlockIf(len(threadsOf(p.Pid)) != 1)
+	unlockIf(len(threadsOf(p.Pid)) != 1 || !sandbox.CoversForks(p.Pid))
 	if err := e.setUp(ctx, p); err != nil {
 		p.close()
 		return nil, err
 	}
-	if unlockIf(len(threadsOf(p.Pid)) != 1 || hasOwnFiles(p.Pid)); !locked {
+	if unlockIf(len(threadsOf(p.Pid)) != 1 || hasOwnFiles(p.Pid) || hasSharedMemory(p.Pid)); !locked {
 		return p, nil
 	}
 	e.parent = p
@@ -170,7 +171,7 @@ func newMemoryFile(name string, bytes int) (*os.File, error) {
 		return nil, fmt.Errorf("make shared memory: %w", err)
 	}
 	if err = unix.Ftruncate(fd, int64(bytes)); err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("make %d bytes of shared memory: %w", bytes, err), unix.Close(fd))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,15 @@ func threadsOf(pid int) (threads []int) {
 func hasOwnFiles(pid int) bool {
 	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
 	return err != nil || len(open) > boundary.SocketFD+1
+}
+
+// mayWriteShared matches the flags of a shared mapping that is writable, or can be made so.
+var mayWriteShared = regexp.MustCompile(`(?m)^VmFlags:.* mw .*ms `)
+
+// hasSharedMemory reports whether a process may have memory in which its forks would see each other's writes.
+func hasSharedMemory(pid int) bool {
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
+	return err != nil || mayWriteShared.Match(mappings)
 }
 
 // awaitExit returns once the process of a pidfd has ended, and closes the pidfd.

@@ -33,6 +33,7 @@ type Worker struct {
 	warm     []bool    // by instance, whether it has been given a request
 	round    Round
 
+	failures        int
 	replacementTime time.Duration
 	left            *DeathError // not nil while it is LeftBehind; the watch's lock guards it
 	replied         bool        // to the last round
@@ -50,10 +51,11 @@ func (w *Worker) attach(ctx context.Context, arena *Arena) (err error) {
 	if events, err = arena.openReadOnly(); err != nil {
 		return err
 	}
-	if exchange, err = newMemoryFile("exchange", boundary.ExchangeBytes); err != nil {
+	size, mapped := exchangeSizes()
+	if exchange, err = newMemoryFile("exchange", size); err != nil {
 		return err
 	}
-	if w.memory, err = unix.Mmap(int(exchange.Fd()), 0, boundary.ExchangeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if w.memory, err = unix.Mmap(int(exchange.Fd()), 0, mapped, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 		return fmt.Errorf("map shared memory: %w", err)
 	}
 	w.exchange, w.order, w.reply = boundary.ExchangeIn(w.memory), rawio.Of(w.orders), rawio.Of(w.replies)
@@ -62,6 +64,9 @@ func (w *Worker) attach(ctx context.Context, arena *Arena) (err error) {
 		_ = w.replies.SetReadDeadline(time.Now()) // a helper that the process has started may hold the pipe open
 	}()
 	if err := w.process.command(ctx, w.engine.limits.SetUp, boundary.Attach, 0, events, exchange, orders, replies); err != nil {
+		if size < boundary.ExchangeBytes {
+			return fmt.Errorf("a worker cannot start: %w. Build the release with this version of Kestrel, or note that %w", err, Cramped(false))
+		}
 		return fmt.Errorf("a worker cannot start: %w", w.engine.explain(err))
 	}
 	return nil

@@ -20,6 +20,7 @@ type worker struct {
 	instances       []*Instance
 	arena           []byte
 	exchange        *boundary.Exchange
+	values          uint64 // how many the exchange has room for
 	orders, replies int
 	watch           cputime.Stopwatch
 	event           event.Event
@@ -34,7 +35,11 @@ func (w *worker) attach(arena, exchange, orders, replies int) error {
 	if err != nil {
 		return err
 	}
-	shared, err := unix.Mmap(exchange, 0, boundary.ExchangeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err := unix.Fstat(exchange, &stat); err != nil {
+		return err
+	}
+	w.values = boundary.ValuesIn(int(stat.Size))
+	shared, err := unix.Mmap(exchange, 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
@@ -144,6 +149,9 @@ func (w *worker) do(at uint32) error {
 	t := instance.Run(&w.event)
 	if x.Overwritten.Load() != 0 { // garbage can leave scratch memory in a state that no real event could
 		instance.algorithm = nil
+	}
+	if x.ValuesUsed+uint64(max(len(t.Values), boundary.MaxMessageBytes)) >= w.values {
+		return errors.New("the tables of one batch are too large")
 	}
 	r.ValuesAt, r.Work, r.Nanoseconds = x.ValuesUsed, t.Work, uint64(w.watch.Lap())
 	if t.Status == boundary.Failed {

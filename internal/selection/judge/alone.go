@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +27,36 @@ type trials struct {
 	mu     sync.Mutex
 	kept   []*Pool
 	expiry *time.Timer
+	// repeats counts the reported failures that fresh workers have repeated, by the menu's base version. It is negative once
+	// one was not repeated.
+	repeats map[string]int
+}
+
+// A broken algorithm can report a failure on most events, and a set-up for each would keep its run from draining. So once fresh
+// workers have repeated stormRepeats failures without exception, a worker that cannot be forked counts as fresh for its first
+// youngEvents events.
+const stormRepeats, youngEvents = 8, 32
+
+// noteRepeat records whether a reported failure came again.
+func (t *trials) noteRepeat(version string, repeated bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.repeats == nil {
+		t.repeats = map[string]int{}
+	}
+	if !repeated {
+		t.repeats[version] = -1
+	} else if t.repeats[version] >= 0 {
+		t.repeats[version]++
+	}
+}
+
+// isYoung reports whether a failure that a pool's workers report next would count.
+func (t *trials) isYoung(pool *Pool, version string) bool {
+	separate := pool.hasWorker(func(w *engine.Worker) bool { return !w.Forked() })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats
 }
 
 // trial is what became of an event that had a worker to itself.
@@ -34,9 +65,11 @@ type trial struct {
 	fatal, panicked bool
 }
 
-// judge gives the same results as judgeAlone. Every call must have the same config.
+// judge gives the same results as judgeAlone. Every call must have the same config. If panicked is set already, the
+// event and its panic have been counted before.
 func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
-	config.Workers = 1
+	config.Workers, b.repeated = 1, *panicked
+	version := b.Menu.BaseVersion()
 	for pool := t.take(); ; pool = nil {
 		fresh := pool == nil
 		if fresh {
@@ -44,15 +77,27 @@ func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked
 				return parcel.Outcome{}, false, err
 			}
 		}
+		young := *panicked && t.isYoung(pool, version)
 		result, err := pool.tryAlone(ctx, b, fresh)
-		sound := err == nil && !result.fatal && !result.panicked
-		if sound && pool.slowToReplace() {
+		lives := err == nil && !result.fatal
+		sound, counts := lives && !result.panicked, fresh || young && lives
+		if pool.tried++; *panicked && (sound || lives && fresh) {
+			t.noteRepeat(version, !sound)
+		}
+		if sound && pool.hasWorker(slowToReplace) || lives && t.isYoung(pool, version) {
 			t.keep(pool)
 		} else if err = errors.Join(err, pool.Close()); err != nil {
 			return parcel.Outcome{}, false, err
 		}
-		if sound || fresh {
-			pool.measures.recordTrial(b.Menu)
+		if !sound && counts && !result.TimedOut {
+			if err := engine.Cramped(len(b.Menu.Releases()) > 0); err != nil {
+				return parcel.Outcome{}, false, fmt.Errorf("an algorithm fails on event %d, perhaps only because %w", b.IDs[0], err)
+			}
+		}
+		if sound || counts {
+			if result.fatal || !*panicked {
+				pool.measures.recordTrial(b.Menu)
+			}
 			*panicked = result.panicked
 			return result.Outcome, result.fatal, nil
 		}
@@ -86,11 +131,13 @@ func (p *Pool) tryAlone(ctx context.Context, b Batch, fresh bool) (t trial, _ er
 	}
 }
 
-func (p *Pool) slowToReplace() bool {
+func slowToReplace(w *engine.Worker) bool { return w.ReplacementTime() > setAsideLimit }
+
+func (p *Pool) hasWorker(condition func(*engine.Worker) bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, c := range p.crews {
-		if len(c.idle) > 0 && c.idle[0].ReplacementTime() > setAsideLimit {
+		if len(c.idle) > 0 && condition(c.idle[0]) {
 			return true
 		}
 	}

@@ -14,8 +14,13 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// restartPause follows a worker that could not start.
-const restartPause = time.Second
+const (
+	// restartPause follows a worker that could not start.
+	restartPause = time.Second
+	// A worker may be the cause of its own failures, as when it has leaked all its memory. So it is replaced once it has had
+	// spentFailures, and has lived for spentAge times as long as its replacement takes.
+	spentFailures, spentAge = 8, 20
+)
 
 // crew is a pool's workers of one engine. All menus that need only that engine's instances share the crew, so a change
 // of cuts sets nothing up again. The pool's lock guards it.
@@ -29,6 +34,7 @@ type crew struct {
 	established bool
 	emptiedAt   time.Time // when its last worker died
 	idle        []*engine.Worker
+	renewing    bool // a spent worker has been ended, and no other has started since
 }
 
 // crewFor returns the crew of an engine, and takes over the caller's use of that engine. If unsealed is not nil, its
@@ -90,7 +96,7 @@ func (p *Pool) keepWorker(c *crew, unsealed *menu.Menu) {
 // employ offers a worker to jobs, and returns once the worker has ended.
 func (p *Pool) employ(c *crew, w *engine.Worker) {
 	p.mu.Lock()
-	c.alive, c.idle = c.alive+1, slices.Insert(c.idle, 0, w)
+	c.alive, c.idle, c.renewing = c.alive+1, slices.Insert(c.idle, 0, w), false
 	c.established = c.established || c.alive >= p.config.Workers
 	p.changed()
 	p.mu.Unlock()
@@ -117,11 +123,15 @@ func (c *crew) countOut() {
 	}
 }
 
-// takeBack takes a worker from a lane.
-func (c *crew) takeBack(w *engine.Worker) {
-	if w.Death() == engine.Alive {
-		c.idle = append(c.idle, w)
-	} else {
+// takeBack takes a worker from a lane. Spent workers are replaced one at a time, so that the others go on judging.
+func (p *Pool) takeBack(c *crew, w *engine.Worker) {
+	switch {
+	case w.Death() != engine.Alive:
 		w.Close()
+	case w.Failures() >= spentFailures && w.Age() >= spentAge*w.ReplacementTime() && !c.renewing && c.alive == p.config.Workers+p.spares:
+		c.renewing = true
+		p.running.Go(w.Close)
+	default:
+		c.idle = append(c.idle, w)
 	}
 }

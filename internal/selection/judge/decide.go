@@ -150,7 +150,7 @@ func (l *lane) publish() {
 		if j.out[i], j.cpu = r.outcome, j.cpu+r.cpu[0]+r.cpu[1]; j.Asked != nil {
 			j.Asked[i] = r.asked
 		}
-		if j.alone || !j.repeated {
+		if !j.repeated {
 			l.measures.record(r, &j.Batch)
 			l.measures.recordPoints(j.Menu, r.points)
 		}

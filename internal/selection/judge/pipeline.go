@@ -59,9 +59,9 @@ type Judged struct {
 // into a chunk in the arena, and keeps several chunks with the pool at once.
 // One goroutine may use it at a time.
 type Pipeline struct {
-	// Isolate makes the pipeline judge an event again, alone, if it kills or holds up its worker. Each chunk does so for
-	// one event at a time. Without Isolate, such an event stays Suspect. Its events have been judged before, so only those
-	// that are judged alone count in the metrics.
+	// Isolate makes the pipeline judge an event again, alone, if it is Suspect or an algorithm panics on it, since
+	// its worker may be to blame. Each chunk does so for one event at a time. Its events have been judged before, so only
+	// those that are judged alone count in the metrics.
 	Isolate bool
 	// Progress rises while the pipeline's events are being judged.
 	Progress atomic.Uint64
@@ -206,7 +206,7 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 		err = errors.Join(err, ctx.Err())
 		for i := range c.out {
 			j := &c.judged[i]
-			if j.Outcome = c.out[i]; err == nil && j.Reason == parcel.Suspect && p.Isolate {
+			if j.Outcome = c.out[i]; err == nil && (j.Reason == parcel.Suspect || j.Panicked) && p.Isolate {
 				j.Outcome, j.Fatal, err = p.trials.judge(ctx, p.pool.config, c.part(i, i+1), &j.Panicked)
 			}
 		}

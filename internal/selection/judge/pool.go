@@ -72,6 +72,7 @@ type Pool struct {
 	measures measures
 	costs    costs
 	probes   probes
+	tried    int // events, if the pool is for trials
 }
 
 // NewPool returns a pool for the beam. It keeps one worker more than Workers as a spare, so that no batch waits for a
@@ -135,7 +136,29 @@ func (p *Pool) Judge(ctx context.Context, b Batch, out []parcel.Outcome) (cpu ti
 		return 0, err
 	}
 	p.await(ctx, j)
-	return p.leave(j)
+	cpu, err = p.leave(j)
+	if damage := p.soundness(j.plan); damage != nil {
+		for i := range b.IDs {
+			if !b.skips(i) {
+				out[i] = initial
+			}
+		}
+		return cpu, cmp.Or(err, damage)
+	}
+	return cpu, err
+}
+
+// soundness fails if one of a plan's releases has changed under its workers.
+func (p *Pool) soundness(pl *plan) error {
+	for _, c := range pl.crews {
+		if err := c.engine.Sound(); err != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			c.end(err)
+			return pl.failure()
+		}
+	}
+	return nil
 }
 
 func (p *Pool) await(ctx context.Context, j *job) {

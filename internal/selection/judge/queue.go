@@ -35,6 +35,7 @@ type job struct {
 	// The pool's lock guards these.
 	todo       []int // the events that no lane has
 	singly     []int // likewise, but they were in one call that ended a worker, so each must now have a call of its own
+	apart      bool  // even those calls ended a worker with no one event to blame, so each must have a batch of its own
 	events     int
 	wanted     int // lanes
 	lanes      []*lane
@@ -161,6 +162,9 @@ func (p *Pool) claim(l *lane) {
 		from = &j.singly
 	}
 	limit := len(*from)
+	if l.singly && j.apart {
+		limit = 1
+	}
 	for _, w := range l.workers {
 		wanted, most := w.BatchSizes()
 		if limit = min(limit, most); wanted > 1 && !l.singly {
@@ -185,6 +189,7 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 			j.todo = append(j.todo, l.entries[at].index)
 		}
 	}
+	j.apart = j.apart || l.singly && death != nil && len(death.Events) > 1
 	if death != nil && len(death.Events) == 0 && !slices.Contains([]engine.Death{engine.Frozen, engine.Dismissed, engine.LeftBehind}, death.Death) {
 		if j.deaths++; j.deaths > maxBlamelessDeaths+p.config.Workers {
 			j.err = errKeepDying
@@ -198,7 +203,7 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 		if w == l.straggler {
 			p.awaitStraggler(j, j.plan.crews[i], w, death.Reading)
 		} else {
-			j.plan.crews[i].takeBack(w)
+			p.takeBack(j.plan.crews[i], w)
 		}
 	}
 	j.lanes = slices.DeleteFunc(j.lanes, func(other *lane) bool { return other == l })

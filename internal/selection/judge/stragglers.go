@@ -44,7 +44,7 @@ func (p *Pool) awaitStraggler(j *job, c *crew, w *engine.Worker, reading bool) {
 			j.stragglers--
 			j.endLoan()
 		}
-		c.takeBack(w)
+		p.takeBack(c, w)
 		c.established = c.established || c.alive >= p.config.Workers
 		p.changed()
 	})

@@ -77,8 +77,10 @@ func TestAReleaseReachesOnlyItsOwnFiles(t *testing.T) {
 	t.Setenv("SECRET", "secret")
 	s := seal(t, folder)
 	copied := unpack(t, s)
-	if got := runProbe(t, s, copied, "read", "models/tagger 2.onnx"); got != "done" {
-		t.Errorf("reading its own model is %s", got)
+	for _, action := range []string{"read", "lock"} {
+		if got := runProbe(t, s, copied, action, "models/tagger 2.onnx"); got != "done" {
+			t.Errorf("to %s its own model is %s", action, got)
+		}
 	}
 	for _, attempt := range [][]string{
 		{"read", elsewhere + "/credentials"}, {"read", fmt.Sprintf("/proc/%d/environ", os.Getpid())}, {"chmod", elsewhere + "/credentials"},

@@ -2,16 +2,12 @@ package release
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"valmont.example/kestrel/internal/selection/sandbox"
 )
@@ -32,7 +28,7 @@ type Copy struct {
 	// MayRunUnconfined lets the release run on a machine whose kernel cannot confine it.
 	MayRunUnconfined bool
 
-	changed map[string]syscall.Timespec // when each file and folder had last changed, as the copy was opened
+	watch watch
 }
 
 // OpenCopy reads the manifest in a folder that has just been unpacked or verified.
@@ -53,18 +49,8 @@ func OpenCopy(folder string, contents Contents) (*Copy, error) {
 
 // NewCopy is OpenCopy for a release that is still being sealed, and whose manifest is not yet a file.
 func NewCopy(folder string, contents Contents, manifest *Manifest) (*Copy, error) {
-	changed, err := changeTimes(folder)
-	return &Copy{Contents: contents, Manifest: manifest, Folder: folder, changed: changed}, err
-}
-
-// Untouched fails with ErrDamaged if any file has been written, added or removed since the copy was opened. It reads no
-// file's contents, so it is far cheaper than Verify.
-func (c *Copy) Untouched() error {
-	changed, err := changeTimes(c.Folder)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !maps.Equal(changed, c.changed) {
-		return fmt.Errorf("%s has been changed: %w", c.Folder, ErrDamaged)
-	}
-	return err
+	stamps, err := stampsOf(folder)
+	return &Copy{Contents: contents, Manifest: manifest, Folder: folder, watch: watch{stamps: stamps}}, err
 }
 
 // Read copies one of the files to w, and fails with ErrDamaged if the bytes that it has copied are not the file's.
@@ -75,20 +61,6 @@ func (c *Copy) Read(f File, w io.Writer) error {
 	}
 	defer func() { _ = source.Close() }() // it was only read
 	return f.verify(io.TeeReader(source, w))
-}
-
-func changeTimes(folder string) (map[string]syscall.Timespec, error) {
-	times := map[string]syscall.Timespec{}
-	return times, fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil {
-			times[name] = info.Sys().(*syscall.Stat_t).Mtim
-		}
-		return err
-	})
 }
 
 // Command prepares to run the release's program, with the release's own libraries. The program starts in the copy's
@@ -107,7 +79,11 @@ func (c *Copy) Command(ctx context.Context, environment []string, arguments ...s
 	// All paths are relative, so that the code does not behave differently in differently named folders.
 	words := append([]string{"./" + program}, arguments...)
 	if needed, _ := neededLibraries(filepath.Join(c.Folder, program)); len(needed) > 0 {
-		words = append([]string{libraryFolder + "/" + loaderName, "--inhibit-cache", "--library-path", libraryFolder}, words...)
+		folders, err := c.libraryPath()
+		if err != nil {
+			return nil, err
+		}
+		words = append([]string{libraryFolder + "/" + loaderName, "--inhibit-cache", "--library-path", folders}, words...)
 	}
 	access := sandbox.Access{
 		Folders: []string{"."}, Devices: c.Manifest.Devices, Environment: slices.Concat(environment, c.Manifest.Environment),

@@ -27,10 +27,10 @@ var loaderName = map[string]string{"amd64": "ld-linux-x86-64.so.2", "arm64": "ld
 var lddLine = regexp.MustCompile(`(?m)^\t(?:(.+) => )?(?:(.*/.*) \(0x[0-9a-f]+\)|not found)$`)
 
 // gatherLibraries finds the libraries that the given files need, as this machine's loader would for this user. It looks in
-// the release's own folder, root, only for those that the loader does not find. Both maps go from a path in the release to
+// the release's own folder, root, only for those that the loader does not find. sources goes from a path in the release to
 // a place on this machine.
-func gatherLibraries(ctx context.Context, root string, sources map[string]string) (map[string]string, error) {
-	g := gathering{own: map[string][]string{}, found: map[string]string{}}
+func gatherLibraries(ctx context.Context, root string, sources map[string]string) (*gathering, error) {
+	g := &gathering{own: map[string][]string{}, found: map[string]string{}}
 	var linked []string
 	for _, name := range slices.Sorted(maps.Keys(sources)) {
 		needed, isELF := neededLibraries(sources[name])
@@ -42,21 +42,43 @@ func gatherLibraries(ctx context.Context, root string, sources map[string]string
 		}
 	}
 	for _, name := range linked {
-		if err := g.addNeedsOf(ctx, truePlace(sources[name])); err != nil {
+		if err := g.addNeedsOf(ctx, truePlace(sources[name]), !IsLibrary(name)); err != nil {
 			return nil, fmt.Errorf("%s %w", name, err)
 		}
 	}
-	return g.found, nil
+	return g, g.addUnwinder()
 }
+
+// addUnwinder adds the library that the C library itself opens for pthread_exit, pthread_cancel and backtrace.
+func (g *gathering) addUnwinder() error {
+	const name = "libgcc_s.so.1"
+	libc := g.found[libraryFolder+"/libc.so.6"]
+	if libc == "" || g.found[path.Join(libraryFolder, name)] != "" {
+		return nil
+	}
+	for _, place := range append(slices.Clone(g.own[name]), filepath.Join(filepath.Dir(libc), name)) {
+		if _, isELF := neededLibraries(place); isELF {
+			return g.add(name, place)
+		}
+	}
+	return nil
+}
+
+var libraryName = regexp.MustCompile(`\.so(\.\d+)*$`)
+
+// IsLibrary reports whether a file is named as a shared library.
+func IsLibrary(name string) bool { return libraryName.MatchString(name) }
 
 // gathering is a search for libraries.
 type gathering struct {
 	own   map[string][]string // the places of the folder's own programs and libraries, by file name
 	found map[string]string   // by path in the release
+	// folders has the folder of each library that a program loads at its start.
+	folders []string
 }
 
 // addNeedsOf asks the loader for a file's libraries, again and again, each time with the folders of those that it missed.
-func (g *gathering) addNeedsOf(ctx context.Context, file string) error {
+func (g *gathering) addNeedsOf(ctx context.Context, file string, isProgram bool) error {
 	searched := filepath.SplitList(os.Getenv("LD_LIBRARY_PATH"))
 	for tried := -1; tried < len(searched); {
 		tried = len(searched)
@@ -79,6 +101,8 @@ func (g *gathering) addNeedsOf(ctx context.Context, file string) error {
 			}
 			if err := g.add(name, place); err != nil {
 				return err
+			} else if isProgram {
+				g.folders = append(g.folders, filepath.Dir(place))
 			}
 		}
 	}
@@ -139,7 +163,7 @@ func sameBytes(a, b string) bool {
 // Libraries gives the place on this machine of each library that sealing has chosen, in order of their names.
 func (s *Sealed) Libraries() (places []string) {
 	for _, f := range s.Contents {
-		if path.Dir(f.Path) == libraryFolder {
+		if path.Dir(f.Path) == libraryFolder && f.Path != searchPathFile {
 			places = append(places, s.sources[f.Path])
 		}
 	}

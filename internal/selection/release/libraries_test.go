@@ -38,3 +38,17 @@ func TestAReleaseHasTheLibraryThatItsProgramLoadsOrIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestALibraryFindsThePlugInBesideIt(t *testing.T) {
+	folder := t.TempDir()
+	compileLibrary(t, folder+"/lib", 7)
+	compileLibrary(t, folder+"/backup", 6)
+	write(t, folder, "reco.c", `#include <dlfcn.h>
+int scale(void) { void *plugin = dlopen("libscale.so", RTLD_NOW); return plugin ? ((int (*)(void))dlsym(plugin, "scale"))() : 0; }`)
+	compile(t, "-shared", "-fPIC", "-o", folder+"/lib/libreco.so", folder+"/reco.c", "-ldl", "-Wl,--enable-new-dtags,-rpath,$ORIGIN")
+	compile(t, "-pthread", "-o", folder+"/probe", "testdata/probe.c", "-L"+folder+"/lib", "-lreco", "-Wl,--enable-new-dtags,-rpath,$ORIGIN/lib")
+	s := seal(t, folder)
+	if got := runProbe(t, s, unpack(t, s), "thread", ""); got != "7 done" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -56,7 +56,7 @@ func (s *Sealed) seal(ctx context.Context, root string) (*Sealed, error) {
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(s.sources, libraries)
+	maps.Copy(s.sources, libraries.found)
 	for _, name := range slices.Sorted(maps.Keys(s.sources)) {
 		info, err := os.Stat(s.sources[name])
 		if err != nil {
@@ -67,7 +67,7 @@ func (s *Sealed) seal(ctx context.Context, root string) (*Sealed, error) {
 	if err := s.check(); err != nil { // before any hashing, so that a folder that is too large is refused at once
 		return nil, err
 	}
-	return s, s.eachFile(ctx, func(f *File) error {
+	err = s.eachFile(ctx, func(f *File) error {
 		source, err := s.Open(*f)
 		if err != nil {
 			return err
@@ -76,6 +76,10 @@ func (s *Sealed) seal(ctx context.Context, root string) (*Sealed, error) {
 		f.Hash, f.Bytes, err = hashOf(source)
 		return err
 	})
+	if err == nil && root != "" && len(libraries.found) > 0 {
+		err = s.add(map[string][]byte{searchPathFile: []byte(s.searchPath(root, libraries.folders))})
+	}
+	return s, err
 }
 
 // Open reads one of the release's files from the author's folder.
@@ -88,11 +92,16 @@ func (s *Sealed) Open(f File) (io.ReadCloser, error) {
 
 // Complete adds the manifest and the sample, which gives the release its final hash.
 func (s *Sealed) Complete(manifest, sample []byte) error {
-	s.added = map[string][]byte{ManifestPath: manifest, SamplePath: sample}
-	for name, data := range s.added {
+	return s.add(map[string][]byte{ManifestPath: manifest, SamplePath: sample})
+}
+
+func (s *Sealed) add(files map[string][]byte) error {
+	for name, data := range files {
 		hash, size, _ := hashOf(bytes.NewReader(data)) // reading memory cannot fail
 		s.Contents = append(s.Contents, File{Path: name, Bytes: size, Hash: hash})
 	}
+	maps.Copy(files, s.added)
+	s.added = files
 	slices.SortFunc(s.Contents, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 	return s.check()
 }

@@ -50,7 +50,7 @@ type Access struct {
 }
 
 // Command is like exec.CommandContext, for a program that is confined to the given access. The caller must not
-// replace the command's Env.
+// replace the command's Env. It may set the first of its ExtraFiles, and must leave the others as they are.
 func Command(ctx context.Context, access Access, program string, arguments ...string) (*exec.Cmd, error) {
 	if !supported() && !access.MayRunUnconfined {
 		return nil, ErrUnsupported
@@ -59,8 +59,12 @@ func Command(ctx context.Context, access Access, program string, arguments ...st
 	if err != nil {
 		return nil, err
 	}
+	socket, err := referrals()
+	if err != nil {
+		return nil, err
+	}
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{program}, arguments...)...)
-	cmd.Env = []string{accessVariable + "=" + string(text)}
+	cmd.Env, cmd.ExtraFiles = []string{accessVariable + "=" + string(text)}, []*os.File{nil, socket}
 	return cmd, nil
 }
 
@@ -88,14 +92,17 @@ func confineAndRun(accessText string, command []string) error {
 	if err := json.Unmarshal([]byte(accessText), &access); err != nil {
 		return err
 	}
+	// Linux keeps filters and the parent-death signal for each thread, and only this thread survives exec.
+	runtime.LockOSThread()
+	if err := resetLimits(); err != nil {
+		return err
+	}
 	if supported() || !access.MayRunUnconfined {
 		err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
 		if err = errors.Join(err, unix.CloseRange(keptDescriptors, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), limitSystemCalls(len(access.Devices) > 0)); err != nil {
 			return err
 		}
 	}
-	// The program must end with its parent. Linux keeps that setting for each thread, and only this thread survives exec.
-	runtime.LockOSThread()
 	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -45,11 +46,23 @@ func limitSystemCalls(withDevices bool) error {
 	if withDevices {
 		names = append(names, "ioctl")
 	}
-	self := uint64(os.Getpid())
+	var signals []seccomp.NameWithConditions
+	switch err, self := referSignals(), uint64(os.Getpid()); {
+	case err == nil:
+		names = append(names, signalCalls...)
+	case errors.Is(err, unix.EBUSY): // see CoversForks
+		signals = slices.Concat(withArgument("kill", 0, self), withArgument("tgkill", 0, self), withArgument("tkill", 0, self))
+	default:
+		return err
+	}
 	onItselfOnly := slices.Concat(
-		withArgument("kill", 0, self), withArgument("tgkill", 0, self), withArgument("prlimit64", 0, 0), withArgument("sched_setaffinity", 0, 0),
+		signals, withArgument("prlimit64", 0, 0), withArgument("sched_setaffinity", 0, 0),
 		// F_SETOWN is left out, since it can aim a signal at another process.
 		withArgument("fcntl", 1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC),
+		// SQLite takes a reader's lock. A writer's lock needs a file that is open for writing.
+		withArgument("fcntl", 1, unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_GETLK, unix.F_OFD_SETLK, unix.F_OFD_SETLKW),
+		// So does HDF5. An exclusive lock would let one worker hold up another.
+		withArgument("flock", 1, unix.LOCK_SH, unix.LOCK_SH|unix.LOCK_NB, unix.LOCK_UN, unix.LOCK_UN|unix.LOCK_NB),
 	)
 	return seccomp.LoadFilter(seccomp.Filter{
 		NoNewPrivs: true, Flag: seccomp.FilterFlagTSync,

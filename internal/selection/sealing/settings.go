@@ -28,7 +28,6 @@ var (
 	// devicePattern matches the device files of accelerators. A disk's or the memory's would show a node's credentials.
 	devicePattern   = regexp.MustCompile(`^/dev/(nvidia[\w-]*|kfd|dri/renderD\d+|accel/accel\d+|xdma\w+)$`)
 	variablePattern = regexp.MustCompile(`^[A-Za-z_]\w*=[^\x00]*$`)
-	libraryPattern  = regexp.MustCompile(`\.so(\.\d+)*$`)
 )
 
 // readSettings returns the manifest of a folder, with no algorithms yet.
@@ -41,7 +40,7 @@ func readSettings(folder string, contents release.Contents) (*release.Manifest, 
 	for _, f := range contents {
 		if f.Path == "release.yml" {
 			return nil, fmt.Errorf("rename release.yml to %s, or its settings would be ignored", SettingsPath)
-		} else if f.Executable && !libraryPattern.MatchString(f.Path) && !strings.HasPrefix(f.Path, ".") {
+		} else if f.Executable && !release.IsLibrary(f.Path) && !strings.HasPrefix(f.Path, ".") {
 			programs = append(programs, f.Path)
 		}
 	}

@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -20,6 +21,7 @@ static int attempt(const char *action, const char *object) {
     pthread_t thread;
     if (!strcmp(action, "thread")) return pthread_create(&thread, NULL, print_scale, NULL) || pthread_join(thread, NULL) ? -1 : 0;
     if (!strcmp(action, "read")) return open(object, O_RDONLY);
+    if (!strcmp(action, "lock")) return fcntl(open(object, O_RDONLY), F_SETLK, &(struct flock){.l_type = F_RDLCK}) | flock(open(object, O_RDONLY), LOCK_SH);
     if (!strcmp(action, "write")) return open(object, O_WRONLY | O_CREAT, 0600);
     if (!strcmp(action, "chmod")) return chmod(object, 0600);
     if (!strcmp(action, "socket")) return socket(AF_INET, SOCK_DGRAM, 0);
