@@ -58,7 +58,7 @@ func (f *freeing) mayFree() (may bool) {
 // round frees one batch of each run that has blocks due, oldest first. It returns how long to rest before the next.
 func (f *freeing) round() (rest time.Duration) {
 	var orders nodeapi.MoverOrders
-	f.locked(func() { orders = f.orders })
+	f.locked(func() { orders, f.orders.Excess = f.orders, nil }) // an excess is freed once, however long the next orders take
 	runs := slices.DeleteFunc(slices.Clone(orders.Runs), func(work nodeapi.RunWork) bool { return len(work.Freeable) == 0 })
 	lacks := func(list []nodeapi.RunWork, run ids.Run) bool {
 		return !slices.ContainsFunc(list, func(work nodeapi.RunWork) bool { return work.Run.Number == run })

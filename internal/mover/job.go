@@ -188,6 +188,19 @@ func with(blocks ids.Set, block uint64) ids.Set {
 	return blocks
 }
 
+// ConfirmTurn is as in transfer.Supervisor. It waits for control's answer to the next report, which also brings the
+// run's description up to date.
+func (j *job) ConfirmTurn(ctx context.Context) error {
+	confirmed := make(chan struct{})
+	j.turn.locked(func() { j.turn.unconfirmed = append(j.turn.unconfirmed, confirmed) })
+	j.turn.mover.news.Ask()
+	select {
+	case <-confirmed:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
 // Run is as in transfer.Supervisor.
 func (j *job) Run() (run model.RunInfo) {
 	j.turn.locked(func() { run = j.run })

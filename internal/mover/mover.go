@@ -54,7 +54,7 @@ func Run(ctx context.Context, env node.Env) error {
 			return err
 		}
 		defer reader.Close()
-		m := &mover{Env: env, reader: reader, scratch: filepath.Join(env.Dir, "tables"), patience: firstPatience}
+		m := &mover{Env: env, reader: reader, scratch: filepath.Join(env.Dir, "tables"), patience: firstPatience, news: pace.NewWakeUp()}
 		_ = os.RemoveAll(m.scratch) // what an earlier process left costs only room
 		m.serve(ctx)
 		return ctx.Err()
@@ -87,13 +87,14 @@ type mover struct {
 	patience time.Duration
 	turn     *turn // nil while the mover stands by
 	losses   losses
+	news     pace.WakeUp // asks for a report at once
 }
 
 // serve reports to control and follows its orders. While control is away the mover keeps its turn, since no other can
 // be given one.
 func (m *mover) serve(ctx context.Context) {
 	var refusal error
-	for seq := uint64(1); pace.Sleep(ctx, syncPeriod); seq++ {
+	for seq := uint64(1); m.awaitReport(ctx); seq++ {
 		report := nodeapi.MoverReport{Node: m.Node.Name(), Boot: m.Boot, Seq: seq, Policy: nodeapi.SumOfPolicy(m.Site.Transfer)}
 		if m.turn != nil {
 			m.turn.describe(&report)
@@ -103,16 +104,40 @@ func (m *mover) serve(ctx context.Context) {
 		orders, err := m.Control.MoverSync(ctx, report)
 		if err == nil {
 			m.follow(ctx, report, orders)
-		} else if m.turn != nil {
-			m.turn.excuse()
+		} else {
+			m.unanswered(err)
 		}
-		if refusal == nil && (errors.Is(err, rpc.ErrConflict) || errors.Is(err, rpc.ErrNotFound)) {
+		if isRefusal(err) && !isRefusal(refusal) {
 			m.Log.Error("control gives this mover no work", "error", err)
 		}
 		refusal = err
 	}
 	if m.turn != nil {
 		m.turn.await(stopGrace)
+	}
+}
+
+// awaitReport waits until the next report is due. It returns false if ctx ends first.
+func (m *mover) awaitReport(ctx context.Context) bool {
+	period, cancel := context.WithTimeout(ctx, syncPeriod)
+	defer cancel()
+	m.news.Await(period)
+	return ctx.Err() == nil
+}
+
+func isRefusal(err error) bool {
+	return errors.Is(err, rpc.ErrConflict) || errors.Is(err, rpc.ErrNotFound)
+}
+
+// unanswered acts on a report that has brought no orders.
+func (m *mover) unanswered(err error) {
+	switch {
+	case m.turn == nil:
+	case isRefusal(err):
+		m.turn.end()
+		m.turn = nil
+	default:
+		m.turn.excuse()
 	}
 }
 

@@ -44,6 +44,8 @@ type turn struct {
 	// These wait for the next report.
 	spent          []nodeapi.SpentBlocks
 	freeingTrouble error
+	// Each of these channels is closed once control has confirmed the turn. The report under way does that for confirming.
+	unconfirmed, confirming []chan struct{}
 }
 
 type jobKey struct {
@@ -94,6 +96,7 @@ func (t *turn) describe(report *nodeapi.MoverReport) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	report.Turn, report.Spent = t.Number, slices.Clone(t.spent)
+	t.confirming, t.unconfirmed = append(t.confirming, t.unconfirmed...), nil
 	report.Troubles, report.FreeingTrouble = map[string]string{}, troubleText(t.freeingTrouble)
 	for _, work := range t.orders.Runs {
 		for _, to := range t.policy.To {
@@ -147,7 +150,10 @@ func (t *turn) follow(orders nodeapi.MoverOrders, now time.Time) {
 			j.stop()
 		}
 	}
-	t.jobs = jobs
+	for _, confirmed := range t.confirming {
+		close(confirmed)
+	}
+	t.jobs, t.confirming = jobs, nil
 }
 
 // schedule starts the jobs of one destination, which are given oldest first. The newest run that has work goes first, so

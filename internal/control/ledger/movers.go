@@ -64,6 +64,7 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 	}
 	mv.heard[report.Node], mv.lastHeard = moverWord{report, now, last.lastTurn}, now
 	if report.Policy != nodeapi.SumOfPolicy(mv.transfers.policy) {
+		mv.reviewTurn()
 		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
 	}
 	current := &mv.transfers.current
@@ -78,6 +79,7 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 	if mv.reviewTurn(); current.Mover != report.Node || current.Boot != report.Boot {
 		return none, nil
 	}
+	mv.transfers.agreedTurn = current.Turn
 	return mv.orders(), nil
 }
 

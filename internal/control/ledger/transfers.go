@@ -50,6 +50,8 @@ type transfers struct {
 	policy  site.Transfer
 	byRun   map[ids.Run]*transferRecord
 	current moversRecord
+	// agreedTurn is the last turn whose holder has shown this leader that it has the same policy.
+	agreedTurn uint64
 	// reported is from the holder's last report. It has the lost blocks that a site of the first version cannot store.
 	reported []nodeapi.CopyReport
 }
@@ -193,6 +195,8 @@ func (tr *transfers) checkMoverFrees(turn uint64) error {
 		return rpc.ErrConflict.With("%s has lost a file, so the site frees nothing by itself", tr.distrusted())
 	case lost != "":
 		return rpc.ErrConflict.With("%s, so the site frees nothing by itself", lost)
+	case turn != tr.agreedTurn:
+		return rpc.ErrNotReady.With("control's leader has yet to hear which policy this mover has")
 	}
 	return nil
 }

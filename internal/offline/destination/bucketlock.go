@@ -78,10 +78,9 @@ func (w *bucketWriter) awaitVacancy(ctx context.Context) (etag string, err error
 	if err != nil || first.Token == "" || w.self.Turn.ends(first.Turn) {
 		return etag, err
 	}
-	if first.Machine != "" && first.Machine == w.self.Machine {
-		if first.exists() {
-			return "", first.busy(w.place())
-		}
+	if fate := w.self.fateOf(first); fate == lives {
+		return "", first.busy(w.place())
+	} else if fate == ended {
 		return etag, nil
 	}
 	if !first.Asked {

@@ -2,6 +2,7 @@ package destination
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,11 +12,14 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/util/durable"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // PartialPrefix begins the name of a file that the holder of a folder's lock has yet to finish.
@@ -29,10 +33,19 @@ var leftover = regexp.MustCompile(`^\.(partial-|archive-.*\.seg|manifest\.json|r
 //
 // A writer that is paused or cut off keeps its flock. A writer of a later Turn therefore removes the lock's file, and
 // locks a new one. The earlier writer then finds that its file has gone.
+//
+// On some shared file systems a flock holds on one machine only. So a writer that gets the flock, and finds the name of
+// a process that may still live, asks it by adding a byte to the file. The holder answers by writing its name again.
 type folderWriter struct {
 	Folder
-	lock *os.File
+	lock      *os.File
+	self      holder
+	stop      context.CancelFunc
+	answering sync.WaitGroup
 }
+
+// folderLease is how long the holder of a folder's lock may take to answer. It looks beatsInLease times as often.
+const folderLease = 5 * time.Second
 
 // Lock is as in Destination.
 func (f Folder) Lock(ctx context.Context) (Writer, error) { return f.LockInTurn(ctx, Turn{}) }
@@ -47,52 +60,98 @@ func (f Folder) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
 		if err != nil {
 			return nil, err
 		}
-		w := &folderWriter{f, file}
-		if err := w.take(ctx, turn); err != nil {
+		w := &folderWriter{Folder: f, lock: file, self: thisProcess()}
+		w.self.Turn = turn
+		if err := w.take(ctx); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		if err := w.Held(ctx); errors.Is(err, ErrBusy) { // the file has been removed since it was opened
+		if err := w.checkInPlace(); errors.Is(err, ErrBusy) { // the file has been removed since it was opened
 			_ = file.Close() // nothing was written
 			continue
 		}
-		if err := w.moveIn(turn); err != nil {
+		var holding context.Context
+		holding, w.stop = context.WithCancel(context.WithoutCancel(ctx))
+		if err := w.moveIn(); err != nil {
 			w.Unlock()
 			return nil, err
 		}
+		w.answering.Go(func() { w.keepAnswering(holding) })
 		return w, nil
 	}
 }
 
-// take locks the open file, or else removes it if its holder's turn has ended.
-func (w *folderWriter) take(ctx context.Context, turn Turn) error {
-	switch err := unix.Flock(int(w.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
-	case errors.Is(err, unix.EWOULDBLOCK):
-		var other holder
-		_ = json.NewDecoder(w.lock).Decode(&other) // it may have yet to write its name
-		if !turn.ends(other.Turn) {
+// take locks the open file, or else removes it if its holder's turn has ended, or its holder does not answer.
+func (w *folderWriter) take(ctx context.Context) error {
+	refusal := unix.Flock(int(w.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if refusal != nil && !errors.Is(refusal, unix.EWOULDBLOCK) {
+		return fmt.Errorf("%s cannot be locked against a second writer (%w); mount its file system with flock", w.Folder, refusal)
+	}
+	var other holder
+	_ = json.NewDecoder(w.lock).Decode(&other) // it may have yet to write its name
+	switch {
+	case w.self.Turn.ends(other.Turn):
+	case refusal != nil:
+		return other.busy(string(w.Folder))
+	case other.Token == "" || w.self.fateOf(other) == ended:
+		return nil
+	default:
+		if answered, err := w.ask(ctx); answered {
 			return other.busy(string(w.Folder))
+		} else if err != nil && !errors.Is(err, ErrBusy) {
+			return err
 		}
-		if w.Held(ctx) == nil {
-			return os.RemoveAll(w.path(lockName))
-		}
-	case err != nil:
-		return fmt.Errorf("%s cannot be locked against a second writer (%w); mount its file system with flock", w.Folder, err)
+	}
+	if w.checkInPlace() == nil {
+		return os.RemoveAll(w.path(lockName))
 	}
 	return nil
 }
 
-// moveIn writes this process's name into the lock, and removes the unfinished files of earlier writers.
-func (w *folderWriter) moveIn(turn Turn) error {
-	self := thisProcess()
-	self.Turn = turn
-	sign := func() error {
-		text, err := json.Marshal(self)
-		if err == nil {
-			_, err = w.lock.WriteAt(text, 0)
-		}
-		return errors.Join(err, w.lock.Truncate(int64(len(text))))
+// ask reports whether the lock's holder shows within its lease that it lives.
+func (w *folderWriter) ask(ctx context.Context) (answered bool, _ error) {
+	text, err := w.readLock()
+	if err != nil {
+		return false, err
 	}
-	unsigned := sign() // at once, since nobody can take over a lock that names no turn
+	question := append(text, '\n')
+	_, err = w.lock.WriteAt(question[len(text):], int64(len(text)))
+	if err := cmp.Or(err, w.lock.Sync()); err != nil {
+		return false, err
+	}
+	const looks = 4 * beatsInLease
+	for range looks {
+		if !pace.Sleep(ctx, folderLease/looks) {
+			return false, ctx.Err()
+		}
+		if now, err := w.readLock(); err != nil || !bytes.Equal(now, question) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (w *folderWriter) keepAnswering(ctx context.Context) {
+	for renewed := w.self; pace.Sleep(ctx, folderLease/beatsInLease); {
+		if text, err := w.readLock(); err == nil && w.isNamedIn(text) && bytes.HasSuffix(text, []byte("\n")) {
+			renewed.Beat++
+			_ = errors.Join(w.sign(renewed), w.lock.Sync()) // if the lock is lost, the next write says so
+		}
+	}
+}
+
+func (w *folderWriter) sign(self holder) error {
+	text, err := json.Marshal(self)
+	if err == nil {
+		_, err = w.lock.WriteAt(text, 0)
+	}
+	return errors.Join(err, w.lock.Truncate(int64(len(text))))
+}
+
+func (w *folderWriter) isNamedIn(lock []byte) bool { return bytes.Contains(lock, []byte(w.self.Token)) }
+
+// moveIn writes this process's name into the lock, and removes the unfinished files of earlier writers.
+func (w *folderWriter) moveIn() error {
+	unsigned := w.sign(w.self) // at once, since nobody can take over a lock that names no turn
 	entries, err := os.ReadDir(string(w.Folder))
 	for _, e := range entries {
 		if leftover.MatchString(e.Name()) {
@@ -102,24 +161,47 @@ func (w *folderWriter) moveIn(turn Turn) error {
 		}
 	}
 	if unsigned != nil { // the leftovers may have filled the disk
-		unsigned = sign()
+		unsigned = w.sign(w.self)
 	}
 	return errors.Join(err, unsigned)
 }
 
-func (w *folderWriter) Held(context.Context) error {
-	own, err := w.lock.Stat()
-	if err != nil {
-		return err
+// checkInPlace fails with ErrBusy unless the open file is still the folder's lock. It opens the lock afresh, since only
+// that makes a network file system check its caches.
+func (w *folderWriter) checkInPlace() error {
+	again, err := os.OpenFile(w.path(lockName), os.O_RDONLY|unix.O_NOFOLLOW, 0)
+	if err == nil {
+		there, unseen := again.Stat()
+		own, stale := w.lock.Stat()
+		if err = errors.Join(unseen, stale, again.Close()); err == nil && !os.SameFile(own, there) {
+			err = fs.ErrNotExist
+		}
 	}
-	there, err := os.Lstat(w.path(lockName))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(own, there) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESTALE) {
+		return lockLost(string(w.Folder))
+	}
+	return err
+}
+
+// readLock returns the lock's text. It fails if checkInPlace does.
+func (w *folderWriter) readLock() ([]byte, error) {
+	if err := w.checkInPlace(); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(w.lock, 0, ioBytes))
+}
+
+func (w *folderWriter) Held(context.Context) error {
+	text, err := w.readLock()
+	if err == nil && !w.isNamedIn(text) {
 		return lockLost(string(w.Folder))
 	}
 	return err
 }
 
 func (w *folderWriter) Unlock() {
+	w.stop()
+	w.answering.Wait()
 	if w.Held(context.Background()) == nil {
 		_ = os.Remove(w.path(lockName)) // a file that stays is locked by the next writer
 	}

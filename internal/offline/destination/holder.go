@@ -4,11 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // lockName is the file that says who is writing.
@@ -34,24 +34,51 @@ func thisProcess() holder {
 	h.Host, _ = os.Hostname()
 	boot, noBoot := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	namespace, noNamespace := os.Readlink("/proc/self/ns/pid")
-	if stat, err := processStat(h.Process); errors.Join(err, noBoot, noNamespace) == nil {
+	if stat, err := processStat(procfs.DefaultMountPoint, h.Process); errors.Join(err, noBoot, noNamespace) == nil {
 		h.Machine, h.Started = strings.TrimSpace(string(boot))+" "+namespace, stat.Starttime
 	}
 	return h
 }
 
-func processStat(pid int) (procfs.ProcStat, error) {
-	process, err := procfs.NewProc(pid)
+func processStat(proc string, pid int) (procfs.ProcStat, error) {
+	all, err := procfs.NewFS(proc)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	process, err := all.Proc(pid)
 	if err != nil {
 		return procfs.ProcStat{}, err
 	}
 	return process.Stat()
 }
 
-// exists reports whether the process that holds a lock on this machine has yet to end.
-func (h holder) exists() bool {
-	stat, err := processStat(h.Process)
-	return !errors.Is(err, fs.ErrNotExist) && (err != nil || stat.Starttime == h.Started && stat.State != "Z")
+// fate is what a writer can tell of a lock's holder without asking it.
+type fate int
+
+const (
+	unknown fate = iota
+	lives
+	ended
+)
+
+// fateOf says whether the process of another holder has ended.
+func (h holder) fateOf(other holder) fate {
+	if other.Machine == "" || other.Machine != h.Machine {
+		return unknown
+	}
+	return other.fateIn(procfs.DefaultMountPoint)
+}
+
+// fateIn looks for the holder in a proc file system. That may hide other users' processes, so only the kernel's answer
+// to the null signal shows that there is no such process.
+func (h holder) fateIn(proc string) fate {
+	switch stat, err := processStat(proc, h.Process); {
+	case err == nil && stat.Starttime == h.Started && stat.State != "Z":
+		return lives
+	case err == nil || errors.Is(unix.Kill(h.Process, 0), unix.ESRCH):
+		return ended
+	}
+	return unknown
 }
 
 // busy is the refusal that a second writer gets.

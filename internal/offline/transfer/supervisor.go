@@ -15,6 +15,9 @@ import (
 // Supervisor follows a transfer that the site runs by itself, where a user would watch the command's output. Its methods
 // may be called from several goroutines at once.
 type Supervisor interface {
+	// ConfirmTurn is called once the folder is locked, and before anything is written there. It fails unless the Turn
+	// still held after the call began. A lock shuts out an earlier Turn only while a later one holds it.
+	ConfirmTurn(context.Context) error
 	// Run describes the run as it was a moment ago, which saves the transfer from asking control for the list of runs.
 	Run() model.RunInfo
 	// Verified reports whether a block's file is on record as read back. A transfer that resumes then checks only its size.

@@ -170,6 +170,9 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		return Result{}, err
 	}
 	defer t.writer.Unlock()
+	if t.supervised(func(s Supervisor) { err = s.ConfirmTurn(ctx) }); err != nil {
+		return Result{}, err
+	}
 	if err = t.resume(ctx); err == nil {
 		err = t.copyUntilCurrent(ctx)
 	}

@@ -1,0 +1,53 @@
+package mover
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
+)
+
+// inTurn returns a mover that has the turn 1, with nothing to do.
+func inTurn(t *testing.T) *mover {
+	m := &mover{Env: node.Env{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
+	m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
+	return m
+}
+
+func (m *mover) report() (report nodeapi.MoverReport) {
+	m.turn.describe(&report)
+	return report
+}
+
+func TestOnlyTheAnswerToALaterReportConfirmsATurn(t *testing.T) {
+	for _, turn := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			m, outcome := inTurn(t), make(chan error, 1)
+			earlier, j := m.report(), m.turn.newJob(nodeapi.RunWork{}, site.Destination{})
+			go func() { outcome <- j.ConfirmTurn(j.turn.ctx) }()
+			synctest.Wait()
+			m.follow(t.Context(), earlier, nodeapi.MoverOrders{Turn: 1})
+			synctest.Wait()
+			m.follow(t.Context(), m.report(), nodeapi.MoverOrders{Turn: turn})
+			if err := <-outcome; (err == nil) != (turn == 1) {
+				t.Errorf("orders with the turn %d give %v", turn, err)
+			}
+		})
+	}
+}
+
+func TestARefusalEndsATurnAndAnOutageDoesNot(t *testing.T) {
+	m := inTurn(t)
+	work := m.turn.ctx
+	if m.unanswered(rpc.ErrNotReady); work.Err() != nil {
+		t.Error("an outage has ended the turn")
+	}
+	if m.unanswered(rpc.ErrConflict); work.Err() == nil {
+		t.Error("a mover that control refuses goes on working")
+	}
+}
