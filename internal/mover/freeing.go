@@ -2,6 +2,7 @@ package mover
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,9 +11,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
@@ -45,8 +48,29 @@ func (f *freeing) keepFreeing() {
 			run := slices.Min(slices.Collect(maps.Keys(f.failures)))
 			trouble = fmt.Errorf("freeing run %d: %w", run, f.failures[run].err)
 		}
-		f.locked(func() { f.freeingTrouble = trouble })
+		f.locked(func() { f.freeingTrouble, f.freeingFailed = trouble, f.failingSince() })
 	}
+}
+
+// failingSince is when the oldest failure began that another mover might be spared, or zero if there is none.
+func (f *freeing) failingSince() (since time.Time) {
+	for _, failure := range f.failures {
+		err := failure.err
+		forAll := archive.Away(err) || errors.Is(err, destination.ErrUnfit) || errors.As(err, new(*rpc.Error)) || errors.As(err, new(*transfer.LossError))
+		if !forAll && (since.IsZero() || failure.since.Before(since)) {
+			since = failure.since
+		}
+	}
+	return since
+}
+
+// progressed notes that the batch under way does not hang.
+func (f *freeing) progressed() { f.locked(func() { f.batchMoved = time.Now() }) }
+
+// Free passes a Freer's request on to control. Time spent waiting for the stores is not this mover's fault.
+func (f *freeing) Free(ctx context.Context, request userapi.Free) (int, error) {
+	defer f.progressed()
+	return f.mover.Control.Free(ctx, request)
 }
 
 // mayFree is false from the moment when this mover finds a loss, which is before control knows of it.
@@ -82,7 +106,9 @@ func (f *freeing) round() (rest time.Duration) {
 		if len(due) == 0 {
 			fruitless += time.Since(began)
 		} else if err == nil {
+			f.progressed()
 			err = f.free(run, due)
+			f.locked(func() { f.batchMoved = time.Time{} })
 		}
 		f.note(run, err)
 		if err == nil && len(due) == userapi.MaxFreeBlocks { // the rest of this run comes before any younger block
@@ -166,12 +192,16 @@ func (f *freeing) choose(work nodeapi.RunWork, d *demand) (due []model.Block, er
 
 // free reads blocks back from every destination, and frees them into the first one that has archives.
 func (f *freeing) free(run ids.Run, blocks []model.Block) error {
+	if err := f.identifyAll(); err != nil {
+		return err
+	}
 	if f.freers[run] == nil {
 		home := slices.IndexFunc(f.policy.To, func(to site.Destination) bool { return to.Format == "" })
 		var configs []transfer.Config
 		for i, to := range f.policy.To {
 			c := f.config(run, to)
 			c.Free, c.FirstRun = i == home, ids.Run(f.policy.FromRun)
+			c.Control, c.Checked = f, f.progressed
 			configs = append(configs, c)
 		}
 		freer, err := transfer.NewFreer(f.ctx, configs)

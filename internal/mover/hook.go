@@ -76,8 +76,12 @@ func (h *hook) accompany(ctx context.Context, copyRun func() error) error {
 		defer close(stopped)
 		var failingSince time.Time
 		for h.news.Await(following) && following.Err() == nil {
-			if h.announceBlocks(ctx) == nil {
+			before := len(h.announced)
+			err := h.announceBlocks(ctx)
+			if err == nil || len(h.announced) > before { // refused files must not make new ones wait ever longer
 				failingSince = time.Time{}
+			}
+			if err == nil {
 				continue
 			}
 			failingSince = cmp.Or(failingSince, time.Now())
@@ -88,15 +92,11 @@ func (h *hook) accompany(ctx context.Context, copyRun func() error) error {
 	err := copyRun()
 	stopFollowing()
 	<-stopped
-	if err := cmp.Or(err, h.announceBlocks(ctx)); err != nil {
+	refused := h.announceBlocks(ctx)
+	if err != nil {
 		return err
-	}
-	for _, name := range slices.Sorted(maps.Values(h.manifest.Releases)) {
-		kind, _, _ := strings.Cut(name, "-")
-		if err := h.call(ctx, announcement{Kind: kind, File: name}); err != nil {
-			return err
-		}
-		h.job.turn.locked(func() { delete(h.job.turn.waitingSince, h.job.to.URL) }) // a run can have thousands
+	} else if err := cmp.Or(refused, h.announceReleases(ctx)); err != nil {
+		return err
 	}
 	return h.call(ctx, announcement{Kind: "manifest", File: destination.ManifestName})
 }
@@ -117,33 +117,72 @@ func (h *hook) due() (entries []transfer.Entry) {
 	return entries
 }
 
-// announceBlocks calls the hook for each block's file that is due. One file that the catalogue refuses must not keep
-// back the others, but a catalogue that is down must not be asked about every file. So it stops after several failures.
+// announceBlocks calls the hook for each block's file that is due.
 func (h *hook) announceBlocks(ctx context.Context) error {
-	j, failures := h.job, 0
+	j := h.job
+	var files []announcement
+	for _, e := range h.due() {
+		files = append(files, announcement{Kind: cmp.Or(j.to.Format, "archive"), File: e.File, Entry: &e})
+	}
+	err := h.announce(ctx, files, func(a announcement) {
+		if h.announced[a.Block] = a.SHA256; !j.has.Announced.Has(a.Block) {
+			j.has.Announced = with(j.has.Announced, a.Block)
+			j.progressed()
+		}
+	})
+	j.turn.locked(func() { h.failure = err })
+	return err
+}
+
+// announceReleases calls the hook for the releases and payloads that the job has yet to announce. A run can have thousands.
+func (h *hook) announceReleases(ctx context.Context) error {
+	j := h.job
+	var files []announcement
+	j.turn.locked(func() {
+		for _, name := range slices.Sorted(maps.Values(h.manifest.Releases)) {
+			if kind, _, _ := strings.Cut(name, "-"); !j.releasesAnnounced[name] {
+				files = append(files, announcement{Kind: kind, File: name})
+			}
+		}
+	})
+	return h.announce(ctx, files, func(a announcement) {
+		j.releasesAnnounced[a.File] = true
+		j.progressed()
+	})
+}
+
+// announce calls the hook for some files, and accepted for each success, with the turn's mutex held.
+//
+// Files that the catalogue refuses must not keep back the others, but a catalogue that is down must not be asked about
+// every file again and again. So each file gets its first call, the files that have failed least come next, and a round
+// ends once several in a row have failed again.
+func (h *hook) announce(ctx context.Context, files []announcement, accepted func(announcement)) error {
+	j, repeated := h.job, 0
+	j.turn.locked(func() {
+		slices.SortStableFunc(files, func(a, b announcement) int { return j.refusals[a.File] - j.refusals[b.File] })
+	})
 	var calls errgroup.Group
 	calls.SetLimit(hooksAtOnce)
-	for _, e := range h.due() {
+	for _, a := range files {
 		var giveUp bool
-		if j.turn.locked(func() { giveUp = failures > hooksAtOnce }); giveUp {
+		if j.turn.locked(func() { giveUp = repeated > hooksAtOnce }); giveUp {
 			break
 		}
 		calls.Go(func() error {
-			err := h.call(ctx, announcement{Kind: cmp.Or(j.to.Format, "archive"), File: e.File, Entry: &e})
+			err := h.call(ctx, a)
 			j.turn.mu.Lock()
 			defer j.turn.mu.Unlock()
-			if err != nil {
-				failures, h.failure = failures+1, err
-			} else if h.announced[e.Block] = e.SHA256; !j.has.Announced.Has(e.Block) {
-				j.has.Announced = with(j.has.Announced, e.Block)
-				j.progressed()
+			if err == nil {
+				repeated = 0
+				delete(j.refusals, a.File)
+				accepted(a)
+			} else if h.failure, j.refusals[a.File] = err, j.refusals[a.File]+1; j.refusals[a.File] > 1 {
+				repeated++
 			}
 			return err
 		})
 	}
-	err := calls.Wait()
-	j.turn.locked(func() { h.failure = err })
-	return err
+	return calls.Wait()
 }
 
 // call runs the hook for one file.

@@ -35,6 +35,10 @@ type job struct {
 	unlisted ids.Set       // blocks that have been read back, and that no manifest lists yet
 	hasLost  bool          // the destination has lost one of the run's files, so the next attempt reads all of them back
 
+	// These are by the files' names. refusals counts the hook's failed calls.
+	refusals          map[string]int
+	releasesAnnounced map[string]bool
+
 	stop         context.CancelFunc // nil unless an attempt is under way
 	hook         *hook              // of that attempt; nil if the site has no hook
 	resumed      bool               // that attempt has written a manifest
@@ -47,7 +51,7 @@ type job struct {
 
 // newJob begins from control's record, less what this mover knows to be lost.
 func (t *turn) newJob(work nodeapi.RunWork, to site.Destination) *job {
-	j := &job{turn: t, number: work.Run.Number, to: to, has: work.Copies[to.URL]}
+	j := &job{turn: t, number: work.Run.Number, to: to, has: work.Copies[to.URL], refusals: map[string]int{}, releasesAnnounced: map[string]bool{}}
 	for _, loss := range t.mover.losses.unrecorded() {
 		if loss.Run == j.number && loss.To == to.URL {
 			j.has = j.has.Losing(loss.Blocks)
@@ -117,6 +121,9 @@ func (j *job) ended(err error, stopped bool) {
 
 // attempt follows the run to its end, and has the hook called for its files.
 func (j *job) attempt(ctx context.Context) error {
+	if err := j.turn.identify(ctx, j.to.URL); err != nil {
+		return err
+	}
 	c := j.turn.config(j.number, j.to)
 	c.Follow, c.Supervisor, c.Progress = true, j, j.placed
 	if c.Tables {
@@ -140,6 +147,7 @@ func (j *job) attempt(ctx context.Context) error {
 // newMaker returns a maker of the job's tables, and a function that closes it and removes its folder.
 func (j *job) newMaker(ctx context.Context, c transfer.Config) (_ *export.Maker, discard func(), err error) {
 	config := export.Config{Reader: c.Reader, Run: c.Run, Workers: c.Workers, Format: export.Format(j.to.Format), Stream: j.to.Stream, Columns: j.to.Columns}
+	config.Notice = func(text string) { c.Notice("%s", text) }
 	if j.to.Payloads {
 		detector, err := c.Reader.Detector(ctx, c.Run)
 		if err != nil {
@@ -176,7 +184,9 @@ func (j *job) placed(p transfer.Progress) {
 		j.has.Announced = j.has.Announced.Minus(block) // the file is new
 	}
 	if !j.has.Current(j.run.Revisions).Has(p.Block) {
-		j.unlisted = with(j.unlisted, p.Block)
+		if j.resumed || j.to.Format == "" { // a table that is found and not on record is yet to be made again
+			j.unlisted = with(j.unlisted, p.Block)
+		}
 		j.progressed()
 	}
 }
@@ -211,6 +221,12 @@ func (j *job) Run() (run model.RunInfo) {
 func (j *job) Verified(block uint64) (verified bool) {
 	j.turn.locked(func() { verified = j.has.Complete.Has(block) && !j.hasLost })
 	return verified
+}
+
+// OnRecord is as in transfer.Supervisor.
+func (j *job) OnRecord(block uint64) (is bool) {
+	j.turn.locked(func() { is = j.has.Complete.Has(block) || j.has.Damaged.Has(block) })
+	return is
 }
 
 // Troubled is as in transfer.Supervisor.

@@ -33,6 +33,7 @@ type turn struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	working sync.WaitGroup
+	places  map[string]*place // by URL; the map itself never changes
 
 	// mu guards the fields below, and those of every job. It is never held during I/O.
 	mu     sync.Mutex
@@ -40,7 +41,9 @@ type turn struct {
 	jobs   map[jobKey]*job
 	// waitingSince has, for each destination that has work waiting, the time since which it has made no progress.
 	waitingSince map[string]time.Time
-	longestWait  time.Duration
+	// batchMoved is when the batch that is being freed last made progress, and freeingFailed is as in freeing.failingSince.
+	batchMoved, freeingFailed time.Time
+	longestWait               time.Duration
 	// These wait for the next report.
 	spent          []nodeapi.SpentBlocks
 	freeingTrouble error
@@ -56,9 +59,16 @@ type jobKey struct {
 func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn {
 	t := &turn{
 		Turn: destination.Turn{Site: orders.Ledger, Number: orders.Turn}, mover: m, policy: m.Site.Transfer, began: time.Now(),
-		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{},
+		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{}, places: map[string]*place{}, orders: orders,
 	}
+	t.orders.Runs = nil // they have no jobs yet
 	t.ctx, t.end = context.WithCancel(ctx)
+	for _, to := range t.policy.To {
+		t.places[to.URL] = &place{}
+	}
+	for url := range t.places {
+		t.working.Go(func() { t.keepIdentifying(url) })
+	}
 	if t.policy.Frees() {
 		t.working.Go((&freeing{turn: t}).keepFreeing)
 	}
@@ -98,6 +108,10 @@ func (t *turn) describe(report *nodeapi.MoverReport) {
 	report.Turn, report.Spent = t.Number, slices.Clone(t.spent)
 	t.confirming, t.unconfirmed = append(t.confirming, t.unconfirmed...), nil
 	report.Troubles, report.FreeingTrouble = map[string]string{}, troubleText(t.freeingTrouble)
+	if !t.batchMoved.IsZero() && time.Since(t.batchMoved) > firstPatience {
+		report.FreeingTrouble = "freeing hangs, since a destination does not answer"
+	}
+	t.describePlaces(report)
 	for _, work := range t.orders.Runs {
 		for _, to := range t.policy.To {
 			j := t.jobs[jobKey{work.Run.Number, to.URL}]
@@ -186,12 +200,15 @@ func (t *turn) schedule(url string, jobs []*job, now time.Time) {
 	}
 }
 
-// stuckFor returns the longest time for which any destination has had work waiting and made no progress.
+// stuckFor returns the longest time for which freeing, or any destination, has had work waiting and made no progress.
 func (t *turn) stuckFor(now time.Time) (longest time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, since := range t.waitingSince {
 		longest = max(longest, now.Sub(since))
+	}
+	for _, since := range []time.Time{t.batchMoved, t.freeingFailed} {
+		longest = max(longest, now.Sub(cmp.Or(since, now)))
 	}
 	t.longestWait = max(t.longestWait, longest)
 	return longest

@@ -3,6 +3,8 @@ package store_test
 import (
 	"context"
 	"errors"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +59,30 @@ func TestAReaderLooksUpAStoreThatItDoesNotKnow(t *testing.T) {
 	id, stores := put(t, c, segment.Archive, 1)
 	config := c.UserConfig()
 	config.Stores = []site.Node{}
+	reader := storeclient.New(config)
+	defer reader.Close()
+	reader.SetLookUp(func(context.Context) error { reader.Know(c.Nodes); return nil })
+	if got, err := scan(reader, id, stores, nil); err != nil || len(got) == 0 {
+		t.Errorf("it reads %v: %v", got, err)
+	}
+}
+
+func TestAReaderFindsStoresAtWhoseOldAddressesOthersAnswer(t *testing.T) {
+	c := storetest.Start(t, 3)
+	id, stores := put(t, c, segment.Archive, 1)
+	config := c.UserConfig()
+	empty := c.Nodes[slices.IndexFunc(c.Nodes, func(n site.Node) bool { return !slices.Contains(stores, n.Name()) })]
+	dial := config.Dial
+	config.Stores = slices.Clone(c.Nodes)
+	for i := range config.Stores {
+		config.Stores[i].Host = "old"
+	}
+	config.Dial = func(ctx context.Context, store site.Node) (net.Conn, error) {
+		if store.Host == "old" {
+			store = empty
+		}
+		return dial(ctx, store)
+	}
 	reader := storeclient.New(config)
 	defer reader.Close()
 	reader.SetLookUp(func(context.Context) error { reader.Know(c.Nodes); return nil })

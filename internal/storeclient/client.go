@@ -245,25 +245,28 @@ func (c *conn) allow(d time.Duration) { _ = c.socket.SetDeadline(c.clock.Now().A
 
 // borrow returns a connection to a store, which it looks up if need be.
 func (c *Client) borrow(ctx context.Context, name string) (*conn, error) {
+	c.mu.Lock()
+	tried := c.address(name)
+	c.mu.Unlock()
 	store, err := c.connect(ctx, name)
-	if err != nil && c.lookAgain(ctx, name) {
+	if err != nil && c.lookAgain(ctx, name, tried) {
 		return c.connect(ctx, name)
 	}
 	return store, err
 }
 
-// lookAgain looks the stores up, and reports whether that gave this one a new address. A known store that fails is
-// usually just down, so it is looked up only now and then.
-func (c *Client) lookAgain(ctx context.Context, name string) bool {
+// lookAgain looks the stores up, and reports whether this one now has another address than the one that was tried. A known
+// store that fails is usually just down, so it is looked up only now and then.
+func (c *Client) lookAgain(ctx context.Context, name string, tried site.Node) bool {
 	c.mu.Lock()
 	lookUp, was := c.lookUp, c.address(name)
-	due := lookUp != nil && (was == site.Node{} || c.config.Clock.Now().Sub(c.lookedUp) > doubtFor)
+	due := lookUp != nil && was == tried && (was == site.Node{} || c.config.Clock.Now().Sub(c.lookedUp) > doubtFor)
 	if due {
 		c.lookedUp = c.config.Clock.Now()
 	}
 	c.mu.Unlock()
 	if !due {
-		return false
+		return was != tried
 	}
 	if (was != site.Node{}) { // another copy may do, so control is not waited for long
 		var cancel context.CancelFunc

@@ -153,7 +153,11 @@ func (c *Client) exchange(ctx context.Context, name string, talk func(*conn) err
 			store.allow(answerTimeout)
 			err = talk(store)
 			if answered := err == nil || errors.Is(err, storewire.NotHere); stop() && answered {
-				c.giveBack(store)
+				asked := store.store
+				// Another disk may answer at the store's old address.
+				if c.giveBack(store); err != nil && c.lookAgain(ctx, name, asked) {
+					continue
+				}
 				return err
 			}
 			store.close()

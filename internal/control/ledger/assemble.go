@@ -61,7 +61,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.blocks = &blocks{
 		txn: l.txn, commits: l.commits, fills: l.fills, history: l.history, menus: l.menus, tasks: l.tasks, segments: l.segments,
-		volumes: l.volumes, deletions: l.deletions,
+		volumes: l.volumes, deletions: l.deletions, transfers: l.transfers,
 	}
 	l.rounds = &rounds{txn: l.txn, members: l.members}
 	l.claims = &claims{

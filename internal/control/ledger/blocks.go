@@ -23,6 +23,7 @@ type blocks struct {
 	segments  *segments
 	volumes   *volumes
 	deletions *deletions
+	transfers *transfers
 }
 
 func (bl *blocks) add(f *fill, cut model.BlockCut) {
@@ -146,6 +147,9 @@ func (bl *blocks) revive() {
 			f := bl.fills.get(k.fill())
 			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.holes()) > 0 {
 				bl.reopen(f, b, resultsReturned)
+			}
+			if s.id.Kind == segment.Archive && !isInput && old.Kept == nil {
+				bl.transfers.noteReturn(f, k.block())
 			}
 			f.recountDue = true
 			bl.commits.NoteDecision(k.fill(), k.block())

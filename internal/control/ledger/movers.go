@@ -18,7 +18,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// maxRunsForMover bounds a mover's orders. They have so many runs to copy and so many to free, and the newest run.
+// maxRunsForMover bounds a mover's orders. They have so many runs to free, and so many for each need of each destination.
 const maxRunsForMover = 128
 
 // movers gives out the turn, and records what its holder reports.
@@ -67,6 +67,8 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 		mv.reviewTurn()
 		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
 	}
+	mv.transfers.adoptPolicy()
+	defer mv.transfers.saveIdentities()
 	current := &mv.transfers.current
 	inTurn := report.Turn != 0 && report.Turn == current.Turn
 	if inTurn {
@@ -139,6 +141,7 @@ func (mv *movers) giveTurn(to moverWord, why string) {
 func (mv *movers) record(report nodeapi.MoverReport) {
 	tr := mv.transfers
 	tr.reported = report.Copies
+	tr.takeMarks(report.Marks)
 	for _, c := range report.Copies {
 		tr.setCopy(c.Run, c.URL, c.RunCopy)
 	}
@@ -173,16 +176,14 @@ func (mv *movers) recordLosses(report nodeapi.MoverReport) {
 func (mv *movers) orders() nodeapi.MoverOrders {
 	tr := mv.transfers
 	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.distrusted() == "" && tr.lostAfterFreeing() == ""}
-	var toCopy, toFree int
+	tr.describeDestinations(&orders)
+	toCopy, toFree := mv.runsToCopy(), 0
 	unfinished := func(r *run) bool {
-		needsCopying, needsFreeing := mv.mayNeedCopying(r), len(tr.freeable(r)) > 0
-		if needsCopying {
-			toCopy++
-		}
+		needsFreeing := len(tr.freeable(r)) > 0
 		if needsFreeing {
 			toFree++
 		}
-		return needsCopying && (toCopy <= maxRunsForMover || r.Number == lastNumber(mv.fills.runs)) || needsFreeing && toFree <= maxRunsForMover
+		return toCopy[r] || needsFreeing && toFree <= maxRunsForMover
 	}
 	for _, info := range mv.queries.runsWhere(unfinished) {
 		orders.Runs = append(orders.Runs, nodeapi.RunWork{Run: info, Copies: tr.of(info.Number).Copies, Freeable: tr.freeable(mv.fills.run(info.Number))})
@@ -198,8 +199,8 @@ func (mv *movers) mayNeedCopying(r *run) bool {
 	return tr.covers(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
 }
 
-// TrustDestinations records an operator's word that the destinations which have lost files are sound again. It returns
-// their URLs.
+// TrustDestinations records an operator's word that the destinations which have lost files are sound again, and that
+// the storage which the mover now finds at any URL is the right one. It returns the URLs of both kinds.
 func (mv *movers) TrustDestinations(who string, now time.Time) ([]string, error) {
 	mv.now = now
 	if err := mv.answers.beginChange(); err != nil {
@@ -207,7 +208,12 @@ func (mv *movers) TrustDestinations(who string, now time.Time) ([]string, error)
 	}
 	current := &mv.transfers.current
 	urls := slices.AppendSeq([]string{}, maps.Keys(current.Losses))
+	if holder := mv.heard[current.Mover]; mv.fit(holder) && holder.Turn == current.Turn && len(holder.Strange) > 0 {
+		urls = append(urls, holder.Strange...)
+		mv.transfers.acceptStorage(holder.Strange)
+	}
 	slices.Sort(urls)
+	urls = slices.Compact(urls)
 	for _, url := range urls {
 		current.Losses, mv.dirty[moversKey] = nil, current
 		mv.history.record(who, "transfer trust", url)

@@ -5,6 +5,7 @@ package ledger
 // A destination that has N blocks of a run has been behind since the run had more than N.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,7 +58,12 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 		status.FreeingTrouble = lost + ". Nothing more is freed until that file has been read back"
 	}
 	for _, d := range tr.policy.To {
-		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: tr.current.Losses[d.URL]})
+		loss := tr.current.Losses[d.URL]
+		if slices.Contains(holder.Strange, d.URL) {
+			loss = fmt.Sprintf("%s finds other storage at %s than the site has been copying to, and writes nothing there. "+
+				"If the mount is missing on its machine, mount it; trust it only if you have replaced the storage", holder.Node, d.URL)
+		}
+		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss})
 	}
 	closings := map[ids.Run][]closing{}
 	for _, r := range mv.fills.runs {

@@ -40,6 +40,8 @@ type moversRecord struct {
 	Turn  uint64 `json:"turn"` // a serial number
 	// Losses describes the first file that each destination has lost since it was last trusted, by its URL.
 	Losses map[string]string `json:"losses,omitempty"`
+	// Identities is by URL too.
+	Identities map[string]identity `json:"identities,omitempty"`
 }
 
 // transfers is the table of what has been copied and freed.
@@ -50,6 +52,8 @@ type transfers struct {
 	policy  site.Transfer
 	byRun   map[ids.Run]*transferRecord
 	current moversRecord
+	// identities is nil until this leader has heard a mover with its own policy. A site of the first version cannot store it.
+	identities map[string]identity
 	// agreedTurn is the last turn whose holder has shown this leader that it has the same policy.
 	agreedTurn uint64
 	// reported is from the holder's last report. It has the lost blocks that a site of the first version cannot store.
@@ -102,7 +106,9 @@ func (tr *transfers) setCopy(number ids.Run, url string, has model.RunCopy) {
 	if known := tr.of(number).Copies; tr.fills.run(number) != nil && !known[url].Equal(has) {
 		copies := map[string]model.RunCopy{}
 		maps.Copy(copies, known)
-		copies[url] = has
+		if copies[url] = has; has.Equal(model.RunCopy{}) {
+			delete(copies, url)
+		}
 		tr.change(number).Copies = copies
 	}
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"path"
@@ -260,9 +261,12 @@ func (s *schema) has(name string) bool {
 	return found
 }
 
+var errNoColumn = errors.New("no column matches")
+
 // choose returns the columns that match any of the patterns, or all columns if there are no patterns. A list always
 // comes with its length, and an algorithm's column with the column that says where the algorithm failed.
-func (s *schema) choose(patterns []string) ([]column, error) {
+// If a pattern matches nothing, the error is errNoColumn, and the other patterns' columns come with it.
+func (s *schema) choose(patterns []string) (_ []column, unmatched error) {
 	if len(patterns) == 0 {
 		return s.columns, nil
 	}
@@ -278,11 +282,11 @@ func (s *schema) choose(patterns []string) ([]column, error) {
 				chosen[c.name], chosen[c.count], chosen[s.seen[[2]string{"algorithm " + c.algorithm, "failed_" + c.algorithm}]] = true, true, true
 			}
 		}
-		if !found {
-			return nil, fmt.Errorf("no column matches %q; names are like event, line_NAME, weight_NAME and ALGORITHM_COLUMN, and * stands for any letters", pattern)
+		if !found && unmatched == nil {
+			unmatched = fmt.Errorf("%w %q; names are like event, line_NAME, weight_NAME and ALGORITHM_COLUMN, and * stands for any letters", errNoColumn, pattern)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(s.columns), func(c column) bool { return !chosen[c.name] }), nil
+	return slices.DeleteFunc(slices.Clone(s.columns), func(c column) bool { return !chosen[c.name] }), unmatched
 }
 
 // CheckNames fails if two of a menu's names would give one column.

@@ -154,6 +154,7 @@ type exporter struct {
 	releases sync.Map // for raw files: a function for each release, which writes it once
 
 	// These are for tables.
+	forAnyMenu   bool // the columns were chosen for every run, so this one may lack some
 	menus        map[string]*indexedMenu
 	ordered      []*menu.Menu
 	laidOut      uint64 // the blocks below this have their menus there

@@ -20,6 +20,7 @@ func NewMaker(ctx context.Context, c Config) (*Maker, error) {
 	stream := c.Stream
 	c.Blocks, c.Follow, c.Stream = archive.AllBlocks, true, ""
 	e := newExporter(c)
+	e.forAnyMenu = true
 	if err := e.prepare(ctx); err != nil {
 		e.close()
 		return nil, err

@@ -33,7 +33,7 @@ func Parked(ctx context.Context, c Config, limit uint64) (File, error) {
 	if c.Line != "" && !slices.ContainsFunc(e.ordered, hasLine) {
 		return File{}, fmt.Errorf("no menu of run %d has a line %q", e.Run, c.Line)
 	}
-	t, err := newTable(e.Dir, e.Format, e.columns)
+	t, err := e.beginTable()
 	if err != nil {
 		return File{}, err
 	}

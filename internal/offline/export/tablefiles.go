@@ -61,7 +61,14 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	for _, board := range e.Payloads {
 		all.add(fmt.Sprint("board ", board), payloadColumns(board))
 	}
-	if e.columns, err = all.choose(e.Columns); err != nil {
+	if e.columns, err = all.choose(e.Columns); e.forAnyMenu && errors.Is(err, errNoColumn) {
+		if e.Notice != nil {
+			e.Notice("warning: " + err.Error())
+		}
+		if len(e.columns) == 0 { // a table needs some
+			e.columns, _ = all.choose([]string{"run", "event"})
+		}
+	} else if err != nil {
 		return err
 	}
 	needed := map[string]bool{}
@@ -142,9 +149,21 @@ func (e *exporter) addPayloads(ctx context.Context, stored model.Menu) error {
 	return nil
 }
 
+// beginTable checks the folder's lock once the unfinished file exists. A writer that takes the lock later removes that file.
+func (e *exporter) beginTable() (*table, error) {
+	t, err := newTable(e.Dir, e.Format, e.columns)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.writer.Held(context.Background()); err != nil {
+		return nil, errors.Join(err, t.discard())
+	}
+	return t, nil
+}
+
 // writeTable writes one block's file.
 func (e *exporter) writeTable(rows *blockRows, f *File) error {
-	t, err := newTable(e.Dir, e.Format, e.columns)
+	t, err := e.beginTable()
 	if err != nil {
 		return err
 	}
@@ -161,7 +180,7 @@ func (e *exporter) join(rows *blockRows) (err error) {
 		err = e.finishJoined()
 	}
 	if err == nil && e.joined == nil {
-		e.joined, err = newTable(e.Dir, e.Format, e.columns)
+		e.joined, err = e.beginTable()
 	}
 	if err == nil {
 		err = e.joined.add(rows)

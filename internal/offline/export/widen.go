@@ -65,7 +65,7 @@ func (e *exporter) rewrite(ctx context.Context, blocks ids.Range, silent *sync.M
 		return o, err
 	}, func(o outcome) (err error) {
 		if t == nil {
-			if t, err = newTable(e.Dir, e.Format, e.columns); err != nil {
+			if t, err = e.beginTable(); err != nil {
 				return err
 			}
 		}

@@ -142,6 +142,7 @@ func (t *transfer) checkKeptOthers(ctx context.Context) error {
 }
 
 func (t *transfer) checkHoldsBlock(ctx context.Context, b model.Block) error {
+	defer t.Checked()
 	e, lost := t.listed(b.Block), t.loss("", ids.Of(ids.One(b.Block)))
 	if e.File == "" {
 		return lost

@@ -82,6 +82,7 @@ func (t *transfer) missing(ctx context.Context, in destination.Destination, entr
 	group.SetLimit(t.Workers)
 	for _, e := range entries {
 		group.Go(func() error {
+			defer t.Checked()
 			return retry(ctx, func() error {
 				if err := checkSize(ctx, in, e.File, e.Bytes); !spoiled(err) {
 					return err

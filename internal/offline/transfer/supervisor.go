@@ -22,6 +22,8 @@ type Supervisor interface {
 	Run() model.RunInfo
 	// Verified reports whether a block's file is on record as read back. A transfer that resumes then checks only its size.
 	Verified(block uint64) bool
+	// OnRecord reports whether a block counts as copied under the present policy.
+	OnRecord(block uint64) bool
 	// Listed is called with each manifest, once that has been read back.
 	Listed(context.Context, Manifest)
 	// Lost is called when a file that had been read back has gone or changed, and before the file is written again.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -38,7 +39,7 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 		return o, nil
 	}
 	earlier := t.lastListed(b.Block)
-	current := earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved
+	current := t.listed(b.Block).File != "" && earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved
 	if earlier.File != "" && (current || destroyed(b) || earlier.outlives(b)) {
 		switch err := t.verifyAgain(ctx, b, earlier); {
 		case err == nil:
@@ -58,6 +59,20 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 		return o, err
 	}
 	return o, t.verify(ctx, o.Entry)
+}
+
+// withdrawUnrecordedTables has the tables made again that are not on record, since they may have the columns of an earlier
+// policy. Their files stay until they are replaced.
+func (t *transfer) withdrawUnrecordedTables(s Supervisor) {
+	for block, e := range t.entries {
+		if t.Tables && e.File != "" && !s.OnRecord(block) && !t.lost.Has(block) { // a lost one has just been made again
+			e.Record = nil
+			t.withdrawn[block] = e
+			t.settled.Remove(ids.One(block))
+			delete(t.entries, block)
+			delete(t.visited, block)
+		}
+	}
 }
 
 // writeTable makes a block's table, puts it at the destination, and describes the file in the block's entry.

@@ -71,6 +71,8 @@ type Config struct {
 	Maker  TableMaker
 	// FirstRun is the oldest run whose files the destination is still expected to have.
 	FirstRun ids.Run
+	// Checked, if set, is called whenever a destination has answered a look at a block's file. Calls may overlap.
+	Checked func()
 }
 
 // Progress is a block that is at the destination.
@@ -152,6 +154,9 @@ func revisionOf(b model.Block) revision {
 }
 
 func newTransfer(c Config) *transfer {
+	if c.Checked == nil {
+		c.Checked = func() {}
+	}
 	return &transfer{
 		Config: c, began: time.Now(), visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
 		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
@@ -282,6 +287,7 @@ func (t *transfer) resume(ctx context.Context) error {
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
 		maps.DeleteFunc(t.entries, func(block uint64, _ Entry) bool { _, exists := t.cuts[block]; return !exists })
 	}
+	t.supervised(t.withdrawUnrecordedTables)
 	t.changed = true
 	news, unwritten := t.list(ctx, everyFile)
 	if err := cmp.Or(err, unwritten); err != nil {

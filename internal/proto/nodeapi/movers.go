@@ -36,6 +36,10 @@ type MoverReport struct {
 	Spent          []SpentBlocks     `json:"spent,omitempty"`
 	Troubles       map[string]string `json:"troubles,omitempty"`
 	FreeingTrouble string            `json:"freeing_trouble,omitempty"`
+	// Marks has the mark that the mover knows for each destination. Strange lists the URLs at which it has found other
+	// storage than before.
+	Marks   map[string]string `json:"marks,omitempty"`
+	Strange []string          `json:"strange,omitempty"`
 	// Stuck means that the mover has long made no progress at some destination, so another should try.
 	Stuck bool `json:"stuck,omitempty"`
 }
@@ -71,6 +75,9 @@ type MoverOrders struct {
 	Now    time.Time `json:"now,omitzero"`
 	// Runs has the runs that are still to be copied or freed, oldest first. If they are many, it has only some.
 	Runs []RunWork `json:"runs,omitempty"`
+	// Marks has the mark by which each destination is known. Unmarked lists the destinations that have runs, and no mark on record.
+	Marks    map[string]string `json:"marks,omitempty"`
+	Unmarked []string          `json:"unmarked,omitempty"`
 	// MayFree is false if the site frees nothing, while a destination that has lost files is not trusted, and while the
 	// file of a freed block is lost.
 	MayFree bool `json:"may_free,omitempty"`

@@ -1,0 +1,46 @@
+package destination
+
+// A URL does not say which storage answers at it: a mount can be missing, a disk can be replaced, and two paths can lead
+// to one folder. So a site leaves a *mark* in each destination, which is a small file with a random name. Only the name
+// counts, since a bucket may move the contents to tape.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+)
+
+const marksFolder = ".kestrel"
+
+// Marks lists the marks at a URL.
+func Marks(ctx context.Context, url string) ([]string, error) {
+	folder, err := Open(url, marksFolder)
+	if err != nil {
+		return nil, err
+	}
+	names, err := folder.List(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// Mark leaves a new mark at a URL. It fails with ErrUnfit if a bucket is set to delete it.
+func Mark(ctx context.Context, url string, turn Turn) (string, error) {
+	folder, err := Open(url, marksFolder)
+	if err != nil {
+		return "", err
+	}
+	w, err := folder.LockInTurn(ctx, turn)
+	if err != nil {
+		return "", err
+	}
+	defer w.Unlock()
+	mark := rand.Text()
+	err = w.Put(ctx, mark, Bytes([]byte("Kestrel knows this destination by this file's name. Keep it with the runs.\n")))
+	if _, local := folder.(Folder); err == nil && !local {
+		err = folder.CheckKeeps(ctx, mark)
+	}
+	return mark, err
+}
