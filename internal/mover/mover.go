@@ -18,6 +18,7 @@ import (
 
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/releasestore"
@@ -121,6 +122,7 @@ func (m *mover) serve(ctx context.Context) {
 func (m *mover) awaitReport(ctx context.Context) bool {
 	period, cancel := context.WithTimeout(ctx, syncPeriod)
 	defer cancel()
+	pace.Sleep(period, syncPeriod/10) // so that many jobs share one report
 	m.news.Await(period)
 	return ctx.Err() == nil
 }
@@ -144,7 +146,7 @@ func (m *mover) unanswered(err error) {
 // follow acts on control's reply to a report.
 func (m *mover) follow(ctx context.Context, report nodeapi.MoverReport, orders nodeapi.MoverOrders) {
 	defer m.losses.delivered(report) // they keep the turn from freeing until it has the orders that do so
-	if m.turn != nil && m.turn.Number != orders.Turn {
+	if m.turn != nil && m.turn.Turn != (destination.Turn{Site: orders.Ledger, Number: orders.Turn}) {
 		m.Log.Info("the turn has ended", "stuck", report.Stuck)
 		m.turn.end() // without waiting for its work, which may hang in a destination
 		m.turn = nil

@@ -51,3 +51,11 @@ func TestARefusalEndsATurnAndAnOutageDoesNot(t *testing.T) {
 		t.Error("a mover that control refuses goes on working")
 	}
 }
+
+func TestAnotherLedgersTurnOfTheSameNumberIsAnotherTurn(t *testing.T) {
+	m := inTurn(t)
+	work := m.turn.ctx
+	if m.follow(t.Context(), m.report(), nodeapi.MoverOrders{Turn: 1, Ledger: "of a rehearsal"}); work.Err() == nil {
+		t.Error("the first ledger's work goes on")
+	}
+}

@@ -99,10 +99,11 @@ transfer:
 }
 
 // checkCatalogue checks that the hook has been told of every file in a folder, with its checksum, and of no other.
+// A destination's mark belongs to no run.
 func checkCatalogue(m *rig.Machines, folder string) {
 	catalogue := readCatalogue(m)
 	err := filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || strings.Contains(path, "/.kestrel/mark-") {
 			return err
 		}
 		data, err := os.ReadFile(path)

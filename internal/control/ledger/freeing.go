@@ -104,6 +104,7 @@ func (fr *freeing) eachFreeable(request userapi.Free, now time.Time, visit func(
 	if len(request.Blocks) > userapi.MaxFreeBlocks {
 		return 0, rpc.ErrInvalid.With("at most %d blocks can be freed at a time", userapi.MaxFreeBlocks)
 	}
+	var checked string
 	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
 		freed := request.Blocks[number]
 		if number >= r.blocks().Len() {
@@ -112,6 +113,8 @@ func (fr *freeing) eachFreeable(request userapi.Free, now time.Time, visit func(
 		b, err := fr.checkFree(r.fill, r.First+number, freed)
 		if err == nil && request.Turn != 0 {
 			err = fr.transfers.checkPolicyFrees(r, b, freed)
+		} else if err == nil && freed.URL != checked {
+			checked, err = freed.URL, fr.transfers.checkAnyoneFreesInto(freed.URL)
 		}
 		if err != nil {
 			return 0, err

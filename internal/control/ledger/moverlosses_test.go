@@ -27,6 +27,9 @@ func TestALostOnlyCopyCountsFromAnyTurnAndOnlyAReadBackEndsIt(t *testing.T) {
 	_, err := m.TrustDestinations("op", m.clock)
 	m.must(err)
 	m.wantNotFreed(request, "block 1 of run 1, which is freed")
+	command := request
+	command.Turn = 0
+	m.wantNotFreed(command, "nothing is freed beside it")
 
 	m.copied("mover-1", tapeURL, 3)
 	if !m.tryFree(request, 10*time.Second) {

@@ -169,9 +169,14 @@ func (tr *transfers) distrusted() string {
 
 // lostAfterFreeing describes the first freed block whose file a destination has lost, or returns "". An operator's trust
 // does not end such a loss. Only a mover that has read the file back does.
-func (tr *transfers) lostAfterFreeing() (first string) {
+func (tr *transfers) lostAfterFreeing() string {
+	return tr.lostAfterFreeingAt(func(string) bool { return true })
+}
+
+// lostAfterFreeingAt is lostAfterFreeing for the chosen destinations.
+func (tr *transfers) lostAfterFreeingAt(chosen func(url string) bool) (first string) {
 	look := func(r *run, url string, lost ids.Set) {
-		if len(lost) == 0 || first != "" || r == nil || !tr.covers(r) {
+		if len(lost) == 0 || first != "" || r == nil || !tr.covers(r) || !chosen(url) {
 			return
 		}
 		if record := tr.of(r.Number); !record.Uncounted {
@@ -190,6 +195,14 @@ func (tr *transfers) lostAfterFreeing() (first string) {
 		look(tr.fills.run(c.Run), c.URL, c.Lost)
 	}
 	return first
+}
+
+// checkAnyoneFreesInto fails if a run's folder is at a destination that has lost the file of a freed block.
+func (tr *transfers) checkAnyoneFreesInto(folder string) error {
+	if lost := tr.lostAfterFreeingAt(func(url string) bool { return site.PlaceOf(url, ".") == site.PlaceOf(folder, "..") }); lost != "" {
+		return rpc.ErrConflict.With("%s, so nothing is freed beside it. Put the file back, or choose another destination", lost)
+	}
+	return nil
 }
 
 // checkMoverFrees fails unless the mover of this turn may free anything at all.

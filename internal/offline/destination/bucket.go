@@ -106,7 +106,7 @@ func (b *bucket) explain(name string, err error) error {
 	case answer.Code == "InvalidObjectState":
 		err = ErrCold
 	case answer.StatusCode == http.StatusForbidden:
-		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials)", err)
+		err = fmt.Errorf("%w (%w; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials)", err, fs.ErrPermission)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
 }

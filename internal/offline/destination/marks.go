@@ -37,7 +37,7 @@ func Mark(ctx context.Context, url string, turn Turn) (string, error) {
 		return "", err
 	}
 	defer w.Unlock()
-	mark := rand.Text()
+	mark := "mark-" + rand.Text()
 	err = w.Put(ctx, mark, Bytes([]byte("Kestrel knows this destination by this file's name. Keep it with the runs.\n")))
 	if _, local := folder.(Folder); err == nil && !local {
 		err = folder.CheckKeeps(ctx, mark)

@@ -118,10 +118,10 @@ func spoiled(err error) bool { return errors.Is(err, errDiffers) || errors.Is(er
 // cold reports whether a file could not be read because its bucket has moved it to tape.
 func cold(err error) bool { return errors.Is(err, destination.ErrCold) }
 
-// unreadable reports whether a folder's disk could not give a file's bytes.
+// unreadable reports whether the storage could not give a file's bytes.
 func unreadable(err error) bool {
 	failure, ok := errors.AsType[*fs.PathError](err)
-	return ok && failure.Op == "read" && disk.Damaged(failure)
+	return ok && failure.Op == "read" && disk.Damaged(failure) || errors.Is(err, errUnreadable)
 }
 
 // checkSize fails unless a file exists and has the given size.
@@ -135,17 +135,6 @@ func checkSize(ctx context.Context, in destination.Destination, name string, byt
 
 // verify reads a file back.
 func (t *transfer) verify(ctx context.Context, e Entry) error { return verifyIn(ctx, t.to, e) }
-
-func verifyIn(ctx context.Context, folder destination.Destination, e Entry) error {
-	if err := checkSize(ctx, folder, e.File, e.Bytes); err != nil {
-		return err
-	}
-	hash := sha256.New()
-	if err := folder.ReadBack(ctx, e.File, hash); err != nil || hex.EncodeToString(hash.Sum(nil)) == e.SHA256 {
-		return err
-	}
-	return fmt.Errorf("%s %w", e.File, errDiffers)
-}
 
 // verifyAgain checks a file that an earlier transfer may have written. A file that has gone to tape cannot be read. It
 // is accepted by its size, if the ledger or a sound manifest shows that it was read back from this place before.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -26,6 +28,7 @@ type bucket struct {
 	files    map[string][]byte
 	versions map[string]int
 	cold     map[string]bool
+	spoiled  string // a key whose contents are never sent in full
 	// The request with the number unlucky is answered with 503.
 	requests, unlucky int
 }
@@ -67,6 +70,11 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(data)))
 		w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+		if key == b.spoiled && r.Method == http.MethodGet {
+			w.Header().Set("Content-Length", fmt.Sprint(len(data)))
+			_, _ = w.Write(data[:len(data)/2])
+			return
+		}
 		http.ServeContent(w, r, key, time.Time{}, bytes.NewReader(data))
 	}
 }
@@ -123,5 +131,23 @@ func TestAManifestThatHasNotChangedGetsNoFurtherVersion(t *testing.T) {
 	before := b.versions["run-1/manifest.json"]
 	if _, err := r.toBucket(b, false); err != nil || b.versions["run-1/manifest.json"] != before {
 		t.Errorf("the manifest had %d versions, and now the bucket has %v: %v", before, b.versions, err)
+	}
+}
+
+func TestAnOnlyCopyThatABucketKeepsBreakingOffIsALoss(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	result, err := r.toBucket(b, false)
+	r.must(err)
+	first := r.Block(0)
+	first.Freed = &model.Freed{URL: result.URL, Segment: first.Archive.Segment}
+	r.Set(first)
+	b.spoiled = fmt.Sprintf("run-1/%v.seg", first.Archive.Segment)
+
+	c := r.config(true)
+	c.To, c.Control = b.url, trusting{}
+	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{c})
+	r.must(err)
+	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*transfer.LossError)) {
+		t.Errorf("freeing beside it gives %v", err)
 	}
 }

@@ -144,7 +144,7 @@ func (t *transfer) checkKeptOthers(ctx context.Context) error {
 func (t *transfer) checkHoldsBlock(ctx context.Context, b model.Block) error {
 	defer t.Checked()
 	e, lost := t.listed(b.Block), t.loss("", ids.Of(ids.One(b.Block)))
-	if e.File == "" {
+	if e.File == "" || !t.Tables && e.State == model.Complete && e.Revision == b.Revision && e.File != siteFile(b) {
 		return lost
 	}
 	if e.State != b.State || e.Revision != b.Revision || !t.Tables && e.File != siteFile(b) {

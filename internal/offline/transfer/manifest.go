@@ -231,7 +231,9 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 			if !t.Tables { // those are read without running any physics code
 				t.placeReleases(ctx, &m)
 			}
-			err = t.writeManifest(ctx, m)
+			if err = t.confirmTurn(ctx); err == nil {
+				err = t.writeManifest(ctx, m)
+			}
 		}
 		if err == nil {
 			t.supervised(func(s Supervisor) { s.Listed(ctx, m) })

@@ -5,6 +5,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -89,8 +90,18 @@ func (t *transfer) advance(ctx context.Context, p *patrol, batchBytes int64) err
 		}
 		for shuffle(freed); len(freed) > 0 && reads > 0 && p.bytes > 0; freed, reads = freed[1:], reads-1 {
 			p.bytes -= allowance(freed[0].Bytes)
-			if err := verifyIn(ctx, folder, freed[0]); spoiled(err) || unreadable(err) { // a file may also be on tape, or another user's
-				gone.Add(ids.One(freed[0].Block))
+			err := retry(ctx, func() error {
+				if err := verifyIn(ctx, folder, freed[0]); spoiled(err) || unreadable(err) {
+					gone.Add(ids.One(freed[0].Block))
+				} else if !outOfBounds(err) {
+					return err
+				}
+				return nil
+			})
+			if t.Checked(); err != nil && len(gone) == 0 {
+				return fmt.Errorf("not freeing, since an only copy cannot be read back: %w", err)
+			} else if err != nil {
+				break
 			}
 		}
 		if len(gone) > 0 {

@@ -17,6 +17,7 @@ import (
 type Supervisor interface {
 	// ConfirmTurn is called once the folder is locked, and before anything is written there. It fails unless the Turn
 	// still held after the call began. A lock shuts out an earlier Turn only while a later one holds it.
+	// It is also called before each manifest, since another site's ledger may have begun to answer at control's address.
 	ConfirmTurn(context.Context) error
 	// Run describes the run as it was a moment ago, which saves the transfer from asking control for the list of runs.
 	Run() model.RunInfo
@@ -61,6 +62,11 @@ func (t *transfer) supervised(tell func(Supervisor)) {
 	if t.Supervisor != nil {
 		tell(t.Supervisor)
 	}
+}
+
+func (t *transfer) confirmTurn(ctx context.Context) (err error) {
+	t.supervised(func(s Supervisor) { err = s.ConfirmTurn(ctx) })
+	return err
 }
 
 // describeRun returns the run's present state.

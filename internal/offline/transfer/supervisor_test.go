@@ -12,11 +12,19 @@ import (
 // supervisor stands in for a mover.
 type supervisor struct {
 	run      model.RunInfo
-	ousted   error
+	confirms *int // if set, how many more times the turn holds
 	recorded ids.Set
 }
 
-func (s supervisor) ConfirmTurn(context.Context) error       { return s.ousted }
+func (s supervisor) ConfirmTurn(context.Context) error {
+	if s.confirms != nil {
+		if *s.confirms--; *s.confirms < 0 {
+			return context.Canceled
+		}
+	}
+	return nil
+}
+
 func (s supervisor) Run() model.RunInfo                      { return s.run }
 func (s supervisor) Verified(block uint64) bool              { return s.recorded.Has(block) }
 func (s supervisor) OnRecord(block uint64) bool              { return s.recorded.Has(block) }
@@ -30,7 +38,7 @@ func TestAnOustedMoverLeavesAFinishedManifestAlone(t *testing.T) {
 	r.run(c)
 	stale := r.manifest().Run
 	stale.Blocks = 1
-	c.Supervisor = supervisor{run: stale, ousted: context.Canceled}
+	c.Supervisor = supervisor{run: stale, confirms: new(0)}
 	if _, err := transfer.Run(r.Context(), c); err == nil || len(r.manifest().Blocks) != 4 {
 		t.Errorf("it ends with %v, and leaves %d of 4 blocks listed", err, len(r.manifest().Blocks))
 	}
@@ -42,5 +50,16 @@ func TestAMoverMakesTheTablesAgainThatAreNotOnRecord(t *testing.T) {
 	c.Supervisor = supervisor{run: r.manifest().Run, recorded: ids.Of(ids.One(0))}
 	if got := r.run(c); got.Copied != 3 || !r.manifest().Complete {
 		t.Errorf("%+v, want 3 of the 4 tables made again", got)
+	}
+}
+
+func TestAMoverListsNothingThatItReadAfterItsTurn(t *testing.T) {
+	r := newRig(t)
+	run, err := r.Reader.Run(r.Context(), 1)
+	r.must(err)
+	c := r.config(false)
+	c.Supervisor = supervisor{run: run, confirms: new(2)} // for the lock, and for the first manifest
+	if _, err := transfer.Run(r.Context(), c); err == nil || len(r.manifest().Blocks) > 0 {
+		t.Errorf("it ends with %v, and lists %d blocks", err, len(r.manifest().Blocks))
 	}
 }

@@ -175,7 +175,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		return Result{}, err
 	}
 	defer t.writer.Unlock()
-	if t.supervised(func(s Supervisor) { err = s.ConfirmTurn(ctx) }); err != nil {
+	if err := t.confirmTurn(ctx); err != nil {
 		return Result{}, err
 	}
 	if err = t.resume(ctx); err == nil {

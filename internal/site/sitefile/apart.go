@@ -52,7 +52,7 @@ func (s *File) RehearseIn(dir string, sc scenario.Scenario) (err error) {
 		return err
 	}
 	for _, d := range sc.Transfer.Policy().To {
-		if slices.ContainsFunc(s.Transfer.To, func(own site.Destination) bool { return own.URL == d.URL }) {
+		if slices.ContainsFunc(s.Transfer.To, func(own site.Destination) bool { return site.SamePlace(own.URL, d.URL) }) {
 			return fmt.Errorf("the scenario would send made-up events to %s, which is the site's own destination; give the scenario another", d.URL)
 		}
 	}
