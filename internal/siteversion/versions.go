@@ -26,10 +26,13 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
-			"monitor/account": "A run's losses include what lines that are off have missed.",
-			"node/disks":      "A place's note names the mount point that it lay under.",
-			"proto/userapi":   "One request can give several payloads.",
-			"proto/nodeapi": "A judge task's commit says where it has decided events. " +
+			"offline/destination": "A destination has a folder of marks.",
+			"control/ledger":      "Each destination has a mark and a shape of tables on record.",
+			"monitor/account":     "A run's losses include what lines that are off have missed.",
+			"node/disks":          "A place's note names the mount point that it lay under.",
+			"proto/userapi":       "One request can give several payloads.",
+			"proto/nodeapi": "Movers and control exchange the destinations' marks. " +
+				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +
 				"A run's record at a destination lists the blocks whose files are lost.",

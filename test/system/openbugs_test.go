@@ -17,10 +17,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
-	"L3":  "leads/k29_api_frees_into_nowhere.py",
-	"L6":  "leads/mover_forgets_a_loss.py",
-	"L7":  "leads/one_folder_counts_as_two_destinations.py",
-	"L8":  "movers/outdated_mover_goes_on_freeing.py",
 	"L9":  "leads/k2_lost_run_is_not_taken_back.py",
 	"L10": "operator5/replaced_control_machine_joins_beside_its_successor.py",
 	"L11": "disks/ok_to_stop_after_a_move.py",
@@ -49,7 +45,6 @@ var openBugScripts = map[string]string{
 	"H2":  "control/interrupted_refounding_never_ends.py",
 	"H4":  "releases/hung_helper_outlives_its_worker.py",
 	"H5":  "disks/added_disk_is_born_retired.py",
-	"H6":  "movers/columns_of_another_menu_stop_a_run.py",
 	"H7":  "control/kept_results_fail_a_raw_export.py",
 }
 
