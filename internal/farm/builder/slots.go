@@ -17,37 +17,40 @@ import (
 
 const (
 	usualSlots = timing.Depth + 1 // a cancelled slice may linger
-	// reserveSlots stand in for slots that are lent to workers which their slices have left behind. They are untouched until then.
-	reserveSlots = 4
+	// Reserve slots stand in for those that are lent to workers which their slices have left behind. They are untouched until
+	// then. There is one for each worker, as far as the arena's addresses and reserveBytes of memory allow.
+	reserveBytes = 1 << 30
 )
 
 // slot is one slice's memory, in the arena that the judging processes can read.
 type slot struct {
 	from, to int
 	scratch  Scratch
-	holders  int // its slice, and each loan; the lock of slots guards it
+	// The lock of slots guards these.
+	holders int  // its slice, and each loan
+	lent    bool // it has used up a reserve
 }
 
 // slots hands out the slot that was used last, which is likeliest to be in cache.
 type slots struct {
-	arena *engine.Arena
-	count *semaphore.Weighted // of the slices that have a slot
-	held  *semaphore.Weighted // of the slots that are not free
-	mu    sync.Mutex
-	free  []*slot
+	arena   *engine.Arena
+	count   *semaphore.Weighted // of the slices that have a slot
+	mu      sync.Mutex
+	free    []*slot
+	reserve int // how many more slots may be lent
 }
 
 // newSlots makes room for slices of up to sliceBytes, with as much again for
 // uneven events and refetching. Only what usual slices need is touched, and so paid for.
-func newSlots(sliceBytes, usualBytes int) (*slots, error) {
+func newSlots(sliceBytes, usualBytes, workers int) (*slots, error) {
 	const count = usualSlots
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
-	reserve := max(0, min(reserveSlots, math.MaxInt32/size-count))
+	reserve := max(0, min(workers+1, reserveBytes/usualBytes, math.MaxUint32/size-count))
 	arena, err := engine.NewArena((count + reserve) * size)
 	if err != nil {
 		return nil, err
 	}
-	s := &slots{arena: arena, count: semaphore.NewWeighted(count), held: semaphore.NewWeighted(int64(count + reserve))}
+	s := &slots{arena: arena, count: semaphore.NewWeighted(count), reserve: reserve}
 	for i := count + reserve - 1; i >= 0; i-- {
 		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < count {
 			arena.Populate(i*size, usualBytes+usualBytes/8)
@@ -58,10 +61,6 @@ func newSlots(sliceBytes, usualBytes int) (*slots, error) {
 
 func (s *slots) take(ctx context.Context) (*slot, error) {
 	if err := s.count.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	if err := s.held.Acquire(ctx, 1); err != nil {
-		s.count.Release(1)
 		return nil, err
 	}
 	s.mu.Lock()
@@ -81,10 +80,17 @@ func (s *slots) give(taken *slot) {
 	s.count.Release(1)
 }
 
-// lend keeps a slot that has been taken from any further slice, until giveBack is called.
+// lend keeps a slot that has been taken from any further slice, until giveBack is called. It returns nil if no reserve is
+// left, since a loan must never keep a slice waiting.
 func (s *slots) lend(taken *slot) (giveBack func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !taken.lent {
+		if s.reserve == 0 {
+			return nil
+		}
+		s.reserve, taken.lent = s.reserve-1, true
+	}
 	taken.holders++
 	return func() { s.letGo(taken) }
 }
@@ -100,7 +106,9 @@ func (s *slots) letGo(taken *slot) {
 		at = 0
 	}
 	s.free = slices.Insert(s.free, at, taken)
-	s.held.Release(1)
+	if taken.lent {
+		s.reserve, taken.lent = s.reserve+1, false
+	}
 }
 
 // UsualSliceBytes is the largest slice that a builder with so many workers gets while the site keeps up. A slice then

@@ -1,12 +1,14 @@
 package builder
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
-	s, err := newSlots(1<<20, 1<<10)
+	s, err := newSlots(1<<20, 1<<10, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,5 +32,28 @@ func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
 	s.give(other)
 	if next, _ := s.take(t.Context()); next != lent {
 		t.Error("the slot is not used again")
+	}
+}
+
+func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
+	const workers = 32
+	s, err := newSlots(1<<20, 1<<10, workers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.arena.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for i := range 2 * workers {
+		taken, err := s.take(ctx)
+		if err != nil {
+			t.Fatalf("after %d loans: %v", i, err)
+		}
+		if lent := s.lend(taken) != nil; lent != (i <= workers) {
+			t.Errorf("loan %d was granted: %v", i, lent)
+		}
+		if i < 2*workers-usualSlots {
+			s.give(taken)
+		}
 	}
 }

@@ -82,7 +82,8 @@ func (w *work) freeSlot() {
 // lendSlot leaves the slice's events as they are, for a worker that is still reading one. A further step only adds
 // fragments, but it changes the offsets, so it gets a copy of those.
 func (w *work) lendSlot() (giveBack func()) {
-	if j := &w.Job; w.Partly {
+	giveBack = w.slots.lend(w.slot)
+	if j := &w.Job; w.Partly && giveBack != nil {
 		if at := (j.To - 4*len(j.Offsets)) &^ 63; at < j.From {
 			j.To = j.From // the further step finds the slice too large
 		} else {
@@ -91,7 +92,7 @@ func (w *work) lendSlot() (giveBack func()) {
 			j.Offsets, j.To, w.tableAt = copied, at, at
 		}
 	}
-	return w.slots.lend(w.slot)
+	return giveBack
 }
 
 func (w *work) judge(ctx context.Context) error {

@@ -36,6 +36,7 @@ type Batch struct {
 	Progress *atomic.Uint64
 	// Borrow, unless nil, lets Judge return while a worker that is slow to replace still reads an event. Judge then calls it
 	// first. The batch's offsets and fragments must stay as they are until giveBack is called, from any goroutine.
+	// It may refuse by returning nil, which costs that worker a set-up.
 	// Without Borrow, Judge waits for such a worker for as long as a replacement would take.
 	Borrow func() (giveBack func())
 

@@ -42,8 +42,8 @@ type job struct {
 	deaths     int
 	err        error
 	finished   bool
-	stragglers int    // workers that its lanes have left behind, and that may still read its events
-	giveBack   func() // unless nil, ends the loan of its memory
+	stragglers []*engine.Worker // workers that its lanes have left behind, and that may still read its events
+	giveBack   func()           // unless nil, ends the loan of its memory
 
 	// results guards these, and the caller's memory that the batch refers to.
 	results sync.RWMutex
@@ -101,10 +101,14 @@ func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 		}
 	}
 	p.mu.Lock()
-	if j.stragglers > 0 || costly && j.Borrow != nil && j.isRead() {
+	if len(j.stragglers) > 0 || costly && j.Borrow != nil && j.isRead() {
 		j.giveBack = j.Borrow()
-	} else {
+	}
+	if j.giveBack == nil {
 		j.eachWorker((*engine.Worker).Overwritten)
+		for _, w := range j.stragglers {
+			w.Overwritten()
+		}
 	}
 	j.plan.users--
 	p.mu.Unlock()

@@ -19,7 +19,7 @@ func (j *job) replacementTime() (longest time.Duration) {
 }
 
 // isRead reports whether any worker may be reading the job's events.
-func (j *job) isRead() bool { return len(j.lanes)+j.stragglers > 0 }
+func (j *job) isRead() bool { return len(j.lanes)+len(j.stragglers) > 0 }
 
 // endLoan gives a job's memory back to its caller, if that has been borrowed and is no longer read.
 func (j *job) endLoan() {
@@ -32,7 +32,7 @@ func (j *job) endLoan() {
 // awaitStraggler keeps a worker out of its crew until it has caught up.
 func (p *Pool) awaitStraggler(j *job, c *crew, w *engine.Worker, reading bool) {
 	if c.countOut(); reading {
-		j.stragglers++
+		j.stragglers = append(j.stragglers, w)
 	}
 	p.running.Go(func() {
 		if !w.CatchUp() && w.Death() != engine.Dismissed {
@@ -41,7 +41,7 @@ func (p *Pool) awaitStraggler(j *job, c *crew, w *engine.Worker, reading bool) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if c.alive++; reading {
-			j.stragglers--
+			j.stragglers = slices.DeleteFunc(j.stragglers, func(other *engine.Worker) bool { return other == w })
 			j.endLoan()
 		}
 		p.takeBack(c, w)

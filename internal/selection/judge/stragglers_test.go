@@ -101,6 +101,17 @@ func TestASlowEventIsSetAsideAndItsCostlyWorkerLives(t *testing.T) {
 	r.wantBothWorkersBack(t, 2)
 }
 
+func TestAStragglerThatIsRefusedItsLoanIsSetUpAfresh(t *testing.T) {
+	r := newGatedRig(t)
+	open, b := r.shut("event"), r.slice(7)
+	b.Borrow = func() func() { return nil }
+	r.judge(t.Context(), b)
+	open()
+	r.wantBothWorkersBack(t, 2)
+	r.judge(t.Context(), r.slice(1))
+	r.wantBothWorkersBack(t, 3)
+}
+
 func TestACancelledSliceCostsNoSetUp(t *testing.T) {
 	r := newGatedRig(t)
 	open := r.shut("event")
