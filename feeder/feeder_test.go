@@ -203,13 +203,16 @@ func TestAnEventThatIsTooLargeIsShownToTheReadout(t *testing.T) {
 	for _, payloadBytes := range []int{event.MaxEventBytes, 30 << 20} { // the second is larger than the ring
 		withRingOf(t, 20<<20, func(r *rig) {
 			r.write(100, 102)
-			r.must(r.Event(102, 7*ms, make([]byte, payloadBytes), nil))
+			r.must(r.Event(102, 7*ms, make([]byte, payloadBytes), []byte("the hits")))
 			r.write(103, 105)
 			r.must(r.Mark(15*ms, 105))
 			var came, tooLarge ids.Set
 			for _, p := range r.Got().Packets {
 				if came.Add(p.Range); len(p.Data) > event.MaxEventBytes {
 					tooLarge.Add(p.Range)
+					if at := event.MinFragmentBytes + 8; string(p.Data[event.HeadBytes:][:8]) != "the hits" || p.Data[at] != event.Magic || p.Data[at+2] != p.Data[2]-1 {
+						t.Errorf("the record begins with %x, and not with the small fragment and the other's stub", p.Data[:at+8])
+					}
 				}
 			}
 			if !slices.Equal(came, ids.Of(ids.Range{First: 100, End: 105})) || !slices.Equal(tooLarge, ids.Of(ids.One(102))) {

@@ -159,7 +159,7 @@ func (r *Run) Dropped() uint64 { return r.dropped }
 // Event marks once in each MarkEvery, more often at high rates, and at each block's boundary. Call Mark when no event has come for MarkEvery.
 // If the program crashes or hangs, the readout still gets all its events but those of the last 4 ms.
 // After an error the event is left out, and the run can go on. An event that is too large is no error:
-// the readout makes it dead time, and raises an alarm that names the limit. An event is
+// unless it fits without the masked boards, the readout makes it dead time, and raises an alarm that names the limit. An event is
 // written only if the next event or mark follows it, and is otherwise left out with a line in the log. If only the next event's
 // time goes back, the call after that decides.
 func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
@@ -183,15 +183,13 @@ func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
 func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
 	bytes := 0
 	for _, payload := range payloads {
-		if payload != nil {
-			bytes += event.MinFragmentBytes + (len(payload)+7)&^7
-		}
+		bytes += fragmentBytes(payload)
 	}
 	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || r.takeTurnToMark(id, beamNs)) && beamNs > r.newest.ns {
 		r.mark(beamNs, id)
 	}
 	if bytes > event.MaxEventBytes {
-		r.tooLarge(id, beamNs, bytes)
+		r.tooLarge(id, beamNs, statedNs, payloads, bytes)
 		return
 	}
 	s := &r.staged
@@ -222,14 +220,6 @@ func (r *Run) takeTurnToMark(id uint64, beamNs int64) bool {
 		r.due = mark{board.NextMarkNs(beamNs, r.MarkEvery, r.Block), (id/timing.MarkEvents + 1) * timing.MarkEvents}
 	}
 	return true
-}
-
-// tooLarge writes zeros in place of an event that is too large, so that the readout sees its size. They take at most half of a large ring.
-func (r *Run) tooLarge(id uint64, beamNs int64, bytes int) {
-	bytes = min(bytes, max(int(r.feeder.ring.Size()/2)&^7, event.MaxEventBytes+8))
-	if p, fits := r.Reserve(Events{First: id, Count: 1, FirstNs: beamNs, LastNs: beamNs}, bytes); fits {
-		clear(p.Lay([]uint32{uint32(bytes)}))
-	}
 }
 
 func (r *Run) flush() {

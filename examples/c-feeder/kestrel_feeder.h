@@ -143,7 +143,7 @@ static inline uint32_t kestrel_crc32c(const struct kestrel_feeder *f, const char
   return ~crc;
 }
 
-// kestrel_flush moves the staged packet into the ring, or drops it if the ring is full. An event that is too large is all zeros.
+// kestrel_flush moves the staged packet into the ring, or drops it if the ring is full.
 static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r) {
   struct kestrel_ring *ring = f->ring;
   uint32_t events = f->staged.events, index_bytes = (events + events % 2) * 4, bytes = sizeof f->staged + index_bytes + f->staged_bytes;
@@ -155,8 +155,7 @@ static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r
     f->staged.header = (struct kestrel_header){KESTREL_PACKET, bytes - 8}, f->ends[events] = 0;
     char *to = mempcpy(ring->packets + at % ring->size, &f->staged, sizeof f->staged);
     to = mempcpy(to, f->ends, index_bytes);
-    if (f->staged_bytes > KESTREL_MAX_EVENT_BYTES) memset(to, 0, f->staged_bytes);
-    else memcpy(to, f->data, f->staged_bytes);
+    memcpy(to, f->data, f->staged_bytes);
     atomic_store(&ring->head, at + bytes);
   }
   f->staged.events = f->staged_bytes = 0;
@@ -192,10 +191,50 @@ static inline void kestrel_write_mark(struct kestrel_feeder *f, struct kestrel_r
   kestrel_send_marks(f);
 }
 
+static inline size_t kestrel_fragment_bytes(const struct iovec *payload) { return payload->iov_base ? 32 + (payload->iov_len + 7) / 8 * 8 : 0; }
+
 static inline size_t kestrel_bytes(const struct kestrel_feeder *f, const struct iovec *payloads) {
   size_t bytes = 0;
-  for (int b = 0; b < f->boards; b++) bytes += payloads[b].iov_base ? 32 + (payloads[b].iov_len + 7) / 8 * 8 : 0;
+  for (int b = 0; b < f->boards; b++) bytes += kestrel_fragment_bytes(&payloads[b]);
   return bytes;
+}
+
+static inline void kestrel_stage_fragment(struct kestrel_feeder *f, const struct kestrel_run *r, uint64_t id, int64_t stated_ns, int b, const struct iovec *payload) {
+  uint32_t length = kestrel_fragment_bytes(payload);
+  struct { uint8_t magic, version; uint16_t board; uint32_t length; } head = {0x4B, 1, f->first_board + b, length};
+  struct { uint64_t id, beam_ns; uint32_t run, crc; } tail = {id, stated_ns, r->number, 0};
+  char *fragment = f->data + f->staged_bytes;
+  memset(mempcpy(mempcpy(fragment, &head, 8), payload->iov_base, payload->iov_len), 0, -payload->iov_len % 8);
+  memcpy(fragment + length - 24, &tail, 20);
+  tail.crc = kestrel_crc32c(f, fragment, length - 4);
+  memcpy(fragment + length - 4, &tail.crc, 4);
+  f->staged_bytes += length;
+}
+
+// kestrel_stage_too_large stages an event so that the readout sees that it is too large, and can still use it if masked boards are to blame.
+// It takes at most half of a large ring, so the largest fragments may get only stubs, which are heads with the length 0.
+static inline void kestrel_stage_too_large(struct kestrel_feeder *f, const struct kestrel_run *r, uint64_t id, int64_t stated_ns, const struct iovec *payloads, size_t bytes) {
+  size_t room = f->ring->size / 16 * 8;
+  if (room <= KESTREL_MAX_EVENT_BYTES) room = KESTREL_MAX_EVENT_BYTES + 8;
+  if (room > 1 << 29) room = 1 << 29; // well within a packet's limit
+  if (room > bytes) room = bytes;
+  bool *stubbed = calloc(f->boards, sizeof *stubbed);
+  kestrel_check(stubbed && (f->data = realloc(f->data, room)), "memory");
+  for (;;) {
+    size_t most = 0;
+    int largest = 0;
+    for (int b = 0; b < f->boards; b++)
+      if (!stubbed[b] && kestrel_fragment_bytes(&payloads[b]) > most) most = kestrel_fragment_bytes(&payloads[b]), largest = b;
+    if (bytes <= room && most <= KESTREL_MAX_EVENT_BYTES) break;
+    stubbed[largest] = true, bytes -= most - 8;
+  }
+  for (int b = 0; b < f->boards; b++)
+    if (payloads[b].iov_base && !stubbed[b]) kestrel_stage_fragment(f, r, id, stated_ns, b, &payloads[b]);
+  char *to = memset(f->data + f->staged_bytes, 0, room - f->staged_bytes);
+  for (int b = 0; b < f->boards; b++)
+    if (stubbed[b]) to = mempcpy(to, ((uint16_t[4]){0x014B, f->first_board + b}), 8);
+  f->staged_bytes = room;
+  free(stubbed);
 }
 
 // kestrel_write_event gives the fragments the time stated_ns. Packets and marks go by beam_ns.
@@ -205,27 +244,15 @@ static inline bool kestrel_write_event(struct kestrel_feeder *f, struct kestrel_
   if (due && kestrel_mark_follows(r, beam_ns, id)) kestrel_write_mark(f, r, beam_ns, id);
   if (id != r->next_id || f->staged_bytes + bytes > KESTREL_PACKET_BYTES || f->staged.events == KESTREL_PACKET_EVENTS) kestrel_flush(f, r);
   if (f->staged.events == 0) f->staged = (struct kestrel_packet){.run = r->number, .start = r->start, .first = id, .first_ns = beam_ns};
-  if (bytes > KESTREL_MAX_EVENT_BYTES) { // The readout must see that it is too large, or it would blame the boards for being silent.
-    f->ends[f->staged.events++] = f->staged_bytes = KESTREL_MAX_EVENT_BYTES + 8;
-    f->staged.last_ns = r->event_ns = beam_ns, r->next_id = id + 1;
-    kestrel_flush(f, r);
-    return fprintf(stderr, "event %ju has %zu bytes: an event may have %d\n", (uintmax_t)id, bytes, KESTREL_MAX_EVENT_BYTES), false;
-  }
-  for (int b = 0; b < f->boards; b++) {
-    if (!payloads[b].iov_base) continue;
-    uint32_t length = 32 + (payloads[b].iov_len + 7) / 8 * 8;
-    struct { uint8_t magic, version; uint16_t board; uint32_t length; } head = {0x4B, 1, f->first_board + b, length};
-    struct { uint64_t id, beam_ns; uint32_t run, crc; } tail = {id, stated_ns, r->number, 0};
-    char *fragment = f->data + f->staged_bytes;
-    memset(mempcpy(mempcpy(fragment, &head, 8), payloads[b].iov_base, payloads[b].iov_len), 0, -payloads[b].iov_len % 8);
-    memcpy(fragment + length - 24, &tail, 20);
-    tail.crc = kestrel_crc32c(f, fragment, length - 4);
-    memcpy(fragment + length - 4, &tail.crc, 4);
-    f->staged_bytes += length;
-  }
+  bool fits = bytes <= KESTREL_MAX_EVENT_BYTES;
+  if (!fits) kestrel_stage_too_large(f, r, id, stated_ns, payloads, bytes);
+  for (int b = 0; fits && b < f->boards; b++)
+    if (payloads[b].iov_base) kestrel_stage_fragment(f, r, id, stated_ns, b, &payloads[b]);
   f->ends[f->staged.events++] = f->staged_bytes;
   f->staged.last_ns = r->event_ns = beam_ns, r->next_id = id + 1;
-  return true;
+  if (fits) return true;
+  kestrel_flush(f, r);
+  return fprintf(stderr, "event %ju has %zu bytes: an event may have %d\n", (uintmax_t)id, bytes, KESTREL_MAX_EVENT_BYTES), false;
 }
 
 static inline bool kestrel_waits(const struct kestrel_doubted *d, const struct kestrel_run *r) { return d->waiting && d->start == r->start; }

@@ -79,7 +79,10 @@ int main(int argc, char **argv) {
     kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 1000000000});
     return f->run_count != 1 || r->number != 3;
   }
-  bool taken = kestrel_event(f, r, 7, 0, &(struct iovec){calloc(1, 9 << 20), 9 << 20});
+  f->boards = 2;
+  bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
+  char *record = (char *)(packet + 1) + 8; // the small fragment, and then the other's stub
+  if (memcmp(record + 8, "payload", 8) || memcmp(record + 40, (char[16]){0x4B, 1}, 16)) return 1;
   return taken || f->ring->head <= KESTREL_MAX_EVENT_BYTES || packet->first != 7 || packet->events != 1;
 }

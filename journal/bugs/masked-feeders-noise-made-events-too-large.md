@@ -12,4 +12,6 @@ A masked board with a ring of its own put 9 MB of noise into one event in 100. E
 
 **Cost.** None in format. If a late unmask covers such an event, the event is `incomplete` instead of dead time.
 
-**Still open.** If one feeder serves both masked and unmasked boards, the event is still dead time. The feeder libraries replace the whole event with zeros. They would have to keep the small fragments, and the readout would have to leave out single boards.
+**One feeder for masked and unmasked boards.** The feeder libraries replaced the whole event with zeros, so the first fix did not help there. They now keep the fragments for which they have room, and write a stub for each of the others. The readout follows the fragments' heads and leaves out the masked boards, in a ring and over TCP. The record still exceeds 8 MiB, so an older readout makes it dead time as before. `TestAMaskedBoardMakesNoEventOfItsFeederTooLarge` shows the bug. A feeder must be rebuilt to gain from this fix.
+
+**Still open.** Over version 1 of the board protocol, masked boards still count towards the limit.

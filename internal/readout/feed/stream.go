@@ -107,8 +107,11 @@ func (f *session) readPacket(p board.Packet) error {
 		bytes := int(part.Offsets[part.Len()])
 		unread := f.in.unread - bytes
 		if bytes > event.MaxEventBytes {
-			st.Oversize(part.First, bytes)
-		} else if err = st.readPart(part); err != nil {
+			err = st.readOversize(part)
+		} else {
+			err = st.readPart(part, f.in.readData)
+		}
+		if err != nil {
 			return err
 		}
 		err = f.in.skipData(f.in.unread - unread)
@@ -117,12 +120,12 @@ func (f *session) readPacket(p board.Packet) error {
 }
 
 // readPart reads a packet's data into the inbox, or onto the shelf if only a mark could make room there.
-func (st *stream) readPart(p board.Packet) error {
+func (st *stream) readPart(p board.Packet, source func(room []byte) error) error {
 	f, bytes := st.session, int64(p.Offsets[p.Len()])
 	f.mu.Lock()
 	queued := len(st.shelf.packets) > 0
 	f.mu.Unlock()
-	read := func(room []byte) error { return st.readData(p, room) }
+	read := func(room []byte) error { return st.readData(p, room, source) }
 	if !queued && !st.Fill.Clogged(bytes, f.MemoryBytes) {
 		if placed, err := st.place(p, read); placed || err != nil {
 			return err
@@ -166,12 +169,12 @@ func cutPacket(p board.Packet) (first, rest board.Packet) {
 
 // readData reads a packet's data into its room in the inbox. A half-read packet blocks the whole inbox, so the time is
 // limited.
-func (st *stream) readData(p board.Packet, room []byte) error {
+func (st *stream) readData(p board.Packet, room []byte, source func(room []byte) error) error {
 	f, limit := st.session, st.Fill.Buffer.Depth()/2
 	defer f.clock.after(limit, func() { f.cancel(board.Refuse(board.CodeLimit, "a packet took more than %v to arrive", limit)) })()
 	jumps := p.First != st.packedTo
 	p.Data, st.packedTo = room, p.End
-	if err := f.in.readData(room); err != nil || !jumps {
+	if err := source(room); err != nil || !jumps {
 		return err
 	}
 	return merge.CheckLabel(&p)

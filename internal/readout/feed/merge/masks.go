@@ -59,7 +59,7 @@ func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 		l.masked = own == 0 && all > 0
 		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
 	}
-	m.maskedBoards = m.boards - all
+	m.masks, m.maskedBoards = changes, m.boards-all
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
 	m.noteComingUnmasks(changes, from)
 	m.noteDueMask(changes[from+1:])

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
@@ -46,6 +47,8 @@ type merger struct {
 	short bool
 	// unfedMasked means that some lane is needed, and that every board which lacks a lane is masked.
 	unfedMasked bool
+	// masks has the fill's changes of mask.
+	masks []model.MaskChange
 	// maskedBoards counts the readout's boards that are masked.
 	maskedBoards int
 	// dueMaskID is the first ID of a change of mask from which only the lanes that it masks keep the head, or 0.
@@ -353,7 +356,7 @@ func (m *merger) gather(s *step) {
 			for _, p := range having[1:] {
 				b.Parts = append(b.Parts, p.Cut(r).Parts...)
 			}
-			s.addBatch(b, masked)
+			s.addBatch(b, masked, m.masks)
 		}
 	}
 }
