@@ -14,4 +14,4 @@ A masked board with a ring of its own put 9 MB of noise into one event in 100. E
 
 **One feeder for masked and unmasked boards.** The feeder libraries replaced the whole event with zeros, so the first fix did not help there. They now keep the fragments for which they have room, and write a stub for each of the others. The readout follows the fragments' heads and leaves out the masked boards, in a ring and over TCP. The record still exceeds 8 MiB, so an older readout makes it dead time as before. `TestAMaskedBoardMakesNoEventOfItsFeederTooLarge` shows the bug. A feeder must be rebuilt to gain from this fix.
 
-**Still open.** Over version 1 of the board protocol, masked boards still count towards the limit.
+Version 1 of the board protocol had the same mistake, which `TestAMaskedBoardMakesNoEventTooLargeInVersion1` shows.

@@ -3,6 +3,7 @@ package feed
 import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // readOversize reads a packet of one event that is too large. It takes the event if that fits without the masked boards,
@@ -37,4 +38,13 @@ func (st *stream) readOversize(p board.Packet) (err error) {
 	}
 	p.Offsets = []uint32{0, uint32(len(record))}
 	return st.readPart(p, func(room []byte) error { copy(room, record); return nil })
+}
+
+// siftInPlace moves the fragments of the boards that are not masked to the start of data, and returns their length. If
+// they do not fit in an event, it returns 0, and data is spoiled.
+func siftInPlace(data []byte, masked parcel.Set) (bytes int, fits bool) {
+	if !board.Sift(len(data), masked.Has, func(at int) []byte { return data[at:] }, func(from, to int) { bytes += copy(data[bytes:], data[from:to]) }) {
+		return 0, false
+	}
+	return bytes, true
 }

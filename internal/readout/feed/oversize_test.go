@@ -51,3 +51,20 @@ func TestAMaskedBoardMakesNoEventOfItsFeederTooLarge(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskedBoardMakesNoEventTooLargeInVersion1(t *testing.T) {
+	noise := func(bytes int) []byte {
+		return slices.Concat(le.AppendUint32(board.AppendStub(nil, 4)[:4], uint32(bytes)), make([]byte, bytes-event.HeadBytes))
+	}
+	for _, messages := range [][]byte{
+		board.Encode(board.KindFragment, uint64(0), noise(9<<20), fragmentOf(0, 5)),
+		append(board.Encode(board.KindFragment, uint64(0), noise(event.MaxEventBytes)), fragment(0, 5)...),
+	} {
+		withPiped(t, func(p *piped) {
+			p.server.MasksOf = func(ids.Fill) []model.MaskChange { return []model.MaskChange{{Boards: parcel.SetOf(4)}} }
+			p.connect(hello, markAt(0, 0), messages, markAt(5, 1))
+			p.wantHead(1)
+			p.want(0, 1, "5", 0)
+		})
+	}
+}

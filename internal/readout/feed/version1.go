@@ -66,7 +66,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 		return err
 	}
 	bytes, kept := bodyBytes-version1IDBytes, bodyBytes
-	if bytes > event.MaxEventBytes {
+	if bytes > event.MaxEventBytes && !v.fill.HasMasks() {
 		kept = version1IDBytes
 	}
 	body, err := v.in.readBody(kept, bodyBytes)
@@ -76,6 +76,12 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 	id := le.Uint64(body)
 	if err := checkRange(id, 0); err != nil {
 		return err
+	}
+	if bytes > event.MaxEventBytes && kept == bodyBytes {
+		n, fits := siftInPlace(body[version1IDBytes:], v.fill.MaskedAt(id))
+		if body = body[:version1IDBytes+n]; fits {
+			bytes = n
+		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -90,6 +96,7 @@ func (v *version1) cover(st *stream, from eventindex.Head, m merge.Mark) error {
 	if !from.Started {
 		return nil
 	}
+	v.sorter.maskedAt = v.fill.MaskedAt
 	return v.sorter.cover(from, m, covered{st, m})
 }
 

@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
@@ -24,6 +25,8 @@ type sorter struct {
 	// gap is true from a break until the first new fragment that a mark covers.
 	// The events before it may have been sent to nobody, so they are lost, not empty.
 	gap bool
+	// maskedAt returns the boards that are masked for an event.
+	maskedAt func(id uint64) parcel.Set
 
 	pending []piece
 	bytes   []byte // of pending
@@ -75,7 +78,7 @@ func (s *sorter) cover(from eventindex.Head, m merge.Mark, to packer) error {
 	if m.End && len(early) > 0 {
 		return board.Refuse(board.CodeOrder, "the run cannot end before ID %d: event %d has a fragment", m.ID, early[0].id)
 	}
-	covered = withoutOversize(covered, to)
+	covered = s.withoutOversize(covered, to)
 	for beamNs := from.BeamNs; !r.Empty(); {
 		head, pieces := s.cut(r, covered, beamNs, m.BeamNs)
 		err := to.pack(board.Packet{PacketHead: head, Offsets: append([]uint32{0}, s.ends...)}, func(data []byte) error {
@@ -96,13 +99,22 @@ func (s *sorter) cover(from eventindex.Head, m merge.Mark, to packer) error {
 	return nil
 }
 
-// withoutOversize takes out the pieces of events that are too large, in place.
-func withoutOversize(pieces []piece, to packer) []piece {
+// withoutOversize takes out the pieces of events that are too large even without the masked boards, in place.
+func (s *sorter) withoutOversize(pieces []piece, to packer) []piece {
 	kept := pieces[:0]
 	for len(pieces) > 0 {
 		var n, bytes int
 		for ; n < len(pieces) && pieces[n].id == pieces[0].id; n++ {
 			bytes += int(pieces[n].to-pieces[n].from) + pieces[n].unkept
+		}
+		for i := 0; i < n && bytes > event.MaxEventBytes; i++ {
+			p := &pieces[i]
+			left, fits := siftInPlace(s.bytes[p.from:p.to], s.maskedAt(p.id))
+			if !fits {
+				break
+			}
+			bytes -= int(p.to-p.from) - left
+			p.to = p.from + uint32(left)
 		}
 		if bytes > event.MaxEventBytes {
 			to.Oversize(pieces[0].id, bytes)

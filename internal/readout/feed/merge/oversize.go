@@ -52,6 +52,9 @@ func sift(parts []eventindex.Part, masked parcel.Set) (kept []eventindex.Part) {
 	return kept
 }
 
+// HasMasks reports whether any board is or has been masked in the fill.
+func (f *Fill) HasMasks() bool { return len(f.readout().MasksOf(f.Order.Number)) > 0 }
+
 // MaskedAt returns the boards that the orders mask for an event. If the mask should begin later than they say, an event
 // that is too large with those boards is incomplete instead of dead time.
 func (f *Fill) MaskedAt(id uint64) parcel.Set {
