@@ -68,10 +68,10 @@ func (s *Store) savePageLists(ctx context.Context) error {
 
 // replacePageLists does not sync the folder, because the older file is still true if it returns after a power cut.
 func (s *Store) replacePageLists(file []byte) error {
-	if err := s.FS.Remove(pageListsBegun); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := s.files.Watched().Remove(pageListsBegun); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	f, err := s.FS.Create(pageListsBegun)
+	f, err := s.files.Watched().Create(pageListsBegun)
 	if err != nil {
 		return err
 	}
@@ -81,5 +81,5 @@ func (s *Store) replacePageLists(file []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return s.FS.Rename(pageListsBegun, pageListsFile)
+	return s.files.Watched().Rename(pageListsBegun, pageListsFile)
 }

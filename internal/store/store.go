@@ -95,7 +95,7 @@ func Open(c Config) (*Store, error) {
 		return nil, err
 	}
 	s.leaveRoomForRepair()
-	if s.mirrorFiles, s.mirror, err = openMirror(c.FS); err != nil {
+	if s.mirrorFiles, s.mirror, err = openMirror(s.files.Watched()); err != nil {
 		return nil, fmt.Errorf("opening the store's mirror of the ledger: %w", err)
 	}
 	s.restorePageLists()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -289,4 +290,26 @@ func TestALoserStaysWhileACopyOfItsWinnerIsAwayForMaintenance(t *testing.T) {
 	loser := r.park(span(0, 100), 2, 3)
 	r.pass(time.Minute)
 	r.wantOn(loser, 2, 3)
+}
+
+func TestARackWithBothCopiesAfterAMoveIsNotOKToStop(t *testing.T) {
+	eachKindOfRecord(t, func(r *rig) {
+		at := slices.Index(r.config.Nodes, r.disks[1].node)
+		r.config.Nodes[at].Rack, r.disks[1].node.Rack = 0, 0
+		r.elect()
+		onlyInRack := func(id segment.ID) bool {
+			return !slices.ContainsFunc(r.holders(id), func(i int) bool { return r.disks[i].node.Rack != 0 })
+		}
+		mayStop := func() bool {
+			return len(r.StopObstacles([]string{"store-0", "store-1", "store-3"}, r.clock, r.clock)) == 0
+		}
+		for step := range 600 {
+			if r.pass(TickPeriod); mayStop() && slices.ContainsFunc(r.disks[1].sorted(), onlyInRack) {
+				r.Fatalf("at step %d the rack has last copies, and may stop", step)
+			}
+		}
+		if !mayStop() {
+			r.Error("the rack may not stop after the repair")
+		}
+	})
 }

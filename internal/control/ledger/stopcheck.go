@@ -4,7 +4,8 @@ package ledger
 // It reads no page, manifest or segment.
 //
 // Every file was on two racks when its record was written. So the stores of one rack can stop unless a store of another
-// rack has lost a copy, or may have, and repair has not yet made up for that. Trouble in their own rack does not matter.
+// rack has lost a copy, or may have, and repair has not yet made up for that. In their own rack, only a disk that has
+// come from another matters.
 
 import (
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -60,7 +62,35 @@ func (up *upkeep) StopObstacles(names []string, asked, now time.Time) []Obstacle
 		return []Obstacle{{Reason: fmt.Sprintf("stores in two racks would be down, and some segments have both their copies there: %s is in rack %d, and %s in another "+
 			"(which may be drained already); take one rack at a time", stopping[0].Node.Name(), rack, someStores(alsoStopping))}}
 	}
-	return slices.Concat(lastCopiesOn(stopping), up.uncheckedAmong(others, asked))
+	return slices.Concat(lastCopiesOn(stopping), up.uncheckedAmong(others, asked), up.movedInto(rack))
+}
+
+// movedInto names the stores that have brought copies from another rack, for which no ordinary record shows where the
+// second copy is. It may be in this rack too.
+func (up *upkeep) movedInto(rack int) []Obstacle {
+	moved := map[int]bool{}
+	for _, p := range up.pages.list {
+		for i := 0; p.movedHolder && !p.destroyed && i < len(p.Holders); i++ {
+			if int(p.Holders[i].Rack) != rack {
+				moved[int(p.Holders[i].Store)] = true
+			}
+		}
+	}
+	for _, v := range up.volumes.due {
+		for index, held := range v.Holdings {
+			if held.Rack != rack && (v.manifest != nil || !up.segments.byID[v.Manifest].Gone) {
+				moved[index] = true
+			}
+		}
+	}
+	stores := slices.DeleteFunc(slices.Clone(up.members.stores), func(st *store) bool {
+		unswept := st.live && st.MovedAt != (mirrorwire.Position{}) && slices.Contains(up.head.Unswept, st.Node.Index)
+		return st.Node.Rack != rack || !moved[st.Node.Index] && !unswept
+	})
+	if len(stores) == 0 {
+		return nil
+	}
+	return []Obstacle{{Reason: fmt.Sprintf("some segments may have both their copies in rack %d since the move of %s; wait for the repair", rack, someStores(stores))}}
 }
 
 // lastCopiesOn looks at the segments that have ordinary records.

@@ -30,9 +30,9 @@ func (s *Files) ScrubBookmark() uint8 {
 func (s *Files) SetScrubBookmark(sector uint8) error {
 	name := bookmarkPrefix + strconv.Itoa(int(sector))
 	if old := s.bookmarkFile(); old != "" {
-		return s.FS.Rename(old, name)
+		return s.Watched().Rename(old, name)
 	}
-	f, err := s.FS.Create(name)
+	f, err := s.Watched().Create(name)
 	if err != nil {
 		return err
 	}

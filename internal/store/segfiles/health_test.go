@@ -82,3 +82,14 @@ func TestParcelsAroundABadSectorOfAnOpenSegmentAreSalvaged(t *testing.T) {
 		t.Errorf("kept %d bytes, and the first and last parcels make %d", got, want.ID().Bytes)
 	}
 }
+
+func TestAFailedWriteOfAnyFileMakesTheDiskFaulty(t *testing.T) {
+	for cause, faulty := range map[error]bool{syscall.EIO: true, syscall.EROFS: true, syscall.ENOSPC: false, syscall.EEXIST: false} {
+		memory := disktest.New()
+		s := open(t, memory, 1<<30)
+		memory.SetHook(func(disktest.Op) error { return cause })
+		if err := s.SetScrubBookmark(1); err == nil || s.Room().Faulty != faulty {
+			t.Errorf("%v: the write gave %v, and the room is %+v", cause, err, s.Room())
+		}
+	}
+}

@@ -134,9 +134,7 @@ func (d *OpenSegment) admit(bytes int, event bool) error {
 func (d *OpenSegment) fail(err error) error {
 	if err != nil && d.poison == nil {
 		d.poison = err
-		if d.files.room.setFailing(err, d.files.Clock.Now()) {
-			d.files.Log.Error("the disk refused a write; taking none until it recovers", "error", err)
-		}
+		d.files.noteRefusal(err)
 	}
 	return d.poison
 }

@@ -74,8 +74,9 @@ func (d Folder) Create(path string) (File, error) {
 // Open opens a file for reading.
 func (d Folder) Open(path string, from Source) (File, error) {
 	f, err := d.open(d.current(path), unix.O_RDONLY)
-	if err == nil && from == Device {
-		f.Uncache()
+	if opened, ok := f.(file); ok && from == Device {
+		opened.dropCachedPages() // some file systems serve direct I/O from the cache, as ext4 does with data=journal
+		opened.Uncache()
 	}
 	return f, err
 }
@@ -139,6 +140,13 @@ func (f file) Uncache() {
 		return
 	}
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}
+
+// dropCachedPages writes the file's pages back first, since only clean ones can be dropped. A disk that fails here fails
+// the next read too.
+func (f file) dropCachedPages() {
+	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
 // directAlignment is the alignment in bytes that direct I/O on a file needs, or 0 if the kernel does not say. Every
