@@ -50,6 +50,9 @@ func (l *leader) storePayload(c caller, request userapi.NewRelease) (userapi.Rel
 		return userapi.ReleaseReceipt{}, rpc.ErrInvalid.With("the segments are not those of this payload")
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.ReleaseReceipt, error) {
+		if receipt, err := lg.CheckPut(sum, request.Segments, now); err != nil || len(receipt.Missing) > 0 {
+			return receipt, err
+		}
 		return lg.StorePayload(sum, request.Segments, now)
 	})
 }

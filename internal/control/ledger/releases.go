@@ -3,8 +3,8 @@ package ledger
 // A release is a sealed folder of physics code. The stores keep it in segments of the kind segment.Release, which are
 // named after their contents, so that releases can share them (package releasestore).
 //
-// The ledger takes every such segment on record as soon as a store offers it, and never deletes one, apart from surplus
-// copies. Repair, scrubs and all-clears therefore cover releases as they cover archives. The record of a release only
+// The ledger takes every such segment on record once a store has written or verified it, and never deletes one, apart from
+// surplus copies. Repair, scrubs and all-clears therefore cover releases as they cover archives. The record of a release only
 // gives a name to a list of those segments, and is made once the stores themselves have reported all of them on two racks.
 
 import (
@@ -76,9 +76,13 @@ func (rs *releases) PutRelease(who string, release model.Release, now time.Time)
 }
 
 // receiptFor lists the segments that are not on two racks, and the stores that would take them.
-func (rs *releases) receiptFor(segments []segment.ID) (receipt userapi.ReleaseReceipt) {
+func (rs *releases) receiptFor(segments []segment.ID) userapi.ReleaseReceipt {
+	return rs.receiptWhere(segments, func(s *seg) bool { return s.onTwoRacks(replica.lasting) })
+}
+
+func (rs *releases) receiptWhere(segments []segment.ID, isSafe func(*seg) bool) (receipt userapi.ReleaseReceipt) {
 	for _, id := range segments {
-		if s := rs.segments.byID[id]; s == nil || !s.onTwoRacks(replica.lasting) {
+		if s := rs.segments.byID[id]; s == nil || !isSafe(s) {
 			receipt.Missing = append(receipt.Missing, id)
 		}
 	}

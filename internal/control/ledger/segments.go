@@ -27,7 +27,8 @@ type segments struct {
 
 	keptResults map[blockKey][]*seg
 
-	releaseChanges uint64 // how often a release's segment has been adopted or lost
+	putChecks      map[string]*putCheck // by the hash of the release or payload
+	releaseChanges uint64               // how often a release's segment has been adopted or lost
 }
 
 func (sg *segments) addOffer(s *seg) {

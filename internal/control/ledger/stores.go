@@ -73,7 +73,7 @@ type session struct {
 	// toSetAside is those of toDelete whose files are only to be renamed.
 	toSetAside map[segment.ID]bool
 	copying    []*seg
-	// keptCopies is the orders to copy kept segments (keptmove.go).
+	// keptCopies is the orders to copy kept segments (keptmove.go), and to verify those of releases (putchecks.go).
 	keptCopies []model.CopyOrder
 
 	inNoPage   map[segment.ID]bool // segments that it is to offer again, now that the pages have been searched for them

@@ -200,6 +200,9 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		return true
 	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
 		return false // the store will offer it again
+	case o.Segment.Kind == segment.Release && !o.Verified: // it may be what is left of a segment that was lost
+		st.askToVerify(o.Segment)
+		return false
 	case o.Segment.Kind == segment.Release:
 		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
 	case sy.paging.takeDraftCopy(st, o.Segment):
@@ -228,6 +231,7 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 	}
 	if o.Verified {
 		s.replicaOn(st).verifiedIn = st.inventory
+		sy.segments.noteVerified(st, s.id)
 	}
 	if s.offer != nil {
 		sy.claims.settle(s)

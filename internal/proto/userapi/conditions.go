@@ -46,7 +46,7 @@ func (c *Client) LastPayloads(ctx context.Context, run ids.Run) (conditions.Set,
 
 // StorePayload is PutRelease for a payload, which has no name and no manifest. It makes the payload valid for no block.
 func (c *Client) StorePayload(ctx context.Context, payload NewRelease) (ReleaseReceipt, error) {
-	return rpc.Command(ctx, c.conn, CallStorePayload, payload, 0)
+	return rpc.Command(ctx, c.conn, CallStorePayload, payload, PutPatience)
 }
 
 // GivePayload asks that a stored payload be valid for some of a run's blocks. The run need not have begun.

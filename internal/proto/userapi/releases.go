@@ -2,6 +2,7 @@ package userapi
 
 import (
 	"context"
+	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -33,9 +34,13 @@ type ReleaseReceipt struct {
 	Ledger string      `json:"ledger,omitempty"`
 }
 
+// PutPatience is how long control waits for the stores to read the segments that they have of a new release or payload.
+// It then lists the rest as missing.
+const PutPatience = 8 * time.Second
+
 // PutRelease records a release if all its segments are on two racks, and otherwise lists those that are not.
 func (c *Client) PutRelease(ctx context.Context, release NewRelease) (ReleaseReceipt, error) {
-	return rpc.Command(ctx, c.conn, CallPutRelease, release, 0)
+	return rpc.Command(ctx, c.conn, CallPutRelease, release, PutPatience)
 }
 
 // ReleaseRef names a stored release by its name, by its hash, or by the first 8 or more digits of its hash.
