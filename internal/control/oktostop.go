@@ -45,7 +45,7 @@ func (q stopQuestion) answer(lg *ledger.Ledger, nodes userapi.NodeSelection, now
 	if orders := lg.Orders(); len(orders.Open) > 0 || lg.ReadoutsHoldEvents() {
 		q.checkReadouts(orders)
 		q.checkFarm()
-		q.checkStores(lg.BufferWithout(nil), lg.BufferWithout(v.Nodes))
+		q.checkStores(lg.BufferWithout(v.Nodes))
 	}
 	v.OK, v.Passing = len(q.obstacles) == 0, len(q.obstacles) > 0
 	for _, o := range q.obstacles {
@@ -131,14 +131,15 @@ func (q *stopQuestion) checkFarm() {
 	}
 }
 
-// checkStores takes the buffer as it is, and as it would be without the chosen stores.
-func (q *stopQuestion) checkStores(now, then model.Buffer) {
+// checkStores takes the buffer as it would be without the chosen stores and the drained ones. That it is as full already is
+// no excuse, since builders fall back on a drained store.
+func (q *stopQuestion) checkStores(then model.Buffer) {
 	mark := cmp.Or(q.status.Buffer.PrescalesAt, model.PrescalesBeginAtPercent/100.0)
 	switch h := q.count(site.Store); {
 	case h.chosen == 0:
 	case racksOf(h.left) < 2:
 		q.object(false, "the stores that are left could not take the beam on two racks")
-	case then.Fill >= mark && now.Fill < mark, then.Fill >= model.WritersWaitAt && now.Fill < model.WritersWaitAt:
+	case then.Fill >= min(mark, model.WritersWaitAt):
 		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
 	default:
 		q.checkLoad(model.StoresResource, "stores", h)

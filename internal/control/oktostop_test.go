@@ -54,6 +54,7 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 		{stop: "farm-[0-3]", down: "farm-[0-3]"},
 		{stop: "store-0", fillThen: 0.55},
 		{stop: "store-0", fillThen: 0.65, want: "65% full"},
+		{stop: "store-0", drained: "store-0", fillThen: 0.9, want: "90% full"},
 		{stop: "store-[0,3]", want: "105% of the stores"},
 		{stop: "store-[0,3]", down: "store-[1,4]", want: "on two racks"},
 		{stop: "control-0"},
@@ -73,7 +74,7 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 		}
 		q.checkControl()
 		q.checkFarm()
-		q.checkStores(model.Buffer{Fill: 0.5}, model.Buffer{Fill: c.fillThen})
+		q.checkStores(model.Buffer{Fill: c.fillThen})
 		if got := fmt.Sprint(q.obstacles); !strings.Contains(got, c.want) || c.want == "" && len(q.obstacles) > 0 {
 			t.Errorf("%+v: the obstacles are %s", c, got)
 		}

@@ -110,6 +110,7 @@ func (pr *presence) changeStanding(m *member, c standingChange) {
 	}
 	if m.store != nil && m.Standing == model.Absent {
 		m.Returned = pr.fills.newestNumber()
+		pr.leaveOutUntilItCalls(m.store)
 	}
 	m.Standing = c.to
 	pr.members.save(m)

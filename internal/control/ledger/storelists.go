@@ -28,6 +28,15 @@ func (ms *members) beginList(fill ids.Fill) {
 	}
 }
 
+// leaveOutUntilItCalls keeps a store that is being taken back out of the orders, if the site has done without it. It can
+// lack only what it may have been sent, so a new disk in its place then counts as no loss.
+func (pr *presence) leaveOutUntilItCalls(st *store) {
+	inDoubt := slices.ContainsFunc(pr.fills.list, func(f *fill) bool { return f.concerns(st) })
+	if pr.allClear.dispensable(st) && !inDoubt && !st.leftOut() && !st.mayBringLostRuns() && pr.commits.Current() {
+		st.LeftOutFrom = pr.fills.newestNumber() + 1
+	}
+}
+
 // putOnLists makes every fill wait for the store again. The caller must revise the orders.
 func (ms *members) putOnLists(st *store) {
 	if st.leftOut() {

@@ -50,3 +50,25 @@ func TestAnEmptiedStoreThatStillRunsIsTakenBack(t *testing.T) {
 		t.Errorf("it has the orders %+v, and writers are told of %v", orders, r.Orders().Stores)
 	}
 }
+
+func TestNewDisksOfLongDeadStoresCastNoDoubt(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(1, false)
+	dead := []*disk{r.disks[0], r.disks[2]}
+	for _, d := range dead {
+		d.silent = true
+		r.writeOn(10*time.Second, 1, 3)
+		r.stand(d.node.Name(), model.Absent)
+		r.writeOn(10*time.Second, 1, 3)
+	}
+	for _, d := range dead {
+		r.stand(d.node.Name(), model.Present)
+		d.wipe()
+	}
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+	r.writeOn(2*time.Second, 1, 3)
+	r.wantWinners(0, only)
+	if !slices.Contains(r.Orders().Stores, dead[0].node) {
+		t.Error("the store is not back in use")
+	}
+}
