@@ -30,7 +30,7 @@ var Steps = []Step{
 			"offline/destination": "A destination has a folder of marks.",
 			"control/ledger":      "Each destination has a mark and a shape of tables on record.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
-			"node/disks":          "A place's note names the mount point that it lay under.",
+			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
 			"proto/userapi":       "One request can give several payloads.",
 			"proto/nodeapi": "Movers and control exchange the destinations' marks. " +
 				"A judge task's commit says where it has decided events. " +

@@ -102,6 +102,28 @@ func keepServing(ctx context.Context, process *node.Process, entry site.Node) er
 type placeMemory struct {
 	number int  // under which the store is to run, if the label or control has given one
 	served bool // this process has had a disk there
+	// unwritten is the label that control has given a disk which cannot be written.
+	unwritten disks.Label
+}
+
+// numberOf returns the number under which a disk is to run. Control knows a disk by its ID, so a read-only disk can give
+// back its files with an old number on its label.
+func (m placeMemory) numberOf(label disks.Label) int {
+	if label.ID != "" && label.ID == m.unwritten.ID {
+		return m.unwritten.Store
+	}
+	return label.Store
+}
+
+// relabel gives a disk another number, and perhaps a new ID. Only a new ID has to be written.
+func (m *placeMemory) relabel(folder string, label disks.Label, number int, newID bool) (err error) {
+	m.unwritten = disks.Label{}
+	if newID {
+		_, err = label.Replace(folder, number)
+	} else if _, err = label.Renumber(folder, number); err != nil && label.ID != "" {
+		m.unwritten, err = disks.Label{ID: label.ID, Store: number}, nil
+	}
+	return err
 }
 
 // life is a store from a start until its disk or its number changes. Control sees each life as a new process.
@@ -178,12 +200,11 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	defer stop()
 	peers := storeclient.New(storeclient.ForCopies(l.Env))
 	defer peers.Close()
-	renumber, relabel := disks.Unnumbered, held.label.Renumber
+	renumber, isClone := disks.Unnumbered, false
 	config := l.config(held.label, peers)
 	config.Renumber = func(number int, newID bool) {
-		if renumber = number; newID {
+		if renumber, isClone = number, newID; isClone {
 			l.Log.Warn("another disk has this disk's label, so this one takes a new ID and becomes a store of its own", "disk", held.label.ID, "number", number)
-			relabel = held.label.Replace
 		}
 		stop()
 	}
@@ -221,7 +242,7 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	s.Serve(ctx, data, users)
 	l.number = disks.Unnumbered
 	if renumber != disks.Unnumbered {
-		if _, err := relabel(l.Place.Folder, renumber); err != nil {
+		if err := l.relabel(l.Place.Folder, held.label, renumber, isClone); err != nil {
 			l.store.Store(nil)
 			return openError{fmt.Errorf("%s must be labelled as store-%d: %w", l.Place.Folder, renumber, err)}
 		}

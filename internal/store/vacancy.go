@@ -39,12 +39,12 @@ func (l *life) awaitDisk(ctx context.Context) (heldDisk, error) {
 		answered()
 		switch {
 		case err != nil && l.abandoned.Load():
-		case err == nil && held.label.Store == l.Node.Index:
+		case err == nil && l.numberOf(held.label) == l.Node.Index:
 			l.served = true
 			return held, nil
 		case err == nil:
 			_ = held.lock.Close() // only locked
-			err = l.startAs(held.label.Store)
+			err = l.startAs(l.numberOf(held.label))
 		case errors.Is(err, disks.ErrBlank):
 			err = l.considerBlank(ctx)
 		default:
@@ -172,5 +172,8 @@ func (l *life) setMissing(cause error) {
 		l.missing.Store(nil)
 	} else if last := l.missing.Swap(new(cause.Error())); last == nil || *last != cause.Error() {
 		l.Log.Error("the store has no disk. Mount it, or mount a new one and give `kestrel disk format "+l.Place.Folder+"`", "cause", cause)
+		if err := l.Place.NoteVacant(); err != nil {
+			l.Log.Warn("cannot note on this machine that the store has no disk", "error", err)
+		}
 	}
 }

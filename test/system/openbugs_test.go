@@ -19,8 +19,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 var openBugScripts = map[string]string{
 	"L9":  "leads/k2_lost_run_is_not_taken_back.py",
 	"L10": "operator5/replaced_control_machine_joins_beside_its_successor.py",
-	"L11": "disks/ok_to_stop_after_a_move.py",
-	"L12": "leads/restart_hides_a_destroyed_release.py",
 	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
 	"L14": "leads/go_algorithm_can_map_events_for_writing.py",
 	"W5":  "releases/stack_limit_changes_decisions.py",
@@ -32,7 +30,6 @@ var openBugScripts = map[string]string{
 	"T3":  "live/masked_board_makes_events_too_large.py",
 	"T4":  "live/spare_makes_a_short_restart_lose_events.py",
 	"T5":  "live/feeder_that_ends_cleanly_is_never_masked.py",
-	"T6":  "disks/ok_to_stop_the_reserve.py",
 	"T7":  "live/tcp_library_drops_events_after_a_restart_while_spilling.py",
 	"T8":  "live/k34_parking_overfills_a_small_buffer.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
@@ -44,7 +41,6 @@ var openBugScripts = map[string]string{
 	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
 	"H2":  "control/interrupted_refounding_never_ends.py",
 	"H4":  "releases/hung_helper_outlives_its_worker.py",
-	"H5":  "disks/added_disk_is_born_retired.py",
 	"H7":  "control/kept_results_fail_a_raw_export.py",
 }
 

@@ -85,7 +85,7 @@ func (ac *allClear) noteRisk(st *store) {
 	if ac.members.unused(st) {
 		return
 	}
-	if ac.withdraw(); !ac.fills.allClaimed() && !st.leftOut() && !slices.Contains(ac.head.Unswept, st.Node.Index) {
+	if ac.withdraw(); !ac.fills.allClaimed() && !st.leftOut() && !st.Emptied && !slices.Contains(ac.head.Unswept, st.Node.Index) {
 		ac.head.Unswept = append(ac.head.Unswept, st.Node.Index)
 	}
 }

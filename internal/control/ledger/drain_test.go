@@ -313,3 +313,17 @@ func TestARackWithBothCopiesAfterAMoveIsNotOKToStop(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainBesideADeadRackEndsWithTheAllClear(t *testing.T) {
+	r := oldRun(t)
+	r.keepCopies(3)
+	r.pass(time.Minute)
+	r.silence(2, 5)
+	r.pass(time.Minute)
+	r.wantAllClear(true, "on two racks")
+	r.drainNodes("store-1", time.Hour)
+	r.silence(1)
+	r.disks[1].restart()
+	r.pass(time.Minute)
+	r.wantAllClear(true, "after the reboot")
+}

@@ -55,19 +55,31 @@ func (vs *volumes) reviewHolding(v *volume, st *store) {
 	}
 }
 
-// dropNeedless takes the volumes out of the queue whose stores have all returned, with inventories that agree.
+// dropNeedless takes the volumes out of the queue whose stores have all returned, with inventories that agree. The other
+// volumes go on waiting only for the stores that are still expected.
 func (vs *volumes) dropNeedless() {
 	vs.due = slices.DeleteFunc(vs.due, func(v *volume) bool {
 		if v.waitsUntil.IsZero() {
 			return false
 		}
+		var ends []time.Time
+		listing, lacking := false, false
 		for index := range v.Holdings {
-			if st := vs.members.storeAt(index); !st.keepsCopies() || !st.inventoried {
-				return false
+			switch st := vs.members.storeAt(index); {
+			case st.mayBeBackSoon(vs.now, vs.archives):
+				ends = append(ends, st.awaitedUntil(vs.archives))
+			case !st.keepsCopies():
+				lacking = true
+			case !st.inventoried:
+				listing = true
 			}
 		}
-		v.isDue, v.waitsUntil = false, time.Time{}
-		return true
+		if len(ends) > 0 {
+			v.waitsUntil = slices.MinFunc(append(ends, v.waitsUntil), time.Time.Compare)
+		} else if !listing {
+			v.isDue, v.waitsUntil = lacking, time.Time{}
+		}
+		return !v.isDue
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // Forget takes farm nodes and stores that have left the site off the list of members. It forgets all of them or none.
 //
 // A farm node's record is deleted. A store's is only hidden, because pages and manifests may still name its number,
-// which must therefore never be given to a disk elsewhere.
+// which must therefore never be given to another disk. A new disk at its address is a new store.
 func (up *upkeep) Forget(who string, names []string, now time.Time) error {
 	up.now = now
 	chosen, err := up.members.named(names)
@@ -30,7 +30,7 @@ func (up *upkeep) Forget(who string, names []string, now time.Time) error {
 	}
 	for _, m := range chosen {
 		if m.store != nil {
-			m.Forgotten = true
+			m.setForgotten(true)
 			up.setDrain(m, model.Drain{})
 			continue
 		}
@@ -42,6 +42,8 @@ func (up *upkeep) Forget(who string, names []string, now time.Time) error {
 	up.recordDrains(who, "node forget", strings.Join(names, ", "))
 	return nil
 }
+
+func (r *memberRecord) setForgotten(forgotten bool) { r.Forgotten, r.Departed = forgotten, forgotten }
 
 func checkForget(m *member) error {
 	switch name := m.Node.Name(); {

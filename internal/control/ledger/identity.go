@@ -24,6 +24,7 @@ func (ms *members) list(nodes []site.Node, records []memberRecord) {
 		if r.Boot != 0 && r.RanAt == "" { // earlier versions did not record it
 			r.RanAt = r.Node.DataAddr()
 		}
+		r.Departed = r.Forgotten
 		byName[r.Node.Name()], stored = r, append(stored, r.Member)
 	}
 	var renumbered []*member
@@ -132,7 +133,7 @@ func (pr *presence) noteDisk(st *store, sync nodeapi.StoreSync) {
 // noteRan records the address from which a store's call has been accepted.
 func (pr *presence) noteRan(st *store) {
 	if st.Forgotten {
-		st.Forgotten = false
+		st.setForgotten(false)
 		pr.members.save(st.member)
 	}
 	address := st.Node.DataAddr()

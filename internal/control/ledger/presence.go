@@ -102,7 +102,8 @@ type standingChange struct {
 }
 
 func (pr *presence) changeStanding(m *member, c standingChange) {
-	m.WrittenOffAsDead, m.Forgotten = c.asDead, false
+	m.WrittenOffAsDead = c.asDead
+	m.setForgotten(false)
 	if m.Standing == c.to {
 		pr.members.save(m)
 		pr.history.record(c.who, "node "+string(c.to), c.detail)

@@ -72,3 +72,15 @@ func TestNewDisksOfLongDeadStoresCastNoDoubt(t *testing.T) {
 		t.Error("the store is not back in use")
 	}
 }
+
+func TestAnEmptiedStoreDoesNotMakeOneRacksLossWaitForAPerson(t *testing.T) {
+	r := newRig(t, 1)
+	r.stand("store-0", model.Retired)
+	r.writeOn(10*time.Second, 1, 3)
+	r.disks[0].silent = true
+	r.writeOn(10*time.Second, 1, 3)
+	r.disks[2].silent, r.disks[5].silent = true, true
+	r.elect()
+	r.writeOn(30*time.Second, 1, 3)
+	r.wantAllClear(true, "after the loss of rack 2")
+}

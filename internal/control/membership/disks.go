@@ -118,7 +118,7 @@ type Move struct {
 func (t Table) Follow(node site.Node) (moves []Move) {
 	m, displaced := t[node.Name()], t.ListedAt(node)
 	switch {
-	case m != nil && m.Node.SameAddress(node), m == nil && displaced == nil:
+	case m != nil && m.isAt(node), m == nil && displaced == nil:
 		return nil
 	case displaced == nil:
 		return []Move{{To: node}}

@@ -37,13 +37,13 @@ func List(entries []site.Node, stored []Member) []Listing {
 	}
 	for i, n := range entries {
 		noteNumber(n)
-		if m, ok := unmatched[n.Name()]; ok && (m.Node.SameAddress(n) || n.Role == site.Readout) {
+		if m, ok := unmatched[n.Name()]; ok && (m.isAt(n) || n.Role == site.Readout) {
 			match(i, m)
 		}
 	}
 	atAddress := map[string]Member{}
 	for _, m := range stored {
-		if _, ok := unmatched[m.Node.Name()]; ok && m.Node.Port != 0 {
+		if _, ok := unmatched[m.Node.Name()]; ok && m.Node.Port != 0 && !m.Departed {
 			atAddress[string(m.Node.Role)+m.Node.DataAddr()] = m
 		}
 	}

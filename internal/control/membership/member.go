@@ -37,7 +37,11 @@ type Member struct {
 	// MovedAt is the ledger's last commit before the store first called from RanAt. A clone of the disk that stayed at
 	// the earlier address knows of no later commit.
 	MovedAt mirrorwire.Position `json:"moved_at,omitzero"`
+	// Departed means that the ledger has the store on record as forgotten. It keeps its number, and gives up its address.
+	Departed bool `json:"-"`
 }
+
+func (m Member) isAt(node site.Node) bool { return !m.Departed && m.Node.SameAddress(node) }
 
 // Table has the members by name.
 type Table map[string]*Member
@@ -52,7 +56,7 @@ func (t Table) ListedAt(node site.Node) *Member {
 
 // ExpectedAt returns the member that should be running at a node's address, or nil.
 func (t Table) ExpectedAt(node site.Node) *Member {
-	if m := t[node.Name()]; m != nil && m.Node.SameAddress(node) {
+	if m := t[node.Name()]; m != nil && m.isAt(node) {
 		return m
 	}
 	return t.ListedAt(node)
@@ -68,7 +72,7 @@ func (t Table) at(node site.Node) (found *Member) {
 		return m
 	}
 	for _, m := range t {
-		if node.Port == 0 || !m.Node.SameAddress(node) {
+		if node.Port == 0 || !m.isAt(node) {
 			continue
 		}
 		if m.Listed {

@@ -32,6 +32,8 @@ type note struct {
 	Mounted bool `json:"mounted"`
 	// Device is the kernel's number for the place's file system, which holds until the machine restarts.
 	Device uint64 `json:"device"`
+	// Vacant means that the place has since been found without its disk. Another disk may have that device number by now.
+	Vacant bool `json:"vacant,omitempty"`
 	// Under is the mount point under which the place lay.
 	Under mountPoint `json:"under,omitzero"`
 }
@@ -172,6 +174,20 @@ func (p Place) Remember(label Label) error {
 	return save(p.note)
 }
 
+// NoteVacant notes that the place is without its disk, and so shares no file system's room, until Remember is called.
+func (p Place) NoteVacant() error {
+	last, _ := readNote(p.note)
+	if last.Address == "" || last.Vacant {
+		return nil
+	}
+	last.Vacant = true
+	text, err := json.Marshal(last)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(p.note, text, 0o640)
+}
+
 // Sharers counts the listed stores whose places are on this one's file system, itself included. It reads only notes,
 // since a look at another disk could hang.
 func (p Place) Sharers() int {
@@ -179,7 +195,7 @@ func (p Place) Sharers() int {
 	onDevice := map[string]bool{}
 	entries, _ := os.ReadDir(filepath.Dir(p.note)) // without notes the store counts as alone
 	for _, e := range entries {
-		if other, _ := readNote(filepath.Join(filepath.Dir(p.note), e.Name())); other.Device == own.Device {
+		if other, _ := readNote(filepath.Join(filepath.Dir(p.note), e.Name())); other.Device == own.Device && !other.Vacant {
 			onDevice[other.Address] = true
 		}
 	}
