@@ -20,13 +20,9 @@ var openBugScripts = map[string]string{
 	"L9":  "leads/k2_lost_run_is_not_taken_back.py",
 	"L10": "operator5/replaced_control_machine_joins_beside_its_successor.py",
 	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
-	"L14": "leads/go_algorithm_can_map_events_for_writing.py",
-	"W5":  "releases/stack_limit_changes_decisions.py",
-	"W6":  "releases/changed_model_decides_for_a_while.py",
 	"W7":  "live/slipped_start_boards_go_unmasked_in_two_steps.py",
 	"W8":  "leads/k4_masked_readouts_last_events_get_no_decision.py",
 	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
-	"T2":  "releases/slow_events_take_the_farm_out.py",
 	"T3":  "live/masked_board_makes_events_too_large.py",
 	"T4":  "live/spare_makes_a_short_restart_lose_events.py",
 	"T5":  "live/feeder_that_ends_cleanly_is_never_masked.py",
@@ -40,7 +36,6 @@ var openBugScripts = map[string]string{
 	"U6":  "movers/api_reply_overflows_its_description.py",
 	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
 	"H2":  "control/interrupted_refounding_never_ends.py",
-	"H4":  "releases/hung_helper_outlives_its_worker.py",
 	"H7":  "control/kept_results_fail_a_raw_export.py",
 }
 
