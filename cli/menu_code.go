@@ -3,6 +3,7 @@ package cli
 // A command chooses the code of a new menu once, when it reads the menu. Control then stores just that, or refuses.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,11 +56,12 @@ func comingEvents(runs []model.RunInfo, inForce string) (versions []string) {
 	return versions
 }
 
-// backlogOf picks the menu with which a run began, and those to which it has been moved. Number 0 means the newest run.
+// backlogOf picks the menu with which a run began, and those to which it has been moved. Number 0 means the current run.
 func backlogOf(number ids.Run) followedMenus {
 	return func(runs []model.RunInfo, _ string) (versions []string) {
-		for i, run := range runs {
-			if run.Number != number && (number != 0 || i < len(runs)-1) {
+		current, _ := model.CurrentRun(runs, func(r model.RunInfo) (bool, time.Time) { return r.Late, r.Start })
+		for _, run := range runs {
+			if run.Number != cmp.Or(number, current.Number) {
 				continue
 			}
 			versions = append(versions, run.Menu)

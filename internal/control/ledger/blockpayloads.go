@@ -52,6 +52,9 @@ func (gs *gates) rangeFor(at spot, rule conditions.Rule) (_ model.PayloadRange, 
 	if !rule.FallbackToDefault {
 		own.Hash = gs.lastGiven(at, rule.Name)
 	}
+	if gs.isUnusable(at, own.Hash) {
+		own.Hash, own.State, own.Cause, waits = "", model.FellBack, causeFullBuffer, true
+	}
 	return own, waits
 }
 

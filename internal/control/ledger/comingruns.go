@@ -49,7 +49,9 @@ func (gs *gates) checkPassedOver(chosen ids.Run) error {
 // runs that users start next. Numbers only rise, so the commands then go to the numbers that those runs will get.
 func (gs *gates) beginUnasked(record runRecord) *run {
 	f, next, named := gs.fills.get(record.Fill), gs.fills.nextNumber(), gs.spokenFor()
-	for slices.Contains(named, next+record.Unused) {
+	// Neither this run's number may be spoken for, nor those that take the places of the ones passed over.
+	inTheWay := func(number ids.Run) bool { return next+record.Unused <= number && number <= next+2*record.Unused }
+	for slices.ContainsFunc(named, inTheWay) {
 		record.Unused++
 	}
 	used := gs.usedFrom(f, record.First)
@@ -60,6 +62,9 @@ func (gs *gates) beginUnasked(record runRecord) *run {
 		gs.payloads.set(kept)
 	}
 	for i := range record.Unused {
+		if !slices.Contains(named, next+i) {
+			continue
+		}
 		gs.handOn(next+i, r.Number+1+i)
 		gs.history.record("ledger", "run renumbered", fmt.Sprintf("what was ordered for run %d now holds for run %d, since control has opened run %d", next+i, r.Number+1+i, r.Number))
 	}
@@ -84,12 +89,9 @@ func (gs *gates) usedFrom(f *fill, first uint64) (used []model.PayloadRange) {
 	return used
 }
 
-// handOn gives a coming run what was ordered for a number that no run can get any more. The run keeps any payloads of its own.
+// handOn gives a coming run what was ordered for a number that no run can get any more.
 func (gs *gates) handOn(from, to ids.Run) {
 	for _, name := range gs.payloads.table.Names() {
-		if len(gs.payloads.table.InRun(name, to)) > 0 {
-			continue
-		}
 		for _, r := range slices.Clone(gs.payloads.table.InRun(name, from)) {
 			r.Run = to
 			gs.payloads.set(r)

@@ -44,6 +44,8 @@ type gates struct {
 	// toFree and pressedTo belong to pressure.go.
 	toFree    int64
 	pressedTo blockKey
+	// unusable belongs to unusable.go.
+	unusable map[menuPayload]time.Time
 	// epoch rises whenever anything but the passing of time may have opened or shut a gate.
 	epoch uint64
 }

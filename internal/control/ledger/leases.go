@@ -173,6 +173,10 @@ func (ls *leases) refuses(request nodeapi.LeaseRequest, t *task, out *nodeapi.Ta
 		return false
 	}
 	ls.refused[t.menus[at]] = ls.now
+	if !ls.stillNeeds(t, t.menus[at]) {
+		t.menus = slices.Delete(slices.Clone(t.menus), at, at+1)
+		return true // its gate may have shut
+	}
 	runnable := slices.DeleteFunc(slices.Clone(t.menus), func(menu string) bool { return slices.Contains(request.Refused, menu) })
 	if out.Partial = len(runnable) > 0 && len(ls.listWitnesses(t.menus, out.Moves)) == 0; out.Partial {
 		out.OneNode = len(out.Crashes) > 0 && ls.oneWitness(runnable, out.Moves)
@@ -241,6 +245,7 @@ func (ls *leases) expire() {
 		}
 	}
 	ls.findLagging()
+	ls.gates.retryUnusable()
 	maps.DeleteFunc(ls.stalls, func(_ string, s stall) bool { return ls.now.Sub(s.at) > troubleMemory })
 	maps.DeleteFunc(ls.refused, func(_ string, at time.Time) bool { return ls.now.Sub(at) > troubleMemory })
 }
