@@ -4,7 +4,7 @@
 // or jets. A menu's lines then cut on the table's columns. To add one, call
 // [Register] from an init function of a program that runs cli.Main. The program
 // stores itself as a release when it first puts such a menu in force, and then
-// runs confined: it can open no file, so embed any model in it.
+// runs confined: it can open no file outside its release, so embed any model, or store it with the program.
 //
 // A decision must come out the same on every machine, years later. So an
 // algorithm must not use the clock, random numbers, map order or anything it
