@@ -40,6 +40,8 @@ func (l *leader) admit(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time
 		v = l.placeFarmNode(lg, node, now)
 	case site.Readout:
 		v = l.placeReadout(lg, beat, now)
+	case site.Control:
+		v = l.placeControlNode(lg, beat, now)
 	}
 	if v.stranger {
 		return v
@@ -70,6 +72,21 @@ func (l *leader) placeFarmNode(lg *ledger.Ledger, node site.Node, now time.Time)
 		return verdict{refused: true, stranger: true, renumber: &number}
 	}
 	return verdict{}
+}
+
+// placeControlNode finds out whether a control node has the name of one that runs elsewhere. The quorum decides which of
+// the two takes part, and that one is ready.
+func (l *leader) placeControlNode(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) verdict {
+	named, known := lg.Member(beat.Node.Name())
+	if !known || beat.Ready {
+		return verdict{}
+	}
+	last := l.roster.pulses([]ledger.Member{named})[0]
+	if !last.alive(now) || !last.Ready || last.Node.SameAddress(beat.Node) {
+		return verdict{}
+	}
+	return verdict{refused: true, stranger: true, misfit: rpc.ErrConflict.With("%s runs at %s, so the machine at %s takes no part under that name; "+
+		"stop the one that was replaced, and give every control node the same site file", beat.Node.Name(), last.Node.DataAddr(), beat.Node.DataAddr())}
 }
 
 // checkLayout compares a node's site file with the leader's. A farm node takes each run's cabling from the run.

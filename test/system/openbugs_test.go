@@ -18,7 +18,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
 	"L9":  "leads/k2_lost_run_is_not_taken_back.py",
-	"L10": "operator5/replaced_control_machine_joins_beside_its_successor.py",
 	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
 	"W7":  "live/slipped_start_boards_go_unmasked_in_two_steps.py",
 	"W8":  "leads/k4_masked_readouts_last_events_get_no_decision.py",
@@ -35,7 +34,6 @@ var openBugScripts = map[string]string{
 	"U4":  "control/recover_invents_lost_runs.py",
 	"U6":  "movers/api_reply_overflows_its_description.py",
 	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
-	"H2":  "control/interrupted_refounding_never_ends.py",
 	"H7":  "control/kept_results_fail_a_raw_export.py",
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // position is the end of a raft log. The zero position is a log under which no
@@ -43,6 +44,10 @@ type report struct {
 	Shrinking bool `json:"shrinking,omitempty"`
 	// InQuorum is as in [Member.InQuorum].
 	InQuorum bool `json:"in_quorum,omitempty"`
+	// Address is that of the member's peer port, as its own site file has it.
+	Address string `json:"address,omitempty"`
+	// SlowestSync is the longest that the member's disk has lately taken for a write, or 0 if that is not known.
+	SlowestSync time.Duration `json:"slowest_sync_ns,omitempty"`
 }
 
 // String is for logs.
@@ -66,6 +71,7 @@ const (
 	awaitAll      action = "waiting for a live quorum, or for all members to compare logs"
 	awaitLeader   action = "waiting for the members with newer logs to elect a leader"
 	awaitStores   action = "waiting for the other members, or for the stores to show that its log has every commit"
+	awaitSeat     action = "taking no part, since another machine runs as this member; stop the one that was replaced"
 	foundAfresh   action = "founded control afresh from its own log, with a majority of the members"
 	followFounder action = "took the log of the member that founds control afresh"
 	keepDisk      action = "keeping its disk, which is from another founding of control than the others have, until the stores " +

@@ -9,11 +9,12 @@ package quorum
 // copy that log before they vote, so an old disk never votes. journal/control-with-a-majority.md has the reasoning.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
 
-// termsSkipped is how far a new founding's terms begin above its founder's. Its logs thus compare as newer than any of the
+// termsSkipped is how far a new founding's terms begin above the latest that is known. Its logs thus compare as newer than any of the
 // founding before, even if old disks have forgotten some elections.
 const termsSkipped = 1 << 16
 
@@ -32,6 +33,12 @@ func (r report) mayFollow(founder report) bool {
 // logUnknown reports whether the member may have a log that is newer than any which the others can see.
 func (r report) logUnknown() bool { return r.State == silent || r.State == damaged }
 
+// latestTerm is the latest in which any member has voted. It need not be the founder's: members that were stopped just
+// after a refounding have its term, and still the log from before it.
+func latestTerm(reports []report) uint64 {
+	return slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Term, b.Term) }).Term
+}
+
 func firstIn(s state, reports []report) int {
 	return slices.IndexFunc(reports, func(r report) bool { return r.State == s })
 }
@@ -47,6 +54,7 @@ func founder(reports []report) int {
 		}
 	}
 	best, followers, divided, voters := reports[newest], 0, false, map[uint64]int{}
+	best.Term = latestTerm(reports)
 	for _, r := range reports {
 		if r.mayFollow(best) {
 			followers++

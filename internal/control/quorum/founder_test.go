@@ -14,6 +14,9 @@ func everyMix(check func(reports []report)) {
 		for _, log := range []position{{term, 9}, {term, 10}} {
 			choices = append(choices, report{State: waiting, Log: log, Term: term, Identity: id}, report{State: leaderless, Log: log, Term: term, Identity: id})
 		}
+		for _, log := range []position{{2, 9}, {2, 10}} { // it was stopped before its founding's first election
+			choices = append(choices, report{State: waiting, Log: log, Term: term, Identity: id}, report{State: leaderless, Log: log, Term: term, Identity: id})
+		}
 	}
 	for _, a := range choices {
 		for _, b := range choices {
@@ -35,7 +38,7 @@ func TestAMajorityAlwaysHasAWayOnAndOnlyFromTheNewestLog(t *testing.T) {
 			if r.State == leaderless {
 				voters[r.Identity]++
 			} else if r.State == waiting && decide(i, reports) == useOwnDisk {
-				if voters[founding(reports)]++; founding(reports) != newest.Identity {
+				if voters[founding(reports)]++; !slices.ContainsFunc(reports, func(o report) bool { return o.Identity == founding(reports) && o.Log == newest.Log }) {
 					t.Fatalf("%v: member %d takes up an earlier founding", reports, i)
 				}
 			}

@@ -28,14 +28,16 @@ func (m *Member) HandOver(ctx context.Context, to string) error {
 // stuckFor is how long a leader may be outside the quorum, and how long its heir then has to take over.
 const stuckFor = 2 * time.Second
 
-// giveWayIfStuck hands over while this member leads and cannot read its own database, if another can. Raft would not
+// giveWayIfUnfit hands over while this member leads and its disk hangs or crawls, if another's does not. Raft would not
 // notice: a disk that hangs in a write of the database stops every commit before the log, so the heartbeats go on.
-func (m *Member) giveWayIfStuck(ctx context.Context, server *etcdserver.EtcdServer) {
+func (m *Member) giveWayIfUnfit(ctx context.Context, server *etcdserver.EtcdServer) {
 	for since := time.Now(); pace.Sleep(ctx, watchPause); {
 		if !leads(server) {
 			since = time.Now()
 		} else if m.stuck(since) {
-			m.handOverToAny(ctx)
+			m.handOverToAny(ctx, "the database does not answer; the disk may hang", func(report) bool { return !m.InQuorum() })
+		} else if usual, _ := m.pulse.times(); usual >= slowSync {
+			m.handOverToAny(ctx, "the disk is slow", func(r report) bool { return r.SlowestSync > 0 && slowFactor*r.SlowestSync <= usual })
 		}
 	}
 }
@@ -47,12 +49,14 @@ func (m *Member) stuck(since time.Time) bool {
 	return min(time.Since(since), time.Since(m.provedAt)) > proofLife+stuckFor
 }
 
-func (m *Member) handOverToAny(ctx context.Context) {
+// handOverToAny hands over to the first member in the quorum that would do better.
+func (m *Member) handOverToAny(ctx context.Context, why string, better func(report) bool) {
 	for _, heir := range m.members {
 		try, cancel := context.WithTimeout(ctx, stuckFor)
-		done := heir != m.config.Node && m.ask(try, heir).InQuorum && !m.InQuorum() && m.HandOver(try, heir.Name()) == nil
+		r := m.ask(try, heir)
+		done := heir != m.config.Node && r.InQuorum && better(r) && m.HandOver(try, heir.Name()) == nil
 		if cancel(); done { // only now, since the log may be on the same disk
-			m.config.Log.Warn("gave way, since the database does not answer; the disk may hang", "to", heir.Name())
+			m.config.Log.Warn("gave way, since "+why, "to", heir.Name())
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -36,7 +37,7 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 		return nil, fmt.Errorf("peer port: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.report(d)) })
+	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(m.answer(d)) })
 	mux.HandleFunc("POST "+copyPath, m.serveCopy)
 	mux.HandleFunc("POST "+seedPath+"{member}", m.serveSeed)
 	mux.HandleFunc("POST "+doubtPath, func(http.ResponseWriter, *http.Request) { m.doubted.Ask() })
@@ -47,7 +48,11 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 	})
 	mux.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, func(w http.ResponseWriter, r *http.Request) { m.serveSnapshot(d, w, r) })
 	mux.HandleFunc("/", m.serveRaft)
+	seated := m.seated(mux)
 	server := &http.Server{
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, hangUpKey{}, conn.Close)
+		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if credentials.Peer(r.TLS).Role != credentials.Node {
 				http.Error(w, "this port is for control members", http.StatusForbidden)
@@ -57,7 +62,7 @@ func (m *Member) servePeers(d disk) (stop func(), err error) {
 				http.Error(w, "this is "+own+", and not "+meant, http.StatusMisdirectedRequest)
 				return
 			}
-			mux.ServeHTTP(w, r)
+			seated.ServeHTTP(w, r)
 		}),
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.config.Log.Handler(), slog.LevelWarn),
@@ -74,6 +79,17 @@ func (m *Member) tell(r report) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.before, m.server = r, nil
+}
+
+// answer is what other members are told. They would wait for this one to act on its report, so if it cannot act it tells
+// them to take it for silent.
+func (m *Member) answer(d disk) (r report) {
+	if !m.lacksRoom.Load() && !m.unseated() && (m.InQuorum() || !m.pulse.stopped()) {
+		r = m.report(d)
+	}
+	r.Address = m.config.Node.ExtraAddr()
+	_, r.SlowestSync = m.pulse.times()
+	return r
 }
 
 // report says what this member is doing. Without a leader its log does not grow, so the log's end can be read from the

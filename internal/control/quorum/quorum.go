@@ -15,6 +15,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,9 +59,10 @@ type Member struct {
 	config  Config
 	members []site.Node
 	client  *http.Client
-	// Tests replace these six fields.
+	// Tests replace these seven fields.
 	listen        func(addr string, config *tls.Config) (net.Listener, error)
 	freeBytes     func() int64 // on the member's disk
+	syncProbe     func(*os.File) error
 	shrinkAbove   int64
 	keepRevisions time.Duration
 	verifyEvery   time.Duration
@@ -69,6 +71,8 @@ type Member struct {
 	patience      time.Duration              // see awaitStale
 	founderSince  time.Time                  // see dueToRefound
 	invitation    atomic.Pointer[invitation] // while this member is a founder
+	seats         []seat                     // by member
+	pulse         pulse
 	databaseBytes atomic.Int64
 	lacksRoom     atomic.Bool  // it is waiting for room on its disk
 	shrinking     atomic.Bool  // it is defragmenting, or asking whether it may
@@ -91,6 +95,7 @@ func New(c Config) *Member {
 		config: c, members: c.Site.Of(site.Control), client: newPeerClient(c),
 		listen: link.ListenTLS, shrinkAbove: shrinkAboveBytes, keepRevisions: keepRevisions, patience: firstPatience,
 		doubted: pace.NewWakeUp(), verifyEvery: verifyEvery, refoundAfter: refoundAfter,
+		seats: make([]seat, len(c.Site.Of(site.Control))), syncProbe: (*os.File).Sync,
 		freeBytes: func() int64 {
 			if space, err := folders.Folder(c.Dir).Space(); err == nil && space.Bytes > 0 {
 				return space.FreeBytes
@@ -126,6 +131,13 @@ func (m *Member) run(ctx context.Context, lead func(context.Context, Store) erro
 		return err
 	}
 	defer stopServing()
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if len(m.members) > 1 {
+		probing.Go(func() { m.pulse.keepTaking(ctx, m.config.Dir, m.syncProbe) })
+	}
 	for {
 		m.awaitRoom(ctx, d)
 		if err := m.rejoin(ctx, d); err != nil || ctx.Err() != nil {
@@ -138,12 +150,12 @@ func (m *Member) run(ctx context.Context, lead func(context.Context, Store) erro
 }
 
 // runWhileFit runs the server until ctx ends, or the disk turns out to be full, damaged, or of another founding than the
-// quorum's, or control is to be founded afresh.
+// quorum's, or control is to be founded afresh, or another machine has this member's seat.
 // This process wrote the disk itself a moment ago, so any other restart of the server needs no rejoining.
 func (m *Member) runWhileFit(ctx context.Context, d disk, lead func(context.Context, Store) error) error {
 	for {
 		why := m.runServer(ctx, d, lead)
-		leaves := errors.Is(why, errNoRoom) || errors.Is(why, errRefound)
+		leaves := errors.Is(why, errNoRoom) || errors.Is(why, errRefound) || errors.Is(why, errNoSeat)
 		if !errors.Is(why, errRedial) && !errors.Is(why, errDamaged) && !leaves {
 			return why
 		}
@@ -171,9 +183,10 @@ func (m *Member) runServer(ctx context.Context, d disk, lead func(context.Contex
 	group.Go(func() error { m.compact(ctx, server); return nil })
 	group.Go(func() error { m.prove(ctx, server); return nil })
 	group.Go(func() error { m.doubtOften(ctx); return nil })
-	group.Go(func() error { m.giveWayIfStuck(ctx, server); return nil })
+	group.Go(func() error { m.giveWayIfUnfit(ctx, server); return nil })
 	group.Go(func() error { return m.awaitStale(ctx, server) })
 	group.Go(func() error { return m.awaitRefounding(ctx, d, server) })
+	group.Go(func() error { return m.keepSeat(ctx) })
 	group.Go(func() error { return m.keepRoom(ctx, d) })
 	group.Go(func() error { return m.awaitDamage(ctx, d, server) })
 	group.Go(func() error { return m.serve(ctx, server, lead) })

@@ -173,7 +173,9 @@ func (m *Member) tryRefounding(ctx context.Context, d disk, reports []report, la
 	case slices.ContainsFunc(reports, report.logUnknown) && (m.config.Vouched == nil || !m.config.Vouched(lastCommit())):
 		return awaitStores, false // if every log is known, there is no better one to wait for
 	default:
-		did, err = foundAfresh, m.refound(ctx, d, reports[self])
+		own := reports[self]
+		own.Term = latestTerm(reports)
+		did, err = foundAfresh, m.refound(ctx, d, own)
 	}
 	if m.founderSince = (time.Time{}); err != nil {
 		m.config.Log.Warn("could not found control afresh", "err", err)

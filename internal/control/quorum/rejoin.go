@@ -52,7 +52,10 @@ func (m *Member) rejoin(ctx context.Context, d disk) error {
 		if at >= 0 && own.Identity.differs(reports[at].Identity) && !m.quorumConfirmed(ctx) {
 			next = keepDisk
 		}
-		did, ready := m.tryRefounding(ctx, d, reports, lastCommit)
+		did, ready := awaitSeat, false
+		if !m.unseated() {
+			did, ready = m.tryRefounding(ctx, d, reports, lastCommit)
+		}
 		if next = cmp.Or(did, next); next != last {
 			m.config.Log.Info(string(next), "members", fmt.Sprint(reports))
 			last = next
@@ -99,7 +102,7 @@ func (m *Member) useOwnDisk(d disk, reports []report) error {
 	if err := id.fits(m.members); err != nil {
 		return err
 	}
-	term := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Term, b.Term) }).Term
+	term := latestTerm(reports)
 	m.tell(report{State: leaderless, Log: own.Log, Term: term, Identity: id, age: own.age})
 	if own.Log == (position{}) {
 		return d.found(*id, term)
@@ -129,7 +132,7 @@ func (m *Member) survey(ctx context.Context, spoiled ...site.Node) []report {
 	var all sync.WaitGroup
 	for i, member := range m.members {
 		all.Go(func() {
-			if reports[i] = m.ask(ctx, member); reports[i].State == led && !slices.Contains(spoiled, member) {
+			if reports[i] = m.ask(ctx, member); reports[i].State == led && !slices.Contains(spoiled, member) && !m.unseated() {
 				cancel()
 			}
 		})
@@ -138,23 +141,32 @@ func (m *Member) survey(ctx context.Context, spoiled ...site.Node) []report {
 	return reports
 }
 
+// ask returns a member's report. One that has a leader counts only while it proves that, since an etcd that hangs in a
+// write never forgets its leader.
 func (m *Member) ask(ctx context.Context, member site.Node) report {
 	if member == m.config.Node {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		return m.before
 	}
-	body, err := m.request(ctx, http.MethodGet, member, reportPath)
-	if err != nil {
-		return report{}
+	r, err := readReport(m.request(ctx, http.MethodGet, member, reportPath))
+	if err == nil || !errors.Is(ctx.Err(), context.Canceled) {
+		m.seats[member.Index].refusesUs.Store(errors.Is(err, errNoSeat))
 	}
-	defer func() { _ = body.Close() }()
-	var r report
-	if json.NewDecoder(io.LimitReader(body, 1<<10)).Decode(&r) != nil ||
-		!slices.Contains([]state{waiting, damaged, leaderless, led, inviting}, r.State) || r.State == led && r.Identity == nil {
+	if err != nil || !slices.Contains([]state{waiting, damaged, leaderless, led, inviting}, r.State) || r.State == led && (r.Identity == nil || !r.InQuorum) {
 		return report{}
 	}
 	return r
+}
+
+// readReport takes the outcome of a request for a report.
+func readReport(body io.ReadCloser, failure error) (r report, err error) {
+	if failure != nil {
+		return r, failure
+	}
+	defer func() { _ = body.Close() }()
+	err = json.NewDecoder(io.LimitReader(body, 1<<10)).Decode(&r)
+	return r, err
 }
 
 func (m *Member) copyFrom(ctx context.Context, donor site.Node, id identity, d disk) (at position, err error) {
@@ -191,18 +203,25 @@ func (w watched) Read(p []byte) (int, error) {
 }
 
 func (m *Member) request(ctx context.Context, method string, to site.Node, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+to.ExtraAddr()+path, nil)
+	return m.requestAt(ctx, method, to.Name(), to.ExtraAddr()+path, m.signature())
+}
+
+func (m *Member) requestAt(ctx context.Context, method, member, addrAndPath string, header http.Header) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+addrAndPath, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(addresseeHeader, to.Name())
+	request.Header = header
+	request.Header.Set(addresseeHeader, member)
 	response, err := m.client.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-		_ = response.Body.Close()
+		if _ = response.Body.Close(); response.StatusCode == http.StatusLocked {
+			return nil, errNoSeat
+		}
 		return nil, fmt.Errorf("%s: %q", response.Status, why)
 	}
 	return response.Body, nil
