@@ -59,9 +59,13 @@ func (y *Yield) add(before, after bool) {
 
 func (y Yield) change() int { return max(y.Lost-y.Gained, y.Gained-y.Lost) }
 
+// allStreams names the yield of all saved events.
+const allStreams = "all streams"
+
+// gross never puts a fall in all saved events down to noise, since a small sample must not excuse a ruinous move.
 func (y Yield) gross() bool {
 	return y.Kept+max(y.Lost, y.Gained) >= grossFactor*(y.Kept+min(y.Lost, y.Gained)) &&
-		float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained))
+		(y.Of == allStreams && y.Lost > y.Gained || float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained)))
 }
 
 // Shift is what a move of the backlog does to a sample.
@@ -97,7 +101,7 @@ func (s Shift) Gross() string {
 // Move judges a sample of a run's backlog under the menus that would decide it after the run's earlier moves, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
 func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Run, earlier ...model.Move) (_ Shift, err error) {
-	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: "all streams"}, Debug: Yield{Of: "debug"}}}
+	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}}}
 	for _, l := range to.Lines {
 		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
 	}

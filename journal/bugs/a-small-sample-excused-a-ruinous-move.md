@@ -1,0 +1,11 @@
+# A small sample excused a ruinous move (W11)
+
+**Found by** reading the limits of an earlier fix (K23). A move that rejected all of the nine events that its sample had saved needed no `--force`.
+
+**Cause.** A fall counted only beyond three standard deviations, which takes ten events.
+
+**Fix.** A fall of all saved events by half counts whatever the size of the sample.
+
+**Tests.** `TestASmallSampleDoesNotExcuseARuinousMove`.
+
+**Cost.** A mild move can need `--force` by chance if the sample has very few saved events. A sample with no saved event at all still passes: `TestOpenBugAMovePassesOnASampleThatSavesNothing`.
