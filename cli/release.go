@@ -178,7 +178,7 @@ func awaitFarm(cmd *cobra.Command, c *connection, m model.Menu) error {
 	if err != nil && !errors.Is(err, rpc.ErrNotFound) {
 		return err
 	}
-	if now := conditions.Base(after.Version); now != conditions.Base(before.Version) && now != conditions.Base(m.Version) {
+	if now := conditions.Base(after.Version); !after.Offered && now != conditions.Base(before.Version) && now != conditions.Base(m.Version) {
 		return fmt.Errorf("nothing was changed, because menu %s came into force while the farm was setting up %s; repeat the command if you still want it", after.Version, m.Version)
 	}
 	return nil

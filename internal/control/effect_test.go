@@ -55,7 +55,9 @@ func TestAMenuThatNobodyChoseReplacesNoneAndJudgesNoOutsideBoards(t *testing.T) 
 	for _, request := range []userapi.StartRun{{}, {External: true, DefaultMenu: true}, {External: true, Menu: offered}} {
 		c.want(start(request), rpc.ErrNotReady)
 	}
-	must(c.operator.SwitchMenu(ctx, offered))
+	if !must(c.reader.Menu(ctx, "")).Offered || must(c.operator.SwitchMenu(ctx, offered)).Offered {
+		t.Error("a waiting command could not tell an offer from a choice")
+	}
 	c.want(start(userapi.StartRun{External: true}), rpc.ErrNotReady)
 
 	must(c.operator.SwitchMenu(ctx, own))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site"
@@ -98,16 +100,30 @@ func writeMissing(ctx context.Context, stores *storeclient.Client, sealed Local,
 	}
 	writers, writing := errgroup.WithContext(ctx)
 	writers.SetLimit(piecesAtOnce)
+	var underWay sync.WaitGroup
+	anchor := AnchorID(sealed.Hash())
 	unread := eachSegment(writing, sealed, func(id segment.ID, data []byte) {
 		if missing[id] {
+			if id == anchor { // a store may read all the rest before it takes this
+				underWay.Wait()
+			}
+			underWay.Add(1)
 			missing[id], sent = false, sent+int64(len(data))
 			writers.Go(func() error {
-				_, _, err := stores.Put(writing, id.Kind, id.Name, func(add func(*parcel.Parcel) error) error { return add(asParcel(data)) })
+				defer underWay.Done()
+				var check time.Duration
+				if sealed.IsPayload() && id == anchor {
+					check = checkWait(sealed.Contents)
+				}
+				_, _, err := stores.PutChecked(writing, id.Kind, id.Name, check, func(add func(*parcel.Parcel) error) error { return add(asParcel(data)) })
 				return err
 			})
 		}
 	})
 	if err := writers.Wait(); err != nil && ctx.Err() == nil {
+		if errors.Is(err, storewire.Full) && sealed.IsPayload() {
+			err = fmt.Errorf("%w (once releases and payloads fill a quarter of a disk, only an operator may store more there)", err)
+		}
 		return sent, rpc.ErrNotReady.With("the stores did not take %s: %v", sealed.Hash().Label(), err)
 	}
 	return sent, unread

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -49,11 +50,44 @@ func CheckPayloadSegment(ctx context.Context, id segment.ID, records []byte, cli
 		return fmt.Errorf("the stores have %v with other bytes", id)
 	}
 	for _, encoded := range copies[toIndex.segment()] {
-		if hash, isPayload := payloadOfIndex(encoded); isPayload && referenceTo(encoded) == toIndex && AnchorID(hash) == id {
-			return nil
+		if x, isPayload := payloadIndex(encoded); isPayload && referenceTo(encoded) == toIndex && AnchorID(x.contents.Hash()) == id {
+			return checkPieces(ctx, x, data, client)
 		}
 	}
 	return fmt.Errorf("no store shows the index of a payload whose anchor is %v", id)
+}
+
+// checkWait is how long a store gets to read a whole payload from the others.
+func checkWait(contents release.Contents) time.Duration {
+	const leastBytesPerSecond = 4 << 20
+	return 2*askWait + time.Duration(TotalBytes(contents)/leastBytesPerSecond)*time.Second
+}
+
+// checkPieces fails unless an index's pieces make up its payload, and anchor is just what Put would write for that.
+func checkPieces(ctx context.Context, x index, anchor []byte, client *storeclient.Client) error {
+	if TotalBytes(x.contents) > conditions.MaxPayloadBytes {
+		return errors.New("the payload is too large")
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkWait(x.contents))
+	defer cancel()
+	origin, left := storesOrigin{stores: client, requestBytes: maxPieceBytes, patience: userPatience}, x.pieces
+	var piece bytes.Reader
+	pieces := readerFunc(func(p []byte) (int, error) {
+		for ; piece.Len() == 0 && len(left) > 0; left = left[1:] {
+			data, err := origin.read(ctx, left[0].segment())
+			if err != nil {
+				return 0, err
+			}
+			piece.Reset(data)
+		}
+		return piece.Read(p)
+	})
+	var last []byte
+	payload := Local{x.contents, func(release.File) (io.ReadCloser, error) { return io.NopCloser(pieces), nil }}
+	if err := eachSegment(ctx, payload, func(_ segment.ID, data []byte) { last = data }); err != nil || !bytes.Equal(last, anchor) {
+		return errors.Join(fmt.Errorf("the stored pieces do not make up %s", payload.Hash().Label()), err)
+	}
+	return nil
 }
 
 // dataOf returns the data in a segment's records, which must be just those that Put would send.
@@ -74,13 +108,12 @@ func dataOf(id segment.ID, records []byte) (data []byte, _ error) {
 	return data, err
 }
 
-// payloadOfIndex returns the hash of the payload that an index describes, if it describes one.
-func payloadOfIndex(encoded []byte) (hash release.Hash, isPayload bool) {
+// payloadIndex decodes an index, if it describes a payload.
+func payloadIndex(encoded []byte) (_ index, isPayload bool) {
 	lines := bytes.TrimSuffix(encoded, []byte("\n"))
 	sum, _, _ := bytes.Cut(lines[bytes.LastIndexByte(lines, '\n')+1:], []byte(" ")) // the last line lists the only file
-	hash = release.OfPayload(string(sum))
-	_, err := decodeIndex(encoded, hash)
-	return hash, err == nil
+	x, err := decodeIndex(encoded, release.OfPayload(string(sum)))
+	return x, err == nil
 }
 
 // readEverywhere returns the data of each intact copy of the segments, from those stores that answer in time.

@@ -160,14 +160,15 @@ func (a *appender) sync(now time.Time) error {
 
 // put takes a whole segment, and keeps it only if its end mark comes.
 func (c *session) put(ctx context.Context, request storewire.Request) error {
-	if c.syncState.Retired() {
+	trusted := c.isNode || c.user().CanOperate()
+	if c.syncState.Retired() || !trusted && !c.files.RoomForCalibrators() {
 		return c.refuse(segfiles.ErrFull)
 	}
 	open, err := c.files.Create(request.Segment.Kind, request.Segment.Name, segfiles.Whole)
 	if err != nil {
 		return c.refuse(err)
 	}
-	if c.isNode || c.user().CanOperate() {
+	if trusted {
 		err = c.receiveWhole(ctx, open, c.socket)
 	} else {
 		err = c.receivePayload(ctx, open)

@@ -27,8 +27,13 @@ const (
 // calls write again, which must then add the same parcels. add has copied its parcel by the time it returns. An error
 // from write itself is returned at once.
 func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
+	return c.PutChecked(ctx, kind, name, 0, write)
+}
+
+// PutChecked is Put for a segment that a store may spend that long checking before it seals it.
+func (c *Client) PutChecked(ctx context.Context, kind segment.Kind, name uint64, check time.Duration, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
 	for attempt := 1; ; attempt++ {
-		p := put{client: c, id: segment.ID{Kind: kind, Name: name}}
+		p := put{client: c, check: check, id: segment.ID{Kind: kind, Name: name}}
 		err := p.run(ctx, time.Duration(attempt)*putOpenTimeout, write)
 		switch {
 		case err == nil:
@@ -48,6 +53,7 @@ func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 type put struct {
 	client  *Client
 	id      segment.ID
+	check   time.Duration
 	stores  []*conn
 	batch   []byte
 	failure error // of the stores, as opposed to the caller's
@@ -71,7 +77,7 @@ func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add
 	p.batch = segment.AppendEnd(p.batch)
 	p.flush()
 	p.each(func(store *conn) error {
-		store.allow(sealTimeout)
+		store.allow(sealTimeout + p.check)
 		reply, err := store.Reply()
 		if err == nil && p.id.Bytes != 0 && p.id.Bytes != reply.Bytes {
 			err = fmt.Errorf("sealed %d bytes, and the other store %d", reply.Bytes, p.id.Bytes)

@@ -14,4 +14,4 @@ A client with a calibrator's credentials wrote a segment under the name of a rel
 
 **What was dropped.** Refusing only to replace a file leaves a store that has no copy, where a false one would count for the real one. Having the store hash the whole payload would not fit in a write's 10 s at 1 GiB.
 
-**What remains.** A calibrator can still write a false index and anchor for a *payload* that no answering store has. It is in the known issues.
+**What remained.** A calibrator could still [forge a payload](calibrator-could-forge-a-payload.md) that no answering store had.

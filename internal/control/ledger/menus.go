@@ -33,7 +33,7 @@ func (me *menus) add(menu model.Menu) {
 func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu {
 	me.now = now
 	if me.get(menu.Version).Version == "" && me.answers.announce(commitlog.NoRun) == nil {
-		menu.Added, menu.AddedBy, menu.InForce = now.UTC(), who, false
+		menu.Added, menu.AddedBy, menu.InForce, menu.Offered = now.UTC(), who, false, false
 		me.dirty[numberedKey(menuPrefix, uint64(len(me.list)))] = menu
 		me.add(menu)
 		me.history.record(who, "menu put", menu.Name+" "+menu.Version)
@@ -48,6 +48,7 @@ func (me *menus) get(version string) model.Menu {
 	for _, menu := range slices.Backward(me.list) {
 		if menu.Version == base {
 			menu.Version, menu.InForce = version, version == me.head.Menu
+			menu.Offered = menu.InForce && me.head.MenuOffered
 			return menu
 		}
 	}
@@ -91,6 +92,7 @@ func (me *menus) Menus() []model.Menu {
 	list := slices.Clone(me.list)
 	for i := range list {
 		list[i].Text, list[i].InForce = nil, list[i].Version == conditions.Base(me.head.Menu)
+		list[i].Offered = list[i].InForce && me.head.MenuOffered
 	}
 	return list
 }

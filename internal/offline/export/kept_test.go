@@ -18,7 +18,7 @@ func TestTheSelectedEventsOfKeptResultsAreExportedOnce(t *testing.T) {
 	c.CloseWithDeadTime(t, 1)
 	b := c.Block(1)
 	middle := (b.First + b.End) / 2
-	for _, kept := range []ids.Range{{First: middle, End: b.End - 20}, {First: middle + 20, End: b.End}} {
+	for _, kept := range []ids.Range{{First: middle + 40, End: b.End - 40}, {First: middle, End: b.End - 20}, {First: middle + 20, End: b.End}} {
 		source := c.Put(t, segment.Result, run.Blocks[1].Parcel)
 		source.Lost = map[ids.Fill]ids.Set{b.Fill: ids.Of(kept).Missing(b.Range())}
 		b.Kept = append(b.Kept, source)

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/model"
@@ -47,7 +50,40 @@ func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *a
 	if c.Block.Run != c.Block.Fill.FirstRun() {
 		front.Header.InRun = &raw.InRun{Run: c.Block.Run, Block: c.Block.Block, OffsetNs: e.offsetNs}
 	}
-	return want.Len(), e.writer.Put(ctx, filepath.Base(path), func(w io.Writer) error { return raw.Write(w, front, e.Reader.Scan(ctx, c, want)) })
+	return want.Len(), e.writer.Put(ctx, filepath.Base(path), func(w io.Writer) error { return raw.Write(w, front, e.inOrder(ctx, c, want)) })
+}
+
+// sortedAtOnce is how many events inOrder holds in memory.
+const sortedAtOnce = 128
+
+// inOrder gives events in the order of their IDs. Only a closed block's archive has them so, since builders' slices interleave.
+func (e *exporter) inOrder(ctx context.Context, c *archive.Contents, want ids.Set) parcel.Events {
+	if c.Block.State != model.Open {
+		return e.Reader.Scan(ctx, c, want)
+	}
+	return func(give func(parcel.Stored) error) error {
+		for left := want.Clone(); len(left) > 0; {
+			var next ids.Set
+			for n := 0; n < sortedAtOnce && len(left) > 0; n++ {
+				next.Add(ids.One(left[0].First))
+				left.Remove(ids.One(left[0].First))
+			}
+			events := map[uint64][]byte{}
+			err := e.Reader.Scan(ctx, c, next)(func(stored parcel.Stored) error {
+				events[stored.ID] = slices.Clone(stored.Data)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+			for _, id := range slices.Sorted(maps.Keys(events)) {
+				if err := give(parcel.Stored{ID: id, Data: events[id]}); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
 }
 
 func (e *exporter) header(s archive.Summary) raw.Header {

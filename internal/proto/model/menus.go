@@ -20,6 +20,8 @@ type Menu struct {
 	Added   time.Time `json:"added"`
 	AddedBy string    `json:"added_by"`
 	InForce bool      `json:"in_force"`
+	// Offered means that it is in force only as a new site's default, and that nobody has chosen it. It is never stored.
+	Offered bool `json:"offered,omitempty"`
 	// Algorithms has the version of each that the menu uses. Menus that the first three releases stored lack it.
 	Algorithms map[string]int `json:"algorithms,omitempty"`
 	// Releases has the hashes of the releases whose algorithms the menu uses, with that of stage one first.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -120,6 +121,14 @@ func TestFailuresThatSpoilASeparateWorkerCostNoOtherEvent(t *testing.T) {
 	if err != nil || got[1].Reason != parcel.Saved || got[11].Reason != parcel.Debug || got[12].Reason != parcel.Saved {
 		t.Errorf("got %+v and %v", got, err)
 	}
+}
+
+func TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent(t *testing.T) {
+	r := newRig(t)
+	m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY)`)
+	got, err := r.replayRare(m, 13)
+	must(t, err)
+	openbug.Expect(t, got[12].Reason != parcel.Saved, "W5: in a storm of failures, a spoiled worker sends a sound event to debug")
 }
 
 func TestAWorkerThatKeepsFailingIsReplaced(t *testing.T) {

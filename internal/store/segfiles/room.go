@@ -1,6 +1,7 @@
 package segfiles
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"sync"
@@ -28,6 +29,7 @@ type room struct {
 	mu sync.Mutex
 	Buffer
 	archived int64 // bytes of results and archives
+	released int64 // bytes of releases and payloads, as RoomForCalibrators counts them
 	beside   int64 // bytes of the buffer segments that lie beside the buffer
 	// repairShare is the room that repair may need beside the buffer, as a share of the buffer.
 	repairShare float64
@@ -55,6 +57,9 @@ func (r *room) add(bytes int64) {
 func (r *room) count(kind segment.Kind, beside bool, bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if kind == segment.Release {
+		r.released += bytes + int64(cmp.Compare(bytes, 0))*releaseSegmentCost
+	}
 	switch {
 	case beside:
 		r.beside += bytes
@@ -135,6 +140,21 @@ func (s *Files) Spare() int64 {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	return s.room.spare()
+}
+
+// releaseSegmentCost is added to each segment of a release or a payload, so that their number is bounded too.
+const releaseSegmentCost = 16 << 10
+
+// RoomForCalibrators reports whether a calibrator may store more. Payloads are never deleted, so they must leave three quarters
+// of the disk for events. They may use half of the reserve, since a full buffer may be waiting for one.
+func (s *Files) RoomForCalibrators() bool {
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.space.Bytes == 0 { // it cannot be measured
+		return r.released < r.Limit/4
+	}
+	return r.space.FreeBytes > DiskReserveBytes/2 && r.released < r.space.Bytes/int64(max(r.stores, 1))/4
 }
 
 // Room is what the ledger is told.
