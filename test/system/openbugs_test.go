@@ -34,7 +34,6 @@ var openBugScripts = map[string]string{
 	"U4":  "control/recover_invents_lost_runs.py",
 	"U6":  "movers/api_reply_overflows_its_description.py",
 	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
-	"H7":  "control/kept_results_fail_a_raw_export.py",
 }
 
 // These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.
