@@ -193,7 +193,7 @@ func (pr *presence) greet(st *store, boot uint64, tied bool) error {
 		unproven := st.Boot != boot && !empty && !pr.allClear.dispensable(st)
 		pr.noteBoot(st, boot, empty)
 		pr.endSession(st)
-		st.session = session{begun: true, unproven: unproven, began: pr.next(), toDelete: map[segment.ID]uint64{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
+		st.session = session{begun: true, unproven: unproven, began: pr.next(), toDelete: map[segment.ID]deleteOrder{}, unknown: map[segment.ID]bool{}, damaged: map[segment.ID]bool{}}
 		pr.members.askInventory(st)
 	}
 	if takenBack {

@@ -138,3 +138,47 @@ func TestScrubbedEventsOutliveTheTwoStoresOfTheirNewArchive(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatKeepsSpoilingFilesDoesNotStopTheOthersDeletions(t *testing.T) {
+	r := newRig(t, 2)
+	spent := r.park(span(0, 10), 1, 2)
+	var others []segment.ID
+	for i := range uint64(20) {
+		others = append(others, r.park(span(10+i, 11+i), 3, 4))
+	}
+	r.pass(time.Second)
+	r.doTask(1, 2)
+	for _, id := range others {
+		r.disks[3].files[id].rotten, r.disks[3].files[id].damaged = true, true
+		r.pass(TickPeriod)
+	}
+	r.wantOn(spent)
+}
+
+func TestDamageWithdrawsTheOrdersThatHaveBeenWaiting(t *testing.T) {
+	r := newRig(t, 2)
+	spent := r.park(span(0, 10), 0, 1)
+	r.pass(time.Second)
+	result := r.doTask(3, 4)
+	slow := r.disks[0]
+	slow.silent = true // it calls below, and deletes nothing
+	ordered := func() bool {
+		orders := r.call(slow)
+		named := slices.Contains(orders.Delete, spent)
+		orders.Delete = nil
+		r.obey(slow, orders)
+		return named
+	}
+	for range 5 * time.Second / TickPeriod {
+		r.pass(TickPeriod)
+		ordered()
+	}
+	if !ordered() {
+		t.Fatal("the input is not to be deleted")
+	}
+	r.disks[3].files[result].rotten, r.disks[3].files[result].damaged = true, true
+	r.pass(TickPeriod)
+	if ordered() {
+		t.Error("the order stands")
+	}
+}

@@ -100,7 +100,7 @@ func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
 		if c.damaged = damaged; !damaged && s.Salvage != nil {
 			sg.setSalvage(s, nil)
 		} else if damaged && !isNew {
-			sg.members.withdrawDeletions()
+			sg.members.withdrawForDamage(s)
 		}
 		sg.save(s)
 		sg.repairQueue.review(s)

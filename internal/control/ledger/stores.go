@@ -66,10 +66,10 @@ type session struct {
 	asked          time.Time // when the round was asked for
 	unsealable     bool      // its disk refuses writes, so that it cannot finish that round
 
-	damaged  map[segment.ID]bool   // damaged segments with no record that the store has already reported
-	unknown  map[segment.ID]bool   // segments whose contents the store has yet to describe
-	toDelete map[segment.ID]uint64 // to be deleted once this commit is safe, and not yet confirmed
-	deletes  []segment.ID          // the keys of toDelete in order, and some that have left it
+	damaged  map[segment.ID]bool        // damaged segments with no record that the store has already reported
+	unknown  map[segment.ID]bool        // segments whose contents the store has yet to describe
+	toDelete map[segment.ID]deleteOrder // not yet confirmed
+	deletes  []segment.ID               // the keys of toDelete in order, and some that have left it
 	// toSetAside is those of toDelete whose files are only to be renamed.
 	toSetAside map[segment.ID]bool
 	copying    []*seg
@@ -80,6 +80,11 @@ type session struct {
 	endedPages []uint64            // pages whose lists it has yet to be told to forget
 
 	doomedBytes int64 // of the buffer segments in toDelete
+}
+
+type deleteOrder struct {
+	after uint64    // the commit that must be safe first
+	made  time.Time // when the store had last been heard
 }
 
 // newStore counts a store as live at first, so that a new leader repairs nothing
@@ -109,7 +114,7 @@ func (st *store) isToDelete(id segment.ID) bool {
 
 func (st *store) orderDelete(id segment.ID, after uint64) {
 	if st.begun && !st.isToDelete(id) { // before a session has begun, the inventory will list the segment again
-		st.toDelete[id] = after
+		st.toDelete[id] = deleteOrder{after, st.heard}
 		st.deletes = append(st.deletes, id)
 		if id.Kind == segment.Buffer {
 			st.doomedBytes += id.Bytes
@@ -138,7 +143,7 @@ func (st *store) nextDeletes(safe uint64) []segment.ID {
 		if len(next) == nodeapi.MaxOffers {
 			break
 		}
-		if after, ordered := st.toDelete[id]; ordered && after <= safe {
+		if order, ordered := st.toDelete[id]; ordered && order.after <= safe {
 			next = append(next, id)
 		}
 	}

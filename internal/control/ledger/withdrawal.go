@@ -7,6 +7,7 @@ package ledger
 import (
 	"math"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
 )
@@ -17,9 +18,28 @@ const withdrawn = math.MaxUint64
 // withdrawDeletions withdraws all open orders, since they are few and do not say on which copies they rest. The stores
 // offer the files again that they still have, and each then needs a new proof.
 func (ms *members) withdrawDeletions() {
+	ms.withdrawWhere(func(segment.ID, deleteOrder) bool { return true })
+}
+
+// routineDeletion is the time within which a store normally carries out an order.
+const routineDeletion = 2 * time.Second
+
+// withdrawForDamage follows damage to one copy of a segment. A bad disk can report that many times a second, and no store
+// would delete anything if each report withdrew every order. So while the segment has a sound copy, from which repair mends
+// it, the newest orders for other files stand.
+func (ms *members) withdrawForDamage(s *seg) {
+	mendable := slices.ContainsFunc(s.copies, replica.counts)
+	ms.withdrawWhere(func(id segment.ID, order deleteOrder) bool {
+		return !mendable || id == s.id || ms.now.Sub(order.made) > routineDeletion
+	})
+}
+
+func (ms *members) withdrawWhere(inDoubt func(segment.ID, deleteOrder) bool) {
 	for _, st := range ms.stores {
-		for id := range st.toDelete {
-			st.toDelete[id] = withdrawn
+		for id, order := range st.toDelete {
+			if inDoubt(id, order) {
+				st.toDelete[id] = deleteOrder{after: withdrawn}
+			}
 		}
 	}
 }
@@ -29,8 +49,8 @@ func (ms *members) withdrawDeletions() {
 // is not about to be deleted.
 func (st *store) endWithdrawn() {
 	before := len(st.toDelete)
-	for id, after := range st.toDelete {
-		if after == withdrawn {
+	for id, order := range st.toDelete {
+		if order.after == withdrawn {
 			st.confirmDelete(id)
 			st.askAbout(id)
 		}

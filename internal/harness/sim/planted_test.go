@@ -87,7 +87,7 @@ var plantedBugs = []plantedBug{
 	{"a segment that is in no record is deleted", "control/ledger/deletion.go", "id := o.Segment\n", "id := o.Segment\n\to.Parts, o.Described = nil, true\n"},
 	{"a stale ledger goes on", "control/ledger/mirrors.go", "&& !mr.staleCheck.knowsOf(word) {", "&& mr.commits.New && !mr.staleCheck.knowsOf(word) {"},
 	{"a decision is told before it is mirrored", "control/ledger/answers.go", "return needed <= an.commits.Safe().Seq,", "return true,"},
-	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "ordered && after <= safe", "ordered && after+safe >= 0"},
+	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "ordered && order.after <= safe", "ordered && order.after+safe >= 0"},
 	{"a continued mirror lacks the last leader's commits", "mirror/recent.go", "range r.commits[r.find(from)+1:] {", "range r.commits[max(r.find(from), len(r.commits)-1):] {"},
 	{"one mirror is enough", "control/ledger/members.go", "min(ms.racksWithout(nil), 2)", "1"},
 	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if !s.onTwoRacks(replica.lasting) {", "if len(s.copies) == 0 {"},
