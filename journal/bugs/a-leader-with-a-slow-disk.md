@@ -9,3 +9,5 @@
 **Test.** `TestALeaderWithASlowDiskGivesWay`. It sets the measured times, and does not slow a real disk.
 
 **Cost.** A change of leader, 5 to 10 s after the disk has become slow.
+
+**A regression.** The tester of the stores drained one member beside a slow one, and the two traded the office without end. A slow member now tries its heirs in turn, and rests for 10 s after a handover, and twice as long after each further one. Only that tester's script on real processes shows this.

@@ -269,7 +269,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	if found.commits.New && !tied {
 		blank = nil // the stores of a site that has only just begun are blank too
 	}
-	mayLack, back := len(missing)+len(blank) > 0, r.goesBack(found)
+	back := r.goesBack(found)
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)
@@ -302,12 +302,15 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	found.history.record(r.who, recoverAction, fmt.Sprintf("from %s, at commit %d; %s", source, found.commits.At.Seq, r.commits.Stale))
 	found.recovery.passKnownRuns(r.known, newest.Run)
 	for _, st := range found.members.stores {
-		if _, heard := reports[st.Node.Index]; !heard && mayLack {
+		if _, heard := reports[st.Node.Index]; !heard && len(missing) > 0 {
 			found.recovery.goOnWithout(st.Node.Name())
 		}
 	}
-	found.recovery.goOnAfter(newest, tied, len(later) > 0 || mayLack || back != nil, forgotten)
-	if mayLack {
+	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
+	// Blank stores give nothing up, so their real disks make the ledger stale again if they return with later commits.
+	// A caller that numbers the runs knows which it has used, and a skip would put all its further numbers out of reach.
+	callerNumbers := slices.ContainsFunc(found.fills.runs, func(r *run) bool { return r.Unused > 0 })
+	if len(missing) > 0 || len(blank) > 0 && !callerNumbers {
 		found.recovery.skipUnknownRuns()
 	}
 	puts, deletes := found.Changes()

@@ -48,14 +48,32 @@ func TestARecoveryOnTwoEmptyRacksSkipsNumbersAndSaysWhy(t *testing.T) {
 	r.disks[2].silent, r.disks[5].silent = true, true
 	forgotten := r.start("two").Number.FirstRun()
 	r.pass(time.Second)
+	bringBack := r.mirrorsNow()
 	for _, d := range r.disks {
 		if d.restart(); d.node.Rack != 2 {
 			d.wipe()
 		}
 	}
 	r.restore(nil)
-	if state, err := r.tryRecover(userapi.Recover{}); !state.Done || state.NextRun <= forgotten || !r.commits.Lossy {
+	if state, err := r.tryRecover(userapi.Recover{}); !state.Done || state.NextRun <= forgotten || r.commits.Lossy {
 		t.Errorf("the recovery gives %+v, %v", state, err)
 	}
 	r.wantInHistory(recoverAction, "store-0 store-1 store-3 store-4")
+	bringBack()
+	if r.pass(time.Second); r.Stale() == "" {
+		t.Error("the real disks return with later commits, and nobody notices")
+	}
+}
+
+func TestARecoveryOnEmptyDisksLeavesACallerItsRunNumbers(t *testing.T) {
+	r, _ := archived(t)
+	_, err := r.StartRun("op", userapi.StartRun{Token: "two", Menu: "v1", Rate: blockIDs, Block: time.Second, Number: 400000}, nil, r.clock)
+	r.must(err)
+	r.pass(time.Second)
+	r.disks[0].wipe()
+	r.disks[1].wipe()
+	r.restore(nil)
+	if r.recover(); r.fills.nextNumber() != 400001 {
+		t.Errorf("the next run is number %d", r.fills.nextNumber())
+	}
 }
