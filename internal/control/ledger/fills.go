@@ -25,6 +25,9 @@ func (fs *fills) add(record fillRecord) *fill {
 		fillRecord: record, start: record.StartOn(fs.now), lateHeard: fs.now, evidence: beamEvidence{since: fs.now, clock: model.HeardClock{Dated: fs.now}},
 		blocks: map[uint64]*block{}, reach: map[uint64]uint64{}, open: map[uint64]*work{},
 	}
+	if !f.Ended {
+		f.startedBy = fs.now
+	}
 	fs.list = append(fs.list, f)
 	fs.addRun(runRecord{Number: f.Number.FirstRun(), Fill: f.Number, Menu: f.Menu, origin: f.origin})
 	return f

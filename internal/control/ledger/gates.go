@@ -113,35 +113,10 @@ func (gs *gates) menusIn(f *fill, number uint64, unforeseen []string) []string {
 	return unforeseen
 }
 
-// waitClock is what the gates last saw of a fill's times.
-type waitClock struct {
-	seenStart time.Time
-	// seenEnded is when this leader first knew that the fill had ended. No block can have ended later, even if the wall
-	// clock has been set back since the fill began.
-	seenEnded time.Time
-}
-
-// followClocks has the gates looked at afresh if the time from which some blocks wait has moved.
-func (gs *gates) followClocks() {
-	for _, f := range gs.fills.list {
-		if len(gs.menus.rules) == 0 || f.start.Sub(f.seenStart).Abs() < time.Second && f.Ended != f.seenEnded.IsZero() {
-			continue
-		}
-		if f.waitClock = (waitClock{seenStart: f.start}); f.Ended {
-			f.seenEnded = gs.now
-		}
-		gs.changed()
-	}
-}
-
 // waitingRange describes a block's wait for a payload.
 func (f *fill) waitingRange(number uint64, rule conditions.Rule) model.PayloadRange {
 	run, block := f.place(number)
-	waiting := model.PayloadRange{Name: rule.Name, Run: run, Blocks: ids.One(block), State: model.Waiting}
-	waiting.Since = f.start.Add(time.Duration(f.marked(number)+1) * f.Block)
-	if !f.seenEnded.IsZero() && f.seenEnded.Before(waiting.Since) {
-		waiting.Since = f.seenEnded
-	}
+	waiting := model.PayloadRange{Name: rule.Name, Run: run, Blocks: ids.One(block), State: model.Waiting, Since: f.waitingSince(number)}
 	if rule.FallbackAfter > 0 {
 		waiting.FallbackAt = waiting.Since.Add(rule.FallbackAfter)
 	}
