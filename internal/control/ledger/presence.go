@@ -215,15 +215,18 @@ func (pr *presence) noteBoot(st *store, boot uint64, empty bool) {
 			pr.members.noteChangedDisk(st)
 			pr.allClear.noteLoss(st)
 		}
-		if st.Boot != 0 || len(pr.fills.list) > 0 {
+		first := st.Boot == 0 && boot == st.firstBoot // no earlier process has been sent anything
+		if first && len(pr.fills.list) > 0 {
+			pr.allClear.withdraw()
+		} else if st.Boot != 0 || len(pr.fills.list) > 0 {
 			pr.allClear.noteRisk(st)
 		}
 		st.Boot = boot
 		st.Emptied = false
-		pr.members.save(st.member)
-		if st.Standing == model.Present { // builders write only to stores that are present
-			pr.members.unsettle(st)
+		if st.Standing == model.Present && !first { // builders write only to stores that are present
+			st.Unsettled = max(st.Unsettled, st.lastListed(pr.fills.newestNumber()))
 		}
+		pr.members.save(st.member)
 	}
 }
 

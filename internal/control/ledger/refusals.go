@@ -36,6 +36,8 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 	if err := ms.checkVacancy(sync); err != nil {
 		return nil, pr.refuse(node, refusal{cause: err, vacant: true})
 	}
+	known := ms.byName[node.Name()]
+	brandNew := sync.Ledger == "" && (known == nil || ms.unused(known.store)) && pr.commits.Current()
 	disk := diskOf(sync)
 	disk.RanBesideStore = ms.ranBesideStore(node)
 	err := cmp.Or(ms.checkMachine(node), ms.table.CheckMove(disk, ms.activity(node.Name())))
@@ -49,6 +51,9 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 		return nil, pr.refuse(node, refusal{cause: err})
 	}
 	st := ms.byName[node.Name()].store
+	if brandNew {
+		st.firstBoot = sync.Boot
+	}
 	if st.Node.Rack != node.Rack && !node.RackByTurn {
 		return nil, pr.refuse(node, refusal{cause: rpc.ErrConflict.With("%s is in rack %d by its own site file and in rack %d by control's, so it counts for no copy; "+
 			"give both the right file, and restart whichever had the wrong one", node.Name(), node.Rack, st.Node.Rack)})

@@ -16,6 +16,14 @@ func (st *store) leftOut() bool { return st.LeftOutFrom != 0 }
 // onListOf reports whether builders may have been told to write a fill's results to the store.
 func (st *store) onListOf(fill ids.Fill) bool { return !st.leftOut() || fill < st.LeftOutFrom }
 
+// lastListed is the last fill, up to the newest, whose list has the store.
+func (st *store) lastListed(newest ids.Fill) ids.Fill {
+	if st.leftOut() {
+		return min(newest, st.LeftOutFrom-1)
+	}
+	return newest
+}
+
 // beginList leaves the stores that are out of order off the list of a new fill. A store stays on the list if a sweep has
 // yet to find the other copies of its parcels, which includes one that builders still reach and control does not.
 func (ms *members) beginList(fill ids.Fill) {

@@ -40,6 +40,8 @@ type store struct {
 	refusal *refusal
 	// restarted is the serial at which this leader noticed that the store has a new process, or 0.
 	restarted uint64
+	// firstBoot is the process on whose call this leader first told builders of the store, or 0.
+	firstBoot uint64
 	session
 }
 
