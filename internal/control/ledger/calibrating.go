@@ -284,7 +284,12 @@ func (ca *calibrating) HoldRun(who string, number ids.Run, held bool, now time.T
 		if held && drained {
 			return errNoBacklog(number)
 		}
-		order.HeldRuns, order.ResumedRuns = withRun(order.HeldRuns, number, held), withRun(order.ResumedRuns, number, !held && ca.head.Held)
+		setHold(order, number, held, !held && ca.head.Held)
+		if r := ca.gates.fills.run(number); r != nil {
+			for _, sequel := range slices.DeleteFunc(r.withSequels(), (*run).drained) {
+				setHold(order, sequel.Number, held, !held && ca.head.Held)
+			}
+		}
 		return nil
 	})
 }

@@ -54,9 +54,11 @@ func (gs *gates) beginUnasked(record runRecord) *run {
 	for slices.ContainsFunc(named, inTheWay) {
 		record.Unused++
 	}
-	used := gs.usedFrom(f, record.First)
+	used, before, standing := gs.usedFrom(f, record.First), f.lastRun(), gs.standingOrder()
+	record.moveRecord = *before.ownMoves()
 	gs.fills.emptyRunsAhead(f)
 	r := gs.fills.beginRun(record)
+	gs.inheritHold(r, before, standing)
 	for _, kept := range used {
 		kept.Run = r.Number
 		gs.payloads.set(kept)

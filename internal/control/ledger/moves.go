@@ -53,30 +53,18 @@ func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, 
 
 // MoveBacklog makes stage two decide a run's events under the menu to, if they were parked under one of the menus in
 // from. The caller has checked that their stage one is identical. Open leases on those events are ended, so every later
-// commit uses the new menu.
+// commit uses the new menu. The move also covers the run's sequels.
 func (ls *leases) MoveBacklog(who string, number ids.Run, from []string, to string, now time.Time) {
 	ls.now = now
 	defer ls.answers.awaitAnnouncements(true)
-	r := ls.fills.run(number)
-	f, changed := r.fill, r.ownMoves().clone()
-	moves := changed.Moves
-	for _, version := range from {
-		moves[version] = to
-		if earlier := r.moves()[version]; earlier != "" {
-			moves[earlier] = to // a suspect waits under the menu that it was last moved to
-		}
-	}
-	for version, target := range r.moves() {
-		if moves[target] == to {
-			moves[version] = to
-		}
-	}
-	delete(moves, to)
-	maps.DeleteFunc(changed.MoveEnds, func(version string, _ uint64) bool { return version == to || moves[version] == to })
-	if changed.equal(r.ownMoves()) || ls.answers.announce(commitlog.NoRun) != nil {
+	f, runs := ls.fills.run(number).fill, ls.fills.run(number).withSequels()
+	runs = slices.DeleteFunc(runs, func(r *run) bool { return r.ownMoves().equal(new(r.ownMoves().moved(from, to))) })
+	if len(runs) == 0 || ls.answers.announce(commitlog.NoRun) != nil {
 		return
 	}
-	ls.fills.saveMoves(r, changed)
+	for _, r := range runs {
+		ls.fills.saveMoves(r, r.ownMoves().moved(from, to))
+	}
 	ls.gates.changed()
 	ls.history.record(who, "stage2 move", fmt.Sprintf("run %d from %s to %s", number, strings.Join(from, ", "), to))
 	for id, held := range ls.byNumber {
@@ -85,6 +73,26 @@ func (ls *leases) MoveBacklog(who string, number ids.Run, from []string, to stri
 			ls.takeBack(held)
 		}
 	}
+}
+
+// moved returns the record as it is after a further move.
+func (m *moveRecord) moved(from []string, to string) moveRecord {
+	changed := m.clone()
+	moves := changed.Moves
+	for _, version := range from {
+		moves[version] = to
+		if earlier := m.Moves[version]; earlier != "" {
+			moves[earlier] = to // a suspect waits under the menu that it was last moved to
+		}
+	}
+	for version, target := range m.Moves {
+		if moves[target] == to {
+			moves[version] = to
+		}
+	}
+	delete(moves, to)
+	maps.DeleteFunc(changed.MoveEnds, func(version string, _ uint64) bool { return version == to || moves[version] == to })
+	return changed
 }
 
 func (r *run) ownMoves() *moveRecord {
@@ -211,8 +219,6 @@ func (r *run) listMoves() (moves []model.Move) {
 		move.IDs.End = r.span().End
 	} else if r.next != nil {
 		move.Blocks.End = r.next.Marked
-	} else if !r.unasked() {
-		move.Blocks.End = r.fill.TailFrom // the tail may not have been opened yet
 	}
 	for _, from := range slices.Sorted(maps.Keys(r.moves())) {
 		one := move

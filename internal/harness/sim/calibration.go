@@ -137,7 +137,9 @@ func holdRun(w *world, lasts time.Duration) {
 	var watch func()
 	watch = func() {
 		ask(w.operator.process, func(l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
-			if slices.Contains(l.Status(now).Backlog.HeldRuns, run) {
+			held := l.Status(now).Backlog.HeldRuns
+			drained := slices.ContainsFunc(l.Runs(), func(r model.RunInfo) bool { return r.Number == run && r.Drained })
+			if slices.Contains(held, run) || drained && len(held) > 0 { // the alarm then names only the run's tail
 				err = order(false)(l, now)
 			}
 			return rpc.None{}, err

@@ -141,14 +141,20 @@ func maskAt(changes []model.MaskChange, id uint64) (masked parcel.Set) {
 	return masked
 }
 
-// moveOrdered checks that an event has moved to another menu only if its own run's backlog was to.
+// moveOrdered checks that an event has moved to another menu only if its own run's backlog was to. The move of
+// a run includes the late runs that follow it with no other run between.
 func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
 	if !isMoved(menu) {
 		return
 	}
 	c.w.seen["moved event"]++
+	ordered := false
 	if !slices.ContainsFunc(c.told, func(r model.RunInfo) bool {
-		return r.Fill == fill && r.IDs.Has(id) && c.moves[move{r.Number, conditions.Base(menu)}]
+		if r.Fill != fill {
+			return false
+		}
+		ordered = ordered && r.Late || c.moves[move{r.Number, conditions.Base(menu)}]
+		return ordered && r.IDs.Has(id)
 	}) {
 		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
 	}

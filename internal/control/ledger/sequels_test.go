@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+func TestAHoldOfARunCoversItsTail(t *testing.T) {
+	for _, early := range []bool{true, false} {
+		r := newGateRig(t, waitForever)
+		r.give("a", 1, ids.Range{})
+		if r.fills.get(1).TailFrom = 2; early {
+			r.must(r.HoldRun("op", 1, true, r.clock))
+		}
+		if r.parkBlocks(4, 1, true); !early {
+			r.must(r.HoldRun("op", 1, true, r.clock))
+		}
+		r.elect()
+		if r.work(3 * time.Second); len(r.used) > 0 {
+			t.Fatalf("with a hold from before the tail: %v, blocks were decided with %v", early, r.used)
+		}
+		r.give("b", 1, ids.Range{})
+		r.must(r.HoldRun("op", 1, false, r.clock))
+		r.work(3 * time.Second)
+		r.wantUsed("b b b b")
+	}
+}
+
+func TestAMoveOfARunCoversItsTail(t *testing.T) {
+	r := newGateRig(t)
+	f := r.fills.get(1)
+	move := func(to string) {
+		r.PutMenu("op", model.Menu{Version: to}, r.clock)
+		r.MoveBacklog("op", 1, []string{"v1"}, to, r.clock)
+		r.pass(time.Second)
+	}
+	want := func(when, to string) {
+		t.Helper()
+		moves := r.fills.movesFor(&seg{segRecord: segRecord{Blocks: []blockKey{keyOf(1, 3)}}})
+		covers := func(m model.Move) bool {
+			return m.From == "v1" && m.To == to && m.Blocks.First <= 3 && (m.Blocks.End == 0 || m.Blocks.End > 3)
+		}
+		if !slices.ContainsFunc(moves, covers) || f.decidingMenu(3) != to {
+			t.Errorf("%s, its block has the moves %+v, and none to %s", when, moves, to)
+		}
+	}
+	move("v2")
+	f.TailFrom = 2
+	want("before the tail is opened", "v2")
+	r.parkBlocks(4, 1, false)
+	r.elect()
+	r.pass(time.Second)
+	f = r.fills.get(1)
+	want("once the tail is open", "v2")
+	move("v3")
+	want("after a further move", "v3")
+}

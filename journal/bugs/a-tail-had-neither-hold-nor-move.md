@@ -1,0 +1,13 @@
+# A tail had neither its run's hold nor its move
+
+**Found by** reading the code, and confirmed with the tests below. While a run was held for a mend, stage two decided its tail, and did so under the faulty menu. Nobody can name a tail before it exists.
+
+**Cause.** Holds and moves go by run numbers, and a tail or a late run has a number of its own.
+
+**Fix.** Such a run begins with the hold and the moves of the run before it. A later hold, resume or move of that run covers it too.
+
+**The simulation.** Its checker demanded that a move never reach the tail ([a stop is a label](../a-stop-is-a-label.md)), because the outcome then depended on when the tail was opened. It now allows a run's move in the late runs that follow it, and nowhere else. Its shifter also resumes a drained run whose tail is still held.
+
+**Tests.** `TestAHoldOfARunCoversItsTail` and `TestAMoveOfARunCoversItsTail`.
+
+**Cost.** None.
