@@ -20,7 +20,7 @@ func newBoardCommand(o *options) *cobra.Command {
 			Example: fmt.Sprintf("  kestrel board %[1]s 200\n  kestrel board %[1]s 120-179\n  kestrel board %[1]s readout-2", verb),
 			Args:    cobra.MinimumNArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-				boards, err := userapi.BoardsNamed(c.Site.Site, args...)
+				boards, err := userapi.BoardsNamed(cmd.Context(), c.Control.Status, args...)
 				if err != nil {
 					return err
 				}

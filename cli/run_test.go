@@ -31,11 +31,15 @@ func startControlAfter(t *testing.T, delay time.Duration) (dir string) {
 	sc := scenario.Default()
 	sc.Cluster = scenario.Cluster{Readout: 1, Farm: 1, Store: 2, Control: 1, Racks: 2}
 	dir = t.TempDir()
-	s := sitefile.Local(sc, dir)
+	startControlOf(t, sitefile.Local(sc, dir), delay)
+	return dir
+}
+
+func startControlOf(t *testing.T, s *sitefile.File, delay time.Duration) {
 	if err := credentials.Create(s.Credentials); err != nil {
 		t.Fatal(err)
 	}
-	if err := s.Save(filepath.Join(dir, site.FileName)); err != nil {
+	if err := s.Save(filepath.Join(s.Dir, site.FileName)); err != nil {
 		t.Fatal(err)
 	}
 	var running sync.WaitGroup
@@ -58,7 +62,6 @@ func startControlAfter(t *testing.T, delay time.Duration) (dir string) {
 			}
 		})
 	}
-	return dir
 }
 
 func actAs(ctx context.Context, env node.Env) (err error) {

@@ -181,6 +181,9 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 	if ref.Version == "" { // that would mean the menu in force, and end a move
 		return model.Menu{}, rpc.ErrInvalid.With(`a switch needs a "version"`)
 	}
+	if ref.Default && !l.site.HasDefaultMenu() { // the caller's copy of the site file is outdated
+		return model.Menu{}, nil
+	}
 	l.apply(func(lg *ledger.Ledger, _ time.Time) { // switches can follow each other faster than watchAlgorithms looks
 		if inForce, err := lg.Menu(""); err == nil {
 			l.algorithms.farm.askInForce(inForce.Version)

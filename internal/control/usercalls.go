@@ -84,7 +84,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 			if err := lg.AwaitClock(now); err != nil {
 				return model.Run{}, err
 			}
-		case !named && request.External && !request.DefaultMenu && !lg.MenuChosen():
+		case !named && request.External && (!request.DefaultMenu || !l.site.GivesScenario) && !lg.MenuChosen():
 			return model.Run{}, errNoMenuChosen
 		case named || inForce.Version == checked.Version && version != checked.Version: // in the second case runnable has stored the menu again, under a new version
 			request.Menu = cmp.Or(version, request.Menu)

@@ -16,7 +16,7 @@ import (
 // OfferMenu puts the scenario's menu in force on a site that has none. Control does so only if that is still true when
 // the request arrives. A site with its own boards gets no such menu, unless its file asks for the toy by giving a scenario.
 func OfferMenu(ctx context.Context, control *userapi.Client, s *sitefile.File) error {
-	if !s.Synthetic() && !s.GivesScenario {
+	if !s.HasDefaultMenu() {
 		return nil
 	}
 	if _, err := control.Menu(ctx, ""); !errors.Is(err, rpc.ErrNotFound) {

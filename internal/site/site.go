@@ -99,6 +99,8 @@ type Site struct {
 	Config
 	// ScenarioText is the YAML that makes a synthetic detector's events. Control records it with each run.
 	ScenarioText string
+	// GivesScenario is false if the file has no such key, and so has not asked for the toy detector's menu.
+	GivesScenario bool
 	// Path is the file that the site was read from, if any.
 	Path string
 	// Dir holds one folder for each node on this machine.
@@ -108,6 +110,9 @@ type Site struct {
 	// Credentials is the folder of certificates and keys.
 	Credentials string
 }
+
+// HasDefaultMenu reports whether the toy detector's menu may be put in force although nobody has chosen it.
+func (s *Site) HasDefaultMenu() bool { return s.Synthetic() || s.GivesScenario }
 
 // Of returns the nodes of a role, by index.
 func (s *Site) Of(role Role) []Node {

@@ -33,7 +33,7 @@ type action struct {
 func (r *room) routeActions(mux *http.ServeMux) {
 	mask := func(masked bool, done string) func(context.Context, action) (string, error) {
 		return func(ctx context.Context, a action) (string, error) {
-			boards, err := userapi.BoardsNamed(r.Site, strings.Fields(strings.ReplaceAll(a.Board, ",", " "))...)
+			boards, err := userapi.BoardsNamed(ctx, r.Control.Status, strings.Fields(strings.ReplaceAll(a.Board, ",", " "))...)
 			if err != nil || len(boards) == 0 {
 				return "", cmp.Or[error](err, rpc.ErrInvalid.With("name the boards, such as 7, 120-179 or readout-2"))
 			}

@@ -2,6 +2,7 @@ package userapi
 
 import (
 	"context"
+	"slices"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -19,11 +20,19 @@ func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (model.Mask
 	return rpc.Command(ctx, c.conn, CallMaskBoards, request, 0)
 }
 
-// BoardsNamed lists the boards that an operator names, each name being a number, a range or a readout.
-func BoardsNamed(s *site.Site, names ...string) (boards []int, err error) {
+// BoardsNamed lists the boards that an operator names, each name being a number, a range or a readout. It takes a readout's
+// boards from control's status, since the caller's copy of the site file may be outdated.
+func BoardsNamed(ctx context.Context, askStatus func(context.Context) (model.Status, error), names ...string) (boards []int, err error) {
+	var status model.Status
 	for _, name := range names {
 		first, last, ok := site.BoardRange(name)
-		if n, listed := s.Find(name); listed && n.Boards > 0 {
+		if !ok && status.Nodes == nil {
+			if status, err = askStatus(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if at := slices.IndexFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == name && n.Boards > 0 }); at >= 0 {
+			n := status.Nodes[at]
 			first, last = n.FirstBoard, n.FirstBoard+n.Boards-1
 		} else if !ok {
 			return nil, rpc.ErrInvalid.With("%q is not a board, such as 200, a range, such as 120-179, or a readout of this site", name)

@@ -26,12 +26,10 @@ var Example []byte
 type File struct {
 	*site.Site
 	Scenario scenario.Scenario
-	// GivesScenario is false if the file has no such key, and so has not asked for the toy detector's menu.
-	GivesScenario bool
-	given         scenario.Scenario // with boards of its own: the scenario before it was made to agree with them
-	stated        stated
-	cabling       []cable // by readout; nil if the file states none
-	racks         int     // that stores take in turn, if any do
+	given    scenario.Scenario // with boards of its own: the scenario before it was made to agree with them
+	stated   stated
+	cabling  []cable // by readout; nil if the file states none
+	racks    int     // that stores take in turn, if any do
 }
 
 // document is the YAML form of a site.

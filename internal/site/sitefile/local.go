@@ -17,7 +17,7 @@ func Local(sc scenario.Scenario, dir string) *File {
 	if abs, err := filepath.Abs(dir); err == nil {
 		dir = abs
 	}
-	s := &File{Scenario: sc, GivesScenario: true, Site: &site.Site{ScenarioText: sc.Text(), Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
+	s := &File{Scenario: sc, Site: &site.Site{ScenarioText: sc.Text(), GivesScenario: true, Dir: dir, Credentials: filepath.Join(dir, "credentials")}}
 	c := sc.Cluster
 	counts := map[site.Role]int{site.Readout: c.Readout, site.Farm: c.Farm, site.Store: c.Store, site.Control: c.Control}
 	if sc.Transfer != nil {
