@@ -34,7 +34,11 @@ func silenceAlarms(o *observation) {
 	} else {
 		ofRole(site.Readout, false, "Its boards are masked, so events are saved without them. Restart it before you unmask them.")
 	}
-	ofRole(site.Farm, o.running() && len(o.nodes(site.Farm, answers)) == 0, "Other farm nodes take over its work. Restart it, or take it off the list with `kestrel node retire`.")
+	if len(o.nodes(site.Farm, answers)) == 0 {
+		ofRole(site.Farm, o.running(), "No event is built or judged while every farm node is silent. Bring them back.")
+	} else {
+		ofRole(site.Farm, false, "Other farm nodes take over its work. Restart it, or take it off the list with `kestrel node retire`.")
+	}
 	o.raiseIf(o.running() && len(o.nodes(site.Farm, anyNode)) == 0, model.Critical, "farm_empty", "Every farm node is retired or absent, so no event is built",
 		"Take some back with `kestrel node present`.", model.Parties(model.PartyRole, site.Farm)...)
 	ofRole(site.Store, o.racks(answers) < 2, "Writes need stores in two racks, and its copies are made again elsewhere. Restart it, or replace its disk.")

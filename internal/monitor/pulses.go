@@ -46,6 +46,12 @@ type heard struct {
 	at time.Time
 }
 
+// after is the time between two heartbeats of a node. Heartbeats that have waited for control arrive together, and only
+// the node's own clock then tells how far apart they were made.
+func (h heard) after(earlier heard) time.Duration {
+	return max(h.at.Sub(earlier.at), time.Duration(h.ClockNs-earlier.ClockNs).Abs())
+}
+
 // LateAfter is how long a node of a site of this size may go unheard before it has missed heartbeats.
 func LateAfter(nodes int) time.Duration {
 	return time.Second + node.HeartbeatPeriod(site.Readout, nodes) // readouts have the longest period
@@ -71,7 +77,7 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.S
 		before, fresh = p.last.Metrics, beat.ClockNs == 0 || beat.ClockNs != p.last.ClockNs
 	}
 	switch {
-	case !known || restarted || now.Sub(p.last.at) >= aliveFor:
+	case !known || restarted || news.after(p.last) >= aliveFor:
 		p.recent, p.base, p.first = news, news, true
 	case p.first:
 		p.recent, p.base, p.first = news, news, false
@@ -102,7 +108,7 @@ func (p pulse) lastRate(counter string) float64 {
 	if !p.last.at.After(p.base.at) {
 		return 0
 	}
-	return float64(max(p.last.Metrics.Counters[counter]-p.base.Metrics.Counters[counter], 0)) / p.last.at.Sub(p.base.at).Seconds()
+	return float64(max(p.last.Metrics.Counters[counter]-p.base.Metrics.Counters[counter], 0)) / p.last.after(p.base).Seconds()
 }
 
 // pulses returns the members' pulses, which are zero for those never heard.

@@ -77,9 +77,16 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 	}
 }
 
-// Resume records a period in which no control node was watching. The alarms from before it stay open while the monitor
-// rediscovers them.
+// Resume records a period in which no control node was watching. The alarms that were raised as it began stay open
+// while the monitor rediscovers them.
 func (b *Logbook) Resume(away model.AlarmRecord) {
+	b.head.Current = slices.DeleteFunc(b.head.Current, func(e *episode) bool {
+		over := !e.Raised && away.Ended.Sub(e.Seen) > linger
+		if over {
+			b.ended.add(e.record())
+		}
+		return over
+	})
 	b.ended.add(away)
 	b.away, b.opened, b.changed = away, away.Ended, true
 }

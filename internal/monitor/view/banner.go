@@ -44,8 +44,23 @@ func BannerOf(s model.Status) Banner {
 	case len(unseen) > 0:
 		b.Detail, b.Tone = Message(unseen[0]), Warning
 	}
-	b.Headline += lasting(s)
+	b.Headline += awaitedPayloads(s) + lasting(s)
 	return b
+}
+
+// awaitedPayloads names the conditions for which the oldest waiting run has no payload yet.
+func awaitedPayloads(s model.Status) string {
+	awaited := s.Conditions.Awaited
+	if len(awaited) == 0 {
+		return ""
+	}
+	var names []string
+	for _, waiting := range awaited {
+		if waiting.Run == awaited[0].Run {
+			names = append(names, waiting.Name)
+		}
+	}
+	return fmt.Sprintf("; run %d waits for %s", awaited[0].Run, SomeOf(names))
 }
 
 // lasting is what stays in the headline after its alarm has been acknowledged.
