@@ -33,6 +33,8 @@ func lineAlarms(o *observation) {
 				text = l.Name + " (at stage two)"
 			} else if l.NeverPassed {
 				text = l.Name + " (never yet)"
+			} else if o.Rates.Input == 0 || o.Rates.Built == 0 { // there is nothing to scale its usual rate to
+				text = l.Name
 			}
 			// A line that has never passed may be a search that has found nothing.
 			dead.Parties, dead.Losing, deadNames = append(dead.Parties, party), dead.Losing || !l.NeverPassed, append(deadNames, text)
