@@ -123,6 +123,14 @@ func at(alarms []model.Alarm) string {
 	return " at " + partyList(parties)
 }
 
+// withoutNamedRoles leaves out each role whose own nodes are among the parties.
+func withoutNamedRoles(parties []model.Party) []model.Party {
+	return slices.DeleteFunc(slices.Clone(parties), func(role model.Party) bool {
+		itsNode := func(n model.Party) bool { return n.Kind == model.PartyNode && strings.HasPrefix(n.Name, role.Name+"-") }
+		return role.Kind == model.PartyRole && slices.ContainsFunc(parties, itsNode)
+	})
+}
+
 // partyList names each party once, and the boards first, as ranges.
 func partyList(parties []model.Party) string {
 	var names []string

@@ -110,6 +110,7 @@ func logOf(p model.Past) []Entry {
 
 // AtItsWorst describes a past or standing alarm as it was at its worst.
 func AtItsWorst(r model.AlarmRecord) string {
+	r.Parties = withoutNamedRoles(r.Parties)
 	if r.Size+r.EventsPerS > 0 {
 		return "At its worst: " + Message(r.Alarm)
 	}
