@@ -133,7 +133,7 @@ type payloadRow struct {
 
 func rowOf(r model.PayloadRange) payloadRow {
 	row := payloadRow{PayloadRange: r, FirstBlock: r.Blocks.First}
-	if r.Blocks.End != model.ToRunsEnd {
+	if r.Blocks.End < model.ToRunsEndInAPI {
 		row.LastBlock = new(r.Blocks.End - 1)
 	}
 	if r.State != model.Waiting {

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/control"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/launch"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/model"
@@ -39,7 +40,8 @@ func newMenuCommand(o *options) *cobra.Command {
 		newMenuLinesCommand(o, "off"), newMenuLinesCommand(o, "on"), newMenuDiffCommand(o), newMenuTryCommand(o), newMenuAlgorithmsCommand(o), newMenuVetCommand(o))
 }
 
-var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}$`)
+// versionPrefix matches the start of a stored menu's version, and any sets of payloads that follow it.
+var versionPrefix = regexp.MustCompile(`^[0-9a-f]{1,16}(\.[0-9a-f]{1,16}){0,2}$`)
 
 // findMenu finds the menu that an argument stands for, which is either a stored one or a new one.
 func (o *options) findMenu(cmd *cobra.Command, argument string, chooser menu.Chooser) (stored model.Menu, fresh *menu.Menu, err error) {
@@ -81,7 +83,9 @@ func (o *options) storedMenu(ctx context.Context, version string) (model.Menu, e
 func (o *options) storeMenu(cmd *cobra.Command, c *connection, argument string, followed followedMenus) (model.Menu, error) {
 	ctx := cmd.Context()
 	stored, m, err := o.findMenu(cmd, argument, o.chooser(ctx, func() (menu.SiteCode, error) { return siteCode(ctx, c, followed) }))
-	if err != nil || m == nil {
+	if base := conditions.Base(stored.Version); err == nil && base != stored.Version && versionPrefix.MatchString(argument) {
+		return model.Menu{}, fmt.Errorf("%s is a menu together with payloads; name the menu as %s, and give payloads with `kestrel conditions put`", argument, base)
+	} else if err != nil || m == nil {
 		return stored, err
 	}
 	if o.releases.program != nil {

@@ -39,6 +39,7 @@ func TestMenuCommands(t *testing.T) {
 		{"diff mine.yaml", "both are version", false},
 		{"switch " + reference.Version[:6], reference.Version, false},
 		{"list --json", `"in_force":true`, false},
+		{"show " + reference.Version + ".0", "mass > 60", false},
 		{"show current", "mass > 60", false},
 		{"try mine.yaml --run 0", "no run yet", true},
 		{"try mine.yaml typo.yaml", "typo.yaml", true},

@@ -87,6 +87,9 @@ func (ca *calibrating) place(request userapi.GivePayload, barred ids.Set) (p giv
 		return p, err
 	}
 	asked := cmp.Or(request.Blocks, ids.Range{End: model.ToRunsEnd})
+	if asked.End >= model.ToRunsEndInAPI {
+		asked.End = model.ToRunsEnd
+	}
 	switch {
 	case asked.End <= asked.First || asked.First > math.MaxUint32:
 		return p, rpc.ErrInvalid.With("no run has the blocks from %d up to %d", asked.First, asked.End)
@@ -142,6 +145,7 @@ func (ca *calibrating) GivePayload(who string, request userapi.GivePayload, now 
 		return userapi.PayloadGiven{}, err
 	}
 	given := all[0].PayloadGiven
+	given.Blocks.End, given.TooLate = ca.signed(given.Blocks.End), ca.signed(given.TooLate)
 	if given.Unread = slices.ContainsFunc(all, func(p givenTo) bool { return p.Unread }); isRepeat(all) {
 		return given, ca.answers.beginChange()
 	}

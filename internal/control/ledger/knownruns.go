@@ -66,8 +66,18 @@ func (k knownRuns) refuseGoingBack(fs *fills) error {
 	return nil
 }
 
-// maxLostRecords is how many lost runs get a record each. If more are lost, only the last does.
-const maxLostRecords = 1000
+// firstNamed returns the lowest number, from the given one on, that is a readout's fill or the stores' newest run. If there
+// is none, it returns the given one.
+func (k knownRuns) firstNamed(from, newest ids.Run) ids.Run {
+	named := []ids.Run{newest}
+	for _, e := range k {
+		named = append(named, e.Fill.FirstRun())
+	}
+	if named = slices.DeleteFunc(named, func(n ids.Run) bool { return n < from || n > maxRuns }); len(named) == 0 {
+		return from
+	}
+	return slices.Min(named)
+}
 
 // passKnownRuns uses up the numbers of the fills that only readouts know of, and then those up to the given one.
 func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
@@ -76,8 +86,9 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 		if readout == "" && number > upTo {
 			return
 		}
-		if last := max(upTo, known[readout].Fill.FirstRun()); last > number+maxLostRecords {
-			r.skipTo(last, "a ledger that is lost had gone so far")
+		if named := known.firstNamed(number, upTo); named > number { // callers may leave gaps between their numbers
+			r.history.record("ledger", runLostAction, fmt.Sprintf("if any run had a number from %d to %d, it is lost too", number, named-1))
+			r.skipTo(named, "a ledger that is lost had gone so far")
 			continue
 		}
 		lost := model.Fill{Number: ids.Fill(number), Period: model.Period{Ended: true}}

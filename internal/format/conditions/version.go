@@ -19,6 +19,9 @@ type Version struct {
 
 const separator, noSet = ".", "0"
 
+// MaxVersionBytes is the length of a version that has all three parts.
+const MaxVersionBytes = 3*16 + 2
+
 // ParseVersion splits a version into its parts.
 func ParseVersion(text string) (v Version) {
 	v.Menu, text, _ = strings.Cut(text, separator)

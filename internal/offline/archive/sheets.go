@@ -89,8 +89,9 @@ func (e *Encoded) fetchSource(ctx context.Context, source model.Source) (cursors
 func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
 	b, found := &e.Block, false
 	err := parcel.Stretches(e.cursors, e.want, parcel.StretchIDs, func(_ ids.Range, sheets [][]parcel.Sheet) error {
-		for i, source := range sources(*b) {
-			sheets[i] = slices.DeleteFunc(source.Counting(sheets[i]), func(s parcel.Sheet) bool { return s.Fill != b.Fill || len(s.Verdicts) == 0 })
+		keepCounting(*b, sheets)
+		for i := range sheets {
+			sheets[i] = slices.DeleteFunc(sheets[i], func(s parcel.Sheet) bool { return s.Fill != b.Fill || len(s.Verdicts) == 0 })
 			for j := range sheets[i] {
 				// IDs decide the block. In a late run, a sheet that is not yet archived has another block number.
 				sheets[i][j].Block, found = b.FillBlock, true

@@ -96,11 +96,16 @@ func (b *bucket) URL() string { return b.url }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name)[1:] }
 
-// explain adds the file's name to an error of the S3 library, and turns a missing key into fs.ErrNotExist.
+// explain adds the file's name to an error of the S3 library, and turns a missing key into fs.ErrNotExist. The library
+// makes up that code for any 404, so it counts only if the answer's body has it.
 func (b *bucket) explain(name string, err error) error {
 	switch answer := minio.ToErrorResponse(err); {
 	case err == nil:
 		return nil
+	case isBare404(err):
+		err = errors.New("the answer is 404 with no S3 error in it, as from a gateway whose server is away")
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		err = errBrokenOff
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case answer.Code == "InvalidObjectState":
@@ -109,6 +114,14 @@ func (b *bucket) explain(name string, err error) error {
 		err = fmt.Errorf("%w (%w; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials)", err, fs.ErrPermission)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
+}
+
+// errBrokenOff says nothing of the file's own length.
+var errBrokenOff = errors.New("the answer ended too soon")
+
+func isBare404(err error) bool {
+	answer := minio.ToErrorResponse(err)
+	return answer.StatusCode == http.StatusNotFound && answer.XMLName.Local == ""
 }
 
 // whileOverloaded repeats a request that the server has answered with a status which asks for that, for about 6 s.
@@ -220,6 +233,14 @@ func (b *bucket) ReadAt(ctx context.Context, name string, p []byte, offset int64
 func (b *bucket) stat(ctx context.Context, name string) (info minio.ObjectInfo, err error) {
 	err = whileOverloaded(ctx, func() (err error) {
 		info, err = b.client.StatObject(ctx, b.name, b.key(name), uncached())
+		if !isBare404(err) {
+			return err
+		}
+		// The answer to a HEAD has no body, so only a GET shows who has said so.
+		var body io.ReadCloser
+		if body, info, _, err = b.client.GetObject(ctx, b.name, b.key(name), uncached()); err == nil {
+			err = body.Close()
+		}
 		return err
 	})
 	return info, err

@@ -118,10 +118,16 @@ type file struct {
 	name string
 }
 
+// ReadAt calls a file short only if the storage states such a size. It repeats a read once whose answer was broken off.
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
-	if err := f.in.ReadAt(f.ctx, f.name, p, offset); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return 0, fmt.Errorf("%s is cut short", f.name)
-	} else if errors.Is(err, fs.ErrNotExist) || errors.As(err, new(*fs.PathError)) && disk.Damaged(err) {
+	err := f.in.ReadAt(f.ctx, f.name, p, offset)
+	if errors.Is(err, io.EOF) || errors.Is(err, errBrokenOff) {
+		if size, err := f.in.Size(f.ctx, f.name); err == nil && size < offset+int64(len(p)) {
+			return 0, fmt.Errorf("%s is cut short", f.name)
+		}
+		err = f.in.ReadAt(f.ctx, f.name, p, offset)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.As(err, new(*fs.PathError)) && disk.Damaged(err) {
 		return 0, err
 	} else if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrUnanswered, err)

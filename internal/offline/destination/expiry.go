@@ -21,7 +21,7 @@ const requestsAtOnce = 16
 // may not read the bucket's lifecycle rules. SeaweedFS gives no date, and so the rules are read too.
 func (b *bucket) CheckKeeps(ctx context.Context, names ...string) error {
 	config, err := b.client.GetBucketLifecycle(ctx, b.name)
-	if noRules := []int{http.StatusNotFound, http.StatusForbidden, http.StatusNotImplemented}; slices.Contains(noRules, minio.ToErrorResponse(err).StatusCode) {
+	if noRules := []int{http.StatusNotFound, http.StatusForbidden, http.StatusNotImplemented}; slices.Contains(noRules, minio.ToErrorResponse(err).StatusCode) && !isBare404(err) {
 		config = &lifecycle.Configuration{}
 	} else if err != nil {
 		return fmt.Errorf("reading the lifecycle rules of %w", b.explain("", err))

@@ -58,7 +58,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusForbidden)
 	case name == "tape":
 	case r.Method != http.MethodPut && !exists:
-		w.WriteHeader(http.StatusNotFound)
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	case r.Method != http.MethodPut:
 		if w.Header().Set("ETag", etag); strings.HasPrefix(name, "expiring") {
 			w.Header().Set("x-amz-expiration", `expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="scratch"`)

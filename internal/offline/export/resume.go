@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -45,13 +46,23 @@ type revision struct {
 	decided, saved uint64
 }
 
-// revisionOf takes the counts of each of a block's settings.
+// revisionOf takes the counts of each of a block's settings. It adds up those of settings that differ only in stage two's
+// payloads, since a table's record counts stage one's rejections under one of those, and the ledger's does not.
 func revisionOf(number uint32, state model.BlockState, shares []model.Share) revision {
 	r := revision{number: number}
 	var parts []string
+	counts := map[parcel.Setting][4]uint64{}
 	for _, s := range shares {
 		r.decided, r.saved = r.decided+s.Counts.Rejected+s.Counts.Saved, r.saved+s.Counts.Saved
-		parts = append(parts, fmt.Sprintf("%#v %d %d %d %d", s.Setting, s.Counts.Rejected, s.Counts.Saved, s.Counts.Incomplete, s.Counts.Debug))
+		parked := s.Setting
+		if parked.Menu = conditions.AsParked(s.Menu); parked != s.Setting {
+			parts = append(parts, fmt.Sprintf("%#v", s.Setting))
+		}
+		sum := counts[parked]
+		counts[parked] = [4]uint64{sum[0] + s.Counts.Rejected, sum[1] + s.Counts.Saved, sum[2] + s.Counts.Incomplete, sum[3] + s.Counts.Debug}
+	}
+	for setting, sum := range counts {
+		parts = append(parts, fmt.Sprintf("%#v %v", setting, sum))
 	}
 	slices.Sort(parts)
 	r.text = fmt.Sprint(state, parts)

@@ -12,6 +12,8 @@ import (
 	"go-hep.org/x/hep/groot/rbytes"
 	"go-hep.org/x/hep/groot/riofs"
 	"go-hep.org/x/hep/groot/rtree"
+
+	"valmont.example/kestrel/internal/format/conditions"
 )
 
 // groot lays out the file and describes the tree, and this file writes the baskets, which hold the values.
@@ -157,7 +159,9 @@ func (b *branch) noteLargest() {
 		for _, end := range b.pending.ends { // the length's byte stands for the text's closing zero
 			*largest, begin = max(*largest, end-begin), end
 		}
-		*field[int](leaf, "len") = max(int(*largest), 1)
+		// hadd keeps the first file's length for all, and the only text is a menu's version.
+		*largest = max(*largest, conditions.MaxVersionBytes+1)
+		*field[int](leaf, "len") = int(*largest)
 	default:
 	}
 }

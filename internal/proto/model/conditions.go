@@ -12,6 +12,9 @@ import (
 // ToRunsEnd is the End of a range of blocks that goes on to the end of its run, wherever that will be.
 const ToRunsEnd = math.MaxUint64
 
+// ToRunsEndInAPI stands for ToRunsEnd in the API from site version 2 on, since the API's integers are signed.
+const ToRunsEndInAPI = math.MaxInt64
+
 // RangeState says how some blocks got their payload of a condition.
 type RangeState string
 
@@ -61,7 +64,7 @@ func (r PayloadRange) Place() string {
 // BlocksText gives a range of blocks as "7", "7-12" or "7-end".
 func BlocksText(blocks ids.Range) string {
 	switch {
-	case blocks.End == ToRunsEnd:
+	case blocks.End >= ToRunsEndInAPI:
 		return fmt.Sprint(blocks.First, "-end")
 	case blocks.Len() == 1:
 		return fmt.Sprint(blocks.First)
