@@ -96,3 +96,16 @@ func TestOneDestinationsBacklogKeepsNoRunFromAnother(t *testing.T) {
 		t.Error("the orders must have both ends of the backlog, and the one run that the other destination lacks")
 	}
 }
+
+func TestADestinationsTroubleStandsUntilAMoverMakesProgressThere(t *testing.T) {
+	r, _ := transferred(t)
+	m := withMovers(r)
+	m.reports["mover-0"].Troubles = map[string]string{tapeURL: "no space"}
+	m.wantHolder("mover-0", time.Second, "mover-0")
+	m.wantHolder("mover-1", 2*SilentAfter, "mover-1")
+	before := m.TransferStatus(m.clock).Destinations[0].Trouble
+	m.copied("mover-1", tapeURL, 1)
+	if after := m.TransferStatus(m.clock).Destinations[0].Trouble; before == "" || after != "" {
+		t.Errorf("the trouble is %q in the new turn, and %q after a block is copied", before, after)
+	}
+}

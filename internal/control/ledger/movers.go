@@ -36,7 +36,8 @@ type movers struct {
 	// listeningSince is the start of the present stretch in which this leader has kept hearing movers. A leader that is new,
 	// or was itself away, cannot tell that the holder has been silent.
 	listeningSince, lastHeard time.Time
-	closings                  map[ids.Run][]closing // see transferlag.go
+	closings                  map[ids.Run][]closing  // see transferlag.go
+	troubles                  map[string]turnTrouble // likewise; by URL
 }
 
 type moverWord struct {
@@ -140,6 +141,7 @@ func (mv *movers) giveTurn(to moverWord, why string) {
 // record stores what the holder of the turn has done.
 func (mv *movers) record(report nodeapi.MoverReport) {
 	tr := mv.transfers
+	mv.noteTroubles(report)
 	tr.reported = report.Copies
 	tr.takeMarks(report.Marks)
 	for _, c := range report.Copies {

@@ -34,6 +34,30 @@ func noteClosings(list []closing, count uint64, at time.Time) []closing {
 	return list
 }
 
+// turnTrouble is an error that a destination gave in some turn.
+type turnTrouble struct {
+	turn uint64
+	text string
+}
+
+// noteTroubles keeps a destination's trouble through a change of turn, until a mover makes progress there. A new holder
+// needs some time to meet the same error. Call it before the report's copies are recorded.
+func (mv *movers) noteTroubles(report nodeapi.MoverReport) {
+	troubles := map[string]turnTrouble{}
+	for url, trouble := range mv.troubles {
+		progress := func(c nodeapi.CopyReport) bool {
+			return c.URL == url && (c.Unlisted > 0 || !c.Equal(mv.transfers.of(c.Run).Copies[url]))
+		}
+		if trouble.turn != report.Turn && !slices.ContainsFunc(report.Copies, progress) {
+			troubles[url] = trouble
+		}
+	}
+	for url, text := range report.Troubles {
+		troubles[url] = turnTrouble{report.Turn, text}
+	}
+	mv.troubles = troubles
+}
+
 // TransferStatus says how the site's own transfers are getting on. It is nil if the site has no transfer policy. Call it
 // every second or so, since it also notes when blocks close.
 func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
@@ -70,6 +94,11 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 		status.FreeableBlocks += tr.freeable(r).Len()
 		if mv.mayNeedCopying(r) {
 			closings[r.Number] = mv.addLag(status, r, holder.Copies)
+		}
+	}
+	for i, d := range status.Destinations {
+		if d.Trouble == "" && (d.WaitingBlocks > 0 || d.WaitingRuns > 0) {
+			status.Destinations[i].Trouble = mv.troubles[d.URL].text
 		}
 	}
 	mv.closings = closings
