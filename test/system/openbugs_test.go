@@ -28,11 +28,7 @@ var openBugScripts = map[string]string{
 	"T7":  "live/tcp_library_drops_events_after_a_restart_while_spilling.py",
 	"T8":  "live/k34_parking_overfills_a_small_buffer.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
-	"U1":  "releases/parked_export_misses_split_events.py",
 	"U2":  "live/k10_good_block_hides_an_outage.py",
-	"U3":  "releases/menu_show_refuses_a_decisions_version.py",
-	"U4":  "control/recover_invents_lost_runs.py",
-	"U6":  "movers/api_reply_overflows_its_description.py",
 	"H1":  "operator5/upgrade_refuses_a_calibrated_menu.py",
 }
 
