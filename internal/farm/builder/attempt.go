@@ -69,9 +69,10 @@ type Attempt struct {
 	limits  *Limits
 	heading parcel.Sheet
 	room    Room
-	built   *slice // once nothing more is to be fetched
-	busy    []int  // the events that are parked without being looked at
-	sized   bool   // the first step has chosen those
+	built   *slice     // once nothing more is to be fetched
+	busy    []int      // the events that are parked without being looked at
+	sized   bool       // the first step has chosen those
+	witness parcel.Set // the board that the first step fetches only for its beam times, if any
 	last    lastBoards
 	stage   wire.Stage
 	since   time.Duration
@@ -115,7 +116,7 @@ func (a *Attempt) Begin(now time.Duration, room Room, start parcel.Set) wire.Sta
 	a.Outcomes, a.Skip = room.outcomes, make([]bool, a.Range.Len())
 	switch {
 	case a.Setting.Early && !start.Empty():
-		a.Partly = j.AskFor(start)
+		a.Partly = a.askForFirstBoards(start)
 	case !a.Setting.FetchedLast.Empty():
 		a.Partly = a.askForOtherBoards()
 	default:
@@ -191,7 +192,7 @@ func (a *Attempt) fetched() wire.Stage {
 		}
 	}
 	if a.ParkBusy && !a.sized {
-		a.busy, a.sized = busyEvents(j), true
+		a.busy, a.sized = busyEvents(j, a.witness), true
 	}
 	for _, i := range a.busy {
 		a.Skip[i] = true

@@ -21,7 +21,7 @@ type lastBoards struct {
 // askForOtherBoards begins the first step. It reports whether that leaves out any board.
 func (a *Attempt) askForOtherBoards() (partly bool) {
 	a.Asked = make([]parcel.Set, a.Range.Len())
-	return a.Job.AskFor(parcel.SetBelow(a.Boards()).Minus(a.Setting.FetchedLast))
+	return a.askForFirstBoards(parcel.SetBelow(a.Boards()).Minus(a.Setting.FetchedLast))
 }
 
 // askForWantedBoards begins the second step, and reports whether there is one. The step costs each slow readout one more round

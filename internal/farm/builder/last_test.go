@@ -13,7 +13,7 @@ import (
 var slowFirstReadout = wire.Assign{Setting: parcel.Setting{FetchedLast: parcel.SetOf(0, 1, 2, 3)}}
 
 // boardsRead lists the slow boards that each event's algorithms read, in order. They stop at the first that is not fetched.
-var boardsRead = map[int][]int{5: {1}, 6: {2, 0}}
+var boardsRead = map[int][]int{5: {1}, 6: {2, 3}}
 
 // asksForABoard reports whether the algorithms of an event ask for a board that it lacks.
 func (d *driver) asksForABoard(i int) bool {
@@ -30,8 +30,8 @@ func (d *driver) asksForABoard(i int) bool {
 
 func TestASlowReadoutSendsOnlyTheBoardsThatEventsNeed(t *testing.T) {
 	one, last := new(driver).run(wire.Assign{}), new(driver).run(slowFirstReadout)
-	// Events 5 and 6 get one board each. Then 3, 4 and 6 get all four.
-	const slowFragments = 2 + 3*4
+	// Every event gets the witness, board 0. Events 5 and 6 get one more board each. Then 3, 4 and 6 get all four.
+	const slowFragments = sliceEvents + 2 + 3*4
 	if last.Job.Bytes != (4*sliceEvents+slowFragments)*fragmentBytes || last.Result.LastShare != slowFragments/40.0 {
 		t.Errorf("%d bytes were fetched, with a share of %v of the slow readout's", last.Job.Bytes, last.Result.LastShare)
 	}

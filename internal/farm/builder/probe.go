@@ -118,12 +118,13 @@ func (p *probe) learnTimes(job *fetch.Job, fetched bool) {
 	for id := events.First; fetched && id < events.End; id++ {
 		e := eventOf(job, id)
 		e.Offsets = slices.Clone(e.Offsets)
+		partly := slices.Contains(e.Offsets, event.Unfetched) // a few boards' majority may be the detector's minority
 		for board, at := range e.Offsets {
 			if at == event.Unfetched || job.Masked.Has(board) || p.watched.Has(board) {
 				e.Offsets[board] = event.Absent
 			}
 		}
-		if e.Outvote(); e.Size() > 0 {
+		if disputed := len(e.Outvote()) > 0; e.Size() > 0 && (!partly || !disputed) {
 			p.beamNs[id] = e.BeamTime()
 		}
 	}

@@ -109,11 +109,14 @@ func eventOf(j *fetch.Job, id uint64) event.Event {
 
 // busyEvents lists the places of the events that have brought half as much again as the median. A search's
 // work grows faster than its hits, so parking these spares stage one the most for the room that they take.
-func busyEvents(j *fetch.Job) (busy []int) {
+func busyEvents(j *fetch.Job, ignored parcel.Set) (busy []int) {
 	sizes := make([]int, j.Range.Len())
 	for i := range sizes {
 		e := eventOf(j, j.Range.First+uint64(i))
 		sizes[i] = e.Size()
+		for board := range ignored.All() {
+			sizes[i] -= len(e.Fragment(board))
+		}
 	}
 	median := slices.Sorted(slices.Values(sizes))[len(sizes)/2]
 	for i, size := range sizes {
