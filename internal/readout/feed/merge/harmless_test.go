@@ -126,3 +126,34 @@ func TestAMaskedLaneMakesNoEventTooLarge(t *testing.T) {
 		t.Errorf("the events have %v bytes", sizes)
 	}
 }
+
+// jump has the faulty lane's clock jump ahead at a time, and mark each boundary that it skips.
+func (p *pair) jump(at, by time.Duration) {
+	for lead := time.Second; lead <= by; lead += time.Second {
+		p.mark(p.faulty, mark{beamNs: int64(at + lead), id: uint64(at.Milliseconds()), arrived: at, lead: lead})
+	}
+}
+
+func TestALaneWhoseClockIsAheadOustsNoSoundLaneBeforeItIsMasked(t *testing.T) {
+	p := newPair(board.MaxID)
+	for now := time.Second; now < 10*time.Second; now += 100 * time.Millisecond {
+		id := uint64(now.Milliseconds())
+		if p.mark(p.sound, mark{beamNs: int64(now), id: id, arrived: now}); now == time.Second {
+			p.jump(now, 37*time.Second)
+		}
+		p.advance(now, func() bool { return true }, func(step) bool { return true })
+		if p.sound.late || p.head.BeamNs != int64(now) || p.head.NextID != id {
+			t.Fatalf("at %v the head is %+v, and the sound lane is late: %v", now, p.head, p.sound.late)
+		}
+	}
+}
+
+func TestAFeederThatReturnsWithItsClockPutRightIsHeard(t *testing.T) {
+	p := newPair(0)
+	p.jump(0, 37*time.Second)
+	p.run(0)
+	p.join(p.faulty.Hello)
+	if p.mark(p.faulty, mark{beamNs: 5, id: 1}); len(p.faulty.marks) != 1 || p.faulty.last.beamNs != 5 {
+		t.Errorf("the lane has %d marks, up to %+v", len(p.faulty.marks), p.faulty.last)
+	}
+}

@@ -41,6 +41,11 @@ type lane struct {
 	passedID uint64
 	// markedAt is when its newest mark arrived, on any connection.
 	markedAt time.Duration
+	// lead is that mark's lead, and punctual means that it agreed with the readout's clock.
+	lead     time.Duration
+	punctual bool
+	// early means that its clock is far ahead of a punctual lane's. Its marks then do not count, though its packets do.
+	early bool
 	// dealtTo is the ID after the packets of the feeder's present deal. Any beyond it are from before its marks were taken back.
 	dealtTo uint64
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are

@@ -70,6 +70,9 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		return conflict
 	})
 	if joined != nil {
+		if joined.early || joined.masked && joined.lead > m.patience { // its clock may have been put right
+			m.unmark(joined)
+		}
 		joined.from = board.MaxID
 		return joined, displaced
 	}
@@ -84,6 +87,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 // unmark puts a lane's last mark at the head, from where its feeder goes on. A feeder that sends again may deal its packets
 // to other lanes than before, so marks beyond the head no longer say that the lane has had all of its share.
 func (m *merger) unmark(l *lane) {
+	l.lead = 0
 	if l.marks, l.last, l.dealtTo, l.passedID = nil, nil, 0, 0; m.head.Started {
 		l.last = &mark{beamNs: m.head.BeamNs, id: m.head.NextID}
 	}
@@ -140,6 +144,7 @@ func (m *merger) mark(l *lane, k mark) {
 		return
 	}
 	l.marks, l.last, l.markedAt, l.told = append(l.marks, k), &k, k.arrived, false
+	l.lead, l.punctual = k.lead, !k.backlog && k.lead <= m.patience/4
 	l.late = l.late && time.Duration(m.head.BeamNs-k.beamNs) > m.bearableLag(l, k.arrived)
 }
 
@@ -198,8 +203,9 @@ func (m *merger) dropPassed() {
 // next returns the earliest mark beyond the head, provided that every lane has reached it or that it has waited long
 // enough. A masked lane is waited for only until the others are pressed, and its marks count only if no other lane has one.
 func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
+	m.noteEarly(now)
 	led := slices.ContainsFunc(m.lanes, func(l *lane) bool { return !l.masked && len(l.marks) > 0 })
-	counts := func(l *lane) bool { return len(l.marks) > 0 && (!l.masked || !led) }
+	counts := func(l *lane) bool { return len(l.marks) > 0 && !l.early && (!l.masked || !led) }
 	for _, l := range m.lanes {
 		if counts(l) && (!ok || l.marks[0].beamNs < next.beamNs) {
 			next, ok = l.marks[0], true
@@ -250,6 +256,14 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 	}
 	next.id = max(next.id, m.head.NextID, m.dueMaskID)
 	return next, true
+}
+
+// noteEarly finds the lanes whose clocks are outvoted by the readout's, together with that of a lane which is still marking.
+func (m *merger) noteEarly(now time.Duration) {
+	borneOut := slices.ContainsFunc(m.lanes, func(l *lane) bool { return l.punctual && !l.masked && !l.late && now-l.markedAt < m.patience })
+	for _, l := range m.lanes {
+		l.early = borneOut && l.lead > m.patience
+	}
 }
 
 // unledSince is when a masked lane's mark began to wait for the other lanes. That lane's clock may be ahead, so the wait
