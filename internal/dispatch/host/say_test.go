@@ -58,15 +58,22 @@ func TestMaskedReadoutsHaveNoSayInAFillsIDsOrItsEnd(t *testing.T) {
 	}
 }
 
-func TestWhatOnlyAMaskedReadoutMarksIsNoEvent(t *testing.T) {
-	r := newRig(t, 2)
-	r.maskReadouts(1)
-	r.startRun()
-	r.run(1500 * ms)
-	r.machines[0].fills[1].Ended = true
-	r.run(2 * time.Second)
-	if r.wantNothingLeft(); len(r.ledger.Orders().Open) > 0 || !slices.Equal(r.ids(1, all), ids.Set{{First: firstID, End: firstID + 1500}}) {
-		t.Errorf("%v were built, and %v are open", r.ids(1, all), r.ledger.Orders().Open)
+func TestAMaskedReadoutsLastIDsAreDecidedUnlessItsCounterHasJumped(t *testing.T) {
+	const end = firstID + 1500
+	for _, jumped := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.maskReadouts(1)
+		r.startRun()
+		r.run(1500 * ms)
+		r.machines[0].fills[1].Ended = true
+		want := ids.Range{First: firstID, End: firstID + 2000}
+		if jumped {
+			r.machines[1].fills[1].Holes, want.End = ids.Of(ids.Range{First: end - 100, End: end - 50}), end
+		}
+		r.run(2 * time.Second)
+		if r.wantNothingLeft(); len(r.ledger.Orders().Open) > 0 || !slices.Equal(r.ids(1, all), ids.Of(want)) || r.ledger.Runs()[0].IDs.End != end {
+			t.Errorf("jumped %v: %v were built, the run has %v, and %v are open", jumped, r.ids(1, all), r.ledger.Runs()[0].IDs, r.ledger.Orders().Open)
+		}
 	}
 }
 

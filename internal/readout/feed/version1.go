@@ -110,10 +110,13 @@ func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 	case len(fills) == 0 || v.ctx.Err() != nil:
 		return nil, board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")
 	}
-	v.fill = fills[len(fills)-1]
+	fill := fills[len(fills)-1]
 	if at := slices.IndexFunc(fills, func(r *merge.Fill) bool { return !r.Closed() }); at >= 0 {
-		v.fill = fills[at]
+		fill = fills[at]
+	} else if fill.AwaitsReopening() {
+		return nil, board.Refuse(board.CodeNoRun, "the run is ending, and will then be opened again for feeders that were away")
 	}
+	v.fill = fill
 	return []*merge.Fill{v.fill}, nil
 }
 

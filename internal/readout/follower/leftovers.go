@@ -66,6 +66,11 @@ func (f *Follower) maskedAstray(late *model.LateFill) bool {
 	own, _ := f.Buffers.Progress(late.Number, late.Blocks, 1)
 	first, reached := own.Boundary(late.Blocks)
 	inStep := reached && first == late.End
+	if !late.AtBoundary && late.Blocks > 0 { // no mark can be compared, so its fragments must run through the end with no hole
+		own, _ = f.Buffers.Progress(late.Number, late.Blocks-1, 1)
+		first, reached = own.Boundary(late.Blocks - 1)
+		inStep = inStep || reached && !own.Holes.Overlaps(ids.Range{First: first, End: own.Filled})
+	}
 	for _, change := range slices.Backward(late.Masks) {
 		if inStep || !model.AllMasked(f.Self, change.Boards) {
 			break

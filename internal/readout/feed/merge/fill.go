@@ -110,9 +110,14 @@ func (f *Fill) retire(takenAfresh bool) {
 		f.over = !f.feed.frozen.Load()
 		return
 	}
+	f.disconnect("the marks ran ahead of the other readouts', so this one takes the run afresh")
+}
+
+// disconnect has the fill's feeders connect again, for a new welcome.
+func (f *Fill) disconnect(why string) {
 	for _, l := range f.merger.lanes {
 		if l.feeder != nil {
-			l.feeder.link.Disconnect(board.Refuse(board.CodeOrder, "the marks ran ahead of the other readouts', so this one takes the run afresh"))
+			l.feeder.link.Disconnect(board.Refuse(board.CodeOrder, "%s", why))
 		}
 	}
 }

@@ -23,6 +23,8 @@ type stop struct {
 	asked, forced, abandoned bool
 	// awaitsStragglers means that the fill is open only for feeders that may never come. See endWithoutFeeders.
 	awaitsStragglers bool
+	// awaitsReopening means that it has ended without them, and that its buffer has yet to be opened again.
+	awaitsReopening bool
 
 	dueFor    time.Duration // for how long the fill has been due to end
 	forcedFor time.Duration // for how long it has been able to take marks under a forced stop
@@ -48,7 +50,7 @@ func (f *Fill) heedStop() (mayMark bool) {
 		f.stop.forcedFor = 0
 		return false
 	}
-	if !f.confirmed {
+	if !f.confirmed && !f.stop.awaitsReopening {
 		f.confirmed = true
 		f.readout().Announce()
 	}
@@ -113,7 +115,7 @@ func (f *Fill) endWithoutFeeders() {
 		if f.stop.awaitsStragglers = true; !f.readout().MayEndUnfed(f.Order.Number) {
 			return
 		}
-		f.confirmed = false
+		f.confirmed, f.stop.awaitsReopening = false, true
 	}
 	f.Buffer.End()
 	f.advance(true)
@@ -121,10 +123,19 @@ func (f *Fill) endWithoutFeeders() {
 
 // followReopening has a closed fill take packets and marks again, if the readout has opened its buffer again.
 func (f *Fill) followReopening() {
-	if !f.closed || f.retired || len(f.merger.lanes) > 0 {
+	if !f.closed || f.retired || len(f.merger.lanes) > 0 && !f.stop.awaitsReopening {
 		return
 	}
 	if head, _ := f.Buffer.Head(); !head.Ended {
-		f.closed, f.merger.head, f.stop.awaitsStragglers = false, head, true
+		f.closed, f.merger.head, f.stop.awaitsStragglers, f.stop.awaitsReopening = false, head, true, false
+		f.disconnect("the run is open again for the events that its feeders still hold") // any that joined just as it ended
+		f.merger.lanes = nil
 	}
+}
+
+// AwaitsReopening reports whether the fill has ended only until the readout opens it again for feeders that were away.
+func (f *Fill) AwaitsReopening() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.stop.awaitsReopening
 }

@@ -1,0 +1,29 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/feed/merge"
+)
+
+func TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		time.Sleep(time.Second) // so that the next process begins in the middle of the fill
+		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
+		p.stopAt(1)
+		p.runFor(merge.SilentPatience + time.Second)
+		p.wantEnded(true)
+		c := p.connect(hello2(0, 0, 0, 1))
+		if p.runFor(time.Second); p.server.feed.Fills()[0].Fed() {
+			t.Error("the feeder has been welcomed to a fill that has ended")
+		}
+		p.server.MayEndUnfed = func(ids.Fill) bool { return false } // the ledger has ended the fill
+		p.Reopen()
+		p.runFor(time.Second)
+		c.send(mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))
+		p.wantHead(2)
+		p.wantWhole(0, 2)
+	})
+}
