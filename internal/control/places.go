@@ -38,13 +38,16 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		HolderUnfed:     holder.Heartbeat != nil && !holder.Fed,
 		At:              now,
 	}
+	stoodBy := m.Place.StandsBy(claim) && (heardSince || holder.Heartbeat == nil && beat.Refused) // in the second case, under an earlier leader
+	if heardFor := l.roster.hearClaimant(beat.Node, now); stoodBy && claim.HolderSilent {
+		claim.HolderSilent = l.holderIsGone(lg, m, holder, heardFor, now)
+	}
 	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
 		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.at) >= fragmentsDueWithin
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
 	if err == nil {
-		stoodBy := heardSince || holder.Heartbeat == nil && beat.Refused // in the second case, under an earlier leader
-		if m.Place.StandsBy(claim) && stoodBy && !claim.Fed {
+		if stoodBy && !claim.Fed {
 			lg.LendPlace(beat.Node, now)
 		}
 		return verdict{}

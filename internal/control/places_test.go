@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -64,6 +65,33 @@ func TestAfterALongSilenceOnlyTheBeamTakesThePlaceFromASpare(t *testing.T) {
 		}
 		if (got == "spare") != c.keeps {
 			t.Errorf("after 3 s of beam beside a spare %s, the readout is at %s", name, got)
+		}
+	}
+}
+
+func TestASpareThatStandsByLeavesASoundReadoutItsPlace(t *testing.T) {
+	for name, fault := range map[string]func(d *door, spare *nodeapi.Heartbeat) (during, after string){
+		"in a short restart": func(d *door, spare *nodeapi.Heartbeat) (_, _ string) {
+			d.site.ReadoutBuffer = 10 * time.Second
+			return d.knock(4*time.Second, spare), d.knock(2*time.Second, spare)
+		},
+		"when control returns": func(d *door, spare *nodeapi.Heartbeat) (_, _ string) {
+			d.now = d.now.Add(5 * time.Second)
+			return d.knock(time.Second, spare), d.knock(time.Second, spare)
+		},
+		"while only control misses it": func(d *door, spare *nodeapi.Heartbeat) (_, _ string) {
+			dispatcher := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Loads: []model.Load{{}}, Metrics: telemetry.Snapshot{Gauges: map[string]float64{"dispatching": 1}}}
+			during := d.knock(time.Minute, dispatcher, spare)
+			dispatcher.Metrics.Gauges[telemetry.Labelled("readout_awaited", "readout-0")] = 1
+			return during, d.knock(time.Second, dispatcher, spare)
+		},
+	} {
+		d := newDoor(t)
+		old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+		spare.Node.Host = "spare"
+		d.knock(10*time.Second, old, spare)
+		if during, after := fault(d, spare); during != old.Node.Host || after != "spare" {
+			t.Errorf("%s the readout is at %s, and once it is really gone at %s", name, during, after)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type roster struct {
 	nodes map[string]pulse
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
+	// claims has the readouts that are calling although they lack their places, by address.
+	claims map[string]callSeries
 	// Some readout's heartbeats have shown new fragments from beamSince to beamUntil, with no break longer than lateAfter.
 	beamSince, beamUntil time.Time
 }
@@ -35,7 +37,7 @@ type pulse struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}}
+	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, claims: map[string]callSeries{}}
 }
 
 func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
