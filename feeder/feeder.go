@@ -234,6 +234,9 @@ func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, na
 
 // hear takes a readout's status of a run.
 func (f *feeder) hear(r *Run, status board.Status) {
+	if status.TakenID < r.status.TakenID {
+		f.makeHeadroom(r)
+	}
 	if r.status = status; status.Ended != 0 {
 		r.stop()
 	}
@@ -271,6 +274,28 @@ func (f *feeder) makeRoom() bool {
 	}
 	f.freeOldest()
 	return true
+}
+
+// statusWithin is how long after its welcome a readout sends the next status, with some slack.
+const statusWithin = 150 * time.Millisecond
+
+// makeHeadroom is called when a restarted readout asks for a run's packets again. A packet that is being sent cannot be
+// freed until a status says that it is taken. So if the ring is full, this frees now what makeRoom would free until then.
+// Those packets are the oldest, which a readout has spilled if it has spilled any.
+func (f *feeder) makeHeadroom(r *Run) {
+	var wanted uint64
+	for _, p := range slices.Backward(f.kept) {
+		if p.run != r || time.Duration(r.newest.ns-p.mark.ns) > statusWithin {
+			break
+		}
+		wanted += uint64(len(p.message))
+	}
+	for !r.written && len(f.kept) > 0 && f.kept[0].run == r && f.kept[0].End <= r.status.TakenID {
+		if used := f.kept[len(f.kept)-1].next - f.kept[0].next + uint64(len(f.kept[0].message)); used+wanted <= uint64(f.ring.Size()) {
+			return
+		}
+		f.freeOldest()
+	}
 }
 
 func (f *feeder) freeOldest() {
