@@ -63,7 +63,7 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 		} else if !listed {
 			s.unheardServed[i] = time.Time{}
 		}
-		stuck := l.stuck(now, t, i)
+		stuck := l.stuck(now, t, i) || l.endedAlone(t, i)
 		// A readout that is stuck has not recovered, and one whose memory is full loses fragments through no fault of its boards.
 		if stuck || t.readouts[i].Load.MemoryFill >= memoryPressed {
 			s.boards.Forget(readout.FirstBoard, readout.Boards)
@@ -92,7 +92,21 @@ func (n *Node) BoardsReported() {
 // awaitsMask reports whether a silent readout should not be given up yet, because its mask may be on the way.
 func (l *lead) awaitsMask(now time.Time, readout int) bool {
 	p := &l.peers[readout]
-	return p.maskAsked && now.Sub(p.heard).Seconds() < maskAwaitedUntil*l.grace().Seconds()
+	waited := maskAt + now.Sub(p.maskDue).Seconds()/l.grace().Seconds() // as a share of the usual wait, however late the pressure came
+	return waited < 1 || p.maskAsked && waited < maskAwaitedUntil
+}
+
+// silence is how long a readout has not answered this dispatcher, or else no builder.
+func (p *peer) silence(now time.Time) time.Duration { return max(now.Sub(p.heard), now.Sub(p.reached)) }
+
+// callsForMask reports whether waiting much longer for a silent readout would lose events.
+func (l *lead) callsForMask(now time.Time, readout int, spillFill, memoryFill float64) bool {
+	return l.peers[readout].silence(now).Seconds() >= maskAt*l.grace().Seconds() && (memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed)
+}
+
+// endedAlone reports whether a readout's feeders have ended a fill that goes on without it.
+func (l *lead) endedAlone(t *tracker, readout int) bool {
+	return t.readouts[readout].Ended && t.stop == 0 && !t.ordered.Stop && l.behind(t, readout)
 }
 
 // dead reports whether a stuck readout can supply nothing, and waiting longer for it would lose events.
@@ -108,14 +122,12 @@ func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReado
 		}
 		missed = min(missed, now.Sub(f.moved))
 		// The farm has taken all that the readout had, so it is not the farm that holds its feeder back.
-		unfed := p.givenUp && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
+		unfed := (p.givenUp || f.Ended) && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
 		return nodeapi.DeadReadout{Index: readout, For: missed, Unfed: true}, unfed
 	}
-	silence := max(now.Sub(p.heard), now.Sub(p.reached))
-	spillFill, memoryFill := l.fullest(now, t)
-	graceOver := silence.Seconds() >= maskAt*l.grace().Seconds()
-	pressed := l.skipped(readout) || graceOver && (memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed)
-	return nodeapi.DeadReadout{Index: readout, For: silence}, pressed && s.unreached(now, readout) && now.Sub(l.outnumberedAt) > l.stuckAfter()
+	spillFill, memoryFill := l.fullest(now, t, spillPressure)
+	pressed := l.skipped(readout) || l.callsForMask(now, readout, spillFill, memoryFill)
+	return nodeapi.DeadReadout{Index: readout, For: p.silence(now)}, pressed && s.unreached(now, readout) && now.Sub(l.outnumberedAt) > l.stuckAfter()
 }
 
 // unreached reports whether no builder can get fragments from a readout. A connection to a frozen machine stays open for

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -59,8 +60,13 @@ func TestADeadReadoutIsMaskedJustBeforeItsEventsWouldBeIncomplete(t *testing.T) 
 	r.kill(2)
 	r.police(1100*ms, "while a restart would still lose nothing", "")
 	r.police(time.Second, "once it is overdue", thirdReadout)
+	r.wantNoneSpoiled()
+}
+
+func (r *rig) wantNoneSpoiled() {
+	r.Helper()
 	if spoiled := r.ids(1, func(b built) bool { return without(2)(b) && b.Setting.Masked.Union(b.Cover) != thirdReadout }); len(spoiled) > 0 {
-		t.Errorf("the events %v were built without the readout, and without its mask", spoiled)
+		r.Errorf("the events %v were built without the readout, and without its mask", spoiled)
 	}
 }
 
@@ -121,5 +127,45 @@ func TestAReadoutThatIsMaskedJustAfterItWasGivenUpIsRecordedAsLacking(t *testing
 	r.run(time.Second)
 	if run := r.ledger.Runs()[0]; len(r.ids(1, without(2))) == 0 || len(run.Absent) != 1 {
 		t.Errorf("the events %v were built without the readout, and the run lists %v as absent", r.ids(1, without(2)), run.Absent)
+	}
+}
+
+func TestWithNoSpillAReadoutIsAwaitedUntilTheMemoryFillsAndIsThenMaskedInTime(t *testing.T) {
+	r := newPolicedRig(t, 1)
+	fillMemories := func(share float64) {
+		for _, m := range r.machines {
+			m.memoryFill = share
+		}
+	}
+	fillMemories(0.1)
+	r.kill(2)
+	r.police(4*time.Second, "while the memories have room", "")
+	fillMemories(0.6)
+	r.police(time.Second, "once they are filling", thirdReadout)
+	r.wantNoneSpoiled()
+}
+
+func TestAMaskCoversTheWaitingEventsHoweverLateThePressureComes(t *testing.T) {
+	r := newPolicedRig(t, 0)
+	r.kill(2)
+	r.police(3*time.Second, "while nothing presses", "")
+	r.machines[1].spillFill = 0.99
+	r.police(time.Second, "once a spill is full", thirdReadout)
+	r.wantNoneSpoiled()
+}
+
+func TestAReadoutWhoseFeederHasEndedInTheMiddleOfAFillIsMasked(t *testing.T) {
+	r := newPolicedRig(t, 0)
+	r.machines[2].fills[1].Ended = true
+	r.police(2*time.Second, "while the others go on", thirdReadout)
+}
+
+func TestWithNoSpillAStopDoesNotWaitForADeadReadoutForEver(t *testing.T) {
+	var f follower
+	f.Load = wire.Load{SpillFill: 1, MemoryFill: 0.1, Age: stragglersWithin + time.Second}
+	for _, f.Ended = range []bool{false, true} {
+		if pressed := spillPressure(&f) >= spillPressed; pressed != f.Ended {
+			t.Errorf("ended %v: pressed %v", f.Ended, pressed)
+		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// A stuck readout is waited for until another's spill or memory is this full.
 	spillPressed  = 0.8
 	memoryPressed = 0.75
+	// A spill that takes nothing counts as spillPressed once its readout's memory is this full.
+	unspilledPressed = 0.55
 	// Events that are already in the spills go on waiting for a stuck readout, until a spill is this full.
 	spillNeeded = 0.95
 	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
@@ -39,6 +41,8 @@ type peer struct {
 	excused bool
 	// maskAsked means that control has been told that it is dead, and has not answered yet.
 	maskAsked bool
+	// maskDue is when its silence began to call for a mask, or zero.
+	maskDue time.Time
 	// halted means that its machine answers and its process does not, so that it takes no marks.
 	halted bool
 	regard wire.Regard
@@ -148,7 +152,7 @@ func (l *lead) judgePeers(now time.Time) {
 	if l.unsure = outnumbered || !l.node.turn.Leading(now); outnumbered {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	spillFill, memoryFill := l.fullest(now, t)
+	spillFill, memoryFill := l.fullest(now, t, spillPressure)
 	sure := !l.unsure && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
 	graceAgo := now.Add(min(l.stuckAfter()-l.grace(), 0))
@@ -158,6 +162,11 @@ func (l *lead) judgePeers(now time.Time) {
 			p.reached = now
 		}
 		stuck := current != nil && l.stuck(now, current, i)
+		if !l.silent(now, i) || !l.callsForMask(now, i, spillFill, memoryFill) {
+			p.maskDue = time.Time{}
+		} else if p.maskDue.IsZero() {
+			p.maskDue = now
+		}
 		switch p.excused = stuck && l.masked(current, i); {
 		case t == nil:
 			p.givenUp = p.givenUp && l.silent(now, i)
@@ -189,7 +198,7 @@ func (l *lead) servesBuilders(now time.Time, readout int) bool {
 func (l *lead) hopeful(now time.Time, t *tracker) bool {
 	for i, p := range l.peers {
 		if p.givenUp && !l.masked(t, i) && !l.absent(i) {
-			spillFill, _ := l.fullest(now, t)
+			spillFill, _ := l.fullest(now, t, func(f *follower) float64 { return f.Load.SpillFill })
 			return spillFill < spillNeeded
 		}
 	}
@@ -197,13 +206,23 @@ func (l *lead) hopeful(now time.Time, t *tracker) bool {
 }
 
 // fullest is how full the fullest spill and memory are among the readouts that are waiting. The tracker may be nil.
-func (l *lead) fullest(now time.Time, t *tracker) (spill, memory float64) {
+func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float64) (spill, memory float64) {
 	for i := 0; t != nil && i < len(t.readouts); i++ {
-		if f := &t.readouts[i]; (f.Load.SpillFill > spill || f.Load.MemoryFill > memory) && !l.stuck(now, t, i) && f.Counts() {
-			spill, memory = max(spill, f.Load.SpillFill), max(memory, f.Load.MemoryFill)
+		if f := &t.readouts[i]; (spillOf(f) > spill || f.Load.MemoryFill > memory) && !l.stuck(now, t, i) && f.Counts() {
+			spill, memory = max(spill, spillOf(f)), max(memory, f.Load.MemoryFill)
 		}
 	}
 	return spill, memory
+}
+
+// spillPressure is how full a spill counts as. One that is absent, full or broken is no threat while the memory has room.
+// The memory of a readout that has ended the fill never fills, so there the wait has a limit, and the stop ends.
+func spillPressure(f *follower) float64 {
+	load := &f.Load
+	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin {
+		return load.SpillFill
+	}
+	return min(spillPressed*load.MemoryFill/unspilledPressed, 1)
 }
 
 // hearsMost reports whether at least half of the readouts that may be running have lately answered.

@@ -74,13 +74,14 @@ type machine struct {
 	delay   time.Duration
 	answers []answer
 	// stalled stops its marks, and skew is added to their IDs.
-	stalled   bool
-	deaf      bool // to control
-	skew      uint64
-	ordered   bool // marks that go back are refused
-	spillFill float64
-	void      ids.Range
-	babbles   bool // its memory is always full
+	stalled    bool
+	deaf       bool // to control
+	skew       uint64
+	ordered    bool // marks that go back are refused
+	spillFill  float64
+	memoryFill float64
+	void       ids.Range
+	babbles    bool // its memory is always full
 	// early is how far its marks' beam time is ahead, and slowed is by how many times it is slower than the clock, less one.
 	early, slowed time.Duration
 }
@@ -255,10 +256,13 @@ func (m *machine) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.Fil
 	p := *m.fills[fill]
 	rest := p.Boundaries[min(fromBlock, uint64(len(p.Boundaries))):]
 	p.FromBlock, p.Boundaries, p.Released = fromBlock, slices.Clone(rest[:min(count, len(rest))]), p.Released.Clone()
-	p.Load = wire.Load{Oldest: p.NextID, SpillFill: m.spillFill, Void: m.void}
+	p.Load = wire.Load{Oldest: p.NextID, SpillFill: m.spillFill, MemoryFill: m.memoryFill, Void: m.void}
 	if waiting := p.Released.Missing(ids.Range{First: firstID, End: p.NextID}); len(waiting) > 0 { // a spill takes what is older than a second
 		p.Load.Oldest = max(waiting[0].First, p.NextID-1000)
 		p.Load.Age = time.Duration(p.NextID-p.Load.Oldest) * ms
+	}
+	if m.spillFill == 1 && m.memoryFill == 0 { // what the spill refuses stays in memory
+		p.Load.MemoryFill = 0.7
 	}
 	if m.babbles {
 		p.Load.MemoryFill = 1
