@@ -64,7 +64,8 @@ type Follower struct {
 	left       bool
 	regard     wire.Regard
 	wrongHead  *WrongHead
-	reopened   ids.Fill // the last fill that this process has opened again for its feeders
+	reopened   ids.Fill    // the last fill that this process has opened again for its feeders
+	fedToStop  wire.FillID // the last fill that the site is known to have marked up to its stop
 	absence    absence
 	dropped    dropped
 	masksHeard masksHeard
@@ -188,6 +189,9 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			f.abandon(about.Number)
 		}
 		f.stopAt(about.Number, about.StopBlock)
+		if about.StopBlock != 0 && about.FromBlock >= about.StopBlock { // a dispatcher asks from the last boundary that it has
+			f.fedToStop = about.FillID
+		}
 		own := f.statusOf(now, about, call)
 		if followed {
 			f.noteMasksHeard(about, f.state.fill(about.Number).Block, time.Duration(own.BeamNs))

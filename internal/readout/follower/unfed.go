@@ -9,16 +9,20 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
-// the fill already, since waiting then holds up nothing.
+// the fill already, since waiting then holds up nothing. It also refuses if other feeders have reached the stop. The
+// boards are not off then, and the events would be incomplete for good.
 func (f *Follower) MayEndUnfed(number ids.Fill) bool {
 	fill := f.state.fill(number)
 	switch {
 	case fill == nil:
 	case f.state.Orders.Epoch().Over(number):
 		return !f.awaitsFeeders(fill)
+	case f.fedToStop == wire.FillIDOf(&fill.Fill) && fill.End == nil:
+		return false
 	case fill.End == nil && !fill.Unfed:
 		f.edit(number, func(fill *Fill) { fill.Unfed = true })
 	}
