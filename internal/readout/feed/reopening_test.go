@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -26,4 +27,16 @@ func TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain(t *tes
 		p.wantHead(2)
 		p.wantWhole(0, 2)
 	})
+}
+
+func TestAFeederIsTakenBackAfterItHasSentEndWithNoStop(t *testing.T) {
+	var shows bool
+	withPiped(t, func(p *piped) {
+		p.connect(hello, markAt(0, 0), whole(0), endAt(10, 1))
+		p.runFor(time.Second)
+		p.connect(hello2(0, 0, 0, 1), p.packet(1, 2, 4, 5), mark2(3, 20, 2))
+		head, _ := p.Head()
+		shows = head.NextID < 2
+	})
+	openbug.Expect(t, shows, "T5: a driver that has sent end is not taken back until the next fill")
 }
