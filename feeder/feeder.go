@@ -234,7 +234,7 @@ func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, na
 
 // hear takes a readout's status of a run.
 func (f *feeder) hear(r *Run, status board.Status) {
-	if status.TakenID < r.status.TakenID {
+	if status.TakenID < r.status.TakenID && r.evictedTo > r.status.ReleasedBelow {
 		f.makeHeadroom(r)
 	}
 	if r.status = status; status.Ended != 0 {
@@ -272,6 +272,7 @@ func (f *feeder) makeRoom() bool {
 	if st := p.run.status; slices.Contains(f.runs, p.run) && p.End > max(st.TakenID, st.ReleasedBelow) && st.Ended == 0 {
 		return false
 	}
+	p.run.evictedTo = p.End
 	f.freeOldest()
 	return true
 }

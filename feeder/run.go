@@ -68,6 +68,7 @@ type Run struct {
 	lengthNs   int64
 	written    bool
 	status     board.Status
+	evictedTo  uint64 // the end of the last packet that was freed for lack of room
 }
 
 // mark says that the events before a beam time are those below an ID.
