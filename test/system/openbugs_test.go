@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -17,15 +18,10 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
+	"T7":  "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
 	"L9":  "leads/k2_lost_run_is_not_taken_back.py",
 	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
-	"W7":  "live/slipped_start_boards_go_unmasked_in_two_steps.py",
-	"W8":  "leads/k4_masked_readouts_last_events_get_no_decision.py",
 	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
-	"T3":  "live/masked_board_makes_events_too_large.py",
-	"T4":  "live/spare_makes_a_short_restart_lose_events.py",
-	"T5":  "live/feeder_that_ends_cleanly_is_never_masked.py",
-	"T7":  "live/tcp_library_drops_events_after_a_restart_while_spilling.py",
 	"T8":  "live/k34_parking_overfills_a_small_buffer.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
 	"U2":  "live/k10_good_block_hides_an_outage.py",
@@ -55,13 +51,14 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func runFaultScript(s rig.Scratch, name, program string) (status int, output []byte) {
-	path, err := filepath.Abs(filepath.Join(*faultScripts, name))
+	words := strings.Fields(name) // the script, and then its variant
+	path, err := filepath.Abs(filepath.Join(*faultScripts, words[0]))
 	if err != nil {
 		s.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Minute)
 	defer cancel()
-	script := exec.CommandContext(ctx, "python3", "-B", path, program)
+	script := exec.CommandContext(ctx, "python3", append([]string{"-B", path, program}, words[1:]...)...)
 	script.Dir, script.Env = "../..", append(os.Environ(), "TMPDIR="+s.NewTape()) // the scripts need a real disk
 	script.Cancel, script.WaitDelay = func() error { return script.Process.Signal(syscall.SIGINT) }, 20*time.Second
 	output, _ = script.CombinedOutput() // the status says it all
