@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -30,16 +32,26 @@ func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {
 	})
 }
 
+// userOf names the user on whose credentials a request rests, or is empty for a node's own request. A control node's page
+// acts with the node's credentials, and names the user. Its own list of revoked users may be old.
+func userOf(peer credentials.Identity, r *http.Request) string {
+	if peer.Role != credentials.Node {
+		return peer.Name
+	}
+	user, _ := url.PathUnescape(r.Header.Get(rpc.UserHeader)) // nodes escape it properly
+	return user
+}
+
 // checkUser refuses a revoked user. It waits until the leader can tell.
-func (l *leader) checkUser(ctx context.Context, peer credentials.Identity) error {
+func (l *leader) checkUser(ctx context.Context, user string) error {
 	const poll = 10 * time.Millisecond
-	for peer.Role != credentials.Node {
+	for user != "" {
 		l.mu.Lock()
 		list, sure := l.revocations(l.term.Ledger, time.Now())
 		l.mu.Unlock()
 		switch {
-		case slices.Contains(list.Revoked, peer.Name):
-			return rpc.ErrForbidden.With("the credentials of %s are revoked", peer.Name)
+		case slices.Contains(list.Revoked, user):
+			return rpc.ErrForbidden.With("the credentials of %s are revoked", user)
 		case sure:
 			return nil
 		case !pace.Sleep(ctx, poll):

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -36,10 +37,11 @@ const (
 // loadRevoked applies and returns the stored list. The disk may be old, so the node serves no user until a leader has
 // confirmed it.
 func (e Env) loadRevoked() (*model.Revocations, error) {
-	if !model.ServesUsers(e.Node) {
+	if !model.KeepsRevocations(e.Node) {
 		return nil, nil
+	} else if model.ServesUsers(e.Node) {
+		e.Credentials.AwaitRevoked()
 	}
-	e.Credentials.AwaitRevoked()
 	var record revokedRecord
 	text, err := os.ReadFile(filepath.Join(e.Dir, revokedFile))
 	if !bytes.HasPrefix(text, []byte("{")) {
@@ -68,15 +70,36 @@ func (e Env) followRevoked(own *model.Revocations, told model.Revocations) *mode
 	}
 	if model.ServesUsers(e.Node) {
 		e.Credentials.Revoke(told.Revoked)
-		text, err := json.Marshal(revokedRecord{2, told})
-		if err == nil {
-			err = durable.WriteFile(filepath.Join(e.Dir, revokedFile), text, 0o640)
-		}
-		if err != nil {
-			e.Log.Warn("cannot keep the list of revoked users; after a restart it comes from control", "error", err)
-		}
+		e.storeRevoked(told)
+	} else if told.RevokedAt != 0 || len(told.Revoked) > 0 {
+		e.storeRevokedSoon(told)
 	}
 	return &told
+}
+
+func (e Env) storeRevoked(list model.Revocations) {
+	text, err := json.Marshal(revokedRecord{2, list})
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(e.Dir, revokedFile), text, 0o640)
+	}
+	if err != nil {
+		e.Log.Warn("cannot keep the list of revoked users; after a restart it comes from control", "error", err)
+	}
+}
+
+// storingRevoked makes the writes of storeRevokedSoon follow each other.
+var storingRevoked sync.Mutex
+
+// storeRevokedSoon stores a list unless a later one is stored first. It does not wait, since a readout or a farm node
+// must go on calling control while its disk hangs.
+func (e Env) storeRevokedSoon(list model.Revocations) {
+	go func() {
+		storingRevoked.Lock()
+		defer storingRevoked.Unlock()
+		if stored, _ := e.loadRevoked(); stored == nil || stored.Behind(list) { // one that cannot be read is replaced
+			e.storeRevoked(list)
+		}
+	}()
 }
 
 // revokedList is a running node's list of revoked users.

@@ -96,3 +96,14 @@ func TestAStoreTrustsItsListNoLongerThanItsLastHeartbeatTellsTheLeader(t *testin
 		}
 	})
 }
+
+func TestAReadoutStillKnowsWhoIsRevokedAfterAPowerCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := Env{Node: site.Node{Role: site.Readout}, Dir: t.TempDir(), Log: slog.Default(), Credentials: new(credentials.Set)}
+		e.followRevoked(nil, model.Revocations{Revoked: []string{"ada"}, RevokedAt: 7})
+		synctest.Wait()
+		if own, err := e.loadRevoked(); own == nil || !slices.Equal(own.Revoked, []string{"ada"}) {
+			t.Errorf("it starts with %+v, %v", own, err)
+		}
+	})
+}

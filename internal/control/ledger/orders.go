@@ -21,6 +21,7 @@ type orders struct {
 
 	beats     heartbeats
 	told      model.Revocations // the latest that a node has reported
+	unlisted  map[string]int64  // the users whom only nodes' lists have, with the latest such list, until the ledger is current
 	current   *model.Orders
 	outdated  bool   // the list of stores has changed since current was made
 	changedIn uint64 // the commit in which this leader last changed the orders
