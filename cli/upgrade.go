@@ -49,7 +49,7 @@ func newUpgradeCheckCommand(o *options) *cobra.Command {
 			"Run it with the program that you mean to install. It changes nothing, and fails if that program cannot join.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			check, err := checkUpgrade(cmd.Context(), c.Control)
+			check, err := checkUpgrade(cmd.Context(), c.Control, !c.Site.Synthetic())
 			if err != nil {
 				return err
 			}
@@ -61,7 +61,7 @@ func newUpgradeCheckCommand(o *options) *cobra.Command {
 	}
 }
 
-func checkUpgrade(ctx context.Context, control *userapi.Client) (upgradeCheck, error) {
+func checkUpgrade(ctx context.Context, control *userapi.Client, ownBoards bool) (upgradeCheck, error) {
 	state, err := control.Upgrade(ctx)
 	if err != nil {
 		return upgradeCheck{}, explainMissingUpgrade(err)
@@ -76,7 +76,9 @@ func checkUpgrade(ctx context.Context, control *userapi.Client) (upgradeCheck, e
 			return check, err
 		}
 		m, err := menu.ParseStored(stored.Version, stored.Text)
-		if err == nil {
+		if err == nil && stored.InForce { // as the next `run start` will
+			_, err = judge.Readmit(ctx, m, ownBoards)
+		} else if err == nil {
 			err = judge.Check(ctx, m)
 		}
 		if err != nil {

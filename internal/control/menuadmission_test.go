@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
@@ -26,15 +27,23 @@ func leaderWithOwnBoards(t *testing.T) *leader {
 	return &leader{site: s}
 }
 
-func TestAStoredMenuWithoutStageTwosFingerprintsIsNotPutInForceAgain(t *testing.T) {
+func TestAStoredMenuWithoutStageTwosFingerprintsGetsThemBeforeItIsPutInForceAgain(t *testing.T) {
 	l, m := leaderWithOwnBoards(t), menutest.Parse(t, menutest.Text+"stage2_calibration: {toy_gain: 2}")
 	fingerprints := maps.Clone(must(l.admitMenu(t.Context(), m)))
-	if err := l.readmitMenu(t.Context(), must(m.WithFingerprints("this", fingerprints))); err != nil {
+	whole := must(m.WithFingerprints("this", fingerprints))
+	if text, err := l.readmitMenu(t.Context(), whole); err != nil || text != nil {
 		t.Errorf("with all its fingerprints: %v", err)
 	}
 	maps.DeleteFunc(fingerprints, func(name, _ string) bool { return strings.HasSuffix(name, " stage2") })
-	if err := l.readmitMenu(t.Context(), must(m.WithFingerprints("earlier", fingerprints))); !errors.Is(err, rpc.ErrConflict) {
-		t.Errorf("without stage two's: %v", err)
+	text := must(l.readmitMenu(t.Context(), must(m.WithFingerprints("earlier", fingerprints))))
+	if got := must(menu.ParseStored(m.Version, text)).Fingerprints; !maps.Equal(got, whole.Fingerprints) {
+		t.Errorf("it gets the fingerprints %v, and not %v", got, whole.Fingerprints)
+	}
+	for name := range fingerprints {
+		fingerprints[name] = "other"
+	}
+	if _, err := l.readmitMenu(t.Context(), must(m.WithFingerprints("earlier", fingerprints))); !errors.Is(err, rpc.ErrConflict) {
+		t.Errorf("with changed algorithms: %v", err)
 	}
 }
 

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -74,18 +73,18 @@ func (l *leader) admitMenu(ctx context.Context, m *menu.Menu) (map[string]string
 	return fingerprints, refusal(ctx, err)
 }
 
-// readmitMenu holds a stored menu to the same rules, since an earlier version of Kestrel may have stored it.
-func (l *leader) readmitMenu(ctx context.Context, m *menu.Menu) error {
-	if _, err := l.admitMenu(ctx, m); err != nil || l.site.Synthetic() {
-		return err
+// readmitMenu holds a stored menu to the same rules. It returns the menu's new text if that lacked some fingerprints.
+func (l *leader) readmitMenu(ctx context.Context, m *menu.Menu) (completed []byte, _ error) {
+	lacking, err := judge.Readmit(ctx, m, !l.site.Synthetic())
+	if err != nil {
+		return nil, refusal(ctx, fmt.Errorf("%s cannot run menu %s: %w", l.name, m.Version, err))
+	} else if len(lacking) == 0 {
+		return nil, nil
 	}
-	for _, instance := range m.JudgingInstances() {
-		if m.ReleaseOf(instance) == "" && !m.StoredFingerprint(instance).Binding() {
-			return rpc.ErrConflict.With("menu %s was stored without a fingerprint for algorithm %s, so a node with another model would go unnoticed; "+
-				"store it afresh under a new version, which any change to a cut or constant gives", m.Version, m.FingerprintName(instance))
-		}
+	if m, err = m.WithMoreFingerprints(program.ID(), lacking); err != nil {
+		return nil, refusal(ctx, err)
 	}
-	return nil
+	return m.Text, nil
 }
 
 func (l *leader) withFingerprints(ctx context.Context, m *menu.Menu, fingerprints map[string]string) (*menu.Menu, error) {
@@ -162,12 +161,13 @@ func (l *leader) runnableWith(c caller, version string, withPayloads func(menu s
 		}
 		return l.runnableWith(c, renewed.Version, withPayloads)
 	}
-	if err := judge.Check(c.ctx, m); errors.As(err, new(menu.ChangedError)) {
-		return "", rpc.ErrConflict.With("%s cannot run menu %s: %v", l.name, m.Version, err)
-	} else if err != nil {
-		return "", refusal(c.ctx, err)
+	completed, err := l.readmitMenu(c.ctx, m)
+	if completed != nil {
+		_, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+			return rpc.None{}, lg.CompleteMenu(c.who, m.Version, completed, now)
+		})
 	}
-	if err := l.readmitMenu(c.ctx, m); err != nil {
+	if err != nil {
 		return "", err
 	}
 	if len(m.Releases()) > 0 {

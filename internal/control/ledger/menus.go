@@ -42,6 +42,24 @@ func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	return me.get(menu.Version)
 }
 
+// CompleteMenu replaces a stored menu's text by one that differs only in having more fingerprints.
+func (me *menus) CompleteMenu(who, version string, text []byte, now time.Time) error {
+	me.now = now
+	at := slices.IndexFunc(me.list, func(m model.Menu) bool { return m.Version == version })
+	if at < 0 {
+		return rpc.ErrNotFound.With("no menu has the version %s", version)
+	} else if slices.Equal(me.list[at].Text, text) {
+		return nil
+	}
+	if err := me.answers.beginChange(); err != nil {
+		return err
+	}
+	me.list[at].Text = text
+	me.dirty[numberedKey(menuPrefix, uint64(at))] = me.list[at]
+	me.history.record(who, "menu fingerprinted", me.list[at].Name+" "+version)
+	return nil
+}
+
 // get returns the menu with exactly this version, or a zero one. Its text lacks the payloads, which textOf adds.
 func (me *menus) get(version string) model.Menu {
 	base := conditions.Base(version)

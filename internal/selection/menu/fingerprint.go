@@ -40,6 +40,17 @@ func (m *Menu) WithFingerprints(program string, fingerprints map[string]string) 
 	})
 }
 
+// WithMoreFingerprints is like WithFingerprints, but keeps those of the other instances.
+func (m *Menu) WithMoreFingerprints(program string, more map[string]string) (*Menu, error) {
+	all := maps.Collect(maps.All(m.Fingerprints))
+	maps.Copy(all, more)
+	for i := range m.Algorithms {
+		key, _ := columnsFingerprint(&m.Algorithms[i])
+		delete(all, key) // WithFingerprints adds it
+	}
+	return m.WithFingerprints(program, all)
+}
+
 // columnsFingerprint is the entry that fixes what an algorithm's columns are called. Its rows do not show that, and two
 // names that change places change what every cut on them means.
 func columnsFingerprint(spec *trigger.Spec) (key, value string) {
