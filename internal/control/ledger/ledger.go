@@ -195,5 +195,7 @@ func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	}
 	slices.Sort(deletes)
 	l.dirty = map[string]any{}
-	return puts, l.mirrors.commit(at, puts, deletes)
+	deletes = l.mirrors.commit(at, puts, deletes)
+	l.recovery.takeBackRuns()
+	return puts, deletes
 }

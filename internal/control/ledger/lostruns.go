@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -37,13 +38,19 @@ func (dl *deletions) noteLostFiles(fill ids.Fill) {
 	}
 }
 
-// LostRunNews returns what the history has lately said of lost runs, oldest first.
+// runInDetail finds the run that one of those entries of the history is about.
+var runInDetail = regexp.MustCompile(`run \d+`)
+
+// LostRunNews returns what the history has lately said of runs that are still lost, oldest first.
 func (hi *history) LostRunNews(now time.Time) (news []string) {
+	found := map[string]bool{}
 	for _, change := range slices.Backward(hi.entries) {
 		if now.Sub(change.Time) >= lostNews {
 			break
 		}
-		if change.Action == runLostAction || change.Action == lostFilesAction {
+		if run := runInDetail.FindString(change.Detail); change.Action == runFoundAction {
+			found[run] = true
+		} else if (change.Action == runLostAction || change.Action == lostFilesAction) && !found[run] {
 			news = append(news, change.Detail)
 		}
 	}

@@ -49,6 +49,8 @@ type recovery struct {
 	awaited []string
 	failure error
 	records map[string][]byte // the recovered records, which are to replace the stored ones
+
+	returned map[*store]*returnedMirror // foundruns.go
 }
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has

@@ -126,6 +126,9 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	}
 	st.seq, st.room = sync.Seq, sync.Room
 	sy.presence.hear(st)
+	if orders, held := sy.recovery.readReturned(st, sync); held {
+		return nodeapi.StoreOrders{Held: true, Mirror: orders}, nil
+	}
 	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
