@@ -175,8 +175,13 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		d.follow(d.menus[stamp.Menu])
 		a.step, a.backlog = d.step(), r.First < d.inMemoryFrom(now)
 		d.fetchLastOrProbe(a)
+		d.parkingRoom.slice = float64(min(r.Len(), d.sliceEvents(b, a.step.work(d.ladder.levels))))
+		if d.roomToPark(d.parkingRoom.slice) {
+			a.parkAfter = d.parkAfter(now, a.step, assign)
+		} else {
+			a.step.parking = parkNone
+		}
 		a.each = a.step.work(d.ladder.levels)
-		a.parkAfter = d.parkAfter(now, a.step, assign)
 		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
 		assign.Setting.FetchedLast = a.last
 		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.parking == parkBusy || a.step.early && a.step.parking == parkAll

@@ -54,6 +54,9 @@ func (d *Dispatcher) count(a *attempt, sign int) {
 	if a.backlog {
 		d.backlogs += sign
 	}
+	if a.parkAfter > 0 {
+		d.parkingRoom.promised += float64(sign) * float64(a.slice.Len())
+	}
 	if d.flying == 0 { // so that rounding errors do not add up
 		d.inFlight = work{}
 	}

@@ -123,6 +123,7 @@ type Dispatcher struct {
 	sweeping float64
 	// measuringLaggard means that a readout has just begun to stand out, and its speed is not yet known.
 	measuringLaggard bool
+	parkingRoom      parkingRoom
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
 	inFlight         work
 	flying, backlogs int
@@ -154,12 +155,13 @@ func New(c Config) *Dispatcher {
 	}
 	d := &Dispatcher{
 		config: c, timing: c.Timing, capacity: newCapacity(c), lags: make([]lag, c.Readouts),
-		sizer:    sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
-		copies:   copies{budget: copiesInHand},
-		memory:   memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
-		buffer:   buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
-		ladder:   ladder{steps: stepsOf(nil)},
-		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
+		parkingRoom: newParkingRoom(c.Nodes),
+		sizer:       sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
+		copies:      copies{budget: copiesInHand},
+		memory:      memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
+		buffer:      buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
+		ladder:      ladder{steps: stepsOf(nil)},
+		attempts:    map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}
 	d.survey(0)
 	return d

@@ -6,10 +6,41 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // leastJudging is what stage one gets for a slice that is late already.
 const leastJudging = 150 * time.Millisecond
+
+// parkingRoom is what the dispatcher needs to count the room that parking may take, before it allows any.
+type parkingRoom struct {
+	stores float64
+	// promised is the events in flight that may be parked unjudged, and slice is the events of the latest slice.
+	promised, slice float64
+}
+
+func newParkingRoom(nodes []site.Node) (p parkingRoom) {
+	for _, n := range nodes {
+		if n.Role == site.Store {
+			p.stores++
+		}
+	}
+	return p
+}
+
+// roomToPark reports whether so many more events would fit in the buffer unjudged, even if all those in flight that may
+// be parked were parked too. A parcel that does not fit stops its builder until stage two frees room.
+//
+// A parcel goes whole to two stores, so the share that it takes of their room is its share of the buffer, times half the
+// number of stores. Twice that is asked for, because stores do not fill evenly.
+func (d *Dispatcher) roomToPark(events float64) bool {
+	c, p, fill := &d.capacity, &d.parkingRoom, d.buffer.fill
+	if d.config.BufferBytes > 0 {
+		unreported := p.promised + c.recent.done.unjudged + c.fresh.done.unjudged
+		fill += (unreported + events*max(p.stores, 2)) * c.prices.eventBytes / d.buffer.bytes
+	}
+	return fill < d.buffer.marks().parkStragglersBelow
+}
 
 // mayPark reports whether the stores have the speed and the room for a step's unjudged events.
 func (d *Dispatcher) mayPark(s step) bool {
@@ -18,7 +49,7 @@ func (d *Dispatcher) mayPark(s step) bool {
 	if s.early {
 		below = d.buffer.marks().lastParkBelow
 	}
-	return d.buffer.fill+unreported < below && d.capacity.storesBusy() < 0.5
+	return d.buffer.fill+unreported < below && d.roomToPark(d.parkingRoom.slice) && d.capacity.storesBusy() < 0.5
 }
 
 // parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
@@ -26,7 +57,7 @@ func (d *Dispatcher) mayPark(s step) bool {
 func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Duration {
 	left := d.timing.Park - a.Age - d.sizer.fetching
 	switch short := d.ladder.short || d.ladder.overloaded; {
-	case d.buffer.fill >= d.buffer.marks().parkStragglersBelow, a.Range.First < d.inMemoryFrom(now):
+	case a.Range.First < d.inMemoryFrom(now):
 		return 0
 	case s.parking == parkAll:
 		return time.Millisecond
