@@ -97,7 +97,8 @@ page, and found none that is exact. A segment's file does not say which of its I
 a slice can differ in their prescale level, and readers have already been shown the winner's verdicts. When all disks are older than
 the claim's page, only control could know that, and keeping it there is what pages are meant to avoid. Letting the survivors claim
 again would change shown decisions in rare cases. So this is a stated limit, like that of a destroyed manifest, and the
-simulation's checker counts the events of a page that is on no disk as exposed.
+simulation's checker counts the events of a page that is on no disk as exposed. The stores' lists have since been given
+[the records themselves](bugs/a-spoiled-page-lost-intact-segments.md), which leaves only the case in which those are lost too.
 
 **Too careful about a destroyed page.** A segment that overlapped a destroyed page was at first kept for good, since it might be
 listed there. Three of 1,500 schedules then ended with garbage. It is now offered again after it has been judged, like any other

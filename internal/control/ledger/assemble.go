@@ -44,7 +44,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, members: l.members, answers: l.answers, history: l.history, menus: l.menus, segments: l.segments, payloads: map[string][]segment.ID{},
 	}
 	l.volumes = &volumes{txn: l.txn, fills: l.fills, members: l.members, history: l.history, segments: l.segments}
-	l.pages = &pages{txn: l.txn, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, segments: l.segments, volumes: l.volumes, byName: map[uint64]*page{}}
+	l.pages = &pages{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, history: l.history, tasks: l.tasks, segments: l.segments, volumes: l.volumes, byName: map[uint64]*page{}}
 	l.thirdCopies = &thirdCopies{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, wanted: config.ArchiveCopies,
 	}

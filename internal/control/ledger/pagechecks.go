@@ -75,9 +75,10 @@ func (p *page) anyCheck(holds func(*store, *pageCheck) bool) bool {
 // giveOrders adds the orders about pages to the reply to a store.
 func (pg *pages) giveOrders(st *store, orders *nodeapi.PageOrders) {
 	orders.Ended, st.endedPages = st.endedPages, nil
+	orders.Recall = pg.toRecall(st)
 	for _, p := range pg.read {
 		if c := p.openCheck(st); c != nil && c.toList {
-			orders.Lists = append(orders.Lists, nodeapi.PageList{Page: p.File.Name, Segments: p.content.byStore[st.Node.Index]})
+			orders.Lists = append(orders.Lists, p.listFor(st))
 		}
 	}
 	if st.inventoried || st.nextPage > 0 || st.paged == 0 {
@@ -85,7 +86,7 @@ func (pg *pages) giveOrders(st *store, orders *nodeapi.PageOrders) {
 	}
 	var held []uint64
 	for _, p := range pg.list {
-		if !p.destroyed && p.Holders.Find(st.Node.Index).Copies > 0 {
+		if !p.destroyed && len(p.TakenOut) == 0 && p.Holders.Find(st.Node.Index).Copies > 0 {
 			held = append(held, p.File.Name)
 		}
 	}
@@ -95,6 +96,12 @@ func (pg *pages) giveOrders(st *store, orders *nodeapi.PageOrders) {
 // takeUnconfirmed takes the pages that a store's inventory could not confirm, and returns how many copies those pages
 // list on the store.
 func (pg *pages) takeUnconfirmed(st *store, names []uint64) (copies int) {
+	for _, p := range pg.list {
+		// The store's list may name segments that have left the page, so it was not asked to confirm it.
+		if len(p.TakenOut) > 0 && !p.destroyed && p.Holders.Find(st.Node.Index).Copies > 0 {
+			names = append(slices.Clip(names), p.File.Name)
+		}
+	}
 	for _, name := range names {
 		if p := pg.byName[name]; p != nil {
 			c := p.checkBy(st)
@@ -113,6 +120,7 @@ func (pg *pages) takeReport(st *store, report nodeapi.PageReport) (damaged []seg
 			c.toList, c.unconfirmed, c.missing = false, false, answer.Segments
 		}
 	}
+	pg.takeRecords(st, report)
 	for _, list := range report.Damaged {
 		if p := pg.byName[list.Page]; p != nil && !p.destroyed {
 			p.checkBy(st).damaged, p.urgent = list.Segments, true

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -26,12 +27,12 @@ const (
 	confirmPatience = 2 * time.Second
 )
 
-// noteDestroyed follows the pages whose files have been written off, or have returned since. The segments of a destroyed
-// page stay on their stores, but their blocks close without them.
+// noteDestroyed follows the pages whose files have been written off, or have returned since. A segment whose record
+// cannot be recalled stays on its stores, but its blocks close without it.
 func (pa *paging) noteDestroyed() {
 	for _, p := range pa.pages.list {
 		file := pa.pages.fileOf(p)
-		if file.Gone == p.destroyed {
+		if pa.followRecall(p, file.Gone); file.Gone == p.destroyed || pa.awaitsRecall(p) {
 			continue
 		}
 		p.destroyed, p.urgent = file.Gone, !file.Gone
@@ -138,10 +139,12 @@ func (pa *paging) loadDue() (loaded bool) {
 // mayLoad reports false if a segment in the page is known to have a second record. That happens only if the segment has
 // won other IDs while the page counted as destroyed. The page then waits until those IDs have been judged.
 func (pa *paging) mayLoad(p *page) bool {
-	return p.content == nil || !slices.ContainsFunc(p.content.segments, func(paged pagedSeg) bool {
-		other := pa.segments.byID[paged.id]
-		return other != nil && other.offer == nil
-	})
+	return p.content == nil || !slices.ContainsFunc(p.content.segments, func(paged pagedSeg) bool { return pa.hasSecondRecord(paged.id) })
+}
+
+func (pa *paging) hasSecondRecord(paged segment.ID) bool {
+	other := pa.segments.byID[paged]
+	return other != nil && other.offer == nil
 }
 
 // unsure reports whether a store has yet to say which of a page's segments it has.

@@ -79,6 +79,7 @@ func (pa *paging) step() {
 	}
 	pa.pages.dropContents()
 	pa.noteDestroyed()
+	pa.restoreRecalled()
 	pa.noteOverdue()
 	pa.readForChecks()
 	if pa.draft != nil {

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -22,7 +23,7 @@ import (
 // exactly one place, and tasks, repair and deletion work only on ordinary records.
 //
 // This file has the table of pages. pageout.go writes pages, pagein.go loads them, and pagechecks.go compares them with
-// what the stores report.
+// what the stores report. pagerecall.go gets the records of a destroyed page back from the stores.
 
 const (
 	pagePrefix = "page/"
@@ -42,8 +43,9 @@ type page struct {
 
 	content *pageContent // if it is in memory
 	usedAt  time.Time
-	fetch   *fetch // set while the content is on its way
-	failure error  // why the content cannot be understood
+	fetch   *fetch      // set while the content is on its way
+	failure error       // why the content cannot be understood
+	recall  *pageRecall // set while its file is written off
 
 	gate           gate
 	checks         map[*store]*pageCheck
@@ -68,11 +70,15 @@ type pagedSeg struct {
 	copies []storedCopy
 }
 
-func decodePage(text []byte) (*pageContent, error) {
+func decodePage(text []byte, takenOut []uint64) (*pageContent, error) {
 	entries, err := pagefile.Decode(text)
 	if err != nil {
 		return nil, err
 	}
+	entries = slices.DeleteFunc(entries, func(e pagefile.Entry) bool {
+		_, void := slices.BinarySearch(takenOut, e.ID.Name)
+		return void
+	})
 	c := &pageContent{segments: make([]pagedSeg, len(entries)), byID: make(map[segment.ID]*pagedSeg, len(entries)), byStore: map[int][]segment.ID{}}
 	for i, entry := range entries {
 		s := &c.segments[i]
@@ -128,6 +134,7 @@ func (p *page) awaitsJudging() bool { return !p.destroyed && !p.loaded }
 // pages is the table of pages. It also reads their contents from the stores.
 type pages struct {
 	*txn
+	commits  *commitlog.Log
 	fills    *fills
 	members  *members
 	history  *history
@@ -139,6 +146,8 @@ type pages struct {
 	byName map[uint64]*page
 	read   []*page // those whose content is in memory
 	count  int     // the segments in pages that are not destroyed
+	// recalled is the destroyed pages that have left the table, by commits that may not be safe yet.
+	recalled []recalledPage
 }
 
 func (pg *pages) load(_ string, summary *pagefile.Summary) error {
@@ -195,7 +204,7 @@ func (pg *pages) add(p *page) {
 	pg.list, pg.byName[p.File.Name] = slices.Insert(pg.list, at, p), p
 	if !p.destroyed {
 		pg.countSegments(p, 1)
-		p.urgent = pg.fills.anyClosed(pg.fileOf(p).Blocks) // they closed while the page counted as destroyed
+		p.urgent = pg.fills.anyClosed(pg.fileOf(p).Blocks) || len(p.TakenOut) > 0 // either happened while the page counted as destroyed
 	}
 }
 
@@ -242,7 +251,7 @@ func (pg *pages) contentOf(p *page) *pageContent {
 }
 
 func (pg *pages) takeContent(p *page, text []byte) {
-	content, err := decodePage(text)
+	content, err := decodePage(text, p.TakenOut)
 	if p.fetch = nil; err == nil && len(content.segments) != p.Segments {
 		err = errOutOfPlace
 	}

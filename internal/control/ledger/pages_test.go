@@ -274,6 +274,7 @@ func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 	saved := r.disks[0].files[lost]
 	for _, d := range r.disks {
 		delete(d.files, lost)
+		d.lists = pagelists.Lists{}
 		d.restart()
 	}
 	for range 4 {
@@ -299,6 +300,7 @@ func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
 	lost := r.pages.list[3]
 	for _, d := range r.disks {
 		delete(d.files, lost.File)
+		d.lists = pagelists.Lists{}
 		d.restart()
 	}
 	r.pass(4 * time.Second)

@@ -223,7 +223,7 @@ func (r *rig) obey(d *disk, orders nodeapi.StoreOrders) {
 	}
 	if orders.Inventory != 0 && orders.Inventory != d.inventory {
 		var paged map[segment.ID]bool
-		paged, d.unconfirmed = d.lists.Confirm(orders.Pages.Held, d.has)
+		paged, d.unconfirmed = d.lists.Confirm(orders.Pages.Held, d.has, orders.Pages.Recall...)
 		d.inventory, d.unlisted = orders.Inventory, slices.DeleteFunc(d.sorted(), func(id segment.ID) bool { return paged[id] })
 		r.nextPage(d, 0)
 	} else if sent != nil && !sent.Last {

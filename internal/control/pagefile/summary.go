@@ -23,6 +23,9 @@ type Summary struct {
 	// SetAside means that the farm kept failing or refusing its segments, so it has gone to the end of the queue.
 	SetAside bool    `json:"set_aside,omitempty"`
 	Holders  Holders `json:"holders"`
+	// TakenOut names the segments that got ordinary records while the file was destroyed, in rising order. Segments and
+	// Holders do not count them, and their entries are void if the file returns.
+	TakenOut []uint64 `json:"taken_out,omitempty"`
 }
 
 // Holder is a store that has copies of some of a page's segments.
@@ -53,6 +56,13 @@ func (hs *Holders) Add(store, rack int) {
 		*hs = slices.Insert(*hs, at, Holder{Store: int32(store), Rack: int32(rack)})
 	}
 	(*hs)[at].Copies++
+}
+
+// Remove counts one copy fewer on a store.
+func (hs Holders) Remove(store int) {
+	if at, found := hs.search(store); found {
+		hs[at].Copies--
+	}
 }
 
 // MarshalText implements encoding.TextMarshaler.

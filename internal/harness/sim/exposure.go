@@ -11,11 +11,12 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/store/pagelists"
 )
 
 // This file checks what Kestrel promises when stores in two racks lose data (tworacks.go). An event is *exposed* if a
-// parcel or segment with a verdict on it was left on no disk that is in use, or if the same befell the page that has
-// the only record of such a segment. The rules are:
+// parcel or segment with a verdict on it was left on no disk that is in use, or if the same befell the record of such
+// a segment, both in its page and in every store's list. The rules are:
 //
 //  1. Every promise holds for every event that is not exposed.
 //  2. An exposed event may be shown as dead time, and its block may turn from complete to damaged.
@@ -77,19 +78,33 @@ func (c *checker) notePagesInUse() {
 	})
 }
 
-// exposePage exposes the events of the segments that a page lists.
+// exposePage exposes the events of the segments that a page lists, unless a store in use has saved their records.
 func (c *checker) exposePage(id segment.ID) {
 	r := &segment.Reader{ID: id, Copies: []io.ReaderAt{bytes.NewReader(c.segments[id].file)}}
 	err := r.Scan(ids.Of(segment.Everything), func(_ ids.Fill, page parcel.Stored) error {
 		entries, err := pagefile.Decode(page.Data)
 		for _, entry := range entries {
-			c.exposeSegment(entry.ID)
+			if slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.hasSavedRecord(id, entry.ID) }) {
+				c.w.seen["record outlasts its page"]++
+			} else {
+				c.w.seen["record lost with its page"]++
+				c.exposeSegment(entry.ID)
+			}
 		}
 		return err
 	})
 	if c.w.seen["page exposed"]++; err != nil {
 		c.w.failf("%v cannot be read: %v", id, err)
 	}
+}
+
+// hasSavedRecord reports whether a store's disk has a page's record of a segment in its lists.
+func (m *machine) hasSavedRecord(page, paged segment.ID) bool {
+	if m.storeDisk.files == nil {
+		return false
+	}
+	lists, err := pagelists.Decode(m.storeDisk.files.Stored("mirror/page-lists"), m.node.Index)
+	return err == nil && slices.Contains(lists.Recall(page.Name).Segments, paged)
 }
 
 func (c *checker) expose(s *parcel.Sheet) {

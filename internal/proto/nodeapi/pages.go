@@ -9,11 +9,16 @@ import (
 // The ledger keeps the records of a long backlog in pages, which are files on the stores. It tells each store which of
 // that store's segments a page lists. In an inventory the store then confirms the page as a whole, and does not name
 // those segments. So a change of leader does not cost the names of millions of files.
+//
+// A list also has the page's record of each segment, so that the stores can give back what a destroyed page held.
 
 // PageList names some of the segments that a page lists for one store.
 type PageList struct {
 	Page     uint64       `json:"page"` // the Name of the page's file
 	Segments []segment.ID `json:"segments,omitempty"`
+	// Records has the ledger's record of each of Segments, which a store does not read. It is set in PageOrders.Lists and
+	// PageReport.Recalled, unless the list comes from a program of site version 1.
+	Records [][]byte `json:"records,omitempty"`
 }
 
 // PageOrders is the part of StoreOrders that is about pages.
@@ -28,6 +33,9 @@ type PageOrders struct {
 	// a page's list and all the segments on it, the inventory leaves those segments out. Otherwise the inventory has them
 	// like any others, and names the page in InventoryPage.Unconfirmed.
 	Held PageNames `json:"held,omitempty"`
+	// Recall names destroyed pages, whose lists the store is to send in PageReport.Recalled. With a request for an
+	// inventory it names them all, and the store keeps their lists although Held does not name them.
+	Recall []uint64 `json:"recall,omitempty"`
 }
 
 // PageReport is the part of StoreSync that is about pages.
@@ -36,6 +44,10 @@ type PageReport struct {
 	Missing []PageList `json:"missing,omitempty"`
 	// Damaged says which pages list the segments in StoreSync.Damaged.
 	Damaged []PageList `json:"damaged,omitempty"`
+	// Recalled answers the first few of the last reply's Recall. A list that the store does not have is empty.
+	Recalled []PageList `json:"recalled,omitempty"`
+	// WithoutRecords names some of the pages whose lists have no records, so that the ledger sends them again.
+	WithoutRecords []uint64 `json:"without_records,omitempty"`
 }
 
 // PageNames is a packed list of the names of pages. Each is a varint: the difference from the name before it.

@@ -14,11 +14,15 @@ import (
 )
 
 // A store saves its lists in one file, so that it can confirm the pages after a restart too. Every number is a uvarint,
-// and zeros may follow the checksum:
+// and zeros may follow the last section:
 //
-//	file: "KQ" | version u8 | body's length | body | CRC-32C of the body, u32 little endian
-//	body: store's index | count | list ...
-//	list: page's name | count | (segment's name | segment's bytes) ...
+//	file:    "KQ" | version u8 | section of lists | section of records, if there are any
+//	section: body's length | body | CRC-32C of the body, u32 little endian
+//	lists:   store's index | count | list ...
+//	list:    page's name | count | (segment's name | segment's bytes) ...
+//	records: (page's name | length | (record's length | record) ...) ...
+//
+// A program of site version 1 reads only the first section.
 
 const header = "KQ\x01"
 
@@ -38,19 +42,39 @@ func (l *Lists) Encode(store int) []byte {
 			pair(id.Name, uint64(id.Bytes))
 		}
 	}
-	return binary.LittleEndian.AppendUint32(uvarint.AppendBytes([]byte(header), body), crc32.Checksum(body, castagnoli))
+	file := appendSection([]byte(header), body)
+	if len(l.records) == 0 {
+		return file
+	}
+	body = body[:0]
+	for _, page := range slices.Sorted(maps.Keys(l.records)) {
+		body = uvarint.AppendBytes(binary.AppendUvarint(body, page), l.records[page])
+	}
+	return appendSection(file, body)
+}
+
+func appendSection(file, body []byte) []byte {
+	return binary.LittleEndian.AppendUint32(uvarint.AppendBytes(file, body), crc32.Checksum(body, castagnoli))
+}
+
+// readSection returns a reader of the next section's body. It is Bad if the section is damaged.
+func readSection(file *uvarint.Reader) uvarint.Reader {
+	body, sum := file.Bytes(), file.Take(crc32.Size)
+	if file.Bad || binary.LittleEndian.Uint32(sum) != crc32.Checksum(body, castagnoli) {
+		return uvarint.Reader{Bad: true}
+	}
+	return uvarint.Reader{Rest: body}
 }
 
 // Decode reads the file of the store with this index.
 func Decode(file []byte, store int) (Lists, error) {
 	rest, known := bytes.CutPrefix(file, []byte(header))
-	in := uvarint.Reader{Rest: rest}
-	body, sum := in.Bytes(), in.Take(crc32.Size)
-	if !known || in.Bad || binary.LittleEndian.Uint32(sum) != crc32.Checksum(body, castagnoli) {
+	sections := uvarint.Reader{Rest: rest}
+	in := readSection(&sections)
+	if !known || in.Bad {
 		return Lists{}, errUnreadable
 	}
 	var l Lists
-	in = uvarint.Reader{Rest: body}
 	owner := in.Number()
 	for range in.Length() {
 		page, list := in.Number(), make([]segment.ID, in.Length())
@@ -62,5 +86,9 @@ func Decode(file []byte, store int) (Lists, error) {
 	if in.Bad || owner != uint64(store) {
 		return Lists{}, errUnreadable
 	}
-	return Lists{byPage: l.byPage}, nil
+	// If the records are missing or damaged, the lists still hold, and the ledger is asked for the records.
+	for in = readSection(&sections); len(in.Rest) > 0 && !in.Bad; {
+		l.putRecords(in.Number(), slices.Clone(in.Bytes()))
+	}
+	return Lists{byPage: l.byPage, records: l.records}, nil
 }

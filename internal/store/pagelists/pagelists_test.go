@@ -23,6 +23,8 @@ func TestOnlyAPageWhoseSegmentsAreAllPresentIsConfirmed(t *testing.T) {
 	want := nodeapi.PageReport{
 		Missing: []nodeapi.PageList{{Page: 7, Segments: []segment.ID{b}}, {Page: 8, Segments: []segment.ID{}}},
 		Damaged: []nodeapi.PageList{{Page: 8, Segments: []segment.ID{c}}},
+
+		WithoutRecords: []uint64{7, 8},
 	}
 	if report := l.Report(present, []segment.ID{c}); !reflect.DeepEqual(report, want) {
 		t.Errorf("the report is %+v", report)
@@ -52,6 +54,29 @@ func TestTheFileIsTrustedOnlyIfItIsIntactAndOfThisStore(t *testing.T) {
 		damaged := slices.Clone(file)
 		damaged[at]++
 		if _, err := Decode(damaged, 5); err == nil {
+			t.Errorf("damage at byte %d is not noticed", at)
+		}
+	}
+}
+
+func TestRecordsOutlastARestartAMissingSegmentAndTheirPage(t *testing.T) {
+	l, list := twoLists(), nodeapi.PageList{Page: 7, Segments: []segment.ID{a, b}, Records: [][]byte{{1}, {2, 3}}}
+	withoutRecords := l.Encode(5)
+	l.Apply(nodeapi.PageOrders{Lists: []nodeapi.PageList{list}})
+	file := l.Encode(5)
+	if !bytes.HasPrefix(file, withoutRecords) {
+		t.Error("the previous program cannot read the file")
+	}
+	back, err := Decode(slices.Concat(file, make([]byte, 9)), 5)
+	present := func(id segment.ID) bool { return id != b }
+	back.Confirm(nodeapi.PackPageNames([]uint64{7}), present)
+	if back.Confirm(nil, present, 7); err != nil || !reflect.DeepEqual(back.Recall(7), list) {
+		t.Errorf("the store gives back %+v, %v", back.Recall(7), err)
+	}
+	for at := len(withoutRecords); at < len(file); at++ {
+		damaged := slices.Clone(file)
+		damaged[at]++
+		if back, _ := Decode(damaged, 5); len(back.Recall(7).Segments) > 0 {
 			t.Errorf("damage at byte %d is not noticed", at)
 		}
 	}

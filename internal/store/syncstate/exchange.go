@@ -174,7 +174,7 @@ func (a *State) turnPage(page *nodeapi.InventoryPage, settled map[segment.ID]boo
 // begin starts an inventory, a round or a scrub, if the orders have a new number for it.
 func (a *State) begin(orders nodeapi.StoreOrders) {
 	if n := orders.Inventory; n != 0 && n != a.inventory.number {
-		a.inventory = a.takeStock(n, orders.Pages.Held)
+		a.inventory = a.takeStock(n, orders.Pages)
 		a.news = true
 	}
 	if n := orders.Round; n != 0 && n != a.round.number {

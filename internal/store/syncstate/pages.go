@@ -11,8 +11,8 @@ import (
 // This file lets inventories leave out the segments that the ledger has filed in pages (package pagelists).
 
 // takeStock begins an inventory.
-func (a *State) takeStock(number uint64, pages nodeapi.PageNames) inventory {
-	leftOut, unconfirmed := a.pages.Confirm(pages, a.present)
+func (a *State) takeStock(number uint64, pages nodeapi.PageOrders) inventory {
+	leftOut, unconfirmed := a.pages.Confirm(pages.Held, a.present, pages.Recall...)
 	inv := inventory{number: number, unconfirmed: unconfirmed, due: true}
 	for id, e := range a.segments {
 		if !leftOut[id] {

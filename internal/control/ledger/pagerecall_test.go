@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/store/pagelists"
+)
+
+// destroyPages restarts every store without some pages, and with the lists that it has saved.
+func (r *rig) destroyPages(lost ...*page) {
+	for i, d := range r.disks {
+		for _, p := range lost {
+			delete(d.files, p.File)
+		}
+		saved, err := pagelists.Decode(d.lists.Encode(i), i)
+		r.must(err)
+		d.lists = saved
+		d.restart()
+	}
+}
+
+func TestTheSegmentsOfDestroyedPagesAreJudgedOnTheIDsThatTheyWon(t *testing.T) {
+	r := newRig(t, 1)
+	r.config.PageSegments = 2
+	r.elect()
+	for block := range uint64(backlogBlocks) {
+		r.park(span(block*blockIDs, block*blockIDs+60), 0, 1)
+		r.pass(TickPeriod)
+		r.park(span(block*blockIDs+40, (block+1)*blockIDs), 2, 3)
+	}
+	r.cut(backlogBlocks, true)
+	r.pass(20 * time.Second)
+	if len(r.pages.list) < 10 {
+		t.Fatalf("there are only %d pages", len(r.pages.list))
+	}
+	r.destroyPages(r.pages.list...)
+	r.elect()
+	r.pass(10 * time.Second)
+	r.wantBacklogJudged()
+}
+
+func TestTheListsOfAnEarlierReleaseAreGivenTheirRecords(t *testing.T) {
+	r, _ := newBacklog(t)
+	for _, d := range r.disks {
+		for _, p := range r.pages.list {
+			if list := d.lists.Recall(p.File.Name); len(list.Segments) > 0 {
+				list.Records = nil
+				d.lists.Apply(nodeapi.PageOrders{Lists: []nodeapi.PageList{list}})
+			}
+		}
+	}
+	r.pass(10 * time.Second)
+	r.destroyPages(r.pages.list[3])
+	r.pass(10 * time.Second)
+	r.wantBacklogJudged()
+}
+
+func TestAPageThatIsRecalledInPartHasEachSegmentJudgedOnce(t *testing.T) {
+	for _, returns := range []string{"the page", "the lists"} {
+		t.Run(returns, func(t *testing.T) {
+			r, _ := newBacklog(t)
+			lost := r.pages.list[3]
+			file, lists := r.disks[0].files[lost.File], map[int32]pagelists.Lists{}
+			left := testPageSegments - int(lost.Holders[0].Copies)
+			for _, h := range lost.Holders[1:] {
+				lists[h.Store], r.disks[h.Store].lists = r.disks[h.Store].lists, pagelists.Lists{}
+			}
+			r.destroyPages(lost)
+			for range 8 {
+				r.pass(time.Second)
+				r.drain(4, 5)
+			}
+			copies := 0
+			for _, d := range r.disks {
+				copies += d.count(segment.Buffer)
+			}
+			if copies != 2*left {
+				t.Fatalf("%d copies of buffer segments are left, and %d segments have no record", copies, left)
+			}
+			r.elect()
+			r.pass(5 * time.Second)
+			if returns == "the page" {
+				r.disks[0].files[lost.File] = file
+				r.disks[0].restart()
+			} else {
+				for i, saved := range lists {
+					r.disks[i].lists = saved
+					r.disks[i].restart()
+				}
+			}
+			r.pass(10 * time.Second)
+			r.wantBacklogJudged()
+		})
+	}
+}
