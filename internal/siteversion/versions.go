@@ -34,7 +34,9 @@ var Steps = []Step{
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
 			"proto/userapi":       "One request can give several payloads.",
-			"proto/nodeapi": "Movers and control exchange the destinations' marks. " +
+			"control/pagefile":    "A destroyed page's summary names the segments that have been taken out of it.",
+			"proto/nodeapi": "A store's list for a page has the segments' records, and gives them back. " +
+				"Movers and control exchange the destinations' marks. " +
 				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +

@@ -19,9 +19,7 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
 	"T7":  "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
-	"L13": "leads/k1_spoiled_page_loses_intact_segments.py",
 	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
-	"T8":  "live/k34_parking_overfills_a_small_buffer.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
 	"U2":  "live/k10_good_block_hides_an_outage.py",
 }
