@@ -212,7 +212,7 @@ func (c *checker) blockOf(fill ids.Fill, id uint64) (block uint64) {
 // payloadAskedFor checks that a block has a payload that was given for it, or says that it fell back. It must not have
 // fallen back, or have an earlier payload, once control has confirmed that a payload reaches it.
 func (c *checker) payloadAskedFor(run ids.Run, block uint64, used conditions.Payload) {
-	covers := func(r userapi.GivePayload) bool { return r.Run == run && r.Blocks.Has(block) }
+	covers := func(r userapi.GivePayload) bool { return c.renumbered(r.Run) == run && r.Blocks.Has(block) }
 	gave := func(r userapi.GivePayload) bool {
 		return c.renumbered(r.Run) == run && r.Blocks.Has(block) && r.Hash == used.Hash
 	}
