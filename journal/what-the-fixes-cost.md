@@ -1,44 +1,17 @@
-# What the fixes cost
+# What the fixes to the live path cost
 
-The third release (`6bf5b62`) and `c212211` ran in turn, three times each, on an idle machine with 32 AMD EPYC cores and one disk:
+We ran `b2c413b` and `2718ec9c` in turn, three times each, on an otherwise idle machine with 32 cores of an AMD EPYC. The later commit has the fixes for T1, T2, T6 and the first ones for T3. It lacks those for T4, T5, T7, T8 and W7, which have not been timed.
 
 ```sh
-kestrel fill bench/rate/reference.yaml --rate 60000
+kestrel fill bench/rate/reference.yaml --rate 50000 --dir FOLDER
+kestrel fill bench/rate/fan-in.yaml --rate 15000 --dir FOLDER
 ```
 
-| | `6bf5b62` | `c212211` |
-|---|---|---|
-| Passed, with no dead time, spill or shedding | 3 of 3 | 3 of 3 |
-| Residence, median, ms | 42, 42, 44 | 40, 40, 42 |
-| 99% within, ms | 72, 72, 76 | 68, 96, 135 |
-| Worst, ms | 223, 210, 202 | 216, 432, 402 |
-| Readouts' processor time, s | 59, 59, 60 | 56, 55, 59 |
-| The farm's | 210, 210, 215 | 201, 200, 214 |
-| The stores' | 65, 59, 61 | 38, 39, 41 |
-| Control's | 23, 23, 23 | 20, 21, 22 |
-| From the last collision to the last complete block, s | 0.8, 1.0, 0.8 | 0.7, 0.8, 0.8 |
+| Scenario | Version | Passed | Worst residence, ms | Readouts' CPU, s | Farm's CPU, s |
+|---|---|---|---|---|---|
+| `reference.yaml` | `b2c413b` | 3 of 3 | 197–215 | 54–58 | 201–222 |
+| | `2718ec9c` | 3 of 3 | 197–391 | 47–56 | 172–212 |
+| `fan-in.yaml` | `b2c413b` | 3 of 3 | 436–562 | 109–119 | 60–69 |
+| | `2718ec9c` | 3 of 3 | 463–565 | 89–105 | 50–60 |
 
-The fixes cost no processor time that shows. The stores' gain is from [their direct writes](stores-processor-time.md), which lie between the two commits too.
-
-The worst residence doubled in two runs of three. The likely cause is that farm nodes now [host the dispatcher](dispatch-hosts.md), and this scenario kills and pauses them; that was not checked.
-The top rate was not measured again.
-
-The later fixes were measured in the same way, on a machine of the same kind:
-
-| | `de11cf0` | `0526de0` |
-|---|---|---|
-| Passed, with no dead time, spill or shedding | 3 of 3 | 3 of 3 |
-| Residence, median, ms | 42, 42, 40 | 42, 42, 40 |
-| 99% within, ms | 168, 68, 68 | 121, 68, 242 |
-| Worst, ms | 393, 196, 199 | 459, 194, 412 |
-| Processor time of all but the generator, s | 343, 324, 304 | 327, 323, 310 |
-
-| | `71cb2be` | `4bd0615` |
-|---|---|---|
-| Passed, with no dead time, spill or shedding | 3 of 3 | 3 of 3 |
-| Residence, median, ms | 46, 42, 42 | 44, 40, 42 |
-| 99% within, ms | 80, 80, 72 | 84, 68, 68 |
-| Worst, ms | 213, 204, 203 | 299, 195, 202 |
-| Processor time of all but the generator, s | 381, 339, 332 | 357, 324, 318 |
-
-Most costs in availability are waits and refusals that this scenario does not reach. Each [bug's entry](README.md#bugs) gives its own.
+No fill had dead time, and no cost in processor time shows at these rates. One fill's worst residence was 391 ms, and we did not look for its cause. The highest rates were not searched for.
