@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
@@ -95,4 +96,17 @@ func TestAPageThatIsRecalledInPartHasEachSegmentJudgedOnce(t *testing.T) {
 			r.wantBacklogJudged()
 		})
 	}
+}
+
+func TestASegmentIsJudgedWithoutItsPageAndItsLists(t *testing.T) {
+	r, _ := newBacklog(t)
+	for _, d := range r.disks {
+		d.lists = pagelists.Lists{}
+	}
+	r.destroyPages(r.pages.list[3])
+	for range 8 {
+		r.pass(time.Second)
+		r.drain(4, 5)
+	}
+	openbug.Expect(t, r.Runs()[0].Damaged > 0, "L13: an intact segment whose record is lost everywhere is not judged")
 }
