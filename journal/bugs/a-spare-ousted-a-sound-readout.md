@@ -11,3 +11,5 @@ A readout that was back within a quarter of `readout_buffer` had lost its place,
 **Test.** `TestASpareThatStandsByLeavesASoundReadoutItsPlace`.
 
 **Cost.** With a `readout_buffer` over 2 s, such a spare takes over later. A spare that is started after the holder has died takes over as soon as before. Builders still cannot fetch from a former holder, so one that returns after its time loses what only it had.
+
+**Still open.** With the fix, one of seven cuts of control still moved a place, with no event lost. The cause is not known. The spare may have reached control over 5 s before the holder and the dispatcher did.
