@@ -55,6 +55,36 @@ func joinStages(shares []listedShare) (joined []listedShare) {
 	return joined
 }
 
+// JoinedShares returns the block's shares as its summary counts them, and with stage two's first. A share of stage one stays
+// apart if any of its own events was chosen, since those were decided without stage two's payloads.
+func (c *Contents) JoinedShares() (joined []Share) {
+	var listed []listedShare
+	var apart []Share
+	for _, s := range c.Shares {
+		listed = append(listed, listedShare{model.Share{Setting: s.Sheet.Setting, Counts: s.Counts}, s.IDs})
+	}
+	if len(joinStages(listed)) == len(listed) {
+		return c.Shares
+	}
+	shareOf := func(l listedShare) Share {
+		s := c.Shares[slices.IndexFunc(c.Shares, func(s Share) bool { return s.Sheet.Setting == l.Setting })]
+		s.Counts, s.IDs = l.Counts, l.ids
+		return s
+	}
+	var joinable []listedShare
+	for _, l := range listed {
+		if s := shareOf(l); stageTwoSet(l) == "" && len(s.Sheet.Verdicts) > 0 {
+			apart = append(apart, s)
+		} else {
+			joinable = append(joinable, l)
+		}
+	}
+	for _, l := range joinStages(joinable) {
+		joined = append(joined, shareOf(l))
+	}
+	return append(joined, apart...)
+}
+
 func stageTwoSet(s listedShare) string { return conditions.ParseVersion(s.Menu).Sets[1] }
 
 // fellBack names the conditions for which stage two has used a fallback.

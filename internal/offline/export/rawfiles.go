@@ -23,6 +23,7 @@ func (e *exporter) writeRaw(ctx context.Context, b model.Block, f *File) error {
 	if err != nil {
 		return err
 	}
+	c.Shares = c.JoinedShares()
 	for i := 1; i < len(c.Shares); i++ {
 		f.More = append(f.More, fmt.Sprintf("%s+%d.raw", strings.TrimSuffix(f.Path, ".raw"), i))
 	}
