@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,11 +29,17 @@ func newRelease(t *testing.T, name, program string) userapi.NewRelease {
 
 // storeRelease has the stores report a release's segment, and repeats the request until control has recorded it.
 func (c *cluster) storeRelease(request userapi.NewRelease) {
-	for _, store := range c.syncStates {
-		store.Sealed(request.Segments[0], nil)
-	}
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
+	reporting.Go(func() { // only a report during the put counts, and these stores obey no order to read a copy again
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			for _, store := range c.syncStates {
+				store.Sealed(request.Segments[0], nil)
+			}
+		}
+	})
 	for must(c.operator.PutRelease(ctx, request)).Stored == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
