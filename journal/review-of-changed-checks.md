@@ -70,4 +70,27 @@ The commit that excused the surplus copy also loosened two checks of time. `lead
 
 ## What followed
 
-`covers` now follows a renumbered run, and the simulation's schedules pass with that. The excuses for K19 and W11, and the bounds of K72 and K73, have not been restored.
+`covers` now follows a renumbered run, and the simulation's schedules pass with that. `leaderMustGuessTime` had already given way to the narrower `stepLooksLikeLag`. That excuse, those for K4 and K19, and the bounds of K72 and K73, have not been restored.
+
+## Later changes
+
+These verdicts cover the changes below, as they stood at `55ac5f6d`. All come from reading, and nothing was run.
+
+| Change | Verdict |
+|---|---|
+| The script `a-new-leader-trusts-its-own-clock` cuts control off for 6 s in place of 3.5 s. | **It is stricter for its planted bug, and hides no bug.** The planted bug and the check that catches it are unchanged, and the script must still pass without the bug. The longer cut forces the leader to meet the mask before it has heard the dispatcher. A sound leader refuses after 2 s without news, so the script now probably shows that refusal, and no longer a mask that waits and is then placed. |
+| `moveOrdered` allows a run's move in the late runs that follow it. | **It is looser on purpose, and hides no bug.** The manual now says that a move covers the tail. The allowance ends at the next run that is not late, never leaves the fill, and holds only for the menu that was ordered. As before, the checker permits a move and does not demand one. `TestAMoveOfARunCoversItsTail` demands it. |
+| `holdRun` also resumes a drained run while some run is still held. | **It is as strict as before.** It is the shifter's action, and no check changed. The shifter names only its own run, so a tail that no resume can reach stays held. The repeats could cover for a first resume that missed the tail, but `TestAHoldOfARunCoversItsTail` demands that one is enough. |
+| `covers` in `payloadAskedFor` follows a renumbered run. | It is stricter, and is the repair that this review asked for. |
+| `exposePage` excuses a segment only if no store in use has saved its record. | **It is stricter.** It used to excuse every segment of a lost page. A segment whose record is lost in the page and in every list is still excused, which is the stated limit. The checker reads the lists with the product's own decoder, so a store that never saved its records would bring back the old excuse unnoticed. Nothing demands that `record outlasts its page` is ever seen, and such a demand would close that gap. |
+| `TestWhatOnlyAMaskedReadoutMarksIsNoEvent` became `TestAMaskedReadoutsLastIDsAreDecidedUnlessItsCounterHasJumped`. | **It is as strict as before, but its second case can hide a remainder of W8.** The old test demanded that real events get no decision. The new one demands exact IDs in both cases, and also that the run does not grow. But its jump is only a hole that is set by hand, under a counter that is right. `maskedAstray` takes any hole since the last boundary for a jump, even one past the fill's end, so a masked readout with a sound counter and a hole still has its last events in no run. The test also has no case for the admitted cost, a counter that is slightly ahead and adds false dead time. |
+| The dispatcher's rig reports a memory that is 70% full when a spill is wholly full. | **It is as strict as before.** Three older tests fill a spill wholly, and each demands that no readout is skipped under pressure. With an empty memory they would now feel no pressure, and would prove nothing. At 70% `spillPressure` gives 1, as before, and the memory stays below its own limit of 75%. A new test covers a full spill beside a nearly empty memory. |
+| `TestTwoStepsKeepWhatOneWouldAndFetchLess` and `TestASlowReadoutSendsOnlyTheBoardsThatEventsNeed` count the witness. | **They are as strict as before.** The counts are still exact, and rise by one fragment for each event. The wanted verdicts and kept bytes are unchanged. Event 6 now reads board 3 in place of board 0, which has become the witness, so it still needs a second board that was not fetched. |
+| Two tests of a destroyed page in `pages_test.go` destroy the stores' lists too. | **They are as strict as before.** Their demands are unchanged, and it now takes both losses to reach the state that they test. `pagerecall_test.go` has the old fault, with the lists intact, and demands that the whole backlog is judged. |
+| `TestOnlyAPageWhoseSegmentsAreAllPresentIsConfirmed` wants `WithoutRecords` in the report. | It is as strict as before. It still compares the whole report, and its two lists do lack records. |
+| The tests' S3 server sends `NoSuchKey` in the body of a 404. | It is as strict as before. Real servers send that body, and no demand changed. `TestAGatewaysOwn404IsNoLoss` covers a 404 without it. |
+| `TestAStoredMenuWithoutStageTwosFingerprintsGetsThemBeforeItIsPutInForceAgain` replaced a test that demanded a refusal. | **It is less strict than before, although the code reads as right.** The refusal was wrong, and the new test demands exact fingerprints and a refusal of changed algorithms. But it looks only at the text that `readmitMenu` returns. If `runnableWith` did not store that text, the menu would come into force without its fingerprints and the test would pass. No test names `CompleteMenu` or its entry in the history, and this one does not reach the refusal that remains, for a fingerprint that cannot be taken. To restore the check, put such a menu in force, read its fingerprints back after an election, and add a case for that refusal. |
+
+The simulation still has the excuse `hadNoSayInEnd`, which was to go once W8 was fixed. It excuses every masked readout at an end inside a block, so the simulation would not notice if that fix were undone. It should be deleted, or narrowed to a readout with a hole.
+
+This review's remarks on `leaderMustGuessTime` are out of date. That function went in `377db6d9`, and the excuse in `notPast` is now `stepLooksLikeLag`, which has not been reviewed here.
