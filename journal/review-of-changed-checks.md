@@ -94,3 +94,5 @@ These verdicts cover the changes below, as they stood at `55ac5f6d`. All come fr
 The simulation still has the excuse `hadNoSayInEnd`, which was to go once W8 was fixed. It excuses every masked readout at an end inside a block, so the simulation would not notice if that fix were undone. It should be deleted, or narrowed to a readout with a hole.
 
 This review's remarks on `leaderMustGuessTime` are out of date. That function went in `377db6d9`, and the excuse in `notPast` is now `stepLooksLikeLag`, which has not been reviewed here.
+
+`TestTheFingerprintsThatAStoredMenuLackedAreStoredWithIt` has since been added. It reads the completed fingerprints back from the leader, and demands the refusal that remains.
