@@ -121,6 +121,9 @@ func (r *roster) noteFit(beat *nodeapi.Heartbeat, v verdict, now time.Time) {
 		return
 	} else if !known || m.boot != beat.Boot {
 		m.node, m.boot, m.since = beat.Node, beat.Boot, now
+		if beat.Refused { // it was found so before, by an earlier leader or before a long cut
+			m.since = time.Time{}
+		}
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
 	m.passing, m.standby = errors.Is(cause, rpc.ErrNotReady), v.standby

@@ -39,8 +39,8 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		At:              now,
 	}
 	stoodBy := m.Place.StandsBy(claim) && (heardSince || holder.Heartbeat == nil && beat.Refused) // in the second case, under an earlier leader
-	if heardFor := l.roster.hearClaimant(beat.Node, now); stoodBy && claim.HolderSilent {
-		claim.HolderSilent = l.holderIsGone(lg, m, holder, heardFor, now)
+	if heardFor := l.roster.hearClaimant(beat.Node, now); claim.HolderSilent {
+		claim.HolderSilent = l.holderIsGone(lg, m, holder, stoodBy, heardFor, now)
 	}
 	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
 		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.at) >= fragmentsDueWithin

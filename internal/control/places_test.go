@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -92,6 +93,28 @@ func TestASpareThatStandsByLeavesASoundReadoutItsPlace(t *testing.T) {
 		d.knock(10*time.Second, old, spare)
 		if during, after := fault(d, spare); during != old.Node.Host || after != "spare" {
 			t.Errorf("%s the readout is at %s, and once it is really gone at %s", name, during, after)
+		}
+	}
+}
+
+// After a cut, each node reaches control when its own TCP backoff ends, so a spare may be seconds ahead of all others.
+func TestASpareThatIsHeardFirstAfterACutOfControlGetsNoPlace(t *testing.T) {
+	for name, stoodBy := range map[string]bool{"stood by before the cut": true, "was started during the cut": false} {
+		d := newDoor(t)
+		old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+		spare.Node.Host = "spare"
+		farm := &nodeapi.Heartbeat{Node: d.site.Of(site.Farm)[0]}
+		if d.knock(time.Second, old, farm); stoodBy {
+			d.knock(time.Second, old, farm, spare)
+		}
+		d.now = d.now.Add(time.Minute)
+		d.roster.recentMisfits(d.now) // the monitor's look, which forgets the spare
+		if got := d.knock(7*time.Second, spare); got != old.Node.Host {
+			t.Errorf("a spare that %s has taken a sound readout's place", name)
+		}
+		farm.Unreached = []int{0}
+		if got := d.knock(time.Second, farm, spare); got != "spare" {
+			t.Errorf("a spare that %s has not replaced a readout that the farm misses too", name)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type roster struct {
 	misfits map[string]misfit
 	// claims has the readouts that are calling although they lack their places, by address.
 	claims map[string]callSeries
+	// siteCalls has the heartbeats of all readouts and farm nodes together.
+	siteCalls callSeries
 	// Some readout's heartbeats have shown new fragments from beamSince to beamUntil, with no break longer than lateAfter.
 	beamSince, beamUntil time.Time
 }
@@ -49,6 +51,9 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 			r.beamSince = now
 		}
 		r.beamUntil = now
+	}
+	if beat.Node.Role == site.Readout || beat.Node.Role == site.Farm {
+		r.siteCalls = r.extended(r.siteCalls, now)
 	}
 	p := pulse{Heartbeat: &beat, at: now, unreadySince: now}
 	if last := r.nodes[beat.Node.Name()]; last.Heartbeat != nil && !beat.Ready {

@@ -15,12 +15,17 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// holderIsGone reports whether a spare that has stood by should replace a readout whose heartbeats are late. Their silence
-// counts only for as long as control has heard the spare, since control may have been away before that.
-func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder pulse, spareHeardFor time.Duration, now time.Time) bool {
+// holderIsGone reports whether another process should replace a readout whose heartbeats are late. Their silence counts
+// only for as long as control has heard others, since control may have been away before that. A spare that has stood by
+// also waits out a restart. Any other process was started by somebody who knows that the holder will not return.
+func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder pulse, stoodBy bool, claimantHeardFor time.Duration, now time.Time) bool {
 	r, orders := l.roster, lg.Orders()
-	silence := min(now.Sub(cmp.Or(holder.at, r.began)), spareHeardFor)
-	if silence < r.lateAfter+max(l.site.ReadoutBuffer/2-time.Second, 0) { // a restart may take half of the buffer's time
+	listened, needed := max(claimantHeardFor, r.siteHeardFor(now)), r.lateAfter
+	if stoodBy {
+		listened, needed = claimantHeardFor, needed+max(l.site.ReadoutBuffer/2-time.Second, 0) // a restart may take half of the buffer's time
+	}
+	silence := min(now.Sub(cmp.Or(holder.at, r.began)), listened)
+	if silence < needed {
 		return false
 	}
 	if m.Standing != model.Present || model.AllMasked(m.Node, orders.Masked) { // nobody waits for it
@@ -31,8 +36,8 @@ func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder pulse, 
 		return w.missed
 	case w.connected: // an idle connection to a frozen machine stays open, so this word does not hold for ever
 		return silence >= deadAtStartAfter
-	case len(orders.Open) > 0 && !w.unconnected: // the nodes that would know have yet to reach control
-		return silence >= model.SilentAfter
+	case !w.unconnected && (w.farmLate || len(orders.Open) > 0): // the nodes that would know have yet to reach control
+		return silence >= deadAtStartAfter
 	}
 	return true
 }
@@ -43,6 +48,8 @@ type hearsay struct {
 	dispatched, missed bool
 	// connected means that some farm node has a connection to the readout, and unconnected that some has none.
 	connected, unconnected bool
+	// farmLate means that control misses some farm node's heartbeats as well.
+	farmLate bool
 }
 
 func (r *roster) wordOn(readout site.Node, now time.Time) (w hearsay) {
@@ -50,6 +57,7 @@ func (r *roster) wordOn(readout site.Node, now time.Time) (w hearsay) {
 	defer r.mu.Unlock()
 	for _, p := range r.nodes {
 		if r.late(p, now) {
+			w.farmLate = w.farmLate || p.Node.Role == site.Farm
 			continue
 		}
 		if gauges := p.Metrics.Gauges; gauges["dispatching"] > 0 && len(p.Loads) > 0 {
@@ -64,16 +72,35 @@ func (r *roster) wordOn(readout site.Node, now time.Time) (w hearsay) {
 	return w
 }
 
-// callSeries is the first and the last of a process's heartbeats that have come with no break.
+// callSeries is the first and the last of some heartbeats that have come with no break.
 type callSeries struct{ first, last time.Time }
+
+func (r *roster) broken(s callSeries, now time.Time) bool {
+	const margin = 400 * time.Millisecond // a break that makes the holder late may be a little shorter for others
+	return now.Sub(s.last) > r.lateAfter-margin
+}
+
+// extended returns a series with one more heartbeat.
+func (r *roster) extended(s callSeries, now time.Time) callSeries {
+	if r.broken(s, now) {
+		return callSeries{now, now}
+	}
+	return callSeries{s.first, now}
+}
 
 // hearClaimant notes a heartbeat of a readout that lacks its place, and returns for how long those have come with no break.
 func (r *roster) hearClaimant(claimant site.Node, now time.Time) time.Duration {
-	const margin = 400 * time.Millisecond // a break that makes the holder late may be a little shorter for the spare
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.claims, func(_ string, s callSeries) bool { return now.Sub(s.last) > r.lateAfter-margin })
-	first := cmp.Or(r.claims[claimant.DataAddr()].first, now)
-	r.claims[claimant.DataAddr()] = callSeries{first, now}
-	return now.Sub(first)
+	maps.DeleteFunc(r.claims, func(_ string, s callSeries) bool { return r.broken(s, now) })
+	series := r.extended(r.claims[claimant.DataAddr()], now)
+	r.claims[claimant.DataAddr()] = series
+	return now.Sub(series.first)
+}
+
+// siteHeardFor returns for how long heartbeats of readouts and farm nodes have come with no break.
+func (r *roster) siteHeardFor(now time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now.Sub(r.extended(r.siteCalls, now).first)
 }
