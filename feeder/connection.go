@@ -32,6 +32,7 @@ type connection struct {
 	conn    net.Conn
 	out     io.Writer
 	lane    int
+	opened  time.Time // just before the hello
 	streams []*stream // guarded by feeder.mu
 }
 
@@ -64,7 +65,7 @@ func (f *feeder) connect(ctx context.Context, lane int) error {
 			if _, isSpare := conn.(spare); isSpare && inRun {
 				_ = conn.SetReadDeadline(time.Now().Add(welcomePatience)) // fails only if the connection is closed
 			}
-			err = (&connection{feeder: f, conn: conn, lane: lane}).serve(ctx)
+			err = (&connection{feeder: f, conn: conn, lane: lane, opened: time.Now()}).serve(ctx)
 			away = 0
 		}
 		if r, refused := errors.AsType[*board.Refusal](err); refused && r.Code == board.CodeReplaced && f.Lanes == 0 {
@@ -150,7 +151,7 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 			for _, st := range c.streams {
 				named = append(named, st.Run)
 			}
-			r := c.admit(welcome, status, body.Bytes(), named)
+			r := c.admit(welcome, status, body.Bytes(), named, c.opened)
 			if r == nil {
 				return
 			}

@@ -181,8 +181,8 @@ func (f *feeder) write(ctx context.Context, take func(context.Context, *Run) err
 		var due <-chan time.Time
 		switch {
 		case r == nil:
-		case time.Now().Before(r.Start):
-			due = time.After(time.Until(r.Start))
+		case time.Now().Before(r.began):
+			due = time.After(time.Until(r.began))
 		default:
 			if err := r.write(ctx, take); err != nil {
 				return err
@@ -212,7 +212,7 @@ func (f *feeder) update(change func()) {
 // It returns nil for a run that is older than one of the feeder's own, as from a readout with an old disk.
 //
 // A start alone does not show which run is newer, since the clocks may have been set back. Nor does a number, since a new site begins at 1.
-func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run) *Run {
+func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run, asked time.Time) *Run {
 	at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs })
 	if at < 0 {
 		if slices.ContainsFunc(f.runs, func(r *Run) bool {
@@ -220,9 +220,9 @@ func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, na
 		}) {
 			return nil
 		}
-		next := f.newRun(w, status, settings)
+		next := f.newRun(w, status, settings, asked)
 		for _, r := range f.runs {
-			r.lengthNs = min(r.lengthNs, max(int64(next.Start.Sub(r.Start)), 0))
+			r.lengthNs = min(r.lengthNs, max(int64(next.began.Sub(r.began)), 0))
 			r.stopIfLongEnough()
 		}
 		at, f.runs = len(f.runs), append(f.runs, next)

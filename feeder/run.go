@@ -26,7 +26,8 @@ const (
 type Run struct {
 	// Number is what the fragments carry.
 	Number uint32
-	// Start is the moment of beam time 0. All beam times are nanoseconds from then.
+	// Start is the moment of beam time 0, by the clocks as they were then. All beam times are nanoseconds from then.
+	// Take the present beam time from Now, since the clocks may have been stepped.
 	Start time.Time
 	Block time.Duration
 	// MarkEvery is how often the readout needs a mark. It is a few milliseconds on a small site, and up to 100 ms on a large one.
@@ -38,6 +39,7 @@ type Run struct {
 
 	feeder      *feeder
 	startUnixNs int64
+	began       time.Time       // Start on this process's monotonic clock
 	order       int             // among the feeder's runs
 	live        context.Context // ends when the run takes no more
 	stop        context.CancelFunc
@@ -100,7 +102,7 @@ type packet struct {
 	mark    mark   // the first that covers it
 }
 
-func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *Run {
+func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte, asked time.Time) *Run {
 	now := time.Now() // Start gets its monotonic reading, so that a step of the clock does not move the beam
 	r := &Run{
 		Number: uint32(w.Fill), Start: now.Add(time.Unix(0, w.StartUnixNs).Sub(now.Round(0))), Block: time.Duration(w.BlockNs), TakenNs: status.TakenNs, Settings: settings,
@@ -109,9 +111,22 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte) *
 	var advice board.Advice
 	_ = json.Unmarshal(settings, &advice) // without advice, marks are frequent
 	r.MarkEvery = max(advice.MarkEvery, leastMarkSpacing)
+	if r.began = r.Start; advice.BeamTime > 0 && !f.between(r.Start.Add(advice.BeamTime), asked, now) {
+		r.began = now.Add(-advice.BeamTime)
+	}
 	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
 	return r
+}
+
+// between reports whether the readout can have made a welcome at some time by this clock. It did so after the hello was
+// sent and before the welcome was read, however long either was held up.
+func (f *feeder) between(made, asked, read time.Time) bool {
+	slack := 100 * time.Millisecond
+	if f.Lanes > 0 { // the site lets the clock of the readout's machine be out by half a second
+		slack = time.Second
+	}
+	return made.After(asked.Add(-slack)) && made.Before(read.Add(slack))
 }
 
 func (r *Run) write(serving context.Context, take func(context.Context, *Run) error) error {
@@ -142,7 +157,7 @@ func (r *Run) stopIfLongEnough() {
 }
 
 // Now is the present, as beam time.
-func (r *Run) Now() int64 { return int64(time.Since(r.Start)) }
+func (r *Run) Now() int64 { return int64(time.Since(r.began)) }
 
 // LengthNs is the beam time at which another run is to take this one's place, or else the largest int64.
 func (r *Run) LengthNs() int64 {

@@ -31,7 +31,7 @@
 
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
 enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
-enum { KESTREL_WANTS_NOTICES = 2 };
+enum { KESTREL_WANTS_NOTICES = 2, KESTREL_CLOCK_SLACK_NS = 100000000 };
 enum { KESTREL_ENDED = 1, KESTREL_OVER = 2 }; // a run that has ended needs its ring until it is over
 
 struct kestrel_ring {
@@ -81,7 +81,7 @@ struct kestrel_feeder {
   // The rest is the header's own. The staged packet is the events that are not in the ring yet.
   struct kestrel_ring *ring;
   int file, link, run_count;
-  int64_t seen;
+  int64_t seen, asked; // when the readout was last connected, and when the hello was sent
   struct kestrel_run runs[KESTREL_MAX_RUNS]; // oldest first
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
@@ -367,12 +367,21 @@ static inline struct kestrel_run *kestrel_run(struct kestrel_feeder *f) {
   return NULL;
 }
 
-static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct kestrel_welcome *w) {
+// kestrel_began is a run's start on the monotonic clock. The readout made the welcome between the hello and now. If its
+// beam time does not fit that, the wall clock has been stepped since the start.
+static inline int64_t kestrel_began(const struct kestrel_feeder *f, const struct kestrel_welcome *w, const char *json) {
+  const char key[] = "\"beam_time_ns\":", *found = strstr(json, key);
+  int64_t now = kestrel_clock(CLOCK_MONOTONIC), began = (int64_t)w->start - kestrel_clock(CLOCK_REALTIME) + now;
+  int64_t beam_ns = found ? strtoll(found + strlen(key), NULL, 10) : 0, made = began + beam_ns;
+  return beam_ns > 0 && (made < f->asked - KESTREL_CLOCK_SLACK_NS || made > now + KESTREL_CLOCK_SLACK_NS) ? now - beam_ns : began;
+}
+
+static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct kestrel_welcome *w, const char *json) {
   int at = 0, kept = 0;
   while (at < f->run_count && (uint64_t)f->runs[at].start != w->start) at++;
   // A run with a higher number is newer whatever its start, since the clocks may have been set back.
   if (at > 0 && at == f->run_count && w->run <= f->runs[at - 1].number && (w->start < (uint64_t)f->runs[at - 1].start || w->status.ended)) return;
-  int64_t began = (int64_t)w->start - kestrel_clock(CLOCK_REALTIME) + kestrel_clock(CLOCK_MONOTONIC);
+  int64_t began = kestrel_began(f, w, json);
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) { // earlier runs that the readout no longer names are over
     if (at == f->run_count && began - r->began < r->length_ns) r->length_ns = began > r->began ? began - r->began : 0;
     if (r >= f->runs + at || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
@@ -392,7 +401,7 @@ static inline bool kestrel_receive(struct kestrel_feeder *f) {
   if (recv(f->link, &h, sizeof h, MSG_WAITALL) != sizeof h) return false;
   char *body = calloc((size_t)h.bytes + sizeof(struct kestrel_welcome) + 1, 1);
   bool whole = body && recv(f->link, body, h.bytes, MSG_WAITALL) == h.bytes;
-  if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body);
+  if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body, body + sizeof(struct kestrel_welcome));
   if (whole && (h.kind == KESTREL_ERROR || h.kind == KESTREL_NOTICE)) fprintf(stderr, "the readout says: %s\n", body + 4);
   for (int i = 0; whole && h.kind == KESTREL_STATUS && i < f->run_count; i++)
     if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) f->runs[i].ended = ((struct kestrel_status *)body)->ended;
@@ -412,6 +421,7 @@ static inline int kestrel_attach(struct kestrel_feeder *f) {
   int link = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   kestrel_check(link >= 0, "socket");
   for (int i = 0; i < f->run_count; i++) f->runs[i].welcomed = false;
+  f->asked = kestrel_clock(CLOCK_MONOTONIC);
   if (connect(link, (struct sockaddr *)&address, sizeof address) == 0 && sendmsg(link, &message, MSG_NOSIGNAL) > 0) return link;
   close(link);
   return -1;

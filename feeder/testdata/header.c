@@ -66,18 +66,26 @@ int main(int argc, char **argv) {
   }
   if (argc > 1 && strcmp(argv[1], "outage") == 0) { // an earlier process had reached ID 104 in block 1
     f->run_count = 0;
-    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 10, .status = {.next_block = 2, .taken_ns = 12, .taken_id = 104}});
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 10, .status = {.next_block = 2, .taken_ns = 12, .taken_id = 104}}, "");
     if (!kestrel_mark(f, r, 45, 115) || r->boundaries[2] != 112 || r->boundaries[3] != 113 || r->boundaries[4] != 114) return 1;
     return !kestrel_mark(f, r, 65, 115) || r->boundaries[5] != 115 || r->boundaries[6] != 115; // a gap in the beam
   }
   if (argc > 1 && strcmp(argv[1], "clock") == 0) { // the clock is set back in run 2, whose end the feeder misses
     f->run_count = 0;
-    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000}, "");
     step_s = -600, r->welcomed = false;
     if (kestrel_run(f) != r) return 1;
-    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 3, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000});
-    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 1000000000});
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 3, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000}, "");
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 1, .start = 1, .block_ns = 1000000000}, "");
     return f->run_count != 1 || r->number != 3;
+  }
+  if (argc > 1 && strcmp(argv[1], "restart") == 0) { // the clock was set forward before this process joined the run
+    struct { struct kestrel_header header; struct kestrel_welcome welcome; char json[32]; } message = {
+        {KESTREL_WELCOME, sizeof message - 8}, {.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000}, "{\"beam_time_ns\":1000}"};
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || write(ends[0], &message, sizeof message) < 0) return 1;
+    f->run_count = 0, f->link = ends[1], step_s = 600;
+    return !kestrel_wait(f, 1000) || kestrel_run(f) != r || kestrel_now(r) > INT64_C(300000000000);
   }
   f->boards = 2;
   bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});

@@ -197,3 +197,9 @@ func (d *duty) mayEndUnfed(fill ids.Fill) (may bool) {
 	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayEndUnfed(fill) })
 	return may
 }
+
+// beamTime implements BeamTime in feed.Config.
+func (d *duty) beamTime(fill ids.Fill) (beam time.Duration) {
+	d.act(func(f *follower.Follower, now time.Time) { beam = f.BeamTime(now, fill) })
+	return beam
+}

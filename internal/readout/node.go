@@ -41,6 +41,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop
 	r.intake.boards.MayEndUnfed = r.duty.mayEndUnfed
+	r.intake.boards.BeamTime = r.duty.beamTime
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}

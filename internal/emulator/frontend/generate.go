@@ -48,6 +48,7 @@ type generator struct {
 // run is a run with its beam.
 type run struct {
 	*feeder.Run
+	missedNs int64 // the beam time at which this process began
 	schedule beam.Schedule
 	source   *beam.Source
 	every    time.Duration // between rounds
@@ -96,6 +97,7 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 		return err
 	}
 	r := &run{Run: fed, schedule: beam.NewSchedule(settings.Rate, settings.Beam), every: roundEvery(fed.MarkEvery, settings.Rate)}
+	r.missedNs = fed.Now() - int64(time.Since(g.began))
 	r.source = g.Source.WithFaults(settings.Faults, r.schedule)
 	err := r.Mark(0, 0)
 	for markNs := int64(0); ctx.Err() == nil && err == nil; {
@@ -125,9 +127,9 @@ func (g *generator) round(r *run, fromNs, dueNs, nowNs int64) (toNs int64, err e
 	blockNs := int64(r.Block)
 	boundaryNs := (fromNs/blockNs + 1) * blockNs
 	// The slack lets a generator that starts at the buffer's edge catch up, and not skip again at once.
-	switch missedNs, staleNs := int64(g.began.Sub(r.Start)), nowNs-int64(g.Buffer); {
-	case fromNs < missedNs:
-		toNs = min(missedNs, dueNs)
+	switch staleNs := nowNs - int64(g.Buffer); {
+	case fromNs < r.missedNs:
+		toNs = min(r.missedNs, dueNs)
 	case fromNs < staleNs-int64(tick):
 		toNs = min(staleNs, dueNs)
 	default:

@@ -6,6 +6,8 @@ import "time"
 type Advice struct {
 	// MarkEvery asks for a mark at each multiple of this time from a block's start. It is 0 if the readout does not say.
 	MarkEvery time.Duration `json:"mark_every_ns,omitempty"`
+	// BeamTime is the fill's beam time as the welcome was made, by clocks that no step has moved. It is 0 if the readout does not say.
+	BeamTime time.Duration `json:"beam_time_ns,omitempty"`
 }
 
 // NextMarkNs returns the first beam time after beamNs that is a block's start, or a multiple of every from that start.

@@ -111,6 +111,9 @@ func (v version2) welcome(st *stream) []byte {
 	if v.ring == nil {
 		advice.MarkEvery = min(v.MarkEvery, timing.UnsafeTime)
 	}
+	if v.BeamTime != nil {
+		advice.BeamTime = v.BeamTime(st.Fill.Order.Number)
+	}
 	settings, _ := json.Marshal(struct { // the order came as JSON
 		model.Fill
 		board.Advice

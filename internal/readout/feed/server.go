@@ -44,6 +44,8 @@ type Config struct {
 	StopOf func(fill ids.Fill, headNs int64) (stopBlock uint64, mayMark bool)
 	// MasksOf returns a fill's changes of mask, oldest first. It may be nil.
 	MasksOf func(fill ids.Fill) []model.MaskChange
+	// BeamTime returns what a welcome says of a fill's present beam time. It may be nil.
+	BeamTime func(fill ids.Fill) time.Duration
 	// MayDrop and MayEndUnfed are as in merge.Readout. They may be nil.
 	MayEndUnfed func(fill ids.Fill) bool
 	MayDrop     func(fill ids.Fill, knownMasks int, below uint64) bool
@@ -121,8 +123,10 @@ func (s *Server) noteKnock() {
 	s.knocked = time.Now()
 }
 
-// FedOverTCP reports whether a feeder has been pointed at this readout, and is connected.
-func (s *Server) FedOverTCP() bool { return s.remote.Load() > 0 }
+// FedOverTCP reports whether a feeder has been pointed at this readout. It is connected, or is of version 1 and keeps trying.
+func (s *Server) FedOverTCP() bool {
+	return s.remote.Load() > 0 || s.KnockedSince(time.Now().Add(-refusalStands))
+}
 
 // HangUp ends the connections of the feeders that wait for a run over TCP, so that they try their addresses again.
 func (s *Server) HangUp() {

@@ -17,8 +17,9 @@ import (
 type version1 struct {
 	*session
 	// These are guarded by the session's lock.
-	fill     *merge.Fill // nil until the welcome
-	finished bool        // the readout has done with the run
+	fill     *merge.Fill // nil until one is chosen
+	welcomed bool
+	finished bool // the readout has done with the run
 	sorter   sorter
 }
 
@@ -100,7 +101,8 @@ func (v *version1) cover(st *stream, from eventindex.Head, m merge.Mark) error {
 	return v.sorter.cover(from, m, covered{st, m})
 }
 
-// offer gives the connection the oldest run that has not ended, or else the newest, and then no other.
+// offer gives the connection the oldest run that has ended neither here nor on the rest of the site, or else the newest,
+// and then no other.
 func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 	switch {
 	case v.finished:
@@ -111,7 +113,7 @@ func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 		return nil, board.Refuse(board.CodeNoRun, "no run is taking fragments from outside")
 	}
 	fill := fills[len(fills)-1]
-	if at := slices.IndexFunc(fills, func(r *merge.Fill) bool { return !r.Closed() }); at >= 0 {
+	if at := slices.IndexFunc(fills, func(r *merge.Fill) bool { return !r.Closed() && !r.Abandoned() }); at >= 0 {
 		fill = fills[at]
 	} else if fill.AwaitsReopening() {
 		return nil, board.Refuse(board.CodeNoRun, "the run is ending, and will then be opened again for feeders that were away")
@@ -122,10 +124,25 @@ func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 
 func (v *version1) welcome(st *stream) []byte {
 	v.sorter.gap = st.AfterGap
+	return v.welcomeIfConfirmed(st)
+}
+
+// welcomeIfConfirmed holds the welcome back until the readout knows that the fill is still the one to feed. A refusal
+// would not do meanwhile, since a feeder may take it to mean that its events are no longer wanted.
+func (v *version1) welcomeIfConfirmed(st *stream) []byte {
+	confirmed, fills := st.Fill.Confirmed(), v.feed.Fills()
+	superseded := st.Fill.Abandoned() && len(fills) > 0 && fills[len(fills)-1] != st.Fill
+	if v.finished = superseded || !confirmed && st.Fill.Closed(); v.finished || !confirmed {
+		return nil
+	}
+	v.welcomed = true
 	return v.welcomeOf(st, 1, nil)
 }
 
 func (v *version1) status(st *stream, now board.Status) []byte {
+	if !v.welcomed {
+		return v.welcomeIfConfirmed(st)
+	}
 	v.finished = now.Ended == board.Over
 	if now.Ended = min(now.Ended, board.Ended); now == st.told {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -59,4 +60,19 @@ func (f *Follower) beamTime(now time.Time, fill *Fill, reading model.ClockReadin
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
 	f.keepClock(fill, c)
 	return model.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
+}
+
+// BeamTime is a fill's present beam time, or 0 if it has not begun, or the readout has only its wall clock to go by.
+func (f *Follower) BeamTime(now time.Time, number ids.Fill) time.Duration {
+	fill := f.state.fill(number)
+	if fill == nil {
+		return 0
+	}
+	c := f.clocks[wire.FillIDOf(&fill.Fill)]
+	if c == nil {
+		if c = f.newClock(now, fill); c.heard.Dated.Equal(now) {
+			return 0
+		}
+	}
+	return max(now.Sub(c.start), 0)
 }

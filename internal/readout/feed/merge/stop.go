@@ -139,3 +139,10 @@ func (f *Fill) AwaitsReopening() bool {
 	defer f.mu.Unlock()
 	return f.stop.awaitsReopening
 }
+
+// Abandoned reports whether the rest of the site has ended the fill.
+func (f *Fill) Abandoned() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.stop.abandoned
+}
