@@ -27,6 +27,7 @@ var Steps = []Step{
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
 			"proto/rpc":           "A client asks for the status to learn whether a member that has refused it leads.",
+			"format/board":        "A welcome gives the present beam time.",
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks.",
