@@ -24,7 +24,9 @@ func failingAlarm(o *observation) {
 			sick, sickIn = append(sick, f.Node), append(sickIn, f.Algorithm)
 			continue
 		} else if f.Unconfirmed {
-			slow = append(slow, f.Algorithm)
+			if !f.Crashes { // workers_dying tells of those
+				slow = append(slow, f.Algorithm)
+			}
 			continue
 		}
 		how, when := "killing or hanging its process", ""

@@ -121,3 +121,13 @@ func TestALossWhileControlIsAwayIsInTheHistoryAtItsTime(t *testing.T) {
 		r.says(r.last.Alarms[0].Message, "unexamined 50 of charm")
 	}
 }
+
+func TestEventsUnderAMaskAreNotCalledRecordedBeforeTheNodesReportThem(t *testing.T) {
+	r := newRig(t)
+	r.closes, r.ledger.Status.Masked = false, parcel.SetOf(3)
+	r.run().Masks = []model.MaskChange{{Boards: parcel.SetOf(3)}}
+	r.pass(1, func() { nodeapi.BlockLoss{Block: r.block(), Masked: 12 * beamRate}.Report(r.dispatcher().Set, 1) })
+	if fill := r.last.Fills[0]; fill.Recorded != 0 || r.last.LiveTime.Run != 0 {
+		t.Errorf("the run's live time is %v, and the fill is %+v", r.last.LiveTime.Run, fill)
+	}
+}

@@ -56,7 +56,7 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 		}
 	}
 	// The ledger knows only the blocks whose beam time is over, so the events since then are estimated.
-	var unmarked uint64
+	var unmarked, uncounted uint64
 	if o.Rates.Known {
 		m.run.InputPerS = o.Rates.Input
 	}
@@ -66,14 +66,24 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 	if o.Fills = model.RecordsOfFills(o.ledger.FillRuns, m.account.Losses()); len(o.Fills) > 0 {
 		fill := &o.Fills[0]
 		o.overflows, o.OverflowEvents = m.overflows.follow(o, m.config.Site, fill.Unrecorded(), m.run.InputPerS)
-		fill.Extend(unmarked, o.OverflowEvents)
+		uncounted = max(o.OverflowEvents+lost.Unrecorded(), o.underMask(unmarked)) - lost.Unrecorded()
+		fill.Extend(unmarked, uncounted)
 	}
 	o.LiveTime.Now = (1 - share(o.Rates.DeadTime, o.Rates.Input)) * (1 - o.incompleteShare())
 	if len(o.overflows) > 0 {
 		o.LiveTime.Now = 0
 	}
-	o.LiveTime.Run = 1 - share(float64(lost.Unrecorded()+o.OverflowEvents), float64(o.Run.IDs.Len()+unmarked))
+	o.LiveTime.Run = 1 - share(float64(lost.Unrecorded()+uncounted), float64(o.Run.IDs.Len()+unmarked))
 	return costs
+}
+
+// underMask estimates how many of the run's events have had a mask, while one is in force. Nodes report them only once they
+// are built, but none of them can be recorded.
+func (o *observation) underMask(unmarked uint64) uint64 {
+	if marked := o.Run.UnderMasks(); marked > 0 && o.running() && !o.Masked.Empty() {
+		return marked + unmarked
+	}
+	return 0
 }
 
 // costsOf divides a change of the account into what the nodes have reported and what the ledger has corrected, and

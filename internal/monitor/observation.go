@@ -17,7 +17,7 @@ import (
 // Alarms of equal severity are shown in this order.
 var rules = []func(*observation){
 	storageAlarms, silenceAlarms, taskAlarms,
-	disputeAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm,
+	disputeAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm, workerAlarms,
 	boardAlarms, spoilerAlarm,
 	releaseAlarms,
 	transferAlarms,

@@ -39,6 +39,7 @@ type pulse struct {
 	restarts []time.Time // the recent ones
 	skew     skew
 	streak   streak
+	crashes  crashes
 }
 
 type heard struct {
@@ -85,6 +86,9 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.S
 		p.base, p.recent = p.recent, news
 	}
 	p.streak.hear(before, beat.Metrics, p.last.at, now)
+	if beat.Node.Role == site.Farm {
+		p.crashes.hear(before, beat.Metrics, now)
+	}
 	p.last = news
 	p.skew.hear(beat, now)
 	r.nodes[name] = p

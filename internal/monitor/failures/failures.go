@@ -130,6 +130,7 @@ type Failing struct {
 	// Unconfirmed means that too little speaks against the algorithm. Its events may only be slow, or someone may have
 	// killed the process, or Node may be at fault.
 	Unconfirmed bool
+	Crashes     bool   // most of those unconfirmed failures are crashes, so the events are not slow
 	Node        string // if not empty, the one node on which it fails
 	Events      int    // about how many it has lately failed on
 }
@@ -154,6 +155,7 @@ func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Faili
 			f.Panics = deaths.confirmed == 0
 		} else {
 			f.Unconfirmed, f.Node, f.Events = true, cmp.Or(panics.node, deaths.node), int(panics.doubted+deaths.doubted)
+			f.Crashes = 2*deaths.crashed > deaths.doubted
 		}
 		if f.Events > 0 {
 			list = append(list, f)
@@ -171,7 +173,8 @@ func (m *Meter) Confirms(version, algorithm string, farm, witnesses int) bool {
 // evidence is the events on which an algorithm has failed in one way. A number that is too low to act on is 0.
 type evidence struct {
 	confirmed, doubted float64
-	node               string // that fails alone
+	crashed            float64 // those of the doubted on which the process ended by itself
+	node               string  // that fails alone
 }
 
 // shared counts no more of one node's failures than the others have had together, unless no other can be asked.
@@ -208,6 +211,7 @@ func (m *Meter) deaths(label string, farm int, lone bool) (e evidence) {
 	e.doubted, e.node = stops.faded, failsAlone(fatal, trials)
 	for stage, family := range model.AlgorithmCrashes { // the others may have been given all the trials
 		crashes := m.of(telemetry.Labelled(family, label))
+		e.crashed += crashes.faded
 		e.node = cmp.Or(e.node, failsAlone(crashes, m.of(model.JudgedEvents[stage])))
 		if cleared := trials.faded - fatal.faded; cleared < 0.5 && crashes.shared(lone) >= max(leastFailures, least) {
 			e.confirmed = crashes.faded

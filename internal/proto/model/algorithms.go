@@ -23,6 +23,12 @@ const MenuUnbuildable = "menu_unbuildable"
 // FrozenChildren counts the judging processes that a farm node found stopped, and replaced.
 const FrozenChildren = "judge_frozen"
 
+// CrashedChildren counts the judging processes that ended although their node had not ended them.
+const CrashedChildren = "judge_crashes"
+
+// SpinningChildren rises each second for each judging process that keeps a processor busy while it has nothing to do.
+const SpinningChildren = "judge_spinning"
+
 // These names are indexed by stage, from 0.
 var (
 	// AlgorithmPanics names the families of counters for an algorithm's panics.

@@ -24,7 +24,7 @@ type FillRecord struct {
 	// other boards were never checked, so if there are any such events, Recorded is an upper bound.
 	PartlyBuilt uint64 `json:"partly_built,omitempty"`
 	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet. It
-	// includes the collisions before the stop that no feeder has reported.
+	// includes the collisions before the stop that no feeder has reported, and those under a mask that are still to be built.
 	Uncounted uint64 `json:"uncounted,omitempty"`
 	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
 	Exact bool `json:"exact"`
@@ -96,6 +96,12 @@ func (r *RunInfo) EstimateMasked() {
 	if t.bySetting() || r.IDs.Len() == 0 {
 		return
 	}
+	whole := float64(t.Rejected+t.Saved) - float64(t.Incomplete)
+	t.Masked = max(t.Masked, uint64(math.Round(max(whole, 0)*float64(r.UnderMasks())/float64(r.IDs.Len()))))
+}
+
+// UnderMasks counts the run's IDs that its record puts under a mask.
+func (r *RunInfo) UnderMasks() uint64 {
 	var masked ids.Set
 	set := func(span ids.Set, anyBoard bool) {
 		if masked = masked.Minus(span); anyBoard {
@@ -108,8 +114,7 @@ func (r *RunInfo) EstimateMasked() {
 	for _, exception := range r.MaskExceptions {
 		set(exception.IDs, !exception.Boards.Empty())
 	}
-	whole := float64(t.Rejected+t.Saved) - float64(t.Incomplete)
-	t.Masked = max(t.Masked, uint64(math.Round(max(whole, 0)*float64(masked.Len())/float64(r.IDs.Len()))))
+	return masked.Len()
 }
 
 // Losses sorts the counted events' losses by cause.

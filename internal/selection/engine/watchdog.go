@@ -52,6 +52,7 @@ type watch struct {
 	working func()      // unless nil, is called at each look that finds the process at work
 	begun   uint64      // counts the calls of begin
 	stall   stall
+	spun    int // looks in a row that found it computing with nothing to do; only spins uses it
 }
 
 func (w *watch) begin(current func() task, working func()) {

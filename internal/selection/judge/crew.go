@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -100,14 +99,7 @@ func (p *Pool) employ(c *crew, w *engine.Worker) {
 	c.established = c.established || c.alive >= p.config.Workers
 	p.changed()
 	p.mu.Unlock()
-	select {
-	case <-w.Exited():
-	case <-c.life.Done():
-		w.Dismiss()
-	}
-	if w.Death() == engine.Frozen {
-		p.measures.Counter(model.FrozenChildren).Add(1)
-	}
+	p.attend(c.life, w)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c.countOut()

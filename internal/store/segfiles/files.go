@@ -79,6 +79,8 @@ type Files struct {
 	// denied is the path of a file that this process was not permitted to open. It is cleared once the file can be
 	// opened.
 	denied atomic.Pointer[string]
+	// watchedFailed means that a write through Watched has failed, and probeDue that another has since Tend last ran.
+	watchedFailed, probeDue atomic.Bool
 	// changing holds locks that keep each change to a sealed file in order with the Observer's call about it.
 	changing [64]sync.Mutex
 

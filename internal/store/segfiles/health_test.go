@@ -93,3 +93,23 @@ func TestAFailedWriteOfAnyFileMakesTheDiskFaulty(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatTakesSegmentsStaysSoundThoughAnotherFileKeepsFailing(t *testing.T) {
+	memory := disktest.New()
+	s := open(t, memory, 1<<30)
+	refuse := func(disktest.Op) error { return syscall.EIO }
+	for try := range 3 {
+		memory.SetHook(refuse)
+		if err := s.SetScrubBookmark(1); err == nil || s.room.isFailing() != (try == 0) {
+			t.Fatalf("write %d gave %v, and the room is %+v", try, err, s.Room())
+		}
+		memory.SetHook(nil)
+		if err := s.Tend(); err != nil || s.room.isFailing() {
+			t.Fatalf("the disk takes a segment, and yet gives %v and %+v", err, s.Room())
+		}
+	}
+	memory.SetHook(refuse)
+	if s.SetScrubBookmark(1) == nil || s.Tend() == nil || !s.room.isFailing() {
+		t.Errorf("the whole disk has failed, and the room is %+v", s.Room())
+	}
+}

@@ -43,6 +43,11 @@ func (s *Files) abandon(files ...abandoned) {
 // files and removes leftovers. Call it a few times a second, from one goroutine.
 func (s *Files) Tend() error {
 	s.measureDisk()
+	if s.probeDue.Swap(false) {
+		if err := s.probe(); isDiskError(err) {
+			s.noteRefusal(err)
+		}
+	}
 	if s.room.isFailing() {
 		if err := s.probe(); err != nil {
 			return err

@@ -14,12 +14,17 @@ func (s *Files) noteRefusal(err error) {
 	}
 }
 
-// Watched is the store's folder, for the files that are not segments. A write that fails there through the disk's fault
-// makes the disk faulty, as a segment's does. Between fills they are the only writes that can show it.
+// Watched is the store's folder, for the files that are not segments. The first write that fails there through the disk's
+// fault makes the disk faulty, as a segment's does. Between fills they are the only writes that can show it. Later
+// failures only have Tend try a segment, since one such file may keep failing on a disk that is otherwise sound.
 func (s *Files) Watched() disk.FS { return watchedFS{s.FS, s} }
 
 func (s *Files) watch(err error) error {
-	if isDiskError(err) && !errors.Is(err, fs.ErrExist) {
+	switch {
+	case !isDiskError(err) || errors.Is(err, fs.ErrExist):
+	case s.watchedFailed.Swap(true):
+		s.probeDue.Store(true)
+	default:
 		s.noteRefusal(err)
 	}
 	return err
