@@ -84,7 +84,7 @@ int main(int argc, char **argv) {
         {KESTREL_WELCOME, sizeof message - 8}, {.run = 2, .start = kestrel_clock(CLOCK_REALTIME), .block_ns = 1000000000}, "{\"beam_time_ns\":1000}"};
     int ends[2];
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || write(ends[0], &message, sizeof message) < 0) return 1;
-    f->run_count = 0, f->link = ends[1], step_s = 600;
+    f->run_count = 0, f->link = ends[1], f->asked = kestrel_clock(CLOCK_MONOTONIC), step_s = 600;
     return !kestrel_wait(f, 1000) || kestrel_run(f) != r || kestrel_now(r) > INT64_C(300000000000);
   }
   f->boards = 2;
