@@ -222,6 +222,9 @@ func noteChanges[Reply any](c caller, fn func(*ledger.Ledger, time.Time) (Reply,
 		if c.changed != nil && lg.HistoryLen() != before {
 			c.changed.Store(true)
 		}
+		if c.idle != nil && c.command != "" {
+			c.idle.Store(lg.FoundNothingToDo(c.command))
+		}
 		return reply, err
 	}
 }

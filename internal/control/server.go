@@ -52,6 +52,8 @@ type caller struct {
 	who string
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
+	// idle is set if the ledger knows that no try of the command has had anything to do.
+	idle    *atomic.Bool
 	command string // the same in all tries of one command, or empty
 	// speaksSiteVersion is true of a Kestrel program that states its site versions, which checkProgram compares.
 	speaksSiteVersion bool
@@ -171,7 +173,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
+		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool), idle: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {
@@ -182,7 +184,9 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 			errors.As(err, &refusal)
 			err = refusal.InDoubt()
 		} else if err == nil && call.Access.IsCommand() && !c.changed.Load() {
-			w.Header().Set(rpc.UnchangedHeader, "1")
+			if w.Header().Set(rpc.UnchangedHeader, "1"); c.idle.Load() {
+				w.Header().Set(rpc.UnchangedHeader, rpc.ByAnyTry)
+			}
 		}
 		return reply, err
 	}

@@ -24,6 +24,8 @@ type obeyed struct {
 	Reply json.RawMessage `json:"reply"`
 	// Confirmed means that its reply is refused while its commit cannot become safe.
 	Confirmed bool `json:"confirmed,omitempty"`
+	// Idle means that it found nothing to do.
+	Idle bool `json:"idle,omitempty"`
 }
 
 // Once calls act, unless it has succeeded for this token before. It then returns what act returned that time, which
@@ -41,10 +43,15 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
 	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
 	if err == nil && token != "" && acted {
-		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], obeyed{token, mustJSON(reply), an.confirming})
+		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], obeyed{token, mustJSON(reply), an.confirming, hi.HistoryLen() == before})
 		hi.dirty[commandsKey] = &hi.commands
 	}
 	return reply, err
+}
+
+// FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
+func (l *Ledger) FoundNothingToDo(token string) bool {
+	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && c.Idle })
 }
 
 // StopOnce is StopRun or ForceStop under Once. Only the run's number is remembered, since its beam profile can be large.

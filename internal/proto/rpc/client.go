@@ -263,6 +263,8 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	switch {
 	case err != nil:
 		return nil, "", unknown, err
+	case response.StatusCode == http.StatusOK && response.Header.Get(UnchangedHeader) == ByAnyTry:
+		return reply, "", unchangedByAnyTry, nil
 	case response.StatusCode == http.StatusOK && response.Header.Get(UnchangedHeader) != "":
 		return reply, "", unchanged, nil
 	case response.StatusCode == http.StatusOK:

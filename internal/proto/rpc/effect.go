@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 )
 
 // UnchangedHeader is set on the reply to a command whose effect already held.
 const UnchangedHeader = "Kestrel-Unchanged"
+
+// ByAnyTry is the value of UnchangedHeader if control knows that no earlier try of the command has acted either.
+const ByAnyTry = "by-any-try"
 
 // ErrOutcomeUnknown is added by Effect.Explain to the error of a command that may have taken effect, or may yet.
 var ErrOutcomeUnknown = errors.New("the outcome is unknown: the command may have taken effect, or may yet. " +
@@ -45,6 +49,7 @@ const (
 	refused outcome = iota // or never delivered
 	unknown
 	unchanged
+	unchangedByAnyTry
 	changed
 )
 
@@ -54,15 +59,15 @@ func (e *Effect) note(path string, o outcome) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	// A repeat finds nothing to do if the try before it acted, so a try in doubt counts as a change.
-	e.changed, e.inDoubt[path] = e.changed || o != unchanged, o == unknown
+	// A repeat finds nothing to do if the try before it acted, so a try in doubt counts as a change unless control knows better.
+	e.changed, e.inDoubt[path] = e.changed || o == changed || o == unchanged && e.inDoubt[path], o == unknown
 }
 
 // NothingToDo reports whether there were calls, and every one found that its effect already held.
 func (e *Effect) NothingToDo() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return len(e.inDoubt) > 0 && !e.changed
+	return len(e.inDoubt) > 0 && !e.changed && !slices.Contains(slices.Collect(maps.Values(e.inDoubt)), true)
 }
 
 // Explain adds ErrOutcomeUnknown to a command's error, if one of its calls may have acted.
