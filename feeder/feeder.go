@@ -174,6 +174,7 @@ func (f *feeder) write(ctx context.Context, take func(context.Context, *Run) err
 		var r *Run
 		if at := slices.IndexFunc(f.runs, func(r *Run) bool { return !r.written && r.live.Err() == nil }); at >= 0 {
 			r = f.runs[at]
+			r.chosen = true
 		}
 		changed := f.changed
 		f.mu.Unlock()
@@ -213,6 +214,10 @@ func (f *feeder) update(change func()) {
 //
 // A start alone does not show which run is newer, since the clocks may have been set back. Nor does a number, since a new site begins at 1.
 func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, named []*Run, asked time.Time) *Run {
+	// A run that an earlier process of this program had ended may since have been opened for this one.
+	f.forget(func(r *Run) bool {
+		return r.startUnixNs == w.StartUnixNs && !r.chosen && r.status.Ended != 0 && status.Ended == 0
+	})
 	at := slices.IndexFunc(f.runs, func(r *Run) bool { return r.startUnixNs == w.StartUnixNs })
 	if at < 0 {
 		if slices.ContainsFunc(f.runs, func(r *Run) bool {

@@ -68,6 +68,7 @@ type Run struct {
 	newest     mark
 	boundaries []uint64 // the first ID of each block that has begun
 	lengthNs   int64
+	chosen     bool // the writer has turned to it
 	written    bool
 	status     board.Status
 	evictedTo  uint64 // the end of the last packet that was freed for lack of room

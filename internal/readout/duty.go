@@ -203,3 +203,16 @@ func (d *duty) beamTime(fill ids.Fill) (beam time.Duration) {
 	d.act(func(f *follower.Follower, now time.Time) { beam = f.BeamTime(now, fill) })
 	return beam
 }
+
+// resumable and resume implement Resumable and Resume in feed.Config.
+func (d *duty) resumable(fill ids.Fill) (is bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { is = f.Resumable(fill) })
+	return is
+}
+
+func (d *duty) resume(fill ids.Fill) (done bool) {
+	if d.act(func(f *follower.Follower, _ time.Time) { done = f.Resume(fill) }); done {
+		d.Log.Info("a new feeder goes on past the end that the last one gave", "run", fill)
+	}
+	return done
+}

@@ -324,7 +324,7 @@ func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	if ended && !awaited {
 		return t.vote.End(slices.DeleteFunc(t.ballots, func(b *marks.Ballot) bool { return !b.Ended || b.Mute }))
 	}
-	if t.late != nil && t.vote.Ended && furthestNs > t.vote.BeamNs { // a readout has opened the fill again for its feeders
+	if (t.late != nil || t.stop == 0 && awaited) && t.vote.Ended && furthestNs > t.vote.BeamNs { // a readout has opened the fill again for its feeders
 		return false
 	}
 	if t.vote.Count(t.ballots); !t.polled && len(t.vote.Boundaries) == 0 && furthestNs > 0 {

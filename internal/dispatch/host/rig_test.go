@@ -602,4 +602,4 @@ func (m *machine) RecalledBoundaries(ids.Fill) []uint64 { return nil }
 
 func (m *machine) HoldSpill(ids.Fill) {}
 
-func (m *machine) Reopen(ids.Fill) {}
+func (m *machine) Reopen(fill ids.Fill) { m.fills[fill].Ended = false }

@@ -106,6 +106,12 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 // MayEndUnfed is part of merge.Readout.
 func (r *readoutNode) MayEndUnfed(fill ids.Fill) bool { return r.duty.MayEndUnfed(fill) }
 
+// Resumable is part of merge.Readout.
+func (r *readoutNode) Resumable(fill ids.Fill) bool { return r.duty.Resumable(fill) }
+
+// Resume is part of merge.Readout.
+func (r *readoutNode) Resume(fill ids.Fill) bool { return r.duty.Resume(fill) }
+
 // Announce is part of merge.Readout. The simulated feeders look for news at each of their steps.
 func (r *readoutNode) Announce() {}
 

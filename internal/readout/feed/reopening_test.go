@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -30,13 +29,19 @@ func TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain(t *tes
 }
 
 func TestAFeederIsTakenBackAfterItHasSentEndWithNoStop(t *testing.T) {
-	var shows bool
 	withPiped(t, func(p *piped) {
 		p.connect(hello, markAt(0, 0), whole(0), endAt(10, 1))
 		p.runFor(time.Second)
-		p.connect(hello2(0, 0, 0, 1), p.packet(1, 2, 4, 5), mark2(3, 20, 2))
-		head, _ := p.Head()
-		shows = head.NextID < 2
+		p.connect(hello2(0, 0, 0, 1))
+		p.server.Resumable = func(ids.Fill) bool { return true } // the other readouts have gone on
+		p.server.Resume = func(ids.Fill) bool { p.Reopen(); return true }
+		if p.runFor(time.Second); p.server.feed.Fills()[0].Fed() {
+			t.Error("a feeder that was told of the end gets no new welcome")
+		}
+		p.connect(hello, markAt(0, 0), whole(0), endAt(10, 1))
+		p.wantEnded(true)
+		p.connect(hello2(0, 0, 0, 1), p.packet(2, 3, 4, 5), mark2(3, 20, 3))
+		p.wantHead(3)
+		p.want(0, 3, "45,-,45", 0)
 	})
-	openbug.Expect(t, shows, "T5: a driver that has sent end is not taken back until the next fill")
 }

@@ -63,7 +63,7 @@ func (f *session) news() (out []byte, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(st *stream) bool {
-		now := st.Fill.Status()
+		now := st.Status()
 		if f.ring == nil {
 			st.Fill.Buffer.SaveSoon() // so that the next status can tell of all that has been released so far
 		}

@@ -46,9 +46,10 @@ type Config struct {
 	MasksOf func(fill ids.Fill) []model.MaskChange
 	// BeamTime returns what a welcome says of a fill's present beam time. It may be nil.
 	BeamTime func(fill ids.Fill) time.Duration
-	// MayDrop and MayEndUnfed are as in merge.Readout. They may be nil.
-	MayEndUnfed func(fill ids.Fill) bool
-	MayDrop     func(fill ids.Fill, knownMasks int, below uint64) bool
+	// These are as in merge.Readout. They may be nil.
+	Resumable, Resume func(fill ids.Fill) bool
+	MayEndUnfed       func(fill ids.Fill) bool
+	MayDrop           func(fill ids.Fill, knownMasks int, below uint64) bool
 }
 
 // Server speaks the board protocol, for all the fills that a readout takes.
@@ -189,6 +190,12 @@ func (s surroundings) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 func (s surroundings) MayEndUnfed(fill ids.Fill) bool {
 	return s.server.MayEndUnfed == nil || s.server.MayEndUnfed(fill)
 }
+
+func (s surroundings) Resumable(fill ids.Fill) bool {
+	return s.server.Resumable != nil && s.server.Resumable(fill)
+}
+
+func (s surroundings) Resume(fill ids.Fill) bool { return s.server.Resume(fill) }
 
 func (s surroundings) Announce() {
 	s.server.mu.Lock()

@@ -67,6 +67,16 @@ func (m *Marks) End() {
 	m.Head.Started, m.Head.Ended = true, true
 }
 
+// Reopen undoes End, which must have been called.
+func (m *Marks) Reopen() {
+	m.Head.Ended = false
+	if m.Head.BeamNs == 0 { // the boundary that End made up must not stand in for the first mark
+		*m = Marks{Block: m.Block}
+	} else if m.Head.BeamNs%int64(m.Block) != 0 {
+		m.Boundaries = slices.Clip(m.Boundaries[:len(m.Boundaries)-1])
+	}
+}
+
 // rewind moves the head back to the start of the block that has id.
 func (m *Marks) rewind(id uint64) {
 	after, _ := slices.BinarySearch(m.Boundaries, id+1)

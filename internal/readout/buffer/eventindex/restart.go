@@ -1,10 +1,6 @@
 package eventindex
 
-import (
-	"slices"
-
-	"valmont.example/kestrel/internal/format/ids"
-)
+import "valmont.example/kestrel/internal/format/ids"
 
 // Rewind moves a restarted readout's head back to the last boundary before the first
 // event that is neither released nor in the spill, so that its feeders send it again. The spill's
@@ -52,15 +48,8 @@ func (ix *Index) End() {
 
 // Reopen undoes End, in this process or an earlier one. The head is then the mark at which the run had ended.
 func (ix *Index) Reopen() {
-	m := ix.Furthest()
-	if !m.Head.Ended {
-		return
+	if m := ix.Furthest(); m.Head.Ended {
+		m.Reopen()
+		ix.Marks, ix.recalled = m, m
 	}
-	m.Head.Ended = false
-	if m.Head.BeamNs == 0 { // the boundary that End made up must not stand in for the first mark
-		m = Marks{Block: m.Block}
-	} else if m.Head.BeamNs%int64(m.Block) != 0 {
-		m.Boundaries = slices.Clip(m.Boundaries[:len(m.Boundaries)-1])
-	}
-	ix.Marks, ix.recalled = m, m
 }

@@ -36,6 +36,10 @@ type Readout interface {
 	MayDrop(fill ids.Fill, knownMasks int, below uint64) bool
 	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart.
 	MayEndUnfed(fill ids.Fill) bool
+	// Resumable reports whether the site has gone on past the end that this readout's feeders gave a fill. Resume then
+	// opens the fill's buffer again, unless that is no longer so.
+	Resumable(fill ids.Fill) bool
+	Resume(fill ids.Fill) bool
 	// Announce is called when feeders should hear at once that a fill has opened or ended.
 	Announce()
 }

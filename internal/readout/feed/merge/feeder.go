@@ -62,7 +62,7 @@ func (f *Feeder) Forget(over *Stream) {
 // streamOf returns the feeder's stream for a fill, or nil if that fill takes no more. A status will tell the feeder so.
 func (f *Feeder) streamOf(fill uint64) *Stream {
 	for _, st := range f.streams {
-		if uint64(st.Fill.Order.Number) == fill && !st.Fill.Closed() {
+		if uint64(st.Fill.Order.Number) == fill && st.open() {
 			return st
 		}
 	}
@@ -82,6 +82,9 @@ func (f *Feeder) Check(h *board.PacketHead) (st *Stream, fresh bool, err error) 
 	st = f.streamOfPacket(h)
 	if st != nil {
 		fresh, err = st.checker.events(h.First, h.End, h.LastNs)
+	}
+	if fresh {
+		st.resume()
 	}
 	return st, fresh, err
 }

@@ -27,6 +27,7 @@ type Fill struct {
 
 	confirmed bool // the fill has been allowed to take a mark
 	closed    bool // the fill takes no more packets or marks
+	resumable bool // the fill is closed, and a new feeder may open it again
 	retired   bool // the fill is closed, and the readout has given up its buffer
 	over      bool // the fill is closed, and no feeder will be asked to send any of it again
 }
@@ -127,6 +128,7 @@ func (f *Fill) disconnect(why string) {
 func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.followResumable()
 	if f.followReopening(); f.closed {
 		return 0, 0
 	}
@@ -155,6 +157,10 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 func (f *Fill) Status() board.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.status()
+}
+
+func (f *Fill) status() board.Status {
 	head, _ := f.Buffer.Head()
 	st := board.Status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: f.stop.block}
 	if f.over {

@@ -51,6 +51,8 @@ type lane struct {
 	// from is the ID at which the feeder began sending on its newest connection. Events that it skipped before that are
 	// lost. Events that it skips later found no room in its ring.
 	from uint64
+	// joinedAfterEnd means that its newest connection was welcomed to a fill that had ended.
+	joinedAfterEnd bool
 	// late means that the merger has stopped waiting for this lane. It last did so at lateSince, when it had waited for so long.
 	late              bool
 	lateSince, waited time.Duration

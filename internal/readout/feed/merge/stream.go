@@ -20,6 +20,7 @@ type Stream struct {
 
 	feeder  *Feeder
 	lane    *lane   // guarded by the fill's lock
+	invited bool    // it was welcomed to a fill that it may resume, and has sent no end; guarded likewise
 	checker checker // only the Feeder's methods use it
 }
 
@@ -31,8 +32,8 @@ type Cover func(from eventindex.Head, m Mark) error
 func (f *Feeder) Join(fill *Fill, cover Cover) *Stream {
 	st := &Stream{Fill: fill, feeder: f}
 	c := &st.checker
-	st.lane, c.marks, st.AfterGap = fill.join(f)
-	st.Welcome, c.resumed = fill.Status(), c.marks.Head
+	st.lane, c.marks, st.AfterGap = fill.join(st)
+	st.Welcome, c.resumed = st.Status(), c.marks.Head
 	if f.hello.Lanes > 1 {
 		c.shared = st.siblingsReached
 	}
@@ -57,12 +58,15 @@ func (f *Feeder) Join(fill *Fill, cover Cover) *Stream {
 
 // join gives a feeder its lane. It returns the marks from which the feeder is to continue, and whether earlier events
 // may have been sent while nobody was listening.
-func (f *Fill) join(feeder *Feeder) (l *lane, marks eventindex.Marks, gap bool) {
+func (f *Fill) join(st *Stream) (l *lane, marks eventindex.Marks, gap bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	marks.Block, marks.Boundaries = f.Order.Block, f.Buffer.Boundaries(0)
 	marks.Head, _ = f.Buffer.Head()
-	hello := feeder.hello
+	if st.invited = f.resumable; st.invited {
+		marks.Reopen()
+	}
+	feeder, hello := st.feeder, st.feeder.hello
 	for _, other := range f.merger.lanes { // connections that waited for the fill join it in any order
 		if other.feeder != nil && other.feeder.serial > feeder.serial && (other.Hello == hello || splitsOtherwise(other.Hello, hello)) {
 			feeder.yieldTo(other.feeder)
@@ -80,7 +84,7 @@ func (f *Fill) join(feeder *Feeder) (l *lane, marks eventindex.Marks, gap bool) 
 	if rejoins {
 		f.awaitSiblings(l)
 	}
-	l.feeder, l.awaitedUntil = feeder, 0
+	l.feeder, l.awaitedUntil, l.joinedAfterEnd = feeder, 0, marks.Head.Ended
 	return l, marks, f.merger.restarted || marks.Head.Started
 }
 
@@ -148,9 +152,12 @@ func (st *Stream) Oversize(id uint64, bytes int) {
 }
 
 func (st *Stream) mark(m mark) {
+	if !m.end && m.beamNs > st.checker.resumed.BeamNs || !st.checker.resumed.Started {
+		st.resume()
+	}
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
-	if st.feeds() {
+	if st.invited = st.invited && !m.end; st.feeds() {
 		st.Fill.take(st.lane, m)
 	}
 }
