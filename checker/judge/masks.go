@@ -1,7 +1,10 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"valmont.example/kestrel-checker/record"
 )
@@ -27,7 +30,7 @@ func (j *judge) checkMasks() {
 	}
 	for _, told := range j.Masks {
 		if j.hasRun(told.Run) && told.FromID > 0 && told.FromID < end {
-			j.checkTold(told, min(end, j.idAt(told.Given)))
+			j.checkTold(j.advanced(told), min(end, j.idAt(told.Given)))
 		}
 	}
 	for _, d := range j.decisions {
@@ -76,6 +79,23 @@ func recordedMask(r record.Run, id uint64) (boards []int) {
 		}
 	}
 	return boards
+}
+
+// advanced gives an answer the ID to which the history says that it was brought forward. That is allowed only if a
+// fault cut the answer's wait short, and the beam really had not reached the first ID in time.
+func (j *judge) advanced(told record.Mask) record.Mask {
+	const overdueAfter = 2400 * time.Millisecond // 2.5 s, less what the clocks may differ by
+	listed := slices.ContainsFunc(j.Listed.Masks, func(m record.MaskChange) bool { return m.FromID == told.FromID && slices.Equal(m.Boards, told.Masked) })
+	if due := j.timeOf(told.FromID - 1); listed || due.Sub(told.Given) < overdueAfter || !j.faultBetween(told.Given.Add(-settling), due, hitsAny) {
+		return told
+	}
+	for _, c := range j.History {
+		if _, rest, found := strings.Cut(c.Detail, fmt.Sprintf("ordered for ID %d,", told.FromID)); found && c.Action == "mask advanced" {
+			_, id, _ := strings.Cut(rest, "due at ID ")
+			_, _ = fmt.Sscan(id, &told.FromID) // an ID that stays as it was fails the check
+		}
+	}
+	return told
 }
 
 // checkTold checks the answer to a command that was given when the beam had reached an ID.

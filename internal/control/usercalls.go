@@ -157,12 +157,16 @@ func checkWriteOff(status model.Status, name string) error {
 }
 
 func (l *leader) maskBoards(c caller, request userapi.MaskBoards) (model.Mask, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (model.Mask, error) {
-		if err := lg.AwaitFront(now); err != nil {
-			return model.Mask{}, err
-		}
-		return lg.MaskBoards(c.who, request, l.site.Boards(), now)
+	order, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (ledger.MaskOrder, error) {
+		return lg.MaskOnce(c.command, c.who, request, l.site.Boards(), now)
 	})
+	if err != nil {
+		return model.Mask{}, err
+	}
+	if mask, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Mask, error) { return lg.AwaitMask(order, now) }); err == nil {
+		return mask, nil
+	}
+	return order.Mask, nil // the change is confirmed, whatever has happened to this leader since
 }
 
 func (l *leader) scrub(c caller, _ rpc.None) (uint64, error) {

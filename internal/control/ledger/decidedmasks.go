@@ -137,6 +137,9 @@ func (bl *blocks) tellMasks(f *fill) {
 		if len(f.MasksTold) < i {
 			f.MasksTold = append(f.MasksTold, maskTold{BeganID: f.Schedule.Masks[i-1].BeganID})
 		}
+		if begun.withdrawn(i) {
+			continue
+		}
 		change, covered, told := begun[i], f.covered(begun, i), &f.MasksTold[i-1]
 		run := f.runOfID(change.Begins()).Number
 		outcome := fmt.Sprintf("and began at ID %d of run %d", change.Begins(), run)
@@ -162,7 +165,11 @@ func (bl *blocks) tellMasks(f *fill) {
 // run's first ID. Only the run's own decisions count, so the list does not change once the run has drained.
 func (r *run) masks() (masks []model.MaskChange) {
 	span := r.span()
-	for _, change := range r.fill.masksBegun(span)[1:] {
+	begun := r.fill.masksBegun(span)
+	for i, change := range begun[1:] {
+		if begun.withdrawn(i + 1) {
+			continue
+		}
 		if r.Number != r.Fill.FirstRun() && change.Begins() < span.First {
 			if masks, change.FromID, change.BeganID = nil, span.First, 0; change.Boards.Empty() {
 				continue

@@ -77,6 +77,7 @@ func (en *endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 // noteFront records the dispatcher's position and the readouts that it skips.
 func (en *endings) noteFront(f *fill, report nodeapi.BlockReport) {
 	f.hearFront(report.Front, en.now, en.runControl.members.startLead())
+	en.runControl.schedules.advanceOverdueMasks(f)
 	if f.Ended && !report.Ended && report.Front.NextID > f.span().End {
 		f.lateHeard = en.now
 	}

@@ -97,7 +97,7 @@ func (st *stamps) followMasks(changes []model.MaskChange) {
 	st.missedMasks.forgetAfter(len(changes))
 	st.floors, st.lagging = st.floors[:min(len(st.floors), len(changes))], false
 	for i, change := range changes {
-		floor, reached := st.marks.idAt(change.GivenNs)
+		floor, reached := st.marks.idAt(change.EarliestNs())
 		if i < len(st.floors) {
 			floor = st.floors[i]
 		} else if st.lagging = st.lagging || !reached; !st.lagging {

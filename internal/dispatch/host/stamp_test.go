@@ -50,7 +50,7 @@ func TestAChangeThatHasBegunStaysWhenAnotherDispatcherHasItRecordedAsLate(t *tes
 }
 
 func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
-	ordered := model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 100, GivenNs: 3e9, Boards: parcel.SetOf(1)}}}
+	ordered := model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 100, GivenNs: 2.78e9, Boards: parcel.SetOf(1)}}}
 	st := newStamps()
 	for _, c := range []struct {
 		mark   mark
@@ -64,5 +64,17 @@ func TestAMaskWaitsForTheMarksToReachItsCommand(t *testing.T) {
 	}
 	if want := []model.Delay{{Due: 100, Began: 400}}; !slices.Equal(st.late.Masks, want) {
 		t.Errorf("it reports %+v", st.late)
+	}
+}
+
+// The beam has come back since control guessed the mask's ID, so only the time of the command holds the mask back.
+func TestAMaskSparesTheEventsJustBeforeItsCommand(t *testing.T) {
+	const command, eventsBefore = 3.09e9, 1000
+	for name, given := range map[string]int64{"they came in a burst between two marks": command, "the leader's clock is a little slow": command - int64(model.ClockTolerance)} {
+		st := newStamps()
+		st.marks = pastMarks{{2.9e9, 10}, {3e9, 500}, {3.1e9, eventsBefore}, {3.2e9, 1100}, {3.3e9, 1200}, {3.4e9, 1300}}
+		if st.followMasks([]model.MaskChange{{FromID: 20, GivenNs: given, Boards: parcel.SetOf(1)}}); st.masks[0].from < eventsBefore {
+			t.Errorf("%s: the mask begins at ID %d", name, st.masks[0].from)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"sort"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -45,6 +46,16 @@ type MaskChange struct {
 
 // Begins is the first ID to which the change applies.
 func (c MaskChange) Begins() uint64 { return max(c.FromID, c.BeganID, c.NotBefore) }
+
+// EarliestNs is the beam time that the marks must have reached before the change begins. It is a little after GivenNs,
+// since the leader's clock may be slow, and nobody knows where an event lies between two marks.
+func (c MaskChange) EarliestNs() int64 {
+	const betweenMarks = 120 * time.Millisecond // at most, of those that a dispatcher keeps
+	if c.GivenNs == 0 {
+		return 0
+	}
+	return c.GivenNs + int64(ClockTolerance+betweenMarks)
+}
 
 // Late is the changes that a dispatcher got only after it had given out events for which they were due.
 // The positions of Menus are blocks, and those of Masks are IDs.

@@ -31,7 +31,7 @@ func (f *Fill) applyMasks() {
 func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 	from := -1
 	for i, c := range changes {
-		if c.Begins() <= m.head.NextID && c.GivenNs <= m.head.BeamNs {
+		if c.Begins() <= m.head.NextID && c.EarliestNs() <= m.head.BeamNs {
 			from = i
 		}
 	}
