@@ -19,7 +19,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
 	"T7":  "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
-	"W9":  "live/mask_begins_minutes_late_after_the_rate_falls.py",
 	"T9":  "overload2/starved_readout.py",
 	"H8":  "../boards/many_menus.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
