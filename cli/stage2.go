@@ -39,7 +39,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
 			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
-			"It is refused if it would halve what a line saves of them. Any other change by a factor of two gets a warning." + menuArgumentHelp,
+			"It is refused if it would halve what a line saves of them, or if neither menu saves any. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd, c, args[0], backlogOf(run))
@@ -126,6 +126,8 @@ func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, versio
 	case shift.Discards:
 		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", shift.Events, version, gross)
+	case shift.Blind():
+		return notTried(fmt.Errorf("neither menu saves any of the %d events that there are to try, so they cannot show a loss", shift.Events))
 	case gross != "":
 		warn(fmt.Sprintf("Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross))
 	}

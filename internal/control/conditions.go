@@ -49,10 +49,16 @@ func (l *leader) storePayload(c caller, request userapi.NewRelease) (userapi.Rel
 	case !areSegmentsOf(contents, request.Segments):
 		return userapi.ReleaseReceipt{}, rpc.ErrInvalid.With("the segments are not those of this payload")
 	}
+	receipt, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.ReleaseReceipt, error) {
+		return lg.CheckPut(sum, request.Segments, now)
+	})
+	if err != nil || len(receipt.Missing) > 0 {
+		return receipt, err
+	}
+	if err := l.checkSegments(c.ctx, contents.Hash(), request.Segments); err != nil {
+		return userapi.ReleaseReceipt{}, err
+	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.ReleaseReceipt, error) {
-		if receipt, err := lg.CheckPut(sum, request.Segments, now); err != nil || len(receipt.Missing) > 0 {
-			return receipt, err
-		}
 		return lg.StorePayload(sum, request.Segments, now)
 	})
 }

@@ -26,6 +26,8 @@ const askedFor = 10 * time.Second
 type question struct {
 	first, last time.Time // when a command asked
 	enoughSince time.Time // when enough nodes were first ready to run it, or zero
+	// told, unless it is nil, has the nodes that have been asked since the menu's text changed. Only their answers count.
+	told map[string]bool
 }
 
 // A node with control's own program can differ only in the files that its algorithms load. Those can take minutes to
@@ -60,10 +62,29 @@ func (f *farmMenus) ask(version string) {
 	f.asked, f.questions[version] = append(f.asked[max(len(f.asked)-maxAsked, 0):], version), &question{first: now, last: now}
 	maps.DeleteFunc(f.questions, func(v string, _ *question) bool { return !slices.Contains(f.asked, v) })
 	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return !slices.Contains(f.asked, key[1]) })
+	f.announce()
+}
+
+func (f *farmMenus) announce() {
 	if f.news != nil {
 		close(f.news)
 		f.news = nil
 	}
+}
+
+// askAfresh is ask for a menu that has been given more fingerprints.
+func (f *farmMenus) askAfresh(version string) {
+	f.ask(version)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if q := f.questions[version]; q != nil {
+		q.told = map[string]bool{}
+	}
+	maps.DeleteFunc(f.answers, func(key [2]string, _ string) bool { return key[1] == version })
+	for _, own := range f.own {
+		delete(own, version)
+	}
+	f.announce()
 }
 
 // askInForce is ask for the menu in force. The farm is no longer asked about the menu that it has replaced, since a node
@@ -96,12 +117,16 @@ func (f *farmMenus) hear(answers nodeapi.MenuAnswers) (unanswered []string, news
 	own := map[string]string{}
 	f.own[[2]string{answers.Node, answers.Program}] = own
 	for version, refusal := range answers.Refusals {
+		if q := f.questions[version]; q != nil && q.told != nil && !q.told[answers.Node] {
+			q.told[answers.Node] = true
+			continue
+		}
 		if f.answers[[2]string{answers.Program, version}] = refusal; slices.Contains(f.asked, version) {
 			own[version] = refusal
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(f.asked), func(version string) bool {
-		_, answered := answers.Refusals[version]
+		_, answered := own[version]
 		return answered
 	}), f.news
 }

@@ -5,6 +5,7 @@ package control
 // for all of them, since on a large farm some node is always restarting or broken.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -36,8 +37,27 @@ const (
 	progressPeriod = time.Second
 )
 
-// nodesNeeded returns how many of the working farm nodes must be ready. That is always more than half of them.
-func nodesNeeded(farm []*nodeapi.Heartbeat) int {
+// workersOf counts the workers of the farm's nodes, but for those that are named. A node of an earlier version may not tell its
+// number, and is then taken for an average one.
+func workersOf(farm []*nodeapi.Heartbeat, except ...string) (workers int) {
+	var told, telling, silent int
+	except = slices.Sorted(slices.Values(except))
+	for _, beat := range farm {
+		own := cmp.Or(beat.Workers, beat.Node.Workers)
+		told, telling = told+own, telling+min(own, 1)
+		if _, named := slices.BinarySearch(except, beat.Node.Name()); !named {
+			workers, silent = workers+own, silent+1-min(own, 1)
+		}
+	}
+	return workers + silent*max(1, told/max(telling, 1))
+}
+
+func refusing(p userapi.FarmProgress) []string {
+	return slices.Concat(slices.Collect(maps.Values(p.Refusals))...)
+}
+
+// workersNeeded returns how many of the working farm's workers must be ready. That is always more than half of them.
+func workersNeeded(farm []*nodeapi.Heartbeat) int {
 	share := 0.0
 	for _, beat := range farm { // only the dispatcher's host reports loads
 		for _, load := range beat.Loads {
@@ -49,7 +69,8 @@ func nodesNeeded(farm []*nodeapi.Heartbeat) int {
 	if share == 0 {
 		share = shareWithoutBeam
 	}
-	return max(len(farm)/2+1, int(math.Ceil(min(share, highestShare)*float64(len(farm)))))
+	all := workersOf(farm)
+	return max(all/2+1, int(math.Ceil(min(share, highestShare)*float64(all))))
 }
 
 // progress sorts the working farm nodes by their answers on a menu. Each node answers for itself, since each has its own
@@ -70,7 +91,7 @@ func (f *farmMenus) progress(version string, farm []*nodeapi.Heartbeat) userapi.
 		}
 	}
 	q := f.questions[version]
-	if q == nil || p.Ready < nodesNeeded(farm) {
+	if q == nil || workersOf(farm, append(refusing(p), p.Waiting...)...) < workersNeeded(farm) {
 		return p
 	}
 	if q.enoughSince.IsZero() {
@@ -117,9 +138,9 @@ func (l *leader) awaitSetUp(ctx context.Context, version string, wait time.Durat
 		switch over := time.Since(began) >= wait; {
 		case knowsFarm && p.Nodes == 0 && over:
 			return p, rpc.ErrNotReady.With("no farm node is at work, so none can set up the release of menu %s", version)
-		case knowsFarm && len(p.Refusals) > 0 && p.Ready+len(p.Waiting) < nodesNeeded(farm):
-			return p, rpc.ErrConflict.With("menu %s cannot run on %s. It needs %d of the %d farm nodes, so mend or retire those",
-				version, describeRefusals(p.Refusals), nodesNeeded(farm), p.Nodes)
+		case knowsFarm && len(p.Refusals) > 0 && workersOf(farm, refusing(p)...) < workersNeeded(farm):
+			return p, rpc.ErrConflict.With("menu %s cannot run on %s. It needs %d of the farm's %d workers, so mend or retire those nodes",
+				version, describeRefusals(p.Refusals), workersNeeded(farm), workersOf(farm))
 		case p.Enough || over:
 			return p, nil
 		case !pace.Sleep(ctx, min(time.Since(began)/2+5*time.Millisecond, ledger.TickPeriod)): // a change of cuts is ready almost at once

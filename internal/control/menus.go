@@ -166,6 +166,7 @@ func (l *leader) runnableWith(c caller, version string, withPayloads func(menu s
 		_, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
 			return rpc.None{}, lg.CompleteMenu(c.who, m.Version, completed, now)
 		})
+		l.algorithms.farm.askAfresh(m.Version)
 	}
 	if err != nil {
 		return "", err

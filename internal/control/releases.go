@@ -23,7 +23,11 @@ import (
 )
 
 func (l *leader) releases(c caller, _ rpc.None) ([]model.ReleaseInfo, error) {
-	return read(l, c, (*ledger.Ledger).Releases)
+	stored, err := read(l, c, (*ledger.Ledger).Releases)
+	for i, r := range stored { // a caller's copy of the site file may be outdated
+		stored[i].RivalsBuiltIn = !r.Superseded && !l.site.Synthetic()
+	}
+	return stored, err
 }
 
 func (l *leader) release(c caller, ref userapi.ReleaseRef) (userapi.LocatedRelease, error) {
@@ -97,7 +101,7 @@ func CodeOf(s *site.Site, running []model.Menu, stored []model.ReleaseInfo) (men
 	}
 	for _, r := range slices.Backward(stored) {
 		if hash := release.Hash(r.Hash); !r.Superseded && code.Names[hash] == "" {
-			if code.Names[hash] = r.Name; !s.Synthetic() {
+			if code.Names[hash] = r.Name; r.RivalsBuiltIn || !s.Synthetic() {
 				code.Stored = append(code.Stored, hash)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,17 +28,9 @@ func newRelease(t *testing.T, name, program string) userapi.NewRelease {
 
 // storeRelease has the stores report a release's segment, and repeats the request until control has recorded it.
 func (c *cluster) storeRelease(request userapi.NewRelease) {
-	var reporting sync.WaitGroup
-	defer reporting.Wait()
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
-	reporting.Go(func() { // only a report during the put counts, and these stores obey no order to read a copy again
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			for _, store := range c.syncStates {
-				store.Sealed(request.Segments[0], nil)
-			}
-		}
-	})
+	defer c.keepReporting(request.Segments[0])()
 	for must(c.operator.PutRelease(ctx, request)).Stored == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -99,5 +90,15 @@ func TestAMenuWhoseCodeCannotBeCheckedOrIsNotSealedIsNotStored(t *testing.T) {
 	}
 	if stored := must(c.reader.Menus(t.Context())); len(stored) > 0 {
 		t.Errorf("it has stored %+v", stored)
+	}
+}
+
+func TestAnOutdatedSiteFileHidesNoRivalOfTheBuiltInAlgorithms(t *testing.T) {
+	c := newCluster(t, func(s *site.Site) { s.BoardProgram = []string{"driver"} })
+	c.storeRelease(newRelease(t, "week1", "a"))
+	outdated := *c.site
+	outdated.BoardProgram = nil
+	if code := must(CodeOf(&outdated, nil, must(c.reader.Releases(t.Context())))); len(code.Stored) != 1 || !outdated.Synthetic() {
+		t.Errorf("the user's command sees %+v", code)
 	}
 }

@@ -72,7 +72,8 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend)
+		size := func(beat *nodeapi.Heartbeat) { beat.Workers = workers }
+		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, size)
 	})
 	return group.Wait()
 }

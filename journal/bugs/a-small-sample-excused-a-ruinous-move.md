@@ -8,4 +8,8 @@
 
 **Tests.** `TestASmallSampleDoesNotExcuseARuinousMove`.
 
-**Cost.** A mild move can need `--force` by chance if the sample has very few saved events. A sample with no saved event at all still passes: `TestOpenBugAMovePassesOnASampleThatSavesNothing`.
+**Cost.** A mild move can need `--force` by chance if the sample has very few saved events.
+
+## A sample that saves nothing
+
+Three rejected events vouched for any move, since no yield can fall from zero. Such a sample looks the same under a menu that rejects everything, so it now counts as no sample, and the move needs `--force`. The test is `TestASampleThatSavesNothingVouchesForNoMove`.

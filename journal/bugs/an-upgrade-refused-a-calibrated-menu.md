@@ -10,4 +10,12 @@
 
 **A way that was not taken.** A new version for the completed menu would need a new fact in the hash, which `b2c413b` could not read.
 
-**Cost.** A farm node that has already fetched the menu checks the added fingerprints only when it next fetches it, as after a restart. Until then it checks what `f2fe9f4` checked.
+## Nodes that already held the menu
+
+**Found by** reading. Such a node checked the added fingerprints only after a restart, so another model there went unnoticed.
+
+**Fix.** Whenever control asks about a menu whose copy lacks fingerprints, the node reads it again. After adding any, control counts only the answers to questions that it has asked since.
+
+**Tests.** `TestANodeChecksTheFingerprintsThatAreAddedToAMenuWhichItHolds` and `TestAnAnswerFromBeforeAMenuGotMoreFingerprintsDoesNotCount`.
+
+**Cost.** While a menu that lacks fingerprints is in force, each farm node reads it every few seconds.

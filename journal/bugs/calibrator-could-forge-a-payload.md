@@ -12,4 +12,12 @@ An index could claim one payload's hash and list other pieces. No node would hav
 
 **Cost.** Two stores each read a calibrator's whole payload. A job that runs `b2c413b` waits only 10 s for that, so it may need upgrading for a very large payload.
 
-**What remains.** By reading, control still takes the caller's word for the list of a payload's segments. A false list changes no byte, but could hide a lost piece from `payload_lost`.
+## A false list of segments
+
+**Found by** reading. Control took the caller's word for the list of a payload's segments. A false list changed no byte, but could pass a payload for safe, and hide a lost piece from `payload_lost`. The first list also stayed for good.
+
+**Fix.** Control reads the anchor and the index from the stores, and accepts only the list that they give. That list replaces any other, so storing a payload again mends its record. Releases are left as they were, since only operators store those.
+
+**Tests.** `TestAPayloadIsNotRecordedOnItsCallersWord` and `TestAPayloadsSegmentsMustBeThoseOfItsIndex`.
+
+**Cost.** Two small reads for each payload. Control must reach the stores' port for readers, as it must to try a move.

@@ -14,4 +14,12 @@ Nine fitters that an algorithm had forked still spun 80 s after their release's 
 
 **What was dropped.** A forked worker can get a process group of its own only through `kestrel.h`, which stored releases have compiled in. Control groups and namespaces need privileges.
 
-**What remains.** There is no mark under a finite hard limit on file locks, and code can shed its mark on purpose.
+## Four ways to escape the mark
+
+**Found by** reading. There was no mark under a finite hard limit on file locks. Code that raises all its soft limits, as some runtimes do, shed it. A program could fork before the node had marked it. And a child that forked and ended during the pass over `/proc` left a process that no listing had.
+
+**Fix.** The mark goes into the first of three harmless limits whose hard value is unlimited, and the sandbox lets no code change those. The sandbox marks itself before the program begins. After each listing the node also visits every process number that has been given out since.
+
+**Tests.** `TestAWorkerThatRaisesAllItsLimitsLeavesNoProcessBehind` and `TestAWorkerLeavesNoProcessBehindWhereLocksAreLimited`. The two races have no test.
+
+**Cost.** A release's `setrlimit` fails for `RLIMIT_LOCKS`, `RLIMIT_RSS` and `RLIMIT_RTTIME`. A node with a hard limit on all three starts no worker, and says why. Code that a site lets run unconfined can still shed the mark, as it can do anything else.

@@ -11,3 +11,13 @@ A site ran a release with an algorithm called `muons`. After a switch to a file 
 **Test.** `TestAMenuGetsTheOnlyCodeThatItCanMean`.
 
 **Cost.** `menu check`, `menu try` and the like now ask the site about every file that names no release. If the site is down, they wait 3 s for it.
+
+## Under an outdated site file
+
+**Found by** reading. The command asked the user's own site file whether the site has its own boards. With a copy from the time of the site's trials, the first menu was not guarded.
+
+**Fix.** Control marks the releases that count, with `rivals_built_in` in its list of releases. The command heeds that as well as its own file, which is all that it has under an earlier control.
+
+**Test.** `TestAnOutdatedSiteFileHidesNoRivalOfTheBuiltInAlgorithms`.
+
+**Cost.** One more field in a reply.

@@ -50,7 +50,7 @@ func (gs *gates) rangeFor(at spot, rule conditions.Rule) (_ model.PayloadRange, 
 		own.State, own.Cause, waits = model.FellBack, causeFullBuffer, true
 	}
 	if !rule.FallbackToDefault {
-		own.Hash = gs.lastGiven(at, rule.Name)
+		own.Hash = gs.lastGivenBut(at, rule.Name, func(given model.PayloadRange) bool { return gs.passesOver(at, given) })
 	}
 	if gs.isUnusable(at, own.Hash) {
 		own.Hash, own.State, own.Cause, waits = "", model.FellBack, causeFullBuffer, true
@@ -93,7 +93,12 @@ func (gs *gates) setOf(menu string, ranges []model.PayloadRange) (set conditions
 
 // lastGiven returns the hash of the payload that was given for a block, or else for the nearest block that was taken before
 // it. It is empty if there is none.
-func (gs *gates) lastGiven(at spot, name string) (hash string) {
+func (gs *gates) lastGiven(at spot, name string) string {
+	return gs.lastGivenBut(at, name, func(model.PayloadRange) bool { return false })
+}
+
+// lastGivenBut is lastGiven without some ranges of earlier runs.
+func (gs *gates) lastGivenBut(at spot, name string, leftOut func(model.PayloadRange) bool) (hash string) {
 	var from ids.Fill // of hash
 	for given := range gs.payloads.table.GivenBy(name, at.number, at.block) {
 		r := gs.fills.run(given.Run)
@@ -102,7 +107,7 @@ func (gs *gates) lastGiven(at spot, name string) (hash string) {
 			return given.Hash
 		case r == nil && gs.fills.isSkipped(ids.Fill(given.Run)) && (at.run == nil || given.Run < at.run.Fill.FirstRun()) && given.Run > from.FirstRun():
 			return given.Hash // the run was lost in a recovery, so its blocks may well have been taken
-		case r == nil || !r.passesOn(given) || at.run != nil && r.Fill > at.run.Fill:
+		case r == nil || !r.passesOn(given) || at.run != nil && r.Fill > at.run.Fill || leftOut(given):
 			continue
 		case r.Fill > from:
 			hash, from = given.Hash, r.Fill

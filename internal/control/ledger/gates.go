@@ -44,8 +44,9 @@ type gates struct {
 	// toFree and pressedTo belong to pressure.go.
 	toFree    int64
 	pressedTo blockKey
-	// unusable belongs to unusable.go.
+	// These belong to unusable.go.
 	unusable map[menuPayload]time.Time
+	declined map[menuPayload]bool // by an algorithm on some node; true once no node is left that might accept it
 	// epoch rises whenever anything but the passing of time may have opened or shut a gate.
 	epoch uint64
 }

@@ -278,6 +278,7 @@ func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 		ls.takeBack(held)
 		return
 	}
+	ls.gates.noteDeclined(failure.Menu, failure.Declined)
 	if failure.Menu != "" && !slices.Contains(held.menus, failure.Menu) {
 		held.menus, ls.refused[failure.Menu] = append(held.menus, failure.Menu), now
 		ls.takeBack(held)

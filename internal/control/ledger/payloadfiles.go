@@ -22,7 +22,7 @@ func (rs *releases) loadPayload(key string, segments *[]segment.ID) error {
 }
 
 // StorePayload records a payload, provided that all its segments are on two racks. Otherwise it changes nothing, and the
-// receipt lists the segments that are not.
+// receipt lists the segments that are not. The caller has checked the list, so it replaces any other.
 func (rs *releases) StorePayload(hash string, segments []segment.ID, now time.Time) (userapi.ReleaseReceipt, error) {
 	rs.now = now
 	if err := rs.answers.refuseUnsafeChange(); err != nil {
@@ -32,12 +32,17 @@ func (rs *releases) StorePayload(hash string, segments []segment.ID, now time.Ti
 	if len(receipt.Missing) > 0 {
 		return receipt, nil
 	}
-	if !rs.hasPayload(hash) {
+	if !slices.Equal(rs.payloads[hash], segments) {
 		rs.payloads[hash], rs.dirty[payloadPrefix+hash] = segments, segments
 	}
 	rs.answers.confirm()
 	receipt.Stored = &model.Release{Hash: hash}
 	return receipt, nil
+}
+
+// SourcesOf finds the stores that hold some segments of releases or payloads.
+func (rs *releases) SourcesOf(segments []segment.ID) []model.Source {
+	return rs.locate(model.Release{Segments: segments}).Sources
 }
 
 func (rs *releases) hasPayload(hash string) bool { return rs.payloads[hash] != nil }

@@ -36,6 +36,28 @@ func TestAPreviousPayloadThatTheFarmRefusesGivesWayToTheDefault(t *testing.T) {
 	}
 }
 
+func TestAnOlderRunsLatePayloadDoesNotHoldUpARunThatDeclinesIt(t *testing.T) {
+	for want, declined := range map[string][]string{"a -": {hashOf("a")}, "a .": nil} { // in the second, the farm may only have failed to fetch it
+		r := newGateRig(t, noWait)
+		r.beginRun(1)
+		r.parkBlocks(2, 1, false)
+		r.pass(time.Second)
+		r.give("a", 1, ids.Range{})
+		var refused []string
+		for range 2 * witnessWait / TickPeriod {
+			r.pass(TickPeriod)
+			task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: refused}, r.clock)
+			if task != nil && len(task.Terms) > 0 && task.Terms[0].Block == 1 && r.menus.sets[task.Terms[0].Payloads["v1"]][0].Hash != "" {
+				refused = append(refused, conditions.WithStageTwo("v1", task.Terms[0].Payloads["v1"]))
+				r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: refused[len(refused)-1], Declined: declined}, r.clock)
+			} else if task != nil {
+				r.must(r.finish(task))
+			}
+		}
+		r.wantUsed(want)
+	}
+}
+
 func TestATailHandsNothingOnToANumberThatIsSpokenFor(t *testing.T) {
 	r := newGateRig(t, waitForever)
 	r.parkBlocks(1, 1, false)

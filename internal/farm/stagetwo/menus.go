@@ -100,6 +100,24 @@ func (ms *menus) parse(ctx context.Context, version string) (*menu.Menu, error) 
 	return m, nil
 }
 
+// takeAddedFingerprints reads a menu again if the copy here lacks fingerprints, since control adds those under the same version.
+func (ms *menus) takeAddedFingerprints(ctx context.Context, version string) error {
+	cached, _ := ms.parsed.Get(version)
+	held, _ := cached.(*menu.Menu)
+	if held == nil || len(held.Unfingerprinted()) == 0 {
+		return nil
+	}
+	stored, err := ms.control.Menu(ctx, version)
+	if err != nil || slices.Equal(stored.Text, held.Text) {
+		return err
+	}
+	m, err := menu.ParseStored(version, stored.Text)
+	if err == nil {
+		ms.parsed.Add(version, m)
+	}
+	return err
+}
+
 // addPayloads makes a version that has payloads from its stored menu. Control need not send the menu's text again.
 func (ms *menus) addPayloads(ctx context.Context, version string) (*menu.Menu, error) {
 	if m, ok := ms.withPayloads.Get(version); ok {
@@ -192,6 +210,10 @@ func (ms *menus) try(ctx context.Context, versions []string) (answers map[string
 		stage.Want(versions)
 	}
 	for _, version := range versions {
+		if err := ms.takeAddedFingerprints(ctx, version); err != nil {
+			trouble = err
+			continue
+		}
 		m, err := ms.Get(ctx, version)
 		if errors.As(err, new(judge.CannotRunError)) {
 			continue

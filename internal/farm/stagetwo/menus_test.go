@@ -74,3 +74,20 @@ func TestANodeAnswersForAMenuOnlyOnceItsSetUpHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeChecksTheFingerprintsThatAreAddedToAMenuWhichItHolds(t *testing.T) {
+	bare := menutest.Parse(t, menutest.Text)
+	completed, err := bare.WithFingerprints("control", map[string]string{bare.FingerprintName(0): "another model's"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var checked map[string]string
+	stored := storedMenus{texts: map[string][]byte{}}
+	ms := newMenus(Config{Control: stored}, preparer(func(_ context.Context, m *menu.Menu) error { checked = m.Fingerprints; return nil }))
+	for _, m := range []*menu.Menu{bare, completed} {
+		stored.texts[m.Version] = m.Text
+		if _, err := ms.try(t.Context(), []string{m.Version}); err != nil || !maps.Equal(checked, m.Fingerprints) {
+			t.Errorf("the node checked %v, with %v", checked, err)
+		}
+	}
+}

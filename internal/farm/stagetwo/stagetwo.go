@@ -174,6 +174,7 @@ func (r *Runner) doLeased(ctx context.Context, task *nodeapi.Task) error {
 		return r.Control.Fail(ctx, failure)
 	}
 	if cannot, ok := errors.AsType[judge.CannotRunError](err); ok {
+		failure.Declined = engine.Declined(cannot)
 		if failure.Menu = cannot.Menu; !slices.Contains(r.Menus.Refused(), cannot.Menu) {
 			r.Menus.Refuse(cannot)
 		}

@@ -101,7 +101,7 @@ func (m *Meter) Hear(name string, boot uint64, counters map[string]int64) {
 		}
 	}
 	// A failure with certain payloads also counts for the stored menu, so that its count goes on through a change of payloads.
-	for _, family := range slices.Concat(model.AlgorithmPanics[:], model.AlgorithmCrashes[:], []string{model.AlgorithmStops, model.AlgorithmFatal}) {
+	for _, family := range slices.Concat(model.AlgorithmPanics[:], model.AlgorithmFreshPanics[:], model.AlgorithmCrashes[:], []string{model.AlgorithmStops, model.AlgorithmFatal}) {
 		for label, n := range telemetry.Family(counters, family) {
 			if rise := n - before.counters[telemetry.Labelled(family, label)]; rise > 0 && withoutPayloads(label) != label {
 				m.add(telemetry.Labelled(family, withoutPayloads(label)), name, float64(rise))
@@ -165,9 +165,31 @@ func (m *Meter) Failing(farm int, witnesses func(menu string) int) (list []Faili
 }
 
 // Confirms reports whether an algorithm's failures with just the payloads of one version are enough to count against it.
+// It leaves out the panics that fresh workers do not repeat, since replacing the spent workers cures those.
 func (m *Meter) Confirms(version, algorithm string, farm, witnesses int) bool {
 	label, lone := model.AlgorithmLabel(version, algorithm), witnesses < 2
-	return m.panics(label, lone).confirmed+m.deaths(label, farm, lone).confirmed > 0
+	for stage, family := range model.AlgorithmPanics {
+		if c := m.of(telemetry.Labelled(family, label)); m.persists(c) && m.enoughPanics(m.inFreshWorkers(c, stage, label), stage, lone) {
+			return true
+		}
+	}
+	return m.deaths(label, farm, lone).confirmed > 0
+}
+
+// inFreshWorkers returns the part of some panics that fresh workers would have had. A node that cannot tell is taken at its word.
+func (m *Meter) inFreshWorkers(all count, stage int, label string) count {
+	fresh, part := m.of(telemetry.Labelled(model.AlgorithmFreshPanics[stage], label)), count{each: map[string]float64{}}
+	for node, n := range all.each {
+		if _, tells := m.nodes[node].counters[model.PanicsRepeated]; tells {
+			n = min(n, fresh.each[node])
+		}
+		part.each[node], part.faded = n, part.faded+n
+	}
+	return part
+}
+
+func (m *Meter) enoughPanics(c count, stage int, lone bool) bool {
+	return c.shared(lone) >= max(leastFailures, leastShare*m.of(model.JudgedEvents[stage]).faded)
 }
 
 // evidence is the events on which an algorithm has failed in one way. A number that is too low to act on is 0.
@@ -188,7 +210,7 @@ func (c count) shared(lone bool) float64 {
 func (m *Meter) panics(label string, lone bool) (e evidence) {
 	for stage, family := range model.AlgorithmPanics {
 		c, judged := m.of(telemetry.Labelled(family, label)), m.of(model.JudgedEvents[stage])
-		if m.persists(c) && c.shared(lone) >= max(leastFailures, leastShare*judged.faded) {
+		if m.persists(c) && m.enoughPanics(c, stage, lone) {
 			e.confirmed += c.faded
 		} else if node := failsAlone(c, judged); node != "" && m.persists(c) {
 			e.node, e.doubted = node, c.faded

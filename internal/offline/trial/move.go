@@ -81,6 +81,9 @@ func (s Shift) discards() bool {
 	return s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
 }
 
+// Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.
+func (s Shift) Blind() bool { return s.Saved.Kept+s.Saved.Lost+s.Saved.Gained == 0 }
+
 func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Debug.Lost }
 
 // Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.

@@ -1,10 +1,6 @@
 package trial
 
-import (
-	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
-)
+import "testing"
 
 func TestASmallSampleDoesNotExcuseARuinousMove(t *testing.T) {
 	if shift := (Shift{Events: 20, Saved: Yield{Of: "all streams", Lost: 9}}); !shift.discards() || shift.Gross() == "" {
@@ -12,6 +8,10 @@ func TestASmallSampleDoesNotExcuseARuinousMove(t *testing.T) {
 	}
 }
 
-func TestOpenBugAMovePassesOnASampleThatSavesNothing(t *testing.T) {
-	openbug.Expect(t, !Shift{Events: 3}.discards(), "W11: three rejected events vouch for any move")
+func TestASampleThatSavesNothingVouchesForNoMove(t *testing.T) {
+	for saved, blind := range map[Yield]bool{{}: true, {Kept: 1}: false, {Gained: 1}: false} {
+		if shift := (Shift{Events: 3, Saved: saved}); shift.Blind() != blind {
+			t.Errorf("%+v is blind: %v", shift, !blind)
+		}
+	}
 }

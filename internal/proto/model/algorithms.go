@@ -29,10 +29,15 @@ const CrashedChildren = "judge_crashes"
 // SpinningChildren rises each second for each judging process that keeps a processor busy while it has nothing to do.
 const SpinningChildren = "judge_spinning"
 
+// PanicsRepeated counts the panics that a node has tried again for AlgorithmFreshPanics. An earlier version has neither counter.
+const PanicsRepeated = "panics_repeated"
+
 // These names are indexed by stage, from 0.
 var (
 	// AlgorithmPanics names the families of counters for an algorithm's panics.
 	AlgorithmPanics = [2]string{"algorithm_stage1_panics", "algorithm_stage2_panics"}
+	// AlgorithmFreshPanics names the families for an estimate of how many of those a fresh worker would have had too.
+	AlgorithmFreshPanics = [2]string{"algorithm_stage1_fresh_panics", "algorithm_stage2_fresh_panics"}
 	// AlgorithmCrashes names the families for those of its stops in which the process ended by itself.
 	AlgorithmCrashes = [2]string{"algorithm_stage1_crashes", "algorithm_stage2_crashes"}
 	// JudgedEvents names the counters of the events that each stage has judged.

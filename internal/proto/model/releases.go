@@ -47,4 +47,7 @@ type ReleaseInfo struct {
 	InForce bool `json:"in_force"`
 	// Lost means that every copy of some part of the release has been destroyed. Storing it again brings it back.
 	Lost bool `json:"lost,omitempty"`
+	// RivalsBuiltIn means that a new menu must name its code if it uses a built-in algorithm that has a namesake in this
+	// release, even while no menu runs the release. That is so on a site with its own boards.
+	RivalsBuiltIn bool `json:"rivals_built_in,omitempty"`
 }

@@ -38,6 +38,8 @@ type Heartbeat struct {
 	Lacked map[ids.Fill]ids.Set `json:"lacked,omitempty"`
 	// Unreached is the readouts, by index, to which a farm node has no connection.
 	Unreached []int `json:"unreached,omitempty"`
+	// Workers is how many events a farm node judges at once.
+	Workers int `json:"workers,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.

@@ -189,6 +189,8 @@ type Failure struct {
 	Crashes []EventRef `json:"crashes,omitempty"`
 	// Menu, if set, is one that the task needs and the node cannot run.
 	Menu string `json:"menu,omitempty"`
+	// Declined has the hashes of an algorithm's payloads, if the cause of that is the algorithm's own refusal to be set up.
+	Declined []string `json:"declined,omitempty"`
 	// Unforeseen, if set, is a stored menu that the task needs, and for which its Terms have no payloads.
 	Unforeseen string `json:"unforeseen,omitempty"`
 }

@@ -166,6 +166,11 @@ func (e *Engine) command() (*exec.Cmd, error) {
 
 // start runs cmd. The parent-death signal is tied to the thread that forks, so that thread is held for the process's life.
 func (p *process) start(cmd *exec.Cmd) error {
+	descendants, err := sandbox.NewMark()
+	if err != nil {
+		return err
+	}
+	descendants.PutOnCommand(cmd)
 	p.output = newOutput()
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = p.output, p.output, lastWordsWait
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -178,13 +183,12 @@ func (p *process) start(cmd *exec.Cmd) error {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
-		var descendants mark
 		if p.Process = cmd.Process; err == nil {
-			descendants = newMark(p.Pid)
+			_ = descendants.PutOn(p.Pid) // for a program that has no sandbox to do it
 		}
 		if started <- err; err == nil {
 			watchdog.during(p, func() { p.exit = cmd.Wait() })
-			descendants.killAll()
+			descendants.KillAll()
 			p.output.close()
 			close(p.exited)
 		}
@@ -194,6 +198,10 @@ func (p *process) start(cmd *exec.Cmd) error {
 
 // fork returns a copy of the process, which ends when life does.
 func (p *process) fork(life context.Context, limit time.Duration) (_ *process, err error) {
+	descendants, err := sandbox.NewMark()
+	if err != nil {
+		return nil, err
+	}
 	socket, other, err := newSocket()
 	if err != nil {
 		return nil, err
@@ -214,10 +222,10 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot fork a worker: %w", err), socket.Close())
 	}
-	descendants := newMark(pid)
+	_ = descendants.PutOn(pid) // if that fails, it has its parent's mark
 	go func() {
 		watchdog.during(child, func() { awaitExit(handle) })
-		descendants.killAll()
+		descendants.KillAll()
 		if life.Err() != nil { // the child has ended with its parent
 			child.killedAs.Store(uint32(Dismissed))
 		}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +30,14 @@ type SetUpError struct {
 
 func (e *SetUpError) Error() string {
 	return fmt.Sprintf("algorithm %s cannot start for a detector of %d boards: %v", e.Instance.Name, e.Boards, e.Cause)
+}
+
+// Declined returns the hashes of an algorithm's payloads, if err is that algorithm's own refusal to be set up.
+func Declined(err error) []string {
+	if failed, ok := errors.AsType[*SetUpError](err); ok && failed.Survived {
+		return slices.Sorted(maps.Values(failed.Instance.Conditions))
+	}
+	return nil
 }
 
 // Start returns a new worker that reads events from the arena. If idle is set, the worker yields nearly all of a core to

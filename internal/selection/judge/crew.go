@@ -33,7 +33,8 @@ type crew struct {
 	established bool
 	emptiedAt   time.Time // when its last worker died
 	idle        []*engine.Worker
-	renewing    bool // a spent worker has been ended, and no other has started since
+	renewing    bool       // a spent worker has been ended, and no other has started since
+	unsealed    *menu.Menu // see crewFor
 }
 
 // crewFor returns the crew of an engine, and takes over the caller's use of that engine. If unsealed is not nil, its
@@ -41,18 +42,20 @@ type crew struct {
 func (p *Pool) crewFor(e *engine.Engine, unsealed *menu.Menu) *crew {
 	c := p.crews[e]
 	if c != nil && c.life.Err() == nil {
-		c.plans++
+		if c.plans++; unsealed != nil && c.unsealed != nil && unsealed.Version == c.unsealed.Version && len(unsealed.Fingerprints) > len(c.unsealed.Fingerprints) {
+			c.unsealed = unsealed
+		}
 		p.running.Go(e.Close)
 		return c
 	}
-	c = &crew{engine: e, plans: 1}
+	c = &crew{engine: e, plans: 1, unsealed: unsealed}
 	c.life, c.end = context.WithCancelCause(p.closed)
 	p.crews[e] = c
 	p.running.Go(func() {
 		defer e.Close()
 		var places sync.WaitGroup
 		for range p.config.Workers + p.spares {
-			places.Go(func() { p.keepWorker(c, unsealed) })
+			places.Go(func() { p.keepWorker(c) })
 		}
 		places.Wait()
 		p.mu.Lock()
@@ -66,9 +69,12 @@ func (p *Pool) crewFor(e *engine.Engine, unsealed *menu.Menu) *crew {
 }
 
 // keepWorker keeps one of a crew's places filled, until the crew ends.
-func (p *Pool) keepWorker(c *crew, unsealed *menu.Menu) {
+func (p *Pool) keepWorker(c *crew) {
 	for failures := 0; c.life.Err() == nil; {
 		w, err := c.engine.Start(c.life, p.config.Arena, p.config.Idle)
+		p.mu.Lock()
+		unsealed := c.unsealed
+		p.mu.Unlock()
 		if err == nil && unsealed != nil {
 			if err = checkAfresh(c.life, unsealed); err != nil {
 				w.Close()

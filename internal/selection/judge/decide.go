@@ -151,7 +151,9 @@ func (l *lane) publish() {
 			j.Asked[i] = r.asked
 		}
 		if !j.repeated {
-			l.measures.record(r, &j.Batch)
+			if l.measures.record(r, &j.Batch) && !j.alone {
+				l.notePanic(j.part(i, i+1))
+			}
 			l.measures.recordPoints(j.Menu, r.points)
 		}
 		if j.onResult != nil {

@@ -39,8 +39,8 @@ func (b *Batch) countedStage() int {
 	return 0
 }
 
-// record counts an event's result.
-func (m *measures) record(r *result, b *Batch) {
+// record counts an event's result, and reports whether that included a panic.
+func (m *measures) record(r *result, b *Batch) (panicked bool) {
 	first := b.countedStage()
 	for stage := first; stage < r.stages; stage++ {
 		m.stageNs[stage].Record(int64(r.cpu[stage]), 1)
@@ -50,11 +50,17 @@ func (m *measures) record(r *result, b *Batch) {
 		switch {
 		case f.stage < first && !b.alone:
 		case f.kind == menu.Panicked:
-			m.count(model.AlgorithmPanics[f.stage], b.Menu.VersionFor(f.stage+1, b.Menu.Algorithms[f.algorithm].Name), b.Menu.Algorithms[f.algorithm].Name)
+			name := b.Menu.Algorithms[f.algorithm].Name
+			version := b.Menu.VersionFor(f.stage+1, name)
+			if m.count(model.AlgorithmPanics[f.stage], version, name); b.alone {
+				m.count(model.AlgorithmFreshPanics[f.stage], version, name)
+			}
+			panicked = true
 		case f.kind == menu.Exhausted:
 			m.count(model.AlgorithmExhausted, b.Menu.BaseVersion(), b.Menu.Algorithms[f.algorithm].Name)
 		}
 	}
+	return panicked
 }
 
 // recordDeath counts a worker's death against the algorithm that it was in. One on part of an event may be due to a
@@ -78,9 +84,11 @@ func (m *measures) recordTrial(under *menu.Menu) {
 	m.Counter(telemetry.Labelled(model.AlgorithmTrials, under.BaseVersion())).Add(1)
 }
 
-func (m *measures) count(family, version, algorithm string) {
+func (m *measures) count(family, version, algorithm string) { m.add(family, version, algorithm, 1) }
+
+func (m *measures) add(family, version, algorithm string, events int64) {
 	name := telemetry.Labelled(family, model.AlgorithmLabel(version, algorithm))
-	if m.Counter(name).Add(1); version != conditions.Base(version) {
+	if m.Counter(name).Add(events); version != conditions.Base(version) {
 		m.byPayloads.Add(name, nil)
 	}
 }

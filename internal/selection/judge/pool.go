@@ -72,6 +72,7 @@ type Pool struct {
 	measures measures
 	costs    costs
 	probes   probes
+	panics   panicLot
 	tried    int // events, if the pool is for trials
 }
 

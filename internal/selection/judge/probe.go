@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/util/pace"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
@@ -36,9 +37,15 @@ func (p *Pool) offerProbe(b Batch) {
 	if !b.judgesWhole() || b.Full || !p.probes.wanted.CompareAndSwap(true, false) {
 		return
 	}
+	next := p.probeOf(b)
+	next.onProbe = p.limits.noteProbe
+	p.probes.next <- next
+}
+
+func (p *Pool) probeOf(b Batch) probe {
 	arena := p.config.Arena
 	e := event.Event{Data: arena.Bytes, Offsets: arena.Offsets(b.OffsetsAt, b.Boards)}
-	p.probes.next <- probe{Batch{Menu: b.Menu, Setting: b.Setting, Fill: b.Fill, Boards: b.Boards, IDs: []uint64{b.IDs[0]}}, e.AppendTo(nil)}
+	return probe{Batch{Menu: b.Menu, Full: b.Full, Setting: b.Setting, Fill: b.Fill, Boards: b.Boards, IDs: []uint64{b.IDs[0]}}, e.AppendTo(nil)}
 }
 
 // runProbes runs until the pool closes. The longer suspects keep coming, the fewer it tries.
@@ -53,7 +60,7 @@ func (p *Pool) runProbes() {
 				pause = 0
 			} else {
 				began := time.Now()
-				if err := p.try(next); err != nil && p.closed.Err() == nil {
+				if err := p.try(next, p.config.Metrics); err != nil && p.closed.Err() == nil {
 					slog.Warn("cannot try a suspect alone", "error", err)
 				}
 				longest := max(longestProbePause, 4*time.Since(began))
@@ -65,7 +72,7 @@ func (p *Pool) runProbes() {
 	}
 }
 
-func (p *Pool) try(next probe) error {
+func (p *Pool) try(next probe, metrics *telemetry.Set) error {
 	table := (4*next.Boards + 7) &^ 7
 	arena, err := engine.NewArena(table + len(next.fragments))
 	if err != nil {
@@ -73,7 +80,6 @@ func (p *Pool) try(next probe) error {
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
 	event.Index(arena.Bytes, table, end, uint32(next.Fill), next.IDs[0], 0, arena.Offsets(0, next.Boards))
-	next.onProbe = p.limits.noteProbe
-	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Quiet: true, Metrics: p.config.Metrics}, next.Batch, new(bool))
+	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Idle: p.config.Idle, Quiet: true, Metrics: metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

@@ -3,7 +3,6 @@ package judge
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -15,8 +14,7 @@ func Readmit(ctx context.Context, m *menu.Menu, ownBoards bool) (lacking map[str
 	if err := Check(ctx, m); err != nil {
 		return nil, err
 	}
-	covered := func(instance int) bool { return m.ReleaseOf(instance) != "" || m.StoredFingerprint(instance).Binding() }
-	instances := slices.DeleteFunc(slices.Clone(m.JudgingInstances()), covered)
+	instances := m.Unfingerprinted()
 	if _, err := Admit(m, ownBoards); err != nil || !ownBoards || len(instances) == 0 {
 		return nil, err
 	}

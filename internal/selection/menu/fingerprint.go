@@ -83,6 +83,11 @@ func (m *Menu) StoredFingerprint(instance int) Fingerprint {
 	return FingerprintIn(m.Fingerprints, m.FingerprintName(instance))
 }
 
+// Unfingerprinted lists the judging instances for which neither a release nor a fingerprint vouches.
+func (m *Menu) Unfingerprinted() []int {
+	return slices.DeleteFunc(slices.Clone(m.JudgingInstances()), func(i int) bool { return m.ReleaseOf(i) != "" || m.StoredFingerprint(i).Binding() })
+}
+
 // FingerprintIn finds a fingerprint by its name, in a map like a menu's Fingerprints.
 func FingerprintIn(fingerprints map[string]string, name string) Fingerprint {
 	return Fingerprint{fingerprints[name], fingerprints[name+" events"]}

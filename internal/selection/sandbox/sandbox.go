@@ -94,7 +94,7 @@ func confineAndRun(accessText string, command []string) error {
 	}
 	// Linux keeps filters and the parent-death signal for each thread, and only this thread survives exec.
 	runtime.LockOSThread()
-	if err := resetLimits(); err != nil {
+	if err := errors.Join(resetLimits(), takeMark()); err != nil {
 		return err
 	}
 	if supported() || !access.MayRunUnconfined {

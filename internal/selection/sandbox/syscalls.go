@@ -56,7 +56,7 @@ func limitSystemCalls(withDevices bool) error {
 		return err
 	}
 	onItselfOnly := slices.Concat(
-		signals, withArgument("prlimit64", 0, 0), withArgument("sched_setaffinity", 0, 0),
+		signals, ownLimits(), withArgument("sched_setaffinity", 0, 0),
 		// F_SETOWN is left out, since it can aim a signal at another process.
 		withArgument("fcntl", 1, unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC),
 		// SQLite takes a reader's lock. A writer's lock needs a file that is open for writing.
@@ -72,6 +72,20 @@ func limitSystemCalls(withDevices bool) error {
 			{Action: seccomp.ActionAllow, Names: names, NamesWithCondtions: onItselfOnly},
 		}},
 	})
+}
+
+// ownLimits lets a process read its own resource limits, and set those that cannot hold a Mark.
+func ownLimits() []seccomp.NameWithConditions {
+	rules := withArgument("prlimit64", 2, 0)
+	for resource := range unix.RLIMIT_RTTIME + 1 {
+		if !slices.Contains(markResources, resource) {
+			rules = append(rules, withArgument("prlimit64", 1, uint64(resource))...)
+		}
+	}
+	for i := range rules {
+		rules[i].Conditions = append(rules[i].Conditions, seccomp.Condition{Argument: 0, Operation: seccomp.Equal, Value: 0})
+	}
+	return rules
 }
 
 // withArgument matches a call whose argument at the given position has one of the values.

@@ -17,6 +17,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -143,6 +144,20 @@ func TestAWorkerThatKeepsFailingIsReplaced(t *testing.T) {
 	})
 }
 
+func TestANodeTellsWhichFailuresAFreshWorkerRepeats(t *testing.T) {
+	for statements, genuine := range map[string]bool{failsOnceSpent: false, `kestrel_fail(event, "always"); 0`: true} {
+		r := newRig(t)
+		b := r.load(r.onRare(statements), slices.Repeat([]toy{{Pt: []float64{rare}}}, 20)...)
+		b.Full = false
+		_, err := r.judge(b)
+		must(t, err)
+		eventually(t, "a panic was tried again", func() bool { return r.metrics.Snapshot().Counters[model.PanicsRepeated] > 0 })
+		if counters := fmt.Sprint(r.metrics.Snapshot().Counters); strings.Contains(counters, model.AlgorithmFreshPanics[0]) != genuine {
+			t.Errorf("%q gives %s", statements, counters)
+		}
+	}
+}
+
 func TestInheritedLimitsChangeNoDecision(t *testing.T) {
 	if err := engine.Cramped(true); err != nil {
 		t.Skip(err)
@@ -175,10 +190,24 @@ func TestWorkersRunWhereFilesAreLimited(t *testing.T) {
 	}
 }
 
-func TestWhatAWorkerHasStartedEndsWithIt(t *testing.T) {
+func TestWhatAWorkerHasStartedEndsWithIt(t *testing.T) { wantDescendantsEnded(t, "") }
+
+func TestAWorkerThatRaisesAllItsLimitsLeavesNoProcessBehind(t *testing.T) {
+	wantDescendantsEnded(t, "for (int i = 0; i < 16; i++) { struct rlimit l; getrlimit(i, &l); l.rlim_cur = l.rlim_max; setrlimit(i, &l); }")
+}
+
+func TestAWorkerLeavesNoProcessBehindWhereLocksAreLimited(t *testing.T) {
+	if inOwnProcess(t) {
+		must(t, unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: 100, Max: 100}))
+		wantDescendantsEnded(t, "")
+	}
+}
+
+// wantDescendantsEnded has a worker run some C statements, start processes and crash.
+func wantDescendantsEnded(t *testing.T, statements string) {
 	for i, setUp := range []string{"", `open("toy", O_RDONLY)`} {
 		r, name := newRig(t), fmt.Sprintf("fit%d-%d", i, os.Getpid())
-		r.decide(r.onRare(fmt.Sprintf(`prctl(PR_SET_NAME, "%s"); if (!fork()) fork(), sleep(90); abort(); 0`, name), "-DON_SET_UP="+setUp), rare)
+		r.decide(r.onRare(fmt.Sprintf(`%s prctl(PR_SET_NAME, "%s"); if (!fork()) fork(), sleep(90); abort(); 0`, statements, name), "-DON_SET_UP="+setUp, "-D_GNU_SOURCE", "-include", "sys/resource.h"), rare)
 		eventually(t, "the worker's descendants ended", func() bool {
 			all, _ := filepath.Glob("/proc/[0-9]*/stat")
 			return !slices.ContainsFunc(all, func(file string) bool {

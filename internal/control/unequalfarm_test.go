@@ -5,13 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
 
-func TestOpenBugASwitchCountsUnequalFarmNodesEqually(t *testing.T) {
+func TestASwitchWeighsFarmNodesByTheirWorkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var f farmMenus
 		var farm []*nodeapi.Heartbeat
@@ -25,6 +24,13 @@ func TestOpenBugASwitchCountsUnequalFarmNodesEqually(t *testing.T) {
 		}
 		f.progress("v", farm)
 		time.Sleep(mostStragglerWait)
-		openbug.Expect(t, f.progress("v", farm).Enough, "H9: 2 of 102 workers are enough for a load of 40%")
+		if f.progress("v", farm).Enough {
+			t.Error("2 of 102 workers are enough for a load of 40%")
+		}
+		f.hear(nodeapi.MenuAnswers{Node: "farm-0", Refusals: map[string]string{"v": "damaged"}})
+		f.hear(nodeapi.MenuAnswers{Node: "farm-2", Refusals: map[string]string{"v": ""}})
+		if !f.progress("v", farm).Enough {
+			t.Error("101 of 102 workers are not enough")
+		}
 	})
 }
