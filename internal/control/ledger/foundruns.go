@@ -1,16 +1,18 @@
 package ledger
 
-// A disk may return after a recovery has gone on without it, with a mirror that has lost runs. The leader reads such a
-// mirror before it lets the store overwrite it, and takes back each lost fill that had drained. The records of such a fill
-// refer only to each other, to its menus and to its files, so they fit into either history. They are stored as a recovery's
-// are, which ends the leader's term.
+// A disk may return after a recovery has gone on without it, with a mirror that has lost runs. The leader reads such
+// mirrors, the newest first, before it lets the stores overwrite them. It takes the lost fills back (foundfills.go), and
+// stores the records as a recovery's are stored, which ends its term.
+//
+// A fill that had drained can come from any mirror. One that had not is taken only from the last mirror of its history,
+// since a later one may have decisions that users have seen. Until that is certain, the returned mirrors stay as they are.
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/mirror"
@@ -19,39 +21,63 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-const runFoundAction = "run taken back"
+const (
+	runFoundAction = "run taken back"
+	// returnsWithin is how far apart the disks that an operator has brought back together may call.
+	returnsWithin = 10 * time.Second
+)
 
 // returnedMirror is a store's mirror from before the last recovery that lost commits.
 type returnedMirror struct {
 	boot   uint64
-	reader *mirror.Reader // nil once the mirror has been dealt with
+	at     mirrorwire.Position
+	mark   mirrorwire.Position // the last commit that the store knew to be safe
+	reader *mirror.Reader
 	whole  bool
+	done   bool // it has nothing more to give
+
+	// waits is set once the mirror has turned out to have a fill that cannot be taken yet. It reports whether that still holds.
+	waits func() bool
+	// vouched means that an operator has said that no later mirror will return.
+	vouched bool
 }
 
 // readReturned returns the orders by which a returned mirror is read. While held is true, the store must get no others.
 func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire.Orders, held bool) {
 	at, m := sync.Mirror.Copy, r.returned[st]
-	if !r.commits.Lossy || at.Era == 0 || at.Era >= r.commits.Lineage.Since {
-		return mirrorwire.Orders{}, false
-	}
-	if m == nil || m.boot != sync.Boot {
-		if m = (&returnedMirror{boot: sync.Boot}); r.fills.mayLackUpTo(at.Run) {
-			m.reader = &mirror.Reader{Records: map[string][]byte{}}
-		}
+	if (m == nil || m.boot != sync.Boot) && (r.isReturned(at) || r.isReturned(sync.Mirror.Mark)) {
 		if r.returned == nil {
 			r.returned = map[*store]*returnedMirror{}
 		}
-		r.returned[st] = m
-	} else if piece := sync.Mirror.Piece; m.reader != nil && !m.whole && piece != nil && piece.Offset == m.reader.Bytes {
+		m = &returnedMirror{boot: sync.Boot, at: at, mark: sync.Mirror.Mark}
+		r.returned[st], r.lastReturn = m, r.now
+	}
+	if !r.isReturned(at) { // only one store in each rack has the mirror
+		if m != nil && !m.whole {
+			m.done, m.reader = true, nil
+		}
+		return mirrorwire.Orders{}, false
+	}
+	switch piece := sync.Mirror.Piece; {
+	case st != r.newestReturned():
+		m.reader, m.whole, m.waits = nil, false, nil
+		return mirrorwire.Orders{}, false
+	case m.reader == nil:
+		m.reader = &mirror.Reader{Records: map[string][]byte{}}
+	case !m.whole && piece != nil && piece.Offset == m.reader.Bytes:
 		if m.reader.Take(piece.Data); len(piece.Data) == 0 || m.reader.Err != nil {
 			m.whole = true
-			r.commits.Next()
 		}
 	}
-	if m.reader == nil || m.whole {
-		return mirrorwire.Orders{}, m.reader != nil
+	if m.whole {
+		return mirrorwire.Orders{}, m.waits == nil
 	}
 	return mirrorwire.Orders{Read: new(m.reader.Bytes)}, true
+}
+
+// isReturned reports whether a mirror at this position may have runs that a recovery has lost.
+func (r *recovery) isReturned(at mirrorwire.Position) bool {
+	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && r.fills.mayLackUpTo(at.Run)
 }
 
 // mayLackUpTo reports whether any number up to the given one is lost or skipped.
@@ -60,120 +86,121 @@ func (fs *fills) mayLackUpTo(number ids.Run) bool {
 	return len(lost) > 0 && lost[0] <= number || len(skipped) > 0 && skipped[0].First <= uint64(number)
 }
 
-// takeBackRuns deals with the returned mirrors that have been read. The ledger must have no unsaved changes.
+// newestReturned returns the store whose returned mirror is to be dealt with first, or nil.
+func (r *recovery) newestReturned() (newest *store) {
+	for st, m := range r.returned {
+		if !m.done && (st.live || m.whole) && (newest == nil || cmp.Or(m.at.Compare(r.returned[newest].at), newest.Node.Index-st.Node.Index) > 0) {
+			newest = st
+		}
+	}
+	return newest
+}
+
+// keepsMirror reports whether a store's mirror, which is at this position, must not be overwritten yet.
+func (r *recovery) keepsMirror(st *store, at mirrorwire.Position) bool {
+	m, newest := r.returned[st], r.returned[r.newestReturned()]
+	return m != nil && !m.done && r.isReturned(at) && (newest == nil || newest.waits == nil || !r.needsReturnedStores())
+}
+
+func (r *recovery) disksAreReturning() bool { return r.now.Sub(r.lastReturn) < returnsWithin }
+
+// needsReturnedStores reports whether no commit can become safe unless the returned stores mirror it.
+func (r *recovery) needsReturnedStores() bool {
+	others := r.members.racks(func(st *store) bool { return st.takesWrites() && (r.returned[st] == nil || r.returned[st].done) })
+	return !r.disksAreReturning() && others < r.members.mirrorRacks() && r.members.racks((*store).takesWrites) >= r.members.mirrorRacks()
+}
+
+// isLast reports whether no later mirror of a history is to be waited for. Each of its safe commits was in two racks, so
+// one rack of its stores may stay away.
+func (r *recovery) isLast(m *returnedMirror, found *members) bool {
+	away := found.racks(func(st *store) bool {
+		own := r.members.byName[st.Node.Name()]
+		return st.Standing == model.Present && st.Boot != 0 && (own == nil || r.returned[own.store] == nil)
+	})
+	behind := slices.ContainsFunc(slices.Collect(maps.Values(r.returned)), func(other *returnedMirror) bool { return other.mark.Compare(m.at) > 0 })
+	return away < 2 && !behind || m.vouched || r.needsReturnedStores()
+}
+
+// vouchForReturned takes an operator's word that no further disk will return.
+func (r *recovery) vouchForReturned() {
+	for _, m := range r.returned {
+		m.vouched = true
+	}
+}
+
+// dueMirror returns the store whose mirror has been read and may have something to give now, or nil.
+func (r *recovery) dueMirror() *store {
+	st := r.newestReturned()
+	if m := r.returned[st]; m == nil || !m.whole || m.waits != nil && m.waits() || r.records != nil || !r.commits.Current() {
+		return nil
+	}
+	return st
+}
+
+// askToTakeBack causes a commit if takeBackRuns has work.
+func (r *recovery) askToTakeBack() {
+	if r.dueMirror() != nil {
+		r.commits.Next()
+	}
+}
+
+// takeBackRuns deals with a returned mirror that has been read. The ledger must have no unsaved changes.
 func (r *recovery) takeBackRuns() {
-	if len(r.returned) == 0 || !r.commits.Current() {
+	st := r.dueMirror()
+	if st == nil {
 		return
 	}
-	for _, st := range r.members.stores {
-		m := r.returned[st]
-		if m == nil || m.reader == nil || !m.whole || r.records != nil {
-			continue
+	m := r.returned[st]
+	if m.waits = nil; m.reader.At.Era != 0 && m.reader.At.Compare(m.at) < 0 { // its end is damaged
+		if m.at = m.reader.At; st != r.newestReturned() {
+			return
 		}
-		var err error
-		if m.reader.At.Era != 0 {
-			r.records, err = r.withRunsOf(m.reader.Records, st.Node.Name())
-		}
-		if m.reader = nil; err != nil {
-			if detail := fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err); !r.history.has("ledger", "mirror unreadable", detail) {
-				r.history.record("ledger", "mirror unreadable", detail)
-			}
-		}
+	}
+	if err := r.takeFrom(m, st.Node.Name()); err != nil {
+		r.history.recordOnce("mirror unreadable", fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err))
+	}
+	if m.waits == nil && r.records == nil {
+		m.done, m.reader = true, nil
 	}
 }
 
-// withRunsOf returns the ledger's records together with the lost fills of a mirror, or nil if that has none to give.
-func (r *recovery) withRunsOf(mirrored map[string][]byte, store string) (map[string][]byte, error) {
-	found, err := Open(r.config, mirrored, r.now)
-	if err != nil {
-		return nil, err
+// takeFrom takes back those of a mirror's lost fills that can be taken now, and notes what the others wait for.
+func (r *recovery) takeFrom(m *returnedMirror, store string) error {
+	if m.reader.At.Era == 0 {
+		return nil
 	}
-	taken := slices.DeleteFunc(slices.Clone(found.fills.list), func(f *fill) bool {
-		return f.lost() || !f.drained() || len(f.pages) > 0 || !r.fills.hasPlaceFor(f)
-	})
-	if len(taken) == 0 || found.head.ID != r.head.ID {
-		return nil, nil
+	found, err := Open(r.config, m.reader.Records, r.now)
+	if err != nil || found.head.ID != r.head.ID {
+		return err
 	}
-	_, records, err := r.reopenOwn()
-	if err != nil {
-		return nil, err
-	}
-	r.copyFills(records, mirrored, found, taken)
-	merged, err := Open(r.config, records, r.now)
-	if err != nil {
-		return nil, err
-	} else if merged.contradiction != "" {
-		return nil, errors.New(merged.contradiction)
-	}
-	for _, f := range taken {
-		for _, run := range f.runs {
-			merged.history.record("ledger", runFoundAction, fmt.Sprintf("run %d is in the mirror that has returned on %s", run.Number, store))
-		}
-	}
-	merged.recovery.goOnAfter(merged.commits.At, true, false, 0)
-	puts, deletes := merged.Changes()
-	Batch{puts, deletes}.Apply(records)
-	return records, nil
-}
-
-// spans reports whether a number is that of one of the fill's runs, or one that they have passed over.
-func (f *fill) spans(number ids.Run) bool {
-	return f.runs[0].Number-f.runs[0].Unused <= number && number <= f.lastRun().Number
-}
-
-// hasPlaceFor reports whether another ledger's fill is one that this ledger has lost, and lies between its own fills.
-func (fs *fills) hasPlaceFor(other *fill) bool {
-	for _, f := range fs.list {
+	obstacle := func(f *fill) string {
 		switch {
-		case f.lost():
-			if !f.Start.IsZero() && other.spans(f.Number.FirstRun()) && !f.Start.Equal(other.Start) {
-				return false // a readout has taken yet another fill under that number
-			}
-		case f.Number.FirstRun() > other.lastRun().Number:
-		case !f.final() || f.lastRun().Number >= other.runs[0].Number-other.runs[0].Unused:
-			return false
+		case f.Number > r.fills.newestNumber() && len(r.fills.open()) > 0: // the readouts would end the open fill for a later one
+			return "the present fill has ended"
+		case !f.drained() && !r.isLast(m, found.members):
+			return "the disks of all racks but one are back; if no more will return, give `kestrel recover --lose-data` again"
+		}
+		return ""
+	}
+	var taken, waiting []*fill
+	for _, f := range found.fills.list {
+		switch {
+		case f.lost() || !r.fills.hasPlaceFor(f):
+		case obstacle(f) == "":
+			taken = append(taken, f)
+		default:
+			waiting = append(waiting, f)
 		}
 	}
-	return other.lastRun().Number < fs.nextNumber()
-}
-
-// copyFills puts some fills of a ledger that was found, with their files and menus, in place of the lost runs in records.
-func (r *recovery) copyFills(records, mirrored map[string][]byte, found *Ledger, taken []*fill) {
-	wanted := map[string]bool{} // keys, and the prefixes of keys up to their last slash
-	for _, f := range taken {
-		for _, own := range r.fills.list {
-			if f.spans(own.Number.FirstRun()) {
-				delete(records, numberedKey(fillPrefix, uint64(own.Number)))
-				delete(records, numberedKey(runPrefix, uint64(own.Number)))
-			}
-		}
-		wanted[numberedKey(fillPrefix, uint64(f.Number))], wanted[setPrefix] = true, true
-		for _, prefix := range []string{claimedPrefix, reachPrefix, blockPrefix, rangesPrefix, volumePrefix} {
-			wanted[numberedKey(prefix, uint64(f.Number))+"/"] = true
-		}
-		for _, run := range f.runs {
-			wanted[numberedKey(runPrefix, uint64(run.Number))], wanted[numberedKey(transferPrefix, uint64(run.Number))] = true, true
-		}
+	// The end of the term forgets which disks are back, so the fills that could be taken wait a moment for the others.
+	waits := func() bool {
+		return (len(taken) == 0 || r.disksAreReturning()) && !slices.ContainsFunc(waiting, func(f *fill) bool { return obstacle(f) == "" })
 	}
-	elsewhere := func(k blockKey) bool { return !wanted[numberedKey(fillPrefix, uint64(k.fill()))] }
-	for id, s := range found.segments.byID {
-		wanted[segmentKey(id)] = len(s.Blocks) > 0 && !slices.ContainsFunc(s.Blocks, elsewhere)
+	if len(waiting) > 0 && waits() {
+		m.waits = waits
+		r.history.recordOnce(runAwaitedAction, fmt.Sprintf("the lost run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
+	} else if len(taken) > 0 {
+		r.records, err = r.withFills(m.reader.Records, found, taken, store)
 	}
-	for key, value := range mirrored {
-		if wanted[key] || wanted[key[:strings.LastIndexByte(key, '/')+1]] {
-			records[key] = value
-		}
-	}
-	maps.Copy(records, r.orders.menus.recordsFor(found.menus.list))
-}
-
-// recordsFor returns the records that would add those of some menus which are not stored.
-func (me *menus) recordsFor(others []model.Menu) map[string][]byte {
-	records := map[string][]byte{}
-	for _, menu := range others {
-		if key := numberedKey(menuPrefix, uint64(len(me.list)+len(records))); me.get(menu.Version).Version == "" {
-			records[key] = seal(key, mustJSON(menu))
-		}
-	}
-	return records
+	return err
 }

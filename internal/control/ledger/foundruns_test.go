@@ -2,11 +2,12 @@ package ledger
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -38,10 +39,15 @@ func loseRunTwo(r *rig, drain bool) (blocks []model.Block, bringBack func()) {
 	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
 	return blocks, func() {
 		putBack()
-		for range 50 {
-			if r.pass(TickPeriod); r.Recovered() != nil {
-				r.restore(r.Recovered())
-			}
+		r.passTakingBack(5 * time.Second)
+	}
+}
+
+// passTakingBack lets time pass, and stores the records whenever the ledger has taken runs back.
+func (r *rig) passTakingBack(d time.Duration) {
+	for range d / TickPeriod {
+		if r.pass(TickPeriod); r.Recovered() != nil {
+			r.restore(r.Recovered())
 		}
 	}
 }
@@ -72,9 +78,162 @@ func TestALostRunIsTakenBackWhenAMirrorThatHasItReturns(t *testing.T) {
 	}
 }
 
+// parkInRunTwo parks one block of the second fill on the first two stores.
+func (r *rig) parkInRunTwo(block uint64) {
+	parts := span(block*blockIDs, (block+1)*blockIDs)
+	parts[0].Fill = 2
+	r.park(parts, 0, 1)
+}
+
+// cutRunTwo reports the first blocks of the second fill.
+func (r *rig) cutRunTwo(blocks uint64) {
+	report := nodeapi.BlockReport{Fill: 2, Total: blocks}
+	for b := range blocks {
+		report.Blocks = append(report.Blocks, model.BlockCut{Block: b, First: b * blockIDs, End: (b + 1) * blockIDs, Menu: "v1"})
+	}
+	_, err := r.ReportBlocks(report, r.clock)
+	r.must(err)
+}
+
+// goOnFrom has a recovery go on from old mirrors, without run 2.
+func (r *rig) goOnFrom(rollBack func()) {
+	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: r.Orders().Epoch()}
+	rollBack()
+	r.restore(nil)
+	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
+}
+
+// wantComplete lets stage two finish, and checks that a run then has so many blocks, which are all complete.
+func (r *rig) wantComplete(number ids.Run, blocks uint64) {
+	r.Helper()
+	for range 40 {
+		r.pass(time.Second)
+		r.drain(0, 1)
+	}
+	if got := r.fills.run(number); got == nil || got.fill.lost() || !got.drained() || got.complete != blocks || got.damaged > 0 {
+		r.Fatalf("run %d lacks some of its %d blocks: %+v\n%+v", number, blocks, r.Runs(), r.History(0))
+	}
+}
+
 func TestALostRunWithABacklogIsTakenBack(t *testing.T) {
 	r := newRig(t, 2)
 	_, bringBack := loseRunTwo(r, false)
 	bringBack()
-	openbug.Expect(t, r.Runs()[1].Lost, "L9: a lost run that had not drained stays lost when its disks return")
+	r.wantComplete(2, 1)
+	if left := r.disks[0].count(segment.Buffer); left > 0 {
+		t.Errorf("%d judged segments are still kept as a lost run's", left)
+	}
+}
+
+func TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	r.parkInRunTwo(0)
+	r.cutRunTwo(1)
+	r.pass(time.Second)
+	putBack := r.mirrorsNow()
+	r.parkInRunTwo(1)
+	r.goOnFrom(rollBack)
+	putBack()
+	r.passTakingBack(5 * time.Second)
+	r.wantComplete(2, 2)
+	r.start("three")
+}
+
+func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
+	for _, othersReturn := range []bool{true, false} {
+		r := newRig(t, 2)
+		r.finish()
+		rollBack := r.mirrorsNow()
+		r.start("two")
+		r.parkInRunTwo(0)
+		r.cutRunTwo(1)
+		r.pass(time.Second)
+		early := r.disks[0].mirror.Clone()
+		if othersReturn {
+			r.drain(0, 1)
+		}
+		putBack := r.mirrorsNow()
+		r.goOnFrom(rollBack)
+		r.disks[0].mirror = &early
+		r.disks[0].restart()
+		r.passTakingBack(20 * time.Second)
+		r.elect()
+		if r.passTakingBack(5 * time.Second); !r.Runs()[1].Lost {
+			t.Fatal("the backlog is judged again, although other disks may have its decisions")
+		}
+		r.wantInHistory(runAwaitedAction, "recover --lose-data")
+		if othersReturn {
+			putBack()
+		} else {
+			_, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock)
+			r.must(err)
+		}
+		r.passTakingBack(5 * time.Second)
+		r.wantComplete(2, 1)
+	}
+}
+
+func TestALostRunsPagesAreTakenBackWithoutTheSegmentsOfOtherFills(t *testing.T) {
+	r := newRig(t, 2)
+	r.config.PageSegments = 4
+	r.elect()
+	for block := range uint64(8) {
+		r.park(span(block*blockIDs, (block+1)*blockIDs), 0, 1)
+		r.pass(TickPeriod)
+	}
+	r.cut(8, true)
+	r.pass(20 * time.Second)
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	for block := range uint64(12) {
+		r.parkInRunTwo(block)
+		r.pass(TickPeriod)
+	}
+	r.cutRunTwo(12)
+	if r.pass(20 * time.Second); !slices.ContainsFunc(r.pages.list, func(p *page) bool { return len(p.blocks) == 2 }) {
+		t.Fatal("no page has segments of both fills")
+	}
+	putBack := r.mirrorsNow()
+	r.goOnFrom(rollBack)
+	r.wantComplete(1, 8)
+	putBack()
+	r.passTakingBack(5 * time.Second)
+	r.wantComplete(2, 12)
+}
+
+func TestALostRunReturnsWithItsPayloadsReleasesAndHold(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	rollBack := r.mirrorsNow()
+	put := func(hash string) {
+		_, err := r.PutRelease("op", model.Release{Name: "physics", Hash: hash}, r.clock)
+		r.must(err)
+		r.pass(time.Second)
+	}
+	put("1111111111")
+	r.start("two")
+	r.parkInRunTwo(0)
+	r.cutRunTwo(1)
+	file := []segment.ID{{Kind: segment.Release, Name: 7, Bytes: 1}}
+	r.write(file[0], nil, 0, 1)
+	r.pass(time.Second)
+	_, err := r.StorePayload("abc", file, r.clock)
+	r.must(err)
+	r.payloads.set(model.PayloadRange{Name: "align", Run: 2, Blocks: ids.One(0), State: model.Given, Hash: "abc"})
+	r.gates.saveOrder(model.RunOrder{HeldRuns: []ids.Run{2}})
+	r.pass(time.Second)
+	putBack := r.mirrorsNow()
+	r.goOnFrom(rollBack)
+	put("2222222222")
+	putBack()
+	r.passTakingBack(5 * time.Second)
+	if given, _ := r.payloads.table.At("align", 2, 0); given.Hash != "abc" || !r.gates.held(2) {
+		t.Errorf("run 2 has the payload %+v, and the holds are %+v", given, r.gates.order)
+	}
+	if _, err := r.Release("1111111111"); err != nil || r.releases.named("physics").Hash != "2222222222" {
+		t.Errorf("the lost release gives %v, and its name stands for %+v", err, r.releases.named("physics"))
+	}
 }

@@ -34,6 +34,13 @@ func (hi *history) amend(seq uint64, detail string) {
 	hi.dirty[numberedKey(changePrefix, seq)] = hi.entries[seq-1]
 }
 
+// recordOnce records something that the ledger has noticed, unless the history has it already.
+func (hi *history) recordOnce(action, detail string) {
+	if !hi.has("ledger", action, detail) {
+		hi.record("ledger", action, detail)
+	}
+}
+
 func (hi *history) has(who, action, detail string) bool {
 	for _, c := range slices.Backward(hi.entries) {
 		if c.Action == action && c.Who == who && c.Detail == detail {

@@ -128,6 +128,13 @@ func (dl *deletions) keepIfOfLostFill(st *store, o nodeapi.Offer) bool {
 	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
 		return false
 	}
+	if len(o.Parts) > 0 && !slices.ContainsFunc(o.Parts, func(p model.Part) bool { return !dl.history.wasTakenBack(p.Fill) }) {
+		if dl.forGood[o.Segment] {
+			delete(dl.forGood, o.Segment)
+			dl.dirty[lostPrefix+o.Segment.String()] = nil
+		}
+		return false
+	}
 	if at := slices.IndexFunc(o.Parts, lost); at >= 0 && !dl.forGood[o.Segment] {
 		dl.noteLostFiles(o.Parts[at].Fill)
 	}

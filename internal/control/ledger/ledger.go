@@ -161,6 +161,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.allClear.note()
 	l.allClear.noteEmptied()
 	l.upkeep.step()
+	l.recovery.askToTakeBack()
 }
 
 // Pending estimates the number of keys that Changes would return.

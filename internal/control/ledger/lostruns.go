@@ -14,8 +14,9 @@ import (
 
 // These are the actions under which the history tells of lost runs.
 const (
-	runLostAction   = "run lost"
-	lostFilesAction = "lost run's files found"
+	runLostAction    = "run lost"
+	lostFilesAction  = "lost run's files found"
+	runAwaitedAction = "lost run's mirror found"
 )
 
 // lostNews is how long the control room announces a lost run. The history and the list of runs keep the loss for good.
@@ -33,9 +34,7 @@ func (fs *fills) lostRuns() (lost []ids.Run) {
 // noteLostFiles records, once for each lost fill, that the stores have parked events of it.
 func (dl *deletions) noteLostFiles(fill ids.Fill) {
 	detail := fmt.Sprintf("the stores have events of the lost run %d, which are kept but cannot be decided", fill)
-	if !dl.history.has("ledger", lostFilesAction, detail) {
-		dl.history.record("ledger", lostFilesAction, detail)
-	}
+	dl.history.recordOnce(lostFilesAction, detail)
 }
 
 // runInDetail finds the run that one of those entries of the history is about.
@@ -50,7 +49,7 @@ func (hi *history) LostRunNews(now time.Time) (news []string) {
 		}
 		if run := runInDetail.FindString(change.Detail); change.Action == runFoundAction {
 			found[run] = true
-		} else if (change.Action == runLostAction || change.Action == lostFilesAction) && !found[run] {
+		} else if slices.Contains([]string{runLostAction, lostFilesAction, runAwaitedAction}, change.Action) && !found[run] {
 			news = append(news, change.Detail)
 		}
 	}

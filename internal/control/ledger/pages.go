@@ -252,6 +252,9 @@ func (pg *pages) contentOf(p *page) *pageContent {
 
 func (pg *pages) takeContent(p *page, text []byte) {
 	content, err := decodePage(text, p.TakenOut)
+	if err == nil && p.awaitsJudging() && pg.dropForeign(p, content) {
+		content, err = decodePage(text, p.TakenOut)
+	}
 	if p.fetch = nil; err == nil && len(content.segments) != p.Segments {
 		err = errOutOfPlace
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"valmont.example/kestrel/internal/control/validity"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -22,8 +23,11 @@ type payloads struct {
 }
 
 func rangeKey(r model.PayloadRange) string {
-	return fmt.Sprintf("%s%08x/%s/%016x", validPrefix, uint32(r.Run), r.Name, r.Blocks.First)
+	return fmt.Sprintf("%s%s/%016x", rangesOfRun(r.Run), r.Name, r.Blocks.First)
 }
+
+// rangesOfRun begins the keys of a run's ranges.
+func rangesOfRun(run ids.Run) string { return fmt.Sprintf("%s%08x/", validPrefix, uint32(run)) }
 
 func (pl *payloads) load(key string, r *model.PayloadRange) error {
 	if key != rangeKey(*r) {

@@ -50,7 +50,8 @@ type recovery struct {
 	failure error
 	records map[string][]byte // the recovered records, which are to replace the stored ones
 
-	returned map[*store]*returnedMirror // foundruns.go
+	returned   map[*store]*returnedMirror // foundruns.go
+	lastReturn time.Time
 }
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has
@@ -73,6 +74,9 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 			if len(unheard) > 0 {
 				r.skipUnknownRuns()
 			}
+		}
+		if request.LoseData {
+			r.vouchForReturned()
 		}
 		if r.commits.Current() && !request.NewSite && r.known.beyond(r.fills) != "" {
 			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)

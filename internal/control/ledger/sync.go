@@ -129,7 +129,10 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	if orders, held := sy.recovery.readReturned(st, sync); held {
 		return nodeapi.StoreOrders{Held: true, Mirror: orders}, nil
 	}
-	if reply.Mirror = sy.mirrors.serve(st, sync.Mirror); sy.commits.New {
+	if !sy.recovery.keepsMirror(st, sync.Mirror.Copy) {
+		reply.Mirror = sy.mirrors.serve(st, sync.Mirror)
+	}
+	if sy.commits.New {
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
 	sy.presence.noteDiskState(st)

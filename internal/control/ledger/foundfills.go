@@ -1,0 +1,172 @@
+package ledger
+
+// This file puts lost fills from a returned mirror (foundruns.go) among the ledger's records. A fill's records refer only
+// to each other, to its files, and to menus, releases and payloads by their hashes, so they fit into either history.
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// withFills returns the ledger's records together with some fills of the ledger that was found in a store's mirror.
+func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []*fill, store string) (map[string][]byte, error) {
+	_, records, err := r.reopenOwn()
+	if err != nil {
+		return nil, err
+	}
+	r.copyFills(records, mirrored, found, taken)
+	merged, err := Open(r.config, records, r.now)
+	if err != nil {
+		return nil, err
+	} else if merged.contradiction != "" {
+		return nil, errors.New(merged.contradiction)
+	}
+	merged.releases.takeBack(found.releases.records)
+	for _, f := range taken {
+		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))
+		for _, run := range f.runs {
+			detail := takenBack(run.Number) + store
+			if order := merged.gates.order; !run.drained() && found.gates.held(run.Number) {
+				setHold(&order, run.Number, true, false)
+				merged.gates.saveOrder(order)
+				detail += fmt.Sprintf("; it was on hold, and stays so until `kestrel stage2 resume --run %d`", run.Number)
+			}
+			merged.history.record("ledger", runFoundAction, detail)
+		}
+	}
+	merged.recovery.goOnAfter(merged.commits.At, true, false, 0)
+	puts, deletes := merged.Changes()
+	Batch{puts, deletes}.Apply(records)
+	return records, nil
+}
+
+// takenBack begins the history's entry for a run that was taken back.
+func takenBack(number ids.Run) string {
+	return fmt.Sprintf("run %d is in the mirror that has returned on ", number)
+}
+
+// wasTakenBack reports whether a fill was lost, and has returned.
+func (hi *history) wasTakenBack(number ids.Fill) bool {
+	return slices.ContainsFunc(hi.entries, func(c model.Change) bool {
+		return c.Action == runFoundAction && strings.HasPrefix(c.Detail, takenBack(number.FirstRun()))
+	})
+}
+
+// endWhereItWasLost ends a fill that was lost under beam. The readouts have left it, so the stores show how far it went.
+func (fs *fills) endWhereItWasLost(f *fill) {
+	if !f.Ended {
+		f.Stop, f.Ended = true, true
+		f.reopenEnd()
+		fs.save(f)
+	}
+}
+
+// spans reports whether a number is that of one of the fill's runs, or one that they have passed over.
+func (f *fill) spans(number ids.Run) bool {
+	return slices.ContainsFunc(f.runs, func(r *run) bool { return r.Number-r.Unused <= number && number <= r.Number })
+}
+
+// hasPlaceFor reports whether another ledger's fill is one that this ledger has lost.
+func (fs *fills) hasPlaceFor(other *fill) bool {
+	return other.lastRun().Number < fs.nextNumber() && !slices.ContainsFunc(fs.runs, func(r *run) bool {
+		// A lost fill with another start is yet another that a readout has taken under that number.
+		return other.spans(r.Number) && (!r.fill.lost() || !r.fill.Start.IsZero() && !r.fill.Start.Equal(other.Start))
+	})
+}
+
+// copyFills puts some fills of a ledger that was found, with their files, menus and payloads, in place of the lost runs in records.
+func (r *recovery) copyFills(records, mirrored map[string][]byte, found *Ledger, taken []*fill) {
+	wanted := map[string]bool{setPrefix: true, payloadPrefix: true} // keys, and the prefixes of keys up to their last slash
+	for _, f := range taken {
+		for _, own := range r.fills.list {
+			if f.spans(own.Number.FirstRun()) {
+				delete(records, numberedKey(fillPrefix, uint64(own.Number)))
+				delete(records, numberedKey(runPrefix, uint64(own.Number)))
+			}
+		}
+		wanted[numberedKey(fillPrefix, uint64(f.Number))] = true
+		for _, prefix := range []string{claimedPrefix, reachPrefix, blockPrefix, rangesPrefix, volumePrefix} {
+			wanted[numberedKey(prefix, uint64(f.Number))+"/"] = true
+		}
+		for _, run := range f.runs {
+			wanted[numberedKey(runPrefix, uint64(run.Number))], wanted[numberedKey(transferPrefix, uint64(run.Number))] = true, true
+			ranges := rangesOfRun(run.Number)
+			maps.DeleteFunc(records, func(key string, _ []byte) bool { return strings.HasPrefix(key, ranges) })
+			for name := range found.payloads.table {
+				wanted[ranges+name+"/"] = true
+			}
+		}
+	}
+	for key, value := range mirrored {
+		if wanted[key] || wanted[key[:strings.LastIndexByte(key, '/')+1]] {
+			records[key] = value
+		}
+	}
+	copySegments(records, mirrored, found, func(k blockKey) bool { return !wanted[numberedKey(fillPrefix, uint64(k.fill()))] })
+	maps.Copy(records, r.orders.menus.recordsFor(found.menus.list))
+}
+
+// copySegments copies the records of the segments and pages that have no block elsewhere. A page that has some is copied
+// without those blocks, which voids its entries for them (dropForeign).
+func copySegments(records, mirrored map[string][]byte, found *Ledger, elsewhere func(blockKey) bool) {
+	for id, s := range found.segments.byID {
+		own := seg{id: id, segRecord: s.segRecord, copies: s.copies}
+		own.Blocks = slices.DeleteFunc(slices.Clone(s.Blocks), elsewhere)
+		if len(own.Blocks) == 0 || len(own.Blocks) < len(s.Blocks) && id.Kind != segment.Page {
+			continue
+		}
+		records[segmentKey(id)] = seal(segmentKey(id), own.appendRecord(nil))
+		if key := numberedKey(pagePrefix, id.Name); id.Kind == segment.Page {
+			records[key] = mirrored[key]
+		}
+		if !found.deletions.forGood[id] {
+			delete(records, lostPrefix+id.String())
+		}
+	}
+}
+
+// dropForeign takes the segments of other fills out of a page that was taken back. The ledger has its own records of those.
+func (pg *pages) dropForeign(p *page, content *pageContent) (dropped bool) {
+	for _, paged := range content.segments {
+		if !slices.ContainsFunc(paged.Blocks, func(k blockKey) bool { return p.blocks[k.fill()] == nil }) {
+			continue
+		}
+		pg.countSegments(p, -1)
+		for _, held := range paged.copies {
+			p.Holders.Remove(held.index())
+		}
+		p.Segments, p.TakenOut, dropped = p.Segments-1, append(p.TakenOut, paged.id.Name), true
+		pg.countSegments(p, 1)
+	}
+	slices.Sort(p.TakenOut)
+	return dropped
+}
+
+// takeBack adds the releases that only a lost history had. They go first, so that no name changes its meaning.
+func (rs *releases) takeBack(others []model.Release) {
+	lost := slices.DeleteFunc(slices.Clone(others), func(other model.Release) bool {
+		return slices.ContainsFunc(rs.records, func(own model.Release) bool { return own.Hash == other.Hash })
+	})
+	rs.records = append(lost, rs.records...)
+	for i, release := range rs.records {
+		rs.dirty[numberedKey(releasePrefix, uint64(i))] = release
+	}
+}
+
+// recordsFor returns the records that would add those of some menus which are not stored.
+func (me *menus) recordsFor(others []model.Menu) map[string][]byte {
+	records := map[string][]byte{}
+	for _, menu := range others {
+		if key := numberedKey(menuPrefix, uint64(len(me.list)+len(records))); me.get(menu.Version).Version == "" {
+			records[key] = seal(key, mustJSON(menu))
+		}
+	}
+	return records
+}
