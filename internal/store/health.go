@@ -17,14 +17,16 @@ const damageShown = 15 * time.Second
 // counted and not time, so that a process that was paused does not blame its disk.
 const hungLooks = int(model.SilentAfter / chorePeriod)
 
-// writes follows the disk writes that are under way.
-type writes struct {
+// diskCalls follows the calls to the disk that are under way. A call that hangs keeps a thread and files of the process,
+// which the machine's other disks need too. So the store refuses more work of that kind until the disk answers.
+type diskCalls struct {
 	mu    sync.Mutex
 	looks map[*int]struct{} // for each: how many looks it has outlasted
+	hung  atomic.Int64      // how many of them hung at the last look
 }
 
-// begin notes a write. Call done when it has ended.
-func (w *writes) begin() (done func()) {
+// begin notes a call. Call done when it has ended.
+func (w *diskCalls) begin() (done func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.looks == nil {
@@ -39,15 +41,18 @@ func (w *writes) begin() (done func()) {
 	}
 }
 
-// look reports whether some write hangs.
-func (w *writes) look() (hung bool) {
+// look reports whether some call hangs.
+func (w *diskCalls) look() (hung bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	count := int64(0)
 	for looks := range w.looks {
-		*looks++
-		hung = hung || *looks > hungLooks
+		if *looks++; *looks > hungLooks {
+			count++
+		}
 	}
-	return hung
+	w.hung.Store(count)
+	return count > 0
 }
 
 // health is what the store last published about its disk.
@@ -56,9 +61,9 @@ type health struct {
 	// readFailed and writeFailed mean that the disk has returned an error, and that its segments have yet to be verified.
 	readFailed, writeFailed atomic.Bool
 
-	writes    writes
-	damaged   int64
-	damagedAt time.Time
+	writes, reads diskCalls
+	damaged       int64
+	damagedAt     time.Time
 }
 
 // Ready reports whether the disk accepts events.
@@ -72,6 +77,7 @@ func (s *Store) publishHealth(context.Context) error {
 		s.health.writeFailed.Store(true)
 	}
 	hung := s.health.writes.look()
+	s.health.reads.look()
 	s.health.unwritable.Store(h.Full || h.Failing || hung)
 	if damaged := s.Metrics.Counter("damaged_segments").Value(); damaged != s.health.damaged {
 		s.health.damaged, s.health.damagedAt = damaged, now

@@ -76,6 +76,8 @@ func (c *session) serve(ctx context.Context) error {
 			return c.reply(storewire.Refused, 0)
 		case !request.To.Is(c.Node, c.ledger()):
 			return c.reply(storewire.Misdirected, 0)
+		case c.health.writes.hung.Load() > 0:
+			return c.reply(storewire.DiskFailed, 0)
 		case request.Op == storewire.Append:
 			return c.append(request)
 		default:
@@ -128,6 +130,9 @@ func (s *Store) bufferOnOffer() int64 {
 }
 
 func (c *session) read(ctx context.Context, request storewire.Request, u urgency) error {
+	if c.health.reads.hung.Load() > 0 && len(c.readTokens(request)) == cap(c.readTokens(request)) {
+		return c.refuse(storewire.DiskFailed)
+	}
 	giveBack := func() {}
 	if !c.isNode {
 		c.userReads <- struct{}{}
@@ -167,15 +172,20 @@ func (c *session) read(ctx context.Context, request storewire.Request, u urgency
 	return nil
 }
 
+func (s *Store) readTokens(request storewire.Request) chan struct{} {
+	if request.Op == storewire.Copy {
+		return s.repairReads
+	}
+	return s.diskReads
+}
+
 // readSpan reads what a request asks for. The bytes stay in the kernel's cache if the client is on
 // plain TCP and all of them can be read, which saves two copies. Otherwise they are copied to buffer.
 func (c *session) readSpan(request storewire.Request, buffer *disk.Buffer) (copied []byte, cached *link.Span, err error) {
-	tokens := c.diskReads
-	if request.Op == storewire.Copy {
-		tokens = c.repairReads
-	}
+	tokens := c.readTokens(request)
 	tokens <- struct{}{}
 	defer func() { <-tokens }()
+	defer c.health.reads.begin()()
 	defer c.throttle.worked(c.Clock.Now(), request.Length)
 	f, err := c.files.Read(request.Segment, disk.Cache)
 	if err != nil {

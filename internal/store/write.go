@@ -42,6 +42,7 @@ func (c *session) append(request storewire.Request) error {
 		a := appender{session: c, open: open, life: request.Life, fences: fences, idleFrom: c.Clock.Now()}
 		err = c.refuse(a.run())
 	}
+	defer c.health.writes.begin()()
 	if _, err := open.Seal(); err != nil && !errors.Is(err, segfiles.ErrEmpty) {
 		c.Log.Warn("a segment could not be sealed, and will be salvaged", "error", err)
 	}
@@ -164,7 +165,9 @@ func (c *session) put(ctx context.Context, request storewire.Request) error {
 	if c.syncState.Retired() || !trusted && !c.files.RoomForCalibrators() {
 		return c.refuse(segfiles.ErrFull)
 	}
+	done := c.health.writes.begin()
 	open, err := c.files.Create(request.Segment.Kind, request.Segment.Name, segfiles.Whole)
+	done()
 	if err != nil {
 		return c.refuse(err)
 	}
@@ -177,7 +180,9 @@ func (c *session) put(ctx context.Context, request storewire.Request) error {
 		open.Discard()
 		return c.refuse(err)
 	}
+	done = c.health.writes.begin()
 	id, err := open.Seal()
+	done()
 	if err != nil {
 		return c.refuse(err)
 	}
