@@ -311,6 +311,7 @@ func (buf *Buffer) Release(s ids.Set) {
 	defer buf.mu.Unlock()
 	if !buf.closed {
 		buf.index.Release(s, buf.nowNs())
+		buf.noteRelease()
 	}
 }
 

@@ -42,7 +42,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		// Boundaries are only ever appended to, so they can be shared.
 		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}
 		spent := buf.files.spent()
-		buf.witness.began, buf.witness.writing = began, true
+		buf.witness.began = began
 		buf.mu.Unlock()
 
 		err := j.save(c)
@@ -50,9 +50,11 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
 		}
 		buf.journalErr = err
-		buf.mu.Lock()
-		buf.witness.released, buf.witness.writing = c.released, false
-		buf.mu.Unlock()
+		if err == nil {
+			buf.mu.Lock()
+			buf.witness.released = c.released
+			buf.mu.Unlock()
+		}
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
 		// their released events may read as Lost, but such a verdict loses to the real result.
 		buf.deleteSpill(spent)

@@ -9,25 +9,59 @@ package buffer
 // has a result, and no lesser verdict is made. The readout's own memory is freed at once, and never waits for the disk.
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 )
 
 const (
-	// witnessPatience is how long one write of the journal may hold back what feeders are told. They keep their events
-	// meanwhile, so a disk that hangs or fails must not make them wait for long.
-	witnessPatience = 250 * time.Millisecond
+	// witnessPatience is how long a disk that hangs or fails may hold back what feeders are told, since they keep their
+	// events meanwhile. It is long enough for every other readout to have recorded the result, and one witness is enough.
+	witnessPatience = journalPeriod + 250*time.Millisecond
+	// releasesMergedWithin bounds the releases that wait for a sick disk, by counting those that are so close as one.
+	releasesMergedWithin = 25 * time.Millisecond
 	// shortestJournalPeriod bounds how often SaveSoon has the journal written.
 	shortestJournalPeriod = 50 * time.Millisecond
 )
 
 // witness is what the journal could say after a restart. It is guarded by Buffer.mu.
 type witness struct {
-	released ids.Set   // as of the last write that has ended, whether or not it succeeded
+	released ids.Set   // as of the last write that has succeeded
 	began    time.Time // when the last write began
-	writing  bool
-	told     uint64 // the last answer of ReleasedBelow
+	recent   []recentRelease
+	told     uint64 // the last answer of ReleasedBelow, or what the next may be at the least
+}
+
+// recentRelease says that the IDs below one had been released at some time.
+type recentRelease struct {
+	at    time.Time
+	below uint64
+}
+
+// noteRelease must be called after each release.
+func (buf *Buffer) noteRelease() {
+	w, now, below := &buf.witness, buf.config.Clock.Now(), uint64(0)
+	for _, r := range buf.index.Released { // as firstOutside does, but without allocating
+		if buf.index.Head.Started && r.Has(buf.index.Boundaries[0]) {
+			below = min(r.End, buf.index.Head.NextID)
+			break
+		}
+	}
+	if last := len(w.recent) - 1; last >= 0 && now.Sub(w.recent[last].at) < releasesMergedWithin {
+		w.recent[last].below = below
+		return
+	}
+	w.endPatience(now)
+	w.recent = append(w.recent, recentRelease{now, below})
+}
+
+// endPatience lets feeders be told of the releases that have waited long enough for the journal.
+func (w *witness) endPatience(now time.Time) {
+	for len(w.recent) > 0 && now.Sub(w.recent[0].at) >= witnessPatience {
+		w.told = max(w.told, w.recent[0].below)
+		w.recent = slices.Delete(w.recent, 0, 1)
+	}
 }
 
 // ReleasedBelow is the ID below which feeders may drop their events. It follows FirstUnreleased by one write of the
@@ -37,7 +71,7 @@ func (buf *Buffer) ReleasedBelow() uint64 {
 	defer buf.mu.Unlock()
 	w := &buf.witness
 	released := w.released
-	if buf.closed || w.writing && buf.config.Clock.Now().Sub(w.began) > witnessPatience {
+	if w.endPatience(buf.config.Clock.Now()); buf.closed {
 		released = buf.index.Released
 	}
 	w.told = max(w.told, buf.firstOutside(released))

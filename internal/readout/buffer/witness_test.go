@@ -58,3 +58,32 @@ func TestADiskThatFailsOrHangsHoldsUpNeitherMemoryNorFeeders(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadoutWithASickDiskLeavesTheOthersTimeToBearWitness(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, mended := disktest.New(), make(chan struct{})
+			r := newRig(t, 1<<20, func(c *Config) { c.Disk = memory })
+			memory.SetHook(func(disktest.Op) error {
+				if hangs {
+					<-mended
+				}
+				return syscall.EIO
+			})
+			var released []uint64 // at each tenth of a second
+			for step := range 30 {
+				r.beam(100 * time.Millisecond)
+				r.Release(set(0, r.next))
+				r.SaveSoon()
+				synctest.Wait()
+				released = append(released, r.next)
+				if told := r.ReleasedBelow(); step >= 10 && (told > released[step-6] || told < released[step-10]) {
+					t.Errorf("with a disk that hangs: %v, feeders are told %d after the releases %v", hangs, told, released)
+					break
+				}
+			}
+			memory.SetHook(func(disktest.Op) error { return nil })
+			close(mended)
+		})
+	}
+}
