@@ -213,3 +213,20 @@ func TestASpareThatStandsByIsAFaultOnlyIfItCouldNotTakeOver(t *testing.T) {
 		t.Errorf("with other cabling, the misfits are %v, and the spares %v", misfits, spares)
 	}
 }
+
+func TestControlOnEmptyDisksServesNoUserUntilItCanTellWhoIsRevoked(t *testing.T) {
+	d := newDoor(t)
+	later, stores := d.now.Add(time.Hour), d.site.Of(site.Store)
+	for _, blank := range []site.Node{d.site.Of(site.Control)[1], d.site.Of(site.Farm)[0], stores[0]} {
+		d.withRevocations(d.lg, &nodeapi.Heartbeat{Node: blank}, nil, later)
+		if _, sure := d.revocations(d.lg, later); sure {
+			t.Fatalf("the leader takes the word of %s, which knows nothing", blank.Name())
+		}
+	}
+	for _, blank := range stores {
+		d.withRevocations(d.lg, &nodeapi.Heartbeat{Node: blank}, nil, later)
+	}
+	if _, sure := d.revocations(d.lg, later); !sure {
+		t.Error("a new site serves nobody")
+	}
+}

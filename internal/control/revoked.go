@@ -17,10 +17,36 @@ import (
 )
 
 // revocations is the list of revoked users. Control's disks may be old or empty, so the leader is sure of it only once
-// the ledger is known to be current, or the nodes have had time to report their copies.
+// the ledger is known to be current, or nodes that would know have called and the others have had time to.
 func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ model.Revocations, sure bool) {
 	list, checked := lg.Revocations()
-	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter
+	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter && l.roster.keepers.wouldKnow(l.site, lg.Blank())
+}
+
+// keepers notes which of the nodes that keep the list have called, apart from control's own.
+type keepers struct {
+	any, withList bool
+	storeRacks    map[int]bool
+}
+
+func (k *keepers) hear(beat *nodeapi.Heartbeat) {
+	if beat.Node.Role == site.Control || !model.KeepsRevocations(beat.Node) {
+		return
+	}
+	k.any, k.withList = true, k.withList || beat.Revocations != nil && model.Revocations{}.Behind(*beat.Revocations)
+	if k.storeRacks == nil {
+		k.storeRacks = map[int]bool{}
+	}
+	if beat.Node.Role == site.Store {
+		k.storeRacks[beat.Node.Rack] = true
+	}
+}
+
+// wouldKnow reports whether a revocation would have been heard of. Beside a blank ledger, a node with no list may just
+// be new too. Stores in two racks must then say so, as they must before a site can be declared new.
+func (k *keepers) wouldKnow(s *site.Site, blankLedger bool) bool {
+	unheard := func(n site.Node) bool { return n.Role == site.Store && !k.storeRacks[n.Rack] }
+	return k.any && (!blankLedger || k.withList || len(k.storeRacks) >= 2 || !slices.ContainsFunc(s.Nodes, unheard))
 }
 
 func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {
@@ -34,9 +60,11 @@ func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {
 
 // userOf names the user on whose credentials a request rests, or is empty for a node's own request. A control node's page
 // acts with the node's credentials, and names the user. Its own list of revoked users may be old.
-func userOf(peer credentials.Identity, r *http.Request) string {
+func userOf(peer credentials.Identity, r *http.Request, access rpc.Access) string {
 	if peer.Role != credentials.Node {
 		return peer.Name
+	} else if access == rpc.ForNodes {
+		return ""
 	}
 	user, _ := url.PathUnescape(r.Header.Get(rpc.UserHeader)) // nodes escape it properly
 	return user
@@ -54,6 +82,8 @@ func (l *leader) checkUser(ctx context.Context, user string) error {
 			return rpc.ErrForbidden.With("the credentials of %s are revoked", user)
 		case sure:
 			return nil
+		case time.Since(l.roster.began) > model.SilentAfter+l.roster.lateAfter:
+			return rpc.ErrNotReady.With("control serves no user until it has heard from the stores who is revoked; start the stores, or look in their logs for why they do not call")
 		case !pace.Sleep(ctx, poll):
 			return ctx.Err()
 		}
@@ -64,7 +94,7 @@ func (l *leader) checkUser(ctx context.Context, user string) error {
 // withRevocations takes a node's copy of the list, and gives the leader's to its orders, which may be nil. A node whose
 // copy is behind gets the list even from a ledger that gives no orders.
 func (l *leader) withRevocations(lg *ledger.Ledger, beat *nodeapi.Heartbeat, orders *model.Orders, now time.Time) *model.Orders {
-	if beat.Revocations != nil {
+	if l.roster.keepers.hear(beat); beat.Revocations != nil {
 		lg.HearRevocations(*beat.Revocations, now)
 	}
 	list, sure := l.revocations(lg, now)

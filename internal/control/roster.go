@@ -16,6 +16,8 @@ type roster struct {
 	began time.Time
 	// lateAfter is how long a node may go unheard before it has missed heartbeats.
 	lateAfter time.Duration
+	// keepers is guarded by the leader's lock.
+	keepers keepers
 
 	mu    sync.Mutex
 	nodes map[string]pulse

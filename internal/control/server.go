@@ -163,7 +163,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 			}
 			return nil, rpc.ErrNotLeader
 		}
-		if err := l.checkUser(r.Context(), userOf(peer, r)); err != nil {
+		if err := l.checkUser(r.Context(), userOf(peer, r, call.Access)); err != nil {
 			return nil, err
 		}
 		if err := l.checkProgram(w, r, call.Access); err != nil {

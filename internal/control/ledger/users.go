@@ -21,6 +21,9 @@ func (od *orders) Revocations() (_ model.Revocations, checked bool) {
 	return od.head.Merge(od.told), od.commits.Current()
 }
 
+// Blank reports whether the ledger began empty, and no store has yet told of another.
+func (od *orders) Blank() bool { return od.commits.New && od.commits.Stale == "" }
+
 // HearRevocations takes a node's copy of the list. A current ledger takes back the names that it has lost. It never lets
 // a user in on a node's word.
 func (od *orders) HearRevocations(list model.Revocations, now time.Time) {
