@@ -35,9 +35,10 @@ var Steps = []Step{
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
 			"proto/userapi":       "One request can give several payloads.",
-			"control/pagefile":    "A destroyed page's summary names the segments that have been taken out of it.",
+			"control/pagefile":    "A destroyed page's summary names the segments that have been taken out of it. Every summary has prints of its segments.",
 			"proto/nodeapi": "A store's list for a page has the segments' records, and gives them back. " +
 				"Movers and control exchange the destinations' marks. " +
+				"A new store names the disks that its machine has had in other places. " +
 				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +

@@ -60,6 +60,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	asked, request := s.Clock.Now(), s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
 	request.Disk, request.OnRoot = s.Disk, s.OnRoot
+	if s.ledger() == "" {
+		request.Elsewhere = s.Elsewhere
+	}
 	request.Mirror, request.Manifests = s.mirror.Report(), s.manifests
 	orders, err := s.Ledger.StoreSync(ctx, request)
 	if orders.Renumber != nil {

@@ -261,7 +261,7 @@ func (l *life) startAs(number int) error {
 func (l *life) config(label disks.Label, peers *storeclient.Client) Config {
 	return Config{
 		Node: l.Node, Boot: l.Boot, FS: revocableFS{disk.Folder(l.Place.Folder), &l.abandoned}, Disk: label.ID, OnRoot: l.Place.OnRoot(), BufferBytes: l.Site.BufferOf(l.Node),
-		RepairShare: site.RepairShare(l.Site.Of(site.Store), l.Node.Rack), StoresOnDisk: l.Place.Sharers, ScrubPeriod: l.Site.ScrubPeriod,
+		RepairShare: site.RepairShare(l.Site.Of(site.Store), l.Node.Rack), StoresOnDisk: l.Place.Sharers, Elsewhere: l.Place.DisksElsewhere(), ScrubPeriod: l.Site.ScrubPeriod,
 		Ledger: l.Control, CallsInStep: l.Control.Shared(), Peers: peers, ListStores: l.Control.Stores, Metrics: l.Metrics, Log: l.Log,
 	}
 }

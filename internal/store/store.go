@@ -34,8 +34,9 @@ type Config struct {
 	Node        site.Node
 	Boot        uint64
 	FS          disk.FS
-	Disk        string // the ID on the disk's label
-	OnRoot      bool   // as in nodeapi.StoreSync
+	Disk        string   // the ID on the disk's label
+	OnRoot      bool     // as in nodeapi.StoreSync
+	Elsewhere   []string // likewise
 	BufferBytes int64
 	RepairShare float64       // of the buffer, which the disk must hold beside it
 	ScrubPeriod time.Duration // by default site.DefaultScrubPeriod

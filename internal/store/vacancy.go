@@ -152,7 +152,11 @@ func (l *life) reportMissing(ctx context.Context, cause error) error {
 
 // callVacant calls control. failure is the call's own error, and end is set if this life of the store must end.
 func (l *life) callVacant(ctx context.Context, vacancy nodeapi.Vacancy) (_ nodeapi.StoreOrders, failure, end error) {
-	orders, failure := l.Control.StoreSync(ctx, nodeapi.StoreSync{Node: l.Node, Boot: l.Boot, OnRoot: l.Place.OnRoot(), Vacancy: vacancy})
+	sync := nodeapi.StoreSync{Node: l.Node, Boot: l.Boot, OnRoot: l.Place.OnRoot(), Vacancy: vacancy}
+	if vacancy == nodeapi.SeemsNew {
+		sync.Elsewhere = l.Place.DisksElsewhere()
+	}
+	orders, failure := l.Control.StoreSync(ctx, sync)
 	if orders.Renumber != nil {
 		end = l.startAs(*orders.Renumber)
 	}

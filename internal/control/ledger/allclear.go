@@ -146,11 +146,36 @@ func (ac *allClear) sweepAwaits() (awaited []*store) {
 	unswept := slices.DeleteFunc(slices.Clone(ac.members.stores), func(st *store) bool { return !slices.Contains(ac.head.Unswept, st.Node.Index) })
 	for _, st := range unswept {
 		elsewhere := func(o *store) bool { return o.Node.Rack != st.Node.Rack }
-		if !st.offers() && st.Standing != model.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) {
+		if !st.offers() && st.Standing != model.Absent && !st.Emptied && slices.ContainsFunc(unswept, elsewhere) && !ac.tookNothingUnclaimed(st) {
 			awaited = append(awaited, st)
 		}
 	}
 	return awaited
+}
+
+// tookNothingUnclaimed reports whether every ID that a silent store can have been sent has a winner. It then has no
+// last copy that the ledger does not know of, even if other stores have old disks.
+func (ac *allClear) tookNothingUnclaimed(st *store) bool {
+	if st.live || st.silentAt.IsZero() || st.returning() || ac.unheard(st) {
+		return false
+	}
+	idle := ac.now.Sub(slices.MaxFunc([]time.Time{st.silentAt, st.writtenAt}, time.Time.Compare))
+	return !slices.ContainsFunc(ac.fills.list, func(f *fill) bool {
+		if f.allClaimed() {
+			return false
+		}
+		blocks := uint64(max(ac.fills.latest(f)-idle+doubtMargin, 0)/f.Block) + 1
+		if blocks > f.count() || len(f.Lacks) > 0 {
+			return true
+		}
+		sent := f.span()
+		if b := f.block(blocks - 1); b != nil {
+			sent.End = b.End
+		} else {
+			sent.End = f.volumeOf(blocks - 1).IDs.End
+		}
+		return !f.claimed.Covers(sent)
+	})
 }
 
 // note restores the all-clear once the sweep is over and every segment is on two racks.

@@ -310,6 +310,7 @@ func (cl *claims) dismiss(s *seg, o *offer) {
 		cl.segments.forget(s)
 	case slices.ContainsFunc(o.parts, needed):
 		cl.deletions.keep(s.id, func() bool { return slices.ContainsFunc(o.parts, stillNeeded) }, holders...)
+		cl.deletions.kept[s.id].parts = o.parts
 		cl.segments.forget(s)
 	case inQuestion():
 		cl.deletions.keepAWhile(s.id, inQuestion, holders)

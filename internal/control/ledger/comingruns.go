@@ -48,6 +48,7 @@ func (gs *gates) checkPassedOver(chosen ids.Run) error {
 // beginUnasked opens a tail or a late run. It passes over the numbers that are spoken for, since those commands meant the
 // runs that users start next. Numbers only rise, so the commands then go to the numbers that those runs will get.
 func (gs *gates) beginUnasked(record runRecord) *run {
+	gs.history.makeOwedSkip()
 	f, next, named := gs.fills.get(record.Fill), gs.fills.nextNumber(), gs.spokenFor()
 	// Neither this run's number may be spoken for, nor those that take the places of the ones passed over.
 	inTheWay := func(number ids.Run) bool { return next+record.Unused <= number && number <= next+2*record.Unused }

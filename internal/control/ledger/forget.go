@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
@@ -41,6 +42,23 @@ func (up *upkeep) Forget(who string, names []string, now time.Time) error {
 	}
 	up.recordDrains(who, "node forget", strings.Join(names, ", "))
 	return nil
+}
+
+// freeAddress forgets a store that has been removed, once its machine has given its port to a new place. A disk there
+// would otherwise pass for that store's replacement, and get no data.
+func (pr *presence) freeAddress(sync nodeapi.StoreSync) {
+	if len(sync.Elsewhere) == 0 || !pr.commits.Current() {
+		return
+	}
+	for _, st := range pr.members.stores {
+		removed := st.Standing == model.Absent || st.Standing == model.Retired && st.Emptied
+		if removed && !st.Forgotten && st.Node.SameAddress(sync.Node) && slices.Contains(sync.Elsewhere, st.Disk) {
+			st.setForgotten(true)
+			st.Listed = false
+			pr.members.save(st.member)
+			pr.history.record("ledger", "node forget", st.Node.Name()+", whose address has gone to another disk's place")
+		}
+	}
 }
 
 func (r *memberRecord) setForgotten(forgotten bool) { r.Forgotten, r.Departed = forgotten, forgotten }

@@ -139,9 +139,6 @@ func (pg *pages) dropForeign(p *page, content *pageContent) (dropped bool) {
 			continue
 		}
 		pg.countSegments(p, -1)
-		for _, held := range paged.copies {
-			p.Holders.Remove(held.index())
-		}
 		p.Segments, p.TakenOut, dropped = p.Segments-1, append(p.TakenOut, paged.id.Name), true
 		pg.countSegments(p, 1)
 	}

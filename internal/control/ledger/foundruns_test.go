@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -236,4 +237,22 @@ func TestALostRunReturnsWithItsPayloadsReleasesAndHold(t *testing.T) {
 	if _, err := r.Release("1111111111"); err != nil || r.releases.named("physics").Hash != "2222222222" {
 		t.Errorf("the lost release gives %v, and its name stands for %+v", err, r.releases.named("physics"))
 	}
+}
+
+func TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack(t *testing.T) {
+	r := newRig(t, 2)
+	r.disks[2].silent, r.disks[5].silent = true, true
+	lost := r.nextRun(0)
+	for _, d := range r.disks {
+		d.restart()
+		d.silent = d.node.Rack != 2
+	}
+	r.restore(nil)
+	_, err := r.tryRecover(userapi.Recover{LoseData: true})
+	r.must(err)
+	for _, d := range r.disks {
+		d.restart()
+	}
+	r.passTakingBack(20 * time.Second)
+	openbug.Expect(t, r.commits.Lossy && r.fills.run(lost) == nil, "L9: the lost part of a fill that the recovery knew stays lost when its disks return")
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // reviewKeptEvery is how often the reasons for keeping segments are checked.
@@ -21,8 +22,9 @@ const firstReviewWithin = 500 * time.Millisecond
 
 // keptSegment is a segment that stays on its stores, which need not offer it again for now.
 type keptSegment struct {
-	needed  func() bool // the reason for keeping it still holds
-	holders []*store    // the stores that have it; empty if the segment has a record, which names them
+	needed  func() bool  // the reason for keeping it still holds
+	holders []*store     // the stores that have it; empty if the segment has a record, which names them
+	parts   []model.Part // set if it may be a winner whose page is destroyed
 
 	offeredIn map[*store]uint64 // the session in which a holder has offered it since it was kept
 	refuser   *store            // the store that last failed to copy it

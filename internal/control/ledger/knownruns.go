@@ -88,7 +88,7 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 		}
 		if named := known.firstNamed(number, upTo); named > number { // callers may leave gaps between their numbers
 			r.history.record("ledger", runLostAction, fmt.Sprintf("if any run had a number from %d to %d, it is lost too", number, named-1))
-			r.skipTo(named, "a ledger that is lost had gone so far")
+			r.history.skipTo(named, "a ledger that is lost had gone so far")
 			continue
 		}
 		lost := model.Fill{Number: ids.Fill(number), Period: model.Period{Ended: true}}

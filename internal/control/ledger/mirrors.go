@@ -100,13 +100,15 @@ func (mr *mirrors) checkCurrent() {
 	if mr.commits.Current() || mr.commits.Stale != "" {
 		return
 	}
-	if missing, _ := mr.staleCheck.unheard(mr.staleCheck.reports, false); len(missing) > 0 {
+	missing, blank := mr.staleCheck.unheard(mr.staleCheck.reports, false)
+	if len(missing) > 0 {
 		if slices.ContainsFunc(missing, func(st *store) bool { return st.live }) {
 			mr.commits.KeepWaiting(mr.now) // some of them have not yet had time to call
 		}
 		return
 	}
 	mr.beginEra()
+	mr.skipForBlankStores(blank)
 	mr.beginSiteVersion(mr.commits.New)
 	mr.orders.reissue()
 }

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // This file chooses the waiting segments whose records leave the memory, and writes their pages.
@@ -275,6 +276,9 @@ func (pa *paging) finishDraft() {
 		}
 	}
 	file.Blocks = slices.SortedFunc(maps.Keys(blocks), blockKey.compare)
+	if pa.SiteVersion() >= siteversion.Second {
+		p.Prints = new(printsOf(d.tasks))
+	}
 	pa.segments.adopt(file)
 	pa.pages.add(p)
 	pa.dirty[numberedKey(pagePrefix, d.Name)] = &p.Summary

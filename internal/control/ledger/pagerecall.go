@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/siteversion"
@@ -20,6 +21,7 @@ import (
 // pageRecall is what the stores have given back of a page whose file is written off.
 type pageRecall struct {
 	began    time.Time
+	guessed  time.Time                // see pageguess.go
 	answered map[*store]uint64        // the inventory in which each store has answered
 	found    map[segment.ID]*pagedSeg // the records that have yet to be taken out
 }
@@ -112,7 +114,10 @@ func (pa *paging) restoreRecalled() {
 		return
 	}
 	for _, p := range slices.Clone(pa.pages.list) {
-		if !p.destroyed || len(p.recall.found) == 0 || len(pa.dirty) >= filingPause/2 {
+		if !p.destroyed {
+			continue
+		}
+		if pa.guessRecords(p); len(p.recall.found) == 0 || len(pa.dirty) >= filingPause/2 {
 			continue
 		}
 		due := slices.DeleteFunc(slices.SortedFunc(maps.Keys(p.recall.found), segment.ID.Compare), pa.hasSecondRecord)
@@ -128,6 +133,12 @@ func (pa *paging) takeOut(p *page, due []segment.ID) {
 	for _, id := range due {
 		paged := p.recall.found[id]
 		delete(p.recall.found, id)
+		if paged.Order == 0 { // it was guessed
+			paged.Order = pa.next()
+		}
+		if p.Prints != nil && len(paged.Lost) == 0 {
+			p.Prints.Remove(pagefile.Winner{Name: id.Name, WonSum: paged.WonSum})
+		}
 		pa.restore(p, paged)
 		for _, held := range paged.copies {
 			p.Holders.Remove(held.index())

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
@@ -64,6 +63,7 @@ func TestAPageThatIsRecalledInPartHasEachSegmentJudgedOnce(t *testing.T) {
 		t.Run(returns, func(t *testing.T) {
 			r, _ := newBacklog(t)
 			lost := r.pages.list[3]
+			lost.Prints = nil // or the other records would be guessed
 			file, lists := r.disks[0].files[lost.File], map[int32]pagelists.Lists{}
 			left := testPageSegments - int(lost.Holders[0].Copies)
 			for _, h := range lost.Holders[1:] {
@@ -99,14 +99,29 @@ func TestAPageThatIsRecalledInPartHasEachSegmentJudgedOnce(t *testing.T) {
 }
 
 func TestASegmentIsJudgedWithoutItsPageAndItsLists(t *testing.T) {
-	r, _ := newBacklog(t)
+	r := newRig(t, 1)
+	r.config.PageSegments = 4
+	r.elect()
+	for block := range uint64(backlogBlocks) {
+		r.park(span(block*blockIDs, block*blockIDs+60), 0, 1)
+		r.pass(TickPeriod)
+		r.park(span(block*blockIDs+40, (block+1)*blockIDs), 2, 3)
+	}
+	r.cut(backlogBlocks, true)
+	r.pass(20 * time.Second)
+	lost := r.pages.list[3]
+	first := r.pages.fileOf(lost).Blocks[1].block() * blockIDs
+	loser := r.park(span(first, first+60), 0, 1)
 	for _, d := range r.disks {
 		d.lists = pagelists.Lists{}
 	}
-	r.destroyPages(r.pages.list[3])
-	for range 8 {
-		r.pass(time.Second)
+	r.destroyPages(lost, r.pages.list[4])
+	r.elect()
+	for range 20 {
+		if r.pass(time.Second); r.paging.hasSecondRecord(loser) {
+			t.Fatal("a loser is taken for the winner")
+		}
 		r.drain(4, 5)
 	}
-	openbug.Expect(t, r.Runs()[0].Damaged > 0, "L13: an intact segment whose record is lost everywhere is not judged")
+	r.wantBacklogJudged()
 }

@@ -263,6 +263,13 @@ func (pg *pages) takeContent(p *page, text []byte) {
 		pg.history.record("ledger", "record damaged", p.failure.Error())
 		return
 	}
+	if len(p.TakenOut) > 0 && p.awaitsJudging() { // a record that was guessed may have named too few of its copies
+		pg.countSegments(p, -1)
+		for i, h := range p.Holders {
+			p.Holders[i].Copies = int32(len(content.byStore[int(h.Store)]))
+		}
+		pg.countSegments(p, 1)
+	}
 	p.content, p.usedAt, pg.read = content, pg.now, append(pg.read, p)
 }
 

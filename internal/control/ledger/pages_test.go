@@ -271,6 +271,7 @@ func TestRefusedWorkNeitherFillsTheMemoryNorHidesThePagesBehindIt(t *testing.T) 
 func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 	r, _ := newBacklog(t)
 	lost := r.pages.list[3].File
+	r.pages.list[3].Prints = nil // as at site version 1
 	saved := r.disks[0].files[lost]
 	for _, d := range r.disks {
 		delete(d.files, lost)
@@ -298,6 +299,7 @@ func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
 	r, _ := newBacklog(t)
 	lost := r.pages.list[3]
+	lost.Prints = nil // as at site version 1
 	for _, d := range r.disks {
 		delete(d.files, lost.File)
 		d.lists = pagelists.Lists{}

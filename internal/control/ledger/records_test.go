@@ -111,7 +111,8 @@ func fileAndRecover(t *testing.T, r *rig) {
 
 func checkSample(t *testing.T, r *rig) {
 	r.wantStates(model.Complete, model.Open)
-	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(r.History(0)) != 4 {
+	stored := slices.DeleteFunc(slices.Clone(r.History(0)), func(c model.Change) bool { return c.Action == skipAction }) // the stores have no mirror
+	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(stored) != 4 {
 		t.Errorf("the run is %+v, with history %+v", run, r.History(0))
 	}
 	if got := string(r.Orders().Menus[r.Orders().Menu].Text); got != "name: first" {

@@ -72,7 +72,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 				r.history.record(who, recoverAction, "goes on without a word from "+name)
 			}
 			if len(unheard) > 0 {
-				r.skipUnknownRuns()
+				r.history.skipUnknownRuns()
 			}
 		}
 		if request.LoseData {
@@ -314,10 +314,10 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	}
 	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
 	// Blank stores give nothing up, so their real disks make the ledger stale again if they return with later commits.
-	// A caller that numbers the runs knows which it has used, and a skip would put all its further numbers out of reach.
-	callerNumbers := slices.ContainsFunc(found.fills.runs, func(r *run) bool { return r.Unused > 0 })
-	if len(missing) > 0 || len(blank) > 0 && !callerNumbers {
-		found.recovery.skipUnknownRuns()
+	if len(missing) > 0 {
+		found.history.skipUnknownRuns()
+	} else if len(blank) > 0 {
+		found.history.oweSkip()
 	}
 	puts, deletes := found.Changes()
 	r.records = records

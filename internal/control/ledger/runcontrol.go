@@ -36,6 +36,10 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 	unused, err := rc.fills.unusedBefore(request.Number)
 	err = cmp.Or(err, rc.gates.checkPassedOver(request.Number))
 	by := origin{Token: request.Token, StartedBy: who, Unused: unused}
+	isNew := at < 0
+	if isNew && err == nil && request.Number == 0 && (request.Next || notReady == nil) && rc.fills.commits.Current() {
+		rc.history.makeOwedSkip()
+	}
 	switch {
 	case at >= 0 && request.Number != 0 && request.Number != rc.fills.runs[at].Number:
 		err = rpc.ErrConflict.With("this token has started run %d, so it cannot start run %d", rc.fills.runs[at].Number, request.Number)
@@ -52,6 +56,9 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 		return model.Run{}, err
 	}
 	r := rc.fills.runs[at]
+	if isNew && request.Number != 0 {
+		rc.history.noteChosen(who, r.Number)
+	}
 	rc.answers.confirmRun(r.Number)
 	return r.describe(), nil
 }

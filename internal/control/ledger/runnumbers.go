@@ -85,20 +85,20 @@ func (fs *fills) checkNumbers() error {
 }
 
 // skipUnknownRuns passes over every number that a silent node may know.
-func (r *recovery) skipUnknownRuns() {
-	next := r.fills.nextNumber()
+func (hi *history) skipUnknownRuns() {
+	next := hi.fills.nextNumber()
 	to := next + blindSkip
-	if byClock := int64(r.now.Sub(numberingEpoch)/time.Second) + 1; byClock >= int64(next) && byClock < maxRuns {
+	if byClock := int64(hi.now.Sub(numberingEpoch)/time.Second) + 1; byClock >= int64(next) && byClock < maxRuns {
 		to = ids.Run(byClock)
 	}
-	r.skipTo(to, "silent stores may know of runs with lower numbers")
+	hi.skipTo(to, "silent stores may know of runs with lower numbers")
 }
 
 // skipTo makes a number that of the next run.
-func (r *recovery) skipTo(number ids.Run, why string) {
-	if next := r.fills.nextNumber(); number > next {
-		r.head.SkippedRuns.Add(ids.Range{First: uint64(next), End: uint64(number)})
-		r.saveHead()
-		r.history.record("ledger", "runs skipped", fmt.Sprintf("run numbers go on from %d, since %s", number, why))
+func (hi *history) skipTo(number ids.Run, why string) {
+	if next := hi.fills.nextNumber(); number > next {
+		hi.head.SkippedRuns.Add(ids.Range{First: uint64(next), End: uint64(number)})
+		hi.saveHead()
+		hi.record("ledger", skipAction, fmt.Sprintf("run numbers go on from %d, since %s", number, why))
 	}
 }

@@ -4,27 +4,55 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/control/membership"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
-	r := newRig(t, 1)
-	r.writeOffAfter(20 * time.Second)
-	for _, d := range r.disks {
-		d.restart()
+// After a power cut any store may have an old disk, so the dead one may have the last copy of an ID that no other offers.
+func TestADiskThatDiesInAPowerCutIsWrittenOffUnlessItMayHaveALastCopy(t *testing.T) {
+	for _, lacking := range []uint64{0, 1} {
+		r := newRig(t, 1)
+		r.writeOffAfter(20 * time.Second)
+		for _, d := range r.disks {
+			d.restart()
+		}
+		r.disks[0].silent = true
+		r.elect()
+		r.withFarm(time.Minute, 0)
+		r.park(span(lacking, 60*blockIDs), 1, 2)
+		r.cut(60, false)
+		r.withFarm(time.Minute, 0)
+		if standing := r.members.storeAt(0).Standing; (standing == model.Absent) != (lacking == 0) {
+			t.Errorf("with %d IDs unaccounted for, the disk is %s", lacking, standing)
+		}
 	}
-	r.disks[0].silent = true
-	r.elect()
-	r.withFarm(2*time.Minute, 0)
-	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person")
 }
 
 func TestADiskThatIsAddedBeforeARemovedOneIsForgottenJoins(t *testing.T) {
-	place := site.Node{Role: site.Store, Index: 5, Host: "a", Port: 7000}
-	table := membership.Table{place.Name(): {Node: place, Standing: model.Retired, Disk: "removed"}}
-	number := table.NumberOf(membership.Disk{Node: place, ID: "added"}, true)
-	openbug.Expect(t, number == place.Index, "H5: a disk that gets a removed disk's port runs as that retired store")
+	for _, sync := range []nodeapi.StoreSync{{Vacancy: nodeapi.SeemsNew}, {Disk: "formatted beforehand", Boot: 9}} {
+		r, _ := archived(t)
+		removed := r.disks[5]
+		r.stand("store-5", model.Retired)
+		r.pass(time.Minute)
+		r.silence(5)
+		sync.Node, sync.Elsewhere = removed.node, []string{r.disks[2].id}
+		if orders, _ := r.StoreSync(sync, r.clock); orders.Format || orders.Renumber != nil {
+			t.Fatalf("in the removed disk's own place, the orders are %+v", orders)
+		}
+		r.disks[5].restart()
+		r.pass(time.Minute)
+		r.silence(5)
+		sync.Elsewhere = append(sync.Elsewhere, removed.id)
+		orders, err := r.StoreSync(sync, r.clock)
+		if orders.Renumber == nil || *orders.Renumber != 6 {
+			t.Fatalf("in a new place, the orders are %+v, %v", orders, err)
+		}
+		sync.Node.Index = 6
+		r.addDisk(sync.Node)
+		r.pass(time.Second)
+		r.elect()
+		if r.pass(10 * time.Second); !r.writesTo(6) {
+			t.Errorf("the new disk gets no data: %+v", r.Orders().Stores)
+		}
+	}
 }

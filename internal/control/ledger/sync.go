@@ -91,6 +91,7 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	if err := checkSync(sync); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
+	sy.presence.freeAddress(sync)
 	if number := sy.presence.renumbering(sync); number != nil {
 		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
 	}

@@ -26,6 +26,8 @@ type Summary struct {
 	// TakenOut names the segments that got ordinary records while the file was destroyed, in rising order. Segments and
 	// Holders do not count them, and their entries are void if the file returns.
 	TakenOut []uint64 `json:"taken_out,omitempty"`
+	// Prints is nil for a page that was written at site version 1.
+	Prints *Prints `json:"prints,omitempty"`
 }
 
 // Holder is a store that has copies of some of a page's segments.

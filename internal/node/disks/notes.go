@@ -207,3 +207,16 @@ func (p Place) Sharers() int {
 	}
 	return count
 }
+
+// DisksElsewhere returns the IDs of the disks that were last served in the machine's other places.
+func (p Place) DisksElsewhere() (ids []string) {
+	entries, _ := os.ReadDir(filepath.Dir(p.note)) // without notes none is known
+	for _, e := range entries {
+		// A note's name changes with the machine's address, so the places themselves are compared too.
+		path := filepath.Join(filepath.Dir(p.note), e.Name())
+		if other, _ := readNote(path); other.Disk != "" && path != p.note && other.Place != p.Folder {
+			ids = append(ids, other.Disk)
+		}
+	}
+	return ids
+}

@@ -59,6 +59,9 @@ type StoreSync struct {
 	OnRoot bool `json:"on_root,omitempty"`
 	// Vacancy is set if the store's place has no disk. The call then has only Node, Boot and OnRoot besides.
 	Vacancy Vacancy `json:"vacancy,omitempty"`
+	// Elsewhere has the IDs of the disks that the machine last served in its other places. It goes with SeemsNew, and
+	// with the calls of a disk that has no ledger yet.
+	Elsewhere []string `json:"elsewhere,omitempty"`
 
 	Mirror    mirrorwire.Report `json:"mirror,omitzero"`
 	Manifests []Manifest        `json:"manifests,omitempty"` // answers the last reply's ReadManifests

@@ -1,0 +1,77 @@
+package ledger
+
+// A page may be lost together with the stores' lists (pagerecall.go). Its segments are then offered again, look like
+// losers, and are kept. This file guesses which IDs each of them had won, and restores the records that the page's prints
+// prove to be right.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/control/pagefile"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// guessEvery spaces out the guessing, which looks at every kept segment.
+const guessEvery = time.Second
+
+// printsOf returns the prints for a new page.
+func printsOf(tasks []*task) pagefile.Prints {
+	var whole, partial []pagefile.Winner
+	for _, t := range tasks {
+		if w := (pagefile.Winner{Name: t.seg.id.Name, WonSum: t.seg.WonSum}); len(t.seg.Lost) == 0 {
+			whole = append(whole, w)
+		} else {
+			partial = append(partial, w)
+		}
+	}
+	return pagefile.PrintsOf(whole, partial)
+}
+
+// guessRecords adds to a destroyed page's recall the records that can be proved.
+func (pa *paging) guessRecords(p *page) {
+	if p.Prints == nil || pa.now.Sub(p.recall.guessed).Abs() < guessEvery {
+		return
+	}
+	p.recall.guessed = pa.now
+	guesses := map[pagefile.Winner]*pagedSeg{}
+	for id, kept := range pa.deletions.kept {
+		if !slices.ContainsFunc(kept.parts, func(part model.Part) bool { return p.blocks[part.Fill].Has(part.Block) }) {
+			continue
+		}
+		for _, wonAll := range []bool{false, true} {
+			guess := &pagedSeg{id: id, segRecord: pa.fills.guessRecord(kept.parts, wonAll)}
+			for _, st := range kept.holders {
+				if p.Holders.Find(st.Node.Index).Copies > 0 {
+					guess.copies = append(guess.copies, storedCopy(st.Node.Index)<<1)
+				}
+			}
+			guesses[pagefile.Winner{Name: id.Name, WonSum: guess.WonSum}] = guess
+		}
+	}
+	for _, right := range p.Prints.Proved(slices.Collect(maps.Keys(guesses))) {
+		if guess := guesses[right]; p.recall.found[guess.id] == nil && len(guess.copies) > 0 && p.mayHave(guess) {
+			p.recall.found[guess.id] = guess
+		}
+	}
+}
+
+// guessRecord returns the record of a segment that has won all its IDs, or else those for which no winner is known.
+func (fs *fills) guessRecord(parts []model.Part, wonAll bool) segRecord {
+	s, won := seg{}, byBlock{}
+	for _, part := range parts {
+		var own ids.Set
+		if wonAll {
+			own = part.IDs
+		} else if part.Grade != parcel.ProvisionalDead {
+			own = fs.get(part.Fill).withoutWinnerIn(part.Block, part.IDs)
+		}
+		won.add(blockOf(part), own)
+		s.lose(part.Fill, part.IDs.Minus(own))
+	}
+	s.Blocks, s.WonSum = won.keys(), won.sum()
+	return s.segRecord
+}
