@@ -29,7 +29,7 @@ A also turns a slow disk into spilling, onto that same disk, and a hung disk int
 B is built (`readout/buffer/witness.go`). Its price is that a feeder keeps its events for longer. With the journal's period of 0.5 s, the feeders in the experiment were told up to 270 events, or 0.45 s, less than before.
 So a readout with a TCP feeder now writes its journal with each status, ten times a second. That left a lag of 17 to 72 events, and again no `incomplete` event in five runs.
 
-If a write fails, or takes longer than 0.25 s, the readout tells its feeders anyway. A sick disk then costs the witness, and never the beam.
+If a write fails, or takes longer than 0.25 s, the readout tells its feeders anyway. A sick disk then costs the witness, and never the beam. [A later fix](bugs/a-sick-readout-gave-up-its-witness.md) leaves the other readouts time to bear witness instead.
 
 ## What no witness can cover
 

@@ -17,3 +17,9 @@ Minutes would give six digits in place of eight, but a script that gives `run ne
 **Cost.** A site that really is new, and starts with `--new-site` while a store is down, gets large numbers too. The ledger cannot tell it from one whose operator is mistaken.
 
 **Limit.** A clock that is behind an earlier skip, at the moment of a second recovery that has lost that skip, could still give a number twice.
+
+## Why the limit stays
+
+A leader's choice depends only on the disks that run, on the clocks and on the request. Take a site that recovers from some disks at a clock's reading of T, and gives a run the number N. Destroy every disk that has heard of that, put back copies of the first disks, and set the clocks back to T. Every input is now the same, so the choice is N again. A random choice would only make that unlikely. It would also use up the numbers, since they must rise and fit 32 bits. Refusing is no way out, because the first recovery would have to refuse too.
+
+The same argument covers a caller that asks for a number which only lost disks knew. Control sees what it would see if the number had never been used. It could refuse only by refusing all of that caller's numbers for good, which a tester has already reported as a bug.

@@ -269,7 +269,7 @@ Dead time there may stand in only for an ID that has no stored verdict, and a cl
 | Seed | What happened | Outcome |
 |---|---|---|
 | 200943 | A mask flipped back | [Fixed](bugs/a-change-that-had-begun-was-lifted.md) |
-| 113106, 116254, 121544 | An `incomplete` event ended as dead time with one rack lost. A store in another rack had restarted before it ever got the ledger's ID, and a new leader must take that for a lost disk | Open. The checker excused it for a while, and no longer does |
+| 113106, 116254, 121544 | An `incomplete` event ended as dead time with one rack lost. A store in another rack had restarted before it ever got the ledger's ID, and a new leader must take that for a lost disk | [Fixed](bugs/verdicts-in-doubt.md). The store's record says that it never got the ID (`TestANewLeaderKnowsWhichStoreNeverLearntItsLedger`) |
 | 900015204 and three more | A power cut left no trace of a fill's first IDs, so its run began later | The checker demands only IDs with a stored verdict before a run's first |
 | 900036160 | A repeated switch let a withheld change into the orders | The checker's mistake |
 | 900014093, 900022588 and four more | A readout held IDs past the reported end, and control did not hear that in time. Their block closed as dead time, and opened again for their verdicts | [Fixed](bugs/a-block-past-the-stop-opens-again.md), and the checker no longer lets dead time yield |

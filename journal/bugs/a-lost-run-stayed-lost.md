@@ -12,9 +12,20 @@
 
 **Cost.** A returned store gets no orders while its mirror is read. Taking runs back ends the leader's term. If control dies between those few commits, it needs `recover` again.
 
-**What is left.**
+## Fills with a backlog, and fills with payloads
 
-- A fill that had not drained stays lost (`TestALostRunWithABacklogIsTakenBack`, which is expected to fail). Its backlog depends on payloads, holds and readouts, which both histories have changed.
-- So do the lost runs of a fill that both histories have, and a lost fill that follows one which is still open.
-- Releases and payloads that only the lost history had are not taken back, because their names and ranges could change what later runs use.
-- The first mirror that has a fill drained is used. If a later one had freed its blocks, those count as destroyed.
+**Found by** reading what the first fix had left, and by the tester of the operator's tools. A fill that had not drained stayed lost. So did every fill once a payload had been first used in the lost time, or a store had joined then. The mirror was overwritten all the same.
+
+**Cause.** The merge took only drained fills. It copied the sets of payloads, but not the payloads, their ranges or the stores that the records name.
+
+**Fix.** Any fill that was wholly lost is now taken back (`ledger/foundfills.go`), with its pages, payloads, ranges, releases, stores and holds. A release keeps its name only if the name is free. A fill that was lost under beam ends where the stores' results end. A page that also lists an older fill's segments is taken without them.
+
+A backlog must come from the last mirror of its history, since judging it again from an earlier one could change a decision. So the returned mirrors are read newest first, and are left as they are until all racks but one are back. An operator can end that wait with a second `recover --lose-data`. It also ends if the site has no two other racks to mirror its commits. A mirror whose fills could not be taken is kept on the same terms.
+
+**Tests.** `foundruns_test.go`. Each of its new tests failed on the old code.
+
+**Wrong guess.** I first counted a store as back only if it had a mirror. Only one store in each rack has one, so the wait never ended. A store's mark now counts too. A new leader cannot see marks that have been overwritten, so an election during the wait can make the operator's word necessary.
+
+**Cost.** If the returned stores are needed as mirrors and too few are back, commits stall for 10 s. Do not go back to `b2c413b` while a page of two fills that was taken back still waits, since it would enter the other fill's segments twice.
+
+**What is left.** If the recovery knew the start of a fill, the rest of that fill stays lost, apart from parked events, which get a late run (`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`, which is expected to fail). I worked out two merges on paper, and built neither. Replacing the fill would undo decisions that were shown since the recovery. Appending the lost blocks makes a finished run grow, and the block in which the histories part has two ranges. A single segment with events of both a lost fill and a known one is kept, but its lost events count as dead time.

@@ -15,3 +15,15 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 **Tests.** `pagerecall_test.go` in the ledger, and `TestRecordsOutlastARestartAMissingSegmentAndTheirPage`. The two older tests of a destroyed page now destroy the lists too.
 
 **Cost.** A store keeps about 25 more bytes for each paged copy, in memory and in its file. By arithmetic that is 8 MB on each of 200 stores for three days of backlog. After an upgrade, control reads each page once.
+
+## When the lists are lost too
+
+**Found by** reading what this fix had left: an intact segment whose record was gone from its page and from both lists stayed dead time.
+
+**Fix.** The ledger guesses such a record from the store's offer, and uses the guess only if it can prove it (`ledger/pageguess.go`). The proof is in the page's summary, which now has *prints* (`pagefile/prints.go`). One sum of 128 bits covers about 48 segments, and Gaussian elimination finds the guesses that add up to it. So losers among the guesses do no harm, and a destroyed segment spoils only its own group. A segment that had lost some IDs has a print of its own, and is proved once its rivals have been judged.
+
+**Tests.** `TestASegmentIsJudgedWithoutItsPageAndItsLists` and `TestPrintsProveTheWinnersAndNeverALoser`. Three older tests of records that cannot be had back now use a page without prints.
+
+**Cost.** A third of a byte for each paged segment, in control's memory and database. By arithmetic that is 10 MB for three days of backlog. It needs site version 2.
+
+**What no fix can cover.** A segment still waits for a disk to return if its page and both its lists are lost, and either the page is from site version 1, or another segment of its group is lost with both copies and both lists. Some such case must remain. Let two segments have different verdicts on the same IDs, and let one of them be destroyed together with every record of which had won. The disks are then the same whichever won. If the survivor had lost, using it changes a decision that a reader may have seen. Telling the two apart takes a surviving bit for each segment, which is one more copy of the record, and that can be lost as well.

@@ -9,4 +9,18 @@
 
 **Cost.** One small file on up to eight readouts and eight farm nodes. `b2c413b` ignores it.
 
-**What cannot be fixed.** Control may start on empty disks while no store and none of those nodes runs. It then has exactly what a new site has, so it cannot refuse the one without refusing the other. The user is shut out again as soon as one of those nodes calls.
+## Control that runs alone
+
+Control could start on empty or old disks while no node with the list ran, and then served a revoked user. This entry used to say that no fix exists, because such a control looks like a new site.
+
+**Cause.** The leader trusted its list after a second or so, whether or not any node had called.
+
+**Fix.** It refuses both. A leader serves users only once a node that keeps the list has called, other than a control node. If the ledger is blank, that node must have a list, or stores in two racks must have called.
+
+**Test.** `TestControlOnEmptyDisksServesNoUserUntilItCanTellWhoIsRevoked`.
+
+**Cost.** While only control runs, even `kestrel status` is refused, with the reason. A new site answers once stores in two racks run.
+
+**A trap.** A client with a node's credentials and no node's name sends the name of its Unix user, so the tests' stores were refused as users. Calls that only nodes can make are no longer checked against the list.
+
+**What no fix can cover.** Control and the stores of two racks may all run on empty disks, while every node with the list is off. Every running byte is then that of a new site with one store down, whose operator must be able to give `--new-site`. The user is shut out again as soon as a node with the list calls.

@@ -17,4 +17,18 @@
 - The second fix marked the ledger as lossy. Disks that had only been unmounted then no longer made it stale, and 64 of 72 saved events stayed unreadable. Blank stores now only skip numbers, and the test above brings the disks back.
 - The skip put a run control's own numbers out of reach for good. It is now left out if a caller has ever passed over a number (`TestARecoveryOnEmptyDisksLeavesACallerItsRunNumbers`). On such a site a start with no number can still repeat one. A caller that has only counted 1, 2, 3 is not recognised, and meets the skip.
 
-**What is left.** Two cases leave no trace of the later runs on any node, so control sees exactly what it would see if they had never begun. In one, control is restored from a backup that matches the one rack that is left, and so needs no recovery. In the other, [its clock is behind a skip that was lost](../run-numbers-after-lost-commits.md).
+## Callers' numbers, and a matching backup
+
+**Found by** reading what this fix had left.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| On a site whose caller chose numbers, a start with no number repeated one | The skip is *owed* there (`ledger/owedskip.go`). It is made when control next chooses a number, and lapses if the caller chooses one first | `TestAfterARecoveryOnEmptyRacksOnlyACallerMayGoOnCounting` |
+| A caller that had counted 1, 2, 3 could not go on | The history records the first number that a caller chooses | The same |
+| Control came from a backup that matched the one rack left, needed no recovery, and repeated a number | A new leader that finds emptied stores in two racks skips too | `TestABackupThatMatchesTheOnlyRackLeftUsesNoNumberAgain` |
+
+This entry used to call the last case undetectable. The lost runs are, but the empty disks that could have had them are not.
+
+**Cost.** Numbers skip after any election at which one rack has an emptied store and another rack is in doubt, even if nothing was lost. A tail that control opens while a skip is owed makes the skip. `TestEveryVersionStillOpens` empties all mirrors, so it now leaves the skip out when it counts the history.
+
+**What no fix can cover** is in [the first entry](../run-numbers-after-lost-commits.md#why-the-limit-stays).

@@ -104,6 +104,10 @@ func (r *recovery) copyFills(records, mirrored map[string][]byte, found *Ledger,
 			}
 		}
 	}
+	for _, st := range found.members.stores { // the records may name stores that joined in the lost time
+		known := slices.ContainsFunc(r.members.stores, func(own *store) bool { return own.Node.Index == st.Node.Index || st.Disk != "" && own.Disk == st.Disk })
+		wanted[memberPrefix+st.Node.Name()] = !known
+	}
 	for key, value := range mirrored {
 		if wanted[key] || wanted[key[:strings.LastIndexByte(key, '/')+1]] {
 			records[key] = value

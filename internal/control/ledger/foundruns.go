@@ -35,6 +35,7 @@ type returnedMirror struct {
 	reader *mirror.Reader
 	whole  bool
 	done   bool // it has nothing more to give
+	failed bool // its fills could not be taken, so it is kept for as long as the site can spare it
 
 	// waits is set once the mirror has turned out to have a fill that cannot be taken yet. It reports whether that still holds.
 	waits func() bool
@@ -99,14 +100,20 @@ func (r *recovery) newestReturned() (newest *store) {
 // keepsMirror reports whether a store's mirror, which is at this position, must not be overwritten yet.
 func (r *recovery) keepsMirror(st *store, at mirrorwire.Position) bool {
 	m, newest := r.returned[st], r.returned[r.newestReturned()]
-	return m != nil && !m.done && r.isReturned(at) && (newest == nil || newest.waits == nil || !r.needsReturnedStores())
+	if m == nil || m.done && !m.failed || !r.isReturned(at) {
+		return false
+	}
+	return !m.done && (newest == nil || newest.waits == nil) || !r.needsReturnedStores()
 }
 
 func (r *recovery) disksAreReturning() bool { return r.now.Sub(r.lastReturn) < returnsWithin }
 
 // needsReturnedStores reports whether no commit can become safe unless the returned stores mirror it.
 func (r *recovery) needsReturnedStores() bool {
-	others := r.members.racks(func(st *store) bool { return st.takesWrites() && (r.returned[st] == nil || r.returned[st].done) })
+	others := r.members.racks(func(st *store) bool {
+		m := r.returned[st]
+		return st.takesWrites() && (m == nil || m.done && !m.failed)
+	})
 	return !r.disksAreReturning() && others < r.members.mirrorRacks() && r.members.racks((*store).takesWrites) >= r.members.mirrorRacks()
 }
 
@@ -157,6 +164,7 @@ func (r *recovery) takeBackRuns() {
 		}
 	}
 	if err := r.takeFrom(m, st.Node.Name()); err != nil {
+		m.failed = true
 		r.history.recordOnce("mirror unreadable", fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err))
 	}
 	if m.waits == nil && r.records == nil {

@@ -256,3 +256,23 @@ func TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack(t *testing.T) {
 	r.passTakingBack(20 * time.Second)
 	openbug.Expect(t, r.commits.Lossy && r.fills.run(lost) == nil, "L9: the lost part of a fill that the recovery knew stays lost when its disks return")
 }
+
+func TestALostRunIsTakenBackWithoutAStoreThatOnlyItsHistoryKnew(t *testing.T) {
+	r := newRig(t, 2)
+	r.finish()
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 1})
+	r.pass(time.Second)
+	parts := span(0, blockIDs)
+	parts[0].Fill = 2
+	r.park(parts, 0, 6)
+	r.cutRunTwo(1)
+	r.pass(time.Second)
+	r.disks = r.disks[:6]
+	putBack := r.mirrorsNow()
+	r.goOnFrom(rollBack)
+	putBack()
+	r.passTakingBack(5 * time.Second)
+	r.wantComplete(2, 1)
+}
