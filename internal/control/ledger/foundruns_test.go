@@ -274,5 +274,6 @@ func TestALostRunIsTakenBackWithoutAStoreThatOnlyItsHistoryKnew(t *testing.T) {
 	r.goOnFrom(rollBack)
 	putBack()
 	r.passTakingBack(5 * time.Second)
+	r.stand("store-6", model.Absent)
 	r.wantComplete(2, 1)
 }
