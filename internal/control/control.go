@@ -39,7 +39,7 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	s.hint, s.handovers.to = member.Leader, member.HandOver
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.serve(ctx, listener) })
+	group.Go(func() error { return s.serve(ctx, listener, member.Whereabouts) })
 	group.Go(func() error { return member.Run(ctx, s.lead) })
 	group.Go(func() error {
 		return web.Serve(ctx, env.Node, web.Config{Site: env.Site, Credentials: env.Credentials, Control: env.Control, Log: env.Log})
@@ -75,21 +75,19 @@ func listen(n site.Node, creds *credentials.Set) (net.Listener, error) {
 }
 
 // serve answers calls on a TLS listener until ctx ends.
-func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: s.pointingToLeader(rpc.RefusingLateTries(s.routes())), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+func (s *server) serve(ctx context.Context, listener net.Listener, whereabouts func() []site.Node) error {
+	server := &http.Server{Handler: s.pointingToMembers(whereabouts, rpc.RefusingLateTries(s.routes())), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute}
 	return link.ServeHTTP(ctx, server, listener, s.log)
 }
 
-// pointingToLeader adds the leader's address to a follower's replies, because the leader may have moved since the
-// caller read its site file.
-func (s *server) pointingToLeader(next http.Handler) http.Handler {
-	addrs := map[string]string{}
-	for _, n := range s.site.Of(site.Control) {
-		addrs[n.Name()] = n.TLSAddr()
-	}
+// pointingToMembers adds the members' addresses to every reply, because they may have moved since the caller read its site
+// file.
+func (s *server) pointingToMembers(whereabouts func() []site.Node, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.leader.Load() == nil {
-			w.Header().Set(rpc.LeaderAddressHeader, addrs[s.hint()])
+		for _, n := range whereabouts() {
+			if w.Header().Add(rpc.MembersHeader, n.Name()+"="+n.TLSAddr()); s.leader.Load() == nil && n.Name() == s.hint() {
+				w.Header().Set(rpc.LeaderAddressHeader, n.TLSAddr())
+			}
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -107,7 +107,7 @@ func newCluster(t *testing.T, adjust ...func(*site.Site)) *cluster {
 	for _, n := range c.site.Of(site.Control) {
 		s := &server{site: c.site, node: n, log: slog.New(slog.DiscardHandler), hint: func() string { return "control-0" }}
 		listener := countingListener{must(listen(n, must(credentials.Load(c.site.Credentials, credentials.Node)))), &c.connections}
-		running.Go(func() { _ = s.serve(t.Context(), listener) })
+		running.Go(func() { _ = s.serve(t.Context(), listener, func() []site.Node { return []site.Node{n} }) })
 		servers = append(servers, s)
 	}
 	c.servers = servers

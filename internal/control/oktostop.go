@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // stopQuestion asks whether the site can spare some nodes. Nodes that are drained count as stopped already, since
@@ -139,11 +140,27 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 	case h.chosen == 0:
 	case racksOf(h.left) < 2:
 		q.object(false, "the stores that are left could not take the beam on two racks")
+	case len(q.cutOffByStop(h.left)) > 0:
+		q.object(true, "%s could not reach the stores that are left in two racks; look at the network between them", view.SomeOf(q.cutOffByStop(h.left)))
 	case then.Fill >= min(mark, model.WritersWaitAt):
 		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
 	default:
 		q.checkLoad(model.StoresResource, "stores", h)
 	}
+}
+
+// cutOffByStop names the farm nodes that reach stores in two racks now, and would not with only those that are left.
+func (q *stopQuestion) cutOffByStop(left []ledger.Member) []string {
+	now := slices.DeleteFunc(slices.Clone(q.members), func(m ledger.Member) bool { return m.Node.Role != site.Store || !q.ready(m) })
+	return namesWhere(q.count(site.Farm).left, func(farm ledger.Member) bool {
+		gauges := q.answered[farm.Node.Name()].Metrics.Gauges
+		unreached := func(m ledger.Member) bool { return gauges[telemetry.Labelled(model.StoreUnreached, m.Node.Name())] > 0 }
+		spans := func(stores []ledger.Member) bool {
+			first := slices.IndexFunc(stores, func(m ledger.Member) bool { return !unreached(m) })
+			return first >= 0 && slices.ContainsFunc(stores, func(m ledger.Member) bool { return m.Node.Rack != stores[first].Node.Rack && !unreached(m) })
+		}
+		return !spans(left) && spans(now)
+	})
 }
 
 // checkLoad shares the dispatcher's present estimate of a load among the nodes that would be left. That estimate jumps

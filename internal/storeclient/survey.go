@@ -1,14 +1,17 @@
 package storeclient
 
 import (
+	"errors"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/storeclient/placement"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // askRoom asks a store how much room it has, unless the answer to an earlier request is still awaited. The caller holds
-// the Writer's lock. A failure is not reported, since the machine stops counting on a store whose last answer is old.
+// the Writer's lock. The machine is not told of a failure, since it stops counting on a store whose last answer is old.
 func (w *Writer) askRoom(index int) {
 	if w.asking[index] {
 		return
@@ -24,9 +27,33 @@ func (w *Writer) askRoom(index int) {
 			return err
 		})
 		w.report(func(now time.Duration) {
+			w.noteAnswer(index, name, !errors.Is(err, ErrUnanswered))
 			if delete(w.asking, index); err == nil {
 				w.machine.Surveyed(now, index, placement.Room{Fill: float64(reply.Fill), Bytes: reply.Room}, reply.Bytes)
 			}
 		})
+	})
+}
+
+func (w *Writer) noteAnswer(index int, name string, answered bool) {
+	if _, was := w.unanswered[index]; answered && !was {
+		return
+	}
+	w.client.config.Metrics.Gauge(telemetry.Labelled(model.StoreUnreached, name)).SetFlag(!answered)
+	if w.unanswered[index] = name; answered {
+		delete(w.unanswered, index)
+	}
+}
+
+// AskUnanswered asks the stores that did not answer once more, so that control's news of them stays fresh with no beam.
+func (w *Writer) AskUnanswered() {
+	w.report(func(time.Duration) {
+		for index, name := range w.unanswered {
+			if _, listed := w.stores[index]; listed {
+				w.askRoom(index)
+			} else {
+				w.noteAnswer(index, name, true)
+			}
+		}
 	})
 }

@@ -50,6 +50,7 @@ type Writer struct {
 	stores        map[int]site.Node
 	wroteTo       map[int]time.Duration // by store: when it last synced a parcel, if that was after the last call of WroteTo
 	asking        map[int]bool          // the stores whose room is being asked for
+	unanswered    map[int]string        // the names of the stores that did not answer when they were last asked
 	legs          map[placement.Leg]*leg
 	queued        map[uint64]queued
 	queuedBytes   map[bool]int // by whether the parcels park events
@@ -76,9 +77,9 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 		confirmUs: c.config.Metrics.Histogram("store_confirm_us"),
 		machine:   placement.New(sealAfter, seed),
 		wroteTo:   make(map[int]time.Duration),
-		asking:    make(map[int]bool),
-		legs:      make(map[placement.Leg]*leg),
-		queued:    make(map[uint64]queued), queuedBytes: make(map[bool]int),
+		asking:    make(map[int]bool), unanswered: make(map[int]string),
+		legs:   make(map[placement.Leg]*leg),
+		queued: make(map[uint64]queued), queuedBytes: make(map[bool]int),
 	}
 	w.space.L, w.machine.WallOffset = &w.mu, time.Duration(w.start.UnixNano())
 	w.ctx, w.cancel = context.WithCancel(context.Background())

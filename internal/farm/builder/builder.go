@@ -130,6 +130,7 @@ func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
 	beat.Unreached = b.fetcher.Unreached()
 	beat.WroteTo = b.writer.WroteTo()
+	b.writer.AskUnanswered()
 }
 
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.

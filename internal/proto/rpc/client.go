@@ -259,6 +259,7 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	}
 	defer func() { _ = response.Body.Close() }()
 	c.hearNotice(response.Header)
+	c.addresses.hearAll(c.members, response.Header)
 	reply, err = io.ReadAll(response.Body)
 	switch {
 	case err != nil:
@@ -278,7 +279,6 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 		}
 	}
 	hint = response.Header.Get(LeaderHeader)
-	c.addresses.hear(c.members, hint, response.Header.Get(LeaderAddressHeader))
 	if refusal.OutcomeUnknown {
 		did = unknown
 	}

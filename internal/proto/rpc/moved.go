@@ -1,14 +1,19 @@
 package rpc
 
 import (
+	"net/http"
+	"strings"
 	"sync"
 
 	"valmont.example/kestrel/internal/site"
 )
 
-// LeaderAddressHeader comes with LeaderHeader. It is that member's host and port
-// in the answering member's site file, which may be newer than the caller's, or older.
+// LeaderAddressHeader comes with LeaderHeader. It is that member's host and port, as far as the answering member knows.
 const LeaderAddressHeader = "Kestrel-Leader-Address"
+
+// MembersHeader is in every reply, once for each control member, as NAME=HOST:PORT. So a caller learns of a move while
+// the members that it knows still answer.
+const MembersHeader = "Kestrel-Members"
 
 // addresses lets a running node reach a control member that has moved since the node read its site file. A member with
 // two known addresses is tried at each in turn.
@@ -26,10 +31,19 @@ func (a *addresses) of(member site.Node) string {
 	return member.TLSAddr()
 }
 
-// hear takes note of where another member believes the leader to be.
-func (a *addresses) hear(members []site.Node, leader, addr string) {
+// hearAll takes note of the addresses in a reply.
+func (a *addresses) hearAll(members []site.Node, reply http.Header) {
+	a.hear(members, reply.Get(LeaderHeader), reply.Get(LeaderAddressHeader))
+	for _, entry := range reply.Values(MembersHeader) {
+		name, addr, _ := strings.Cut(entry, "=")
+		a.hear(members, name, addr)
+	}
+}
+
+// hear takes note of where one member believes another to be.
+func (a *addresses) hear(members []site.Node, name, addr string) {
 	for _, member := range members {
-		if member.Name() != leader || addr == "" || addr == member.TLSAddr() {
+		if member.Name() != name || addr == "" || addr == member.TLSAddr() {
 			continue
 		}
 		if inUse := a.of(member); inUse != addr {
@@ -37,7 +51,7 @@ func (a *addresses) hear(members []site.Node, leader, addr string) {
 			if a.byName == nil {
 				a.byName = map[string][2]string{}
 			}
-			a.byName[leader] = [2]string{inUse, addr}
+			a.byName[name] = [2]string{inUse, addr}
 			a.mu.Unlock()
 		}
 	}

@@ -1,0 +1,33 @@
+package control
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+)
+
+func TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack(t *testing.T) {
+	for _, c := range []struct {
+		unreached []string
+		ok        bool
+	}{
+		{[]string{"store-1"}, true},
+		{[]string{"store-1", "store-4"}, false},
+		{[]string{"store-0", "store-3"}, true},
+		{[]string{"store-1", "store-4", "store-2", "store-5"}, true}, // the stop makes nothing worse
+	} {
+		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{"store-0": true, "store-3": true}}
+		for _, m := range q.members {
+			q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
+		}
+		gauges := map[string]float64{}
+		for _, name := range c.unreached {
+			gauges[model.StoreUnreached+"/"+name] = 1
+		}
+		q.answered["farm-2"].Metrics.Gauges = gauges
+		if q.checkStores(model.Buffer{}); (len(q.obstacles) == 0) != c.ok {
+			t.Errorf("without %v, the obstacles are %v", c.unreached, q.obstacles)
+		}
+	}
+}

@@ -1,0 +1,4 @@
+package model
+
+// StoreUnreached is a family of gauges, by store. Each is 1 while that store does not answer a farm node's builder.
+const StoreUnreached = "store_unreached"
