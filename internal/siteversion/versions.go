@@ -26,7 +26,7 @@ var Steps = []Step{
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
-			"proto/rpc":           "A client asks for the status to learn whether a member that has refused it leads.",
+			"proto/rpc":           "A client asks for the status to learn whether a member that has refused it leads. Replies give the addresses of the members.",
 			"format/board":        "A welcome gives the present beam time.",
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
