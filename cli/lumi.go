@@ -26,7 +26,7 @@ func newLumiCommand(o *options) *cobra.Command {
 		Short: "Give live time and effective prescales by block, or the list of good blocks",
 		Long: `Give each block's live time and each line's effective prescale in it.
 
---good prints instead the blocks with collisions and no dead time, incomplete event or masked board,
+--good prints instead the blocks with collisions and no dead time, outage, incomplete event or masked board,
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
 leaves out the blocks in which that line was off at any time, or failed on an event.
 For CMS's tools add --cms.
@@ -71,7 +71,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for, or that must be on in a good block")
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
-	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, fallback")
+	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")

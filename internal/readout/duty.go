@@ -216,3 +216,8 @@ func (d *duty) resume(fill ids.Fill) (done bool) {
 	}
 	return done
 }
+
+// noteOutage implements NoteOutage in feed.Config.
+func (d *duty) noteOutage(fill ids.Fill, block uint64, lostIDs bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { f.NoteOutage(fill, block, lostIDs) })
+}

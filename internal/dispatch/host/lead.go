@@ -78,6 +78,7 @@ type follower struct {
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
 	dropped         wire.Missed   // likewise
+	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
 	dating                        // by its clock; zero until it has said
@@ -193,6 +194,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
+	f.outages = s.Outages
 	return s.StopBlock
 }
 

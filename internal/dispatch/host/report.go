@@ -83,9 +83,13 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		closed = min(closed, uint64(v.BeamNs/int64(v.Block))) // a short block may yet grow
 	}
 	for block := t.report.next; block < closed && len(report.Blocks) < nodeapi.MaxBlockCuts; block++ {
+		outage, known := l.hadOutage(t, block)
+		if !known {
+			break
+		}
 		menu, _ := t.stamps.menus.at(block)
 		report.Blocks = append(report.Blocks, model.BlockCut{
-			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu,
+			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu, Outage: outage,
 		})
 	}
 	report.Ended = settled && t.report.next+uint64(len(report.Blocks)) >= report.Total
@@ -95,6 +99,24 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		}
 	}
 	return report
+}
+
+// hadOutage reports whether the feeders were away in a block, on all the readouts that have marked its end, and lost IDs
+// do not show it. If so, that is not known for sure while another readout is waited for.
+func (l *lead) hadOutage(t *tracker, block uint64) (had, known bool) {
+	endNs, awaited := min(int64(block+1)*int64(t.vote.Block), t.vote.BeamNs), false
+	for i := range t.readouts {
+		switch f := &t.readouts[i]; {
+		case !f.Counts():
+		case f.outages.Away.Has(block):
+			had = had || f.outages.Uncounted.Has(block)
+		case f.BeamNs >= endNs:
+			return false, true
+		default:
+			awaited = awaited || !f.Ended && !l.skipped(i)
+		}
+	}
+	return had, !had || !awaited
 }
 
 // hearsMarks reports whether any readout that has taken up the fill has answered lately.

@@ -112,6 +112,11 @@ func (r *readoutNode) Resumable(fill ids.Fill) bool { return r.duty.Resumable(fi
 // Resume is part of merge.Readout.
 func (r *readoutNode) Resume(fill ids.Fill) bool { return r.duty.Resume(fill) }
 
+// NoteOutage is part of merge.Readout.
+func (r *readoutNode) NoteOutage(fill ids.Fill, block uint64, lostIDs bool) {
+	r.duty.NoteOutage(fill, block, lostIDs)
+}
+
 // Announce is part of merge.Readout. The simulated feeders look for news at each of their steps.
 func (r *readoutNode) Announce() {}
 

@@ -32,6 +32,8 @@ type Summary struct {
 	StageTwoPayloads map[string]string `json:"stage2_payloads,omitempty"`
 	// FellBack names the conditions for which stage two waited in vain, in any of the block's shares.
 	FellBack []string `json:"fell_back,omitempty"`
+	// Outage means that all feeders were away for a part of the block.
+	Outage bool `json:"outage,omitempty"`
 	// Revision counts the times that the block has changed after it had closed. See model.Block.
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
@@ -86,7 +88,7 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 	c := &share.Counts
 	s := Summary{
 		Run: b.Run, Block: b.Block, First: b.First, Last: "-1", State: b.State, Menu: share.Menu, Level: share.Level, Early: share.Early, Masked: share.Masked,
-		FetchedLast: share.FetchedLast, Revision: b.Revision,
+		FetchedLast: share.FetchedLast, Revision: b.Revision, Outage: b.Outage,
 		StageOnePayloads: hashesOf(m.Payloads[0]), StageTwoPayloads: hashesOf(m.Payloads[1]), FellBack: fellBack(m.Payloads),
 		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
 		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,

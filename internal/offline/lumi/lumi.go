@@ -32,6 +32,9 @@ const (
 	// Empty means that the block has no collision, so nothing shows that the detector was live. A gap in the beam gives
 	// such a block, but so can an outage of all feeders, or event counters that stand still.
 	Empty Flaw = "empty"
+	// Outage means that all feeders were away for a part of the block. Collisions of that time may have got no ID, so
+	// its live time can be too high.
+	Outage Flaw = "outage"
 	// Fallback means that stage two judged the block without the payload that its menu waits for.
 	Fallback Flaw = "fallback"
 )
@@ -40,8 +43,8 @@ const (
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty, Fallback}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed, empty and fallback", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty, Outage, Fallback}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed, empty, outage and fallback", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -110,7 +113,7 @@ func Of(s archive.Summary) Block {
 	}
 	for flaw, has := range map[Flaw]bool{
 		Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
-		Fallback: len(s.FellBack) > 0,
+		Fallback: len(s.FellBack) > 0, Outage: s.Outage,
 	} {
 		if has {
 			b.Flaws = append(b.Flaws, flaw)

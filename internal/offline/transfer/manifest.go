@@ -61,7 +61,7 @@ type Entry struct {
 	Rows *uint64 `json:"rows,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
-	// results, which their files do not show.
+	// results or had an outage, which their files do not show.
 	Record *model.Block `json:"record,omitempty"`
 	// Adopted means that the file was found in the folder, and that nothing shows which site wrote it.
 	Adopted bool `json:"adopted,omitempty"`
@@ -185,7 +185,7 @@ func (t *transfer) manifest() Manifest {
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
 	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[block]
-		if t.Tables || !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 {
+		if t.Tables || !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 && !e.Record.Outage {
 			e.Record = nil
 		}
 		m.Blocks = append(m.Blocks, e)

@@ -187,6 +187,8 @@ type BlockCut struct {
 	End   uint64 `json:"end"` // the next block's First; equal to First if the block is empty
 	Menu  string `json:"menu"`
 	Level int    `json:"prescale_level"`
+	// Outage means that the feeders of all readouts were away for a part of the block, so it may lack collisions that got no ID.
+	Outage bool `json:"outage,omitempty"`
 }
 
 // Range is the block's IDs.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -138,6 +139,14 @@ type FillStatus struct {
 	Missed []Missed
 	// Dropped, unless it is zero, says how far the feed has dropped masked feeders' packets while it lacked a change of mask.
 	Dropped Missed
+	Outages Outages
+}
+
+// Outages is the blocks in which all of one readout's feeders were away for a while.
+type Outages struct {
+	Away ids.Set `json:"away,omitempty"`
+	// Uncounted is those in which no ID was lost meanwhile. Either the beam had a gap, or the event counter stood still.
+	Uncounted ids.Set `json:"uncounted,omitempty"`
 }
 
 // Missed says how far a dispatcher was told of a fill while it lacked a change of mask or menu.
@@ -233,6 +242,11 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
+		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 }) {
+			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
+				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
+			}
+		}
 		return b
 	})
 }
@@ -248,6 +262,9 @@ func DecodeStatus(body []byte) (s Status, err error) {
 		fill := &s.Fills[len(s.Fills)-1]
 		fill.Missed, fill.Dropped = f.missed(), Missed{Change: f.count(), Until: f.Number()}
 		f.progress(&fill.FillProgress)
+	}
+	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		s.Fills[i].Outages = Outages{f.set(), f.set()}
 	}
 	return s, errors.Join(f.err(), err)
 }

@@ -47,6 +47,7 @@ type Config struct {
 	// BeamTime returns what a welcome says of a fill's present beam time. It may be nil.
 	BeamTime func(fill ids.Fill) time.Duration
 	// These are as in merge.Readout. They may be nil.
+	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
 	Resumable, Resume func(fill ids.Fill) bool
 	MayEndUnfed       func(fill ids.Fill) bool
 	MayDrop           func(fill ids.Fill, knownMasks int, below uint64) bool
@@ -196,6 +197,12 @@ func (s surroundings) Resumable(fill ids.Fill) bool {
 }
 
 func (s surroundings) Resume(fill ids.Fill) bool { return s.server.Resume(fill) }
+
+func (s surroundings) NoteOutage(fill ids.Fill, block uint64, lostIDs bool) {
+	if s.server.NoteOutage != nil {
+		s.server.NoteOutage(fill, block, lostIDs)
+	}
+}
 
 func (s surroundings) Announce() {
 	s.server.mu.Lock()

@@ -203,7 +203,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 
 func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call) wire.FillStatus {
 	fill, synced := f.state.fill(about.Number), f.synced.fill(about.Number)
-	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock}
+	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock, Outages: fill.Outages}
 	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
 		s.Released = nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // writeHangsAfter is how long a write of the state may take before the disk counts as hung.
@@ -29,8 +30,9 @@ type Fill struct {
 	// Unfed means that the fill was ended because no feeder had come back after a restart, and that none has ended it since.
 	Unfed bool `json:"unfed,omitempty"`
 	// Refed means that a feeder has since brought events past the fill's end.
-	Refed  bool   `json:"refed,omitempty"`
-	Dating Dating `json:"dating,omitzero"`
+	Refed   bool         `json:"refed,omitempty"`
+	Dating  Dating       `json:"dating,omitzero"`
+	Outages wire.Outages `json:"outages,omitzero"`
 }
 
 func (s *State) fill(number ids.Fill) *Fill {
@@ -83,6 +85,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
 			fill.StopBlock, fill.Abandoned, fill.End, fill.Unfed, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Unfed, old.Dating
+			fill.Outages = old.Outages
 		}
 		fills = append(fills, fill)
 	}

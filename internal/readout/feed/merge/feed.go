@@ -40,6 +40,8 @@ type Readout interface {
 	// opens the fill's buffer again, unless that is no longer so.
 	Resumable(fill ids.Fill) bool
 	Resume(fill ids.Fill) bool
+	// NoteOutage is told of a block in which all feeders were away for a while, before the buffer takes that time's mark.
+	NoteOutage(fill ids.Fill, block uint64, lostIDs bool)
 	// Announce is called when feeders should hear at once that a fill has opened or ended.
 	Announce()
 }

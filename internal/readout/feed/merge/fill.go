@@ -80,6 +80,7 @@ func (f *Fill) advance(ending bool) {
 	f.merger.advance(f.now, pressed, func(s step) bool {
 		f.moved = f.now
 		f.giveUp(s)
+		f.noteOutage(s)
 		// The marks have been checked, so the buffer refuses one only once it has ended.
 		_ = f.Buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
 		return f.heedStop()

@@ -53,6 +53,7 @@ type lane struct {
 	from uint64
 	// joinedAfterEnd means that its newest connection was welcomed to a fill that had ended.
 	joinedAfterEnd bool
+	unwatched      unwatched
 	// late means that the merger has stopped waiting for this lane. It last did so at lateSince, when it had waited for so long.
 	late              bool
 	lateSince, waited time.Duration
@@ -89,7 +90,7 @@ func splitsOtherwise(a, b board.Hello) bool {
 
 // add takes those of a packet's events that the lane lacks, and takes over its pin.
 func (l *lane) add(packet *eventindex.Batch) {
-	l.dealtTo = max(l.dealtTo, packet.End)
+	l.dealtTo, l.unwatched.untilNs = max(l.dealtTo, packet.End), min(l.unwatched.untilNs, packet.FirstNs)
 	if l.dropStrays(packet.Range); packet.First >= l.nextID {
 		l.insert(len(l.packets), packet)
 		return

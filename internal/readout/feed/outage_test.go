@@ -1,0 +1,36 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
+	const backNs = int64(3 * time.Second)
+	for name, c := range map[string]struct {
+		then   func(p *piped, old *feeder)
+		outage bool
+	}{
+		"a new feeder has no event of that time": {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 2)) }, true},
+		"a feeder was only cut off":              {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), p.packet(2, 4, 4, 5), mark2(3, backNs, 4)) }, false},
+		"the beam has a gap":                     {func(_ *piped, old *feeder) { old.send(mark2(3, backNs, 2)) }, false},
+		"the events of that time have results": {func(p *piped, _ *feeder) {
+			p.Release(ids.Of(ids.Range{End: 9}))
+			p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 9))
+		}, false},
+	} {
+		withPiped(t, func(p *piped) {
+			noted := make(chan uint64, 10)
+			p.server.NoteOutage = func(_ ids.Fill, block uint64, _ bool) { noted <- block }
+			old := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))
+			p.runFor(time.Duration(backNs))
+			c.then(p, old)
+			p.runFor(time.Second)
+			if head, _ := p.Head(); head.BeamNs != backNs || len(noted) > 0 != c.outage {
+				t.Errorf("if %s, the head is %+v, with %d outages", name, head, len(noted))
+			}
+		})
+	}
+}
