@@ -118,3 +118,16 @@ func TestACopyNamesWhatItLacks(t *testing.T) {
 	r.editManifest(func(m *transfer.Manifest) { m.Blocks, m.Complete = nil, true })
 	refused(r.to, 1, "lists 0 blocks of 4")
 }
+
+func TestAnUnfinishedCopyTellsOfAnOutage(t *testing.T) {
+	r := newRig(t)
+	b := r.Block(2)
+	b.Outage = true
+	r.Set(b)
+	r.want(true, 3, 0, 3)
+	r.spoil(1)
+	r.wantRefused("block 1")
+	if c := r.open(1); c.Complete || !r.readAll(c.Reader)[2].Summary.Outage {
+		t.Error("the block would be listed as good")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -75,4 +76,16 @@ func TestAForcedStopLetsASoundFeederReachTheStop(t *testing.T) {
 			p.wantEnded(true)
 		})
 	}
+}
+
+// The spare's process is older than the fill, but the fill's feeder is at the machine that had the place before.
+func TestASpareThatStoodByWaitsForItsFeederAtAStop(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
+		p.server.MayEndUnfed = func(ids.Fill) bool { return false } // the other readouts have reached the stop
+		time.Sleep(time.Second)
+		p.stopAt(1)
+		p.runFor(2 * merge.SilentPatience)
+		p.wantEnded(false)
+	})
 }

@@ -56,7 +56,6 @@ type Config struct {
 // Feed is one readout process's state, for all the fills that it takes. It is safe for concurrent use.
 type Feed struct {
 	config   Config
-	began    time.Time
 	frozen   atomic.Bool
 	refusals refusals
 
@@ -68,7 +67,7 @@ type Feed struct {
 
 // New returns a Feed with no fill.
 func New(c Config) *Feed {
-	return &Feed{config: c, began: c.Readout.Now(), unmarked: c.Metrics.Gauge("unmarked_s"), unfed: c.Metrics.Gauge("unfed_boards")}
+	return &Feed{config: c, unmarked: c.Metrics.Gauge("unmarked_s"), unfed: c.Metrics.Gauge("unfed_boards")}
 }
 
 // Fills lists the fills that feeders write to, oldest first. The caller must not change the list.

@@ -39,7 +39,7 @@ func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
 	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
 	return &Fill{
 		Order: order, Buffer: buf, feed: feed, moved: untilStart,
-		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.began.After(order.Start), head: head},
+		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.config.Readout.Now().After(order.Start), head: head},
 	}
 }
 

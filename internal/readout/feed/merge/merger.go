@@ -36,7 +36,7 @@ type merger struct {
 	// patience is how long one lane's mark waits for the other lanes' marks, even if waiting loses events. While
 	// waiting loses nothing it goes on, but only up to SilentPatience, so that blocks end even at a low rate.
 	patience time.Duration
-	// restarted means that the run began before this process.
+	// restarted means that the run began before this process took it up, so its feeders may have fed another.
 	restarted bool
 	// cutOff means that no dispatcher has lately called, so an unmask would go unheard.
 	cutOff bool
