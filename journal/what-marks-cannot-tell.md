@@ -19,7 +19,7 @@ A block was empty and good after any of these faults:
 
 The chosen rule needs no new format, and it holds for blocks that earlier versions stored. It changes no yield for each collision, since an empty block adds nothing to either side of that ratio.
 
-It has a cost. A real gap in the beam is no longer good, and at a trickle some blocks are empty by chance. Someone who measures a rate by time must give `--allow empty`, and so vouches that the detector was live. The block in which a silence begins can still be good, although part of its time was not live. Its `live_events` is right.
+It has a cost. A real gap in the beam is no longer good, and at a trickle some blocks are empty by chance. Someone who measures a rate by time must give `--allow empty`, and so vouches that the detector was live. The block in which a silence begins can still be good, although part of its time was not live. Its `live_events` is right. [That was later fixed](bugs/a-good-block-hid-an-outage.md) for feeders that were disconnected.
 
 **Why the vote cannot find counters that stand still together.** Take three readouts, of which two mark the same ID for ever while the third has events with rising IDs. Either two boards have lost their triggers, or the beam is gone and one board triggers on noise. The marks and fragments are the same. A rule that believes the third readout would let one noisy board put the whole detector out of step when the beam returns. So the majority still wins. The alarm `marks_outvoted` now names the readouts that stand still, and gives both explanations.
 

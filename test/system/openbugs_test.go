@@ -22,7 +22,6 @@ var openBugScripts = map[string]string{
 	"T9":  "overload2/starved_readout.py",
 	"H8":  "../boards/many_menus.py",
 	"T10": "leads/k84_large_event_is_dead_time.py",
-	"U2":  "live/k10_good_block_hides_an_outage.py",
 }
 
 // These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.
