@@ -57,6 +57,7 @@ type Sender struct {
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
+	s.scratch.Reads = &r.spillReads
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
 	conn.ProbeAmong(r.builders)
@@ -101,7 +102,7 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 		switch err := s.read(ctx, h, g); {
 		case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):
 			refusal = h.Refusal(span)
-		case errors.Is(err, buffer.ErrClosed):
+		case errors.Is(err, buffer.ErrClosed), errors.Is(err, buffer.ErrDiskHangs):
 			refusal.Answer = wire.NotYet
 		default:
 			return err

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/rawio"
@@ -25,10 +26,11 @@ const callTimeout = 2 * time.Second
 
 type readout struct {
 	node.Env
-	intake  *intake
-	duty    *duty
-	packing *packing
-	chores  chores
+	intake     *intake
+	duty       *duty
+	packing    *packing
+	chores     chores
+	spillReads buffer.DiskReads
 
 	builders int // in the site file
 }
@@ -37,6 +39,7 @@ type readout struct {
 func Run(ctx context.Context, env node.Env) error {
 	r := &readout{Env: env, intake: newIntake(env), packing: newPacking(), builders: len(env.Site.Of(site.Farm))}
 	defer r.intake.close()
+	r.spillReads.Patience = env.Site.ReadoutBuffer / 8
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop

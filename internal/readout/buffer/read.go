@@ -27,6 +27,9 @@ var (
 
 // Scratch is the working memory of one Read at a time. The zero value is ready.
 type Scratch struct {
+	// Reads, if set, limits the wait for the spill.
+	Reads *DiskReads
+
 	index   []uint32
 	data    [][]byte
 	batches []eventindex.Batch
@@ -169,7 +172,10 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 		parts := b.Parts
 		if b.Spilled() {
 			var err error
-			if parts, err = buf.readSpilled(b, want, room); err != nil {
+			if parts, err = buf.readSpilled(s.Reads, *b, want, room); err != nil {
+				if errors.Is(err, errLeftReading) {
+					s.disk = nil // that read may yet write into it
+				}
 				return err
 			}
 			room = room[spillReadBytes(b):]
@@ -180,8 +186,12 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 }
 
 // readSpilled returns the records of b, or no part if the disk no longer has them intact.
-func (buf *Buffer) readSpilled(b *eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
-	part, err := readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, b, buffer)
+func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
+	var part eventindex.Part
+	var err error
+	if hung := reads.do(func() { part, err = readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, &b, buffer) }); hung != nil {
+		return nil, hung
+	}
 	if errors.Is(err, errDamaged) {
 		// The file is also gone when its events have just been released.
 		buf.mu.Lock()
