@@ -34,6 +34,8 @@ type intake struct {
 	boards  *feed.Server
 	program *boardProgram
 	swept   ids.Fill // the files of the runs up to this one have been deleted
+	// mayHaveFiles reports whether an earlier process may have left files of a fill.
+	mayHaveFiles func(ids.Fill) bool
 	// cleaning deletes finished runs' files, so that the next run never waits for a disk that hangs.
 	cleaning  sync.WaitGroup
 	discarded follower.WrongHead // the last for which a run was taken afresh
@@ -64,6 +66,10 @@ func newIntake(env node.Env) *intake {
 	})}
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &model.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
+	found, err := os.ReadDir(env.Dir)
+	in.mayHaveFiles = func(fill ids.Fill) bool {
+		return err != nil || slices.ContainsFunc(found, func(e os.DirEntry) bool { return e.Name() == fmt.Sprintf(fillFolder, fill) })
+	}
 	return in
 }
 
@@ -177,7 +183,7 @@ func (in *intake) open(t *taking) (err error) {
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.fillDir(t.Number))}, Fill: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
-		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, Clock: pace.Unhurried,
+		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, Clock: pace.Unhurried, New: !in.mayHaveFiles(t.Number),
 	})
 	return err
 }

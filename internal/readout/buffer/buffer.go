@@ -42,6 +42,8 @@ type Config struct {
 	// Block is the beam time in a block. Depth is how long memory is meant to last.
 	Block, Depth time.Duration
 	SpillBytes   int64
+	// New means that the disk is known to have nothing of the fill, so that Open need not wait for it.
+	New bool
 	// Spare, if set, measures how many more bytes the disk has for this spill.
 	Spare func() int64
 	// OnLack, if set, is told of the events that a Read is about to give as Lost or Overflow.
@@ -105,10 +107,12 @@ func Open(c Config) (*Buffer, error) {
 	return buf, nil
 }
 
-func (buf *Buffer) recover() error {
-	state, err := readJournal(buf.config.Disk, buf.dir, buf.config.Fill)
-	if err != nil {
-		return err
+func (buf *Buffer) recover() (err error) {
+	var state checkpoint
+	if !buf.config.New {
+		if state, err = readJournal(buf.config.Disk, buf.dir, buf.config.Fill); err != nil {
+			return err
+		}
 	}
 	state.marks.Block = buf.config.Block
 	residence := buf.config.Metrics.Histogram("residence_us")
@@ -118,6 +122,9 @@ func (buf *Buffer) recover() error {
 	})
 	buf.witness.released = state.released.Clone()
 	buf.index.Depth = buf.config.Depth
+	if buf.config.New {
+		return nil
+	}
 	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Fill, &buf.files)
 	for _, b := range spilled {
 		buf.index.Add(b)
