@@ -28,6 +28,9 @@ var Steps = []Step{
 			// Each package that has changed has one entry.
 			"proto/rpc":           "A client asks for the status to learn whether a member that has refused it leads. Replies give the addresses of the members.",
 			"format/board":        "A welcome gives the present beam time.",
+			"offline/archive":     "A block's summary says whether it had an outage.",
+			"proto/wire":          "A readout's status may end with the blocks in which its feeders were away.",
+			"readout/follower":    "A readout saves the blocks in which its feeders were away.",
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks.",
@@ -42,6 +45,7 @@ var Steps = []Step{
 				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +
+				"A block says whether it had an outage. " +
 				"A menu says whether it is in force only as the default. " +
 				"A run's record at a destination lists the blocks whose files are lost.",
 		},
