@@ -188,6 +188,9 @@ func (od *orders) late() (late []model.LateFill, lost []ids.Fill) {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}
 		l.Released, l.AtBoundary, l.Outvoted = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary, f.Outvoted
+		if l.EndNs = f.EndNs; l.EndNs == 0 && f.front.NextID == l.Released {
+			l.EndNs = f.front.BeamNs
+		}
 		late = append(late, l)
 	}
 	return late, lost

@@ -60,19 +60,28 @@ func TestMaskedReadoutsHaveNoSayInAFillsIDsOrItsEnd(t *testing.T) {
 
 func TestAMaskedReadoutsLastIDsAreDecidedUnlessItsCounterHasJumped(t *testing.T) {
 	const end = firstID + 1500
-	for _, jumped := range []bool{false, true} {
+	for name, c := range map[string]struct {
+		hole   ids.Range
+		jumped bool
+	}{
+		"no hole":                    {},
+		"events lost before the end": {hole: ids.Range{First: end - 100, End: end - 50}},
+		"events lost across the end": {hole: ids.Range{First: end - 400, End: end + 10}},
+		"a jump":                     {ids.Range{First: end - 100, End: end + 500}, true},
+	} {
 		r := newRig(t, 2)
 		r.maskReadouts(1)
 		r.startRun()
-		r.run(1500 * ms)
-		r.machines[0].fills[1].Ended = true
+		r.run(1400 * ms)
 		want := ids.Range{First: firstID, End: firstID + 2000}
-		if jumped {
-			r.machines[1].fills[1].Holes, want.End = ids.Of(ids.Range{First: end - 100, End: end - 50}), end
+		if r.machines[1].fills[1].Holes = ids.Of(c.hole); c.jumped {
+			r.machines[1].skew, want.End = c.hole.Len(), end
 		}
+		r.run(100 * ms)
+		r.machines[0].fills[1].Ended = true
 		r.run(2 * time.Second)
 		if r.wantNothingLeft(); len(r.ledger.Orders().Open) > 0 || !slices.Equal(r.ids(1, all), ids.Of(want)) || r.ledger.Runs()[0].IDs.End != end {
-			t.Errorf("jumped %v: %v were built, the run has %v, and %v are open", jumped, r.ids(1, all), r.ledger.Runs()[0].IDs, r.ledger.Orders().Open)
+			t.Errorf("%s: %v were built, the run has %v, and %v are open", name, r.ids(1, all), r.ledger.Runs()[0].IDs, r.ledger.Orders().Open)
 		}
 	}
 }

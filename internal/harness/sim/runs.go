@@ -78,25 +78,10 @@ func (c *checker) stranded() string {
 	}
 	for _, m := range c.w.readouts {
 		for _, fill := range fills {
-			if end := m.entered[fill.Fill]; end > fill.IDs.End && !c.hadNoSayInEnd(m, fill) {
+			if end := m.entered[fill.Fill]; end > fill.IDs.End {
 				return fmt.Sprintf("event %d has no decision: it entered %s, and fill %d has only %v", end-1, m.node.Name(), fill.Number, fill.IDs)
 			}
 		}
 	}
 	return ""
-}
-
-// hadNoSayInEnd reports whether a fill was cut off inside a block, at an ID for which all of a readout's boards were masked.
-// No boundary can then show that the readout's counter is right, so the IDs that it alone has are no events.
-func (c *checker) hadNoSayInEnd(m *machine, fill model.RunInfo) bool {
-	insideABlock := fill.IDs.End < c.schedule.IDAt(int64(fill.Blocks)*int64(fill.Block))
-	for _, change := range slices.Backward(fill.Masks) {
-		if !model.AllMasked(m.node, change.Boards) {
-			break
-		}
-		if change.Begins() <= fill.IDs.End {
-			return insideABlock
-		}
-	}
-	return false
 }

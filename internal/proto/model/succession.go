@@ -46,6 +46,8 @@ type LateFill struct {
 	// Blocks is the number of blocks with which the fill ended. They hold the IDs below End.
 	Blocks uint64 `json:"blocks"`
 	End    uint64 `json:"end"`
+	// EndNs is the beam time of the mark at Released, or 0 if control does not know it.
+	EndNs int64 `json:"end_ns,omitempty"`
 	// AtBoundary means that the last of those blocks has its full length.
 	AtBoundary bool `json:"at_boundary,omitempty"`
 	// Outvoted is the readouts whose own ends were outvoted. Their IDs from End on belong to no collision.

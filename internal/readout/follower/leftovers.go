@@ -2,9 +2,11 @@ package follower
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // Leftovers lists the fills that have ended in the ledger, and that this readout still holds. The readout names them in
@@ -65,11 +67,11 @@ func (f *Follower) owes(fill *Fill) bool {
 func (f *Follower) maskedAstray(late *model.LateFill) bool {
 	own, _ := f.Buffers.Progress(late.Number, late.Blocks, 1)
 	first, reached := own.Boundary(late.Blocks)
-	inStep := reached && first == late.End
-	if !late.AtBoundary && late.Blocks > 0 { // no mark can be compared, so its fragments must run through the end with no hole
+	inStep := reached && (first == late.End || f.guessed(late, &own, first))
+	if !late.AtBoundary && late.Blocks > 0 { // no mark can be compared, and only a hole can hide a jump
 		own, _ = f.Buffers.Progress(late.Number, late.Blocks-1, 1)
 		first, reached = own.Boundary(late.Blocks - 1)
-		inStep = inStep || reached && !own.Holes.Overlaps(ids.Range{First: first, End: own.Filled})
+		inStep = inStep || reached && (!own.Holes.Overlaps(ids.Range{First: first, End: own.Filled}) || f.keptCount(late))
 	}
 	for _, change := range slices.Backward(late.Masks) {
 		if inStep || !model.AllMasked(f.Self, change.Boards) {
@@ -93,7 +95,27 @@ func (f *Follower) ranAhead(late *model.LateFill) bool {
 	}
 	own, _ := f.Buffers.Progress(late.Number, last, 1)
 	first, reached := own.Boundary(last)
-	return first > late.End || !reached && own.NextID > late.End
+	return first > late.End && !f.guessed(late, &own, first) || !reached && own.NextID > late.End
+}
+
+// guessed reports whether a boundary's mark differs from the fill's end only because the feeder was away at that end.
+func (f *Follower) guessed(late *model.LateFill, own *wire.FillProgress, mark uint64) bool {
+	return own.Holes.Covers(ids.Range{First: min(mark, late.End), End: max(mark, late.End)}) && f.keptCount(late)
+}
+
+// keptCount reports whether the beam can have made all the readout's IDs past a fill's end, in the time for which the
+// readout went on. Lost events leave a hole as a jump does, but only a jump puts the counter ahead.
+func (f *Follower) keptCount(late *model.LateFill) bool {
+	const timesRate, byChance, shortestSpan = 2, 16, 100 * time.Millisecond
+	var own wire.FillProgress
+	var perNs float64 // the fill's mean, or that of its last block
+	for _, block := range []uint64{0, max(late.Blocks, 1) - 1} {
+		own, _ = f.Buffers.Progress(late.Number, block, 1)
+		if first, marked := own.Boundary(block); marked && first < late.Released {
+			perNs = max(perNs, float64(late.Released-first)/float64(max(time.Duration(late.EndNs)-time.Duration(block)*late.Block, shortestSpan)))
+		}
+	}
+	return late.EndNs > 0 && own.BeamNs > late.EndNs && own.Filled <= late.Released+uint64(timesRate*perNs*float64(own.BeamNs-late.EndNs))+byChance
 }
 
 // makeRoom gives up the events of a leftover fill that the spill has not taken, once a newer fill is open. The leftover

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // unreleased is a buffer with a hundred events that have no result.
@@ -59,6 +61,34 @@ func TestAReadoutWhoseEndWasOutvotedLeavesNothingToBuild(t *testing.T) {
 		f.Obey(model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, Outvoted: []int{outvoted}}}})
 		if state, _ := f.State(); len(state.Fills) != outvoted {
 			t.Errorf("readout %d was outvoted, and readout 0 holds %+v", outvoted, state.Fills)
+		}
+	}
+}
+
+// awayAtTheEnd is a buffer whose feeder was away from ID 90 on, so that it could only guess its second boundary.
+type awayAtTheEnd struct {
+	unreleased
+	resumes uint64
+}
+
+func (b awayAtTheEnd) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
+	return wire.FillProgress{
+		NextID: b.resumes + 80, Filled: b.resumes + 80, BeamNs: 2e9, Ended: true,
+		Boundaries: []uint64{0, b.resumes, b.resumes + 80}, Holes: ids.Of(ids.Range{First: 90, End: b.resumes}),
+	}, true
+}
+
+func TestAGuessedLastBoundaryIsNotTakenForAJump(t *testing.T) {
+	for resumes, held := range map[uint64]int{120: 1, 1000: 0} {
+		for _, masked := range []parcel.Set{"", parcel.SetOf(0)} {
+			fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
+			open := model.OpenFill{Fill: fill, Schedule: model.Schedule{Masks: []model.MaskChange{{Boards: masked}}}}
+			f := New(fill.Start, Config{Self: site.Node{Boards: 1}, Buffer: 2 * time.Second, Buffers: awayAtTheEnd{resumes: resumes}}, State{})
+			f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{open}})
+			f.Obey(model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{{OpenFill: open, Blocks: 1, End: 100, EndNs: 1e9, Released: 100, AtBoundary: true}}})
+			if state, _ := f.State(); len(state.Fills) != held {
+				t.Errorf("with %v masked and a feeder that is back at ID %d, the readout holds %+v", masked, resumes, state.Fills)
+			}
 		}
 	}
 }
