@@ -72,3 +72,48 @@ func TestALateUnmaskBeginsAfterAllThatARestartedReadoutMayHaveDropped(t *testing
 		}
 	}
 }
+
+// recalling is a readout's buffer whose earlier process had saved its boundaries.
+type recalling struct {
+	*machine
+	boundaries []uint64
+}
+
+func (b recalling) RecalledBoundaries(ids.Fill) []uint64 { return b.boundaries }
+
+// As above, but the dispatcher dies too, and the other readouts forget what they have told it.
+func TestASuccessorBeginsALateUnmaskAfterAllThatAReadoutMayHaveDropped(t *testing.T) {
+	for _, down := range []time.Duration{10 * ms, 1500 * ms} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		r.run(500 * ms)
+		r.mask(true, 5)
+		r.run(2 * time.Second)
+		for _, m := range r.machines {
+			m.deaf = true
+		}
+		due := r.mask(false, 5).FromID
+		r.builder.unlinked = []int{0} // so the events wait
+		r.run(1500 * ms)
+		dropper := r.machines[2]
+		reached := dropper.fills[1].NextID
+		for _, i := range []int{r.dispatchers()[0], 0, 1, 2} {
+			r.kill(i)
+		}
+		r.start(0)
+		r.start(1)
+		for _, m := range r.machines {
+			m.deaf = false
+		}
+		r.builder.unlinked = nil
+		r.run(down)
+		r.start(2)
+		dropper.duty.Buffers = recalling{dropper, dropper.fills[1].Boundaries}
+		r.run(3 * time.Second)
+		span := r.finish(1)
+		masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() })
+		if reached <= due || !masked.Covers(ids.Range{First: due, End: reached}) || masked.Span().End > min(reached+1600, span.End-1) {
+			t.Errorf("down for %v: the unmask was due at %d, the readout had reached %d, and %v were masked", down, due, reached, masked)
+		}
+	}
+}

@@ -4,11 +4,12 @@ package host
 // begin after the last event of which that readout has dropped a fragment.
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/site"
 )
 
 // unreportedDrops bounds what a readout may have dropped before it fell silent or restarted, and so cannot report.
@@ -16,6 +17,8 @@ type unreportedDrops struct {
 	knownMasks int // how many changes of mask it was known to have
 	untilNs    int64
 	below      uint64 // the ID at untilNs, or the vote's if that has not got there yet
+	// restartNs is the beam time at which the readout first reported model.DroppedUntilRestart, or 0.
+	restartNs int64
 }
 
 // assumeDrops is called when a readout's answers have broken off. A feed drops nothing once the dispatcher's calls have
@@ -23,12 +26,37 @@ type unreportedDrops struct {
 func (l *lead) assumeDrops(readout int) {
 	for _, t := range l.fills {
 		f, calls := &t.readouts[readout], l.node.calls
-		if !f.heard || len(t.ordered.Masks) == 0 {
+		if len(t.ordered.Masks) == 0 {
+			continue
+		} else if !f.heard { // it fell silent under an earlier dispatcher
+			f.unreported.knownMasks = cmp.Or(f.unreported.knownMasks, t.masksBegun(), 1)
+			f.unreported.untilNs = int64(l.began.Sub(t.start) + calls.Silence + 3*calls.Every)
 			continue
 		}
 		answered := max(l.peers[readout].answered.Sub(t.start), time.Duration(min(f.BeamNs, t.vote.BeamNs)))
 		f.unreported.knownMasks, f.unreported.untilNs = max(f.knownMasks, 1), int64(answered+calls.Silence+3*calls.Every)
 	}
+}
+
+// masksBegun counts the changes of mask under which events are known to have been released.
+func (t *tracker) masksBegun() int {
+	for i, change := range t.ordered.Masks {
+		if t.released.Span().End <= max(change.Begins(), t.stamps.missedMasks[i+1].until) {
+			return i
+		}
+	}
+	return len(t.ordered.Masks)
+}
+
+// restartID returns an ID that a restarted readout's earlier process cannot have reached. That process had saved all but
+// its last marks, so the report of an old disk postpones nothing recent.
+func (l *lead) restartID(now time.Time, t *tracker, f *follower) uint64 {
+	f.unreported.restartNs = cmp.Or(f.unreported.restartNs, int64(now.Sub(t.start)))
+	id, _ := l.followed(t).marks.idAt(f.unreported.restartNs)
+	if next, _ := slices.BinarySearch(t.vote.Boundaries, f.Load.Recalled+1); f.Load.Recalled > 0 && next+1 < len(t.vote.Boundaries) {
+		return min(id, t.vote.Boundaries[next+1])
+	}
+	return id
 }
 
 // postponeUnmasks moves each change of mask past the events that readouts have dropped without it, or may have. It moves a
@@ -42,6 +70,11 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 		f := &t.readouts[i]
 		if f.dropped.Until > 0 && !f.Outvoted {
 			dropped := f.dropped
+			if dropped.Until == model.DroppedUntilRestart {
+				dropped.Until = l.restartID(now, t, f)
+			} else {
+				f.unreported.restartNs = 0
+			}
 			dropped.Until = min(dropped.Until, t.vote.NextID)
 			t.stamps.inherit(dropped)
 		}
@@ -51,27 +84,11 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 		if u := &f.unreported; u.knownMasks > 0 {
 			id, _ := l.followed(t).marks.idAt(u.untilNs)
 			u.below = max(u.below, id)
-			if k := nextUnmask(changes, u.knownMasks, &l.node.Readouts[i]); k < len(changes) {
+			if k := model.NextUnmask(changes, u.knownMasks, &l.node.Readouts[i]); k < len(changes) {
 				t.stamps.inherit(wire.Missed{Change: k + 1, Until: u.below})
 			}
 		}
 	}
-}
-
-// nextUnmask returns the index of the first change, from a given one on, that unmasks a board whose packets the readout
-// may have been dropping. It returns len(changes) if there is none.
-func nextUnmask(changes []model.MaskChange, from int, readout *site.Node) int {
-	for k := max(from, 1); k < len(changes); k++ {
-		if model.AllMasked(*readout, changes[k-1].Boards) { // the feed of such a readout drops nothing
-			continue
-		}
-		for board := range changes[k-1].Boards.Minus(changes[k].Boards).All() {
-			if board >= readout.FirstBoard && board < readout.FirstBoard+readout.Boards {
-				return k
-			}
-		}
-	}
-	return len(changes)
 }
 
 // awaitsUnmask reports whether an unmask is due, and a readout that may be dropping its boards' packets has yet to answer
@@ -80,7 +97,7 @@ func (l *lead) awaitsUnmask(now time.Time, t *tracker) bool {
 	changes := t.ordered.Masks
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		k := nextUnmask(changes, f.knownMasks, &l.node.Readouts[i])
+		k := model.NextUnmask(changes, f.knownMasks, &l.node.Readouts[i])
 		if k < len(changes) && changes[k].Begins() < t.vote.NextID && !f.Mute && !l.skipped(i) && !l.silent(now, i) {
 			return true
 		}

@@ -226,12 +226,6 @@ func (b *boards) noteDropped(id uint64) {
 	}
 }
 
-// silentSince reports whether a machine has been down, paused, slowed or cut off at any time since the given one.
-func (m *machine) silentSince(then time.Duration) bool {
-	cut := slices.ContainsFunc(m.machines, func(other *machine) bool { return max(other.cutUntil[m.number], m.cutUntil[other.number]) > then })
-	return cut || m.running == nil || max(m.downUntil, m.slowLinkUntil, m.running.pausedUntil) > then
-}
-
 // checkUnmask fails if an event was built with a board unmasked, although the feed had dropped its fragment as masked.
 func (c *checker) checkUnmask(s *parcel.Sheet) {
 	extra := len(c.w.readouts)
@@ -247,18 +241,8 @@ func (c *checker) checkUnmask(s *parcel.Sheet) {
 		switch {
 		case e.dropped == notDropped || !slices.Contains(v.Boards, uint16(lacked)) || slices.Contains(v.Boards, uint16(other)):
 		case !slices.ContainsFunc(c.masks[s.Fill], hadMasked): // the feed had another reason to go on without that board
-		case e.dropped == droppedWhileMasked && c.dropsMayBeForgotten(s.Fill, id):
-			c.w.seen["late unmask reached a silent readout's dropped packets"]++
 		default:
 			c.w.failf("needless loss: the feed dropped a fragment of event %d of fill %d, whose board was unmasked", id, s.Fill)
 		}
 	})
-}
-
-// dropsMayBeForgotten reports whether no node may know that the readout with two feeders has dropped a fragment of an
-// event. That needs the readout to have fallen silent since the collision, and the dispatcher to have been replaced.
-func (c *checker) dropsMayBeForgotten(fill ids.Fill, id uint64) bool {
-	card := c.w.cards[len(c.w.cards)-1]
-	d := card.drivers[slices.IndexFunc(card.drivers, func(d *driver) bool { return d.fill.Number == fill })]
-	return card.at.silentSince(d.timeOf(c.schedule.TimeOf(id))) && len(c.sessions[fill]) > 1
 }

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -54,7 +55,41 @@ func (f *Follower) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
 func (f *Follower) droppedWithout(fill ids.Fill) wire.Missed {
 	d, changes := f.dropped, f.state.MasksOf(fill)
 	if d.fill != fill || d.knownMasks >= len(changes) || d.below <= changes[d.knownMasks].Begins() {
-		return wire.Missed{}
+		return f.droppedBeforeRestart(fill)
 	}
 	return wire.Missed{Change: d.knownMasks + 1, Until: d.below}
+}
+
+// earlierDrops bounds what an earlier process may have dropped. It had no packet from after the restart. Boundaries are
+// saved at once, so it had none either from the second block that it had not saved, even if the disk is an old one.
+type earlierDrops struct {
+	knownMasks int // in its saved orders
+	restart    time.Duration
+	block      uint64
+	below      uint64 // the ID at the earlier of those bounds, or 0 until the marks have reached it
+}
+
+func (f *Follower) boundEarlierDrops(fill ids.Fill, d *earlierDrops, progress *wire.FillProgress) {
+	if d.knownMasks == 0 || d.below > 0 {
+		return
+	}
+	own, _ := f.Buffers.Progress(fill, d.block, 1)
+	if first, marked := own.Boundary(d.block); marked {
+		d.below = first
+	} else if time.Duration(progress.BeamNs) >= d.restart {
+		d.below = progress.NextID
+	}
+}
+
+// droppedBeforeRestart is droppedWithout for what an earlier process may have dropped.
+func (f *Follower) droppedBeforeRestart(fill ids.Fill) wire.Missed {
+	all, changes := f.told[wire.FillIDOf(&f.state.fill(fill).Fill)], f.state.MasksOf(fill)
+	if all == nil || all.earlierDrops.knownMasks == 0 {
+		return wire.Missed{}
+	}
+	below := cmp.Or(all.earlierDrops.below, model.DroppedUntilRestart)
+	if k := model.NextUnmask(changes, all.earlierDrops.knownMasks, &f.Self); k < len(changes) && changes[k].Begins() < below {
+		return wire.Missed{Change: k + 1, Until: below}
+	}
+	return wire.Missed{}
 }

@@ -67,6 +67,7 @@ type toldOfFill struct {
 	// unsureIDs grows with the marks until then, unless a dispatcher has begun lateMask, the change that its releases lacked.
 	unsavedUntil time.Duration
 	lateMask     int
+	earlierDrops earlierDrops
 }
 
 // followMarks extends unsureIDs over what an earlier process may have told.
@@ -103,6 +104,7 @@ func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 		blocks, _ := slices.BinarySearch(boundaries, all.unsureIDs.First)
 		all.unsureBlocks = ids.Range{First: uint64(blocks), End: uint64(len(boundaries))}
 		all.unsavedUntil = min(time.Duration(len(boundaries))*saved.Block, now.Sub(saved.StartOn(now))) // boundaries are saved at once
+		all.earlierDrops = earlierDrops{knownMasks: len(saved.Masks), restart: now.Sub(saved.StartOn(now)), block: uint64(len(boundaries)) + 1}
 		all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)
 		all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)
 	}
@@ -128,6 +130,7 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 		all.menus.note(max(open.MenuChanges(), about.KnownMenus), about.Tenure, blocksBegun(progress.BeamNs, open.Block))
 	}
 	all.followMarks(progress)
+	f.boundEarlierDrops(about.Number, &all.earlierDrops, progress)
 	for _, m := range about.Begun {
 		if m.Menu {
 			all.menus.begun(m, &all.unsureBlocks)
