@@ -10,4 +10,6 @@
 
 **Cost.** The note has one more key, which older programs ignore. An operator who moves a store's files off their disk to the same path must remove the note, as the log says.
 
+**The first boot after an upgrade.** The tester of the operator's tools found that the fix did nothing for a note that `b2c413b` had written, and lost 23 saved events again. Such a note has only the device's number. A place is now refused if that number has changed and the place is on the root's file system or the note's own. `TestANoteOfSiteVersionOneAlsoTellsThatADiskIsMissing` failed without that. The cost is that a plain folder can be refused, with the advice to remove the note, if the same boot renumbers its device.
+
 **What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). The mount tables of systemd and of a container are modelled in the test, and neither was run.

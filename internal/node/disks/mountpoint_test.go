@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,5 +62,19 @@ func TestNoLabelIsServedWhereTheMachineIsMeantToMountADisk(t *testing.T) {
 	must(t, os.WriteFile(fileSystemTable, []byte("/dev/b "+p.Folder+" xfs nofail"), 0o600))
 	if p.Check(label) == nil {
 		t.Error("the folder under the mount point is served")
+	}
+}
+
+func TestANoteOfSiteVersionOneAlsoTellsThatADiskIsMissing(t *testing.T) {
+	s := newSite(t, 1)
+	p := PlaceOf(s, s.Nodes[0])
+	label, here := use(t, p), mountOf(p.Folder).device
+	setMounts(t)
+	for device, served := range map[uint64]bool{here + 1: false, here: true} { // the second was only bound onto itself
+		must(t, os.WriteFile(p.note, fmt.Appendf(nil, `{"address": "a", "disk": %q, "mounted": true, "device": %d}`, label.ID, device), 0o600))
+		must(t, p.NoteVacant())
+		if err := p.Check(label); (err == nil) != served {
+			t.Errorf("it should be served (%v): %v", served, err)
+		}
 	}
 }

@@ -34,8 +34,8 @@ type note struct {
 	Device uint64 `json:"device"`
 	// Vacant means that the place has since been found without its disk. Another disk may have that device number by now.
 	Vacant bool `json:"vacant,omitempty"`
-	// Under is the mount point under which the place lay.
-	Under mountPoint `json:"under,omitzero"`
+	// Under is the mount point under which the place lay. Notes of site version 1 lack it.
+	Under *mountPoint `json:"under,omitempty"`
 }
 
 func readNote(path string) (n note, found bool) {
@@ -137,11 +137,22 @@ func (p Place) Check(found Label) error {
 	for _, path := range []string{p.note, p.secondNote} {
 		last, _ := readNote(path)
 		another := last.Mounted && last.Disk != "" && last.Disk != found.ID && sameMount(p.Folder, path)
-		if (another || last.Under.missingAbove(p.realFolder())) && !p.formattedSince(found, path) {
+		if (another || p.mountMissing(last, path)) && !p.formattedSince(found, path) {
 			return fmt.Errorf("disk %s is not mounted at %s, which has the files of another store, or an old copy of that disk's. To serve those, remove %s", last.Disk, p.Folder, path)
 		}
 	}
 	return checkMounted(p.Folder)
+}
+
+// mountMissing reports whether the mount that a note's place lay under is gone. A note that does not name it shows that only
+// if the place has fallen back to the root's file system or the note's own, since a restart may renumber any other device.
+func (p Place) mountMissing(last note, notePath string) bool {
+	if last.Under != nil {
+		return last.Under.missingAbove(p.realFolder())
+	}
+	device := mountOf(p.Folder).device
+	fellBack := device == mountOf(notePath).device || mountPointOf(p.realFolder()) == mountPoint{}
+	return last.Mounted && last.Device != 0 && last.Device != device && fellBack
 }
 
 // formattedSince reports whether an operator has formatted the place after a note was written, and so means it to be served.
@@ -160,7 +171,7 @@ func (p Place) realFolder() string {
 func (p Place) Remember(label Label) error {
 	own := mountOf(p.Folder)
 	save := func(path string) error {
-		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: mountPointOf(p.realFolder())})
+		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: new(mountPointOf(p.realFolder()))})
 		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
 			return err
 		}
