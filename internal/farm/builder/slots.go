@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/selection/engine"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/hugepage"
 )
@@ -18,7 +19,8 @@ import (
 const (
 	usualSlots = timing.Depth + 1 // a cancelled slice may linger
 	// Reserve slots stand in for those that are lent to workers which their slices have left behind. They are untouched until
-	// then. There is one for each worker, as far as the arena's addresses and reserveBytes of memory allow.
+	// then. There is one for each worker, as far as the arena's addresses and reserveBytes of memory allow. If that
+	// is too few, each worker has a booth as well.
 	reserveBytes = 1 << 30
 )
 
@@ -27,8 +29,8 @@ type slot struct {
 	from, to int
 	scratch  Scratch
 	// The lock of slots guards these.
-	holders int  // its slice, and each loan
-	lent    bool // it has used up a reserve
+	holders int // its slice, and each loan
+	loans   int // while it has any, it uses up a reserve
 }
 
 // slots hands out the slot that was used last, which is likeliest to be in cache.
@@ -37,6 +39,7 @@ type slots struct {
 	count   *semaphore.Weighted // of the slices that have a slot
 	mu      sync.Mutex
 	free    []*slot
+	booths  judge.Booths
 	reserve int // how many more slots may be lent
 }
 
@@ -45,12 +48,17 @@ type slots struct {
 func newSlots(sliceBytes, usualBytes, workers int) (*slots, error) {
 	const count = usualSlots
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
-	reserve := max(0, min(workers+1, reserveBytes/usualBytes, math.MaxUint32/size-count))
-	arena, err := engine.NewArena((count + reserve) * size)
+	spare, booths := math.MaxUint32-1-count*size, judge.Booths{}
+	if min(reserveBytes/usualBytes, spare/size) <= workers {
+		booths.Count = max(0, min(workers+1, spare/judge.BoothBytes))
+	}
+	reserve := max(0, min(workers+1, reserveBytes/usualBytes, (spare-booths.Count*judge.BoothBytes)/size))
+	booths.At, booths.Loans = (count+reserve)*size, reserve
+	arena, err := engine.NewArena(booths.At + booths.Count*judge.BoothBytes)
 	if err != nil {
 		return nil, err
 	}
-	s := &slots{arena: arena, count: semaphore.NewWeighted(count), reserve: reserve}
+	s := &slots{arena: arena, count: semaphore.NewWeighted(count), reserve: reserve, booths: booths}
 	for i := count + reserve - 1; i >= 0; i-- {
 		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < count {
 			arena.Populate(i*size, usualBytes+usualBytes/8)
@@ -76,7 +84,7 @@ func (s *slots) room(in *slot) Room {
 }
 
 func (s *slots) give(taken *slot) {
-	s.letGo(taken)
+	s.letGo(taken, false)
 	s.count.Release(1)
 }
 
@@ -85,19 +93,24 @@ func (s *slots) give(taken *slot) {
 func (s *slots) lend(taken *slot) (giveBack func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !taken.lent {
+	if taken.loans == 0 {
 		if s.reserve == 0 {
 			return nil
 		}
-		s.reserve, taken.lent = s.reserve-1, true
+		s.reserve--
 	}
-	taken.holders++
-	return func() { s.letGo(taken) }
+	taken.holders, taken.loans = taken.holders+1, taken.loans+1
+	return func() { s.letGo(taken, true) }
 }
 
-func (s *slots) letGo(taken *slot) {
+func (s *slots) letGo(taken *slot, wasLoan bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if wasLoan {
+		if taken.loans--; taken.loans == 0 {
+			s.reserve++
+		}
+	}
 	if taken.holders--; taken.holders > 0 {
 		return
 	}
@@ -106,9 +119,6 @@ func (s *slots) letGo(taken *slot) {
 		at = 0
 	}
 	s.free = slices.Insert(s.free, at, taken)
-	if taken.lent {
-		s.reserve, taken.lent = s.reserve+1, false
-	}
 }
 
 // UsualSliceBytes is the largest slice that a builder with so many workers gets while the site keeps up. A slice then

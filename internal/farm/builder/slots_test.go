@@ -57,3 +57,15 @@ func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend(t *testing.T) {
+	const workers = 64
+	s, err := newSlots(240<<20, 1<<10, workers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.arena.Close() })
+	if s.booths.Count <= workers || s.booths.Loans != s.reserve || s.booths.At < s.free[0].to {
+		t.Errorf("it has the booths %+v, and %d reserves", s.booths, s.reserve)
+	}
+}

@@ -19,6 +19,7 @@ type lane struct {
 	job       *job
 	workers   []*engine.Worker // one from each of the plan's crews
 	straggler *engine.Worker   // the one of them that it has left behind, if any
+	booth     *booth           // unless nil, its workers read copies of their events there
 	evaluator *menu.Evaluator
 	singly    bool
 	entries   []entry
@@ -43,11 +44,18 @@ const paddingTag = -1
 
 // begin takes some of the job's events.
 func (l *lane) begin(indexes []int) {
-	j := l.job
+	j, copiesAt := l.job, []int(nil)
+	if l.booth != nil {
+		copiesAt = l.copyToBooth(indexes)
+		indexes = indexes[:max(len(copiesAt), 1)]
+	}
 	l.entries, l.events, l.pending = slices.Grow(l.entries[:0], len(indexes))[:len(indexes)], l.events[:0], l.pending[:0]
 	for at, index := range indexes {
 		l.entries[at].index, l.pending = index, append(l.pending, at)
 		l.events = append(l.events, boundary.Event{ID: j.IDs[index], OffsetsAt: uint64(j.offsetsAt(index))})
+	}
+	for at, place := range copiesAt {
+		l.events[at].OffsetsAt = uint64(place)
 	}
 	for _, w := range l.workers {
 		w.Begin(engine.Batch{Fill: uint32(j.Fill), Events: l.events, UseExhausted: j.Menu.Rules == 1, Hints: j.plan.hints})

@@ -43,6 +43,8 @@ type PoolConfig struct {
 	Host *engine.Host
 	// Workers is how many processes may compute at once.
 	Workers int
+	// Booths may be empty.
+	Booths Booths
 	// Idle makes the workers yield nearly all of a core to other work.
 	Idle bool
 	// Quiet leaves the failures of algorithms out of the log.
@@ -65,6 +67,9 @@ type Pool struct {
 	latest *plan    // of the last batch
 	wanted []string // see Want
 	crews  map[*engine.Engine]*crew
+
+	booths    []*booth // those that are free
+	borrowers int      // counts the jobs with mayBorrow
 
 	eventCPU atomic.Int64 // a moving average, in ns
 	logged   atomic.Int64 // events that went to debug
@@ -90,6 +95,9 @@ func newPool(config PoolConfig, spares int) (*Pool, error) {
 	p.eventCPU.Store(int64(workerShare)) // until they prove cheap, events are shared out one by one
 	for range config.Workers {
 		p.lanes = append(p.lanes, &lane{Pool: p})
+	}
+	for i := range config.Booths.Count {
+		p.booths = append(p.booths, &booth{config.Booths.At + i*BoothBytes})
 	}
 	if p.running.Go(p.retirePlans); spares > 0 {
 		p.probes.next = make(chan probe, 1)

@@ -43,6 +43,7 @@ type job struct {
 	err        error
 	finished   bool
 	stragglers []*engine.Worker // workers that its lanes have left behind, and that may still read its events
+	mayBorrow  bool             // it has a Borrow, and workers are reading its own memory
 	giveBack   func()           // unless nil, ends the loan of its memory
 
 	// results guards these, and the caller's memory that the batch refers to.
@@ -105,8 +106,7 @@ func (p *Pool) leave(j *job) (cpu time.Duration, err error) {
 		j.giveBack = j.Borrow()
 	}
 	if j.giveBack == nil {
-		j.eachWorker((*engine.Worker).Overwritten)
-		for _, w := range j.stragglers {
+		for _, w := range j.readers() {
 			w.Overwritten()
 		}
 	}
@@ -138,6 +138,7 @@ func (p *Pool) assign() {
 			for _, c := range j.plan.crews {
 				l.workers = append(l.workers, pop(&c.idle)) // the last to finish, whose caches are warm
 			}
+			p.chooseMemory(l)
 			p.claim(l)
 			p.running.Go(l.work)
 		}
@@ -205,14 +206,15 @@ func (p *Pool) next(l *lane, death *engine.DeathError) (more bool) {
 	}
 	for i, w := range l.workers {
 		if w == l.straggler {
-			p.awaitStraggler(j, j.plan.crews[i], w, death.Reading)
+			p.awaitStraggler(l, j.plan.crews[i], w, death.Reading)
 		} else {
 			p.takeBack(j.plan.crews[i], w)
 		}
 	}
 	j.lanes = slices.DeleteFunc(j.lanes, func(other *lane) bool { return other == l })
-	l.job, l.straggler, l.workers, p.lanes = nil, nil, l.workers[:0], append(p.lanes, l)
-	j.endLoan()
+	p.freeBooth(l.booth)
+	l.job, l.straggler, l.booth, l.workers, p.lanes = nil, nil, nil, l.workers[:0], append(p.lanes, l)
+	p.endLoan(j)
 	p.settle(j)
 	p.assign()
 	return false

@@ -18,19 +18,39 @@ func (j *job) replacementTime() (longest time.Duration) {
 	return longest
 }
 
-// isRead reports whether any worker may be reading the job's events.
-func (j *job) isRead() bool { return len(j.lanes)+len(j.stragglers) > 0 }
+// isRead reports whether any worker may be reading the job's own memory.
+func (j *job) isRead() bool {
+	return len(j.stragglers) > 0 || slices.ContainsFunc(j.lanes, func(l *lane) bool { return l.booth == nil })
+}
+
+// readers lists those workers.
+func (j *job) readers() []*engine.Worker {
+	readers := slices.Clone(j.stragglers)
+	for _, l := range j.lanes {
+		if l.booth == nil {
+			readers = append(readers, l.workers...)
+		}
+	}
+	return readers
+}
 
 // endLoan gives a job's memory back to its caller, if that has been borrowed and is no longer read.
-func (j *job) endLoan() {
-	if j.giveBack != nil && !j.isRead() {
+func (p *Pool) endLoan(j *job) {
+	if !j.mayBorrow || j.isRead() {
+		return
+	}
+	if j.mayBorrow, p.borrowers = false, p.borrowers-1; j.giveBack != nil {
 		j.giveBack()
 		j.giveBack = nil
 	}
 }
 
 // awaitStraggler keeps a worker out of its crew until it has caught up.
-func (p *Pool) awaitStraggler(j *job, c *crew, w *engine.Worker, reading bool) {
+func (p *Pool) awaitStraggler(l *lane, c *crew, w *engine.Worker, reading bool) {
+	j, kept := l.job, (*booth)(nil)
+	if reading && l.booth != nil {
+		kept, l.booth, reading = l.booth, nil, false
+	}
 	if c.countOut(); reading {
 		j.stragglers = append(j.stragglers, w)
 	}
@@ -42,8 +62,9 @@ func (p *Pool) awaitStraggler(j *job, c *crew, w *engine.Worker, reading bool) {
 		defer p.mu.Unlock()
 		if c.alive++; reading {
 			j.stragglers = slices.DeleteFunc(j.stragglers, func(other *engine.Worker) bool { return other == w })
-			j.endLoan()
+			p.endLoan(j)
 		}
+		p.freeBooth(kept)
 		p.takeBack(c, w)
 		c.established = c.established || c.alive >= p.config.Workers
 		p.changed()

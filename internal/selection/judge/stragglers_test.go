@@ -53,10 +53,12 @@ type gatedRig struct {
 	loans  atomic.Int32
 }
 
-func newGatedRig(t *testing.T) *gatedRig {
+func newGatedRig(t *testing.T) *gatedRig { return newGatedRigWith(t, Booths{}) }
+
+func newGatedRigWith(t *testing.T, booths Booths) *gatedRig {
 	r := &gatedRig{folder: t.TempDir()}
 	t.Setenv(gateVariable, r.folder)
-	r.rig = newRig(t, PoolConfig{Workers: 1, Quiet: true})
+	r.rig = newRig(t, PoolConfig{Workers: 1, Quiet: true, Booths: booths})
 	r.menu = menutest.Parse(t, "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [{algorithm: gated}]}]}")
 	r.prepare(t)
 	return r
@@ -110,6 +112,31 @@ func TestAStragglerThatIsRefusedItsLoanIsSetUpAfresh(t *testing.T) {
 	r.wantBothWorkersBack(t, 2)
 	r.judge(t.Context(), r.slice(1))
 	r.wantBothWorkersBack(t, 3)
+}
+
+func TestAStragglerBeyondTheLoansCostsNoSetUp(t *testing.T) {
+	r := newGatedRigWith(t, Booths{At: 1 << 20, Count: 1})
+	for range 2 { // the booth comes back
+		open, b := r.shut("event"), r.slice(6)
+		b.Borrow = func() func() { return nil }
+		if got := r.judge(t.Context(), b); got[5].Reason != parcel.Suspect {
+			t.Errorf("got %+v", got)
+		}
+		open()
+		r.wantBothWorkersBack(t, 2)
+		r.judge(t.Context(), r.slice(1))
+		r.wantBothWorkersBack(t, 2)
+	}
+}
+
+func TestEventsInABoothGetTheSameOutcomes(t *testing.T) {
+	r, events := newRig(t, PoolConfig{Workers: 1}), nearThreshold(50)
+	r.prepare(t)
+	r.lanes[0].booth = &booth{1 << 20}
+	checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
+	if r.config.Arena.Offsets(1<<20, 1)[0] == 0 {
+		t.Error("the booth was not used")
+	}
 }
 
 func TestACancelledSliceCostsNoSetUp(t *testing.T) {
