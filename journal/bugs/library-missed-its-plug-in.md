@@ -11,3 +11,15 @@
 **Test.** `TestALibraryFindsThePlugInBesideIt`.
 
 **Cost.** An unchanged folder gets a new hash when it is stored again. A node of `b2c413b` ignores the new file.
+
+## That path hid a patched plug-in
+
+**Found by** the tester of the clients. A program searched `patch:lib`, and both folders had its plug-in. The farm opened the one in `lib`, and rejected 150 of 198 protected events.
+
+**Cause.** `lib` was on the sealed path, which came before the manifest's and outranks a program's own run path.
+
+**Fix.** The manifest's path comes first, as it would outside Kestrel. A folder stays off the sealed path if a run path leads to another version of one of its plug-ins. If a linked library in it uses `$ORIGIN`, the release is refused instead.
+
+**Test.** `TestAPlugInComesFromThePatchThatIsSearchedFirst`.
+
+**Cost.** That refusal. Releases that `b2c413b` stored have no sealed path, and run as before.

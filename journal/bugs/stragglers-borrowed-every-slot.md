@@ -11,3 +11,13 @@ A threaded release took 3 s to set up, and one event in 100 took 1.5 s. With no 
 **Test.** `TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting` and `TestAStragglerThatIsRefusedItsLoanIsSetUpAfresh`.
 
 **Cost.** With the largest slices only four slots can be lent, so further stragglers each cost a set-up.
+
+## The fifth straggler (T2)
+
+The arena's 32-bit places allow only eight slots of the largest size, so no larger reserve could cure that. But a straggler needs only its own events.
+
+**Fix.** A node whose reserve is too small has a *booth* of 10 MiB for each worker. Once as many slices are being read or lent as there are reserves, a worker that is slow to replace gets a copy of its events there, and so needs no loan.
+
+**Tests.** `TestAStragglerBeyondTheLoansCostsNoSetUp`, `TestEventsInABoothGetTheSameOutcomes` and `TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend`.
+
+**Cost.** Such events are copied once more, under the pool's lock, which was not timed. The booths of each 50 workers take the addresses of one of the largest reserves, and they take memory once they have been used.

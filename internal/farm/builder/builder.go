@@ -91,7 +91,7 @@ func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
-		Arena: b.slots.arena, Host: engines, Workers: workers, Metrics: env.Metrics,
+		Arena: b.slots.arena, Host: engines, Workers: workers, Booths: b.slots.booths, Metrics: env.Metrics,
 	})
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())

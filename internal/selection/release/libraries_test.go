@@ -39,16 +39,39 @@ func TestAReleaseHasTheLibraryThatItsProgramLoadsOrIsRefused(t *testing.T) {
 	}
 }
 
+const opensPlugIn = `#include <dlfcn.h>
+int scale(void) { void *plugin = dlopen("libscale.so", RTLD_NOW); return plugin ? ((int (*)(void))dlsym(plugin, "scale"))() : 0; }`
+
 func TestALibraryFindsThePlugInBesideIt(t *testing.T) {
 	folder := t.TempDir()
 	compileLibrary(t, folder+"/lib", 7)
 	compileLibrary(t, folder+"/backup", 6)
-	write(t, folder, "reco.c", `#include <dlfcn.h>
-int scale(void) { void *plugin = dlopen("libscale.so", RTLD_NOW); return plugin ? ((int (*)(void))dlsym(plugin, "scale"))() : 0; }`)
+	write(t, folder, "reco.c", opensPlugIn)
 	compile(t, "-shared", "-fPIC", "-o", folder+"/lib/libreco.so", folder+"/reco.c", "-ldl", "-Wl,--enable-new-dtags,-rpath,$ORIGIN")
 	compile(t, "-pthread", "-o", folder+"/probe", "testdata/probe.c", "-L"+folder+"/lib", "-lreco", "-Wl,--enable-new-dtags,-rpath,$ORIGIN/lib")
 	s := seal(t, folder)
 	if got := runProbe(t, s, unpack(t, s), "thread", ""); got != "7 done" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAPlugInComesFromThePatchThatIsSearchedFirst(t *testing.T) {
+	for runPath, want := range map[string]string{"/nowhere": "7 done", "$ORIGIN": "libscale.so could be"} {
+		folder := t.TempDir()
+		compileLibrary(t, folder+"/lib", 6)
+		compileLibrary(t, folder+"/patch", 7)
+		write(t, folder, "opens.c", opensPlugIn)
+		write(t, folder, "reco.c", "int reco;")
+		compile(t, "-shared", "-fPIC", "-o", folder+"/lib/libreco.so", folder+"/reco.c", "-Wl,-rpath,"+runPath)
+		compile(t, "-pthread", "-o", folder+"/probe", "testdata/probe.c", folder+"/opens.c", "-L"+folder+"/lib", "-Wl,--no-as-needed", "-lreco", "-ldl",
+			"-Wl,--enable-new-dtags,-rpath,$ORIGIN/patch:$ORIGIN/lib")
+		s, err := Seal(t.Context(), folder)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = runProbe(t, s, unpack(t, s), "thread", "")
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *Sealed) seal(ctx context.Context, root string) (*Sealed, error) {
 		return err
 	})
 	if err == nil && root != "" && len(libraries.found) > 0 {
-		err = s.add(map[string][]byte{searchPathFile: []byte(s.searchPath(root, libraries.folders))})
+		err = s.addSearchPath(root, libraries.folders)
 	}
 	return s, err
 }
