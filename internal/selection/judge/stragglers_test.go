@@ -116,16 +116,19 @@ func TestAStragglerThatIsRefusedItsLoanIsSetUpAfresh(t *testing.T) {
 
 func TestAStragglerBeyondTheLoansCostsNoSetUp(t *testing.T) {
 	r := newGatedRigWith(t, Booths{At: 1 << 20, Count: 1})
-	for range 2 { // the booth comes back
-		open, b := r.shut("event"), r.slice(6)
-		b.Borrow = func() func() { return nil }
-		if got := r.judge(t.Context(), b); got[5].Reason != parcel.Suspect {
-			t.Errorf("got %+v", got)
-		}
-		open()
-		r.wantBothWorkersBack(t, 2)
-		r.judge(t.Context(), r.slice(1))
-		r.wantBothWorkersBack(t, 2)
+	open, b := r.shut("event"), r.slice(6)
+	b.Borrow = func() func() { return nil }
+	if got := r.judge(t.Context(), b); got[5].Reason != parcel.Suspect {
+		t.Errorf("got %+v", got)
+	}
+	open()
+	r.wantBothWorkersBack(t, 2)
+	r.judge(t.Context(), r.slice(1))
+	r.wantBothWorkersBack(t, 2)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.booths) != 1 || r.borrowers != 0 {
+		t.Errorf("%d booths are free, and %d jobs may borrow", len(r.booths), r.borrowers)
 	}
 }
 
