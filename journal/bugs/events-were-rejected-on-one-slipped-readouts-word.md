@@ -11,3 +11,11 @@ While the farm was short, the counter of the readout with the start boards slipp
 **Test.** `TestNoEventIsRejectedOnTheWordOfOneReadoutThatHasSlipped` and `TestAProbeTakesNoTimeFromAFirstStepThatDisagrees`. Two tests that count the fetched bytes exactly now count the witness too.
 
 **Cost.** One more board for each event, when the first step's boards are all on one readout. The witness at first hid busy events from the rule that parks them, so that rule leaves it out.
+
+## Several readouts that slip together
+
+The tester of the clients put the start boards on two readouts and slipped both, as a subdetector's common counter would. No witness was fetched, and 14,681 events were rejected. We had wrongly guessed that only one readout's boards slip together.
+
+Every first step now fetches a witness, from a readout that it does not otherwise ask if there is one. `TestStartBoardsOnSeveralReadoutsGetAWitnessToo` failed without that, and the tester's script passed 3 times of 3. The cost is one more board for each event that is built in two steps, on every site.
+
+A slice whose witness has slipped with the start boards still agrees on the wrong time, until the other slices have brought the mask. Only fetching every board could exclude that, which is why such events count as partly built.

@@ -8,8 +8,8 @@ import (
 
 // askForFirstBoards begins a first step that brings the given boards, and reports whether it leaves out any.
 //
-// The boards of one readout can slip together, and then agree on another collision's time. So if all the given boards are
-// one readout's, the step also brings a *witness*: a board of another readout. An event on whose time they disagree is built whole.
+// The boards of a readout or of a subdetector can slip together, and then agree on another collision's time. So the step also
+// brings a *witness*, which is one of the other boards. An event on whose time they disagree is built whole.
 func (a *Attempt) askForFirstBoards(boards parcel.Set) (partly bool) {
 	if witness, needed := a.witnessFor(boards); needed {
 		a.witness = parcel.SetOf(witness)
@@ -20,34 +20,37 @@ func (a *Attempt) askForFirstBoards(boards parcel.Set) (partly bool) {
 	return a.Job.AskFor(boards)
 }
 
-// witnessFor spreads the slices' witnesses over the boards, and spares the slow readouts if it can.
+// witnessFor spreads the slices' witnesses over the boards. It prefers the readouts that the step does not ask, and takes a slow
+// one only if the step would otherwise have a single readout's word.
 func (a *Attempt) witnessFor(boards parcel.Set) (witness int, needed bool) {
-	var quick, slow []int
-	asked := -1 // the readout that has the boards
+	var quick, slow, beside []int
+	asked := 0
 	for _, r := range a.Job.Readouts {
 		if slices.Contains(a.Job.Absent, r.Index) {
 			continue
 		}
-		hadQuick, hadSlow := len(quick), len(slow)
+		hadQuick, hadSlow, isAsked := len(quick), len(slow), false
 		for board := r.FirstBoard; board < r.FirstBoard+r.Boards; board++ {
 			switch {
 			case a.Setting.Masked.Has(board):
-			case boards.Has(board) && asked >= 0 && asked != r.Index:
-				return 0, false
 			case boards.Has(board):
-				asked = r.Index
+				isAsked = true
 			case a.Setting.FetchedLast.Has(board):
 				slow = append(slow, board)
 			default:
 				quick = append(quick, board)
 			}
 		}
-		if asked == r.Index {
+		if isAsked {
+			asked, beside = asked+1, append(beside, quick[hadQuick:]...)
 			quick, slow = quick[:hadQuick], slow[:hadSlow]
 		}
 	}
-	if len(quick) == 0 {
+	if len(quick) == 0 && asked < 2 {
 		quick = slow
+	}
+	if len(quick) == 0 {
+		quick = beside
 	}
 	if len(quick) == 0 {
 		return 0, false

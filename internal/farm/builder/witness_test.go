@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // slip gives the second readout's boards the fragments of the next collision.
@@ -37,5 +38,23 @@ func TestAProbeTakesNoTimeFromAFirstStepThatDisagrees(t *testing.T) {
 	p := &probe{grant: wire.Grant{Fill: 1, Events: ids.Of(job.Range)}, watched: parcel.SetOf(4), fetched: make(chan struct{})}
 	if p.learnTimes(job, true); len(p.beamNs) > 0 {
 		t.Errorf("two slipped boards have outvoted a sound one: %v", p.beamNs)
+	}
+}
+
+func TestStartBoardsOnSeveralReadoutsGetAWitnessToo(t *testing.T) {
+	for name, c := range map[string]struct{ start, last, want parcel.Set }{
+		"another readout is left":   {parcel.SetOf(0, 2), "", parcel.SetOf(4, 5)},
+		"every readout is asked":    {parcel.SetOf(0, 2, 4), "", parcel.SetOf(1, 3, 5)},
+		"only a slow one is left":   {parcel.SetBelow(4), parcel.SetOf(4, 5), ""},
+		"one readout and slow ones": {parcel.SetOf(0), parcel.SetOf(2, 3, 4, 5), parcel.SetOf(2, 3, 4, 5)},
+	} {
+		var a Attempt
+		a.Setting.FetchedLast = c.last
+		for i := range 3 {
+			a.Job.Readouts = append(a.Job.Readouts, site.Node{Index: i, FirstBoard: 2 * i, Boards: 2})
+		}
+		if witness, needed := a.witnessFor(c.start); needed == c.want.Empty() || needed && !c.want.Has(witness) {
+			t.Errorf("%s: the witness is board %d (%v)", name, witness, needed)
+		}
 	}
 }
