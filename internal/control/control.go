@@ -16,10 +16,12 @@ import (
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/monitor/web"
 	"valmont.example/kestrel/internal/node"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // Run is a control node. It returns when ctx ends.
@@ -43,6 +45,12 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	group.Go(func() error { return member.Run(ctx, s.lead) })
 	group.Go(func() error {
 		return web.Serve(ctx, env.Node, web.Config{Site: env.Site, Credentials: env.Credentials, Control: env.Control, Log: env.Log})
+	})
+	group.Go(func() error {
+		member.WatchReach(ctx, func(name string, reached bool) {
+			env.Metrics.Gauge(telemetry.Labelled(model.MemberUnreached, name)).SetFlag(!reached)
+		})
+		return nil
 	})
 	group.Go(func() error {
 		insideAt := time.Now()

@@ -110,7 +110,19 @@ func (q *stopQuestion) checkControl() {
 	h := q.count(site.Control)
 	if majority := h.all/2 + 1; h.chosen > 0 && len(h.left) < majority {
 		q.object(len(h.left)+h.starting >= majority, "control would have %d of its %d nodes, and it needs %d", len(h.left), h.all, majority)
+	} else if h.chosen > 0 && !slices.ContainsFunc(h.left, func(m ledger.Member) bool { return len(q.reachedBy(m, model.MemberUnreached, h.left)) >= majority }) {
+		q.object(true, "the control nodes that are left cannot reach each other; look at the network between %s", view.SomeOf(namesOf(h.left)))
 	}
+}
+
+// reachedBy leaves out the members that a node flags in a family of its gauges.
+func (q *stopQuestion) reachedBy(from ledger.Member, family string, members []ledger.Member) []ledger.Member {
+	for name, flag := range telemetry.Family(q.answered[from.Node.Name()].Metrics.Gauges, family) {
+		if flag > 0 {
+			members = slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return m.Node.Name() == name })
+		}
+	}
+	return members
 }
 
 func (q *stopQuestion) checkReadouts(orders *model.Orders) {
@@ -153,13 +165,7 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 func (q *stopQuestion) cutOffByStop(left []ledger.Member) []string {
 	now := slices.DeleteFunc(slices.Clone(q.members), func(m ledger.Member) bool { return m.Node.Role != site.Store || !q.ready(m) })
 	return namesWhere(q.count(site.Farm).left, func(farm ledger.Member) bool {
-		gauges := q.answered[farm.Node.Name()].Metrics.Gauges
-		unreached := func(m ledger.Member) bool { return gauges[telemetry.Labelled(model.StoreUnreached, m.Node.Name())] > 0 }
-		spans := func(stores []ledger.Member) bool {
-			first := slices.IndexFunc(stores, func(m ledger.Member) bool { return !unreached(m) })
-			return first >= 0 && slices.ContainsFunc(stores, func(m ledger.Member) bool { return m.Node.Rack != stores[first].Node.Rack && !unreached(m) })
-		}
-		return !spans(left) && spans(now)
+		return racksOf(q.reachedBy(farm, model.StoreUnreached, left)) < 2 && racksOf(q.reachedBy(farm, model.StoreUnreached, now)) >= 2
 	})
 }
 

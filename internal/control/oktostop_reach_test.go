@@ -31,3 +31,17 @@ func TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack(t *testing.T) {
 		}
 	}
 }
+
+func TestAControlNodeMayNotStopIfTheOthersCannotMeet(t *testing.T) {
+	for stop, ok := range map[string]bool{"control-0": false, "control-1": true} {
+		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{stop: true}}
+		for _, m := range q.members {
+			q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
+		}
+		q.answered["control-1"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-2": 1}
+		q.answered["control-2"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-1": 1}
+		if q.checkControl(); (len(q.obstacles) == 0) != ok {
+			t.Errorf("for %s, the obstacles are %v", stop, q.obstacles)
+		}
+	}
+}

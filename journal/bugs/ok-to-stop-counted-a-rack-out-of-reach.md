@@ -11,3 +11,7 @@ With one of three racks cut off from the farm but not from control, `ok-to-stop`
 **Test.** `TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack` failed without the fix, and the tester's script passed 3 times of 3.
 
 **Cost.** Each farm node keeps one request open to each store that does not answer it. A cut is known only once a builder has asked that store, which it does under beam.
+
+## Control nodes that cannot meet
+
+The same tester cut the link between control's two followers. `ok-to-stop` agreed to the leader, and no other was elected. Each member now calls the others once a second, and a stop needs a member that is left and reaches a majority. `TestAControlNodeMayNotStopIfTheOthersCannotMeet` failed without that, and the script passed 3 times of 3.

@@ -1,11 +1,14 @@
 package quorum
 
 import (
+	"context"
 	"net"
+	"net/http"
 	"slices"
 	"strconv"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // Whereabouts lists the members, each at the address that holds its seat. That may be newer than this member's site file.
@@ -21,6 +24,20 @@ func (m *Member) Whereabouts() []site.Node {
 		}
 	}
 	return members
+}
+
+// WatchReach keeps trying the other members while this one is in the quorum, and tells found whether each has answered.
+func (m *Member) WatchReach(ctx context.Context, found func(member string, reached bool)) {
+	for pace.Sleep(ctx, pulsePause) {
+		for _, member := range m.members {
+			if member != m.config.Node && m.InQuorum() {
+				limited, cancel := context.WithTimeout(ctx, surveyTimeout)
+				_, err := readReport(m.request(limited, http.MethodGet, member, reportPath))
+				cancel()
+				found(member.Name(), err == nil)
+			}
+		}
+	}
 }
 
 // splitAddress gives the port 0 for what is no address.
