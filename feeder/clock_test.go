@@ -41,6 +41,9 @@ func TestARestartedDriverTakesTheSitesBeamTimeAfterAStepOfItsClock(t *testing.T)
 			if got := time.Duration((<-taken).Now()); got != beam+c.heldUp {
 				t.Errorf("with a step of %v, and a welcome that took %v, the run is taken at %v", c.step, c.heldUp, got)
 			}
+			if joins := readout.Got().Joins; len(joins) != 1 || joins[0].BeamNs != int64(beam+c.heldUp) {
+				t.Errorf("it says that it has joined at %v", joins)
+			}
 		})
 	}
 }

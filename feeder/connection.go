@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type stream struct {
 	sentNs    int64
 	sentID    uint64
 	done      bool
+	// joinDue means that the readout has yet to hear when this process joined. One that gives no beam time would refuse that.
+	joinDue bool
 }
 
 // connect keeps a lane connected until ctx ends.
@@ -146,6 +149,8 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 		} else if welcome.BlockNs <= 0 {
 			return errors.New("a welcome has no block length")
 		}
+		var advice board.Advice
+		_ = json.Unmarshal(body.Bytes(), &advice) // a readout need give none
 		c.update(func() {
 			var named []*Run
 			for _, st := range c.streams {
@@ -156,7 +161,10 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 				return
 			}
 			c.hear(r, status)
-			c.streams = append(c.streams, &stream{Run: r, nextBlock: int64(status.NextBlock), sentNs: status.TakenNs, sentID: status.TakenID})
+			c.streams = append(c.streams, &stream{
+				Run: r, nextBlock: int64(status.NextBlock), sentNs: status.TakenNs, sentID: status.TakenID,
+				joinDue: advice.BeamTime > 0 && r.joinedNs > status.TakenNs,
+			})
 		})
 		return c.conn.SetReadDeadline(time.Time{})
 	case board.KindStatus:
@@ -217,6 +225,10 @@ func (c *connection) next() (kind uint32, next board.Mark, packets []packet) {
 		return 0, next, nil
 	}
 	st := c.streams[at]
+	if st.joinDue {
+		st.joinDue = false
+		return board.KindJoined, board.Mark{BeamNs: st.joinedNs, Fill: uint64(st.Number)}, nil
+	}
 	m := st.newest
 	from := c.firstAfter(st.Run, max(st.sentID, st.status.ReleasedBelow))
 	if from < len(c.kept) && c.kept[from].run == st.Run && c.kept[from].mark.ns > st.sentNs { // a backlog is marked as it is sent

@@ -40,6 +40,7 @@ type Run struct {
 	feeder      *feeder
 	startUnixNs int64
 	began       time.Time       // Start on this process's monotonic clock
+	joinedNs    int64           // the beam time of this process's first welcome
 	order       int             // among the feeder's runs
 	live        context.Context // ends when the run takes no more
 	stop        context.CancelFunc
@@ -115,6 +116,7 @@ func (f *feeder) newRun(w board.Welcome, status board.Status, settings []byte, a
 	if r.began = r.Start; advice.BeamTime > 0 && !f.between(r.Start.Add(advice.BeamTime), asked, now) {
 		r.began = now.Add(-advice.BeamTime)
 	}
+	r.joinedNs = r.Now()
 	f.admitted++
 	r.live, r.stop = context.WithCancel(context.Background())
 	return r

@@ -30,7 +30,7 @@
 #include <unistd.h>
 
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
-enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
+enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_JOINED = 6, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
 enum { KESTREL_WANTS_NOTICES = 2, KESTREL_CLOCK_SLACK_NS = 100000000 };
 enum { KESTREL_ENDED = 1, KESTREL_OVER = 2 }; // a run that has ended needs its ring until it is over
 
@@ -65,7 +65,8 @@ struct kestrel_run {
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
   int64_t held_ns;             // unless 0, a mark whose time jumped ahead waits for the next event or mark
   uint64_t held_id;
-  bool welcomed;
+  int64_t joined_ns;       // the beam time of this process's first welcome
+  bool welcomed, join_due; // the readout has yet to hear of joined_ns
   uint8_t ended; // as in a status
 };
 
@@ -164,12 +165,14 @@ static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r
 // kestrel_send_marks stops at a full socket, which takes so short a message whole or not at all.
 static inline void kestrel_send_marks(struct kestrel_feeder *f) {
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
-    while (f->link >= 0 && r->welcomed && !r->ended && (r->next_block < r->blocks || r->sent_ns < r->marked_ns)) {
+    while (f->link >= 0 && r->welcomed && !r->ended && (r->join_due || r->next_block < r->blocks || r->sent_ns < r->marked_ns)) {
       bool boundary = r->next_block < r->blocks;
       struct { struct kestrel_header header; uint64_t ns, id, run; } mark = {{KESTREL_MARK, 24}, r->marked_ns, r->marked_id, r->number};
       if (boundary) mark.ns = r->next_block * r->block_ns, mark.id = r->boundaries[r->next_block];
+      if (r->join_due) mark.header.kind = KESTREL_JOINED, mark.ns = r->joined_ns, mark.id = 0;
       if (send(f->link, &mark, sizeof mark, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return;
-      r->sent_ns = mark.ns, r->next_block += boundary;
+      if (r->join_due) r->join_due = false;
+      else r->sent_ns = mark.ns, r->next_block += boundary;
     }
 }
 
@@ -392,7 +395,9 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
     kestrel_check(++f->run_count <= KESTREL_MAX_RUNS, "too many runs");
     *r = (struct kestrel_run){.number = w->run, .start = w->start, .block_ns = w->block_ns, .taken_ns = w->status.taken_ns,
                               .taken_id = w->status.taken_id, .began = began, .length_ns = INT64_MAX, .marked_ns = -1, .event_ns = -1};
+    r->joined_ns = kestrel_now(r);
   }
+  r->join_due = r->joined_ns > (int64_t)w->status.taken_ns && strstr(json, "\"beam_time_ns\":"); // an older readout would refuse it
   r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }
 

@@ -85,7 +85,8 @@ int main(int argc, char **argv) {
     int ends[2];
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || write(ends[0], &message, sizeof message) < 0) return 1;
     f->run_count = 0, f->link = ends[1], f->asked = kestrel_clock(CLOCK_MONOTONIC), step_s = 600;
-    return !kestrel_wait(f, 1000) || kestrel_run(f) != r || kestrel_now(r) > INT64_C(300000000000);
+    if (!kestrel_wait(f, 1000) || recv(ends[0], &message, 8, MSG_DONTWAIT) != 8 || message.header.kind != KESTREL_JOINED) return 1;
+    return kestrel_run(f) != r || kestrel_now(r) > INT64_C(300000000000);
   }
   f->boards = 2;
   bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});

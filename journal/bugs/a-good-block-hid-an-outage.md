@@ -6,12 +6,12 @@ All drivers were away for 3 s of a block of 5 s, while the event counters stood 
 
 **Cause.** An outage showed only through lost IDs or an empty block.
 
-**Fix.** A readout notes the blocks in which no feeder was watching: from the last mark of one connection until the next connection, or until that one's oldest event if it brings a backlog. It saves them in its state file, and tells the dispatcher. If that holds for every readout, and one of them lost no ID meanwhile, the ledger records an `outage`, which is a flaw in `kestrel lumi`. The manifest of a transfer keeps it too.
+**Fix.** A feeder that joins a fill late says so, with the new message `joined`. A readout notes the blocks in which no feeder was watching: from the last mark until that moment, or until the new feeder's oldest event if it brings a backlog. It saves them in its state file, and tells the dispatcher. If that holds for every readout, and one of them lost no ID meanwhile, the ledger records an `outage`, which is a flaw in `kestrel lumi`. The manifest of a transfer keeps it too.
 
 **Tests.** `TestAnOutageIsNotedAlthoughItLostNoID`, `TestABlockIsNotGoodIfEveryReadoutsFeedersWereAwayInIt` and `TestAnUnfinishedCopyTellsOfAnOutage`.
 
-**Cost.** A block's record, a readout's state and its answer to the dispatcher each have an optional field more. The ledger records it only from site version 2 on. A block also gets the flaw if all feeders connect anew during a real gap in the beam. Less than 50 ms of a block is not noted.
+**Cost.** A block's record, a readout's state and its answer to the dispatcher each have an optional field more. The ledger records it only from site version 2 on. A driver must be compiled again, or send `joined` itself. Less than 50 ms of a block is not noted.
 
-**What did not work.** The first version flagged every block in which each readout's feeders had been away. That would have included drivers that restart one after another while the counters run, where the lost IDs already give the right live time.
+**What did not work.** The first version flagged every block in which each readout's feeders had been away. That would have included drivers that restart one after another while the counters run, where the lost IDs already give the right live time. The second took any new connection for a new feeder, and needed no message. But at a trickle it would have flagged sound blocks whenever all readouts restarted. A ring's identity could not replace the message either, since a readout forgets an empty ring.
 
 **Limit.** Feeders that stay connected while their counters stand still say that there was no collision, and [nothing can refute that](../what-marks-cannot-tell.md).

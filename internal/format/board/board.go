@@ -27,6 +27,7 @@ const (
 	KindMark     = 3
 	KindEnd      = 4 // a mark at which the run ends
 	KindPacket   = 5 // version 2 only
+	KindJoined   = 6 // version 2 only: a Mark with the beam time at which the feeder's process joined the run, and no ID
 
 	KindWelcome = 101 // Welcome, Status, and in version 2 the model.Run as JSON
 	KindStatus  = 102 // Status, and in version 2 the run u64

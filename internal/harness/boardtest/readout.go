@@ -30,6 +30,7 @@ type Readout struct {
 
 // Received is a connection's messages, each kind in order.
 type Received struct {
+	Joins       []board.Mark
 	Packets     []board.Packet
 	Marks, Ends []board.Mark
 }
@@ -64,6 +65,8 @@ func (r *Readout) take(kind uint32, message []byte) {
 	switch kind {
 	case board.KindMark:
 		r.got.Marks = append(r.got.Marks, mark)
+	case board.KindJoined:
+		r.got.Joins = append(r.got.Joins, mark)
 	case board.KindEnd:
 		r.got.Ends = append(r.got.Ends, mark)
 	case board.KindPacket:

@@ -123,7 +123,6 @@ func (buf *Buffer) recover() (err error) {
 	buf.witness.released = state.released.Clone()
 	buf.index.Depth = buf.config.Depth
 	if buf.config.New {
-		buf.files.doubt() // as recoverSpill does
 		return nil
 	}
 	spilled, err := recoverSpill(buf.config.Disk, buf.dir, buf.config.Fill, &buf.files)

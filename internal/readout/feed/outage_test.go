@@ -4,21 +4,26 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 )
 
 func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 	const backNs = int64(3 * time.Second)
+	joined := board.Encode(board.KindJoined, board.Mark{BeamNs: backNs, Fill: 3})
 	for name, c := range map[string]struct {
 		then   func(p *piped, old *feeder)
 		outage bool
 	}{
-		"a new feeder has no event of that time": {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 2)) }, true},
-		"a feeder was only cut off":              {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), p.packet(2, 4, 4, 5), mark2(3, backNs, 4)) }, false},
-		"the beam has a gap":                     {func(_ *piped, old *feeder) { old.send(mark2(3, backNs, 2)) }, false},
+		"a new feeder has no event of that time": {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), joined, mark2(3, backNs, 2)) }, true},
+		"a feeder was only cut off":              {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 2)) }, false},
+		"the boards have kept their events": {func(p *piped, _ *feeder) {
+			p.connect(hello2(0, 0, 0, 1), joined, p.packet(2, 4, 4, 5), mark2(3, backNs, 4))
+		}, false},
+		"the beam has a gap": {func(_ *piped, old *feeder) { old.send(mark2(3, backNs, 2)) }, false},
 		"the events of that time have results": {func(p *piped, _ *feeder) {
 			p.Release(ids.Of(ids.Range{End: 9}))
-			p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 9))
+			p.connect(hello2(0, 0, 0, 1), joined, mark2(3, backNs, 9))
 		}, false},
 	} {
 		withPiped(t, func(p *piped) {

@@ -71,7 +71,7 @@ func (v version2) attend() { v.countAttached() }
 
 func (v version2) begins(kind uint32, bodyBytes int) (bool, error) {
 	if kind != board.KindPacket {
-		return isMark(kind) && bodyBytes == markBytes, nil
+		return (isMark(kind) || kind == board.KindJoined) && bodyBytes == markBytes, nil
 	}
 	head, err := v.in.in.Peek(board.PacketHeadBytes)
 	if err != nil {
@@ -89,11 +89,25 @@ func (v version2) take(kind uint32, bodyBytes int) error {
 		}
 		return v.readPacket(p)
 	}
+	if kind == board.KindJoined {
+		return v.takeJoined(bodyBytes)
+	}
 	m, rest, err := v.in.readMark(kind, bodyBytes, markBytes)
 	if err != nil {
 		return err
 	}
 	return v.takeMark(le.Uint64(rest), m)
+}
+
+func (v version2) takeJoined(bodyBytes int) error {
+	m, rest, err := v.in.readMark(board.KindMark, bodyBytes, markBytes)
+	if err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.feeder.Joined(le.Uint64(rest), m.BeamNs)
+	return nil
 }
 
 func (version2) cover(st *stream, _ eventindex.Head, m merge.Mark) error {

@@ -1,7 +1,7 @@
 package merge
 
 // If the event counter stands still while the feeders are away, no ID is lost, and their outage looks like a gap in the
-// beam. Only the readout knows that nobody was connected, so it notes the blocks in which that happened.
+// beam. So a feeder says when it has joined, and the readout notes the blocks in which nobody was watching.
 
 import (
 	"time"
@@ -12,16 +12,24 @@ import (
 // shortestOutage is the least beam time in a block that counts as an outage.
 const shortestOutage = 50 * time.Millisecond
 
-// unwatched is the beam time from a lane's last mark on one connection until its next connection. It ends sooner if
-// that connection brings older events.
+// unwatched is the beam time from a lane's last mark by one feeder's process until the next process joins. It ends
+// sooner if that process brings older events.
 type unwatched struct{ fromNs, untilNs int64 }
 
-// noteReturn is called when a connection takes over a lane.
-func (f *Fill) noteReturn(l *lane) {
-	if l.unwatched.untilNs <= f.merger.head.BeamNs && l.last != nil { // otherwise the last outage has yet to be noted
+// Joined takes a feeder's word that its process has known of a fill only since a beam time. A new connection alone shows
+// no outage, since a feeder that was only disconnected has watched all along.
+func (f *Feeder) Joined(fill uint64, beamNs int64) {
+	st := f.streamOf(fill)
+	if st == nil {
+		return
+	}
+	st.Fill.mu.Lock()
+	defer st.Fill.mu.Unlock()
+	l := st.lane
+	if l.unwatched.untilNs <= st.Fill.merger.head.BeamNs && l.last != nil { // otherwise the last outage has yet to be noted
 		l.unwatched.fromNs = l.last.beamNs
 	}
-	l.unwatched.untilNs = int64(f.Buffer.Lag(0))
+	l.unwatched.untilNs = beamNs
 }
 
 // noteOutage tells the readout if no lane was watching during a part of a step that the buffer is about to take.
@@ -36,12 +44,14 @@ func (f *Fill) noteOutage(s step) {
 		return
 	}
 	head, _ := f.Buffer.Head()
-	if all.untilNs-head.BeamNs < int64(shortestOutage) {
-		return
-	}
 	span, arrived := ids.Range{First: head.NextID, End: s.id}, uint64(0)
 	for _, b := range s.batches {
-		arrived += b.Len()
+		if arrived += b.Len(); b.FirstNs < all.untilNs { // an earlier connection brought it
+			all.fromNs = max(all.fromNs, b.LastNs)
+		}
+	}
+	if all.untilNs-max(all.fromNs, head.BeamNs) < int64(shortestOutage) {
+		return
 	}
 	// A feeder does not send a new readout the events that have results, although it was there for them.
 	if span.Empty() || !f.Buffer.Released().Overlaps(span) {

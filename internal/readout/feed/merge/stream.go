@@ -84,7 +84,6 @@ func (f *Fill) join(st *Stream) (l *lane, marks eventindex.Marks, gap bool) {
 	if rejoins {
 		f.awaitSiblings(l)
 	}
-	f.noteReturn(l)
 	l.feeder, l.awaitedUntil, l.joinedAfterEnd = feeder, 0, marks.Head.Ended
 	return l, marks, f.merger.restarted || marks.Head.Started
 }
