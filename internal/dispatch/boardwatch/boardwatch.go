@@ -16,7 +16,7 @@ const longestGap = 150 * time.Millisecond
 // streak is an unbroken series of slices that all found a board sick, or all found it sound.
 type streak struct {
 	firstID, lastID uint64 // the ends of its first and furthest slices
-	heard           time.Time
+	began, heard    time.Time
 	lasted          time.Duration
 	builder         string // of the first slice
 	seconded        bool   // another builder has found the same
@@ -65,7 +65,7 @@ func (w *Watch) Hear(now time.Time, builder string, found wire.Findings) {
 			if w.streaks == nil {
 				w.streaks = map[int]*streak{}
 			}
-			w.streaks[board] = &streak{firstID: found.EndID, lastID: found.EndID, heard: now, builder: builder}
+			w.streaks[board] = &streak{firstID: found.EndID, lastID: found.EndID, began: now, heard: now, builder: builder}
 		}
 	}
 }
@@ -80,6 +80,9 @@ type Beam struct {
 	EventsPerS float64
 	// RecentID is the first ID that counts as recent. A streak that has not reached it says nothing about the present.
 	RecentID uint64
+	// LiveID takes the place of RecentID while the farm is not catching up. A farm that is short never gets to a recent ID.
+	// It is 0 if it is not known.
+	LiveID uint64
 	// LoneBuilder means that the site has only one farm node, so that no second builder can confirm anything.
 	LoneBuilder bool
 }
@@ -95,7 +98,7 @@ func (w *Watch) Streaks(beam Beam) (sick, sound map[int]time.Duration) {
 		// A slow farm can spend seconds on a short burst of bad events, so the streak is also measured in beam.
 		seconds := min(s.lasted.Seconds(), float64(s.lastID-s.firstID)/beam.EventsPerS)
 		switch lasted := time.Duration(seconds * float64(time.Second)); {
-		case lasted == 0 || s.lastID < beam.RecentID || !s.seconded && !beam.LoneBuilder:
+		case lasted == 0 || !s.current(beam) || !s.seconded && !beam.LoneBuilder:
 		case w.watched.Has(board):
 			sound[board] = lasted
 		default:
@@ -103,4 +106,10 @@ func (w *Watch) Streaks(beam Beam) (sick, sound map[int]time.Duration) {
 		}
 	}
 	return sick, sound
+}
+
+// current reports whether a streak is the best evidence of the present that the farm is going to give.
+func (s *streak) current(beam Beam) bool {
+	catchingUp := float64(s.lastID-s.firstID) > 1.5*beam.EventsPerS*s.heard.Sub(s.began).Seconds()
+	return s.lastID >= beam.RecentID || beam.LiveID > 0 && s.lastID >= beam.LiveID && !catchingUp
 }

@@ -20,6 +20,8 @@ const (
 	// incomplete. A mask takes about 0.2 s to reach two racks. So it is asked for after the share maskAt of the usual wait,
 	// and that wait is stretched to maskAwaitedUntil while control has yet to answer and the readouts' memory lasts.
 	maskAt, maskAwaitedUntil = 0.9, 1.2
+	// memoryOverflows is the fill from which a memory may be losing fragments. A short farm holds the fill below it.
+	memoryOverflows = 0.97
 	// boardReportLife is how long a report is tried before a fresh one replaces it.
 	boardReportLife = 500 * time.Millisecond
 )
@@ -57,6 +59,7 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 	l, s, t := n.lead, n.lead.session, n.lead.session.fill
 	report = nodeapi.BoardReport{Fill: t.id.Number, MaskChanges: len(t.ordered.Masks)}
 	s.boards.Follow(t.ordered.LastMask(), l.watched(t))
+	var inMemory uint64 // the first ID that no readout has spilled or let go
 	for i, readout := range n.Readouts {
 		if _, listed := s.unheardServed[i]; now.Sub(l.peers[i].heard) <= l.stuckAfter()/2 {
 			delete(s.unheardServed, i)
@@ -65,8 +68,10 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 		}
 		stuck := l.stuck(now, t, i) || l.endedAlone(t, i)
 		// A readout that is stuck has not recovered, and one whose memory is full loses fragments through no fault of its boards.
-		if stuck || t.readouts[i].Load.MemoryFill >= memoryPressed {
+		if stuck || t.readouts[i].Load.MemoryFill >= memoryOverflows {
 			s.boards.Forget(readout.FirstBoard, readout.Boards)
+		} else if f := &t.readouts[i]; f.Counts() {
+			inMemory = max(inMemory, f.Load.Oldest)
 		}
 		if !stuck || l.masked(t, i) {
 			continue
@@ -77,7 +82,8 @@ func (n *Node) BoardReport(now time.Time) (report nodeapi.BoardReport, due bool)
 	}
 	recent := uint64(t.rate.perS * n.Dispatch.Timing.Buffer.Seconds() / 2)
 	report.Sick, report.Sound = s.boards.Streaks(boardwatch.Beam{
-		EventsPerS: t.rate.perS, RecentID: t.vote.NextID - min(recent, t.vote.NextID), LoneBuilder: len(n.Farm) <= 1 && len(s.builders) == 1,
+		EventsPerS: t.rate.perS, RecentID: t.vote.NextID - min(recent, t.vote.NextID), LiveID: inMemory - min(recent, inMemory),
+		LoneBuilder: len(n.Farm) <= 1 && len(s.builders) == 1,
 	})
 	return report, len(report.Sick)+len(report.Sound)+len(report.Dead) > 0
 }

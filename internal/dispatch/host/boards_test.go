@@ -169,3 +169,35 @@ func TestWithNoSpillAStopDoesNotWaitForADeadReadoutForEver(t *testing.T) {
 		}
 	}
 }
+
+// The farm is short, so all its slices are 1.5 s behind the beam, and the memories stay nearly full.
+func TestASickBoardIsMaskedBehindAStandingBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		memoryFill              float64
+		behind, inMemory, speed uint64
+		sick                    bool
+	}{
+		"a standing backlog":         {0.5, 1500, 1500, 1, true},
+		"at the edge of dead time":   {0.9, 1500, 1500, 1, true},
+		"a memory that overflows":    {1, 1500, 1500, 1, false},
+		"a spilled backlog":          {0.5, 3000, 1000, 1, false},
+		"a farm that is catching up": {0.5, 4000, 1600, 3, false},
+	} {
+		r := newPolicedRig(t, 0)
+		r.run(3 * time.Second)
+		m := r.machines[r.dispatchers()[0]]
+		s := m.lead.session
+		endID := s.fill.vote.NextID - c.behind
+		for slice := range 12 {
+			r.run(100 * ms)
+			endID += 100 * c.speed
+			s.hearFindings(r.now, []string{"farm-0", "farm-1"}[slice%2], []wire.Result{{Findings: wire.Findings{EndID: endID, Sick: parcel.SetOf(4)}}})
+		}
+		for i := range s.fill.readouts {
+			s.fill.readouts[i].Load = wire.Load{MemoryFill: c.memoryFill, Oldest: s.fill.vote.NextID - c.inMemory}
+		}
+		if report, _ := m.BoardReport(r.now); (report.Sick[4] >= testPolicy.After) != c.sick {
+			t.Errorf("%s: the dispatcher reports %+v", name, report)
+		}
+	}
+}
