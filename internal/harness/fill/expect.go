@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -92,10 +93,10 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	if sc.Menu.None || e.ownMenus || len(sc.Signal) > 0 { // real collisions pass as their physics has it
 		return
 	}
-	judged := float64(r.Rejected + r.Saved - r.Incomplete - r.Debug)
+	masked := e.maskedCounts() // a line can select fewer events without a board, or more, so those events are left out
+	judged := float64(r.Rejected+r.Saved-r.Incomplete-r.Debug) - float64(masked.Rejected+masked.Saved-masked.Incomplete-masked.Debug)
 	check := func(key string, share float64, got uint64, kept float64) {
-		low, high := bounds(share * max(judged-float64(r.Masked), 0))
-		high += float64(r.Masked) // a line can select fewer events without a board, or more
+		low, high := bounds(share * judged)
 		low *= kept
 		f.unless(float64(got) >= low && float64(got) <= high,
 			"menu.%s: %d of %.0f events, where a share of %v means %.0f to %.0f", key, got, judged, share, low, high)
@@ -107,8 +108,20 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	if total(r.Unexamined) > r.Unexamined["trap"] { // which selects nothing
 		passed = 1 - sc.Menu.LowPriority
 	}
-	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed, passed)
-	check("saved", sc.Menu.Saved, r.Saved-r.Debug, kept)
+	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed-masked.Stage1Passed, passed)
+	check("saved", sc.Menu.Saved, r.Saved-r.Debug-(masked.Saved-masked.Debug), kept)
+}
+
+// maskedCounts sums the blocks' shares that were judged under a mask.
+func (e evidence) maskedCounts() (sum parcel.Counts) {
+	for _, b := range e.blocks {
+		for _, share := range b.EveryShare() {
+			if !share.Masked.Empty() {
+				sum.Add(share.Counts)
+			}
+		}
+	}
+	return sum
 }
 
 // bounds returns the counts that agree with an expected one. The square root of

@@ -52,6 +52,14 @@ func TestEachExpectationCanFail(t *testing.T) {
 		e.site.Scenario.Expect.Incomplete, e.run.Totals.Incomplete = expected, 10
 		e.audited, e.audit.Totals, e.audit.Spoiled = true, e.run.Totals, 7
 	}
+	// masked has four fifths of the events judged under a mask, and so many saved with it and without.
+	masked := func(e *evidence, with, without uint64) {
+		totals := &e.run.Totals
+		totals.Masked, totals.Saved, totals.Rejected = 240_000, with+without, 300_000-with-without
+		e.blocks = []model.Block{{Shares: []model.Share{{
+			Setting: parcel.Setting{Masked: parcel.SetOf(7)}, Counts: parcel.Counts{Saved: with, Rejected: 240_000 - with, Stage1Passed: 8000},
+		}}}}
+	}
 	for _, c := range []struct {
 		want   string // the only violation, or "" for none
 		change func(*evidence)
@@ -91,6 +99,8 @@ func TestEachExpectationCanFail(t *testing.T) {
 		}},
 		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},
 		{"menu.saved:", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 100, 299_900 }},
+		{"", func(e *evidence) { masked(e, 3000, 6) }},
+		{"menu.saved: 1000 of 60000", func(e *evidence) { masked(e, 24, 1000) }},
 		{"never took effect", func(e *evidence) { e.plan = fault.Plan{{Step: scenario.Step{Do: scenario.SwitchMenu}}} }},
 	} {
 		e := goodFill(t)
