@@ -28,4 +28,23 @@ A backlog must come from the last mirror of its history, since judging it again 
 
 **Cost.** If the returned stores are needed as mirrors and too few are back, commits stall for 10 s. Do not go back to `b2c413b` while a page of two fills that was taken back still waits, since it would enter the other fill's segments twice.
 
-**What is left.** If the recovery knew the start of a fill, the rest of that fill stays lost, apart from parked events, which get a late run (`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`, which is expected to fail). I worked out two merges on paper, and built neither. Replacing the fill would undo decisions that were shown since the recovery. Appending the lost blocks makes a finished run grow, and the block in which the histories part has two ranges. A single segment with events of both a lost fill and a known one is kept, but its lost events count as dead time.
+## The rest of a fill that the recovery knew
+
+**Found by** reading what the second fix had left. On four racks, two were down for 14 s of beam, and the recovery then went on from those two. When the others returned, 14 blocks stayed damaged beside their intact archives.
+
+**Cause.** Both histories have such a fill, so its records cannot be exchanged. Only buffer segments could win IDs, and the lost history had judged and deleted those.
+
+**Fix.** The returned mirror admits the lost history's archives, and brings their menus and payloads (`ledger/foundblocks.go`). Such an archive wins the IDs that have no result, and the block is revised. IDs past the fill's end get a late run. On real processes all saved events came back both ways, 191 into their own run and 176 into a late one.
+
+**Tests.** `foundblocks_test.go`.
+
+**What failed.** I first ruled out two merges of the records. Replacing the fill undoes decisions that were shown since the recovery, and appending blocks makes a finished run grow. My first version of this fix let an archive win only unclaimed IDs. That missed the backlog at the time of the loss, whose winners are on record but deleted.
+
+**Cost.** An event that was exported before the recovery can return under another run's number. Its fill and ID are the same.
+
+**What is left.**
+
+- A run that `run next` began in the lost time does not get its number back, because the recovered history may have shown its blocks in another run (`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`, which is expected to fail).
+- Events that the lost history had judged, in blocks that it had not closed, stay dead time. Their results are kept. An offer does not say whether a result has undecided events, so it cannot be used as an archive is.
+- Blocks up to the last that the lost history freed are not admitted. A late run does not get the ranges of the payloads that decided it.
+- A segment with events of both a wholly lost fill and a known one is kept, but its lost events count as dead time.

@@ -161,7 +161,10 @@ func (cl *claims) relocate() {
 // settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
 // the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
-	if s.offer.awaitsPages() {
+	if s.id.Kind == segment.Archive {
+		cl.settleArchive(s)
+		return
+	} else if s.offer.awaitsPages() {
 		return
 	}
 	cl.freeUnaccounted(s.offer)

@@ -21,6 +21,8 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	if err != nil {
 		return nil, err
 	}
+	shared := slices.DeleteFunc(slices.Clone(taken), r.fills.hasPlaceFor)
+	taken = slices.DeleteFunc(slices.Clone(taken), func(f *fill) bool { return slices.Contains(shared, f) })
 	r.copyFills(records, mirrored, found, taken)
 	merged, err := Open(r.config, records, r.now)
 	if err != nil {
@@ -29,6 +31,9 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 		return nil, errors.New(merged.contradiction)
 	}
 	merged.releases.takeBack(found.releases.records)
+	for _, f := range shared {
+		merged.admit(found, f, r.toAdmit(found, f))
+	}
 	for _, f := range taken {
 		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))
 		for _, run := range f.runs {

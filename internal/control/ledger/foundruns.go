@@ -76,9 +76,9 @@ func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire
 	return mirrorwire.Orders{Read: new(m.reader.Bytes)}, true
 }
 
-// isReturned reports whether a mirror at this position may have runs that a recovery has lost.
+// isReturned reports whether a mirror at this position may have runs that a recovery has lost, or more of the run before those.
 func (r *recovery) isReturned(at mirrorwire.Position) bool {
-	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && r.fills.mayLackUpTo(at.Run)
+	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && r.fills.mayLackUpTo(at.Run+1)
 }
 
 // mayLackUpTo reports whether any number up to the given one is lost or skipped.
@@ -118,14 +118,21 @@ func (r *recovery) needsReturnedStores() bool {
 }
 
 // isLast reports whether no later mirror of a history is to be waited for. Each of its safe commits was in two racks, so
-// one rack of its stores may stay away.
-func (r *recovery) isLast(m *returnedMirror, found *members) bool {
+// one rack of its stores may stay away. Unless strict is set, a store also counts as back if it runs on the disk with which
+// the recovery went on, although that may be an old one.
+func (r *recovery) isLast(m *returnedMirror, found *members, strict bool) bool {
 	away := found.racks(func(st *store) bool {
 		own := r.members.byName[st.Node.Name()]
-		return st.Standing == model.Present && st.Boot != 0 && (own == nil || r.returned[own.store] == nil)
+		back := own != nil && (r.hasReturned(own.store) || !strict && own.store.live && own.store.begun)
+		return st.Standing == model.Present && st.Boot != 0 && !back
 	})
 	behind := slices.ContainsFunc(slices.Collect(maps.Values(r.returned)), func(other *returnedMirror) bool { return other.mark.Compare(m.at) > 0 })
 	return away < 2 && !behind || m.vouched || r.needsReturnedStores()
+}
+
+func (r *recovery) hasReturned(st *store) bool {
+	m := r.returned[st]
+	return m != nil && mirrorwire.Later(m.at, m.mark).Compare(r.exhausted) > 0
 }
 
 // vouchForReturned takes an operator's word that no further disk will return.
@@ -168,7 +175,11 @@ func (r *recovery) takeBackRuns() {
 		r.history.recordOnce("mirror unreadable", fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err))
 	}
 	if m.waits == nil && r.records == nil {
+		read := m.reader.At.Era != 0
 		m.done, m.reader = true, nil
+		if !m.failed && read {
+			r.exhausted = mirrorwire.Later(r.exhausted, m.at)
+		}
 	}
 }
 
@@ -182,10 +193,10 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 		return err
 	}
 	obstacle := func(f *fill) string {
-		switch {
+		switch whole := r.fills.hasPlaceFor(f); {
 		case f.Number > r.fills.newestNumber() && len(r.fills.open()) > 0: // the readouts would end the open fill for a later one
 			return "the present fill has ended"
-		case !f.drained() && !r.isLast(m, found.members):
+		case (!whole || !f.drained()) && !r.isLast(m, found.members, whole):
 			return "the disks of all racks but one are back; if no more will return, give `kestrel recover --lose-data` again"
 		}
 		return ""
@@ -193,7 +204,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	var taken, waiting []*fill
 	for _, f := range found.fills.list {
 		switch {
-		case f.lost() || !r.fills.hasPlaceFor(f):
+		case f.lost() || !r.fills.hasPlaceFor(f) && r.toAdmit(found, f).Empty():
 		case obstacle(f) == "":
 			taken = append(taken, f)
 		default:
@@ -206,7 +217,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	}
 	if len(waiting) > 0 && waits() {
 		m.waits = waits
-		r.history.recordOnce(runAwaitedAction, fmt.Sprintf("the lost run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
+		r.history.recordOnce(runAwaitedAction, fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
 	} else if len(taken) > 0 {
 		r.records, err = r.withFills(m.reader.Records, found, taken, store)
 	}

@@ -254,7 +254,7 @@ func TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack(t *testing.T) {
 		d.restart()
 	}
 	r.passTakingBack(20 * time.Second)
-	openbug.Expect(t, r.commits.Lossy && r.fills.run(lost) == nil, "L9: the lost part of a fill that the recovery knew stays lost when its disks return")
+	openbug.Expect(t, r.commits.Lossy && r.fills.run(lost) == nil, "L9: a lost run of a fill that the recovery knew does not get its number back")
 }
 
 func TestALostRunIsTakenBackWithoutAStoreThatOnlyItsHistoryKnew(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -64,7 +65,7 @@ func (cl *claims) settleProvisional() {
 	for s := range cl.segments.offers {
 		anyProvisional = anyProvisional || s.offer.provisional
 		switch {
-		case s.onTwoRacks(replica.sound) && (!s.offer.provisional || heard(s)) && cl.canClaim(s):
+		case s.id.Kind == segment.Buffer && s.onTwoRacks(replica.sound) && (!s.offer.provisional || heard(s)) && cl.canClaim(s):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)

@@ -52,6 +52,7 @@ type recovery struct {
 
 	returned   map[*store]*returnedMirror // foundruns.go
 	lastReturn time.Time
+	exhausted  mirrorwire.Position // of the newest returned mirror that had nothing to give; older disks do not count as back
 }
 
 // Recover starts or continues a recovery, if the ledger is stale. When Recovered has

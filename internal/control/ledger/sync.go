@@ -214,6 +214,8 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
 	case sy.paging.takeDraftCopy(st, o.Segment):
 		return false
+	case sy.leases.byNumber[o.Segment.Name] == nil && sy.claims.lostVerdicts(o) != nil:
+		s = sy.claims.openOffer(nodeapi.Offer{Segment: o.Segment, Parts: sy.claims.lostVerdicts(o)})
 	case o.Segment.Kind != segment.Buffer:
 		kept := sy.deletions.takeOrphan(st, o)
 		if kept {

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+func TestTheArchivesThatARecoveryLostFromTheMiddleOfARunCountAgain(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.park(span(0, blockIDs+30), 0, 2)
+		r.cut(1, false)
+		r.drain(0, 2)
+		r.park(span(blockIDs+30, blockIDs+50), 0, 1) // the lost history judges and deletes it
+		r.pass(time.Second)
+		r.silence(2, 5)
+		r.park(span(blockIDs+50, 3*blockIDs), 0, 1)
+		r.cut(3, false)
+		r.drain(0, 1)
+		r.pass(time.Second)
+		r.wantStates(model.Complete, model.Complete, model.Complete)
+		var away []disk
+		for _, d := range r.disks {
+			d.restart()
+			away, d.silent = append(away, *d), d.node.Rack != 2
+		}
+		r.restore(nil)
+		_, err := r.tryRecover(userapi.Recover{LoseData: true})
+		r.must(err)
+		if closes { // on new disks
+			r.disks[3].wipe()
+			r.disks[4].wipe()
+			r.pass(time.Second)
+			r.stand("store-0", model.Absent)
+			r.stand("store-1", model.Absent)
+			r.cut(3, true)
+			for range 20 {
+				r.pass(time.Second)
+				r.drain(2, 3)
+			}
+			r.wantStates(model.Complete, model.Damaged, model.Damaged)
+			r.stand("store-0", model.Present)
+			r.stand("store-1", model.Present)
+		}
+		for i, d := range r.disks {
+			if d.silent {
+				*d = away[i]
+				d.restart()
+			}
+		}
+		if r.passTakingBack(5 * time.Second); closes {
+			_, err = r.Recover("op", userapi.Recover{LoseData: true}, r.clock)
+			r.must(err)
+			r.passTakingBack(5 * time.Second)
+		} else {
+			r.cut(3, true)
+		}
+		r.wantComplete(1, 3)
+	}
+}
+
+func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(span(0, 30), 0, 1)
+	r.pass(time.Second)
+	rollBack := r.mirrorsNow()
+	r.park(span(30, 3*blockIDs), 0, 1)
+	r.cut(3, true)
+	r.pass(time.Second)
+	r.drain(0, 1)
+	r.start("two")
+	putBack, files := r.mirrorsNow(), []map[segment.ID]*file{r.disks[0].files, r.disks[1].files}
+	r.disks[0].files, r.disks[1].files = map[segment.ID]*file{}, map[segment.ID]*file{}
+	r.goOnFrom(rollBack)
+	r.end(0)
+	for range 20 {
+		r.pass(time.Second)
+		r.drain(2, 3)
+	}
+	r.disks[0].files, r.disks[1].files = files[0], files[1]
+	putBack()
+	r.passTakingBack(15 * time.Second)
+	r.wantComplete(1, 1)
+	r.wantComplete(3, 3)
+}
