@@ -67,3 +67,9 @@ func TestUnitsThatRunAReadoutLeaveItsBoardProgramAloneAndRestartItInTime(t *test
 		}
 	}
 }
+
+func TestTheServiceCanKeepNotesOutsideTheSitesFolder(t *testing.T) {
+	if unit := settings(t, "kestrel.service"); unit["Environment"] != "KESTREL_NOTES=%S/kestrel-notes" || !strings.Contains(unit["StateDirectory"], " kestrel-notes") {
+		t.Errorf("the unit has %v", unit)
+	}
+}

@@ -12,4 +12,6 @@
 
 **The first boot after an upgrade.** The tester of the operator's tools found that the fix did nothing for a note that `b2c413b` had written, and lost 23 saved events again. Such a note has only the device's number. A place is now refused if that number has changed and the place is on the root's file system or the note's own. `TestANoteOfSiteVersionOneAlsoTellsThatADiskIsMissing` failed without that. The cost is that a plain folder can be refused, with the advice to remove the note, if the same boot renumbers its device.
 
+**The site's own folder on the disk.** The same tester lost 23 saved events with `dir` itself on the late disk. The only guard is then a second note among the credentials, and the supplied systemd unit makes those read-only. The unit now has a second state folder, which `KESTREL_NOTES` names. `TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly` and `TestTheServiceCanKeepNotesOutsideTheSitesFolder` failed without that. The tester's script passes only when given the unit's variable, so a service or container of a site's own making that lacks it is still unguarded. Control could keep the note for those, but that was not tried.
+
 **What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). The mount tables of systemd and of a container are modelled in the test, and neither was run.

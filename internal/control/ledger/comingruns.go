@@ -92,6 +92,19 @@ func (gs *gates) usedFrom(f *fill, first uint64) (used []model.PayloadRange) {
 	return used
 }
 
+// handOnAll moves what was ordered for coming runs along with a skip of their numbers, unless the skip passes none of them.
+func (gs *gates) handOnAll(skipped ids.Run) {
+	named := gs.spokenFor()
+	if len(named) == 0 || named[0] >= gs.fills.nextNumber()+skipped {
+		return
+	}
+	for _, number := range slices.Backward(named) {
+		gs.handOn(number, number+skipped)
+		gs.history.record("ledger", "run renumbered", fmt.Sprintf("what was ordered for run %d now holds for run %d, since a recovery has skipped numbers", number, number+skipped))
+	}
+	gs.changed()
+}
+
 // handOn gives a coming run what was ordered for a number that no run can get any more.
 func (gs *gates) handOn(from, to ids.Run) {
 	for _, name := range gs.payloads.table.Names() {

@@ -12,6 +12,7 @@ type history struct {
 	*txn
 	fills   *fills
 	answers *answers
+	gates   *gates
 
 	entries  []model.Change
 	commands []obeyed // the latest, oldest first

@@ -1,12 +1,15 @@
 package disks
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/prometheus/procfs"
+
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // setMounts makes the kernel's table show the root file system, and the given mounts.
@@ -77,4 +80,34 @@ func TestANoteOfSiteVersionOneAlsoTellsThatADiskIsMissing(t *testing.T) {
 			t.Errorf("it should be served (%v): %v", served, err)
 		}
 	}
+}
+
+// servesAnOldSiteFolder copies the site's folder to a disk, which is then late. The credentials cannot be written.
+func servesAnOldSiteFolder(t *testing.T) bool {
+	s := newSite(t, 1)
+	s.Credentials = os.DevNull
+	p := PlaceOf(s, s.Nodes[0])
+	setMounts(t)
+	label := use(t, p)
+	oldNote, err := os.ReadFile(p.note)
+	setMounts(t, &procfs.MountInfo{MajorMinorVer: "8:16", Root: "/", MountPoint: s.Dir})
+	must(t, err, p.Remember(label), os.WriteFile(p.note, oldNote, 0o600))
+	setMounts(t)
+	return p.Check(label) == nil
+}
+
+func TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly(t *testing.T) {
+	otherMount := "/dev/shm"
+	if sameMount(os.TempDir(), otherMount) {
+		otherMount = "/var/tmp"
+	}
+	notes := filepath.Join(otherMount, rand.Text())
+	t.Cleanup(func() { _ = os.RemoveAll(notes) })
+	if t.Setenv("KESTREL_NOTES", notes); servesAnOldSiteFolder(t) {
+		t.Error("the folder under the mount point is served")
+	}
+}
+
+func TestOpenBugAnOldCopyOfTheSitesFolderIsServedIfNoNoteCanBeKept(t *testing.T) {
+	openbug.Expect(t, servesAnOldSiteFolder(t), "L4: with nowhere to keep a note, the folder under the mount point is served")
 }

@@ -5,6 +5,7 @@ package disks
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ type Place struct {
 	address string
 	listed  bool // the site file names it as a disk
 	// The note is in the site's folder. That may itself be on the disk, so there is a second among the credentials,
-	// without which no node starts.
+	// without which no node starts. Where those are read-only, as in the systemd unit, $KESTREL_NOTES names another folder.
 	note, secondNote string
 }
 
@@ -88,7 +89,7 @@ func PlaceOf(s *site.Site, store site.Node) Place {
 	name := fmt.Sprintf("%s%016x", notePrefix, xxh3.HashString(store.Host+":"+key))
 	return Place{
 		Folder: folder, site: s, address: store.DataAddr(), listed: s.ListsDisk(store),
-		note: filepath.Join(s.Dir, noteFolder, name), secondNote: filepath.Join(s.Credentials, name),
+		note: filepath.Join(s.Dir, noteFolder, name), secondNote: filepath.Join(cmp.Or(os.Getenv("KESTREL_NOTES"), s.Credentials), name),
 	}
 }
 
