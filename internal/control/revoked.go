@@ -72,8 +72,8 @@ func userOf(peer credentials.Identity, r *http.Request, access rpc.Access) strin
 
 // checkUser refuses a revoked user. It waits until the leader can tell.
 func (l *leader) checkUser(ctx context.Context, user string) error {
-	const poll = 10 * time.Millisecond
-	for user != "" {
+	const poll, storesStartWithin = 10 * time.Millisecond, 2 * time.Second
+	for asked := time.Now(); user != ""; {
 		l.mu.Lock()
 		list, sure := l.revocations(l.term.Ledger, time.Now())
 		l.mu.Unlock()
@@ -82,7 +82,7 @@ func (l *leader) checkUser(ctx context.Context, user string) error {
 			return rpc.ErrForbidden.With("the credentials of %s are revoked", user)
 		case sure:
 			return nil
-		case time.Since(l.roster.began) > model.SilentAfter+l.roster.lateAfter:
+		case time.Since(l.roster.began) > model.SilentAfter+l.roster.lateAfter && time.Since(asked) > storesStartWithin:
 			return rpc.ErrNotReady.With("control serves no user until it has heard from the stores who is revoked; start the stores, or look in their logs for why they do not call")
 		case !pace.Sleep(ctx, poll):
 			return ctx.Err()
