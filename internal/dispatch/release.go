@@ -79,3 +79,6 @@ func (d *Dispatcher) ReleaseOverdue(now time.Duration) bool {
 	d.encodeRelease(now)
 	return true
 }
+
+// DoubtLossesBelow says that events below an ID may have been released without this dispatcher's knowledge.
+func (d *Dispatcher) DoubtLossesBelow(id uint64) { d.losses.UnsureBelow = id }

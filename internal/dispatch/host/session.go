@@ -32,7 +32,8 @@ type session struct {
 	spoken     time.Time         // when any other builder last spoke
 	setup      *wire.Setup
 	orders     []dispatch.Order
-	dated      bool // the dispatcher knows when the oldest events in memory came
+	dated      bool   // the dispatcher knows when the oldest events in memory came
+	recalled   uint64 // the fill's leastRecalled when it was dated
 	// unasked holds, for each readout, the first ID that it cannot be asked for.
 	unasked []uint64
 	boards  boardwatch.Watch
@@ -82,6 +83,7 @@ func (s *session) follow(now time.Time, fill *tracker) {
 	at, d := s.beamTime(now), s.dispatcher
 	if fill != nil {
 		d.Release(at, fill.released)
+		s.doubtForgotten()
 		s.dateOldest(at)
 		d.Mark(min(at, time.Duration(fill.vote.BeamNs)), fill.vote.NextID, fill.vote.Boundaries[d.Blocks():], fill.vote.Ended)
 		s.noteUnasked()

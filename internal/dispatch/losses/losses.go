@@ -14,6 +14,9 @@ import (
 
 // Book follows one dispatcher's attempts. Its zero value is ready.
 type Book struct {
+	// Below UnsureBelow, an event may have a whole result that nobody has told this dispatcher of.
+	UnsureBelow uint64
+
 	open map[uint64]slice // by attempt
 	// recorded holds the events that a result calls dead time, until they are reported.
 	recorded ids.Set
@@ -47,6 +50,10 @@ func (b *Book) Finish(r wire.Result, released ids.Set) {
 	case r.Ending == wire.Durable:
 		for _, built := range r.DeadTime.Missing(s.Range) {
 			b.recorded.Remove(built)
+		}
+		if s.First < b.UnsureBelow {
+			released = released.Clone()
+			released.Add(ids.Range{End: b.UnsureBelow})
 		}
 		b.recorded.AddSet(r.DeadTime.Minus(released).Minus(b.reported))
 		b.countFlawed(s, r, released)

@@ -1,0 +1,28 @@
+# Three losses at the readouts that remain
+
+A review of the known issues listed these three as limits with no failed attempt behind them. None has been fixed. Two cannot be, under the present promises.
+
+## A late stop leaves an incomplete tail
+
+Readout R is cut off from every other node when the run is stopped. The others cannot tell whether R is taking beam or has lost power, and must choose before R is back.
+
+- If they stop, and R was taking beam, R has IDs that they lack. Promise 1 gives each a decision, which can only be `incomplete`.
+- If they go on, and R had lost power, they have IDs that R lacks, with the same outcome.
+
+R cannot stop by itself, since a cut with no stop must lose nothing. So every rule has a history with incomplete events after the command. Going on, as [the old stop](../a-stop-is-a-label.md) did, is the worse choice: the tail then fills the spills in which the stopped run's own events wait for R.
+
+**Test.** `TestTheTailOfALateStopIsWhole`, an expected failure.
+
+## A lone readout's corrected counter is refused
+
+A counter that jumps sends the same bytes as one that is right after an outage of its boards. Promise 5 therefore makes the site close that block with the skipped IDs in it, and the events after the jump get final decisions. The correction can come at any later time. The true events then carry IDs of a closed block with the beam times of later ones, and will reach IDs that already have decisions. Taking them breaks promise 5 and then promise 1. Giving them other IDs changes the boards' checksummed bytes. Only a new fill has room for them.
+
+**Test.** `TestACorrectedCounterIsRefusedUntilItHasPassedItsJump`, which demands that the loss is loud.
+
+## A feeder that lags too far loses its fragments
+
+Whole events at a lag of L need room for L seconds of all other boards' data, so some lag is always too long. But the bound is lower than it need be if the lagging feeder shares a readout. Only merged events can be spilled, so the other feeders' packets must wait in their rings, and the limit is about half of `readout_buffer` however large the spill is.
+
+This was designed, and not tried. The prompt feeders' packets could wait on the spill's disk. They would have to be synced and recovered there, or a short restart would lose what it now keeps. That needs a second kind of spill file. Giving such a feeder a readout of its own has the same effect.
+
+**Test.** `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`, an expected failure.
