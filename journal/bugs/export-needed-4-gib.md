@@ -11,3 +11,5 @@ An export of under a megabyte failed under a batch slot's limits.
 **Test.** `TestWorkersRunWhereFilesAreLimited`.
 
 **Cost.** None without such limits. A release that was built with an earlier version has the whole size compiled in, and must be built again to run under them.
+
+**Smaller limits.** The tester of the clients found that `export` and `replay` still failed under a limit of 100 MiB, since the memory for their events is a file too. They now keep fewer events in flight there, which makes them slower. Below 20 MiB the error names the limit. `TestAReplayWithManyWorkersFitsASmallLimitOnFiles` failed without that, and the tester's script passed 3 times of 3.

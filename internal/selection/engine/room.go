@@ -5,6 +5,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,9 @@ func exchangeSizes() (size, mapped int) {
 	}
 	return int(file), int(part)
 }
+
+// LargestArena is the size that the limit on files allows an arena.
+func LargestArena() int { return int(min(limitOn(unix.RLIMIT_FSIZE).Cur, math.MaxUint32)) }
 
 // Cramped returns an error that names the resource limit which gives workers less room here than elsewhere, if there is one.
 func Cramped(inRelease bool) error {

@@ -182,6 +182,8 @@ func newMemoryFile(name string, bytes int) (*os.File, error) {
 	}
 	if err = unix.Ftruncate(fd, int64(bytes)); err == nil {
 		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
+	} else if errors.Is(err, unix.EFBIG) {
+		err = fmt.Errorf("`ulimit -f` allows only %d MiB here: lift that limit", LargestArena()>>20)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("make %d bytes of shared memory: %w", bytes, err), unix.Close(fd))

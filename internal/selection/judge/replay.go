@@ -19,7 +19,8 @@ type Replayer struct {
 // as in a [PoolConfig].
 func NewReplayer(host *engine.Host, workers int) (*Replayer, error) {
 	const chunksOfEach = 2
-	pipelines, err := NewPipelines(PoolConfig{Host: host, Workers: workers, Quiet: true}, slices.Repeat([]int{chunksOfEach}, min(2*max(workers, 1), 96))...)
+	count := max(min(2*max(workers, 1), 96, engine.LargestArena()/(chunksOfEach*chunkBytes)), 1)
+	pipelines, err := NewPipelines(PoolConfig{Host: host, Workers: workers, Quiet: true}, slices.Repeat([]int{chunksOfEach}, count)...)
 	if err != nil {
 		return nil, err
 	}

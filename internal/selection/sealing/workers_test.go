@@ -190,6 +190,16 @@ func TestWorkersRunWhereFilesAreLimited(t *testing.T) {
 	}
 }
 
+func TestAReplayWithManyWorkersFitsASmallLimitOnFiles(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	must(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 100 << 20, Max: 100 << 20}))
+	replayer, err := judge.NewReplayer(nil, 8)
+	must(t, err)
+	must(t, replayer.Close())
+}
+
 func TestWhatAWorkerHasStartedEndsWithIt(t *testing.T) { wantDescendantsEnded(t, "") }
 
 func TestAWorkerThatRaisesAllItsLimitsLeavesNoProcessBehind(t *testing.T) {
