@@ -43,9 +43,8 @@ Add --dir there, since a fill is refused where a run exists that no fill began.`
 			}
 			fallback := fill.Demonstration()
 			if config.Site != nil { // every machine must choose the same
-				if fallback = config.Site.Scenario; o.dir != "" {
-					fallback.Transfer = nil // which names the site's own destinations
-				}
+				fallback = config.Site.Scenario
+				fallback.Transfer = nil // which names the site's own destinations
 			}
 			if config.Scenario, err = readScenario(cmd, args, fallback); err != nil {
 				return err
@@ -89,10 +88,12 @@ func (o *options) place(host string) (launch.Place, error) {
 	return launch.Place{Site: s, Host: host}, err
 }
 
-// rehearsalPlace keeps a fill that has both --site and --dir apart from the site's own disks and destinations.
+// rehearsalPlace keeps a fill on a site apart from the site's own destinations, and with --dir also from its disks.
 func (o *options) rehearsalPlace(place launch.Place, sc scenario.Scenario) (_ launch.Place, err error) {
-	if place.Site == nil || o.dir == "" {
+	if place.Site == nil {
 		return place, nil
+	} else if o.dir == "" {
+		return place, place.Site.RehearseIn(place.Site.Dir, sc)
 	}
 	if place.Site, err = sitefile.Load(o.siteFile); err != nil {
 		return place, err

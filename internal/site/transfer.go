@@ -23,6 +23,8 @@ type Transfer struct {
 	AlarmAfter time.Duration
 	// OnFile is the hook: a program and its arguments, which is run for each finished file.
 	OnFile []string
+	// Rehearsal marks the policy of a fill's scenario. It applies only to the runs of fills, and no other policy applies to those.
+	Rehearsal bool `json:"-"`
 }
 
 // DefaultTransferAlarmAfter applies to a site that states no Transfer.AlarmAfter.

@@ -7,6 +7,7 @@ package ledger
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -113,9 +114,10 @@ func (tr *transfers) setCopy(number ids.Run, url string, has model.RunCopy) {
 	}
 }
 
-// covers reports whether the policy applies to a run.
+// covers reports whether the policy applies to a run. Made-up runs and real ones never share a policy.
 func (tr *transfers) covers(r *run) bool {
-	return len(tr.policy.To) > 0 && r.Number >= ids.Run(tr.policy.FromRun) && !r.fill.lost()
+	return len(tr.policy.To) > 0 && r.Number >= ids.Run(tr.policy.FromRun) && !r.fill.lost() &&
+		tr.policy.Rehearsal == strings.HasPrefix(r.fill.Token, model.RehearsalToken)
 }
 
 // atEveryDestination returns the blocks that are in the chosen set of every destination's record.

@@ -146,6 +146,9 @@ func (f *fill) start(sweeper *janitor.Janitor) error {
 	if !s.Synthetic() {
 		return errOwnBoards
 	}
+	if err := s.MarkPolicyAsRehearsed(); err != nil {
+		return err
+	}
 	s.UnconfinedReleases = s.UnconfinedReleases || f.config.UnconfinedReleases
 	if f.plan, err = fault.NewPlan(s.Scenario, s.Site); err != nil {
 		return err

@@ -58,21 +58,28 @@ func mediumOf(path string) medium {
 		return medium{}
 	case system.Type == unix.OVERLAYFS_SUPER_MAGIC:
 		return medium{overlay: file.Dev}
+	case system.Type == unix.TMPFS_MAGIC || system.Type == unix.RAMFS_MAGIC:
+		return medium{inMemory: true}
 	}
-	return medium{inMemory: system.Type == unix.TMPFS_MAGIC || system.Type == unix.RAMFS_MAGIC || deviceInMemory(file.Dev)}
+	return mediumOfDevice(file.Dev)
 }
 
-// deviceInMemory reports whether a device is a RAM disk, or a loop device whose file is in memory.
-func deviceInMemory(number uint64) bool {
+// mediumOfDevice sees through a RAM disk, and through a loop device to what its file is kept on.
+func mediumOfDevice(number uint64) medium {
 	device, err := filepath.EvalSymlinks(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(number), unix.Minor(number)))
 	virtual, found := strings.CutPrefix(device, "/sys/devices/virtual/block/")
 	if err != nil || !found {
-		return false
+		return medium{}
 	}
 	disk, _, _ := strings.Cut(virtual, "/") // a partition's name may follow
 	if image, err := os.ReadFile(filepath.Join("/sys/block", disk, "loop/backing_file")); err == nil {
-		var system unix.Statfs_t
-		return unix.Statfs(filepath.Dir(string(image)), &system) == nil && (system.Type == unix.TMPFS_MAGIC || system.Type == unix.RAMFS_MAGIC)
+		folder := filepath.Dir(string(image))
+		for file := new(unix.Stat_t); unix.Stat(folder, file) != nil || file.Dev == number; folder = filepath.Dir(folder) {
+			if folder == filepath.Dir(folder) { // the device is mounted over its own file, which is out of sight
+				return medium{}
+			}
+		}
+		return mediumOf(folder)
 	}
-	return strings.HasPrefix(disk, "ram") || strings.HasPrefix(disk, "zram")
+	return medium{inMemory: strings.HasPrefix(disk, "ram") || strings.HasPrefix(disk, "zram")}
 }

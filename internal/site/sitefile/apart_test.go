@@ -69,3 +69,14 @@ func TestARehearsalThatCannotBeKeptApartIsRefused(t *testing.T) {
 		t.Errorf("those nodes have lost their disks or their policy: %v", err)
 	}
 }
+
+func TestARehearsalsFolderStaysApartFromAPolicyThatComesLater(t *testing.T) {
+	dir, early := t.TempDir(), Local(scenario.Default(), t.TempDir())
+	if err := early.RehearseIn(dir, scenario.Default()); err != nil {
+		t.Fatal(err)
+	}
+	later := siteWithRealPlaces(t, "transfer: {to: [file:///tape]}")
+	if err := later.MoveTo(dir); err != nil || len(later.Transfer.To) > 0 {
+		t.Errorf("the rehearsal has the policy %+v: %v", later.Transfer, err)
+	}
+}

@@ -116,6 +116,7 @@ func Parse(path string, text []byte) (*File, error) {
 		s.given = given
 	}
 	s.UnconfinedReleases = f.UnconfinedReleases
+	s.Transfer.Rehearsal = f.Transfer == nil && bytes.Contains(text, []byte(rehearsalHeading))
 	s.ScenarioText, s.GivesScenario = s.Scenario.Text(), !f.Scenario.IsZero()
 	return s, nil
 }
@@ -202,7 +203,11 @@ func (s *File) Text(path string) ([]byte, error) {
 		}
 		*groups[n.Role] = append(*groups[n.Role], g)
 	}
-	return yaml.Marshal(&f)
+	text, err := yaml.Marshal(&f)
+	if s.Transfer.Rehearsal {
+		text = append([]byte(rehearsalHeading), text...)
+	}
+	return text, err
 }
 
 func relative(base, path string) string {

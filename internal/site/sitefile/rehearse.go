@@ -11,6 +11,7 @@ import (
 // plays an export, the export replaces the site's own boards, and their rate and sizes as the file gives them.
 func (s File) Under(sc scenario.Scenario) File {
 	s.Scenario, s.Site = sc, new(*s.Site)
+	s.Transfer.Rehearsal = false
 	if s.transferKeys() == nil { // any movers were there for the earlier scenario
 		s.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n site.Node) bool { return n.Role == site.Mover })
 	}

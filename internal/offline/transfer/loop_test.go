@@ -1,0 +1,48 @@
+package transfer_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// mount mounts something on a new folder until the test ends.
+func (r rig) mount(args ...string) string {
+	folder := r.TempDir()
+	if out, err := exec.Command("mount", append(args, folder)...).CombinedOutput(); err != nil {
+		r.Skipf("needs to mount: %v: %s", err, out)
+	}
+	r.Cleanup(func() { r.must(unix.Unmount(folder, unix.MNT_DETACH)) })
+	return folder
+}
+
+// mountImageIn mounts a new file system whose image lies in a folder.
+func (r rig) mountImageIn(folder string, bytes int64) string {
+	image := filepath.Join(folder, "image")
+	r.must(os.WriteFile(image, nil, 0o600))
+	r.must(os.Truncate(image, bytes))
+	if out, err := exec.Command("mkfs.ext4", "-q", image).CombinedOutput(); err != nil {
+		r.Skipf("needs mkfs.ext4: %v: %s", err, out)
+	}
+	return r.mount("-o", "loop", image)
+}
+
+func TestEventsAreNotFreedIntoAnImageOnAnOverlay(t *testing.T) {
+	r := newRig(t)
+	memory := r.mount("-t", "tmpfs", "tmpfs")
+	r.must(os.Mkdir(memory+"/upper", 0o700))
+	r.must(os.Mkdir(memory+"/work", 0o700))
+	overlay := r.mount("-t", "overlay", "-o", "lowerdir="+t.TempDir()+",upperdir="+memory+"/upper,workdir="+memory+"/work", "overlay")
+	r.to, r.Reader.Site.Dir = r.mountImageIn(overlay, 32<<20), "."
+	r.wantRefused("is on an overlay")
+}
+
+func TestEventsAreNotFreedIntoAnImageInAnImageInMemory(t *testing.T) {
+	r := newRig(t)
+	outer := r.mountImageIn(r.mount("-t", "tmpfs", "tmpfs"), 64<<20)
+	r.to, r.Reader.Site.Dir = r.mountImageIn(outer, 32<<20), "."
+	r.wantRefused("is in memory")
+}
