@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
-	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestUpKeepsItsOwnTransferPolicyAndNotThatOfAPastFill(t *testing.T) {

@@ -1,0 +1,19 @@
+# A fill without `--dir` sent its made-up run to the site's destinations
+
+A fill from a site file, or from a copy of one, used that file's destinations and hook. Three related paths also mixed made-up runs with real ones:
+
+- A later `up` with a policy copied the runs that fills had left on the site.
+- A local `up` kept the policy of a past fill's scenario, and so would free real runs into its scratch folder.
+- A `--dir` was marked as a rehearsal's only if the site file had a policy or outside disks at that time.
+
+**Found by** the testers of the first fix for rehearsals. The first of the three paths was found in reading the code for this fix.
+
+**Cause.** Nothing said whose a policy was, so each applied to every run.
+
+**Fix.** A policy is a fill's or the site's, and the ledger applies it only to runs of the same kind. A fill drops the site file's policy, and refuses a local folder whose file states one. `up` drops a fill's policy. Every new `--dir` of a fill is marked.
+
+**Tests.** `TestMadeUpRunsAndRealOnesShareNoPolicy`, `TestAFillFromACopyOfTheSiteFileKeepsAwayFromItsDestinations`, `TestUpKeepsItsOwnTransferPolicyAndNotThatOfAPastFill`, `TestARehearsalsFolderStaysApartFromAPolicyThatComesLater` and, on real processes, `TestAFillFromASiteFileLeavesItsDestinationAndItsRealRunsAlone`.
+
+**Cost.** To rehearse transfers, the policy must be in the scenario that the fill is given. Runs and site files that fills of earlier versions left have no mark, and still count as the site's own.
+
+**What was dropped.** A key in the nodes' site file would have kept the previous version from starting there, so the mark is a comment. A file beside it could not have been replaced in the same step.
