@@ -66,7 +66,7 @@ func (s *Store) savePageLists(ctx context.Context) error {
 	return nil
 }
 
-// replacePageLists does not sync the folder, because the older file is still true if it returns after a power cut.
+// replacePageLists syncs the folder too, because the older file lacks the records of the newest pages.
 func (s *Store) replacePageLists(file []byte) error {
 	if err := s.files.Watched().Remove(pageListsBegun); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -81,5 +81,8 @@ func (s *Store) replacePageLists(file []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return s.files.Watched().Rename(pageListsBegun, pageListsFile)
+	if err := s.files.Watched().Rename(pageListsBegun, pageListsFile); err != nil {
+		return err
+	}
+	return s.files.Watched().SyncDir(mirrorDir)
 }
