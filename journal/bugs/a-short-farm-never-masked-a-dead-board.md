@@ -11,3 +11,9 @@ With no spill and a farm about a quarter short, a board died and `auto_mask` nev
 **Test.** `TestASickBoardIsMaskedBehindAStandingBacklog` fails without the fix, for each of the two causes.
 
 **Cost.** On a short farm the mask comes later by the age of the backlog, so the board may have recovered by then. The policy then puts it back as usual.
+
+## Boards that slip together with their witness
+
+The same tester found that events which are rejected in a first step counted as evidence that its boards were sound. If all those boards have slipped together, only the few events that are built whole can show it, so the boards were never sick in half of a slice's events.
+
+A slice now judges boards by its whole events alone if the first step's boards were all outvoted in every one of them. Doing so always would be wrong, since a flaw makes an event be built whole, and a board with rare flaws would then look dead. `TestAFirstStepThatHasSlippedAsAWholeDoesNotVouchForItself` fails without the fix.

@@ -127,6 +127,9 @@ func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReado
 			}
 		}
 		missed = min(missed, now.Sub(f.moved))
+		if f.Outvoted && f.NextID < t.vote.NextID { // its marks' times may go on while its counter stands still
+			missed = max(missed, time.Duration(min(float64(t.vote.NextID-f.NextID)/max(t.rate.perS, 1)*float64(time.Second), float64(t.vote.BeamNs))))
+		}
 		// The farm has taken all that the readout had, so it is not the farm that holds its feeder back.
 		unfed := (p.givenUp || f.Ended) && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
 		return nodeapi.DeadReadout{Index: readout, For: missed, Unfed: true}, unfed

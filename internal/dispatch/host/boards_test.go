@@ -201,3 +201,12 @@ func TestASickBoardIsMaskedBehindAStandingBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadoutWhoseCounterStandsStillIsMasked(t *testing.T) {
+	r := newPolicedRig(t, 0.9)
+	for stopped := r.now; r.now.Sub(stopped) < 3*time.Second; { // its marks go on, with the same ID
+		r.machines[2].skew = -uint64(r.now.Sub(stopped) / ms)
+		r.run(10 * ms)
+	}
+	r.police(ReportEvery, "3 s after its counter stopped", thirdReadout)
+}

@@ -1,6 +1,9 @@
 package builder
 
 import (
+	"cmp"
+	"slices"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -29,13 +32,38 @@ func (s *slice) findings(heldEvents int) wire.Findings {
 		}
 	}
 	var sick []int
+	evidence := s.eventsOfEvidence(found.Unchecked)
 	for board, events := range lacking {
-		if events > 0 && !found.Unchecked.Has(board) && 2*events >= s.timesFetched(board) {
+		if events > 0 && !found.Unchecked.Has(board) && 2*events >= min(s.timesFetched(board), evidence) {
 			sick = append(sick, board)
 		}
 	}
 	found.Sick = parcel.SetOf(sick...)
 	return found
+}
+
+// eventsOfEvidence counts the events that can vouch for a board. That is all of them, unless the first step's boards were all
+// outvoted in every event that was built whole. They have then slipped together, so their agreement elsewhere proves nothing.
+func (s *slice) eventsOfEvidence(unchecked parcel.Set) (whole int) {
+	all := int(s.Range.Len())
+	if !s.sheet.AllowsPartly() {
+		return all
+	}
+	var firstStep []uint16
+	for board := range boardsOf(s.readouts) {
+		if !unchecked.Has(board) && s.timesFetched(board) == all {
+			firstStep = append(firstStep, uint16(board))
+		}
+	}
+	for id := s.Range.First; id < s.Range.End; id++ {
+		if slices.Contains(s.event(id).Offsets, event.Unfetched) {
+			continue
+		}
+		if whole++; slices.ContainsFunc(firstStep, func(board uint16) bool { return !slices.Contains(s.missing[id], board) }) {
+			return all
+		}
+	}
+	return cmp.Or(whole, all)
 }
 
 // timesFetched counts the events for which a board was asked for its fragment.

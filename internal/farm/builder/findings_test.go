@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // sicken silences board 4, garbles board 5 and puts board 6 out of step. It also drops one fragment of board 1.
@@ -52,6 +54,23 @@ func TestAProbePassesOnlyBoardsThatAreWholeAndInStep(t *testing.T) {
 		p.learnTimes(&d.Job, fetched)
 		if checked, sick := p.verify(twoReadouts[1], index, records); [2]parcel.Set{checked, sick} != want {
 			t.Errorf("with the slice fetched %v, the boards %v are checked and %v sick", fetched, checked, sick)
+		}
+	}
+}
+
+// Boards 0 and 1 are the whole first step. They are outvoted in event 0, and most events are rejected on their word alone.
+func TestAFirstStepThatHasSlippedAsAWholeDoesNotVouchForItself(t *testing.T) {
+	for builtWhole, want := range map[int]parcel.Set{1: parcel.SetOf(0, 1), 2: ""} {
+		s := slice{readouts: []site.Node{{Boards: 8}}, missing: map[uint64][]uint16{0: {0, 1}}}
+		s.sheet.Early = true
+		s.Job = &fetch.Job{Range: ids.Range{End: 10}, Offsets: make([]uint32, 80)}
+		for at := 8 * builtWhole; at < len(s.Offsets); at++ {
+			if at%8 > 1 {
+				s.Offsets[at] = event.Unfetched
+			}
+		}
+		if sick := s.findings(builtWhole).Sick; sick != want {
+			t.Errorf("with %d events built whole, the boards [%s] are sick", builtWhole, sick.Ranges())
 		}
 	}
 }
