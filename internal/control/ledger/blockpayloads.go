@@ -35,6 +35,9 @@ func (at spot) inFill() uint64 { return at.run.First + at.block }
 // the fallback that a full buffer would give it.
 func (gs *gates) rangeFor(at spot, rule conditions.Rule) (_ model.PayloadRange, waits bool) {
 	found, recorded := gs.payloads.table.At(rule.Name, at.number, at.block)
+	if recorded && gs.givesWay(at, found) {
+		return model.PayloadRange{Name: rule.Name, Run: at.number, Blocks: ids.One(at.block), State: model.FellBack, Cause: causeFullBuffer}, true
+	}
 	if recorded && (found.State == model.Given || at.run != nil && at.run.fill.decidedInStageTwo(at.inFill())) {
 		return found, false
 	}

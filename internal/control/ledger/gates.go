@@ -261,7 +261,11 @@ func (gs *gates) settle(held *lease, commit nodeapi.Commit) *splitResult {
 		// A block with no decision gets its ranges too, so that they join up. They do not bind it.
 		at := gs.fills.get(k.fill()).spot(k.block())
 		for _, r := range gs.rangesFor(at, slices.Collect(maps.Keys(held.termsAt(i).Payloads))) {
-			if recorded, found := gs.payloads.table.At(r.Name, at.number, at.block); !found || r.Payload() != recorded.Payload() || r.Cause != recorded.Cause {
+			recorded, found := gs.payloads.table.At(r.Name, at.number, at.block)
+			if found && recorded.State == model.Given && slices.Contains(left, k) { // it gives way only to a decision
+				continue
+			}
+			if !found || r.Payload() != recorded.Payload() || r.Cause != recorded.Cause {
 				gs.record(r)
 			}
 			if r.Cause == causeFullBuffer && !fixed(r) { // the block's other segments need wait no longer

@@ -4,11 +4,13 @@ package ledger
 // versions.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -22,6 +24,26 @@ func (p givenTo) first() spot {
 		}
 	}
 	return spot{p.Run, p.run, p.Blocks.First}
+}
+
+// changesOfMenu lists the blocks, among those of a payload that may still have events to judge, whose menu differs from the last one's.
+func (p givenTo) changesOfMenu() (spots []spot) {
+	if p.run == nil {
+		return nil
+	}
+	f, last := p.run.fill, ""
+	settled := f.reached() // no menu begins after that block
+	for _, change := range f.schedule().Menus {
+		settled = max(settled, change.FromBlock)
+	}
+	for _, blocks := range p.blocks {
+		for number := p.run.First + blocks.First; number-p.run.First < blocks.End && number <= settled; number++ {
+			if f.takes(number) && f.runOfBlock(number) == p.run && f.decidingMenu(number) != last {
+				spots, last = append(spots, f.spot(number)), f.decidingMenu(number)
+			}
+		}
+	}
+	return spots
 }
 
 // menuAt returns the stored menu that should decide a block.
@@ -86,15 +108,34 @@ func (ca *calibrating) VersionsToTry(request userapi.GivePayload, now time.Time)
 		return nil, err
 	}
 	for _, p := range all {
+		add := func(versions []string) {
+			if len(p.blocks) > 0 && !p.Unread && !slices.ContainsFunc(trials, func(other []string) bool { return slices.Equal(other, versions) }) {
+				trials = append(trials, versions)
+			}
+		}
 		var versions []string
-		for _, menu := range ca.readers(p) {
+		tried := ca.readers(p)
+		for _, menu := range tried {
 			versions = append(versions, ca.versionsWith(request.Payloads(), p.first(), menu)...)
 		}
-		if len(p.blocks) > 0 && !p.Unread && !slices.ContainsFunc(trials, func(other []string) bool { return slices.Equal(other, versions) }) {
-			trials = append(trials, versions)
+		add(versions)
+		for _, at := range p.changesOfMenu() {
+			menu := ca.menuAt(at)
+			alike := func(other string) bool { return sameCode(ca.menus.get(menu), ca.menus.get(other)) }
+			if _, reads := conditions.RuleFor(ca.menus.rules[menu], p.Name); reads && !slices.ContainsFunc(tried, alike) && len(trials) < mostTrials {
+				tried = append(tried, menu)
+				add(ca.versionsWith(request.Payloads(), at, menu))
+			}
 		}
 	}
 	return trials, nil
+}
+
+// mostTrials is as many as the farm can be asked about at once. A block of any further release waits if that declines the payload.
+const mostTrials = 6
+
+func sameCode(a, b model.Menu) bool {
+	return slices.Equal(a.Releases, b.Releases) && maps.Equal(a.Algorithms, b.Algorithms)
 }
 
 // versionsWith returns the versions of a menu that have some new payloads beside a block's others. Nobody knows yet what

@@ -10,6 +10,7 @@ package ledger
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -41,29 +42,64 @@ func (gs *gates) noteDeclined(version string, hashes []string) {
 	}
 }
 
-// giveUp follows the whole farm's refusal of a block's payloads.
-func (gs *gates) giveUp(at spot, menu string, ranges []model.PayloadRange) {
-	inherited := slices.DeleteFunc(slices.Clone(ranges), func(r model.PayloadRange) bool { return fixed(r) || r.Hash == "" })
-	for _, r := range inherited {
+// givesWay reports whether a block must do without the payload that it was given, since its own algorithm declines that.
+func (gs *gates) givesWay(at spot, given model.PayloadRange) bool {
+	return gs.isUnusable(at, given.Hash) && gs.declined[menuPayload{at.run.fill.decidingMenu(at.inFill()), given.Hash}] &&
+		!at.run.fill.decidedInStageTwo(at.inFill())
+}
+
+// mostSuspects bounds the search of giveUp.
+const mostSuspects = 8
+
+// giveUp follows the whole farm's refusal of a block's payloads. Nobody says which of them is at fault, so it gives up the
+// fewest that leave a set which has yet to be refused.
+func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) bool) {
+	stillRefused := func() bool { return isRefused(gs.setOf(menu, gs.rangesFor(at, []string{menu}))) }
+	before := gs.unusable
+	gs.unusable = nil
+	suspects := gs.suspects(at, menu)
+	for size := range len(suspects) + 1 {
+		for choice := range uint(1) << len(suspects) {
+			if bits.OnesCount(choice) != size {
+				continue
+			}
+			gs.unusable = maps.Collect(maps.All(before))
+			for i, p := range suspects {
+				if delete(gs.unusable, p); choice>>i&1 != 0 {
+					gs.unusable[p] = gs.now
+				}
+			}
+			if !stillRefused() {
+				gs.changed()
+				return
+			}
+		}
+	}
+	gs.unusable = before // the payloads are not to blame
+}
+
+// suspects lists those of a block's payloads that it could do without, the likeliest cause of a refusal first.
+func (gs *gates) suspects(at spot, menu string) []menuPayload {
+	for _, r := range gs.rangesFor(at, []string{menu}) {
 		if byAll, byAny := gs.declined[menuPayload{menu, r.Hash}]; byAny && !byAll {
 			gs.declined[menuPayload{menu, r.Hash}] = true
 			gs.changed()
 		}
 	}
-	unchanged := slices.EqualFunc(ranges, gs.rangesFor(at, []string{menu}), func(a, b model.PayloadRange) bool { return a.Hash == b.Hash })
-	for _, r := range inherited {
-		if unchanged && !gs.isUnusable(at, r.Hash) {
-			gs.noteUnusable(menuPayload{menu, r.Hash})
+	var declined, others []menuPayload
+	for _, state := range []model.RangeState{model.FellBack, model.CarriedOver, model.Given} {
+		for _, r := range gs.rangesFor(at, []string{menu}) {
+			switch p := (menuPayload{menu, r.Hash}); {
+			case r.Hash == "" || r.State != state:
+			case gs.declined[p]:
+				declined = append(declined, p)
+			case !fixed(r):
+				others = append(others, p)
+			}
 		}
 	}
-}
-
-func (gs *gates) noteUnusable(p menuPayload) {
-	if gs.unusable == nil {
-		gs.unusable = map[menuPayload]time.Time{}
-	}
-	gs.unusable[p] = gs.now
-	gs.changed()
+	all := slices.Concat(declined, others)
+	return all[:min(len(all), mostSuspects)]
 }
 
 func (gs *gates) retryUnusable() {
@@ -88,7 +124,9 @@ func (ls *leases) stillNeeds(t *task, version string) (needs bool) {
 		f := gs.fills.get(k.fill())
 		at := f.spot(k.block())
 		if ranges := gs.rangesFor(at, []string{menu}); byAll && !slices.ContainsFunc(ranges, differs) && f.decidingMenu(k.block()) == menu {
-			gs.giveUp(at, menu, ranges)
+			gs.giveUp(at, menu, func(set conditions.Set) bool {
+				return len(ls.listWitnesses([]string{conditions.WithStageTwo(version, set.ID())}, nil)) == 0
+			})
 		}
 		needs = needs || !slices.ContainsFunc(gs.rangesFor(at, []string{menu}), differs)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 func TestAPreviousPayloadThatTheFarmRefusesGivesWayToTheDefault(t *testing.T) {
@@ -55,6 +57,67 @@ func TestAnOlderRunsLatePayloadDoesNotHoldUpARunThatDeclinesIt(t *testing.T) {
 			}
 		}
 		r.wantUsed(want)
+	}
+}
+
+// workRefusing runs stage two with a full buffer, on a farm that refuses payload b. It returns the set that decided block 1.
+func (r *gateRig) workRefusing(declined ...string) (used conditions.Set) {
+	var refused []string
+	for range 2 * witnessWait / TickPeriod {
+		r.NoteLoads([]model.Load{{Resource: model.BufferResource, Load: 1}}, r.clock)
+		r.pass(TickPeriod)
+		task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: refused}, r.clock)
+		if task == nil {
+			continue
+		}
+		if len(task.Terms) > 0 && task.Terms[0].Block == 1 {
+			set := r.menus.sets[task.Terms[0].Payloads["v1"]]
+			if slices.ContainsFunc(set, func(p conditions.Payload) bool { return p.Hash == hashOf("b") }) {
+				refused = append(refused, conditions.WithStageTwo("v1", set.ID()))
+				r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: refused[len(refused)-1], Declined: declined}, r.clock)
+				continue
+			}
+			used = set
+		}
+		r.must(r.finish(task))
+	}
+	return used
+}
+
+func TestARefusedPayloadCostsABlockNoneOfItsOthers(t *testing.T) {
+	for _, declined := range [][]string{nil, {hashOf("b")}, {hashOf("a"), hashOf("b")}} {
+		r := newGateRig(t, waitForever, conditions.Rule{Name: "gains", ReadIn: [2]bool{false, true}, Wait: true})
+		r.parkBlocks(2, 1, false)
+		r.give("a", 1, ids.One(0))
+		r.store("b", 0, 1)
+		_, err := r.GivePayload("job", userapi.GivePayload{Name: "gains", Run: 1, Blocks: ids.One(0), Hash: hashOf("b")}, r.clock)
+		r.must(err)
+		if used := r.workRefusing(declined...); len(used) != 2 || used[0].Hash != hashOf("a") || used[1].Hash != "" {
+			t.Errorf("after an algorithm has declined %d payloads, the block used %v", len(declined), used)
+		}
+	}
+}
+
+func TestAGivenPayloadThatTheBlocksReleaseDeclinesCausesNoDeadTime(t *testing.T) {
+	r := newGateRig(t, waitForever)
+	r.parkBlocks(2, 1, false)
+	r.give("b", 1, ids.Range{})
+	r.workRefusing(hashOf("b"))
+	r.wantUsed("b -!")
+}
+
+func TestAPayloadIsTriedWithEveryReleaseThatItWouldReach(t *testing.T) {
+	r := newGateRig(t, waitForever)
+	r.fills.get(1).evidence.clockIsSound = true
+	r.parkBlocks(1, 1, false)
+	r.PutMenu("op", model.Menu{Version: "v2", Releases: []string{"new"}, Conditions: []conditions.Rule{waitForever}}, r.clock)
+	_, err := r.SwitchMenu("op", "v2", r.clock)
+	r.must(err)
+	r.store("a", 0, 1)
+	for blocks, want := range map[ids.Range]int{{}: 2, ids.One(0): 1, {First: 100, End: 200}: 1} {
+		if trials, err := r.VersionsToTry(userapi.GivePayload{Name: "alignment", Run: 1, Blocks: blocks, Hash: hashOf("a")}, r.clock); len(trials) != want {
+			t.Errorf("for the blocks %v, got %v and %v", blocks, trials, err)
+		}
 	}
 }
 
