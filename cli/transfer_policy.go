@@ -40,13 +40,14 @@ func newTransferStatusCommand(o *options) *cobra.Command {
 
 func newTransferTrustCommand(o *options) *cobra.Command {
 	return &cobra.Command{
-		Use:   "trust",
+		Use:   "trust [URL...]",
 		Short: "Let the site free blocks again, after a destination has lost files",
 		Long: `A destination that has lost one file may lose the next, so the site stops freeing blocks
-when it finds such a loss. Give this command once you have made sure that the storage is sound.`,
-		Args: cobra.NoArgs,
-		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			urls, err := c.Control.TrustDestinations(cmd.Context())
+when it finds such a loss. Give this command once you have made sure that the storage is sound.
+Name a destination only if you have replaced or emptied its storage, which then gets every run again.`,
+		Args: cobra.ArbitraryArgs,
+		RunE: o.connected(func(cmd *cobra.Command, c *connection, replaced []string) error {
+			urls, err := c.Control.TrustDestinations(cmd.Context(), replaced...)
 			if err != nil {
 				return err
 			}

@@ -5,7 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -31,6 +31,8 @@ func (r *roster) excessBytes(share float64, now time.Time) map[string]int64 {
 	return excess
 }
 
-func (l *leader) trustDestinations(c caller, _ rpc.None) ([]string, error) {
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) { return lg.TrustDestinations(c.who, now) })
+func (l *leader) trustDestinations(c caller, request userapi.Trust) ([]string, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) ([]string, error) {
+		return lg.TrustDestinations(c.who, now, request.Replaced...)
+	})
 }

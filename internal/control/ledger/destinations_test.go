@@ -42,7 +42,7 @@ func TestCopiesCountOnlyForTheStorageAndTheColumnsThatTheyWereMadeFor(t *testing
 			if mark := m.report("mover-0").Marks[cloudURL]; mark != "first" || m.TransferStatus(m.clock).Destinations[1].Loss == "" {
 				m.Errorf("the mark is %q, and the status %+v", mark, m.TransferStatus(m.clock))
 			}
-			_, err := m.TrustDestinations("op", m.clock)
+			_, err := m.TrustDestinations("op", m.clock, cloudURL)
 			m.must(err)
 		},
 	} {
@@ -107,5 +107,18 @@ func TestADestinationsTroubleStandsUntilAMoverMakesProgressThere(t *testing.T) {
 	m.copied("mover-1", tapeURL, 1)
 	if after := m.TransferStatus(m.clock).Destinations[0].Trouble; before == "" || after != "" {
 		t.Errorf("the trouble is %q in the new turn, and %q after a block is copied", before, after)
+	}
+}
+
+func TestOtherStorageIsAcceptedOnlyByItsURL(t *testing.T) {
+	r, _ := transferred(t)
+	m := withMovers(r)
+	m.report("mover-0")
+	m.reports["mover-0"].Marks = map[string]string{cloudURL: "first"}
+	m.report("mover-0")
+	m.reports["mover-0"].Marks, m.reports["mover-0"].Strange = nil, []string{cloudURL}
+	m.report("mover-0")
+	if urls, err := m.TrustDestinations("op", m.clock); err == nil || m.report("mover-0").Marks[cloudURL] != "first" {
+		t.Errorf("a trust that names nothing gives %v and %v", urls, err)
 	}
 }

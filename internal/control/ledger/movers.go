@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -202,15 +203,25 @@ func (mv *movers) mayNeedCopying(r *run) bool {
 }
 
 // TrustDestinations records an operator's word that the destinations which have lost files are sound again, and that
-// the storage which the mover now finds at any URL is the right one. It returns the URLs of both kinds.
-func (mv *movers) TrustDestinations(who string, now time.Time) ([]string, error) {
+// the storage which the mover now finds at the replaced URLs is the right one. It returns the URLs of both kinds.
+func (mv *movers) TrustDestinations(who string, now time.Time, replaced ...string) ([]string, error) {
 	mv.now = now
 	if err := mv.answers.beginChange(); err != nil {
 		return nil, err
 	}
+	for _, url := range replaced {
+		if !slices.ContainsFunc(mv.transfers.policy.To, func(d site.Destination) bool { return d.URL == url }) {
+			return nil, rpc.ErrNotFound.With("%s is no destination of the site's; `kestrel transfer status` lists them", url)
+		}
+	}
 	current := &mv.transfers.current
 	urls := slices.AppendSeq([]string{}, maps.Keys(current.Losses))
 	if holder := mv.heard[current.Mover]; mv.fit(holder) && holder.Turn == current.Turn && len(holder.Strange) > 0 {
+		for _, url := range holder.Strange {
+			if !slices.Contains(replaced, url) {
+				return nil, rpc.ErrConflict.With("%s", strangeStorage(holder.Node, url))
+			}
+		}
 		urls = append(urls, holder.Strange...)
 		mv.transfers.acceptStorage(holder.Strange)
 	}
@@ -221,4 +232,9 @@ func (mv *movers) TrustDestinations(who string, now time.Time) ([]string, error)
 		mv.history.record(who, "transfer trust", url)
 	}
 	return urls, nil
+}
+
+func strangeStorage(mover, url string) string {
+	return fmt.Sprintf("%s finds other storage at %s than the site has been copying to, and writes nothing there. "+
+		"If the mount is missing on its machine, mount it. Only if you have replaced the storage, give `kestrel transfer trust %[2]s`", mover, url)
 }

@@ -5,7 +5,6 @@ package ledger
 // A destination that has N blocks of a run has been behind since the run had more than N.
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -84,8 +83,7 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 	for _, d := range tr.policy.To {
 		loss := tr.current.Losses[d.URL]
 		if slices.Contains(holder.Strange, d.URL) {
-			loss = fmt.Sprintf("%s finds other storage at %s than the site has been copying to, and writes nothing there. "+
-				"If the mount is missing on its machine, mount it; trust it only if you have replaced the storage", holder.Node, d.URL)
+			loss = strangeStorage(holder.Node, d.URL)
 		}
 		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss})
 	}

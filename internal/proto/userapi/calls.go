@@ -37,7 +37,7 @@ var (
 	CallFree         = rpc.Call[Free, int]{Path: "/v1/blocks/free", Access: rpc.ForOperators}
 	CallMaskBoards   = rpc.Call[MaskBoards, model.Mask]{Path: "/v1/boards/mask", Access: rpc.ForOperators}
 
-	CallTrustDestinations = rpc.Call[rpc.None, []string]{Path: "/v1/transfer/trust", Access: rpc.ForOperators}
+	CallTrustDestinations = rpc.Call[Trust, []string]{Path: "/v1/transfer/trust", Access: rpc.ForOperators}
 
 	CallReleases    = rpc.Call[rpc.None, []model.ReleaseInfo]{Path: "/v1/releases", Access: rpc.ForReaders}
 	CallRelease     = rpc.Call[ReleaseRef, LocatedRelease]{Path: "/v1/release", Access: rpc.ForReaders}

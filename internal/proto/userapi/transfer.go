@@ -29,8 +29,14 @@ func (c *Client) Free(ctx context.Context, request Free) (waiting int, _ error) 
 	return rpc.Do(ctx, c.conn, CallFree, request, 0)
 }
 
+// Trust is an operator's word that the destinations are sound.
+type Trust struct {
+	// Replaced has the URLs at which the storage has been replaced or emptied on purpose.
+	Replaced []string `json:"replaced,omitempty"`
+}
+
 // TrustDestinations lets the site free blocks by itself again, after a destination has lost files. It returns the URLs
 // of the destinations that were not trusted.
-func (c *Client) TrustDestinations(ctx context.Context) ([]string, error) {
-	return rpc.Command(ctx, c.conn, CallTrustDestinations, rpc.None{}, 0)
+func (c *Client) TrustDestinations(ctx context.Context, replaced ...string) ([]string, error) {
+	return rpc.Command(ctx, c.conn, CallTrustDestinations, Trust{replaced}, 0)
 }
