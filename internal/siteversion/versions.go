@@ -37,7 +37,7 @@ var Steps = []Step{
 			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
-			"proto/userapi":       "One request can give several payloads.",
+			"proto/userapi":       "One request can give several payloads. A trust names the storage that was replaced.",
 			"control/pagefile":    "A destroyed page's summary names the segments that have been taken out of it. Every summary has prints of its segments.",
 			"proto/nodeapi": "A store's list for a page has the segments' records, and gives them back. " +
 				"Movers and control exchange the destinations' marks. " +
