@@ -27,3 +27,13 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 **Cost.** A third of a byte for each paged segment, in control's memory and database. By arithmetic that is 10 MB for three days of backlog. It needs site version 2.
 
 **What no fix can cover.** A segment still waits for a disk to return if its page and both its lists are lost, and either the page is from site version 1, or another segment of its group is lost with both copies and both lists. Some such case must remain. Let two segments have different verdicts on the same IDs, and let one of them be destroyed together with every record of which had won. The disks are then the same whichever won. If the survivor had lost, using it changes a decision that a reader may have seen. Telling the two apart takes a surviving bit for each segment, which is one more copy of the record, and that can be lost as well.
+
+## A bug of that fix: wrong counts of paged copies
+
+**Found by** the simulation, with seed 1848: "the pages list 3 copies on store-2, but 2 are counted". The 300 schedules that I had run did not show it.
+
+**Cause.** A guessed record names the copies that exist now, and not those that the page listed. So the page's counts did not reach zero as its segments left. When the page ended, the remainder was taken off the stores' counts a second time.
+
+**Fix.** A guess leaves the page's counts alone, and a destroyed page that ends is not counted out again.
+
+**Test.** `TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight`.

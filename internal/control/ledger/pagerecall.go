@@ -133,14 +133,15 @@ func (pa *paging) takeOut(p *page, due []segment.ID) {
 	for _, id := range due {
 		paged := p.recall.found[id]
 		delete(p.recall.found, id)
-		if paged.Order == 0 { // it was guessed
-			paged.Order = pa.next()
+		listed := paged.copies
+		if paged.Order == 0 { // it was guessed, so its copies need not be those that the page lists
+			paged.Order, listed = pa.next(), nil
 		}
 		if p.Prints != nil && len(paged.Lost) == 0 {
 			p.Prints.Remove(pagefile.Winner{Name: id.Name, WonSum: paged.WonSum})
 		}
 		pa.restore(p, paged)
-		for _, held := range paged.copies {
+		for _, held := range listed {
 			p.Holders.Remove(held.index())
 		}
 		p.Segments, p.TakenOut = p.Segments-1, append(p.TakenOut, id.Name)

@@ -125,3 +125,16 @@ func TestASegmentIsJudgedWithoutItsPageAndItsLists(t *testing.T) {
 	}
 	r.wantBacklogJudged()
 }
+
+func TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight(t *testing.T) {
+	r, _ := newBacklog(t)
+	lost := r.pages.list[3]
+	holder := r.disks[lost.Holders[0].Store]
+	delete(holder.files, holder.lists.Recall(lost.File.Name).Segments[0])
+	for _, d := range r.disks {
+		d.lists = pagelists.Lists{}
+	}
+	r.destroyPages(lost)
+	r.pass(10 * time.Second)
+	r.wantBacklogJudged()
+}

@@ -222,7 +222,9 @@ func (pg *pages) remove(p *page) {
 	}
 	pg.list, pg.read = slices.DeleteFunc(pg.list, isIt), slices.DeleteFunc(pg.read, isIt)
 	delete(pg.byName, p.File.Name)
-	pg.countSegments(p, -1)
+	if !p.destroyed {
+		pg.countSegments(p, -1)
+	}
 	pg.segments.discard(pg.fileOf(p))
 	pg.dirty[numberedKey(pagePrefix, p.File.Name)] = nil
 	p.loaded, p.content, p.checks = true, nil, nil
@@ -263,7 +265,7 @@ func (pg *pages) takeContent(p *page, text []byte) {
 		pg.history.record("ledger", "record damaged", p.failure.Error())
 		return
 	}
-	if len(p.TakenOut) > 0 && p.awaitsJudging() { // a record that was guessed may have named too few of its copies
+	if len(p.TakenOut) > 0 && p.awaitsJudging() { // Holders still counts the copies of guessed and foreign records
 		pg.countSegments(p, -1)
 		for i, h := range p.Holders {
 			p.Holders[i].Copies = int32(len(content.byStore[int(h.Store)]))

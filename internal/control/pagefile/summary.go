@@ -23,8 +23,8 @@ type Summary struct {
 	// SetAside means that the farm kept failing or refusing its segments, so it has gone to the end of the queue.
 	SetAside bool    `json:"set_aside,omitempty"`
 	Holders  Holders `json:"holders"`
-	// TakenOut names the segments that got ordinary records while the file was destroyed, in rising order. Segments and
-	// Holders do not count them, and their entries are void if the file returns.
+	// TakenOut names the segments that got ordinary records while the file was destroyed, in rising order. Segments
+	// does not count them, Holders may, and their entries are void if the file returns.
 	TakenOut []uint64 `json:"taken_out,omitempty"`
 	// Prints is nil for a page that was written at site version 1.
 	Prints *Prints `json:"prints,omitempty"`
