@@ -23,3 +23,5 @@
 **Test.** `TestAPlugInComesFromThePatchThatIsSearchedFirst`.
 
 **Cost.** That refusal. Releases that `b2c413b` stored have no sealed path, and run as before.
+
+**What the first form missed.** Absolute run paths, the author's own `LD_LIBRARY_PATH`, and plug-ins without `.so` (the tester of the fix, by reading). The farm cannot follow the first two, so a second version there is refused.

@@ -11,3 +11,5 @@ The farm refused a block's previous `gains`, and a full buffer then gave it the 
 **Test.** `TestARefusedPayloadCostsABlockNoneOfItsOthers`.
 
 **Cost.** Each wrong guess costs the farm a set-up that fails.
+
+**What the first form missed.** A run still passed over every late payload that the refusing algorithm reads (the tester of the fix, by reading). The same search now chooses those: `TestARunPassesOverOnlyTheLatePayloadThatItRefuses`.

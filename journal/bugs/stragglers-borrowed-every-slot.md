@@ -21,3 +21,5 @@ The arena's 32-bit places allow only eight slots of the largest size, so no larg
 **Tests.** `TestAStragglerBeyondTheLoansCostsNoSetUp`, `TestEventsInABoothGetTheSameOutcomes` and `TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend`.
 
 **Cost.** Such events are copied once more, under the pool's lock, which was not timed. The booths of each 50 workers take the addresses of one of the largest reserves, and they take memory once they have been used.
+
+**What the first form broke.** The events that did not fit a booth were parked unjudged (the tester of the fix, by reading). They now stay with their slice: `TestAClaimThatOverfillsABoothLosesNoEvent`.

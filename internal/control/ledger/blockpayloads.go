@@ -65,7 +65,7 @@ func (gs *gates) rangeFor(at spot, rule conditions.Rule) (_ model.PayloadRange, 
 func fixed(r model.PayloadRange) bool { return !r.Added.IsZero() }
 
 // rangesFor returns a taken block's range of each condition that some menus read in stage two. A block has only one payload
-// of a condition, so where the menus' rules differ, that of the block's own menu holds.
+// of a condition, so where the menus' rules differ, one that waits holds, and otherwise that of the block's own menu.
 func (gs *gates) rangesFor(at spot, menus []string) (ranges []model.PayloadRange) {
 	if len(menus) > 1 {
 		menus = slices.Sorted(slices.Values(menus))
@@ -73,13 +73,19 @@ func (gs *gates) rangesFor(at spot, menus []string) (ranges []model.PayloadRange
 			menus = slices.Insert(menus, 0, own)
 		}
 	}
+	var rules []conditions.Rule
 	for _, menu := range menus {
 		for rule := range gs.menus.stageTwoRules(menu) {
-			if !slices.ContainsFunc(ranges, func(r model.PayloadRange) bool { return r.Name == rule.Name }) {
-				r, _ := gs.rangeFor(at, rule)
-				ranges = append(ranges, r)
+			if i := slices.IndexFunc(rules, func(r conditions.Rule) bool { return r.Name == rule.Name }); i < 0 {
+				rules = append(rules, rule)
+			} else if rule.Wait && !rules[i].Wait {
+				rules[i] = rule
 			}
 		}
+	}
+	for _, rule := range rules {
+		r, _ := gs.rangeFor(at, rule)
+		ranges = append(ranges, r)
 	}
 	return ranges
 }

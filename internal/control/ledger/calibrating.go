@@ -167,6 +167,7 @@ func (ca *calibrating) GivePayload(who string, request userapi.GivePayload, now 
 			ca.history.record(who, "conditions put", fmt.Sprintf("%s %s for run %d, blocks %s", p.Name, p.Hash, p.Run, strings.Join(texts, ",")))
 		}
 	}
+	ca.gates.passedOver = nil
 	ca.gates.changed()
 	ca.leases.endOutdated()
 	return given, nil

@@ -45,8 +45,9 @@ type gates struct {
 	toFree    int64
 	pressedTo blockKey
 	// These belong to unusable.go.
-	unusable map[menuPayload]time.Time
-	declined map[menuPayload]bool // by an algorithm on some node; true once no node is left that might accept it
+	unusable   map[menuPayload]time.Time
+	passedOver map[menuPayload]bool // like unusable, but it lasts until the next payload is given
+	declined   map[menuPayload]bool // by an algorithm on some node; true once no node is left that might accept it
 	// epoch rises whenever anything but the passing of time may have opened or shut a gate.
 	epoch uint64
 }

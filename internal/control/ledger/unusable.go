@@ -27,8 +27,11 @@ func (gs *gates) isUnusable(at spot, hash string) bool {
 
 // passesOver reports whether a block ignores an earlier run's payload.
 func (gs *gates) passesOver(at spot, given model.PayloadRange) bool {
-	return len(gs.declined) > 0 && at.run != nil && given.Added.After(at.run.fill.Start.Add(at.run.offset())) &&
-		gs.declined[menuPayload{at.run.fill.decidingMenu(at.inFill()), given.Hash}]
+	if len(gs.passedOver) == 0 || at.run == nil || !given.Added.After(at.run.fill.Start.Add(at.run.offset())) {
+		return false
+	}
+	p := menuPayload{at.run.fill.decidingMenu(at.inFill()), given.Hash}
+	return gs.passedOver[p] && gs.declined[p]
 }
 
 func (gs *gates) noteDeclined(version string, hashes []string) {
@@ -55,7 +58,7 @@ const mostSuspects = 8
 // fewest that leave a set which has yet to be refused.
 func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) bool) {
 	stillRefused := func() bool { return isRefused(gs.setOf(menu, gs.rangesFor(at, []string{menu}))) }
-	before := gs.unusable
+	before, passedBefore := gs.unusable, gs.passedOver
 	gs.unusable = nil
 	suspects := gs.suspects(at, menu)
 	for size := range len(suspects) + 1 {
@@ -63,9 +66,10 @@ func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) boo
 			if bits.OnesCount(choice) != size {
 				continue
 			}
-			gs.unusable = maps.Collect(maps.All(before))
+			gs.unusable, gs.passedOver = maps.Collect(maps.All(before)), maps.Collect(maps.All(passedBefore))
 			for i, p := range suspects {
-				if delete(gs.unusable, p); choice>>i&1 != 0 {
+				gs.passedOver[p] = choice>>i&1 != 0
+				if delete(gs.unusable, p); gs.passedOver[p] {
 					gs.unusable[p] = gs.now
 				}
 			}
@@ -75,7 +79,7 @@ func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) boo
 			}
 		}
 	}
-	gs.unusable = before // the payloads are not to blame
+	gs.unusable, gs.passedOver = before, passedBefore // the payloads are not to blame
 }
 
 // suspects lists those of a block's payloads that it could do without, the likeliest cause of a refusal first.
@@ -86,11 +90,15 @@ func (gs *gates) suspects(at spot, menu string) []menuPayload {
 			gs.changed()
 		}
 	}
+	var ranges []model.PayloadRange
+	for _, gs.passedOver = range []map[menuPayload]bool{nil, gs.declined, gs.passedOver} { // one that is passed over uncovers an earlier one
+		ranges = append(ranges, gs.rangesFor(at, []string{menu})...)
+	}
 	var declined, others []menuPayload
 	for _, state := range []model.RangeState{model.FellBack, model.CarriedOver, model.Given} {
-		for _, r := range gs.rangesFor(at, []string{menu}) {
+		for _, r := range ranges {
 			switch p := (menuPayload{menu, r.Hash}); {
-			case r.Hash == "" || r.State != state:
+			case r.Hash == "" || r.State != state || slices.Contains(declined, p) || slices.Contains(others, p):
 			case gs.declined[p]:
 				declined = append(declined, p)
 			case !fixed(r):

@@ -98,6 +98,31 @@ func TestARefusedPayloadCostsABlockNoneOfItsOthers(t *testing.T) {
 	}
 }
 
+func TestARunPassesOverOnlyTheLatePayloadThatItRefuses(t *testing.T) {
+	r := newGateRig(t, noWait, conditions.Rule{Name: "gains", ReadIn: [2]bool{false, true}})
+	r.beginRun(1)
+	r.parkBlocks(2, 1, false)
+	r.pass(time.Second)
+	r.give("a", 1, ids.Range{})
+	r.store("b", 0, 1)
+	_, err := r.GivePayload("job", userapi.GivePayload{Name: "gains", Run: 1, Hash: hashOf("b")}, r.clock)
+	r.must(err)
+	if used := r.workRefusing(hashOf("a"), hashOf("b")); len(used) != 2 || used[0].Hash != hashOf("a") || used[1] != (conditions.Payload{Name: "gains"}) {
+		t.Errorf("the block used %v", used)
+	}
+}
+
+func TestAMenuThatWaitsKeepsItsFallbackInAnotherMenusBlock(t *testing.T) {
+	r := newGateRig(t, noWait)
+	waits := conditions.Rule{Name: "alignment", ReadIn: [2]bool{false, true}, Wait: true, FallbackToDefault: true}
+	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waits}}, r.clock)
+	r.parkBlocks(2, 1, false)
+	r.give("a", 1, ids.One(0))
+	if got := r.gates.rangesFor(r.fills.get(1).spot(1), []string{"v1", "v2"}); len(got) != 1 || got[0].State != model.FellBack || got[0].Hash != "" {
+		t.Errorf("the block gets %+v", got)
+	}
+}
+
 func TestAGivenPayloadThatTheBlocksReleaseDeclinesCausesNoDeadTime(t *testing.T) {
 	r := newGateRig(t, waitForever)
 	r.parkBlocks(2, 1, false)

@@ -24,6 +24,8 @@ type caller struct {
 	in     *wire.Reader
 	hangUp context.CancelFunc
 	frame  []byte
+	// unanswered means that the last exchange failed. The readout may have taken its orders all the same, and only been too slow.
+	unanswered bool
 }
 
 // keepCalling makes a call to one readout whenever the timer fires, for as long as the node has any.
@@ -96,8 +98,13 @@ func (s *Server) connect(ctx context.Context, to site.Node, purpose wire.Purpose
 }
 
 func (c *caller) exchange(call *wire.Call) (status wire.Status, err error) {
+	if c.unanswered { // large orders that were sent again and again would keep it from ever saying so
+		call.Orders = nil
+	}
+	defer func() { c.unanswered = err != nil }()
 	c.frame = call.Append(c.frame[:0])
-	if err := c.conn.SetDeadline(time.Now().Add(AnswerWithin)); err != nil {
+	const timePerByte = time.Microsecond
+	if err := c.conn.SetDeadline(time.Now().Add(AnswerWithin + time.Duration(len(c.frame))*timePerByte)); err != nil {
 		return status, err
 	}
 	if _, err := c.conn.Write(c.frame); err != nil {

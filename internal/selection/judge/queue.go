@@ -178,7 +178,7 @@ func (p *Pool) claim(l *lane) {
 	}
 	count = min(count, limit)
 	l.begin((*from)[:count])
-	*from = (*from)[count:]
+	*from = (*from)[len(l.entries):] // a booth may have taken fewer
 }
 
 // next takes back the events that a lane has not finished, and reports whether it has given the lane more. If it has not,

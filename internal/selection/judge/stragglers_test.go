@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/trigger"
 )
@@ -139,6 +140,22 @@ func TestEventsInABoothGetTheSameOutcomes(t *testing.T) {
 	checkOutcomes(t, r.judge(t.Context(), r.load(events...)), expected(r.menu, events))
 	if r.config.Arena.Offsets(1<<20, 1)[0] == 0 {
 		t.Error("the booth was not used")
+	}
+}
+
+func TestAClaimThatOverfillsABoothLosesNoEvent(t *testing.T) {
+	const events, boards = 200, 60
+	arena, err := engine.NewArena(1<<20 + BoothBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = arena.Close() })
+	arena.Offsets(4, 1)[0] = 2000 // the length of the fragment at place 0, which every board of every event has
+	p := &Pool{config: PoolConfig{Arena: arena}}
+	j := &job{Batch: Batch{Boards: boards, OffsetsAt: 4096, IDs: make([]uint64, 1)}, todo: make([]int, events), events: events, wanted: 1}
+	l := &lane{Pool: p, job: j, booth: &booth{1 << 20}}
+	if p.claim(l); len(j.todo) == 0 || len(l.entries)+len(j.todo) != events {
+		t.Errorf("the lane has %d events, and %d are left", len(l.entries), len(j.todo))
 	}
 }
 

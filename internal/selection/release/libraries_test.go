@@ -56,15 +56,20 @@ func TestALibraryFindsThePlugInBesideIt(t *testing.T) {
 }
 
 func TestAPlugInComesFromThePatchThatIsSearchedFirst(t *testing.T) {
-	for runPath, want := range map[string]string{"/nowhere": "7 done", "$ORIGIN": "libscale.so could be"} {
-		folder := t.TempDir()
+	const refused = "libscale.so could be"
+	for _, c := range []struct{ library, program, variable, want string }{
+		{"/nowhere", "$ORIGIN/patch", "", "7 done"}, {"$ORIGIN", "$ORIGIN/patch", "", refused},
+		{"/nowhere", "TOP/patch", "", refused}, {"/nowhere", "/nowhere", "TOP/patch", refused},
+	} {
+		folder, runPath, want := t.TempDir(), c.library, c.want
+		t.Setenv("LD_LIBRARY_PATH", strings.ReplaceAll(c.variable, "TOP", folder))
 		compileLibrary(t, folder+"/lib", 6)
 		compileLibrary(t, folder+"/patch", 7)
 		write(t, folder, "opens.c", opensPlugIn)
 		write(t, folder, "reco.c", "int reco;")
 		compile(t, "-shared", "-fPIC", "-o", folder+"/lib/libreco.so", folder+"/reco.c", "-Wl,-rpath,"+runPath)
 		compile(t, "-pthread", "-o", folder+"/probe", "testdata/probe.c", folder+"/opens.c", "-L"+folder+"/lib", "-Wl,--no-as-needed", "-lreco", "-ldl",
-			"-Wl,--enable-new-dtags,-rpath,$ORIGIN/patch:$ORIGIN/lib")
+			"-Wl,--enable-new-dtags,-rpath,"+strings.ReplaceAll(c.program, "TOP", folder)+":$ORIGIN/lib")
 		s, err := Seal(t.Context(), folder)
 		got := fmt.Sprint(err)
 		if err == nil {

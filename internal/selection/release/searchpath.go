@@ -8,6 +8,7 @@ import (
 	"debug/elf"
 	"fmt"
 	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -35,36 +36,42 @@ func (s *Sealed) addSearchPath(root string, folders []string) error {
 			}
 		}
 	}
-	own, err := s.withoutShadowing(own)
+	own, err := s.withoutShadowing(root, own)
 	if err != nil {
 		return err
 	}
 	return s.add(map[string][]byte{searchPathFile: []byte(strings.Join(append(own, libraryFolder), ":"))})
 }
 
-// withoutShadowing drops each folder that has another version of a plug-in than some file's run path does, since the search path
-// outranks those. It fails if a library in that folder needs its own place.
-func (s *Sealed) withoutShadowing(own []string) ([]string, error) {
-	searched, needed := map[string]bool{}, map[string]bool{}
+// withoutShadowing drops each folder that has another version of a plug-in than a run path or the author's LD_LIBRARY_PATH leads
+// to, since the search path outranks those. It fails if the farm would not find that version, or if a library in the folder
+// needs its own place.
+func (s *Sealed) withoutShadowing(root string, own []string) ([]string, error) {
+	onFarm, needed := map[string]bool{}, map[string]bool{} // the first has every place that is searched here
+	for _, place := range filepath.SplitList(os.Getenv("LD_LIBRARY_PATH")) {
+		onFarm[place] = false
+	}
 	for _, f := range s.Contents {
 		if path.Dir(f.Path) == libraryFolder {
 			continue
 		}
+		origin := filepath.Join(root, path.Dir(f.Path))
 		for _, entry := range runPath(s.sources[f.Path]) {
-			folder := strings.NewReplacer("$ORIGIN", path.Dir(f.Path), "${ORIGIN}", path.Dir(f.Path)).Replace(entry)
-			if searched[path.Clean(folder)] = true; folder != entry && s.isLinked(f) {
+			place := strings.NewReplacer("$ORIGIN", origin, "${ORIGIN}", origin).Replace(entry)
+			if onFarm[place] = place != entry; onFarm[place] && s.isLinked(f) {
 				needed[path.Dir(f.Path)] = true
 			}
 		}
 	}
-	for _, folder := range slices.Sorted(maps.Keys(searched)) {
+	for _, place := range slices.Sorted(maps.Keys(onFarm)) {
 		for _, f := range s.Contents {
-			at := slices.Index(own, path.Dir(f.Path))
-			twin, exists := s.Find(path.Join(folder, path.Base(f.Path)))
-			if at < 0 || !exists || twin.Hash == f.Hash || !IsLibrary(f.Path) || s.isLinked(f) {
+			at, twin := slices.Index(own, path.Dir(f.Path)), filepath.Join(place, path.Base(f.Path))
+			if at < 0 || s.isLinked(f) {
 				continue
-			} else if needed[own[at]] {
-				return nil, fmt.Errorf("%s could be %s or %s: remove one", path.Base(f.Path), f.Path, twin.Path)
+			} else if _, isELF := neededLibraries(twin); !isELF || sameBytes(twin, s.sources[f.Path]) {
+				continue
+			} else if needed[own[at]] || !onFarm[place] {
+				return nil, fmt.Errorf("%s could be %s or %s: remove one", path.Base(f.Path), f.Path, twin)
 			}
 			own = slices.Delete(own, at, at+1)
 		}
