@@ -7,3 +7,5 @@
 **Fix.** The test was wrong. In each rack it now destroys the disk that leaves a mirror. It still makes `recover` wait for two racks, and its checks are unchanged.
 
 **Tried and dropped.** A third mirror on sites of two racks also cured it, and passed the simulation. But it adds a promise for the ledger alone, since the same two disks would take saved events with them. It also removes the layout in which `recover` had [ignored a returned disk](recover-ignored-a-returned-disk.md), so that the script of that bug could not run.
+
+**Cost.** None to the product, since only the test changed.

@@ -7,3 +7,5 @@
 **Fix.** The test was wrong. It now fails on the alarm unless a task was out at every look in the seconds before it. CI's summary also repeats a failed test's own last lines.
 
 **Wrong guess.** That the run never drained, since the log ended 50 s after its start. The test's last checks take that long under the race detector.
+
+**Cost.** None to the product, since only the test changed.
