@@ -230,3 +230,16 @@ func TestControlOnEmptyDisksServesNoUserUntilItCanTellWhoIsRevoked(t *testing.T)
 		t.Error("a new site serves nobody")
 	}
 }
+
+func TestANodeWithAnEmptyDiskDoesNotVouchForAnOldLedgersRevocations(t *testing.T) {
+	d, k := newDoor(t), keepers{}
+	blank := &nodeapi.Heartbeat{Node: d.site.Of(site.Farm)[0]}
+	k.hear(blank)
+	blank.Revocations = &model.Revocations{} // as this leader has told it
+	if k.hear(blank); k.wouldKnow(d.site, false) {
+		t.Error("the leader takes the word of a node that knows nothing")
+	}
+	if k.hear(&nodeapi.Heartbeat{Node: d.site.Of(site.Readout)[0], Knows: model.Epoch{Fill: 1}}); !k.wouldKnow(d.site, false) {
+		t.Error("with the stores down, nobody can stop the beam")
+	}
+}

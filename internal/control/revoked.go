@@ -25,28 +25,32 @@ func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ model.Revocati
 
 // keepers notes which of the nodes that keep the list have called, apart from control's own.
 type keepers struct {
-	any, withList bool
-	storeRacks    map[int]bool
+	// informed means that some node has shown, before this leader told it anything, that it remembers the site.
+	informed, withList bool
+	heard              map[string]bool
+	storeRacks         map[int]bool
 }
 
 func (k *keepers) hear(beat *nodeapi.Heartbeat) {
 	if beat.Node.Role == site.Control || !model.KeepsRevocations(beat.Node) {
 		return
 	}
-	k.any, k.withList = true, k.withList || beat.Revocations != nil && model.Revocations{}.Behind(*beat.Revocations)
-	if k.storeRacks == nil {
-		k.storeRacks = map[int]bool{}
+	if k.heard == nil {
+		k.heard, k.storeRacks = map[string]bool{}, map[int]bool{}
 	}
+	k.informed = k.informed || !k.heard[beat.Node.Name()] && (beat.Revocations != nil || beat.Knows.Fill != 0)
+	k.withList = k.withList || beat.Revocations != nil && model.Revocations{}.Behind(*beat.Revocations)
+	k.heard[beat.Node.Name()] = true
 	if beat.Node.Role == site.Store {
 		k.storeRacks[beat.Node.Rack] = true
 	}
 }
 
-// wouldKnow reports whether a revocation would have been heard of. Beside a blank ledger, a node with no list may just
-// be new too. Stores in two racks must then say so, as they must before a site can be declared new.
+// wouldKnow reports whether a revocation would have been heard of. A node with no list may just be new, above all beside
+// a blank ledger. Stores in two racks must then say so, as they must before a site can be declared new.
 func (k *keepers) wouldKnow(s *site.Site, blankLedger bool) bool {
 	unheard := func(n site.Node) bool { return n.Role == site.Store && !k.storeRacks[n.Rack] }
-	return k.any && (!blankLedger || k.withList || len(k.storeRacks) >= 2 || !slices.ContainsFunc(s.Nodes, unheard))
+	return len(k.heard) > 0 && (!blankLedger && k.informed || k.withList || len(k.storeRacks) >= 2 || !slices.ContainsFunc(s.Nodes, unheard))
 }
 
 func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {

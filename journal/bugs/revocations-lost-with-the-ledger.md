@@ -24,3 +24,5 @@ Control could start on empty or old disks while no node with the list ran, and t
 **A trap.** A client with a node's credentials and no node's name sends the name of its Unix user, so the tests' stores were refused as users. Calls that only nodes can make are no longer checked against the list.
 
 **What no fix can cover.** Control and the stores of two racks may all run on empty disks, while every node with the list is off. Every running byte is then that of a new site with one store down, whose operator must be able to give `--new-site`. The user is shut out again as soon as a node with the list calls.
+
+**A gap in that fix**, which the second tester of the stores found by reading. Beside an old ledger, one farm node with an empty disk was enough. A node now counts only if its first heartbeat shows a list or a fill (`TestANodeWithAnEmptyDiskDoesNotVouchForAnOldLedgersRevocations`). A node that was off during the revocation, or that has had orders from an earlier leader on the same old ledger, still counts. Waiting for the stores in every case would leave nobody able to stop the beam after an election while they are down.

@@ -32,3 +32,12 @@ This entry used to call the last case undetectable. The lost runs are, but the e
 **Cost.** Numbers skip after any election at which one rack has an emptied store and another rack is in doubt, even if nothing was lost. A tail that control opens while a skip is owed makes the skip. `TestEveryVersionStillOpens` empties all mirrors, so it now leaves the skip out when it counts the history.
 
 **What no fix can cover** is in [the first entry](../run-numbers-after-lost-commits.md#why-the-limit-stays).
+
+## Two more, from the second tester of the stores
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A refused start made the owed skip | The skip came before the checks | It comes after them | `TestAfterARecoveryOnEmptyRacksOnlyACallerMayGoOnCounting` |
+| After `--lose-data` on old disks, a lost fill's second run lost its number, and the fill was never taken back | Readouts know only a fill's first number. The ledger went on from there, and had no place for a fill that reached further | The numbers skip when a readout names a lost fill. A fill is taken back if its numbers are unused | `TestALostFillsFurtherRunsKeepTheirNumbersAndReturn` |
+
+The second fix costs a skip where the numbers used to go on. `TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain` asked for the very next number, and now asks for the skip.

@@ -75,7 +75,7 @@ func (up *upkeep) replaced(st *store) bool {
 		return false
 	}
 	for s := range st.held {
-		if s.Gone || s.offer != nil || s.danger > surplus {
+		if s.Gone || s.offer != nil && !s.onTwoRacks(replica.lasting) || s.danger > surplus {
 			return false
 		}
 	}

@@ -85,5 +85,5 @@ func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
 	putBack()
 	r.passTakingBack(15 * time.Second)
 	r.wantComplete(1, 1)
-	r.wantComplete(3, 3)
+	r.wantComplete(lastNumber(r.fills.runs), 3)
 }

@@ -80,7 +80,7 @@ func (f *fill) spans(number ids.Run) bool {
 
 // hasPlaceFor reports whether another ledger's fill is one that this ledger has lost.
 func (fs *fills) hasPlaceFor(other *fill) bool {
-	return other.lastRun().Number < fs.nextNumber() && !slices.ContainsFunc(fs.runs, func(r *run) bool {
+	return other.runs[0].Number-other.runs[0].Unused <= fs.nextNumber() && !slices.ContainsFunc(fs.runs, func(r *run) bool {
 		// A lost fill with another start is yet another that a readout has taken under that number.
 		return other.spans(r.Number) && (!r.fill.lost() || !r.fill.Start.IsZero() && !r.fill.Start.Equal(other.Start))
 	})

@@ -78,7 +78,7 @@ func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire
 
 // isReturned reports whether a mirror at this position may have runs that a recovery has lost, or more of the run before those.
 func (r *recovery) isReturned(at mirrorwire.Position) bool {
-	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && r.fills.mayLackUpTo(at.Run+1)
+	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && (r.fills.mayLackUpTo(at.Run+1) || r.history.owesSkip())
 }
 
 // mayLackUpTo reports whether any number up to the given one is lost or skipped.
@@ -197,7 +197,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 		case f.Number > r.fills.newestNumber() && len(r.fills.open()) > 0: // the readouts would end the open fill for a later one
 			return "the present fill has ended"
 		case (!whole || !f.drained()) && !r.isLast(m, found.members, whole):
-			return "the disks of all racks but one are back; if no more will return, give `kestrel recover --lose-data` again"
+			return "no other disk can have later records of it; if all disks are back, or no more will return, give `kestrel recover --lose-data` again"
 		}
 		return ""
 	}

@@ -277,3 +277,25 @@ func TestALostRunIsTakenBackWithoutAStoreThatOnlyItsHistoryKnew(t *testing.T) {
 	r.stand("store-6", model.Absent)
 	r.wantComplete(2, 1)
 }
+
+func TestALostFillsFurtherRunsKeepTheirNumbersAndReturn(t *testing.T) {
+	for _, chosen := range []ids.Run{0, 1} {
+		r := newRig(t, 2)
+		if r.finish(); chosen != 0 {
+			r.history.noteChosen("op", chosen)
+			r.pass(time.Second)
+		}
+		rollBack := r.mirrorsNow()
+		r.start("two")
+		r.pass(time.Second)
+		further := r.nextRun(0)
+		putBack := r.mirrorsNow()
+		if r.goOnFrom(rollBack); r.fills.nextNumber() <= further && !r.history.owesSkip() {
+			t.Errorf("the next run would be another run %d", further)
+		}
+		putBack()
+		if r.passTakingBack(5 * time.Second); r.fills.run(further) == nil {
+			t.Errorf("run %d is not taken back", further)
+		}
+	}
+}

@@ -71,7 +71,7 @@ func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
 		if r.Orders().Epoch().Lacks(beat.Knows) {
 			t.Errorf("with a disk that is %s, a readout at %+v refuses orders of %+v", disk, beat.Knows, r.Orders().Epoch())
 		}
-		if fill := r.start("three"); fill.Number != 3 {
+		if fill := r.start("three"); fill.Number < mostChosen { // the lost fill may have had further runs
 			t.Errorf("with a disk that is %s, the next run is number %d", disk, fill.Number)
 		}
 	}

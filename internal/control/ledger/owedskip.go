@@ -21,7 +21,7 @@ const (
 
 // callerNumbers reports whether a caller has ever chosen a run's number.
 func (hi *history) callerNumbers() bool {
-	return slices.ContainsFunc(hi.fills.runs, func(r *run) bool { return r.Unused > 0 }) ||
+	return slices.ContainsFunc(hi.fills.runs, func(r *run) bool { return r.Unused > 0 && !r.unasked() }) ||
 		slices.ContainsFunc(hi.entries, func(c model.Change) bool { return c.Action == numberedAction })
 }
 

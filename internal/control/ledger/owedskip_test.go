@@ -37,6 +37,9 @@ func TestAfterARecoveryOnEmptyRacksOnlyACallerMayGoOnCounting(t *testing.T) {
 			forgotten := r.forgetARun()
 			r.restore(nil)
 			r.recover()
+			if _, err := r.StartRun("op", userapi.StartRun{Menu: "v1", Block: time.Second}, nil, r.clock); err == nil {
+				t.Fatal("a second fill has begun")
+			}
 			if r.cut(30, false); chooses {
 				if r.nextRun(forgotten + 1); r.nextRun(0) != forgotten+2 {
 					t.Error("the numbers skip although the caller has said where they go on")

@@ -276,7 +276,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	if found.commits.New && !tied {
 		blank = nil // the stores of a site that has only just begun are blank too
 	}
-	back := r.goesBack(found)
+	back, lostFill := r.goesBack(found), r.known.beyond(found.fills) != ""
 	switch {
 	case len(missing) > 0 && (!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live })):
 		r.awaited = namesOf(missing)
@@ -317,7 +317,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	// Blank stores give nothing up, so their real disks make the ledger stale again if they return with later commits.
 	if len(missing) > 0 {
 		found.history.skipUnknownRuns()
-	} else if len(blank) > 0 {
+	} else if len(blank) > 0 || lostFill { // readouts know a lost fill's first run, but not its others
 		found.history.oweSkip()
 	}
 	puts, deletes := found.Changes()

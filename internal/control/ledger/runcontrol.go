@@ -37,9 +37,6 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 	err = cmp.Or(err, rc.gates.checkPassedOver(request.Number))
 	by := origin{Token: request.Token, StartedBy: who, Unused: unused}
 	isNew := at < 0
-	if isNew && err == nil && request.Number == 0 && (request.Next || notReady == nil) && rc.fills.commits.Current() {
-		rc.history.makeOwedSkip()
-	}
 	switch {
 	case at >= 0 && request.Number != 0 && request.Number != rc.fills.runs[at].Number:
 		err = rpc.ErrConflict.With("this token has started run %d, so it cannot start run %d", rc.fills.runs[at].Number, request.Number)
@@ -47,7 +44,7 @@ func (rc *runControl) StartRun(who string, request userapi.StartRun, notReady er
 		err = nil
 	case err != nil:
 	case request.Next:
-		at, err = len(rc.fills.runs), rc.beginNext(by)
+		at, err = len(rc.fills.runs), rc.beginNext(by, request.Number != 0)
 	default:
 		at, err = len(rc.fills.runs), rc.beginFill(by, request, notReady)
 	}
@@ -94,6 +91,10 @@ func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady er
 	if err != nil {
 		return err
 	}
+	if request.Number == 0 { // only now that nothing can refuse the start
+		rc.history.makeOwedSkip()
+		number = rc.fills.nextNumber()
+	}
 	f := rc.fills.add(fillRecord{
 		Fill: model.Fill{
 			Number: ids.Fill(number), Period: model.Period{
@@ -113,7 +114,7 @@ func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady er
 }
 
 // beginNext labels the fill's blocks from the next boundary on as a new run. The orders do not change, so it needs no notice.
-func (rc *runControl) beginNext(by origin) error {
+func (rc *runControl) beginNext(by origin, numbered bool) error {
 	open := rc.fills.open()
 	if len(open) == 0 {
 		return rpc.ErrConflict.With("no run is being taken; start one with `kestrel run start`")
@@ -131,6 +132,9 @@ func (rc *runControl) beginNext(by origin) error {
 		return err
 	}
 	by.Absent = rc.members.indexes(site.Readout, false)
+	if !numbered {
+		rc.history.makeOwedSkip()
+	}
 	r := rc.fills.beginRun(runRecord{Fill: f.Number, First: first, Marked: first, Menu: schedule.Menus[schedule.MenuAt(first)].Menu, origin: by})
 	rc.history.record(by.StartedBy, "run stop", fmt.Sprintf("run %d at block %d, for the next", last.Number, first-last.First))
 	rc.history.record(by.StartedBy, "run start", fmt.Sprintf("run %d with menu %s", r.Number, r.Menu))

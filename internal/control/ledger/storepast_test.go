@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -55,4 +56,19 @@ func TestADiskThatIsAddedBeforeARemovedOneIsForgottenJoins(t *testing.T) {
 			t.Errorf("the new disk gets no data: %+v", r.Orders().Stores)
 		}
 	}
+}
+
+func TestASecondDeadDiskIsWrittenOffThoughAVerdictOnItWaits(t *testing.T) {
+	r := newRig(t, 2)
+	r.writeOffAfter(20 * time.Second)
+	r.disks[0].restart()
+	r.pass(TickPeriod)
+	r.disks[0].silent = true
+	r.withFarm(time.Minute, 0)
+	r.cut(1, false)
+	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 2)
+	r.call(r.disks[1])
+	r.disks[1].silent = true
+	r.withFarm(time.Minute, 0)
+	r.wantWinners(0, only)
 }
