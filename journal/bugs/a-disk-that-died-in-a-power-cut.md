@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What no fix can cover.** Suppose that no running store offers some ID from before the cut. In one history it died in the readouts' memory. In another it was written to the dead store and to one that has come back with an old disk, and the readouts had not yet recorded that. All running disks are the same in both. In the second, a write-off gives up a last copy and the all-clear is false. Control must never do either by itself, so it waits in both, and `store_awaited` names the store.
+
+**What is left.** The reviewer of this proof showed that it covers only the all-clear. The fill could end without a person, with the missing IDs in doubt, and that has not been built. The store also waits if no beam follows the cut, since the readouts may have forgotten their last IDs (`TestADiskThatDiesInAPowerCutIsWrittenOff`, which is expected to fail).

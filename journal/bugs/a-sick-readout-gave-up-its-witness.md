@@ -4,7 +4,7 @@
 
 **Cause.** Once a write of its journal had failed or taken 0.25 s, a readout told its feeders of each release at once. The other readouts [record a release](../readouts-bear-witness.md) up to 0.5 s later. After a power cut in between, and old disks in two racks, the event was built again without this readout's boards.
 
-**Fix.** Such a readout now tells of a release only 0.75 s after it. Every readout with a sound disk has recorded it by then, and one witness is enough.
+**Fix.** Such a readout now tells of a release only 0.75 s after it. Every readout with a sound disk has recorded it by then, and one witness is enough. That does not help a site's only readout, or one whose peers are all paused or cut off.
 
 **Test.** `TestAReadoutWithASickDiskLeavesTheOthersTimeToBearWitness`.
 

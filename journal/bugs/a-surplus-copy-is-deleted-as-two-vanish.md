@@ -8,6 +8,6 @@
 
 The only other rule is never to delete a surplus copy. Each restart of a rack would then leave a third copy of its whole backlog, until the buffer filled and beam was lost.
 
-The gap also costs nothing that is promised. Had the two disks vanished a moment after the deletion, the same events would be lost, as they are whenever both racks of a segment are. `archive_copies: 3` is the way to outlast that.
+The gap also costs nothing that is promised. Had the two disks vanished a moment after the deletion, the same events would be lost, as they are whenever both racks of a segment are. `archive_copies: 3` lets finished blocks outlast that.
 
 **Test.** The simulation allows this loss only while control cannot have heard of either disk's (`noteSurplusDeleted`).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
@@ -137,4 +138,24 @@ func TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight(t *testing.T) {
 	r.destroyPages(lost)
 	r.pass(10 * time.Second)
 	r.wantBacklogJudged()
+}
+
+func TestSegmentsThatCannotBeProvedAreKept(t *testing.T) {
+	r, _ := newBacklog(t)
+	lost := r.pages.list[3]
+	destroyed := r.disks[lost.Holders[0].Store].lists.Recall(lost.File.Name).Segments[0]
+	for _, d := range r.disks {
+		delete(d.files, destroyed)
+		d.lists = pagelists.Lists{}
+	}
+	r.destroyPages(lost)
+	for range 8 {
+		r.pass(time.Second)
+		r.drain(4, 5)
+	}
+	copies := 0
+	for _, d := range r.disks {
+		copies += d.count(segment.Buffer)
+	}
+	openbug.Expect(t, copies == 2*(testPageSegments-1), "L13: one destroyed segment keeps the others of its group from being proved")
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -71,4 +72,16 @@ func TestASecondDeadDiskIsWrittenOffThoughAVerdictOnItWaits(t *testing.T) {
 	r.disks[1].silent = true
 	r.withFarm(time.Minute, 0)
 	r.wantWinners(0, only)
+}
+
+func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
+	r := newRig(t, 1)
+	r.writeOffAfter(20 * time.Second)
+	for _, d := range r.disks {
+		d.restart()
+	}
+	r.disks[0].silent = true
+	r.elect()
+	r.withFarm(2*time.Minute, 0)
+	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person, if no beam follows")
 }
