@@ -239,6 +239,7 @@ func (cl *claims) win(o *offer, rank parcel.Rank, won byBlock) {
 			cl.noteLesser(blockOf(p))
 		}
 		cl.fillDead(blockOf(p), free)
+		cl.noteClaimedMasks(p, free)
 		won.add(blockOf(p), free)
 		all.AddSet(free)
 		byFill[p.Fill] = all

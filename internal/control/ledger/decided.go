@@ -28,7 +28,8 @@ func decidedShares(archive nodeapi.Commit, gone ids.Set) (shares []decidedShare)
 
 // noteDecided records the settings of a block that is about to close.
 func (bl *blocks) noteDecided(f *fill, b *block, shares []decidedShare) {
-	changed := f.noteMasks(b.Range(), shares)
+	destroyed, changed := f.takeClaimedMasks(b)
+	changed = f.noteMasks(b.Range(), slices.Concat(shares, destroyed)) || changed
 	for _, share := range shares {
 		changed = f.noteMenu(b.Block, share.Menu) || changed
 	}

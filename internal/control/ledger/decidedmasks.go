@@ -18,6 +18,8 @@ import (
 type decidedMasks struct {
 	// Deviations has one entry for each mask under which events were decided in place of the ordered one.
 	Deviations []maskDeviation `json:"mask_deviations,omitempty"`
+	// Unclosed is the same for the verdicts that have won in blocks that are still open. Users do not see it.
+	Unclosed []maskDeviation `json:"unclosed_mask_deviations,omitempty"`
 	// MasksTold is what the history has said of each change of mask, by the change's index in the schedule.
 	MasksTold []maskTold `json:"masks_told,omitempty"`
 }
@@ -55,9 +57,15 @@ func (f *fill) orderedMasks() maskTimeline {
 // noteMasks records the masks of a block that is closing, in place of any that it had when it closed before. It reports
 // whether the fill's record has changed.
 func (f *fill) noteMasks(block ids.Range, shares []decidedShare) (changed bool) {
-	for i, d := range f.Deviations {
-		if d.IDs.Overlaps(block) {
-			f.Deviations[i].IDs, changed = packedSet{d.IDs.Minus(ids.Of(block))}, true
+	f.Deviations, changed = f.deviate(f.Deviations, ids.Of(block), shares)
+	return changed
+}
+
+// deviate replaces what a list says of some IDs with the deviations of their shares.
+func (f *fill) deviate(list []maskDeviation, of ids.Set, shares []decidedShare) (_ []maskDeviation, changed bool) {
+	for i, d := range list {
+		if len(d.IDs.Intersect(of)) > 0 {
+			list[i].IDs, changed = packedSet{d.IDs.Minus(of)}, true
 		}
 	}
 	ordered := f.orderedMasks()
@@ -67,15 +75,15 @@ func (f *fill) noteMasks(block ids.Range, shares []decidedShare) (changed bool) 
 			if len(other) == 0 || change.Boards == share.Masked {
 				continue
 			}
-			at := slices.IndexFunc(f.Deviations, func(d maskDeviation) bool { return d.Boards == share.Masked })
+			at := slices.IndexFunc(list, func(d maskDeviation) bool { return d.Boards == share.Masked })
 			if at < 0 {
-				at, f.Deviations = len(f.Deviations), append(f.Deviations, maskDeviation{Boards: share.Masked})
+				at, list = len(list), append(list, maskDeviation{Boards: share.Masked})
 			}
-			f.Deviations[at].IDs.AddSet(other)
+			list[at].IDs.AddSet(other)
 			changed = true
 		}
 	}
-	return changed
+	return list, changed
 }
 
 // masksBegun is the fill's masks, with the BeganID that the decisions within a range of IDs give each change. A change

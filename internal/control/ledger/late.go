@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // lateQuiet is how long a late run stays open after the last sign of more IDs. Those that come later still get a run of their own.
@@ -87,6 +88,9 @@ func (f *fill) lateRuns() (late []runRecord) {
 func (fs *fills) locate(parts []model.Part) []model.Part {
 	located := make([]model.Part, 0, len(parts))
 	for _, p := range parts {
+		if fs.SiteVersion() < siteversion.Second {
+			p.Masked = nil
+		}
 		if f := fs.get(p.Fill); f != nil {
 			located = f.appendLocated(located, p)
 		} else {
@@ -99,7 +103,7 @@ func (fs *fills) locate(parts []model.Part) []model.Part {
 func (f *fill) appendLocated(located []model.Part, p model.Part) []model.Part {
 	place := func(span ids.Range, block uint64) {
 		if own := p.IDs.Within(span); len(own) > 0 {
-			located, p.IDs = append(located, model.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade, Missing: p.Missing}), p.IDs.Minus(own)
+			located, p.IDs = append(located, model.Part{Fill: p.Fill, Block: block, IDs: own, Grade: p.Grade, Missing: p.Missing, Masked: p.Masked}), p.IDs.Minus(own)
 		}
 	}
 	for _, g := range f.Gaps {

@@ -97,9 +97,7 @@ func (c *checker) followed(fill model.RunInfo) {
 		if !e.decided || e.lost == allLost {
 			continue
 		}
-		if !e.exposed || !c.shownAsDestroyed(fill.Fill, id) { // the record lists the masks of the decisions that it has
-			c.maskOnRecord(fill, id, e.setting.Masked)
-		}
+		c.maskOnRecord(fill, id, e.setting.Masked)
 		if slices.Contains(e.covered, e.setting.Masked) {
 			continue
 		}

@@ -165,16 +165,6 @@ func (c *checker) exposedIn(b model.Block) (exposed ids.Set) {
 	return exposed
 }
 
-// shownAsDestroyed reports whether the newest answer about an event's block says that its verdict was destroyed.
-func (c *checker) shownAsDestroyed(fill ids.Fill, id uint64) bool {
-	for _, b := range c.blocks {
-		if b.Fill == fill && b.Gone.Has(id) {
-			return true
-		}
-	}
-	return false
-}
-
 // changesWithALoss reports whether rule 2 lets a closed block change. If so, it takes back the block's dead time.
 func (c *checker) changesWithALoss(b model.Block) bool {
 	if len(c.exposedIn(b)) == 0 {

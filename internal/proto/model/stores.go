@@ -28,6 +28,8 @@ type Part struct {
 	Grade   parcel.Grade `json:"grade,omitempty"`   // verdicts of each rank form a part of their own
 	Missing int          `json:"missing,omitempty"` // as in parcel.Rank
 	IDs     ids.Set      `json:"ids"`
+	// Masked has, in a store's offer, the IDs that were built under each mask. Stores of site version 1 leave it out.
+	Masked []MaskException `json:"masked,omitempty"`
 }
 
 // Rank is the rank of the part's verdicts.

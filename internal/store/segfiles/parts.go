@@ -1,6 +1,8 @@
 package segfiles
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -12,18 +14,24 @@ type partList []model.Part
 
 func (l *partList) add(sheet *parcel.Sheet) {
 	for _, group := range sheet.ByRank() {
-		l.addRanked(sheet, group.Rank, group.IDs)
+		p := l.addRanked(sheet, group.Rank, group.IDs)
+		if at := slices.IndexFunc(p.Masked, func(m model.MaskException) bool { return m.Boards == sheet.Masked }); at >= 0 {
+			p.Masked[at].IDs.AddSet(group.IDs)
+		} else if !sheet.Masked.Empty() {
+			p.Masked = append(p.Masked, model.MaskException{Boards: sheet.Masked, IDs: group.IDs.Clone()})
+		}
 	}
 }
 
-func (l *partList) addRanked(sheet *parcel.Sheet, rank parcel.Rank, set ids.Set) {
+func (l *partList) addRanked(sheet *parcel.Sheet, rank parcel.Rank, set ids.Set) *model.Part {
 	for i := len(*l) - 1; i >= 0; i-- {
 		if p := &(*l)[i]; p.Fill == sheet.Fill && p.Block == sheet.Block && p.Rank() == rank {
 			p.IDs.AddSet(set)
-			return
+			return p
 		}
 	}
 	*l = append(*l, model.Part{Fill: sheet.Fill, Block: sheet.Block, Grade: rank.Grade, Missing: rank.Missing, IDs: set})
+	return &(*l)[len(*l)-1]
 }
 
 // Parts reads what the ledger needs to know of a sealed segment.

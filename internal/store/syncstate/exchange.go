@@ -71,6 +71,9 @@ func (a *State) offers() []nodeapi.Offer {
 		}
 		for _, p := range e.parts {
 			ranges += len(p.IDs)
+			for _, m := range p.Masked {
+				ranges += len(m.IDs) + 1 + m.Boards.Len()/8 // eight boards take about as many bytes as a range
+			}
 		}
 		e.sent = a.seq
 		offers = append(offers, nodeapi.Offer{Segment: id, Parts: e.parts, Described: e.described, Verified: e.verified})
