@@ -21,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/transport/link"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -43,6 +44,14 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serve(ctx, listener, member.Whereabouts) })
 	group.Go(func() error { return member.Run(ctx, s.lead) })
+	group.Go(func() error {
+		began := time.Now()
+		pace.Repeat(ctx, model.ClockTolerance, func(context.Context) {
+			now := time.Now()
+			s.clockSteps.Note(now, now.Sub(began))
+		})
+		return nil
+	})
 	group.Go(func() error {
 		return web.Serve(ctx, env.Node, web.Config{Site: env.Site, Credentials: env.Credentials, Control: env.Control, Log: env.Log})
 	})

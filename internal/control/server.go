@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode"
 
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -37,6 +38,8 @@ type server struct {
 	leader atomic.Pointer[leader] // nil unless this member leads
 	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
 	revoked model.Revocations
+
+	clockSteps ledger.ClockSteps
 
 	readBack  ReadBack
 	callers   callers

@@ -45,6 +45,8 @@ type Config struct {
 	Speaks siteversion.Range
 	// Transfer is the policy that movers carry out.
 	Transfer site.Transfer
+	// ClockSteps may be nil.
+	ClockSteps *ClockSteps
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
@@ -113,6 +115,7 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	if err := l.load(config.Nodes, stored); err != nil {
 		return nil, err
 	}
+	l.fills.recallSteps(config.ClockSteps)
 	if l.commits.At.Era == 0 && !l.commits.New {
 		l.members.excuseDeparted()
 	}

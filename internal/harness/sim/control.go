@@ -60,6 +60,7 @@ func (w *world) elect() {
 	config := ledger.Config{
 		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
 		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments, WriteOffAfter: w.writeOffAfter,
+		ClockSteps: &p.clockSteps,
 	}
 	var err error
 	w.checker.notePagesInUse()

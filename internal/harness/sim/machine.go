@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/disk/disktest"
@@ -63,6 +64,8 @@ type process struct {
 	pausedUntil time.Duration
 	sockets     []*socket
 	leaderGuess int
+	began       time.Time // by the true clock
+	clockSteps  ledger.ClockSteps
 	threads
 
 	// What it is, by its machine's role.
@@ -75,7 +78,8 @@ type process struct {
 
 func (m *machine) boot() {
 	if m.running == nil && !m.destroyed && m.now >= m.downUntil {
-		m.running = &process{machine: m, id: m.random.Uint64()}
+		m.running = &process{machine: m, id: m.random.Uint64(), began: m.steadyClock()}
+		m.noteClock()
 		m.running.ctx, m.running.endContext = context.WithCancel(context.Background())
 		m.processes = append(m.processes, m.running)
 		m.logf("starts")

@@ -85,12 +85,13 @@ func (w *world) beamTimeMayBeLost(leftOut ...int) bool {
 }
 
 // stepLooksLikeLag reports whether no node that control hears can know that the beam is past a given time. That needs a
-// leader whose clock had been set, no sound readout that has run since the fill began, and a rebooted readout whose
+// leader that started during the fill and whose clock had been set,
+// no sound readout that has run since the fill began, and a rebooted readout whose
 // feeders have not marked that time. Such a site is just like one with true clocks and a younger fill.
 func (w *world) stepLooksLikeLag(at time.Time) bool {
 	return slices.ContainsFunc(w.voters(), func(p *process) bool {
 		l := p.leader
-		if l == nil || !l.clockWasSet {
+		if l == nil || !l.clockWasSet || l.Ledger.Orders().Fill == nil || l.began.Before(l.Ledger.Orders().Fill.Start) {
 			return false
 		}
 		keptTime := func(m *machine) bool { return m.darkUntil == 0 && !m.troubledSince(epoch.Add(l.elected)) }
@@ -111,6 +112,15 @@ func (m *machine) stepClock(step time.Duration) {
 	if step != 0 {
 		m.logf("has its clock set by %v", step)
 		m.seen["clock stepped"]++
+		m.noteClock()
 		m.clockStep += step
+		m.noteClock()
+	}
+}
+
+// noteClock stands in for the frequent looks that a control member takes at its clock.
+func (m *machine) noteClock() {
+	if m.running != nil {
+		m.running.clockSteps.Note(m.wallClock(), m.now)
 	}
 }

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// ClockSteps is a control member's memory of how its wall clock has been set. If the member comes to lead a fill whose
+// readouts have all rebooted, nobody else may know of a step. Its zero value is ready for concurrent use.
+type ClockSteps struct {
+	mu     sync.Mutex
+	spells []clockSpell
+}
+
+// clockSpell is the wall times that were seen between two steps.
+type clockSpell struct {
+	from, until time.Time
+	origin      time.Time // the wall time less the uptime
+}
+
+// Note takes a reading of the wall clock, and of a clock that is never set.
+func (c *ClockSteps) Note(wall time.Time, uptime time.Duration) {
+	const mostSpells = 64
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall = wall.Round(0)
+	spell, n := clockSpell{wall, wall, wall.Add(-uptime)}, len(c.spells)
+	if n > 0 && spell.origin.Sub(c.spells[n-1].origin).Abs() <= model.ClockTolerance {
+		n--
+		spell.from = c.spells[n].from
+	}
+	c.spells = append(c.spells[max(n+1-mostSpells, 0):n], spell)
+}
+
+// setBackSince is how far the clock has been set back since it first showed a time. It is 0 if that time was not seen.
+func (c *ClockSteps) setBackSince(wall time.Time) time.Duration {
+	if c == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at := slices.IndexFunc(c.spells, func(s clockSpell) bool { return !wall.Before(s.from) && !wall.After(s.until) })
+	if at < 0 {
+		return 0
+	}
+	return c.spells[at].origin.Sub(c.spells[len(c.spells)-1].origin)
+}
+
+// recallSteps lets commands allow for each open fill's start as this member's clock gave it at the time.
+func (fs *fills) recallSteps(steps *ClockSteps) {
+	for _, f := range fs.open() {
+		if back := steps.setBackSince(f.Start); back > 0 {
+			f.evidence.allowStart(f.start.Add(-back))
+		}
+	}
+}
