@@ -14,6 +14,15 @@ This cure had been rejected because an old disk would postpone an unmask that be
 
 **Cost.** After such a double fault, an unmask can begin about a second later, even if nothing was dropped. A readout that returns at once with an empty disk, or whose disk had hung for more than a block, cannot report all that it dropped.
 
+## Two bugs in that fix
+
+**Found by** its tester, by reading.
+
+| Bug | Cause | Test, which failed before |
+|---|---|---|
+| A mask that was lifted long ago came back for 0.6 s at a takeover | The successor decided which unmasks had begun at its first failed call, before it had heard of any release. It now decides when it stamps a slice | `TestAMaskThatWasLiftedLongAgoDoesNotReturnWithASuccessor` |
+| No unmask began after a readout had restarted under a jumped counter | Its bound was an ID of that counter. The bound is now forgotten when the counter goes back | `TestARestartUnderAJumpedCounterPostponesNoUnmask` |
+
 ## What is left of K16 breaks no promise
 
 After a late order and a restart of the dispatcher and all readouts, one block can have two settings in turn. Every such event lies after the place that was ordered, so the command has not acted in the past. Each decision has one setting, and the run's record gives it exactly, which the simulation checks without any excuse for these faults.

@@ -117,3 +117,30 @@ func TestASuccessorBeginsALateUnmaskAfterAllThatAReadoutMayHaveDropped(t *testin
 		}
 	}
 }
+
+func TestAMaskThatWasLiftedLongAgoDoesNotReturnWithASuccessor(t *testing.T) {
+	for _, readouts := range [][]int{{2}, {0, 1, 2}} {
+		for _, down := range []time.Duration{10 * ms, 300 * ms, 1500 * ms} {
+			r := newSite(t, 3, 2)
+			r.startRun()
+			r.run(500 * ms)
+			r.mask(true, 5)
+			r.run(2 * time.Second)
+			lifted := r.mask(false, 5).FromID
+			r.run(6 * time.Second)
+			r.kill(r.dispatchers()[0])
+			for _, i := range readouts {
+				r.kill(i)
+			}
+			r.run(down)
+			for _, i := range readouts {
+				r.start(i)
+			}
+			r.run(3 * time.Second)
+			r.finish(1)
+			if masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() }); masked.Span().End != lifted {
+				t.Errorf("with %v down for %v, %v were masked, and the mask ended at %d", readouts, down, masked, lifted)
+			}
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 // unreportedDrops bounds what a readout may have dropped before it fell silent or restarted, and so cannot report.
 type unreportedDrops struct {
-	knownMasks int // how many changes of mask it was known to have
+	knownMasks int // how many changes of mask it was known to have, or 0 if this dispatcher has not learnt that
 	untilNs    int64
 	below      uint64 // the ID at untilNs, or the vote's if that has not got there yet
 	// restartNs is the beam time at which the readout first reported model.DroppedUntilRestart, or 0.
@@ -29,19 +29,19 @@ func (l *lead) assumeDrops(readout int) {
 		if len(t.ordered.Masks) == 0 {
 			continue
 		} else if !f.heard { // it fell silent under an earlier dispatcher
-			f.unreported.knownMasks = cmp.Or(f.unreported.knownMasks, t.masksBegun(), 1)
 			f.unreported.untilNs = int64(l.began.Sub(t.start) + calls.Silence + 3*calls.Every)
 			continue
 		}
 		answered := max(l.peers[readout].answered.Sub(t.start), time.Duration(min(f.BeamNs, t.vote.BeamNs)))
-		f.unreported.knownMasks, f.unreported.untilNs = max(f.knownMasks, 1), int64(answered+calls.Silence+3*calls.Every)
+		f.unreported.knownMasks, f.unreported.untilNs = f.knownMasks, int64(answered+calls.Silence+3*calls.Every)
 	}
 }
 
-// masksBegun counts the changes of mask under which events are known to have been released.
+// masksBegun counts the changes of mask under which events are known to have been released. If all releases
+// are forgotten it counts every change, since an old mask must not come back.
 func (t *tracker) masksBegun() int {
 	for i, change := range t.ordered.Masks {
-		if t.released.Span().End <= max(change.Begins(), t.stamps.missedMasks[i+1].until) {
+		if len(t.released) > 0 && t.released.Span().End <= max(change.Begins(), t.stamps.missedMasks[i+1].until) {
 			return i
 		}
 	}
@@ -81,10 +81,10 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 		if l.silent(now, i) {
 			l.assumeDrops(i)
 		}
-		if u := &f.unreported; u.knownMasks > 0 {
+		if u := &f.unreported; u.untilNs > 0 {
 			id, _ := l.followed(t).marks.idAt(u.untilNs)
 			u.below = max(u.below, id)
-			if k := model.NextUnmask(changes, u.knownMasks, &l.node.Readouts[i]); k < len(changes) {
+			if k := model.NextUnmask(changes, cmp.Or(u.knownMasks, t.masksBegun()), &l.node.Readouts[i]); k < len(changes) {
 				t.stamps.inherit(wire.Missed{Change: k + 1, Until: u.below})
 			}
 		}

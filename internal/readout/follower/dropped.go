@@ -70,6 +70,9 @@ type earlierDrops struct {
 }
 
 func (f *Follower) boundEarlierDrops(fill ids.Fill, d *earlierDrops, progress *wire.FillProgress) {
+	if progress.NextID < d.below { // the bound came from a wrong counter, and the fill has been taken afresh
+		*d = earlierDrops{}
+	}
 	if d.knownMasks == 0 || d.below > 0 {
 		return
 	}

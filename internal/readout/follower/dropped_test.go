@@ -28,3 +28,21 @@ func TestPacketsAreDroppedOnlyPastWhereALateMaskMayHaveBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartUnderAJumpedCounterPostponesNoUnmask(t *testing.T) {
+	fill, b := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
+	orders := func(masks ...model.MaskChange) model.Orders {
+		return model.Orders{Version: uint64(len(masks)), Fill: &fill, Open: []model.OpenFill{{Fill: fill, Schedule: model.Schedule{Masks: masks}}}}
+	}
+	now, mask := fill.Start.Add(1500*time.Millisecond), model.MaskChange{Boards: parcel.SetOf(1)}
+	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: orders(mask), Fills: []Fill{{Fill: fill}}})
+	f.Self.Boards = 2
+	f.Obey(orders(mask, model.MaskChange{FromID: 190}))
+	var dropped wire.Missed
+	for _, b.nextID = range []uint64{1e6, 200} { // it has then taken the fill afresh
+		dropped = f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{{FillID: wire.FillIDOf(&fill)}}}).Fills[0].Dropped
+	}
+	if dropped.Until > 0 {
+		t.Errorf("with its counter at 200, the readout reports %+v", dropped)
+	}
+}
