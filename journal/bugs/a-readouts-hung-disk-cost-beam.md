@@ -10,3 +10,13 @@
 **Tests.** `TestANewFillIsTakenWithoutReadingTheDisk` and `TestAReadOfTheSpillIsPutOffIfTheDiskHangsAndNotIfItIsSlow`.
 
 **Cost.** Each read of a spilled batch has a goroutine. A read that comes too late is made again. A fixed limit would never let a slow disk's spill drain, so a read always gets twice as long as the last one took.
+
+## A spill with a slow spot was then never read
+
+**Found by** that fix's tester, by reading. A quick read reset the patience, so the slow one after it timed out at every try, and its result was thrown away. On a disk whose reads were all slow, the patience grew without a bound, and live events waited again.
+
+**Fix.** The result of a read that returns late is kept for the next try, and the patience at most doubles.
+
+**Test.** `TestASpillWithSlowSpotsIsReadAndHoldsUpNoGrant`, which failed before.
+
+**Cost.** Each such batch stays in memory for a minute after it was last asked for.

@@ -187,11 +187,9 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 
 // readSpilled returns the records of b, or no part if the disk no longer has them intact.
 func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
-	var part eventindex.Part
-	var err error
-	if hung := reads.do(func() { part, err = readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, &b, buffer) }); hung != nil {
-		return nil, hung
-	}
+	part, err := reads.do(spillSpot{buf, b.Place}, func() (eventindex.Part, error) {
+		return readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, &b, buffer)
+	})
 	if errors.Is(err, errDamaged) {
 		// The file is also gone when its events have just been released.
 		buf.mu.Lock()
