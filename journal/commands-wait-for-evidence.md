@@ -51,3 +51,22 @@ In the other direction, a lag and a step forward look alike, so such a step can 
 - **A stop went by a clock that was about to be corrected.** Reports came too seldom to correct a leader that was 30 s ahead, but often enough to show the marks' pace. The boards then ran 30 s too long. If the dispatcher's clock is sound, it now bounds the stop.
 - **A restored ledger used a version of the orders again.** Versions follow the wall clock. After a step back, the lost ledger and the restored one both counted up by one from the same number. The nodes took "the fill is open" for the orders that they held, which said that it had ended, so the dispatcher never reminded control of the end. The step now depends on the orders' content (`ledger/ordersversion.go`).
 - **A manifest was found damaged while it was being filed.** The ledger had no record of it yet, so it ordered the copy set aside, and then counted that copy as one of the two. Damage now abandons the draft.
+
+## A witness that the proof had left out (K15)
+
+The proof above needs every node to see the same in both histories. That is false for a control member whose process has run since before the fill, since it can compare its wall clock with its monotonic one. Yet as a new leader it dated the fill by the wall clock alone.
+
+Each member now remembers the steps that it has seen (`ledger/clocksteps.go`), and a new leader allows for the fill's start as its clock gave it at the time. `TestALeaderThatSawItsClockSetBackPlacesNoCommandInThePast` placed a mask 10 s in the past before this. The simulation's `stepLooksLikeLag` no longer excuses such a leader.
+
+The memory can only make a command later. We rejected using it as the leader's clock, because a member whose clock was wrong when the fill began, and has since been corrected, sees just the same step. That is also its cost: such a member can delay a command as a step forward does, if no readout has kept the time.
+
+What remains has two parts.
+
+- **If every machine was off during the step, no fix exists.** No monotonic clock then spans the step, so the two histories above give every node, present or absent, the same disk, messages and clock readings. A rule must act alike in both. It can refuse all commands for the rest of the fill, but the first history is a plain power cut, after which a dead board must still be masked.
+- **Otherwise a fix is possible, and has not been built.** A store, a farm node, another member or an absent readout may have seen the step, and the leader does not ask them. A step that hides a lag of over 30 s is also allowed for only up to 30 s.
+
+`TestOpenBugAStepThatNoNodeSawPutsACommandInThePast` shows the first.
+
+## Why the boards may go on for 30 s after a stop (K53)
+
+Let the clocks say 130 s and the marks 100 s, with no monotonic clock that spans the fill. Either the clocks were set forward by 30 s, or the feeders lag by 30 s, and every node sees the same in both cases. In the second, the feeders hold 30 s of collisions from before the stop, and a command must cost no event. So the boards must be let go on to 130 s in both. In the first case that is a delay, and the tail has those events. The same witnesses as above could shorten it, where there are any.

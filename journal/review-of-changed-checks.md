@@ -70,7 +70,17 @@ The commit that excused the surplus copy also loosened two checks of time. `lead
 
 ## What followed
 
-`covers` now follows a renumbered run, and the simulation's schedules pass with that. `leaderMustGuessTime` had already given way to the narrower `stepLooksLikeLag`. That excuse, those for K4 and K19, and the bounds of K72 and K73, have not been restored.
+`covers` now follows a renumbered run, and the simulation's schedules pass with that. The other checks that this page asks for now stand as follows.
+
+| Check | State |
+|---|---|
+| `hadNoSayInEnd` (K4) | The excuse is deleted, and [the bug is fixed](bugs/a-masked-readouts-last-events-were-in-no-run.md). The test of a masked readout's last IDs now has holes and a real jump. |
+| `shownAsDestroyed` (K19) | The excuse is deleted, and [the bug is fixed](bugs/destroyed-verdicts-lost-their-masks.md). |
+| `dropsMayBeForgotten` (K45) | The excuse is deleted, and [the bug is fixed](bugs/a-successor-forgot-dropped-packets.md). |
+| `leaderMustGuessTime` (K15) | It gave way to `stepLooksLikeLag`, which now excuses only a leader that started during the fill. [What remains](commands-wait-for-evidence.md#a-witness-that-the-proof-had-left-out-k15) is an open bug with a test. |
+| `record outlasts its page` | `TestRecordsOutlastTheirPage` demands it. It had never been seen, because of [a real bug](bugs/a-power-cut-took-the-stores-lists.md). |
+| The fill's bounds under a mask (K73) | They are restored for the events that have no mask. `TestEachExpectationCanFail` has a fill that the loose bound had passed. |
+| The fill's wait before early prescales (K72) | It is not restored, and its cost is an open bug under T9, with `TestOpenBugAShortageOfASecondShedsEvents`. We tried a ladder that waits for a backlog of 0.9 s. That shortage then shed nothing, but all 15 cases of the two tests of a timely climb failed. A short shortage begins just like a lasting one. |
 
 ## Later changes
 
@@ -90,9 +100,5 @@ These verdicts cover the changes below, as they stood at `55ac5f6d`. All come fr
 | `TestOnlyAPageWhoseSegmentsAreAllPresentIsConfirmed` wants `WithoutRecords` in the report. | It is as strict as before. It still compares the whole report, and its two lists do lack records. |
 | The tests' S3 server sends `NoSuchKey` in the body of a 404. | It is as strict as before. Real servers send that body, and no demand changed. `TestAGatewaysOwn404IsNoLoss` covers a 404 without it. |
 | `TestAStoredMenuWithoutStageTwosFingerprintsGetsThemBeforeItIsPutInForceAgain` replaced a test that demanded a refusal. | **It is less strict than before, although the code reads as right.** The refusal was wrong, and the new test demands exact fingerprints and a refusal of changed algorithms. But it looks only at the text that `readmitMenu` returns. If `runnableWith` did not store that text, the menu would come into force without its fingerprints and the test would pass. No test names `CompleteMenu` or its entry in the history, and this one does not reach the refusal that remains, for a fingerprint that cannot be taken. To restore the check, put such a menu in force, read its fingerprints back after an election, and add a case for that refusal. |
-
-The simulation still has the excuse `hadNoSayInEnd`, which was to go once W8 was fixed. It excuses every masked readout at an end inside a block, so the simulation would not notice if that fix were undone. It should be deleted, or narrowed to a readout with a hole.
-
-This review's remarks on `leaderMustGuessTime` are out of date. That function went in `377db6d9`, and the excuse in `notPast` is now `stepLooksLikeLag`, which has not been reviewed here.
 
 `TestTheFingerprintsThatAStoredMenuLackedAreStoredWithIt` has since been added. It reads the completed fingerprints back from the leader, and demands the refusal that remains.

@@ -299,3 +299,13 @@ The goal was 100,000 new schedules with no failure, and it was missed. About 88,
   was made. The real store does so at the first byte, so an idle writer holds up no round of offers.
 - One planted bug was "caught" by a seed that failed anyway, from the seventh bug above. The test now replays the seed without the bug.
 - The batch of 400 in `go test` is too small for the rarer bugs in either table. Run 100,000 after any change to the plan or the claims.
+
+## Three old failures, explained (K65)
+
+All three still fail at the commits named, and we read their stories there.
+
+| Seed | Commit | What happened |
+|---|---|---|
+| 810048760 | `3e716cd0` | The shifter had masked two of the three readouts when the third lost its machine. The lost events had no board left. Without the commands the other two supply them, so the comparison was wrong, and the product was right |
+| 810043107 | `3e716cd0` | A readout was down, and a fault of the schedule masked it and then unmasked it. At 3 events a second the mask waited for a measured rate. A `run stop` ends that wait, so with the command both changes came 0.9 s sooner, and more events fell after the unmask. The loss is that of unmasking a dead readout |
+| 1100306371 | `ddbd3ca` | The message was misleading. The blocks could be listed, but the site had more manifests than the ledger keeps in memory, so a listing took several looks and the deadline fell inside one. Every whole listing ended with `store-1 keeps garbage`. A power cut had brought back a judged segment that the store had deleted, and the ledger never deleted it again. It had both whole and lesser verdicts on some IDs, so this is probably the result that was "kept for ever" in the same batch. No event was lost |
