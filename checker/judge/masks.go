@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -86,13 +87,15 @@ func recordedMask(r record.Run, id uint64) (boards []int) {
 func (j *judge) advanced(told record.Mask) record.Mask {
 	const overdueAfter = 2400 * time.Millisecond // 2.5 s, less what the clocks may differ by
 	listed := slices.ContainsFunc(j.Listed.Masks, func(m record.MaskChange) bool { return m.FromID == told.FromID && slices.Equal(m.Boards, told.Masked) })
-	if due := j.timeOf(told.FromID - 1); listed || due.Sub(told.Given) < overdueAfter || !j.faultBetween(told.Given.Add(-settling), due, hitsAny) {
+	if due := j.timeOf(told.FromID - 1); listed || due.Sub(told.Given) < overdueAfter || !j.faultBetween(told.Given.Add(-settling), told.Given.Add(2*maskWithin), hitsAny) {
 		return told
 	}
 	for _, c := range j.History {
 		if _, rest, found := strings.Cut(c.Detail, fmt.Sprintf("ordered for ID %d,", told.FromID)); found && c.Action == "mask advanced" {
 			_, id, _ := strings.Cut(rest, "due at ID ")
-			_, _ = fmt.Sscan(id, &told.FromID) // an ID that stays as it was fails the check
+			if earlier, err := strconv.ParseUint(id, 10, 64); err == nil {
+				told.FromID = min(told.FromID, earlier)
+			}
 		}
 	}
 	return told

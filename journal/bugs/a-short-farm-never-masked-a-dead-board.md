@@ -10,7 +10,7 @@ With no spill and a farm about a quarter short, a board died and `auto_mask` nev
 
 **Test.** `TestASickBoardIsMaskedBehindAStandingBacklog` fails without the fix, for each of the two causes.
 
-**Cost.** On a short farm the mask comes later by the age of the backlog, so the board may have recovered by then. The policy then puts it back as usual.
+**Cost.** On a short farm the mask comes later by the age of the backlog, so the board may have recovered by then. The policy then puts it back as usual. At first a farm counted as catching up only above 1.5 times the beam's rate. The fix's tester saw that a passing backlog could then cause a mask, so the bound is now 1.1.
 
 ## Boards that slip together with their witness
 

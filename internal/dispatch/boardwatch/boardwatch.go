@@ -110,6 +110,6 @@ func (w *Watch) Streaks(beam Beam) (sick, sound map[int]time.Duration) {
 
 // current reports whether a streak is the best evidence of the present that the farm is going to give.
 func (s *streak) current(beam Beam) bool {
-	catchingUp := float64(s.lastID-s.firstID) > 1.5*beam.EventsPerS*s.heard.Sub(s.began).Seconds()
+	catchingUp := float64(s.lastID-s.firstID) > 1.1*beam.EventsPerS*s.heard.Sub(s.began).Seconds()
 	return s.lastID >= beam.RecentID || beam.LiveID > 0 && s.lastID >= beam.LiveID && !catchingUp
 }

@@ -177,11 +177,12 @@ func TestASickBoardIsMaskedBehindAStandingBacklog(t *testing.T) {
 		behind, inMemory, speed uint64
 		sick                    bool
 	}{
-		"a standing backlog":         {0.5, 1500, 1500, 1, true},
-		"at the edge of dead time":   {0.9, 1500, 1500, 1, true},
-		"a memory that overflows":    {1, 1500, 1500, 1, false},
-		"a spilled backlog":          {0.5, 3000, 1000, 1, false},
-		"a farm that is catching up": {0.5, 4000, 1600, 3, false},
+		"a standing backlog":         {0.5, 1500, 1500, 100, true},
+		"at the edge of dead time":   {0.9, 1500, 1500, 100, true},
+		"a memory that overflows":    {1, 1500, 1500, 100, false},
+		"a spilled backlog":          {0.5, 3000, 1000, 100, false},
+		"a farm that is catching up": {0.5, 4000, 1600, 300, false},
+		"one that gains slowly":      {0.5, 4000, 3640, 130, false},
 	} {
 		r := newPolicedRig(t, 0)
 		r.run(3 * time.Second)
@@ -190,7 +191,7 @@ func TestASickBoardIsMaskedBehindAStandingBacklog(t *testing.T) {
 		endID := s.fill.vote.NextID - c.behind
 		for slice := range 12 {
 			r.run(100 * ms)
-			endID += 100 * c.speed
+			endID += c.speed // in percent of the beam's
 			s.hearFindings(r.now, []string{"farm-0", "farm-1"}[slice%2], []wire.Result{{Findings: wire.Findings{EndID: endID, Sick: parcel.SetOf(4)}}})
 		}
 		for i := range s.fill.readouts {
