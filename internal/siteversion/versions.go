@@ -45,6 +45,7 @@ var Steps = []Step{
 				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
 			"proto/model": "A run says whether a rehearsal began it. " +
+				"A store's offer names its masks, which the ledger notes until their blocks close. " +
 				"An ended fill has the beam time of its end, which the ledger stores too. " +
 				"A block says whether it had an outage. " +
 				"A menu says whether it is in force only as the default. " +
