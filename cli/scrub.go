@@ -56,7 +56,7 @@ func awaitScrub(cmd *cobra.Command, c *connection, scrub uint64) (storage model.
 		if storage = status.Storage; err != nil || storage.AllClear(scrub) {
 			return true, err
 		}
-		if left := storage.UnderReplicated; left > 0 && (shown == 0 || left <= shown/2) {
+		if left := storage.KnownShort(); left > 0 && (shown == 0 || left <= shown/2) {
 			shown = left
 			cmd.PrintErrf("waiting for the repair of %d segments\n", left)
 		}

@@ -24,12 +24,12 @@ func criticalIf(critical bool) model.Severity {
 func inMaintenance(n model.NodeStatus) bool { return n.Drain.InForce() && !n.Drain.WasDown }
 
 func silenceAlarms(o *observation) {
-	answers := func(n model.NodeStatus) bool { return !silent(n) }
+	answers := func(n model.NodeStatus) bool { return !o.silent(n) }
 	ofRole := func(role site.Role, critical bool, action string) {
-		names := o.nodes(role, func(n model.NodeStatus) bool { return silent(n) && (!inMaintenance(n) || critical && o.running()) })
+		names := o.nodes(role, func(n model.NodeStatus) bool { return o.silent(n) && (!inMaintenance(n) || critical && o.running()) })
 		o.raiseIf(len(names) > 0, criticalIf(critical), string(role)+"_silent", "No word from "+someOf(names), action, model.Parties(model.PartyNode, names...)...)
 	}
-	if len(o.nodes(site.Readout, func(n model.NodeStatus) bool { return silent(n) && !o.allMasked(n) })) > 0 {
+	if len(o.nodes(site.Readout, func(n model.NodeStatus) bool { return o.silent(n) && !o.allMasked(n) })) > 0 {
 		ofRole(site.Readout, o.running(), "No event is whole without it. Restart it, or go on without its boards with `kestrel board mask`.")
 	} else {
 		ofRole(site.Readout, false, "Its boards are masked, so events are saved without them. Restart it before you unmask them.")
@@ -75,9 +75,11 @@ func storageAlarms(o *observation) {
 	if len(o.nodes(site.Store, inMaintenance)) > 0 {
 		action = "Repair waits for the drained stores until their drain ends. Take no store of another rack down. If they will not come back, give `kestrel node resume --force`."
 	}
-	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), model.Warning, "under_replicated",
-		view.Counted(o.Storage.UnderReplicated, "segment is", "segments are")+" not on two racks",
-		action, silentStores...)
+	message = "Control has yet to confirm that everything is on two racks"
+	if short := o.Storage.KnownShort(); short > 0 {
+		message = view.Counted(short, "segment is", "segments are") + " not on two racks"
+	}
+	o.raiseIf(o.Storage.UnderReplicated > 0 && o.Run != nil && credible("under_replicated"), model.Warning, "under_replicated", message, action, silentStores...)
 }
 
 func taskAlarms(o *observation) {

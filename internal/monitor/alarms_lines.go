@@ -28,6 +28,9 @@ func lineAlarms(o *observation) {
 			}
 			hotRates = append(hotRates, fmt.Sprintf("%s at %s (%s)", l.Name, view.Rate(l.Passed), why))
 		case model.LineDead:
+			if o.Run.Stop && o.Rates.Input == 0 { // no line selects anything once the beam has ended
+				continue
+			}
 			text := fmt.Sprintf("%s (usually %s)", l.Name, view.Rate(l.Usual*share(o.Rates.Input, o.Rates.Built))) // scaled to the input, so it is not inflated while the farm catches up
 			if l.DeadAt == 2 {
 				text = l.Name + " (at stage two)"

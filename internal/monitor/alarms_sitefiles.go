@@ -20,7 +20,7 @@ func outdatedFileAlarm(o *observation) {
 		}
 		if listed = append(listed, cmp.Or(m.Entry, m.Node)); o.Nodes[i].Alive {
 			running = append(running, o.pulses[i].last.Node)
-		} else if !silent(o.Nodes[i]) {
+		} else if !o.silent(o.Nodes[i]) {
 			return // a new leader has yet to hear where it runs
 		}
 	}

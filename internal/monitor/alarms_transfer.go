@@ -16,7 +16,7 @@ func transferAlarms(o *observation) {
 	if status == nil {
 		return
 	}
-	silentMovers := o.nodes(site.Mover, silent)
+	silentMovers := o.nodes(site.Mover, o.silent)
 	o.raiseIf(len(silentMovers) > 0, model.Warning, "mover_silent", "No word from "+someOf(silentMovers),
 		"Another mover takes over its transfers, if there is one. Restart it, or take it off the list with `kestrel node retire`.", nodeParties(silentMovers)...)
 	o.raiseIf(len(status.Outdated) > 0, model.Warning, "transfer_policy_differs", "The transfer policy of control's leader differs from that of "+someOf(status.Outdated),

@@ -90,7 +90,8 @@ func (o *observation) stallingStageTwo() []model.Party {
 
 // causes remembers which parties have lately held events up.
 type causes struct {
-	building, stageTwo suspects // for each of the two places where events wait
+	building, stageTwo suspects  // for each of the two places where events wait
+	unwritableAt       time.Time // when writes last waited for faulty stores or a full buffer
 	spillFill          peak
 	slow               map[string]stretch // by farm node
 }
@@ -132,8 +133,14 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 	if o.buildingLags() {
 		remembered = aftermath
 	}
+	found := first(sources, stores, buffer, farm)
+	if len(stores)+len(buffer) > 0 {
+		c.unwritableAt = o.Time
+	} else if len(found) == 0 && o.Time.Sub(c.unwritableAt) > justBefore { // until then, most samples of the loads show only that wait
+		found = o.shortOf()
+	}
 	// A cause that has ended is blamed for the backlog that it left.
-	return c.building.blame(first(sources, stores, buffer, farm, o.shortOf(), o.builtWithout()), o.Time, remembered), stageTwo
+	return c.building.blame(first(found, o.builtWithout()), o.Time, remembered), stageTwo
 }
 
 // builtWithout names the readouts that events have lately been built without. With a small spill, the dispatcher can

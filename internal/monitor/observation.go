@@ -144,7 +144,11 @@ func anyNode(model.NodeStatus) bool { return true }
 
 // silent reports whether a node has gone unheard for too long. It is false for a node that a new leader has not had
 // time to hear.
-func silent(n model.NodeStatus) bool { return !n.Alive && n.SilentS >= aliveFor.Seconds() }
+func (o *observation) silent(n model.NodeStatus) bool {
+	// A cut in the network adds to the wait for the next heartbeat, which is longer on a large site.
+	const shortCut = 3500 * time.Millisecond
+	return !n.Alive && n.SilentS >= max(aliveFor, o.lateAfter+shortCut).Seconds()
+}
 
 // racks counts the racks with a present store that want accepts.
 func (o *observation) racks(want func(model.NodeStatus) bool) int {

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/node"
@@ -36,7 +35,7 @@ type pulse struct {
 	first bool
 	// measured means that the node's rates are current.
 	measured bool
-	restarts []time.Time // the recent ones
+	restarts restarts
 	skew     skew
 	streak   streak
 	crashes  crashes
@@ -73,7 +72,7 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.S
 	case !known:
 		before, fresh = beat.Metrics, beat.ClockNs == 0 || beat.ClockNs >= r.began.UnixNano()
 	case restarted:
-		p.restarts, fresh = append(slices.Clip(p.restarts[max(len(p.restarts)-mostRestarts, 0):]), now), true
+		p.restarts, fresh = p.restarts.with(p.last.Boot, beat.Boot, now), true
 	default:
 		before, fresh = p.last.Metrics, beat.ClockNs == 0 || beat.ClockNs != p.last.ClockNs
 	}

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -22,6 +23,9 @@ const (
 	spoilerContrast = 20
 	// spoilerBeats is the length of streak at which a node is named. A board's short burst can hit one node alone.
 	spoilerBeats = 3
+	// A node that spoils a smaller share is named once slightBeats of its heartbeats have reported incomplete events.
+	// They are forgotten over tallyMemory.
+	slightBeats, tallyMemory = 16, time.Minute
 )
 
 // streak follows a farm node's successive heartbeats that report incomplete events.
@@ -30,7 +34,12 @@ type streak struct {
 	since time.Time // when the first of them came
 	// wholeAfter is a time after which the node is known to have built whole events.
 	wholeAfter time.Time
+	tally      tally // outlasts the streak
 }
+
+// tally is a fading count of the events that were built, and of the heartbeats that reported incomplete ones. It counts
+// heartbeats because one burst of a board spoils many events on whichever node has the slice.
+type tally struct{ built, spoiledBeats float64 }
 
 // supplied returns how many events a node has built from all readouts' parts, and how many of those were incomplete.
 func supplied(count func(counter string) float64) (built, incomplete float64) {
@@ -41,13 +50,16 @@ func supplied(count func(counter string) float64) (built, incomplete float64) {
 // hear takes the node's counters at its previous heartbeat and at its new one.
 func (s *streak) hear(before, now telemetry.Snapshot, beforeAt, at time.Time) {
 	rise := func(counter string) float64 { return float64(now.Counters[counter] - before.Counters[counter]) }
-	switch built, incomplete := supplied(rise); {
+	built, incomplete := supplied(rise)
+	kept := math.Exp(-at.Sub(beforeAt).Seconds() / tallyMemory.Seconds())
+	s.tally = tally{kept*s.tally.built + built, kept*s.tally.spoiledBeats + min(incomplete, 1)}
+	switch {
 	case built > 0 && incomplete >= spoilingShare*built:
 		if s.beats++; s.beats == 1 {
 			s.since = at
 		}
 	case built > 0:
-		*s = streak{wholeAfter: beforeAt}
+		*s = streak{wholeAfter: beforeAt, tally: s.tally}
 	case s.beats < spoilerBeats:
 		s.beats = 0
 	}
@@ -61,7 +73,33 @@ type spoilers struct {
 	proven []string
 }
 
-func (o *observation) findSpoilers() (found spoilers) {
+func (o *observation) findSpoilers() spoilers {
+	found := o.spoilersByStreak()
+	if slight := o.spoilersByTally(); len(found.proven) == 0 && len(slight.proven) > 0 {
+		return slight
+	}
+	return found
+}
+
+// spoilersByTally finds the nodes that spoil few of their events, but do so far more often than the rest of the farm.
+func (o *observation) spoilersByTally() spoilers {
+	var suspects, others tally
+	found := spoilers{suspected: map[string]bool{}}
+	for n, p := range o.live(site.Farm) {
+		group := &others
+		if _, incomplete := supplied(p.rate); incomplete > 0 && p.streak.tally.spoiledBeats >= slightBeats {
+			group, found.suspected[n.Name], found.proven = &suspects, true, append(found.proven, n.Name)
+		}
+		group.built, group.spoiledBeats = group.built+p.streak.tally.built, group.spoiledBeats+p.streak.tally.spoiledBeats
+	}
+	// The others are given half a spoiled heartbeat, so that they clear the boards only if they have built enough.
+	if spoilerContrast*(others.spoiledBeats+0.5)*suspects.built > suspects.spoiledBeats*others.built {
+		return spoilers{}
+	}
+	return found
+}
+
+func (o *observation) spoilersByStreak() (found spoilers) {
 	var suspects, others struct{ nodes, built, incomplete float64 }
 	var wholeAfter time.Time
 	for _, p := range o.live(site.Farm) {

@@ -125,3 +125,18 @@ func TestASpareMakesNoSiteFileOutdated(t *testing.T) {
 	r.pass(1, nil)
 	r.shows(takingData, view.Good)
 }
+
+func TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard(t *testing.T) {
+	for party, finders := range map[string][]string{"farm-2": {"farm-2"}, "board 3": {"farm-0", "farm-1", "farm-2"}} {
+		r := newRig(t)
+		r.pass(25, func() {
+			r.garbling()()
+			for _, name := range finders {
+				for _, counter := range []string{"events_incomplete", "board_incomplete/3", model.BoardGarbled + "/3"} {
+					r.nodes[name].Counter(counter).Add(beamRate / 40)
+				}
+			}
+		})
+		r.says(view.BannerOf(r.last).Headline, "Data is being lost at "+party+":")
+	}
+}

@@ -4,8 +4,8 @@
 
 **Cause.** A line's usual rate is scaled to the present beam, which had ended.
 
-**Fix.** The alarm gives no usual rate while no events arrive or none are built. The tester expected no alarm at all, but it stays, since the line did select none of the waiting events that were judged under the mask.
+**Fix.** The alarm gives no usual rate while no events arrive or none are built. A first fix went no further. Now no line is called dead once a stop has ended the beam. The mask's own alarm stays, and the masked events are counted.
 
-**Tests.** `TestADeadLineIsGivenNoUsualRateWhileNoEventsFlow`.
+**Tests.** `TestADeadLineIsGivenNoUsualRateWhileNoEventsFlow` and `TestNoLineIsCalledDeadOnceAStopHasEndedTheBeam`.
 
 **Cost.** None.

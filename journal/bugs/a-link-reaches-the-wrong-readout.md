@@ -21,8 +21,16 @@ checksums and a sound hash, so they counted as that readout's word that its boar
 - *Let control's addresses replace the node's.* The outdated file can be that of control's leader. Every sound link of the farm would then be dropped at an election, until the readouts' heartbeats had corrected it.
 - *Do not wait for the listener's answer.* That saves the round trip, but each caller would count a link as up until its first read failed.
 
-**What remains.** A farm node that spoils under a tenth of its events is not told apart from a board. A feeder that leaves its boards unstated in its hello means "all of this
+**What remains.** A feeder that leaves its boards unstated in its hello means "all of this
 readout's", and so names no peer. Its packets name their boards, and a wrong readout reports them as that feeder's mistakes.
 
 **Tests.** `TestAFarmNodeWithAnOutdatedSiteFileCostsNoEventAndIsNamed`, `TestALinkReachesOnlyTheReadoutThatItMeansWhicheverSiteFileIsOutdated`,
 `TestAHostWithOutdatedCablingLeavesNoReadoutOutForAMask`, `TestAFaultThatFollowsAFarmNodeIsNeverBlamedOnTheBoards`, `TestAMemberRefusesARequestThatIsMeantForAnother`.
+
+## A node that spoils under a tenth of its events (U5)
+
+A review of the known issues found that such a node was never told apart from a board. The monitor now also counts, over about a minute, each node's heartbeats that report incomplete events. It names a node that has 16 of them, if they are 20 times rarer on the rest of the farm for the events built. It counts heartbeats and not events, because one burst of a board hits one node.
+
+Until that evidence is in, which takes about 4 s on a small site and longer for a rare fault, the board is still named.
+
+**Test.** `TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard`.

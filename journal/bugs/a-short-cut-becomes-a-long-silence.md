@@ -13,6 +13,6 @@ Three stores lost all packets to and from control for 3.5 s. Control then did no
 The chosen option tells a cut from a slow leader, because a slow leader's kernel still acknowledges what it gets. The attempts to connect overlap, so that older kernels'
 backoff for a connection's first packet does not matter, and a link with a long round trip still connects. Only a recent kernel was available to test on.
 
-On a site of 2,000 nodes or more, heartbeats are up to 2 s apart. A cut of 3.5 s can there still add up to a silence of over 5 s.
+On a site of 2,000 nodes or more, heartbeats are up to 2 s apart. A review of the known issues found that a cut of 3.5 s can there still add up to a silence of over 5 s (H9). So the alarms for silent nodes now wait for 3.5 s after a heartbeat is late. That costs nothing on a small site, and delays them from 5 s to 6.5 s on the largest. Repair and the checks of commands keep their 5 s. No large site was available to try it on.
 
-**Test.** `TestANodeIsHeardSoonAfterAShortCut`.
+**Tests.** `TestANodeIsHeardSoonAfterAShortCut` and `TestAShortCutRaisesNoAlarmOnALargeSite`.

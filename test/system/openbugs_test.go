@@ -18,10 +18,9 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
-	"T7":  "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
-	"T9":  "overload2/starved_readout.py",
-	"H8":  "../boards/many_menus.py",
-	"T10": "leads/k84_large_event_is_dead_time.py",
+	"T7": "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
+	"T9": "overload2/starved_readout.py",
+	"H8": "../boards/many_menus.py",
 }
 
 // These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.

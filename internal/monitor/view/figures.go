@@ -112,7 +112,7 @@ func health(s model.Status) []Figure {
 		Figure{
 			Key: "short", Label: "Short of two copies", Tone: toneOf(s, "data_destroyed", "data_unreachable", "under_replicated"),
 			Detail: "of " + Counted(s.Storage.Segments, "segment", "segments"),
-		}.showing(float64(s.Storage.UnderReplicated), func(n float64) string { return Count(int(n)) }, true),
+		}.showing(float64(s.Storage.KnownShort()), func(n float64) string { return Count(int(n)) }, s.Storage.KnownShort() > 0 || s.Storage.Unproved == 0),
 	}
 }
 

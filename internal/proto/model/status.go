@@ -201,6 +201,8 @@ type Storage struct {
 	// Unchecked counts the older archives and paged segments that control has yet to look at after a store's silence or inventory. Until
 	// it has, the counts above may be too low.
 	Unchecked int `json:"unchecked"`
+	// Unproved is the part of UnderReplicated that only stands for such checks. Those segments may well be on two racks.
+	Unproved int `json:"unproved,omitempty"`
 	// ArchiveRacks is how many racks are to hold saved events and decisions now. It is the site's archive_copies, or 2
 	// while fewer than three racks can take a copy.
 	ArchiveRacks int `json:"archive_racks,omitempty"`
@@ -215,6 +217,9 @@ type Storage struct {
 	ScrubAsked uint64 `json:"scrub_asked"`
 	Scrubbed   uint64 `json:"scrubbed"`
 }
+
+// KnownShort counts the segments that are known not to be on two racks.
+func (s Storage) KnownShort() int { return s.UnderReplicated - s.Unproved }
 
 // Loss says in words what is gone.
 func (s Storage) Loss() string {

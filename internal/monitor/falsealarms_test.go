@@ -1,0 +1,64 @@
+package monitor
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+func TestAnUnprovedAllClearIsNotCountedAsMissingCopies(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Status.Storage = model.Storage{UnderReplicated: 1, Unchecked: 1, Unproved: 1}
+	r.pass(2, nil)
+	if a := r.last.Alarms[0]; a.Name != "under_replicated" || !strings.Contains(a.Message, "yet to confirm") || strings.Contains(a.Message, "1 segment") {
+		t.Errorf("the alarm is %+v", a)
+	}
+	r.ledger.Status.Storage.UnderReplicated = 4
+	r.pass(1, nil)
+	r.says(r.last.Alarms[0].Message, "3 segments are not on two racks")
+}
+
+func TestTwoProcessesUnderOneNameAreNotANodeThatKeepsRestarting(t *testing.T) {
+	r := newRig(t)
+	node := r.nodes["control-0"]
+	r.pass(10, func() { node.boot = 1 - node.boot })
+	if raised := r.records("node_restarting"); len(raised) > 0 {
+		t.Fatalf("the history has %+v", raised)
+	}
+	node.boot = 1
+	r.pass(5, func() { node.boot++ })
+	r.recorded("node_restarting", "control-0")
+}
+
+// There the heartbeats are 2 s apart, so a cut of 3.5 s can swallow two of them.
+func TestAShortCutRaisesNoAlarmOnALargeSite(t *testing.T) {
+	r := newRig(t)
+	r.roster.lateAfter = LateAfter(2000)
+	r.nodes["readout-1"].down = true
+	r.pass(6, nil)
+	r.shows(takingData, view.Good)
+	r.pass(1, nil)
+	r.recorded("readout_silent", "readout-1")
+}
+
+// Writes wait while the buffer is full, so the stores seem to be at their limit.
+func TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt(t *testing.T) {
+	var c causes
+	blamed := func(after time.Duration, fill float64) string {
+		o := spillingSite(&c, 0)
+		o.Time, o.Buffer.Fill, o.Loads = o.Time.Add(after), fill, []model.Load{{Resource: model.StoresResource, Load: 1}}
+		c.stageTwo.blame([]model.Party{theHold}, o.Time, aftermath)
+		building, _ := c.find(o)
+		return building[0].Name
+	}
+	blamed(0, 0.94)
+	if got := blamed(2*time.Second, 0.5); got != theHold.Name {
+		t.Errorf("just after the buffer was full, the party at fault is %q", got)
+	}
+	if got := blamed(5*time.Second, 0.05); got != "store" {
+		t.Errorf("the stores are still short, and the party at fault is %q", got)
+	}
+}
