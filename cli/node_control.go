@@ -15,11 +15,14 @@ import (
 // runControl runs a control node, and lends it a transfer's checks of a destination.
 func runControl(ctx context.Context, env node.Env) error {
 	return control.RunWith(ctx, env, func(ctx context.Context, request userapi.Free) error {
-		reader, err := archive.NewReader(ctx, env.Site, userapi.NewClient(env.Site, env.Credentials), storeclient.ForReader(env.Site, env.Credentials))
+		client := userapi.NewClient(env.Site, env.Credentials)
+		reader, err := archive.NewReader(ctx, env.Site, client, storeclient.ForReader(env.Site, env.Credentials))
 		if err == nil {
 			defer reader.Close()
 			c := transfer.Config{Reader: reader, Run: request.Run, NodeDirs: []string{env.Site.Dir}, Workers: archive.BlocksAtOnce(), Notice: func(string, ...any) {}}
-			err = transfer.CheckClaims(ctx, c, request.Blocks)
+			if _, c.Policy, err = sitesPlaces(ctx, client); err == nil {
+				err = transfer.CheckClaims(ctx, c, request.Blocks)
+			}
 		}
 		if archive.Away(err) && ctx.Err() == nil {
 			return rpc.ErrNotReady.With("the copies cannot be checked yet: %v", err)

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -38,7 +39,7 @@ A site whose file has the key "transfer" does all this by itself, for every run.
 				return errors.New("runs are numbered from 1")
 			}
 			return o.withReader(cmd, func(r *archive.Reader) (err error) {
-				if c.NodeDirs, err = nodeDirs(cmd.Context(), conn.Control); err != nil {
+				if c.NodeDirs, c.Policy, err = sitesPlaces(cmd.Context(), conn.Control); err != nil {
 					return err
 				}
 				c.Reader, c.Control = r, conn.Control
@@ -57,8 +58,9 @@ A site whose file has the key "transfer" does all this by itself, for every run.
 	return cmd
 }
 
-// nodeDirs asks where the nodes keep their folders. It waits for a new leader to have heard from one.
-func nodeDirs(ctx context.Context, control *userapi.Client) (dirs []string, err error) {
+// sitesPlaces asks where the nodes keep their folders, and which destinations the site has. It waits for a new leader to
+// have heard from a node.
+func sitesPlaces(ctx context.Context, control *userapi.Client) (dirs []string, policy *model.TransferStatus, err error) {
 	err = pollUntil(ctx, func() (heard bool, _ error) {
 		status, err := control.Status(ctx)
 		for _, n := range status.Nodes {
@@ -66,9 +68,10 @@ func nodeDirs(ctx context.Context, control *userapi.Client) (dirs []string, err 
 				dirs = append(dirs, n.Dir)
 			}
 		}
+		policy = status.Transfer
 		return heard, err
 	})
-	return dirs, err
+	return dirs, policy, err
 }
 
 func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {

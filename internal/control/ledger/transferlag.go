@@ -85,7 +85,7 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 		if slices.Contains(holder.Strange, d.URL) {
 			loss = strangeStorage(holder.Node, d.URL)
 		}
-		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss})
+		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss, Mark: tr.markOf(d.URL)})
 	}
 	closings := map[ids.Run][]closing{}
 	for _, r := range mv.fills.runs {
@@ -128,4 +128,11 @@ func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeap
 		}
 	}
 	return list[firstNeeded:]
+}
+
+func (tr *transfers) markOf(url string) string {
+	if tr.identities == nil { // no mover has called this leader yet
+		return tr.current.Identities[url].Mark
+	}
+	return tr.identities[url].Mark
 }

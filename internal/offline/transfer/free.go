@@ -49,6 +49,9 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 	if err := t.lossError(); err != nil {
 		return err
 	}
+	if err := t.checkMark(ctx); err != nil {
+		return fmt.Errorf("not freeing: %w", err)
+	}
 	releases, err := t.checkReleasesKept(ctx)
 	if err != nil {
 		return fmt.Errorf("not freeing: %w", err)

@@ -53,7 +53,9 @@ type Config struct {
 	Free    bool
 	// NodeDirs is where the nodes say that their machines keep their folders. A user's own site file does not tell.
 	NodeDirs []string
-	Control  interface { // as an operator; used only to free
+	// Policy describes the site's own destinations, if it has any. Movers leave it out, since they check the marks themselves.
+	Policy  *model.TransferStatus
+	Control interface { // as an operator; used only to free
 		Free(context.Context, userapi.Free) (int, error)
 	}
 	// Progress is called for each block once it is verified, and Notice with what else

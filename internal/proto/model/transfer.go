@@ -93,4 +93,6 @@ type DestinationStatus struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Loss describes a file that the destination has lost. Nothing is freed until an operator trusts it again.
 	Loss string `json:"loss,omitempty"`
+	// Mark is the name of the file by which the site knows the destination's storage, once a mover has left one there.
+	Mark string `json:"mark,omitempty"`
 }
