@@ -97,3 +97,14 @@ func TestANodeOnWhichAloneAnAlgorithmFailsIsNamed(t *testing.T) {
 		t.Errorf("the alarm is %+v", r.last.Alarms[0])
 	}
 }
+
+func TestAStalledLeaseStaysWithTheStoreThatHasJustReturned(t *testing.T) {
+	r := newRig(t)
+	r.nodes["store-1"].down = true
+	r.pass(4, nil)
+	r.ledger.Status.Backlog.Stalled, r.nodes["store-1"].down = map[string]model.Step{"farm-2": model.Writing}, false
+	r.pass(3, nil)
+	if got := r.last.Alarms; len(got) != 1 || !slices.Equal(got[0].Parties, nodeParties([]string{"store-1"})) {
+		t.Errorf("the alarms are %+v", got)
+	}
+}
