@@ -153,9 +153,19 @@ func stalledLeaseAlarm(o *observation) {
 	}
 	if len(starved) > 0 {
 		o.raise(model.Alarm{
-			Name: "lease_stalled", Severity: model.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), model.Parties(model.PartyRole, site.Store)),
+			Name: "lease_stalled", Severity: model.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), model.Parties(model.PartyRole, site.Store)),
 			Message: "Stage two's tasks waited too long for the stores, and were taken back from " + someOf(starved),
 			Action:  "They are given out again. Look for full, slow or silent stores, and at the network between them and those nodes.",
 		})
 	}
+}
+
+// justBack names the nodes whose absence may still have its aftermath.
+func (o *observation) justBack(role site.Role) (parties []model.Party) {
+	for n, p := range o.live(role) {
+		if !p.backAt.IsZero() && o.Time.Sub(p.backAt) < aftermath {
+			parties = append(parties, model.Party{Kind: model.PartyNode, Name: n.Name})
+		}
+	}
+	return parties
 }

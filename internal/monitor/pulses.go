@@ -36,6 +36,7 @@ type pulse struct {
 	// measured means that the node's rates are current.
 	measured bool
 	restarts restarts
+	backAt   time.Time // when it was last heard after having been late
 	skew     skew
 	streak   streak
 	crashes  crashes
@@ -87,6 +88,9 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) (before telemetry.S
 	p.streak.hear(before, beat.Metrics, p.last.at, now)
 	if beat.Node.Role == site.Farm {
 		p.crashes.hear(before, beat.Metrics, now)
+	}
+	if known && now.Sub(p.last.at) > r.lateAfter {
+		p.backAt = now
 	}
 	p.last = news
 	p.skew.hear(beat, now)

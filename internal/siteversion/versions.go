@@ -44,7 +44,7 @@ var Steps = []Step{
 				"A new store names the disks that its machine has had in other places. " +
 				"A judge task's commit says where it has decided events. " +
 				"A mover reports the blocks whose files a destination has lost.",
-			"proto/model": "A run says whether a rehearsal began it. " +
+			"proto/model": "A run says whether a rehearsal began it. The status gives the marks of the destinations. " +
 				"A store's offer names its masks, which the ledger notes until their blocks close. " +
 				"An ended fill has the beam time of its end, which the ledger stores too. " +
 				"A block says whether it had an outage. " +
