@@ -26,10 +26,36 @@ func decidedShares(archive nodeapi.Commit, gone ids.Set) (shares []decidedShare)
 	return shares
 }
 
+// withDeadTime adds to a block's shares the dead time that lies among the events of one mask. It would otherwise count as
+// built under the ordered mask, and so pass for the beginning of an unmask that came late.
+func withDeadTime(b *block, shares []decidedShare) []decidedShare {
+	whole, known := b.Range(), b.holes().Clone()
+	for _, share := range shares {
+		known.AddSet(share.ids)
+	}
+	maskOf := func(id uint64) parcel.Set {
+		if at := slices.IndexFunc(shares, func(s decidedShare) bool { return s.ids.Has(id) }); at >= 0 {
+			return shares[at].Masked
+		}
+		return ""
+	}
+	for _, dead := range known.Missing(whole) {
+		before, after := maskOf(dead.First-1), maskOf(dead.End)
+		if mask := before.Union(after); !mask.Empty() && (before == after || dead.First == whole.First || dead.End == whole.End) {
+			shares = append(shares, decidedShare{parcel.Setting{Masked: mask}, ids.Of(dead)})
+		}
+	}
+	return shares
+}
+
 // noteDecided records the settings of a block that is about to close.
 func (bl *blocks) noteDecided(f *fill, b *block, shares []decidedShare) {
 	destroyed, changed := f.takeClaimedMasks(b)
-	changed = f.noteMasks(b.Range(), slices.Concat(shares, destroyed)) || changed
+	masked := slices.Concat(shares, destroyed)
+	if len(shares) > 0 {
+		masked = withDeadTime(b, masked)
+	}
+	changed = f.noteMasks(b.Range(), masked) || changed
 	for _, share := range shares {
 		changed = f.noteMenu(b.Block, share.Menu) || changed
 	}

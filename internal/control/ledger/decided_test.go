@@ -109,3 +109,15 @@ func TestTheHistorySaysThatAChangeNeverBeganIfItsFillEndedFirst(t *testing.T) {
 		t.Errorf("the history gets %q", got)
 	}
 }
+
+func TestDeadTimeDoesNotPassForTheBeginningOfALateUnmask(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(2, false)
+	f := r.fills.get(1)
+	f.Schedule.Masks = []model.MaskChange{{Boards: parcel.SetOf(1)}, {FromID: 20}, {FromID: 180, Boards: parcel.SetOf(1)}}
+	r.Ledger.blocks.noteDecided(f, f.block(0), []decidedShare{under(0, 50, 1), under(51, 98, 1)})
+	r.Ledger.blocks.noteDecided(f, f.block(1), []decidedShare{under(102, 130, 1), under(135, 180), under(180, 200, 1)})
+	if began := f.masksBegun(f.span())[2].BeganID; began != 130 {
+		t.Errorf("the unmask is said to begin at ID %d", began)
+	}
+}
