@@ -98,6 +98,10 @@ func (d *Dispatcher) judgeProbe(now time.Duration) {
 	stretch, rest := p.stretch, round
 	switch {
 	case p.wholeWaits.attempts == 0:
+	case excess > tolerated && stretch <= round/32:
+		// Even the shortest stretch has failed, perhaps because every slice now waits longer. So the usual wait is measured again.
+		*p = probe{ends: now + min(max(round, 8*excess), d.timing.Buffer)}
+		return
 	case excess > tolerated:
 		stretch, rest = stretch/2, min(max(round, 8*excess), d.timing.Buffer)
 	case stretch >= round:

@@ -62,3 +62,14 @@ func TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt(t *testing.T) {
 		t.Errorf("the stores are still short, and the party at fault is %q", got)
 	}
 }
+
+func TestASurgeIntoTheBufferIsNotLaidOnAFarmThatKeepsUp(t *testing.T) {
+	for oldestOpenS, parties := range map[float64]int{2: 0, 10: 1} {
+		o := spillingSite(&causes{}, 0)
+		o.Buffer, o.Backlog.OldestOpenS = model.Buffer{Fill: 0.11, PrescalesInS: 10}, oldestOpenS
+		_, o.holdingUpStageTwo = o.causes.find(o)
+		if backlogAlarms(o); o.raised[0].Name != "buffer_filling" || len(o.raised[0].Parties) != parties {
+			t.Errorf("with a block open for %v s, the alarm is %+v", oldestOpenS, o.raised[0])
+		}
+	}
+}

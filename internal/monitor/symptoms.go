@@ -101,6 +101,10 @@ func backlogAlarms(o *observation) {
 	} else if o.Buffer.Fill > o.bufferMark(bufferHigh) {
 		o.raise(model.Alarm{Name: "buffer_high", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	} else if in := o.Buffer.PrescalesInS; in > 0 && in < prescalesSoonS && o.Buffer.Fill > bufferLeast && o.running() {
+		// A surge of parked events can raise this while stage two keeps up, which is no fault of the farm's.
+		if o.Backlog.OldestOpenS < stageTwoPatience.Seconds() && slices.Equal(cause, model.Parties(model.PartyRole, site.Farm)) {
+			cause = nil
+		}
 		o.raise(model.Alarm{Name: "buffer_filling", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	}
 	holdAlarm(o)

@@ -313,7 +313,8 @@ func (ac *allClear) storage() model.Storage {
 		unknown = max(unknown, 1)
 	}
 	if s.Unchecked += unknown; ac.head.AtRisk && s.Unchecked > 0 {
-		s.UnderReplicated = max(s.UnderReplicated+unknown, 1)
+		s.Unproved = max(unknown, 1-s.UnderReplicated)
+		s.UnderReplicated += s.Unproved
 	}
 	s.Unchecked += len(ac.members.Foreign())
 	return s

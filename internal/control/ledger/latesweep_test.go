@@ -16,6 +16,9 @@ func TestTheAllClearCoversResultsPastTheEndOfAFinishedFill(t *testing.T) {
 	if allClear() {
 		t.Fatal("the all-clear comes while the other copy is in an open segment")
 	}
+	if storage := r.Status(r.clock).Storage; storage.KnownShort() != 0 {
+		t.Errorf("no known segment lacks a copy, and the status has %+v", storage)
+	}
 	r.disks[1].unsealed = false
 	late := r.park(span(200, 230), 1)
 	for range 100 {
