@@ -118,9 +118,14 @@ func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, versio
 	if err == nil {
 		shift, err = trial.Move(ctx, to, reader, run.Number, run.Moves...)
 	}
-	switch gross := shift.Gross(); {
-	case err != nil:
+	if err != nil {
 		return notTried(err)
+	}
+	return checkShift(shift, version, warn)
+}
+
+func checkShift(shift trial.Shift, version string, warn func(string)) error {
+	switch gross := shift.Gross(); {
 	case shift.Events == 0:
 		return notTried(errNoSample)
 	case shift.Discards:

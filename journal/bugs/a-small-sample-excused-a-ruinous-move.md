@@ -13,3 +13,5 @@
 ## A sample that saves nothing
 
 Three rejected events vouched for any move, since no yield can fall from zero. Such a sample looks the same under a menu that rejects everything, so it now counts as no sample, and the move needs `--force`. The test is `TestASampleThatSavesNothingVouchesForNoMove`.
+
+**What remains.** One line's events still vouch for a move that ruins another line, which has none in the sample (the tester of the fix). `TestOpenBugAnotherLinesEventsVouchForAMove` shows it. Demanding `--force` whenever such a protected line's stage two changes would cure it, and has not been tried.

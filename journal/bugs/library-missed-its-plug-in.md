@@ -25,3 +25,5 @@
 **Cost.** That refusal. Releases that `b2c413b` stored have no sealed path, and run as before.
 
 **What the first form missed.** Absolute run paths, the author's own `LD_LIBRARY_PATH`, and plug-ins without `.so` (the tester of the fix, by reading). The farm cannot follow the first two, so a second version there is refused.
+
+Putting the manifest's path first also let it replace a linked library, which a node of `b2c413b` would not follow (the same tester). Such a release is refused: `TestTheManifestsPathMayNotReplaceALinkedLibrary`.

@@ -13,3 +13,5 @@ The farm refused a block's previous `gains`, and a full buffer then gave it the 
 **Cost.** Each wrong guess costs the farm a set-up that fails.
 
 **What the first form missed.** A run still passed over every late payload that the refusing algorithm reads (the tester of the fix, by reading). The same search now chooses those: `TestARunPassesOverOnlyTheLatePayloadThatItRefuses`.
+
+That search then found no way past a second late payload, and stage two stalled (the same tester). It now chooses conditions, each with all its refused payloads: `TestARunPassesOverSeveralLatePayloadsThatItRefuses`.

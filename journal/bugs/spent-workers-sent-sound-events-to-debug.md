@@ -30,7 +30,7 @@ If a program that cannot be forked fails on nearly all events, and a failure spo
 
 **An attempt that failed.** We kept the shortcut only for the built-in algorithms. That test then passed, but `TestBrokenLineCostsOnlyItself` failed: the run had not drained after two minutes, and its sound protected line waited with it.
 
-**Why no rule can pass both.** Take a program A that fails on every event. For each event e, take a program B(e) that fails on all others, and on e too in a process that has had a failure.
+**Why some case must remain.** Take a program A that fails on every event. For each event e, take a program B(e) that fails on all others, and on e too in a process that has had a failure.
 
 1. A and B(e) answer alike in every trial, but for one of e in a process with no earlier failure. Kestrel sees only their answers. Running the release's sample or a sound event after a failure does not help, since a spoiled program may pass those, as the test's does.
 2. The right decision for e differs between them. So a rule that is always right must give each of A's events a process that has had no failure, and that trial spoils the process.
@@ -38,3 +38,5 @@ If a program that cannot be forked fails on nearly all events, and a failure spo
 4. So n failures cost n set-ups. One takes from 0.1 s to minutes, and an event takes milliseconds. A farm that is sized for its events then falls behind, its buffer fills, and all streams get dead time.
 
 Either the event's label or the beam must give way. A wrong label loses no event, so the shortcut stays.
+
+**What is left to try.** A reviewer found two ways to make the case rarer. The shortcut could wait until suspects press on the buffer. And a program that only has an open file could be forked, if the child opened that file anew.

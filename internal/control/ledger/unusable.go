@@ -67,10 +67,12 @@ func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) boo
 				continue
 			}
 			gs.unusable, gs.passedOver = maps.Collect(maps.All(before)), maps.Collect(maps.All(passedBefore))
-			for i, p := range suspects {
-				gs.passedOver[p] = choice>>i&1 != 0
-				if delete(gs.unusable, p); gs.passedOver[p] {
-					gs.unusable[p] = gs.now
+			for i, payloads := range suspects {
+				for _, p := range payloads {
+					gs.passedOver[p] = choice>>i&1 != 0
+					if delete(gs.unusable, p); gs.passedOver[p] {
+						gs.unusable[p] = gs.now
+					}
 				}
 			}
 			if !stillRefused() {
@@ -82,32 +84,42 @@ func (gs *gates) giveUp(at spot, menu string, isRefused func(conditions.Set) boo
 	gs.unusable, gs.passedOver = before, passedBefore // the payloads are not to blame
 }
 
-// suspects lists those of a block's payloads that it could do without, the likeliest cause of a refusal first.
-func (gs *gates) suspects(at spot, menu string) []menuPayload {
-	for _, r := range gs.rangesFor(at, []string{menu}) {
-		if byAll, byAny := gs.declined[menuPayload{menu, r.Hash}]; byAny && !byAll {
-			gs.declined[menuPayload{menu, r.Hash}] = true
-			gs.changed()
+// suspects lists, for each of a block's conditions, the payloads that it could do without. The likeliest cause of a refusal is first.
+func (gs *gates) suspects(at spot, menu string) [][]menuPayload {
+	var declined, fallbacks, carried [][]menuPayload
+	for rule := range gs.menus.stageTwoRules(menu) {
+		switch payloads := gs.dispensable(at, menu, rule); {
+		case len(payloads) == 0:
+		case gs.declined[payloads[0]] && rule.Wait:
+			declined = slices.Insert(declined, 0, payloads)
+		case gs.declined[payloads[0]]:
+			declined = append(declined, payloads)
+		case rule.Wait:
+			fallbacks = append(fallbacks, payloads)
+		default:
+			carried = append(carried, payloads)
 		}
 	}
-	var ranges []model.PayloadRange
-	for _, gs.passedOver = range []map[menuPayload]bool{nil, gs.declined, gs.passedOver} { // one that is passed over uncovers an earlier one
-		ranges = append(ranges, gs.rangesFor(at, []string{menu})...)
-	}
-	var declined, others []menuPayload
-	for _, state := range []model.RangeState{model.FellBack, model.CarriedOver, model.Given} {
-		for _, r := range ranges {
-			switch p := (menuPayload{menu, r.Hash}); {
-			case r.Hash == "" || r.State != state || slices.Contains(declined, p) || slices.Contains(others, p):
-			case gs.declined[p]:
-				declined = append(declined, p)
-			case !fixed(r):
-				others = append(others, p)
-			}
-		}
-	}
-	all := slices.Concat(declined, others)
+	all := slices.Concat(declined, fallbacks, carried)
 	return all[:min(len(all), mostSuspects)]
+}
+
+// dispensable lists a block's payload of one condition, and the refused ones that passing it over would uncover.
+func (gs *gates) dispensable(at spot, menu string, rule conditions.Rule) (payloads []menuPayload) {
+	refused, _ := gs.rangeFor(at, rule)
+	if byAll, byAny := gs.declined[menuPayload{menu, refused.Hash}]; byAny && !byAll {
+		gs.declined[menuPayload{menu, refused.Hash}] = true
+	}
+	before := gs.passedOver
+	defer func() { gs.passedOver = before }()
+	for gs.passedOver = map[menuPayload]bool{}; ; {
+		r, _ := gs.rangeFor(at, rule)
+		p, inherited := menuPayload{menu, r.Hash}, !fixed(r) && (len(payloads) == 0 || r.Hash == refused.Hash)
+		if r.Hash == "" || gs.passedOver[p] || !gs.declined[p] && !inherited {
+			return payloads
+		}
+		payloads, gs.passedOver[p] = append(payloads, p), true
+	}
 }
 
 func (gs *gates) retryUnusable() {

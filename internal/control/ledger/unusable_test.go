@@ -112,6 +112,22 @@ func TestARunPassesOverOnlyTheLatePayloadThatItRefuses(t *testing.T) {
 	}
 }
 
+func TestARunPassesOverSeveralLatePayloadsThatItRefuses(t *testing.T) {
+	r := newGateRig(t, noWait)
+	r.beginRun(2)
+	r.parkBlocks(3, 1, false)
+	r.pass(3 * time.Second)
+	at := r.fills.get(1).spot(2)
+	for block, letter := range []string{"a", "b"} {
+		r.give(letter, 1, ids.One(uint64(block)))
+		r.gates.noteDeclined("v1", []string{hashOf(letter)})
+		r.gates.giveUp(at, "v1", func(set conditions.Set) bool { return set[0].Hash != "" })
+		if got, waits := r.gates.rangeFor(at, noWait); got.Hash != "" || waits {
+			t.Errorf("after payload %s, the block gets %+v", letter, got)
+		}
+	}
+}
+
 func TestAMenuThatWaitsKeepsItsFallbackInAnotherMenusBlock(t *testing.T) {
 	r := newGateRig(t, noWait)
 	waits := conditions.Rule{Name: "alignment", ReadIn: [2]bool{false, true}, Wait: true, FallbackToDefault: true}

@@ -80,3 +80,18 @@ func TestAPlugInComesFromThePatchThatIsSearchedFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestTheManifestsPathMayNotReplaceALinkedLibrary(t *testing.T) {
+	folder := t.TempDir()
+	compileLibrary(t, folder+"/lib", 6)
+	compileLibrary(t, folder+"/patch", 7)
+	compile(t, "-pthread", "-o", folder+"/probe", "testdata/probe.c", "-L"+folder+"/lib", "-lscale", "-Wl,--enable-new-dtags,-rpath,$ORIGIN/lib")
+	s := seal(t, folder)
+	for variable, refused := range map[string]bool{"patch:lib": true, "lib:patch": false} {
+		c, err := NewCopy(unpack(t, s), s.Contents, &Manifest{Environment: []string{"LD_LIBRARY_PATH=" + variable}})
+		must(t, err)
+		if _, err := c.libraryPath(); (err != nil) != refused {
+			t.Errorf("%s gave %v", variable, err)
+		}
+	}
+}

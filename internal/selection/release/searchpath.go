@@ -109,6 +109,24 @@ func (c *Copy) libraryPath() (string, error) {
 			folders.WriteString(more + ":")
 		}
 	}
-	err := c.Read(f, &folders)
-	return folders.String(), err
+	if err := c.Read(f, &folders); err != nil {
+		return "", err
+	}
+	return folders.String(), c.checkLinked(filepath.SplitList(folders.String()))
+}
+
+// checkLinked fails if a search path leads to another version of a library than the one that was sealed, which an earlier
+// version of Kestrel would load.
+func (c Contents) checkLinked(folders []string) error {
+	for _, f := range c {
+		for i := 0; i < len(folders) && path.Dir(f.Path) == libraryFolder && IsLibrary(f.Path); i++ {
+			if found, exists := c.Find(path.Join(folders[i], path.Base(f.Path))); exists && found.Hash != f.Hash {
+				return fmt.Errorf("the release's LD_LIBRARY_PATH leads to %s, but its programs were sealed with another library of that name: "+
+					"remove one, or set the same path when you store the release", found.Path)
+			} else if exists {
+				break
+			}
+		}
+	}
+	return nil
 }
