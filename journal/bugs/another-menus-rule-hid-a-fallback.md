@@ -10,4 +10,6 @@ After a late switch, 554 events of a menu that waits were judged with the previo
 
 **Test.** `TestAMenuThatWaitsKeepsItsFallbackInAnotherMenusBlock`.
 
-**Cost.** The other menu's events in such a block fall back too, since a block has one payload. If some of them were decided first, their payload stays.
+**Cost.** The other menu's events in such a block fall back too, since a block has one payload.
+
+**What remains.** The script still finds 82 such events. The likely cause is that a block whose other events were decided first keeps their payload, with no mark: `TestOpenBugADecisionUnderAnotherMenuHidesAFallback`.

@@ -11,3 +11,5 @@
 **Test.** `TestOrdersAreNotSentAgainUntilTheReadoutHasSaidThatItLacksThem`.
 
 **Cost.** After a cut, a readout gets new orders one call later.
+
+**What remains.** On one core the run now ended 3 times of 3. Two of those runs had incomplete events, 10% and 26%, probably because starved readouts were given up. That was not examined.
