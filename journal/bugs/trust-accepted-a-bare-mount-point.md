@@ -8,6 +8,6 @@ An operator trusted a destination that had lost a table. The archives' mount had
 
 **Fix.** Other storage is accepted only at the URLs that the command names. While the mover finds other storage at any further URL, the command is refused and says where.
 
-**Test.** `TestOtherStorageIsAcceptedOnlyByItsURL` failed without the fix. The older test of replaced storage now names its URL.
+**Test.** `TestOtherStorageIsAcceptedOnlyByItsURL` failed without the fix. The older test of replaced storage now names its URL. The tester's script, run once, now stops at the refusal.
 
 **Cost.** The command takes arguments, and its API call has one optional key.

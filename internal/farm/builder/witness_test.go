@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -57,4 +58,15 @@ func TestStartBoardsOnSeveralReadoutsGetAWitnessToo(t *testing.T) {
 			t.Errorf("%s: the witness is board %d (%v)", name, witness, needed)
 		}
 	}
+}
+
+func TestOpenBugTheWitnessMayHaveSlippedWithTheStartBoards(t *testing.T) {
+	withWitness := func(id uint64, board int, fragment []byte) []byte {
+		if board == 0 {
+			return event.AppendFragment(nil, 0, 1, id, 8, []byte("the hits"))
+		}
+		return slip(id, board, fragment)
+	}
+	d := (&driver{spoil: withWitness}).run(wire.Assign{Setting: parcel.Setting{Early: true}})
+	openbug.Expect(t, d.Result.Incomplete.Len() < sliceEvents, "W7: events are rejected on another collision's fragments")
 }
