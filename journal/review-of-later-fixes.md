@@ -16,7 +16,7 @@ This continues [the first review](review-of-changed-checks.md), from `d83a09d` o
 | K18 and W10: a run's number is used twice | Both proofs hold, for a clock that is set back and for a number that a caller asks for. They do not cover all that is left. When stores return on old disks, rather than empty ones, `recover --lose-data` makes no skip, and readouts know only the fill's number. A number that `run next` gave is then used again, with a right clock and no caller. A skip after every recovery that loses commits would mend that. If old disks leave no sign of any loss, the proof's argument does apply, but the README does not list that case. |
 | K54: a recovery waits beside an empty store | The proof holds. The stores that answer say the same in both histories, and in one of them the silent machine has the only record of a run. |
 | K55: a disk that died in a power cut waits if an ID is missing | The proof shows that control cannot give the all-clear. It does not show that blocks and the fill must wait for a person. A write-off can be undone: the missing IDs could close as dead time that is in doubt and cannot be freed, as they do after the loss of two racks, and a late result would fill them. Waiting is therefore a choice. Nor does the proof cover the case above, in which no ID is missing. |
-| L14: a revocation is unknown on empty disks | The proof holds for control and two racks on empty disks, but the code gives way sooner. If control has an old ledger, any one node that should keep the list is enough, even a farm node with an empty disk while every store is off. That can be told from a new site, and control could wait for the stores, as it does beside a blank ledger. |
+| L14: a revocation is unknown on empty disks | The proof holds for control and two racks on empty disks, but the code gives way sooner. If control has an old ledger, any one node that should keep the list is enough, even a farm node with an empty disk while every store is off. A revoked user could then read the status. That can be told from a new site, and control could wait for the stores, as it does beside a blank ledger. |
 | L13: a segment whose page and lists are lost | The proof holds for what it claims, which is a segment whose rival for the same IDs is destroyed. The code gives up on more. One destroyed segment costs about 47 others that have no rival, and smaller groups or a second sum would save most of those. A page from site version 1 could be given prints whenever it is read after `upgrade finish`. L13 should stay listed as open. |
 | U7: a complete block can turn `damaged` | The reason holds. Once both racks are destroyed, calling the block complete would be untrue. |
 | U7: a verdict that lacks boards is held back | The reason holds. A decision is final, and only a person can know that the lost disks will not return. |
@@ -77,6 +77,9 @@ This continues [the first review](review-of-changed-checks.md), from `d83a09d` o
 | The list of site version 2's formats has new fields | It hides nothing. The fields are optional, and the ledger stores the changed parts as JSON. The list of version 1 is that of `b2c413b`. |
 | The proof that a step back of the clocks can put a command in the past (K15) | It holds if every machine was off during the step, and it rightly calls the other cases open. **The fix is narrower than its description.** A leader that ran throughout still places a mask 10 s in the past if the test's step is 40 s, which the journal admits and the README's W11 does not. It does so too if a step of 10 s falls between the fill's order and its start, since `setBackSince` then finds the start on the clock that was already set. Both were shown in the ledger's test, and not on a site. |
 | The proof that the boards must go on for 30 s after a stop (K53) | It holds if no monotonic clock spans the fill. But the bound of 30 s is a choice, and by the proof's own argument feeders that lag by more lose events from before the stop. The simulation's `beamTimeMayBeLost` also excuses more than is proved, since it ignores a leader or an absent readout that has kept the time. The README lists the delay under H9, **but no expected failure shows it**. |
+| `TestTheAllClearCoversResultsPastTheEndOfAFinishedFill` also checks the status's count | It is stricter, and its demands on the all-clear are unchanged. |
+| `TestAMoveWhoseSampleSavesNothingIsRefused` is new | It restores the check of the refusal that an earlier review found missing. The rest of that bug now has an expected failure, and is listed under W11. |
+| All other changes to tests from `6861d1fb` to `18504a0f` | They only add tests, or have been reviewed already. No test was deleted, and no planted bug or seed was changed. |
 
 ## What followed
 
