@@ -83,4 +83,4 @@ This continues [the first review](review-of-changed-checks.md), from `d83a09d` o
 
 ## What followed
 
-The two overwritten tests are restored. The former case of the disk that dies in a power cut is back, as an expected failure. The booths, the unevenly slow spill, the mask that came back, the missing skip and the blank node's word on revocations are fixed, and the checker's `advanced` is narrower. The rest of the guard of `stage2 move` is in the known issues. The simulation's `followed` has not been narrowed, and the cures that the reviewers name for W5, L13, K55 and T7 have not been tried.
+The two overwritten tests are restored. The former case of the disk that dies in a power cut is back, as an expected failure. The booths, the unevenly slow spill, the mask that came back, the missing skip and the blank node's word on revocations are fixed, and the checker's `advanced` now takes only faults before the command is confirmed. The rest of the guard of `stage2 move` is in the known issues. The simulation's `followed` has not been narrowed, and the cures that the reviewers name for W5, L13, K55 and T7 have not been tried.

@@ -87,7 +87,8 @@ func recordedMask(r record.Run, id uint64) (boards []int) {
 func (j *judge) advanced(told record.Mask) record.Mask {
 	const overdueAfter = 2400 * time.Millisecond // 2.5 s, less what the clocks may differ by
 	listed := slices.ContainsFunc(j.Listed.Masks, func(m record.MaskChange) bool { return m.FromID == told.FromID && slices.Equal(m.Boards, told.Masked) })
-	if due := j.timeOf(told.FromID - 1); listed || due.Sub(told.Given) < overdueAfter || !j.faultBetween(told.Given.Add(-settling), told.Given.Add(2*maskWithin), hitsAny) {
+	i := slices.IndexFunc(j.Orders, func(o record.Order) bool { return o.Attempts[0].From.Equal(told.Given) })
+	if due := j.timeOf(told.FromID - 1); listed || i < 0 || due.Sub(told.Given) < overdueAfter || !j.faultBetween(told.Given.Add(-settling), lastAttempt(j.Orders[i]).Until, hitsAny) {
 		return told
 	}
 	for _, c := range j.History {

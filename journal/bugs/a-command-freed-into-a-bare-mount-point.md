@@ -10,7 +10,9 @@ The mount of one of the site's destinations had gone, and the movers had stopped
 
 **Test.** `TestACommandFreesIntoASitesDestinationOnlyIfThatHasItsMark` failed without the fix, and the tester's script passed 3 times of 3.
 
-**Cost.** One more listing of a folder for each batch. A path that reaches the destination through a link is not recognised as that destination.
+**Cost.** One more listing of a folder for each batch.
+
+Our first attempt compared only the URLs' spelling, so a link passed it by. The tester of the fix pointed that out, and the test now goes through a link.
 
 ## Still open: a second destination that loses whole runs
 

@@ -17,3 +17,5 @@ A fill from a site file, or from a copy of one, used that file's destinations an
 **Cost.** To rehearse transfers, the policy must be in the scenario that the fill is given. Runs and site files that fills of earlier versions left have no mark, and still count as the site's own.
 
 **What was dropped.** A key in the nodes' site file would have kept the previous version from starting there, so the mark is a comment. A file beside it could not have been replaced in the same step.
+
+**A bug of the fix.** With the policy gone, a machine that had only a mover had no node left, and waited for ever. The tester of the fix showed that twice. Such a machine is now told to stay out, and `TestAMachineWithNoPartInAFillIsToldSo` failed before. It no longer exits with the fill's result.

@@ -15,3 +15,5 @@ All drivers were away for 3 s of a block of 5 s, while the event counters stood 
 **What did not work.** The first version flagged every block in which each readout's feeders had been away. That would have included drivers that restart one after another while the counters run, where the lost IDs already give the right live time. The second took any new connection for a new feeder, and needed no message. But at a trickle it would have flagged sound blocks whenever all readouts restarted. A ring's identity could not replace the message either, since a readout forgets an empty ring.
 
 **Limit.** Feeders that stay connected while their counters stand still say that there was no collision, and [nothing can refute that](../what-marks-cannot-tell.md).
+
+**Short steps.** The tester of the fix found that a new driver which marked the gap every 10 ms hid it, because the 50 ms had to lie in one step. They now count from the start of the block. A new case of `TestAnOutageIsNotedAlthoughItLostNoID` failed without that.

@@ -27,3 +27,5 @@
 **What the first form missed.** Absolute run paths, the author's own `LD_LIBRARY_PATH`, and plug-ins without `.so` (the tester of the fix, by reading). The farm cannot follow the first two, so a second version there is refused.
 
 Putting the manifest's path first also let it replace a linked library, which a node of `b2c413b` would not follow (the same tester). Such a release is refused: `TestTheManifestsPathMayNotReplaceALinkedLibrary`.
+
+**A run path that leaves the folder.** The tester of the fix found that `$ORIGIN/../patch` counted as a place that the farm would search, and 100 of 139 events were rejected. Such a folder is now refused too. The new case of the test failed without that, and the tester's script was not rerun.

@@ -136,9 +136,13 @@ func (r *recovery) hasReturned(st *store) bool {
 }
 
 // vouchForReturned takes an operator's word that no further disk will return.
-func (r *recovery) vouchForReturned() {
+func (r *recovery) vouchForReturned(who string) {
+	before := r.dueMirror()
 	for _, m := range r.returned {
 		m.vouched = true
+	}
+	if r.dueMirror() != before {
+		r.history.record(who, recoverAction, "takes lost runs back without waiting for further disks")
 	}
 }
 

@@ -169,8 +169,10 @@ func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
 		if othersReturn {
 			putBack()
 		} else {
-			_, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock)
-			r.must(err)
+			before, _ := r.Recover("op", userapi.Recover{LookOnly: true}, r.clock)
+			if after, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.ChangedSince(before) {
+				t.Errorf("giving up the other disks gives %+v and %v", after, err)
+			}
 		}
 		r.passTakingBack(5 * time.Second)
 		r.wantComplete(2, 1)

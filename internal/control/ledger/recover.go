@@ -77,7 +77,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 			}
 		}
 		if request.LoseData {
-			r.vouchForReturned()
+			r.vouchForReturned(who)
 		}
 		if r.commits.Current() && !request.NewSite && r.known.beyond(r.fills) != "" {
 			return userapi.Recovery{Stale: true}, r.catchUp(request.LoseData)

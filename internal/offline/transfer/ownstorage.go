@@ -15,7 +15,7 @@ func (t *transfer) checkMark(ctx context.Context) error {
 		return nil
 	}
 	for _, known := range t.Policy.Destinations {
-		if known.Mark == "" || site.PlaceOf(known.URL, ".") != site.PlaceOf(t.To, ".") {
+		if known.Mark == "" || !site.SamePlace(known.URL, t.To) {
 			continue
 		}
 		var here []string

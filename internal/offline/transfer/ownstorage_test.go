@@ -1,6 +1,8 @@
 package transfer_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/destination"
@@ -11,7 +13,9 @@ import (
 func TestACommandFreesIntoASitesDestinationOnlyIfThatHasItsMark(t *testing.T) {
 	r := newRig(t)
 	c := r.config(true)
-	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To + "/", Mark: "mark-of-the-unmounted-disk"}}}
+	link := filepath.Join(t.TempDir(), "tape")
+	r.must(os.Symlink(r.to, link))
+	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: "file://" + link, Mark: "mark-of-the-unmounted-disk"}}}
 	if result, err := transfer.Run(r.Context(), c); err == nil || r.Block(0).Freed != nil {
 		t.Fatalf("a bare mount point gives %+v and %v", result, err)
 	}

@@ -17,6 +17,13 @@ func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 	}{
 		"a new feeder has no event of that time": {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), joined, mark2(3, backNs, 2)) }, true},
 		"a feeder was only cut off":              {func(p *piped, _ *feeder) { p.connect(hello2(0, 0, 0, 1), mark2(3, backNs, 2)) }, false},
+		"a new feeder marks that time in short steps": {func(p *piped, _ *feeder) {
+			back := p.connect(hello2(0, 0, 0, 1), joined)
+			for at := int64(20 * time.Millisecond); at <= backNs; at += int64(20 * time.Millisecond) {
+				back.send(mark2(3, at, 2))
+				p.runFor(time.Millisecond)
+			}
+		}, true},
 		"the boards have kept their events": {func(p *piped, _ *feeder) {
 			p.connect(hello2(0, 0, 0, 1), joined, p.packet(2, 4, 4, 5), mark2(3, backNs, 4))
 		}, false},
@@ -27,7 +34,7 @@ func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 		}, false},
 	} {
 		withPiped(t, func(p *piped) {
-			noted := make(chan uint64, 10)
+			noted := make(chan uint64, 1000)
 			p.server.NoteOutage = func(_ ids.Fill, block uint64, _ bool) { noted <- block }
 			old := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))
 			p.runFor(time.Duration(backNs))

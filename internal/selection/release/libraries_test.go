@@ -60,11 +60,13 @@ func TestAPlugInComesFromThePatchThatIsSearchedFirst(t *testing.T) {
 	for _, c := range []struct{ library, program, variable, want string }{
 		{"/nowhere", "$ORIGIN/patch", "", "7 done"}, {"$ORIGIN", "$ORIGIN/patch", "", refused},
 		{"/nowhere", "TOP/patch", "", refused}, {"/nowhere", "/nowhere", "TOP/patch", refused},
+		{"/nowhere", "$ORIGIN/../outside", "", refused},
 	} {
 		folder, runPath, want := t.TempDir(), c.library, c.want
 		t.Setenv("LD_LIBRARY_PATH", strings.ReplaceAll(c.variable, "TOP", folder))
 		compileLibrary(t, folder+"/lib", 6)
 		compileLibrary(t, folder+"/patch", 7)
+		compileLibrary(t, folder+"/../outside", 7)
 		write(t, folder, "opens.c", opensPlugIn)
 		write(t, folder, "reco.c", "int reco;")
 		compile(t, "-shared", "-fPIC", "-o", folder+"/lib/libreco.so", folder+"/reco.c", "-Wl,-rpath,"+runPath)

@@ -58,7 +58,8 @@ func (s *Sealed) withoutShadowing(root string, own []string) ([]string, error) {
 		origin := filepath.Join(root, path.Dir(f.Path))
 		for _, entry := range runPath(s.sources[f.Path]) {
 			place := strings.NewReplacer("$ORIGIN", origin, "${ORIGIN}", origin).Replace(entry)
-			if onFarm[place] = place != entry; onFarm[place] && s.isLinked(f) {
+			within, _ := filepath.Rel(root, place) // empty for a relative entry
+			if onFarm[place] = place != entry && filepath.IsLocal(within); onFarm[place] && s.isLinked(f) {
 				needed[path.Dir(f.Path)] = true
 			}
 		}

@@ -50,7 +50,8 @@ func (f *Fill) noteOutage(s step) {
 			all.fromNs = max(all.fromNs, b.LastNs)
 		}
 	}
-	if all.untilNs-max(all.fromNs, head.BeamNs) < int64(shortestOutage) {
+	blockNs := head.BeamNs - head.BeamNs%int64(f.Order.Block)
+	if head.BeamNs >= all.untilNs || all.untilNs-max(all.fromNs, blockNs) < int64(shortestOutage) {
 		return
 	}
 	// A feeder does not send a new readout the events that have results, although it was there for them.

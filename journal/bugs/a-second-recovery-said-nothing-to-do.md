@@ -1,0 +1,13 @@
+# A second `recover --lose-data` acted, and said "Nothing to do"
+
+The command gave up waiting for further disks, and so had a lost run taken back. It said that it had done nothing, and the history did not name who gave it.
+
+**Found by** the tester of the fixes to recovery.
+
+**Cause.** That step recorded nothing, and the command judges by the history whether it has acted.
+
+**Fix.** The step is recorded. The answer still lists the run as lost, since the run comes back a moment later.
+
+**Test.** `TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory` now demands the change, and failed without the fix. The case was not rerun on real processes.
+
+**Cost.** None.
