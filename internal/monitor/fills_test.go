@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -130,4 +131,13 @@ func TestEventsUnderAMaskAreNotCalledRecordedBeforeTheNodesReportThem(t *testing
 	if fill := r.last.Fills[0]; fill.Recorded != 0 || r.last.LiveTime.Run != 0 {
 		t.Errorf("the run's live time is %v, and the fill is %+v", r.last.LiveTime.Run, fill)
 	}
+}
+
+func TestOpenBugTheBannerIsGreenWhileNothingCountsAsRecorded(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Status.Masked, r.run().Masks = parcel.SetOf(3), []model.MaskChange{{Boards: parcel.SetOf(3)}}
+	r.pass(2, nil)
+	r.acknowledge(boardsMasked)
+	r.pass(1, nil)
+	openbug.Expect(t, view.BannerOf(r.last).Tone == view.Good && r.last.Fills[0].Recorded == 0, "U5: the banner and the fill's row disagree")
 }

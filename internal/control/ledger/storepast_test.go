@@ -85,3 +85,11 @@ func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
 	r.withFarm(2*time.Minute, 0)
 	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person, if no beam follows")
 }
+
+func TestOpenBugAnAddedDiskTakesTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
+	r, _ := archived(t)
+	moved := r.disks[5]
+	r.silence(5)
+	_, _ = r.StoreSync(nodeapi.StoreSync{Node: moved.node, Disk: "formatted beforehand", Boot: 1 << 40, Seq: 1, Elsewhere: []string{moved.id}}, r.clock)
+	openbug.Expect(t, r.members.storeAt(5).Disk != moved.id, "H5: an added disk replaces one that its machine still has")
+}
