@@ -48,6 +48,8 @@ payload for later blocks. This needs an operator's or a calibrator's credentials
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) (err error) {
 			if request.Blocks, err = archive.ParseBlocks(blocks); err != nil {
 				return err
+			} else if blocks == "" && cmd.Flags().Changed("block") {
+				return errors.New("--block is empty; leave it out to mean the whole run")
 			} else if request.Run == 0 {
 				return errors.New("--run must be a run's number, since the newest run may have changed while the payload was being made")
 			}

@@ -43,6 +43,8 @@ func (s NodeSelection) check() error {
 		return errors.New(`it must have exactly one of "nodes", "host" and "rack"`)
 	} else if len(s.Nodes) > 0 && len(s.Roles) > 0 {
 		return errors.New(`"roles" goes only with "host" or "rack"`)
+	} else if len(s.Nodes) == 0 && s.Roles != nil && len(s.Roles) == 0 {
+		return errors.New(`"roles" is empty; leave it out to mean every role`)
 	}
 	for _, role := range s.Roles {
 		if !slices.Contains(site.AllRoles, role) {

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -82,6 +83,15 @@ func (q BlockQuery) check() error {
 	return nil
 }
 
+// checkBlocksGiven refuses the range from 0 to 0, which once it is decoded would stand for the whole run.
+func checkBlocksGiven(body []byte) error {
+	var given struct{ Blocks *ids.Range }
+	if err := json.Unmarshal(body, &given); err != nil || given.Blocks == nil || *given.Blocks != (ids.Range{}) {
+		return err
+	}
+	return errors.New(`"blocks" is empty, since a range excludes its end; leave it out to mean the whole run`)
+}
+
 // checkValue reads one valid value. It refuses a key that is given twice, in any case of letters, and a null in a list.
 func checkValue(d *json.Decoder, inList bool) error {
 	token, err := d.Token()
@@ -126,6 +136,9 @@ func DecodeRequest(body []byte, request any) error {
 	}
 	if err := checkValue(json.NewDecoder(bytes.NewReader(body)), false); err != nil {
 		return err
+	}
+	if _, ok := request.(*GivePayload); ok {
+		return checkBlocksGiven(body)
 	}
 	if r, ok := request.(checked); ok {
 		return r.check()
