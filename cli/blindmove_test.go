@@ -3,17 +3,34 @@ package cli
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/trial"
 )
 
 func TestAMoveWhoseSampleSavesNothingIsRefused(t *testing.T) {
-	if checkShift(trial.Shift{Events: 3}, "v", nil) == nil {
+	if checkShift(trial.Shift{Events: 3}, "v", true, nil) == nil {
 		t.Error("three rejected events vouch for any move")
 	}
 }
 
-func TestOpenBugAnotherLinesEventsVouchForAMove(t *testing.T) {
-	shift := trial.Shift{Events: 3, Saved: trial.Yield{Kept: 1}, Lines: []trial.Yield{{Of: "line monitor", Kept: 1}, {Of: "line rare"}}}
-	openbug.Expect(t, checkShift(shift, "v", nil) == nil, "W11: a move can ruin a line that has no event in its sample")
+func TestAnotherLinesEventsDoNotVouchForAChangeToARareLine(t *testing.T) {
+	for name, c := range map[string]struct {
+		rare                       trial.Yield
+		changed, accepted, refused bool
+	}{
+		"changed, with no event":   {changed: true, refused: true},
+		"changed, and loses a few": {rare: trial.Yield{Lost: 3}, changed: true, refused: true},
+		"changed, and accepted":    {changed: true, accepted: true},
+		"changed, and keeps one":   {rare: trial.Yield{Kept: 1}, changed: true},
+		"mended":                   {rare: trial.Yield{Gained: 1}, changed: true},
+		"unchanged":                {},
+	} {
+		shift := trial.Shift{Events: 90, Saved: trial.Yield{Kept: 50}, Lines: []trial.Yield{{Kept: 50}, c.rare}, AtRisk: parcel.SetOf(0)}
+		if c.changed {
+			shift.AtRisk = parcel.SetOf(0, 1)
+		}
+		if err := checkShift(shift, "v", c.accepted, nil); (err != nil) != c.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

@@ -31,7 +31,7 @@ func newStageTwoCommand(o *options) *cobra.Command {
 
 func newStageTwoMoveCommand(o *options) *cobra.Command {
 	var run ids.Run
-	var force bool
+	var force, acceptRare bool
 	cmd := &cobra.Command{
 		Use:   "move MENU",
 		Short: "Decide a run's backlog under a menu whose stage one is identical",
@@ -39,13 +39,14 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
 			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
-			"It is refused if it would halve what a line saves of them, or if neither menu saves any. Any other change by a factor of two gets a warning." + menuArgumentHelp,
+			"It is refused if it would halve what a line saves of them, or if neither menu saves any. " +
+			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd, c, args[0], backlogOf(run))
 			if err == nil && !force {
 				err = o.withReader(cmd, func(reader *archive.Reader) error {
-					return tryMove(cmd.Context(), reader, run, stored.Version, func(text string) { notice(cmd, "%s", text) })
+					return tryMove(cmd.Context(), reader, run, stored.Version, acceptRare, func(text string) { notice(cmd, "%s", text) })
 				})
 			}
 			if err != nil && !errors.Is(err, errNoSample) { // control may know why there is none, and refuses too
@@ -73,6 +74,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 	}
 	cmd.Flags().Uint32Var((*uint32)(&run), "run", 0, "the run's `number` (default: the newest)")
 	cmd.Flags().BoolVar(&force, "force", false, "move without trying the menu on a sample")
+	cmd.Flags().BoolVar(&acceptRare, "accept-rare", false, "accept changes to lines that have too few events in the sample, but still try the other lines")
 	return cmd
 }
 
@@ -90,7 +92,7 @@ func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version strin
 	}
 	defer reader.Close()
 	reader.Releases.Origin = func(context.Context, release.Hash, *releasestore.Draft) error { return errControlRunsNoRelease }
-	return tryMove(ctx, reader, run, version, func(string) {})
+	return tryMove(ctx, reader, run, version, false, func(string) {})
 }
 
 var errControlRunsNoRelease = errors.New("control runs no release, so only the command `kestrel stage2 move` can try this move")
@@ -102,7 +104,7 @@ func notTried(err error) error {
 }
 
 // tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
-func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, warn func(string)) error {
+func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, acceptRare bool, warn func(string)) error {
 	run, err := reader.Run(ctx, number)
 	if errors.Is(err, rpc.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
 		return err
@@ -121,10 +123,10 @@ func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, versio
 	if err != nil {
 		return notTried(err)
 	}
-	return checkShift(shift, version, warn)
+	return checkShift(shift, version, acceptRare, warn)
 }
 
-func checkShift(shift trial.Shift, version string, warn func(string)) error {
+func checkShift(shift trial.Shift, version string, acceptRare bool, warn func(string)) error {
 	switch gross := shift.Gross(); {
 	case shift.Events == 0:
 		return notTried(errNoSample)
@@ -133,6 +135,9 @@ func checkShift(shift trial.Shift, version string, warn func(string)) error {
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", shift.Events, version, gross)
 	case shift.Blind():
 		return notTried(fmt.Errorf("neither menu saves any of the %d events that there are to try, so they cannot show a loss", shift.Events))
+	case !acceptRare && shift.Rare() != "":
+		return fmt.Errorf("nothing was moved: menu %s changes lines that are too rare for %d of the run's events to vouch for: %s. No other line loses half of its events. "+
+			"Stage two's rejections are final, so check `kestrel menu diff`, and give --accept-rare or --force (`force` in the API) if this is meant", version, shift.Events, shift.Rare())
 	case gross != "":
 		warn(fmt.Sprintf("Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross))
 	}

@@ -75,6 +75,8 @@ type Shift struct {
 	Lines        []Yield
 	// Discards means that a yield falls grossly in the sample, or that its events go to debug instead.
 	Discards bool
+	// AtRisk has the lines that the move may narrow, by their places in Lines.
+	AtRisk parcel.Set
 }
 
 func (s Shift) discards() bool {
@@ -84,19 +86,34 @@ func (s Shift) discards() bool {
 // Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.
 func (s Shift) Blind() bool { return s.Saved.Kept+s.Saved.Lost+s.Saved.Gained == 0 }
 
+// Rare describes the lines at risk of which the sample keeps no more than half, if only because it has none of their
+// events. It is empty if there are none.
+func (s Shift) Rare() string {
+	var rare []Yield
+	for line := range s.AtRisk.All() {
+		if y := s.Lines[line]; y.Kept+y.Lost >= grossFactor*(y.Kept+y.Gained) {
+			rare = append(rare, y)
+		}
+	}
+	return describeYields(rare)
+}
+
 func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Debug.Lost }
 
 // Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.
 func (s Shift) Gross() string {
+	return describeYields(slices.DeleteFunc(append([]Yield{s.Saved, s.Debug}, s.Lines...), func(y Yield) bool { return !y.gross() }))
+}
+
+func describeYields(yields []Yield) string {
 	const most = 6
-	gross := slices.DeleteFunc(append([]Yield{s.Saved, s.Debug}, s.Lines...), func(y Yield) bool { return !y.gross() })
-	slices.SortStableFunc(gross, func(a, b Yield) int { return cmp.Compare(b.change(), a.change()) })
+	slices.SortStableFunc(yields, func(a, b Yield) int { return cmp.Compare(b.change(), a.change()) })
 	var parts []string
-	for _, y := range gross[:min(len(gross), most)] {
+	for _, y := range yields[:min(len(yields), most)] {
 		parts = append(parts, fmt.Sprintf("%s from %d to %d", y.Of, y.Kept+y.Lost, y.Kept+y.Gained))
 	}
-	if len(gross) > most {
-		parts = append(parts, fmt.Sprintf("and %d more", len(gross)-most))
+	if len(yields) > most {
+		parts = append(parts, fmt.Sprintf("and %d more", len(yields)-most))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -203,11 +220,23 @@ func (m *move) suits(was *menu.Menu) bool {
 	if !known {
 		to = m.to // if this program cannot run the menu, judge says so
 		if from, err := m.menus.ParseStored(was.BaseVersion(), conditions.Sets{}.Before(was.Text)); err == nil {
-			to, _ = m.to.Deciding(from)
+			to = m.decidingFor(from)
 		}
 		m.deciding.Store(was.BaseVersion(), to)
 	}
 	return to.(*menu.Menu) != nil
+}
+
+// decidingFor returns the menu that would decide another's events, or nil, and notes the lines that this puts at risk.
+func (m *move) decidingFor(from *menu.Menu) *menu.Menu {
+	to, err := m.to.Deciding(from)
+	if err != nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shift.AtRisk = m.shift.AtRisk.Union(menu.MayNarrow(from, to))
+	return to
 }
 
 func (m *move) judge(ctx context.Context, before judge.Case) (err error) {

@@ -42,6 +42,9 @@ func TestAMoveIsTriedOnTheEventsThatItWouldReach(t *testing.T) {
 		if err != nil || shift.Discards != gross || shift.Events != saved || shift.Saved.Kept+shift.Saved.Lost != saved || strings.Contains(shift.Gross(), "all streams from") != gross {
 			t.Errorf("a field of %v gives %+v (%s) and %v, on %d saved events", field, shift, shift.Gross(), err, saved)
 		}
+		if shift.AtRisk.Empty() || shift.AtRisk == to.AllLines() {
+			t.Errorf("another field puts these lines at risk, and not just those that depend on it: %v", to.LineNames(shift.AtRisk))
+		}
 	}
 }
 

@@ -1,0 +1,39 @@
+package menu
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/boundary"
+)
+
+// MayNarrow returns the lines whose stage two might reject an event under the second menu that it selects under the first.
+// Such a line has a requirement that is new, or whose algorithms have other code or constants. Both menus must have the
+// same stage one.
+func MayNarrow(from, to *Menu) parcel.Set {
+	before, after := from.stageTwoKeys(), to.stageTwoKeys()
+	changed := func(algorithm string) bool {
+		return from.Release[1] != to.Release[1] || before[algorithm] != after[algorithm]
+	}
+	var lines []int
+	for i, l := range to.Lines {
+		isNew := func(r Requirement) bool {
+			same := func(old Requirement) bool { return old.String() == r.String() }
+			return !slices.ContainsFunc(from.Lines[i].Stage2, same) || slices.ContainsFunc(r.Algorithms(), changed)
+		}
+		if !l.Off && slices.ContainsFunc(l.Stage2, isNew) {
+			lines = append(lines, i)
+		}
+	}
+	return parcel.SetOf(lines...)
+}
+
+// stageTwoKeys identifies the instance of each algorithm that stage two uses, by the algorithm's name.
+func (m *Menu) stageTwoKeys() map[string]boundary.Key {
+	keys, described := map[string]boundary.Key{}, m.DescribeInstances()
+	for name := range m.used[1] {
+		i, _ := m.algorithmIndex(name)
+		keys[name] = described[m.instanceIn(2, i)].Key()
+	}
+	return keys
+}
