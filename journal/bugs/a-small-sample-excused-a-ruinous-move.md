@@ -14,4 +14,16 @@
 
 Three rejected events vouched for any move, since no yield can fall from zero. Such a sample looks the same under a menu that rejects everything, so it now counts as no sample, and the move needs `--force`. The test is `TestASampleThatSavesNothingVouchesForNoMove`.
 
-**What remains.** One line's events still vouch for a move that ruins another line, which has none in the sample (the tester of the fix). `TestOpenBugAnotherLinesEventsVouchForAMove` shows it. Demanding `--force` whenever such a protected line's stage two changes would cure it, and has not been tried.
+## Another line's events vouched for a rare one
+
+**Found by** the tester of the fix. A young run's sample had events of a monitoring line and none of the protected line. A move to a menu whose protected cut could never pass went through, and 3 of 3 protected events were rejected.
+
+**Cause.** The guard looked only at yields, and a yield of zero cannot fall. A line that lost all of its nine events passed too, as noise.
+
+**Fix.** The trial also compares the two menus. A line is at risk if it has a new requirement in stage two, or if an algorithm that it needs there has other code or constants. The move is refused unless each such line saves some of the sample, and more than half as much as before. `--accept-rare` waives only this rule, so that a script need not give up the whole trial with `--force`.
+
+**The opposite case.** A rare line that the move leaves alone, or from which it only drops a requirement, holds up nothing.
+
+**Tests.** `TestAnotherLinesEventsDoNotVouchForAChangeToARareLine`, which was an expected failure, and `TestOnlyALineWithANewRequirementOrOtherCodeMayNarrow`.
+
+**Cost.** Another release puts every line at risk, so under a large menu such a move usually needs the flag. A looser cut counts as a new requirement.
