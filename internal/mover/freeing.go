@@ -201,7 +201,7 @@ func (f *freeing) free(run ids.Run, blocks []model.Block) error {
 		for i, to := range f.policy.To {
 			c := f.config(run, to)
 			c.Free, c.FirstRun = i == home, ids.Run(f.policy.FromRun)
-			c.Control, c.Checked = f, f.progressed
+			c.Control, c.Checked, c.Roll = f, f.progressed, &f.places[to.URL].roll
 			configs = append(configs, c)
 		}
 		freer, err := transfer.NewFreer(f.ctx, configs)
@@ -216,13 +216,17 @@ func (f *freeing) free(run ids.Run, blocks []model.Block) error {
 // note records how the freeing of a run went. A new loss has an alarm of its own, and so counts as no failure.
 func (f *freeing) note(run ids.Run, err error) {
 	since := cmp.Or(f.failures[run].since, time.Now())
-	loss, isLoss := errors.AsType[*transfer.LossError](err)
-	if delete(f.failures, run); err == nil || f.ctx.Err() != nil && !isLoss {
+	losses := transfer.Losses(err)
+	if delete(f.failures, run); err == nil || f.ctx.Err() != nil && len(losses) == 0 {
 		return
 	}
 	f.mover.Log.Warn("blocks could not be freed", "run", run, "error", err)
 	delete(f.freers, run)
-	if !isLoss || !f.reportLoss(loss) {
+	anyNew := false
+	for _, loss := range losses {
+		anyNew = f.reportLoss(loss) || anyNew
+	}
+	if !anyNew {
 		f.failures[run] = freeingFailure{err, since, time.Now().Add(restAfterFailing(since))}
 	}
 }

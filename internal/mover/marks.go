@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -28,9 +29,10 @@ var (
 	errTwice   = errors.New("are one folder, which cannot count as two copies; take one of them out of the policy")
 )
 
-// place is what a turn knows of one destination's identity.
+// place is what a turn knows of one destination.
 type place struct {
-	marking sync.Mutex // held while the destination is given a mark
+	marking sync.Mutex    // held while the destination is given a mark
+	roll    transfer.Roll // belongs to the goroutine that frees
 	// The turn's mutex guards the other fields.
 	mark     string // as this turn has left it there, or has heard of it
 	expiring bool   // the bucket would delete a mark

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,7 +55,7 @@ func (t *transfer) checkOnlyCopies(ctx context.Context) error {
 }
 
 // Free returns once the stores have given up the events of some complete blocks. It frees none of them unless all are
-// intact at every destination. Its error is a *LossError if a destination has lost something.
+// intact at every destination. Losses tells from its error what a destination has lost.
 func (f *Freer) Free(ctx context.Context, blocks []model.Block) error {
 	batch, err := f.check(ctx, blocks)
 	if err != nil {
@@ -64,10 +65,24 @@ func (f *Freer) Free(ctx context.Context, blocks []model.Block) error {
 }
 
 // check reads some blocks back from every destination, and returns what the ledger is to be told of them.
-func (f *Freer) check(ctx context.Context, blocks []model.Block) (batch []outcome, _ error) {
+func (f *Freer) check(ctx context.Context, blocks []model.Block) (batch []outcome, err error) {
+	var others []model.RunInfo
+	if f.home.Roll != nil {
+		if others, err = f.home.copiedRuns(ctx); err != nil {
+			return nil, err
+		}
+	}
 	group, checking := errgroup.WithContext(ctx)
 	for _, t := range f.places {
-		group.Go(func() error { return t.checkHolds(checking, blocks) })
+		group.Go(func() error {
+			if err := t.checkHolds(checking, blocks); err != nil || t.Roll == nil {
+				return err
+			}
+			if err := t.callRoll(checking, others); err != nil || t == f.home { // patrolBefore inspects the only copies
+				return err
+			}
+			return t.inspectNext(checking, others, t.bytesOf(blocks))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -95,9 +110,7 @@ func (t *transfer) checkHolds(ctx context.Context, blocks []model.Block) error {
 	}
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(t.Workers)
-	var bytes int64
 	for _, b := range blocks {
-		bytes += t.listed(b.Block).Bytes
 		group.Go(func() error { return t.checkHoldsBlock(checking, b) })
 	}
 	if err := group.Wait(); err != nil {
@@ -110,13 +123,21 @@ func (t *transfer) checkHolds(ctx context.Context, blocks []model.Block) error {
 		return err
 	}
 	t.releases.listed = m.Releases
-	t.releases.doubt(bytes)
+	t.releases.doubt(t.bytesOf(blocks))
 	t.placeReleases(ctx, &m)
 	if lost := t.releases.lost; len(lost) > 0 {
 		return t.loss(lost[0], nil)
 	}
 	_, err = t.checkReleases(ctx)
 	return err
+}
+
+// bytesOf adds up the sizes of some blocks' files.
+func (t *transfer) bytesOf(blocks []model.Block) (bytes int64) {
+	for _, b := range blocks {
+		bytes += t.listed(b.Block).Bytes
+	}
+	return bytes
 }
 
 // checkHasMenus fails unless a manifest has the menus of some blocks, since those name the releases and payloads.
@@ -131,10 +152,18 @@ func (t *transfer) checkHasMenus(m Manifest, blocks []model.Block) error {
 	return nil
 }
 
-// checkKeptOthers looks for the next of the run's listed files. It passes over damaged blocks, whose files a writer may be replacing.
+// checkKeptOthers looks for all the run's listed files, and checks the sizes of the next ones. It passes over damaged blocks,
+// whose files a writer may be replacing.
 func (t *transfer) checkKeptOthers(ctx context.Context) error {
 	maps.DeleteFunc(t.entries, func(_ uint64, e Entry) bool { return e.State != model.Complete })
-	gone, err := t.watch(ctx, filesWatched)
+	names, err := t.namesIn(ctx, t.to)
+	if err != nil {
+		return err
+	}
+	gone, err := t.missing(ctx, t.to, notAmong(names, slices.Collect(maps.Values(t.entries))))
+	if err == nil && len(gone) == 0 {
+		gone, err = t.watch(ctx, filesWatched)
+	}
 	if len(gone) > 0 {
 		return t.loss("", gone)
 	}

@@ -3,7 +3,8 @@ package transfer
 // A destination that has lost one verified file may lose the next, so nothing more is freed into it. Losses are looked
 // for in four ways. A transfer that resumes reads back all its run's files. A transfer under way keeps checking that
 // its files exist. Before a transfer frees anything, it checks the first files of other runs that were freed to the
-// same place. And each batch that is freed checks some more of the only copies there (patrol.go).
+// same place. And each batch that is freed checks some more of the only copies there (patrol.go), and a mover
+// checks the other runs at every destination (rollcall.go).
 
 import (
 	"context"

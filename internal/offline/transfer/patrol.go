@@ -84,31 +84,41 @@ func (t *transfer) advance(ctx context.Context, p *patrol, batchBytes int64) err
 			return err
 		}
 		freed, _ := t.freedInto(ctx, folder, stretch) // that the site cannot list some blocks says nothing against the destination
-		gone, err := t.missing(ctx, folder, freed)
+		gone, err := t.inspect(ctx, folder, freed, &reads, &p.bytes)
 		if err != nil {
 			return err
-		}
-		for shuffle(freed); len(freed) > 0 && reads > 0 && p.bytes > 0; freed, reads = freed[1:], reads-1 {
-			p.bytes -= allowance(freed[0].Bytes)
-			err := retry(ctx, func() error {
-				if err := verifyIn(ctx, folder, freed[0]); spoiled(err) || unreadable(err) {
-					gone.Add(ids.One(freed[0].Block))
-				} else if !outOfBounds(err) {
-					return err
-				}
-				return nil
-			})
-			if t.Checked(); err != nil && len(gone) == 0 {
-				return fmt.Errorf("not freeing, since an only copy cannot be read back: %w", err)
-			} else if err != nil {
-				break
-			}
 		}
 		if len(gone) > 0 {
 			return t.onlyCopyLost(folder, stretch.Run, gone)
 		}
 	}
 	return ctx.Err()
+}
+
+// inspect looks for some files, and reads as many of them back as reads and bytes allow. It returns the blocks whose files
+// have gone or changed.
+func (t *transfer) inspect(ctx context.Context, folder destination.Destination, files []Entry, reads *int, bytes *allowance) (ids.Set, error) {
+	gone, err := t.missing(ctx, folder, files)
+	if err != nil {
+		return nil, err
+	}
+	for shuffle(files); len(files) > 0 && *reads > 0 && *bytes > 0; files, *reads = files[1:], *reads-1 {
+		*bytes -= allowance(files[0].Bytes)
+		err := retry(ctx, func() error {
+			if err := verifyIn(ctx, folder, files[0]); spoiled(err) || unreadable(err) {
+				gone.Add(ids.One(files[0].Block))
+			} else if !outOfBounds(err) {
+				return err
+			}
+			return nil
+		})
+		if t.Checked(); err != nil && len(gone) == 0 {
+			return nil, fmt.Errorf("not freeing, since an earlier copy cannot be read back: %w", err)
+		} else if err != nil {
+			break
+		}
+	}
+	return gone, nil
 }
 
 // freedInto describes the files that are the only copies of some blocks in a run's folder.

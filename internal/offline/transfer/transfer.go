@@ -73,6 +73,8 @@ type Config struct {
 	Maker  TableMaker
 	// FirstRun is the oldest run whose files the destination is still expected to have.
 	FirstRun ids.Run
+	// Roll, if set, has a Freer check that the destination has kept the other runs that the policy has copied there.
+	Roll *Roll
 	// Checked, if set, is called whenever a destination has answered a look at a block's file. Calls may overlap.
 	Checked func()
 }

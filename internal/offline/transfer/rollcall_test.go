@@ -1,0 +1,104 @@
+package transfer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// withCopiedRuns lists further runs up to last, which every destination is said to have, and then two that none has.
+type withCopiedRuns struct {
+	archive.Ledger
+	last ids.Run
+}
+
+func (l withCopiedRuns) Runs(ctx context.Context) ([]model.RunInfo, error) {
+	runs, err := l.Ledger.Runs(ctx)
+	for other := runs[0]; other.Number < l.last+2; runs = append(runs, other) {
+		other.Number, other.CopiedBlocks = other.Number+1, new(other.Blocks)
+	}
+	runs[l.last].CopiedBlocks, runs[l.last+1].CopiedBlocks = nil, new(uint64)
+	return runs, err
+}
+
+// twoDestinations copies the run as archives and as tables, and gives both destinations further runs up to last.
+// free frees a block with a new Freer, as a mover does for each run.
+func (r rig) twoDestinations(last ids.Run) (second rig, free func(block int) error) {
+	second, tables := r.tables()
+	r.run(r.config(false))
+	r.run(tables)
+	for run := ids.Run(2); run <= last; run++ {
+		for _, place := range []rig{r, second} {
+			r.must(os.CopyFS(place.inRun(run, ""), os.DirFS(place.path(""))))
+		}
+	}
+	r.Reader.Ledger = withCopiedRuns{r.Reader.Ledger, last}
+	configs := []transfer.Config{r.config(true), tables}
+	configs[0].Roll, configs[1].Roll = &transfer.Roll{}, &transfer.Roll{}
+	return second, func(block int) error {
+		freer, err := transfer.NewFreer(r.Context(), configs)
+		r.must(err)
+		return freer.Free(r.Context(), []model.Block{r.Block(block)})
+	}
+}
+
+func (r rig) inRun(run ids.Run, name string) string {
+	return filepath.Join(r.to, fmt.Sprint("run-", run), name)
+}
+
+func TestNothingIsFreedOnceASecondDestinationHasLostFilesOfAnotherRun(t *testing.T) {
+	for name, damage := range map[string]func(folder, file string) error{
+		"the whole run": func(folder, _ string) error { return os.RemoveAll(folder) },
+		"the manifest":  func(folder, _ string) error { return os.Remove(filepath.Join(folder, "manifest.json")) },
+		"one file":      func(_, file string) error { return os.Remove(file) },
+		"a file's end":  func(_, file string) error { return os.Truncate(file, 1) },
+		"a file's bytes": func(_, file string) error {
+			data, err := os.ReadFile(file)
+			return errors.Join(err, os.WriteFile(file, make([]byte, len(data)), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			second, free := r.twoDestinations(3)
+			r.must(free(0))
+			r.must(damage(second.inRun(2, ""), second.inRun(2, second.manifest().Blocks[1].File)))
+			err := free(1)
+			if loss, ok := errors.AsType[*transfer.LossError](err); !ok || loss.To != "file://"+second.to || loss.Run != 2 || !loss.Blocks.Has(1) || r.Block(1).Freed != nil {
+				t.Errorf("the next batch gives %v", err)
+			}
+		})
+	}
+}
+
+func TestAllLostRunsAreFoundAtOnce(t *testing.T) {
+	r := newRig(t)
+	second, free := r.twoDestinations(100)
+	for run := range ids.Run(80) {
+		r.must(os.RemoveAll(second.inRun(run+2, "")))
+	}
+	if losses := transfer.Losses(free(0)); len(losses) != 80 {
+		t.Errorf("%d of 80 lost runs are found", len(losses))
+	}
+}
+
+// A batch lists 64 folders, so two must find any file among 100 runs, even if each is of another Freer.
+func TestASingleLostFileIsFoundWithinOneRoundOfTheFolders(t *testing.T) {
+	r := newRig(t)
+	_, free := r.twoDestinations(100)
+	for _, run := range []ids.Run{2, 35, 70, 100} {
+		file := r.inRun(run, r.manifest().Blocks[2].File)
+		r.must(os.Rename(file, file+".away"))
+		if losses := transfer.Losses(errors.Join(free(0), free(0))); len(losses) == 0 || losses[0].Run != run {
+			t.Errorf("a loss in run %d gives %v", run, losses)
+		}
+		r.must(os.Rename(file+".away", file))
+	}
+}
