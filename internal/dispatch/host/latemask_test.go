@@ -144,3 +144,33 @@ func TestAMaskThatWasLiftedLongAgoDoesNotReturnWithASuccessor(t *testing.T) {
 		}
 	}
 }
+
+// Readout 2 returns with its disk from before the unmask. Two more boundaries have not passed, so its report reaches the beam's head.
+func TestAnOldDiskDoesNotBringALiftedMaskBack(t *testing.T) {
+	for _, readouts := range [][]int{{2}, {0, 1, 2}} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		r.run(500 * ms)
+		r.mask(true, 5)
+		r.run(2550 * ms)
+		old := r.machines[2]
+		disk, boundaries, released := old.disk, old.fills[1].Boundaries, old.fills[1].Released.Clone()
+		lifted := r.mask(false, 5).FromID
+		r.run(1700 * ms)
+		r.kill(r.dispatchers()[0])
+		for _, i := range readouts {
+			r.kill(i)
+		}
+		r.run(100 * ms)
+		old.disk, old.fills[1].Released = disk, released
+		for _, i := range readouts {
+			r.start(i)
+		}
+		old.duty.Buffers = recalling{old, boundaries}
+		r.run(3 * time.Second)
+		r.finish(1)
+		if masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() }); masked.Span().End != lifted {
+			t.Errorf("after a restart of %v, %v were masked, and the mask ended at %d", readouts, masked, lifted)
+		}
+	}
+}

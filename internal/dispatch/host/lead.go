@@ -78,6 +78,7 @@ type follower struct {
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
 	dropped         wire.Missed   // likewise
+	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
@@ -194,7 +195,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
-	f.outages = s.Outages
+	f.outages, f.dropsAssumed = s.Outages, s.DropsAssumed
 	return s.StopBlock
 }
 

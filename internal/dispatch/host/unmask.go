@@ -48,6 +48,12 @@ func (t *tracker) masksBegun() int {
 	return len(t.ordered.Masks)
 }
 
+// outdates reports whether a restarted readout's report of drops is about an unmask that has already begun. Its disk is
+// then older than the releases, and to postpone the unmask would bring the lifted mask back.
+func (t *tracker) outdates(f *follower) bool {
+	return f.dropsAssumed && t.released.Span().End > f.Load.Recalled && t.masksBegun() >= f.dropped.Change
+}
+
 // restartID returns an ID that a restarted readout's earlier process cannot have reached. That process had saved all but
 // its last marks, so the report of an old disk postpones nothing recent.
 func (l *lead) restartID(now time.Time, t *tracker, f *follower) uint64 {
@@ -68,7 +74,7 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 	}
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		if f.dropped.Until > 0 && !f.Outvoted {
+		if f.dropped.Until > 0 && !f.Outvoted && !t.outdates(f) {
 			dropped := f.dropped
 			if dropped.Until == model.DroppedUntilRestart {
 				dropped.Until = l.restartID(now, t, f)

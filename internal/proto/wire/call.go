@@ -139,7 +139,9 @@ type FillStatus struct {
 	Missed []Missed
 	// Dropped, unless it is zero, says how far the feed has dropped masked feeders' packets while it lacked a change of mask.
 	Dropped Missed
-	Outages Outages
+	// DropsAssumed means that Dropped only bounds what an earlier process may have dropped, by a disk that may be an old one.
+	DropsAssumed bool
+	Outages      Outages
 }
 
 // Outages is the blocks in which all of one readout's feeders were away for a while.
@@ -242,9 +244,12 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 }) {
+		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 || f.DropsAssumed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
+			}
+			for i := range s.Fills {
+				b = appendNumbers(b, bit(s.Fills[i].DropsAssumed))
 			}
 		}
 		return b
@@ -265,6 +270,9 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		s.Fills[i].Outages = Outages{f.set(), f.set()}
+	}
+	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		s.Fills[i].DropsAssumed = f.flag()
 	}
 	return s, errors.Join(f.err(), err)
 }

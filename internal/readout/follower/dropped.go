@@ -52,12 +52,14 @@ func (f *Follower) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
 }
 
 // droppedWithout names the change of mask that must not begin before the end of the dropped packets, if there is one.
-func (f *Follower) droppedWithout(fill ids.Fill) wire.Missed {
+// assumed is as in wire.FillStatus.
+func (f *Follower) droppedWithout(fill ids.Fill) (_ wire.Missed, assumed bool) {
 	d, changes := f.dropped, f.state.MasksOf(fill)
 	if d.fill != fill || d.knownMasks >= len(changes) || d.below <= changes[d.knownMasks].Begins() {
-		return f.droppedBeforeRestart(fill)
+		earlier := f.droppedBeforeRestart(fill)
+		return earlier, earlier.Until > 0
 	}
-	return wire.Missed{Change: d.knownMasks + 1, Until: d.below}
+	return wire.Missed{Change: d.knownMasks + 1, Until: d.below}, false
 }
 
 // earlierDrops bounds what an earlier process may have dropped. It had no packet from after the restart. Boundaries are

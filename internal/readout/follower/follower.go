@@ -209,7 +209,7 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
-	s.Dropped = f.droppedWithout(about.Number)
+	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
 	return s
