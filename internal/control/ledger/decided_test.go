@@ -121,3 +121,21 @@ func TestDeadTimeDoesNotPassForTheBeginningOfALateUnmask(t *testing.T) {
 		t.Errorf("the unmask is said to begin at ID %d", began)
 	}
 }
+
+func TestABlockOfDeadTimeDoesNotPassForTheBeginningOfALateUnmask(t *testing.T) {
+	for want, first := range map[uint64][]decidedShare{
+		230: {under(0, 100, 1)},
+		90:  {under(0, 90, 1), under(90, 100)}, // the next mask has covered the events after the dead time
+	} {
+		r := newRig(t, 1)
+		r.cut(3, false)
+		f := r.fills.get(1)
+		f.Schedule.Masks = []model.MaskChange{{Boards: parcel.SetOf(1)}, {FromID: 20}, {FromID: 280, Boards: parcel.SetOf(1)}}
+		r.Ledger.blocks.noteDecided(f, f.block(1), nil)
+		r.Ledger.blocks.noteDecided(f, f.block(0), first)
+		r.Ledger.blocks.noteDecided(f, f.block(2), []decidedShare{under(200, 230, 1), under(230, 280), under(280, 300, 1)})
+		if began := f.masksBegun(f.span())[2].BeganID; began != want {
+			t.Errorf("the unmask began at ID %d, and is said to begin at %d", want, began)
+		}
+	}
+}

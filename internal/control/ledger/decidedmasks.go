@@ -20,6 +20,8 @@ type decidedMasks struct {
 	Deviations []maskDeviation `json:"mask_deviations,omitempty"`
 	// Unclosed is the same for the verdicts that have won in blocks that are still open. Users do not see it.
 	Unclosed []maskDeviation `json:"unclosed_mask_deviations,omitempty"`
+	// DeadBlocks is the IDs of the closed blocks that have only dead time, and so show nothing of the masks.
+	DeadBlocks packedSet `json:"dead_blocks,omitzero"`
 	// MasksTold is what the history has said of each change of mask, by the change's index in the schedule.
 	MasksTold []maskTold `json:"masks_told,omitempty"`
 }
@@ -95,7 +97,8 @@ func (f *fill) masksBegun(within ids.Range) maskTimeline {
 		span := ordered.span(due).Clip(within)
 		for _, d := range f.Deviations {
 			for _, r := range d.IDs.Within(span) {
-				for i := ordered.inForce(due, d.Boards, r.First == span.First) + 1; i <= due; i++ {
+				atStart := len(d.IDs.Missing(ids.Range{First: span.First, End: r.First}).Minus(f.DeadBlocks.Set)) == 0
+				for i := ordered.inForce(due, d.Boards, atStart) + 1; i <= due; i++ {
 					begun[i].BeganID = max(begun[i].BeganID, r.End)
 				}
 			}

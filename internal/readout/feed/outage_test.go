@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 )
@@ -11,6 +13,24 @@ import (
 func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 	const backNs = int64(3 * time.Second)
 	joined := board.Encode(board.KindJoined, board.Mark{BeamNs: backNs, Fill: 3})
+	// The new feeder brings one packet, with an event for each 20 ms in which the trigger was not held.
+	backWith := func(heldFrom, heldUntil time.Duration) func(*piped, *feeder) {
+		return func(p *piped, _ *feeder) {
+			head := board.PacketHead{Range: ids.Range{First: 2, End: 2}, Fill: 3, StartUnixNs: p.fill.Start.UnixNano()}
+			var data []byte
+			var ends []uint32
+			for at := 20 * time.Millisecond; int64(at) < backNs; at += 20 * time.Millisecond {
+				if at >= heldFrom && at < heldUntil {
+					continue
+				}
+				data = event.AppendFragment(event.AppendFragment(data, 4, 3, head.End, int64(at), nil), 5, 3, head.End, int64(at), nil)
+				head.End, head.FirstNs, head.LastNs, ends = head.End+1, cmp.Or(head.FirstNs, int64(at)), int64(at), append(ends, uint32(len(data)))
+			}
+			kept := make([]byte, board.PacketBytes(len(ends), len(data)))
+			copy(head.Lay(kept, ends), data)
+			p.connect(hello2(0, 0, 0, 1), joined, kept, mark2(3, backNs, head.End))
+		}
+	}
 	for name, c := range map[string]struct {
 		then   func(p *piped, old *feeder)
 		outage bool
@@ -24,10 +44,11 @@ func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 				p.runFor(time.Millisecond)
 			}
 		}, true},
-		"the boards have kept their events": {func(p *piped, _ *feeder) {
-			p.connect(hello2(0, 0, 0, 1), joined, p.packet(2, 4, 4, 5), mark2(3, backNs, 4))
-		}, false},
-		"the beam has a gap": {func(_ *piped, old *feeder) { old.send(mark2(3, backNs, 2)) }, false},
+		"the boards have kept their events":        {backWith(0, 0), false},
+		"they have kept only their first events":   {backWith(100*time.Millisecond, time.Hour), true},
+		"they have kept only their last events":    {backWith(0, 2900*time.Millisecond), true},
+		"they went on once their memory was empty": {backWith(100*time.Millisecond, 2900*time.Millisecond), true},
+		"the beam has a gap":                       {func(_ *piped, old *feeder) { old.send(mark2(3, backNs, 2)) }, false},
 		"the events of that time have results": {func(p *piped, _ *feeder) {
 			p.Release(ids.Of(ids.Range{End: 9}))
 			p.connect(hello2(0, 0, 0, 1), joined, mark2(3, backNs, 9))

@@ -211,19 +211,11 @@ func (st *stream) place(p board.Packet, write func(data []byte) error) (placed b
 		return false, err
 	}
 	// A part of a packet ends sooner than its head says, and a mark that is implied after it must have the true time.
-	if stated := statedNs(p.Data[p.Offsets[p.Len()-1]:]); stated >= p.FirstNs {
+	if stated := merge.StatedNs(p.Data[p.Offsets[p.Len()-1]:]); stated >= p.FirstNs {
 		p.LastNs = min(p.LastNs, stated)
 	}
 	st.Add(p, lease)
 	return true, nil
-}
-
-// statedNs is the beam time in the tail of the last of some fragments, unverified, or -1 if there is none.
-func statedNs(fragments []byte) int64 {
-	if len(fragments) < event.MinFragmentBytes {
-		return -1
-	}
-	return int64(le.Uint64(fragments[len(fragments)-event.TailBytes+8:]))
 }
 
 // covered takes packets that have waited outside the inbox for a mark. They may exceed the inbox, so each is marked before

@@ -86,7 +86,7 @@ func (v *version1) take(kind uint32, bodyBytes int) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	head := board.PacketHead{Range: ids.One(id), Fill: v.fill.Order.Number, StartUnixNs: v.fill.Order.Start.UnixNano(), LastNs: statedNs(body[version1IDBytes:])}
+	head := board.PacketHead{Range: ids.One(id), Fill: v.fill.Order.Number, StartUnixNs: v.fill.Order.Start.UnixNano(), LastNs: merge.StatedNs(body[version1IDBytes:])}
 	if st, err := v.check(&head); st == nil {
 		return err
 	}

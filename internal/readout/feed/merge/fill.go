@@ -21,6 +21,7 @@ type Fill struct {
 	merger   merger
 	standing standing
 	stop     stop
+	liveNs   int64 // the beam time of the newest event that the boards kept while no feeder was watching
 	// These two times are sums of ticks.
 	now   time.Duration // how long the process has had this fill
 	moved time.Duration // when the head last moved

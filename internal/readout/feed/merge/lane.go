@@ -90,7 +90,7 @@ func splitsOtherwise(a, b board.Hello) bool {
 
 // add takes those of a packet's events that the lane lacks, and takes over its pin.
 func (l *lane) add(packet *eventindex.Batch) {
-	l.dealtTo, l.unwatched.untilNs = max(l.dealtTo, packet.End), min(l.unwatched.untilNs, packet.FirstNs)
+	l.dealtTo = max(l.dealtTo, packet.End)
 	if l.dropStrays(packet.Range); packet.First >= l.nextID {
 		l.insert(len(l.packets), packet)
 		return

@@ -4,16 +4,18 @@ package merge
 // beam. So a feeder says when it has joined, and the readout notes the blocks in which nobody was watching.
 
 import (
+	"encoding/binary"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 )
 
 // shortestOutage is the least beam time in a block that counts as an outage.
 const shortestOutage = 50 * time.Millisecond
 
-// unwatched is the beam time from a lane's last mark by one feeder's process until the next process joins. It ends
-// sooner if that process brings older events.
+// unwatched is the beam time from a lane's last mark by one feeder's process until the next process joins. Events that
+// the boards have kept vouch only for their own moments, since a board whose memory is full may hold the trigger.
 type unwatched struct{ fromNs, untilNs int64 }
 
 // Joined takes a feeder's word that its process has known of a fill only since a beam time. A new connection alone shows
@@ -44,18 +46,36 @@ func (f *Fill) noteOutage(s step) {
 		return
 	}
 	head, _ := f.Buffer.Head()
-	span, arrived := ids.Range{First: head.NextID, End: s.id}, uint64(0)
-	for _, b := range s.batches {
-		if arrived += b.Len(); b.FirstNs < all.untilNs { // an earlier connection brought it
-			all.fromNs = max(all.fromNs, b.LastNs)
-		}
-	}
-	blockNs := head.BeamNs - head.BeamNs%int64(f.Order.Block)
-	if head.BeamNs >= all.untilNs || all.untilNs-max(all.fromNs, blockNs) < int64(shortestOutage) {
+	if head.BeamNs >= all.untilNs {
 		return
 	}
+	span := ids.Range{First: head.NextID, End: s.id}
 	// A feeder does not send a new readout the events that have results, although it was there for them.
-	if span.Empty() || !f.Buffer.Released().Overlaps(span) {
-		f.readout().NoteOutage(f.Order.Number, uint64(head.BeamNs/int64(f.Order.Block)), arrived < span.Len())
+	if !span.Empty() && f.Buffer.Released().Overlaps(span) {
+		f.liveNs = s.beamNs
+		return
 	}
+	block := head.BeamNs / int64(f.Order.Block)
+	f.liveNs = max(f.liveNs, all.fromNs, block*int64(f.Order.Block))
+	var arrived uint64
+	var gapNs int64
+	for _, b := range s.batches {
+		arrived += b.Len()
+		for i, part := 0, &b.Parts[0]; i < int(b.Len()); i++ {
+			if at := StatedNs(part.Data[part.Offsets[i]:part.Offsets[i+1]]); at > f.liveNs && at < s.beamNs {
+				gapNs, f.liveNs = max(gapNs, min(at, all.untilNs)-f.liveNs), at
+			}
+		}
+	}
+	if max(gapNs, all.untilNs-f.liveNs) >= int64(shortestOutage) {
+		f.readout().NoteOutage(f.Order.Number, uint64(block), arrived < span.Len())
+	}
+}
+
+// StatedNs is the beam time in the tail of the last of some fragments, unverified, or -1 if there is none.
+func StatedNs(fragments []byte) int64 {
+	if len(fragments) < event.MinFragmentBytes {
+		return -1
+	}
+	return int64(binary.LittleEndian.Uint64(fragments[len(fragments)-event.TailBytes+8:]))
 }
