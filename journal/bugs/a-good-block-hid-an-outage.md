@@ -17,3 +17,17 @@ All drivers were away for 3 s of a block of 5 s, while the event counters stood 
 **Limit.** Feeders that stay connected while their counters stand still say that there was no collision, and [nothing can refute that](../what-marks-cannot-tell.md).
 
 **Short steps.** The tester of the fix found that a new driver which marked the gap every 10 ms hid it, because the 50 ms had to lie in one step. They now count from the start of the block. A new case of `TestAnOutageIsNotedAlthoughItLostNoID` failed without that.
+
+## Cards that kept a few events
+
+**Found by** the second tester of the live path. The cards kept 0.1 s of events and then held the trigger for 3 s. A block with 1,000 of its 2,500 collisions was good.
+
+**Cause.** The oldest kept event ended the unwatched time, so it vouched for all that followed.
+
+**Fix.** An event now vouches only for its own moment. The readout reads the beam time of each event from before the feeder joined, and notes any 50 ms without one. That also finds a gap inside a packet.
+
+**Test.** Two new cases of `TestAnOutageIsNotedAlthoughItLostNoID` failed before, and another has boards that kept everything. The tester's script then held 3 times of 3.
+
+**Wrong guess.** We had thought that a fix needed another word from the feeder. But a block is good only on evidence that the detector was live, so doubt is enough.
+
+**Cost.** At a trickle, a block in which all feeders were away can have the flaw although the cards kept every event.
