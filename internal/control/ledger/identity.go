@@ -76,7 +76,7 @@ func (ms *members) listedAt(node site.Node) *store { return ms.storeOf(ms.table.
 func (ms *members) storeFor(node site.Node) *store { return ms.storeOf(ms.table.ExpectedAt(node)) }
 
 func diskOf(sync nodeapi.StoreSync) membership.Disk {
-	return membership.Disk{Node: sync.Node, ID: sync.Disk, Tied: sync.Ledger != "", Knows: mirrorwire.Later(sync.Mirror.Mark, sync.Mirror.Copy)}
+	return membership.Disk{Node: sync.Node, ID: sync.Disk, Tied: sync.Ledger != "", Elsewhere: sync.Elsewhere, Knows: mirrorwire.Later(sync.Mirror.Mark, sync.Mirror.Copy)}
 }
 
 // renumbering returns the number under which a store must start again, or nil if it has the right one.

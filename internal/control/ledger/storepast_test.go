@@ -86,10 +86,24 @@ func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
 	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person, if no beam follows")
 }
 
-func TestOpenBugAnAddedDiskTakesTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
-	r, _ := archived(t)
-	moved := r.disks[5]
-	r.silence(5)
-	_, _ = r.StoreSync(nodeapi.StoreSync{Node: moved.node, Disk: "formatted beforehand", Boot: 1 << 40, Seq: 1, Elsewhere: []string{moved.id}}, r.clock)
-	openbug.Expect(t, r.members.storeAt(5).Disk != moved.id, "H5: an added disk replaces one that its machine still has")
+func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
+	for _, inItsPlace := range []bool{false, true} {
+		r, _ := archived(t)
+		former := r.disks[5]
+		r.silence(5)
+		sync := nodeapi.StoreSync{Node: former.node, Disk: "formatted beforehand", Boot: 1 << 40, Seq: 1, Elsewhere: []string{former.id}}
+		want := 6
+		if inItsPlace {
+			sync.Elsewhere, want = []string{r.disks[2].id}, 5
+		}
+		for range 3 {
+			orders, err := r.StoreSync(sync, r.clock)
+			if r.must(err); orders.Renumber != nil {
+				sync.Node.Index = *orders.Renumber
+			}
+		}
+		if sync.Node.Index != want || r.members.storeAt(want).Disk != sync.Disk || !inItsPlace && r.members.storeAt(5).Disk != former.id {
+			t.Errorf("the new disk is store-%d and not store-%d, and store-5 is disk %q", sync.Node.Index, want, r.members.storeAt(5).Disk)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
@@ -21,6 +22,8 @@ type Disk struct {
 	Tied bool
 	// Knows is the last commit of the ledger that the disk has heard of.
 	Knows mirrorwire.Position
+	// Elsewhere has the IDs of the disks that its machine last served in other places.
+	Elsewhere []string
 	// RanBesideStore means that the store of its number has gone on calling from elsewhere while this disk was calling.
 	RanBesideStore bool
 }
@@ -42,7 +45,14 @@ func (t Table) NumberOf(d Disk, current bool) int {
 	if d.Tied && (named == nil || named.Disk == "") {
 		return d.Node.Index // it is from before disks had IDs, or from commits that a recovery has lost
 	}
-	return t.NumberAt(d.Node)
+	number := t.NumberAt(d.Node)
+	// Ports go by the order of a machine's places. A disk does not replace one whose port it has, but not its place.
+	if m := t[site.Node{Role: site.Store, Index: number}.Name()]; m == nil || d.ID == "" || !slices.Contains(d.Elsewhere, m.Disk) {
+		return number
+	} else if named == nil {
+		return d.Node.Index
+	}
+	return t.unusedNumber(site.Store)
 }
 
 // Activity is what the leader has heard of a store.

@@ -97,9 +97,12 @@ func (t Table) NumberAt(node site.Node) int {
 	if m := t.at(node); m != nil {
 		return m.Node.Index
 	}
-	unused := 0
+	return t.unusedNumber(node.Role)
+}
+
+func (t Table) unusedNumber(role site.Role) (unused int) {
 	for _, m := range t {
-		if m.Node.Role == node.Role {
+		if m.Node.Role == role {
 			unused = max(unused, m.Node.Index+1)
 		}
 	}
