@@ -34,7 +34,7 @@ var Steps = []Step{
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks.",
-			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do.",
+			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
 			"proto/userapi":       "One request can give several payloads. A trust names the storage that was replaced.",

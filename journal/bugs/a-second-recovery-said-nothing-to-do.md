@@ -6,8 +6,8 @@ The command gave up waiting for further disks, and so had a lost run taken back.
 
 **Cause.** That step recorded nothing, and the command judges by the history whether it has acted.
 
-**Fix.** The step is recorded. The answer still lists the run as lost, since the run comes back a moment later.
+**Fix.** The step is recorded. At first the answer still listed the run as lost, since the run came back a moment later. The command now waits while a returned mirror is being read or taken from, and the same test demands that.
 
-**Test.** `TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory` now demands the change, and failed without the fix. The case was not rerun on real processes.
+**Test.** `TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory` now demands the change, and failed without the fix.
 
 **Cost.** None.

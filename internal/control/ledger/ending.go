@@ -227,7 +227,13 @@ func (en *endings) extend(f *fill) {
 		if unclaimed := union(f.claimed.Missing(cut.Range()), f.DeadAhead.Within(cut.Range())); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
 			f.Gaps = append(f.Gaps, gap{unclaimed[0], cut.Block})
 		}
+		if f.Released == nil && f.Last == nil && !f.lastRun().unasked() && !f.claimed.Has(cut.End) {
+			en.endBeforeUnboundedBlock(f, cut, reported)
+		}
 		en.blocks.add(f, cut)
+	}
+	if f.Released == nil && en.history.wasTakenBack(f.Number) {
+		f.Released = &reported
 	}
 	f.Settling, f.Last, f.EndsAtBoundary = false, nil, f.EndsAtBoundary && f.span().End == *f.Released
 	en.fills.save(f)
@@ -239,6 +245,16 @@ func (en *endings) extend(f *fill) {
 		en.recordEnd(f.runs[len(f.runs)-2], reported)
 	}
 	en.recordEnd(f.lastRun(), reported)
+}
+
+// endBeforeUnboundedBlock is for a fill whose end no readout has reported, because it was lost under beam. A block of it is
+// known to have all its IDs only if the next block has the ID that follows. The run ends before the first block without
+// that proof, and a late run, which has no good blocks, takes the rest.
+func (en *endings) endBeforeUnboundedBlock(f *fill, cut model.BlockCut, reported uint64) {
+	ended := f.lastRun()
+	late := en.tasks.gates.beginUnasked(runRecord{Fill: f.Number, First: cut.Block, Marked: cut.Block, Menu: cut.Menu, Late: true, origin: origin{StartedBy: "ledger"}})
+	en.recordEnd(ended, reported)
+	en.history.record("ledger", "run opened", fmt.Sprintf("run %d, for IDs from %d on, whose blocks' bounds were lost with the records of run %d", late.Number, cut.First, ended.Number))
 }
 
 // recordEnd writes a run's end in the history. The readouts knew only of the IDs below reported.

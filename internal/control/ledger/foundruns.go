@@ -10,7 +10,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -52,6 +52,7 @@ func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire
 		}
 		m = &returnedMirror{boot: sync.Boot, at: at, mark: sync.Mirror.Mark}
 		r.returned[st], r.lastReturn = m, r.now
+		r.recordReturn(st, m.mark)
 	}
 	if !r.isReturned(at) { // only one store in each rack has the mirror
 		if m != nil && !m.whole {
@@ -74,6 +75,29 @@ func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire
 		return mirrorwire.Orders{}, m.waits == nil
 	}
 	return mirrorwire.Orders{Read: new(m.reader.Bytes)}, true
+}
+
+// recordReturn stores the mark with which a store has come back. The store's own is about to be overwritten, and a later
+// leader would then take the store for one that is still away.
+func (r *recovery) recordReturn(st *store, mark mirrorwire.Position) {
+	if r.head.WentOnFrom.Era != 0 && r.isReturned(mark) && mark.Compare(mirrorwire.Later(r.head.WentOnFrom, st.CameBackWith)) > 0 {
+		st.CameBackWith = mark
+		r.members.save(st.member)
+	}
+}
+
+// beginRecordOfReturns is called as a recovery goes on without the commits after the ledger's last.
+func (r *recovery) beginRecordOfReturns() {
+	if r.SiteVersion() < siteversion.Second {
+		return
+	}
+	r.head.WentOnFrom = r.commits.At
+	for _, st := range r.members.stores {
+		if st.CameBackWith.Era != 0 {
+			st.CameBackWith = mirrorwire.Position{}
+			r.members.save(st.member)
+		}
+	}
 }
 
 // isReturned reports whether a mirror at this position may have runs that a recovery has lost, or more of the run before those.
@@ -118,21 +142,28 @@ func (r *recovery) needsReturnedStores() bool {
 }
 
 // isLast reports whether no later mirror of a history is to be waited for. Each of its safe commits was in two racks, so
-// one rack of its stores may stay away. Unless strict is set, a store also counts as back if it runs on the disk with which
-// the recovery went on, although that may be an old one.
+// one rack of its stores may stay away. A store that runs on the disk with which the recovery went on counts as back if
+// the mirror has that disk as silent, which explains why it lacks those commits. Otherwise it may be an old disk, and
+// counts only if strict is not set.
 func (r *recovery) isLast(m *returnedMirror, found *members, strict bool) bool {
 	away := found.racks(func(st *store) bool {
 		own := r.members.byName[st.Node.Name()]
-		back := own != nil && (r.hasReturned(own.store) || !strict && own.store.live && own.store.begun)
+		runs := own != nil && own.store.live && own.store.begun
+		back := own != nil && r.hasReturned(own.store) || runs && (!strict || st.Silent && st.Disk == own.Disk)
 		return st.Standing == model.Present && st.Boot != 0 && !back
 	})
-	behind := slices.ContainsFunc(slices.Collect(maps.Values(r.returned)), func(other *returnedMirror) bool { return other.mark.Compare(m.at) > 0 })
+	behind := slices.ContainsFunc(r.members.stores, func(st *store) bool {
+		return st.CameBackWith.Compare(m.at) > 0 || r.returned[st] != nil && r.returned[st].mark.Compare(m.at) > 0
+	})
 	return away < 2 && !behind || m.vouched || r.needsReturnedStores()
 }
 
 func (r *recovery) hasReturned(st *store) bool {
-	m := r.returned[st]
-	return m != nil && mirrorwire.Later(m.at, m.mark).Compare(r.exhausted) > 0
+	knew := st.CameBackWith
+	if m := r.returned[st]; m != nil {
+		knew = mirrorwire.Later(knew, mirrorwire.Later(m.at, m.mark))
+	}
+	return knew.Compare(r.exhausted) > 0
 }
 
 // vouchForReturned takes an operator's word that no further disk will return.
@@ -153,6 +184,12 @@ func (r *recovery) dueMirror() *store {
 		return nil
 	}
 	return st
+}
+
+// takingBack reports whether a returned mirror may be about to change the list of runs.
+func (r *recovery) takingBack() bool {
+	m := r.returned[r.newestReturned()]
+	return r.records != nil || r.dueMirror() != nil || m != nil && !m.whole
 }
 
 // askToTakeBack causes a commit if takeBackRuns has work.

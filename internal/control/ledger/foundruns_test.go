@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -126,21 +127,33 @@ func TestALostRunWithABacklogIsTakenBack(t *testing.T) {
 	}
 }
 
+// Only the next block's first ID shows that a block has no more. A late run has no good blocks, so it gets the others.
 func TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed(t *testing.T) {
-	r := newRig(t, 2)
-	r.finish()
-	rollBack := r.mirrorsNow()
-	r.start("two")
-	r.parkInRunTwo(0)
-	r.cutRunTwo(1)
-	r.pass(time.Second)
-	putBack := r.mirrorsNow()
-	r.parkInRunTwo(1)
-	r.goOnFrom(rollBack)
-	putBack()
-	r.passTakingBack(5 * time.Second)
-	r.wantComplete(2, 2)
-	r.start("three")
+	for _, c := range []struct{ reported, parked uint64 }{{1, 2}, {1, 4}, {0, 1}, {2, 2}} {
+		r := newRig(t, 2)
+		r.finish()
+		rollBack := r.mirrorsNow()
+		r.start("two")
+		for block := range c.reported {
+			r.parkInRunTwo(block)
+		}
+		r.cutRunTwo(c.reported)
+		r.pass(time.Second)
+		putBack := r.mirrorsNow()
+		for block := c.reported; block < c.parked; block++ {
+			r.parkInRunTwo(block)
+		}
+		r.goOnFrom(rollBack)
+		putBack()
+		r.passTakingBack(5 * time.Second)
+		r.wantComplete(2, max(c.reported, c.parked-1))
+		r.elect()
+		if last := r.fills.get(2).lastRun(); last.Late != (c.parked > c.reported) {
+			t.Errorf("with %+v, the fill's last run is %+v", c, last.runRecord)
+		} else if last.Late {
+			r.wantComplete(last.Number, 1)
+		}
+	}
 }
 
 func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
@@ -172,11 +185,84 @@ func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
 			before, _ := r.Recover("op", userapi.Recover{LookOnly: true}, r.clock)
 			if after, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.ChangedSince(before) {
 				t.Errorf("giving up the other disks gives %+v and %v", after, err)
+			} else if after.Done && len(after.Lost) > 0 {
+				t.Errorf("the command ends with %v still lost, although it has them taken back", after.Lost)
 			}
 		}
 		r.passTakingBack(5 * time.Second)
 		r.wantComplete(2, 1)
+		if state, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); !state.Done {
+			t.Errorf("the command does not end: %+v, %v", state, err)
+		}
 	}
+}
+
+// loseBacklogBesideSilentRacks has a recovery go on from racks 2 and 3, which were off while run 2 was parked on the others.
+func loseBacklogBesideSilentRacks(t *testing.T) *rig {
+	r := newRig(t, 2)
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "fourth", Rack: 3})
+	r.finish()
+	r.silence(2, 5, 6)
+	r.start("two")
+	r.parkInRunTwo(0)
+	r.cutRunTwo(1)
+	r.pass(time.Second)
+	for _, d := range r.disks {
+		d.restart()
+		d.silent = d.node.Rack < 2
+	}
+	r.restore(nil)
+	_, err := r.tryRecover(userapi.Recover{LoseData: true})
+	r.must(err)
+	return r
+}
+
+func TestALostBacklogDoesNotWaitForDisksThatRunAndWereOffInItsTime(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		r := loseBacklogBesideSilentRacks(t)
+		for _, d := range r.disks {
+			if d.silent {
+				d.restart()
+			} else if replaced { // the former disks may have gone on after the returned ones
+				d.wipe()
+			}
+		}
+		if r.passTakingBack(20 * time.Second); (r.fills.run(2) == nil) != replaced {
+			t.Errorf("with disks replaced: %v, the history is %+v", replaced, r.History(0))
+		}
+	}
+}
+
+func TestANewLeaderKnowsWhichDisksHaveReturned(t *testing.T) {
+	r := newRig(t, 2)
+	for rack := 3; rack < 5; rack++ {
+		r.addDisk(site.Node{Role: site.Store, Index: rack + 3, Host: fmt.Sprint("rack", rack), Rack: rack})
+	}
+	r.finish()
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	r.parkInRunTwo(0)
+	r.cutRunTwo(1)
+	r.pass(time.Second)
+	var real []disk
+	for _, d := range r.disks {
+		real = append(real, disk{mirror: new(d.mirror.Clone())})
+	}
+	r.goOnFrom(rollBack)
+	for rack := range 4 {
+		if !r.Runs()[1].Lost {
+			t.Fatalf("the run is taken back with %d racks of 5", rack)
+		}
+		r.elect()
+		for i, d := range r.disks {
+			if d.node.Rack == rack {
+				d.mirror = real[i].mirror
+				d.restart()
+			}
+		}
+		r.passTakingBack(5 * time.Second)
+	}
+	r.wantComplete(2, 1)
 }
 
 func TestALostRunsPagesAreTakenBackWithoutTheSegmentsOfOtherFills(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/membership"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -52,6 +53,8 @@ type memberRecord struct {
 	Drain model.Drain `json:"drain,omitzero"`
 	// WrittenOffAsDead means that the ledger, and no operator, has recorded the store as absent (deadstores.go).
 	WrittenOffAsDead bool `json:"written_off_as_dead,omitempty"`
+	// CameBackWith is the last of the lost commits that the store knew of when it returned after a recovery (foundruns.go).
+	CameBackWith mirrorwire.Position `json:"came_back_with,omitzero"`
 	// Forgotten hides a store that has left the site (forget.go).
 	Forgotten bool `json:"forgotten,omitempty"`
 }

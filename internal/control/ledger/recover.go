@@ -103,7 +103,7 @@ func (r *recovery) describe() userapi.Recovery {
 	}
 	state := userapi.Recovery{Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}
 	tooFewRacks := r.members.racks((*store).takesWrites) < r.members.mirrorRacks() // then there is no more to wait for
-	state.Done = r.commits.Established() || r.commits.Current() && tooFewRacks
+	state.Done = (r.commits.Established() || r.commits.Current() && tooFewRacks) && !r.takingBack()
 	if next := r.fills.nextNumber(); next > lastNumber(r.fills.runs)+1 {
 		state.NextRun = next
 	}
@@ -355,6 +355,9 @@ func (r *recovery) counterparts(found *Ledger, reports map[int]storeReport) map[
 // goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is
 // the first run that it and the stale ledger disagree on, or 0.
 func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgotten ids.Run) {
+	if lossy {
+		r.beginRecordOfReturns()
+	}
 	r.commits.ResumeAfter(newest, tied, lossy, r.now)
 	if r.head.Term = max(r.head.Term, newest.Term); lossy {
 		r.head.Term += unheardTerms

@@ -5,6 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/automask"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
@@ -35,6 +36,7 @@ type head struct {
 	Replaced          []string            `json:"replaced,omitempty"`     // likewise
 	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
 	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`  // recovery: numbers that no run of this ledger gets
+	WentOnFrom        mirrorwire.Position `json:"went_on_from,omitzero"`  // recovery: the commit after which the last one to lose any went on
 	Demand            model.Demand        `json:"demand,omitzero"`        // upkeep
 	model.Revocations                     // orders
 }
