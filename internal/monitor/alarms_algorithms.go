@@ -152,10 +152,12 @@ func stalledLeaseAlarm(o *observation) {
 		})
 	}
 	if len(starved) > 0 {
+		// A farm node with no time to spare is slow to read and write too, however sound the stores are.
+		guilty := first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), o.shortFarm(), model.Parties(model.PartyRole, site.Store))
 		o.raise(model.Alarm{
-			Name: "lease_stalled", Severity: model.Warning, Parties: first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), model.Parties(model.PartyRole, site.Store)),
-			Message: "Stage two's tasks waited too long for the stores, and were taken back from " + someOf(starved),
-			Action:  "They are given out again. Look for full, slow or silent stores, and at the network between them and those nodes.",
+			Name: "lease_stalled", Severity: model.Warning, Parties: guilty,
+			Message: "Stage two's tasks took too long to read or write, and were taken back from " + someOf(starved),
+			Action:  "They are given out again. Look for full, slow or silent stores, at those nodes' load, and at the network between the two.",
 		})
 	}
 }

@@ -108,3 +108,16 @@ func TestAStalledLeaseStaysWithTheStoreThatHasJustReturned(t *testing.T) {
 		t.Errorf("the alarms are %+v", got)
 	}
 }
+
+func TestAStalledLeaseIsBlamedOnTheFarmOnlyIfItIsShort(t *testing.T) {
+	for load, want := range map[float64]string{0.5: "store", 3: "farm"} {
+		r := newRig(t)
+		r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: load}}
+		r.ledger.Status.Backlog.Stalled = map[string]model.Step{"farm-2": model.Reading}
+		r.pass(4, nil)
+		at := slices.IndexFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "lease_stalled" })
+		if at < 0 || !slices.Equal(r.last.Alarms[at].Parties, model.Parties(model.PartyRole, want)) {
+			t.Errorf("at a load of %v the alarms are %+v", load, r.last.Alarms)
+		}
+	}
+}

@@ -14,10 +14,23 @@ const shortAbove = 0.9
 
 var roleOf = map[model.Resource]site.Role{model.FarmResource: site.Farm, model.ReadoutResource: site.Readout, model.StoresResource: site.Store}
 
-// shortOf names the machines of the scarcest resource, if the dispatcher finds that resource short. A spill or a buffer
-// fills only because something else is short, so those two are skipped.
+// scarcest returns the index of the scarcest resource's load, or -1 if the dispatcher finds none short. A spill or a
+// buffer fills only because something else is short, so those two are skipped.
+func (o *observation) scarcest() int {
+	return slices.IndexFunc(o.Loads, func(l model.Load) bool { return l.Load > shortAbove && roleOf[l.Resource] != "" })
+}
+
+// shortFarm is shortOf, if it is the farm that is short.
+func (o *observation) shortFarm() []model.Party {
+	if at := o.scarcest(); at < 0 || o.Loads[at].Resource != model.FarmResource {
+		return nil
+	}
+	return o.shortOf()
+}
+
+// shortOf names the machines of the scarcest resource, if the dispatcher finds that resource short.
 func (o *observation) shortOf() []model.Party {
-	at := slices.IndexFunc(o.Loads, func(l model.Load) bool { return l.Load > shortAbove && roleOf[l.Resource] != "" })
+	at := o.scarcest()
 	if at < 0 {
 		return nil
 	}
