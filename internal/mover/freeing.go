@@ -192,7 +192,7 @@ func (f *freeing) choose(work nodeapi.RunWork, d *demand) (due []model.Block, er
 
 // free reads blocks back from every destination, and frees them into the first one that has archives.
 func (f *freeing) free(run ids.Run, blocks []model.Block) error {
-	if err := f.identifyAll(); err != nil {
+	if err := f.reviewAll(); err != nil || !f.mayFree() {
 		return err
 	}
 	if f.freers[run] == nil {

@@ -31,8 +31,9 @@ var (
 
 // place is what a turn knows of one destination.
 type place struct {
-	marking sync.Mutex    // held while the destination is given a mark
-	roll    transfer.Roll // belongs to the goroutine that frees
+	marking  sync.Mutex    // held while the folder of the marks is changed; guards passedOn
+	passedOn []string      // notes of losses that have been reported, and not yet removed
+	roll     transfer.Roll // belongs to the goroutine that frees
 	// The turn's mutex guards the other fields.
 	mark     string // as this turn has left it there, or has heard of it
 	expiring bool   // the bucket would delete a mark
@@ -119,10 +120,18 @@ func (t *turn) checkMark(ctx context.Context, url string) error {
 	return nil
 }
 
-// identifyAll is identify for every destination, in the policy's order.
-func (t *turn) identifyAll() error {
+// review identifies a destination, and passes on the notes that it has.
+func (t *turn) review(url string) error {
+	if err := t.identify(t.ctx, url); err != nil {
+		return err
+	}
+	return t.passOnNotes(url)
+}
+
+// reviewAll is review for every destination, in the policy's order.
+func (t *turn) reviewAll() error {
 	for _, to := range t.policy.To {
-		if err := t.identify(t.ctx, to.URL); err != nil {
+		if err := t.review(to.URL); err != nil {
 			return err
 		}
 	}
@@ -134,7 +143,7 @@ func (t *turn) keepIdentifying(url string) {
 	folder, _ := folderAt(url)
 	for rest := time.Duration(0); pace.Sleep(t.ctx, rest); rest = markPeriod {
 		if _, absent := os.Stat(string(folder)); absent == nil || t.markOf(url) != "" {
-			_ = t.identify(t.ctx, url) // an outage matters only to work, which reports it
+			_ = t.review(url) // an outage matters only to work, which reports it
 		}
 	}
 }

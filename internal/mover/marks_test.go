@@ -26,21 +26,21 @@ func TestADestinationIsKnownByItsMarkAndNotByItsPath(t *testing.T) {
 	}
 	dir, none := t.TempDir(), nodeapi.MoverOrders{}
 	tape := dir + "/tape"
-	want("no mount, where an earlier version has put runs,", turnWith(t, nodeapi.MoverOrders{Unmarked: []string{"file://" + tape}}, tape).identifyAll(), errStrange)
+	want("no mount, where an earlier version has put runs,", turnWith(t, nodeapi.MoverOrders{Unmarked: []string{"file://" + tape}}, tape).reviewAll(), errStrange)
 	first := turnWith(t, none, tape)
-	want("a new destination", first.identifyAll(), nil)
+	want("a new destination", first.reviewAll(), nil)
 	var report nodeapi.MoverReport
 	first.describe(&report)
 	known := nodeapi.MoverOrders{Marks: report.Marks}
 
 	want("setting up", errors.Join(os.Symlink(tape, dir+"/link"), os.CopyFS(dir+"/copy", os.DirFS(tape))), nil)
-	want("a second path", turnWith(t, known, tape, dir+"/link").identifyAll(), errTwice)
-	want("a copy", turnWith(t, known, tape, dir+"/copy").identifyAll(), nil)
+	want("a second path", turnWith(t, known, tape, dir+"/link").reviewAll(), errTwice)
+	want("a copy", turnWith(t, known, tape, dir+"/copy").reviewAll(), nil)
 
 	next := turnWith(t, known, tape)
 	want("unmounting", errors.Join(os.Rename(tape, dir+"/disk"), os.Mkdir(tape, 0o700)), nil)
 	want("copying to a bare mount point", (&job{turn: next, to: next.policy.To[0]}).attempt(t.Context()), errStrange)
 	want("freeing into it", (&freeing{turn: next}).free(1, nil), errStrange)
 	want("mounting", errors.Join(os.Remove(tape), os.Rename(dir+"/disk", tape)), nil)
-	want("the mount's return", next.identifyAll(), nil)
+	want("the mount's return", next.reviewAll(), nil)
 }

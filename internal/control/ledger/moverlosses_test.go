@@ -36,3 +36,21 @@ func TestALostOnlyCopyCountsFromAnyTurnAndOnlyAReadBackEndsIt(t *testing.T) {
 		t.Error("freeing does not go on after the file has been read back")
 	}
 }
+
+func TestACommandFreesNothingIntoADestinationThatIsNotTrusted(t *testing.T) {
+	r, request := transferred(t)
+	m := withMovers(r)
+	lose := func(url string) {
+		m.report("mover-0")
+		m.reports["mover-0"].Losses = map[string]string{url: "spoiled"}
+		m.report("mover-0")
+		m.reports["mover-0"].Losses = nil
+	}
+	lose(tapeURL)
+	m.wantNotFreed(request, "transfer trust")
+	_, err := m.TrustDestinations("op", m.clock)
+	m.must(err)
+	if lose(cloudURL); !m.tryFree(request, 10*time.Second) {
+		t.Error("another destination's loss stops the command")
+	}
+}

@@ -199,10 +199,16 @@ func (tr *transfers) lostAfterFreeingAt(chosen func(url string) bool) (first str
 	return first
 }
 
-// checkAnyoneFreesInto fails if a run's folder is at a destination that has lost the file of a freed block.
+// checkAnyoneFreesInto fails if a run's folder is at a destination that is not trusted, or has lost the file of a freed block.
 func (tr *transfers) checkAnyoneFreesInto(folder string) error {
-	if lost := tr.lostAfterFreeingAt(func(url string) bool { return site.PlaceOf(url, ".") == site.PlaceOf(folder, "..") }); lost != "" {
+	hasFolder := func(url string) bool { return site.PlaceOf(url, ".") == site.PlaceOf(folder, "..") }
+	if lost := tr.lostAfterFreeingAt(hasFolder); lost != "" {
 		return rpc.ErrConflict.With("%s, so nothing is freed beside it. Put the file back, or choose another destination", lost)
+	}
+	for _, d := range tr.policy.To {
+		if tr.current.Losses[d.URL] != "" && hasFolder(d.URL) {
+			return rpc.ErrConflict.With("%s has lost a file, so nothing is freed into it. Give `kestrel transfer trust` once the storage is sound", d.URL)
+		}
 	}
 	return nil
 }

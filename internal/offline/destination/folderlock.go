@@ -26,7 +26,7 @@ import (
 const PartialPrefix = ".partial-"
 
 // leftover matches the names of such unfinished files, and of the temporary files that Put makes.
-var leftover = regexp.MustCompile(`^\.(partial-|mark-\w+|archive-.*\.seg|manifest\.json|run\d+-block.*\.(raw|root|parquet)|(release|payload)-.*\.tar)\d+$`)
+var leftover = regexp.MustCompile(`^\.(partial-|mark-\w+|lost-.*|archive-.*\.seg|manifest\.json|run\d+-block.*\.(raw|root|parquet)|(release|payload)-.*\.tar)\d+$`)
 
 // folderWriter holds a flock, which the kernel releases when the process ends, however it does.
 // The lock is on a file and not on the folder, since NFS shares only a file's lock between machines.

@@ -9,6 +9,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"time"
+
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const marksFolder = ".kestrel"
@@ -43,4 +46,43 @@ func Mark(ctx context.Context, url string, turn Turn) (string, error) {
 		err = folder.CheckKeeps(ctx, mark)
 	}
 	return mark, err
+}
+
+// LeaveNote leaves a small file beside the marks at a URL. Marks lists it too.
+func LeaveNote(ctx context.Context, url, name, text string) error {
+	w, err := awaitMarksLock(ctx, url, Turn{})
+	if err != nil {
+		return err
+	}
+	defer w.Unlock()
+	return w.Put(ctx, name, Bytes([]byte(text+"\n")))
+}
+
+// RemoveNotes removes what LeaveNote has left.
+func RemoveNotes(ctx context.Context, url string, turn Turn, names ...string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	w, err := awaitMarksLock(ctx, url, turn)
+	if err != nil {
+		return err
+	}
+	defer w.Unlock()
+	for _, name := range names {
+		err = errors.Join(err, w.Remove(ctx, name))
+	}
+	return err
+}
+
+// awaitMarksLock locks the folder of the marks. It waits a few seconds for another writer, since none has much to do there.
+func awaitMarksLock(ctx context.Context, url string, turn Turn) (Writer, error) {
+	folder, err := Open(url, marksFolder)
+	if err != nil {
+		return nil, err
+	}
+	for pause := 50 * time.Millisecond; ; pause *= 2 {
+		if w, err := folder.LockInTurn(ctx, turn); !errors.Is(err, ErrBusy) || pause > 4*time.Second || !pace.Sleep(ctx, pause) {
+			return w, err
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
@@ -70,6 +71,9 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 	switch {
 	case o.Resumed:
 	case t.onlyCopy(b):
+		if t.Supervisor == nil {
+			t.leaveNote(ctx, t.onlyCopyLost(t.to, t.result.Run, ids.Of(ids.One(b.Block))))
+		}
 		return o, fmt.Errorf("%w, and %w", errLost, err)
 	case destroyed(b):
 		o.Entry, o.Destroyed = entryOf(b), true

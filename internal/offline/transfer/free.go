@@ -56,6 +56,9 @@ func (t *transfer) checkFit(ctx context.Context, names ...string) error {
 	if err != nil {
 		return fmt.Errorf("not freeing: %w", err)
 	}
+	if err := t.checkNotes(ctx); err != nil {
+		return fmt.Errorf("not freeing: %w", err)
+	}
 	names = append(names, releases...)
 	err = retry(ctx, func() error { return t.to.CheckKeeps(ctx, names...) })
 	if err == nil && t.writer != nil { // a Freer has no lock, and control checks its turn instead

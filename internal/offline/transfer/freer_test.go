@@ -35,7 +35,9 @@ func TestAFreerFreesNothingUnlessEveryDestinationStillHasIt(t *testing.T) {
 	second, tables := r.tables()
 	blocks := []model.Block{r.Block(0), r.Block(1), r.Block(2)}
 	free := func() error {
-		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{tables, r.config(true)})
+		home := r.config(true)
+		home.Turn.Number = 1 // a mover has passed on the notes of the repairs
+		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{tables, home})
 		r.must(err)
 		return freer.Free(r.Context(), blocks)
 	}

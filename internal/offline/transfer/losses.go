@@ -36,10 +36,10 @@ const (
 )
 
 // noteLoss records that a block's file has gone or changed since it was verified. The block stays listed until the
-// Supervisor has the loss on record, so that a transfer which ends sooner leaves it for the next one to find.
+// loss is on record, so that a transfer which ends sooner leaves it for the next one to find.
 func (t *transfer) noteLoss(ctx context.Context, block uint64) {
 	t.tell(func() { t.lost.Add(ids.One(block)) })
-	if t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss("", ids.Of(ids.One(block)))) }); ctx.Err() == nil {
+	if t.recordLoss(ctx, t.loss("", ids.Of(ids.One(block)))); ctx.Err() == nil {
 		t.unlist(block)
 	}
 }
@@ -137,7 +137,7 @@ func (t *transfer) checkOtherRuns(ctx context.Context) error {
 	return nil
 }
 
-func (t *transfer) onlyCopyLost(folder destination.Destination, run ids.Run, gone ids.Set) error {
+func (t *transfer) onlyCopyLost(folder destination.Destination, run ids.Run, gone ids.Set) *LossError {
 	return &LossError{To: t.To, Run: run, Folder: folder.URL(), Blocks: gone, OnlyCopy: true}
 }
 

@@ -16,12 +16,3 @@ func TestATransferGoesOnWithItsManifestOnTape(t *testing.T) {
 	_, err = r.toBucket(b, true)
 	openbug.Expect(t, errors.Is(err, destination.ErrCold), "H6: a transfer stops while its manifest is on tape")
 }
-
-func TestALossThatACommandHasFoundIsRemembered(t *testing.T) {
-	r := newRig(t)
-	r.want(false, 3, 0, 0)
-	r.spoil(2)
-	r.want(false, 1, 2, 0)
-	got, _ := r.transfer(true)
-	openbug.Expect(t, got.Freed > 0, "L6: a loss that only `kestrel transfer` finds is not recorded")
-}

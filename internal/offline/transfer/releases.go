@@ -85,7 +85,7 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 		if r.listed[hash] != "" && !slices.Contains(r.lost, name) {
 			r.lost = append(r.lost, name)
 			t.tell(func() { t.Notice("warning: %s had lost or altered %s", t.to.URL(), name) })
-			t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss(name, nil)) })
+			t.recordLoss(ctx, t.loss(name, nil))
 		}
 		if t.writer == nil {
 			return errNotCopied

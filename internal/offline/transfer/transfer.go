@@ -122,6 +122,8 @@ type transfer struct {
 	releases           releaseFiles
 	thisRun, otherRuns patrol
 
+	notes noteKeeper
+
 	mu        sync.Mutex
 	run       model.RunInfo
 	cuts      map[uint64]model.BlockCut // of every block that the ledger has listed
@@ -171,9 +173,17 @@ func newTransfer(c Config) *transfer {
 // Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
 func Run(ctx context.Context, c Config) (Result, error) {
 	t := newTransfer(c)
+	result, err := t.copyRun(ctx)
+	if unsettled := t.settleNotes(ctx, err); unsettled != nil {
+		err = errors.Join(err, unsettled)
+	}
+	return result, err
+}
+
+func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	err := t.checkRequest(ctx)
 	if err == nil {
-		t.writer, err = t.to.LockInTurn(ctx, c.Turn)
+		t.writer, err = t.to.LockInTurn(ctx, t.Turn)
 	}
 	if err != nil {
 		return Result{}, err
@@ -282,7 +292,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.own[name] = damage == nil
 	}
 	if damage != nil {
-		t.supervised(func(s Supervisor) { s.Lost(ctx, t.loss(destination.ManifestName, nil)) })
+		t.recordLoss(ctx, t.loss(destination.ManifestName, nil))
 		if err := t.mend(ctx, damage); err != nil {
 			return err
 		}

@@ -145,6 +145,7 @@ func TestARepeatMendsWhatItCanAndReportsTheRestEveryTime(t *testing.T) {
 	r.want(false, 3, 0, 0)
 	r.spoil(2)
 	r.want(false, 1, 2, 0)
+	r.wantRefused("an earlier transfer found")
 	r.want(true, 0, 3, 3)
 	r.must(os.WriteFile(r.path("manifest.json"), []byte("{"), 0o600))
 	r.want(false, 0, 3, 0)

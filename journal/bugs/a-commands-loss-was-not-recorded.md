@@ -1,0 +1,15 @@
+# A loss that only `kestrel transfer` found was not recorded
+
+The command copied a spoiled file again and gave a warning. Movers and later commands then freed blocks into that destination, with no alarm.
+
+**Found by** the developer of the earlier fixes for lost files, who left a failing test.
+
+**Cause.** Only a mover could record a loss, and the command's repair removed the evidence.
+
+**Fix.** The command leaves a note at the destination before it mends anything. A mover has control record it, and only then removes it. Control now refuses an operator's freeing too while it distrusts the destination. Where no policy applies, the note makes one `--free` fail. The note of an only copy holds until that file reads back.
+
+**Tests.** `TestALossThatACommandHasFoundIsRemembered`, `TestALossAtTheSitesDestinationIsLeftForAMover`, `TestTheNoteOfAnOnlyCopyStaysUntilTheCopyIsBack`, `TestACommandsNoteStaysUntilControlHasItsLoss` and `TestACommandFreesNothingIntoADestinationThatIsNotTrusted`. The opposite cases are in them: a repeat after the refusal, a file that is put back, a run before `from_run`, and another destination's loss.
+
+**Cost.** Each batch lists one more folder. A user who may write a run's folder but not `.kestrel` gets an error after the repair.
+
+**What was dropped.** A call to control would have needed an operator's credentials, which a physicist's transfer lacks, and control keeps no record of destinations outside its policy.
