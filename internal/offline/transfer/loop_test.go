@@ -46,3 +46,29 @@ func TestEventsAreNotFreedIntoAnImageInAnImageInMemory(t *testing.T) {
 	r.to, r.Reader.Site.Dir = r.mountImageIn(outer, 32<<20), "."
 	r.wantRefused("is in memory")
 }
+
+// mirror shows a folder at another path through FUSE.
+func (r rig) mirror(folder string, options ...string) string {
+	at := r.TempDir()
+	if out, err := exec.Command("bindfs", append(options, folder, at)...).CombinedOutput(); err != nil {
+		r.Skipf("needs bindfs: %v: %s", err, out)
+	}
+	r.Cleanup(func() { r.must(unix.Unmount(at, unix.MNT_DETACH)) })
+	return at
+}
+
+func TestEventsAreNotFreedIntoMemoryBehindFUSE(t *testing.T) {
+	r := newRig(t)
+	memory := r.mount("-t", "tmpfs", "tmpfs")
+	r.Reader.Site.Dir = "."
+	for _, r.to = range []string{r.mirror(memory), r.mirror(memory, "-o", "fsname=tape"), r.mirror(r.mountImageIn(memory, 32<<20))} {
+		r.wantRefused("is in memory")
+	}
+}
+
+func TestEventsAreFreedIntoADiskBehindFUSE(t *testing.T) {
+	r := newRig(t)
+	for _, r.to = range []string{r.mirror(r.to), r.mirror(t.TempDir(), "-o", "fsname=/dev/fuse")} {
+		r.want(true, 3, 0, 3)
+	}
+}
