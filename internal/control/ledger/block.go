@@ -63,6 +63,8 @@ type work struct {
 	covered  ids.Set // the IDs that have a verdict in a readable result
 	parked   ids.Set // IDs that are known to have been won by those of segments that are parked (losers.go)
 	hasTask  bool    // an archive task is waiting or leased
+
+	unforeseen []string // the menus that nodes have found in those segments (twomenus.go)
 }
 
 // sources lists the block's readable segments that wanted accepts. A reopened block's old archive may repeat verdicts

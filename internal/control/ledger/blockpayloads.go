@@ -67,13 +67,23 @@ func fixed(r model.PayloadRange) bool { return !r.Added.IsZero() }
 // rangesFor returns a taken block's range of each condition that some menus read in stage two. A block has only one payload
 // of a condition, so where the menus' rules differ, one that waits holds, and otherwise that of the block's own menu.
 func (gs *gates) rangesFor(at spot, menus []string) (ranges []model.PayloadRange) {
-	if len(menus) > 1 {
+	for _, rule := range gs.rulesFor(at, menus) {
+		r, _ := gs.rangeFor(at, rule)
+		ranges = append(ranges, r)
+	}
+	return ranges
+}
+
+func (gs *gates) rulesFor(at spot, menus []string) (rules []conditions.Rule) {
+	if len(menus) == 0 {
+		return nil
+	}
+	if menus = at.run.fill.withUnforeseen(at.inFill(), menus); len(menus) > 1 {
 		menus = slices.Sorted(slices.Values(menus))
 		if own := at.run.fill.decidingMenu(at.inFill()); slices.Contains(menus, own) {
 			menus = slices.Insert(menus, 0, own)
 		}
 	}
-	var rules []conditions.Rule
 	for _, menu := range menus {
 		for rule := range gs.menus.stageTwoRules(menu) {
 			if i := slices.IndexFunc(rules, func(r conditions.Rule) bool { return r.Name == rule.Name }); i < 0 {
@@ -83,18 +93,16 @@ func (gs *gates) rangesFor(at spot, menus []string) (ranges []model.PayloadRange
 			}
 		}
 	}
-	for _, rule := range rules {
-		r, _ := gs.rangeFor(at, rule)
-		ranges = append(ranges, r)
-	}
-	return ranges
+	return rules
 }
 
 // setOf picks the payloads that a menu reads in stage two from a block's ranges.
 func (gs *gates) setOf(menu string, ranges []model.PayloadRange) (set conditions.Set) {
 	for _, r := range ranges {
 		if rule, _ := conditions.RuleFor(gs.menus.rules[menu], r.Name); rule.ReadIn[1] {
-			set = set.With(r.Payload())
+			payload := r.Payload()
+			payload.FellBack = payload.FellBack || gs.missedWait(r, rule)
+			set = set.With(payload)
 		}
 	}
 	return set

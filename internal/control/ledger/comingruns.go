@@ -83,7 +83,7 @@ func (gs *gates) usedFrom(f *fill, first uint64) (used []model.PayloadRange) {
 			at := f.spot(number)
 			if r, recorded := gs.payloads.table.At(name, at.number, at.block); recorded && f.open[number] != nil && f.decidedInStageTwo(number) {
 				if r.Blocks = ids.One(number - first); r.State == model.Given {
-					r.State, r.Cause, r.AddedBy = model.CarriedOver, "", ""
+					r.State, r.Cause, r.AddedBy = model.CarriedOver, causeGivenEarlier, ""
 				}
 				used = append(used, r)
 			}

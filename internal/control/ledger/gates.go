@@ -109,6 +109,7 @@ func (f *fill) decidingMenu(number uint64) string {
 // menusIn lists the menus with conditions for which a block needs payloads. unforeseen has those that a farm node has
 // found in a task's segment.
 func (gs *gates) menusIn(f *fill, number uint64, unforeseen []string) []string {
+	unforeseen = f.withUnforeseen(number, unforeseen)
 	if expected := f.decidingMenu(number); gs.menus.rules[expected] != nil && !slices.Contains(unforeseen, expected) {
 		return append([]string{expected}, unforeseen...)
 	}
@@ -260,8 +261,11 @@ func (gs *gates) settle(held *lease, commit nodeapi.Commit) *splitResult {
 			left = append(left, k)
 		}
 		// A block with no decision gets its ranges too, so that they join up. They do not bind it.
-		at := gs.fills.get(k.fill()).spot(k.block())
-		for _, r := range gs.rangesFor(at, slices.Collect(maps.Keys(held.termsAt(i).Payloads))) {
+		at, menus := gs.fills.get(k.fill()).spot(k.block()), slices.Collect(maps.Keys(held.termsAt(i).Payloads))
+		for _, r := range gs.rangesFor(at, menus) {
+			if !slices.Contains(left, k) {
+				gs.tellMissedWait(at, r, menus)
+			}
 			recorded, found := gs.payloads.table.At(r.Name, at.number, at.block)
 			if found && recorded.State == model.Given && slices.Contains(left, k) { // it gives way only to a decision
 				continue
@@ -282,11 +286,15 @@ func (gs *gates) settle(held *lease, commit nodeapi.Commit) *splitResult {
 
 // record stores a range that nobody has given.
 func (gs *gates) record(r model.PayloadRange) {
+	gs.tellFallback(r)
+	gs.payloads.set(r)
+}
+
+func (gs *gates) tellFallback(r model.PayloadRange) {
 	last := gs.payloads.lastFallback
 	if r.State == model.FellBack && (r.Run > last.Run || gs.now.Sub(last.Added) > fallbackNewsGap) {
 		gs.history.record("ledger", "conditions fallback", fmt.Sprintf("%s from %s on, with payload %s: %s", r.Name, r.Place(), cmp.Or(r.Hash, conditions.Default), r.Cause))
 	}
-	gs.payloads.set(r)
 }
 
 // termsAt returns the terms of one of the segment's undecided blocks.

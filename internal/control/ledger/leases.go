@@ -274,8 +274,9 @@ func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 	}
 	delete(ls.byNumber, failure.Lease)
 	if failure.Unforeseen != "" && !slices.Contains(held.unforeseen, failure.Unforeseen) {
-		held.unforeseen, held.gate = append(held.unforeseen, failure.Unforeseen), gate{}
+		ls.gates.noteUnforeseen(held.task, failure.Unforeseen)
 		ls.takeBack(held)
+		ls.endOutdated()
 		return
 	}
 	ls.gates.noteDeclined(failure.Menu, failure.Declined)

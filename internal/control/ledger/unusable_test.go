@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -138,16 +137,6 @@ func TestAMenuThatWaitsKeepsItsFallbackInAnotherMenusBlock(t *testing.T) {
 	if got := r.gates.rangesFor(r.fills.get(1).spot(1), []string{"v1", "v2"}); len(got) != 1 || got[0].State != model.FellBack || got[0].Hash != "" {
 		t.Errorf("the block gets %+v", got)
 	}
-}
-
-func TestOpenBugADecisionUnderAnotherMenuHidesAFallback(t *testing.T) {
-	r := newGateRig(t, noWait)
-	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waitForever}}, r.clock)
-	r.parkBlocks(2, 1, false)
-	r.give("a", 1, ids.One(0))
-	r.work(3 * time.Second)
-	got := r.gates.rangesFor(r.fills.get(1).spot(1), []string{"v1", "v2"})
-	openbug.Expect(t, got[0].State == model.CarriedOver, "W2: a menu that waits gets a payload that was carried over")
 }
 
 func TestAGivenPayloadThatTheBlocksReleaseDeclinesCausesNoDeadTime(t *testing.T) {

@@ -49,7 +49,7 @@ func (qu *queries) ungiven(r *run, name string) iter.Seq[model.PayloadRange] {
 				if !f.takes(number) {
 					continue
 				}
-				rule, _ := conditions.RuleFor(qu.menus.rules[f.decidingMenu(number)], name)
+				rule, _ := conditions.RuleFor(qu.gates.rulesFor(f.spot(number), []string{f.decidingMenu(number)}), name)
 				own, _ := qu.gates.rangeFor(f.spot(number), rule)
 				if own.State == model.FellBack && !fixed(own) {
 					own = f.waitingRange(number, rule)

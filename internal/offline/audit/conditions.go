@@ -37,7 +37,7 @@ func (a *auditor) checkPayloads(ctx context.Context, blocks []model.Block) (r Re
 				return r, err
 			}
 			for _, p := range m.Payloads[1] {
-				if !slices.ContainsFunc(ranges, func(valid model.PayloadRange) bool { return valid.Blocks.Has(b.Block) && valid.Payload() == p }) {
+				if !slices.ContainsFunc(ranges, func(valid model.PayloadRange) bool { return valid.Blocks.Has(b.Block) && allows(valid, p) }) {
 					r.violate("block %d: stage two used the payload %v, which is not on record for that block", b.Block, p)
 				}
 			}
@@ -56,6 +56,12 @@ func (a *auditor) checkPayloads(ctx context.Context, blocks []model.Block) (r Re
 		}
 	}
 	return r, nil
+}
+
+// allows reports whether a range's blocks may have used a payload. One that is carried over is a fallback for a menu that waits.
+func allows(valid model.PayloadRange, used conditions.Payload) bool {
+	used.FellBack = used.FellBack && valid.State != model.CarriedOver
+	return valid.Payload() == used
 }
 
 // checkHasPayloads checks that a verdict of stage two's names a payload for each condition that stage two reads.
