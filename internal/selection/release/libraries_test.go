@@ -61,6 +61,7 @@ func TestAPlugInComesFromThePatchThatIsSearchedFirst(t *testing.T) {
 		{"/nowhere", "$ORIGIN/patch", "", "7 done"}, {"$ORIGIN", "$ORIGIN/patch", "", refused},
 		{"/nowhere", "TOP/patch", "", refused}, {"/nowhere", "/nowhere", "TOP/patch", refused},
 		{"/nowhere", "$ORIGIN/../outside", "", refused},
+		{"/nowhere", "/nowhere", "TOP/lib:TOP/patch", "6 done"}, {"/nowhere", "/nowhere", "TOP/patch:TOP/lib", refused},
 	} {
 		folder, runPath, want := t.TempDir(), c.library, c.want
 		t.Setenv("LD_LIBRARY_PATH", strings.ReplaceAll(c.variable, "TOP", folder))

@@ -47,10 +47,7 @@ func (s *Sealed) addSearchPath(root string, folders []string) error {
 // to, since the search path outranks those. It fails if the farm would not find that version, or if a library in the folder
 // needs its own place.
 func (s *Sealed) withoutShadowing(root string, own []string) ([]string, error) {
-	onFarm, needed := map[string]bool{}, map[string]bool{} // the first has every place that is searched here
-	for _, place := range filepath.SplitList(os.Getenv("LD_LIBRARY_PATH")) {
-		onFarm[place] = false
-	}
+	onFarm, needed := map[string]bool{}, map[string]bool{} // the first has every place that a run path names
 	for _, f := range s.Contents {
 		if path.Dir(f.Path) == libraryFolder {
 			continue
@@ -64,12 +61,15 @@ func (s *Sealed) withoutShadowing(root string, own []string) ([]string, error) {
 			}
 		}
 	}
-	for _, place := range slices.Sorted(maps.Keys(onFarm)) {
+	variable := filepath.SplitList(os.Getenv("LD_LIBRARY_PATH"))
+	for _, place := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(variable), maps.Keys(onFarm)))) {
 		for _, f := range s.Contents {
 			at, twin := slices.Index(own, path.Dir(f.Path)), filepath.Join(place, path.Base(f.Path))
 			if at < 0 || s.isLinked(f) {
 				continue
 			} else if _, isELF := neededLibraries(twin); !isELF || sameBytes(twin, s.sources[f.Path]) {
+				continue
+			} else if _, onRunPath := onFarm[place]; !onRunPath && firstIn(variable, path.Base(f.Path)) != twin {
 				continue
 			} else if needed[own[at]] || !onFarm[place] {
 				return nil, fmt.Errorf("%s could be %s or %s: remove one", path.Base(f.Path), f.Path, twin)
@@ -78,6 +78,16 @@ func (s *Sealed) withoutShadowing(root string, own []string) ([]string, error) {
 		}
 	}
 	return own, nil
+}
+
+// firstIn returns the library that the loader would find in some folders, or "".
+func firstIn(folders []string, name string) string {
+	for _, folder := range folders {
+		if _, isELF := neededLibraries(filepath.Join(folder, name)); isELF {
+			return filepath.Join(folder, name)
+		}
+	}
+	return ""
 }
 
 func (s *Sealed) isLinked(f File) bool {
