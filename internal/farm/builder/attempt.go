@@ -66,17 +66,18 @@ type Attempt struct {
 	Parcel *parcel.Parcel
 	Result wire.Result
 
-	limits  *Limits
-	heading parcel.Sheet
-	room    Room
-	built   *slice     // once nothing more is to be fetched
-	busy    []int      // the events that are parked without being looked at
-	sized   bool       // the first step has chosen those
-	witness parcel.Set // the board that the first step fetches only for its beam times, if any
-	last    lastBoards
-	stage   wire.Stage
-	since   time.Duration
-	took    [wire.Stages]time.Duration
+	limits   *Limits
+	heading  parcel.Sheet
+	room     Room
+	built    *slice     // once nothing more is to be fetched
+	busy     []int      // the events that are parked without being looked at
+	sized    bool       // the first step has chosen those
+	witness  parcel.Set // the board that the first step fetches only for its beam times, if any
+	minority parcel.Set // the first step's boards, if the others could outvote them
+	last     lastBoards
+	stage    wire.Stage
+	since    time.Duration
+	took     [wire.Stages]time.Duration
 }
 
 // NewAttempt prepares an attempt under a setup, whose readouts have the given boards.
@@ -185,6 +186,8 @@ func (a *Attempt) fetched() wire.Stage {
 		for _, f := range j.Flaws {
 			a.Skip[f.ID-a.Range.First] = true
 		}
+	} else if a.firstStepHasSlipped() {
+		return a.fetchAllAfresh()
 	} else {
 		a.built = newSlice(j, j.Readouts, a.heading)
 		for i, lost := range a.built.unjudgeable() {
@@ -260,6 +263,13 @@ func (a *Attempt) fetchRest() wire.Stage {
 			wanted.Add(ids.One(a.Range.First + uint64(i)))
 		}
 	}
+	if !a.minority.Empty() {
+		wanted.Add(ids.One(a.Range.End - 1))
+	}
+	return a.makeWhole(wanted)
+}
+
+func (a *Attempt) makeWhole(wanted ids.Set) wire.Stage {
 	a.Partly = false
 	a.countLast(int(wanted.Len()) * a.Setting.FetchedLast.Len())
 	if a.Job.AskRest(wanted); len(wanted) == 0 {

@@ -3,7 +3,10 @@ package builder
 import (
 	"slices"
 
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // askForFirstBoards begins a first step that brings the given boards, and reports whether it leaves out any.
@@ -17,7 +20,54 @@ func (a *Attempt) askForFirstBoards(boards parcel.Set) (partly bool) {
 			a.countLast(int(a.Range.Len()))
 		}
 	}
+	if 2*boards.Minus(a.Setting.Masked).Len() <= a.Boards()-a.Setting.Masked.Len() {
+		a.minority = boards
+	}
 	return a.Job.AskFor(boards)
+}
+
+// firstStepHasSlipped reports whether any whole event has over a quarter of its boards at odds with all those of the first step.
+//
+// The witness may have slipped too. So unless the first step has a majority of the boards, a slice's last event is always
+// made whole. A counter that has slipped stays so, and that event therefore vouches for all those before it.
+func (a *Attempt) firstStepHasSlipped() bool {
+	for i := range a.Job.Clocks {
+		if !a.minority.Empty() && !a.Job.Clocks[i].Agrees() && a.disputesFirstStep(eventOf(&a.Job, a.Range.First+uint64(i))) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *Attempt) disputesFirstStep(e event.Event) bool {
+	var first, all []int64
+	for board := range e.Offsets {
+		if e.Fragment(board) == nil || a.Setting.Masked.Has(board) {
+			continue
+		}
+		alone := event.Event{Data: e.Data, Offsets: e.Offsets[board:][:1]}
+		if all = append(all, alone.BeamTime()); a.minority.Has(board) {
+			first = append(first, alone.BeamTime())
+		}
+	}
+	if first = slices.Compact(first); len(first) != 1 { // the step has seen this fault by itself
+		return false
+	}
+	others := slices.DeleteFunc(all, func(beamNs int64) bool { return beamNs == first[0] })
+	return 4*len(others) > len(all)
+}
+
+// fetchAllAfresh forgets the first step's rejections, and makes every event whole.
+func (a *Attempt) fetchAllAfresh() wire.Stage {
+	var wanted ids.Set
+	for id := a.Range.First; id < a.Range.End; id++ {
+		if slices.Contains(eventOf(&a.Job, id).Offsets, event.Unfetched) {
+			wanted.Add(ids.One(id))
+		}
+	}
+	a.minority = ""
+	clear(a.Outcomes)
+	return a.makeWhole(wanted)
 }
 
 // witnessFor spreads the slices' witnesses over the boards. It prefers the readouts that the step does not ask, and takes a slow

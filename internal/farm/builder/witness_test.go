@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -60,7 +59,7 @@ func TestStartBoardsOnSeveralReadoutsGetAWitnessToo(t *testing.T) {
 	}
 }
 
-func TestOpenBugTheWitnessMayHaveSlippedWithTheStartBoards(t *testing.T) {
+func TestNoEventIsRejectedWhenTheWitnessHasSlippedWithTheStartBoards(t *testing.T) {
 	withWitness := func(id uint64, board int, fragment []byte) []byte {
 		if board == 0 {
 			return event.AppendFragment(nil, 0, 1, id, 8, []byte("the hits"))
@@ -68,5 +67,25 @@ func TestOpenBugTheWitnessMayHaveSlippedWithTheStartBoards(t *testing.T) {
 		return slip(id, board, fragment)
 	}
 	d := (&driver{spoil: withWitness}).run(wire.Assign{Setting: parcel.Setting{Early: true}})
-	openbug.Expect(t, d.Result.Incomplete.Len() < sliceEvents, "W7: events are rejected on another collision's fragments")
+	if d.Result.Incomplete.Len() < sliceEvents {
+		t.Errorf("only %v are incomplete", d.Result.Incomplete)
+	}
+}
+
+func TestOnlyASlipOfTheWholeFirstStepHasItsSliceBuiltWhole(t *testing.T) {
+	const from = 6 // after the events that stage one wants whole
+	for slipped, partly := range map[parcel.Set]bool{parcel.SetOf(0, 7): false, parcel.SetOf(5): true} {
+		d := (&driver{spoil: func(id uint64, board int, fragment []byte) []byte {
+			if id == 3 && board == 2 {
+				return nil
+			} else if id >= from && slipped.Has(board) {
+				return event.AppendFragment(nil, uint16(board), 1, id, 8, []byte("the hits"))
+			}
+			return fragment
+		}}).run(early)
+		built := d.Parcel.Sheet.Counts().PartlyBuilt
+		if built > 0 != partly || !partly && !d.Result.Incomplete.Covers(ids.Range{First: from, End: sliceEvents}) || len(d.Job.Flaws) != 1 {
+			t.Errorf("boards %s slip: %d events are partly built, %v are incomplete, and %d have flaws", slipped.Ranges(), built, d.Result.Incomplete, len(d.Job.Flaws))
+		}
+	}
 }

@@ -141,10 +141,10 @@ func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.finishIfWhole()
 }
 
-// AskRest begins the second step, which makes some events whole. They must include every one with a flaw.
+// AskRest begins a further step, which makes some events whole. They must include every one with a flaw that is not yet whole.
 func (j *Job) AskRest(events ids.Set) {
 	j.begin()
-	j.Flaws = slices.DeleteFunc(j.Flaws, func(f Flaw) bool { return slices.Contains(j.partly, f.Readout) })
+	j.Flaws = slices.DeleteFunc(j.Flaws, func(f Flaw) bool { return events.Has(f.ID) && slices.Contains(j.partly, f.Readout) })
 	for _, readout := range j.partly {
 		j.ask(readout, events, j.Readouts[readout].FirstBoard, j.Readouts[readout].Boards)
 	}
