@@ -18,4 +18,12 @@ The tester of the clients put the start boards on two readouts and slipped both,
 
 Every first step now fetches a witness, from a readout that it does not otherwise ask if there is one. `TestStartBoardsOnSeveralReadoutsGetAWitnessToo` failed without that, and the tester's script passed 3 times of 3. The cost is one more board for each event that is built in two steps, on every site.
 
-A slice whose witness has slipped with the start boards still agrees on the wrong time, until the other slices have brought the mask. Only fetching every board could exclude that, which is why such events count as partly built.
+## The witness slipped too
+
+The tester of that fix slipped a third board, which was the witness in a quarter of the slices, and 565 events were rejected. We had wrongly argued that only fetching every board of every event could exclude this. A counter that has slipped stays so, and one whole event therefore vouches for all before it.
+
+**Fix.** Unless the first step has a majority of the boards, a slice's last event is made whole. If over a quarter of any whole event's boards disagree with the whole first step, the slice is fetched whole and judged afresh. A few other boards that slip do not cause that, so they do not cost the farm its two steps.
+
+**Tests.** `TestNoEventIsRejectedWhenTheWitnessHasSlippedWithTheStartBoards`, which was an expected failure, and `TestOnlyASlipOfTheWholeFirstStepHasItsSliceBuiltWhole`. The tester's script passed 3 times of 3. A test that counts the fetched bytes now counts that event too.
+
+**Cost.** One more whole event for each slice that is built in two steps, which matters only if slices have few events. A slip of the start boards and the witness that also mends itself within one slice would not be seen.

@@ -29,3 +29,5 @@
 Putting the manifest's path first also let it replace a linked library, which a node of `b2c413b` would not follow (the same tester). Such a release is refused: `TestTheManifestsPathMayNotReplaceALinkedLibrary`.
 
 **A run path that leaves the folder.** The tester of the fix found that `$ORIGIN/../patch` counted as a place that the farm would search, and 100 of 139 events were rejected. Such a folder is now refused too. The new case of the test failed without that, and the tester's script was not rerun.
+
+**A refusal too many.** A tester noted that a sound folder was refused if an older version of its plug-in lay later on the author's `LD_LIBRARY_PATH`, where the loader never looks. Only the first version on that path now counts. `TestAPlugInComesFromThePatchThatIsSearchedFirst` has both orders, and one of them failed without the fix.
