@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
@@ -67,6 +68,7 @@ func (m *muster) lack(name string, p pulse, now time.Time) {
 func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.Time) error {
 	var farm, stores, readouts, awaited muster
 	byRole := map[site.Role]*muster{site.Farm: &farm, site.Store: &stores, site.Readout: &readouts}
+	unreached := map[string][]string{}
 	for i, p := range r.pulses(members) {
 		m, name := members[i], members[i].Node.Name()
 		role, ready := byRole[m.Node.Role], m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) && q.readied(p)
@@ -74,7 +76,7 @@ func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.T
 		if role == nil {
 			continue
 		} else if ready {
-			role.ready = append(role.ready, m)
+			role.ready, unreached[name] = append(role.ready, m), p.unreachedStores()
 		}
 		if !m.Listed || m.Standing != model.Present && !m.WrittenOffAsDead {
 			continue
@@ -95,7 +97,49 @@ func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.T
 	case len(awaited.missing) > 0:
 		return rpc.ErrNotReady.With("not ready: %s", view.SomeOf(awaited.missing))
 	}
+	if !q.request.Partial {
+		dropCutOff(&farm, &stores, unreached)
+	}
 	return q.checkEnough(farm, stores)
+}
+
+// unreachedStores names the stores that do not answer a farm node.
+func (p pulse) unreachedStores() (names []string) {
+	for name, flag := range telemetry.Family(p.Metrics.Gauges, model.StoreUnreached) {
+		if flag > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// dropCutOff stops counting the stores that no farm node reaches, and then the farm nodes that could not write to two
+// racks. unreached has, by farm node, the stores that do not answer it.
+func dropCutOff(farm, stores *muster, unreached map[string][]string) {
+	reaches := func(from, to ledger.Member) bool {
+		lacking := unreached[from.Node.Name()]
+		return len(lacking) == 0 || !slices.Contains(lacking, to.Node.Name())
+	}
+	stores.drop("cut off from the farm", func(store ledger.Member) bool {
+		return len(farm.ready) > 0 && !slices.ContainsFunc(farm.ready, func(node ledger.Member) bool { return reaches(node, store) })
+	})
+	if racksOf(stores.ready) < 2 {
+		return
+	}
+	farm.drop("cut off from the stores", func(node ledger.Member) bool {
+		return len(unreached[node.Node.Name()]) > 0 &&
+			racksOf(slices.DeleteFunc(slices.Clone(stores.ready), func(store ledger.Member) bool { return !reaches(node, store) })) < 2
+	})
+}
+
+func (m *muster) drop(why string, unfit func(ledger.Member) bool) {
+	m.ready = slices.DeleteFunc(m.ready, func(member ledger.Member) bool {
+		dropped := unfit(member)
+		if dropped {
+			m.missing = append(m.missing, fmt.Sprintf("%s (%s)", member.Node.Name(), why))
+		}
+		return dropped
+	})
 }
 
 // worthAwaiting reports whether a start waits for a farm node or store that is not ready, even if the others are enough.

@@ -63,3 +63,38 @@ func TestAStartNeedsEnoughNodesAndNotAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartCountsOnlyTheStoresThatTheFarmReaches(t *testing.T) {
+	for _, c := range []struct {
+		farm, unreached string
+		q               startQuestion
+		want            string
+	}{
+		{farm: "farm-[0-9]", unreached: "store-[0,3]", want: "<nil>"},
+		{farm: "farm-[0-9]", unreached: "store-[0,3]", q: startQuestion{needs: site.StartNeeds{Racks: 3}}, want: "store-0 (cut off from the farm)"},
+		{farm: "farm-[0-9]", unreached: "store-[0,1,3,4]", want: "cut off from the"},
+		{farm: "farm-[0-9]", unreached: "store-[0-5]", q: startQuestion{request: userapi.StartRun{Partial: true}}, want: "<nil>"},
+		{farm: "farm-0", unreached: "store-[0-5]", q: startQuestion{needs: site.StartNeeds{Racks: 3}}, want: "<nil>"},
+		{farm: "farm-[0-5]", unreached: "store-[0-5]", want: "farm-0 (cut off from the stores)"},
+	} {
+		now := time.Unix(1000, 0)
+		r, flags := newRoster(16, now), map[string]float64{}
+		for _, name := range must(site.Expand("node", c.unreached)) {
+			flags[model.StoreUnreached+"/"+name] = 1
+		}
+		var members []ledger.Member
+		for role, count := range map[site.Role]int{site.Farm: 10, site.Store: 6} {
+			for i := range count {
+				beat := nodeapi.Heartbeat{Node: site.Node{Role: role, Index: i, Rack: i % 3}, Ready: true}
+				if slices.Contains(must(site.Expand("node", c.farm)), beat.Node.Name()) {
+					beat.Metrics.Gauges = flags
+				}
+				members = append(members, ledger.Member{Node: beat.Node, Standing: model.Present, Listed: true})
+				r.hear(beat, now)
+			}
+		}
+		if got := fmt.Sprint(r.checkReady(members, c.q, now)); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: the start gives %s", c, got)
+		}
+	}
+}

@@ -227,7 +227,7 @@ func (en *endings) extend(f *fill) {
 		if unclaimed := union(f.claimed.Missing(cut.Range()), f.DeadAhead.Within(cut.Range())); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
 			f.Gaps = append(f.Gaps, gap{unclaimed[0], cut.Block})
 		}
-		if f.Released == nil && f.Last == nil && !f.lastRun().unasked() && !f.claimed.Has(cut.End) {
+		if en.endIsLost(f) && !f.lastRun().unasked() && !f.claimed.Has(cut.End) {
 			en.endBeforeUnboundedBlock(f, cut, reported)
 		}
 		en.blocks.add(f, cut)
@@ -247,9 +247,14 @@ func (en *endings) extend(f *fill) {
 	en.recordEnd(f.lastRun(), reported)
 }
 
-// endBeforeUnboundedBlock is for a fill whose end no readout has reported, because it was lost under beam. A block of it is
-// known to have all its IDs only if the next block has the ID that follows. The run ends before the first block without
-// that proof, and a late run, which has no good blocks, takes the rest.
+// endIsLost reports whether a recovery has lost a fill's end, and the readouts have left the fill and cannot tell it.
+func (en *endings) endIsLost(f *fill) bool {
+	return en.commits.Lossy && f.Last == nil && (f.Released == nil || *f.Released == 0)
+}
+
+// endBeforeUnboundedBlock is for a fill whose end is lost. A block of it is known to have all its IDs only if the next
+// block has the ID that follows. The run ends before the first block without that proof, and a late run, which has no
+// good blocks, takes the rest.
 func (en *endings) endBeforeUnboundedBlock(f *fill, cut model.BlockCut, reported uint64) {
 	ended := f.lastRun()
 	late := en.tasks.gates.beginUnasked(runRecord{Fill: f.Number, First: cut.Block, Marked: cut.Block, Menu: cut.Menu, Late: true, origin: origin{StartedBy: "ledger"}})

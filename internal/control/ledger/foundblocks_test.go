@@ -84,6 +84,7 @@ func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
 	r.disks[0].files, r.disks[1].files = files[0], files[1]
 	putBack()
 	r.passTakingBack(15 * time.Second)
-	r.wantComplete(1, 1)
+	r.wantComplete(1, 0) // no readout has told where its first block ends
+	r.wantComplete(r.fills.get(1).runs[1].Number, 1)
 	r.wantComplete(lastNumber(r.fills.runs), 3)
 }

@@ -87,7 +87,7 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 			return
 		}
 		if named := known.firstNamed(number, upTo); named > number { // callers may leave gaps between their numbers
-			r.history.record("ledger", runLostAction, fmt.Sprintf("if any run had a number from %d to %d, it is lost too", number, named-1))
+			r.history.record("ledger", runLostAction, fmt.Sprintf(numbersLostDetail, number, named-1))
 			r.history.skipTo(named, "a ledger that is lost had gone so far")
 			continue
 		}

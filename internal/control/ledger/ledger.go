@@ -157,6 +157,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.filing.step()
 	l.fills.packOpenBlocks(min(uint64(l.filing.volumeBlocks), packedAtOnce))
 	l.paging.step()
+	l.paging.dropOutlived()
 	l.freeing.step()
 	l.repairs.step()
 	l.allClear.presumeWrites()

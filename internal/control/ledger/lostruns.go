@@ -40,6 +40,23 @@ func (dl *deletions) noteLostFiles(fill ids.Fill) {
 // runInDetail finds the run that one of those entries of the history is about.
 var runInDetail = regexp.MustCompile(`run \d+`)
 
+// numbersLostDetail is the history's entry for numbers that lost runs may have had.
+const numbersLostDetail = "if any run had a number from %d to %d, it is lost too"
+
+// areBack reports whether an entry is such a one, and the fills that were taken back account for all its numbers.
+func (fs *fills) areBack(detail string) bool {
+	var next, last ids.Run
+	if _, err := fmt.Sscanf(detail, numbersLostDetail, &next, &last); err != nil {
+		return false
+	}
+	for _, r := range fs.runs {
+		if !r.fill.lost() && r.Number-r.Unused <= next {
+			next = max(next, r.Number+1)
+		}
+	}
+	return next > last
+}
+
 // LostRunNews returns what the history has lately said of runs that are still lost, oldest first.
 func (hi *history) LostRunNews(now time.Time) (news []string) {
 	found := map[string]bool{}
@@ -47,9 +64,9 @@ func (hi *history) LostRunNews(now time.Time) (news []string) {
 		if now.Sub(change.Time) >= lostNews {
 			break
 		}
-		if run := runInDetail.FindString(change.Detail); change.Action == runFoundAction {
+		if run := runInDetail.FindString(change.Detail); change.Action == runFoundAction || change.Action == admitAction {
 			found[run] = true
-		} else if slices.Contains([]string{runLostAction, lostFilesAction, runAwaitedAction}, change.Action) && !found[run] {
+		} else if slices.Contains([]string{runLostAction, lostFilesAction, runAwaitedAction}, change.Action) && !found[run] && !hi.fills.areBack(change.Detail) {
 			news = append(news, change.Detail)
 		}
 	}

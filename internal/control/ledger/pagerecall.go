@@ -157,6 +157,11 @@ func (pa *paging) takeOut(p *page, due []segment.ID) {
 		pa.dirty[numberedKey(pagePrefix, p.File.Name)] = &p.Summary
 		return
 	}
+	pa.endDestroyed(p)
+}
+
+// endDestroyed forgets a destroyed page that no block needs any more.
+func (pa *paging) endDestroyed(p *page) {
 	pa.pages.volumes.fetches = slices.DeleteFunc(pa.pages.volumes.fetches, func(f *fetch) bool { return f == p.fetch })
 	pa.pages.remove(p)
 	pa.pages.recalled = append(pa.pages.recalled, recalledPage{p.File.Name, pa.commits.Next()})

@@ -72,6 +72,7 @@ func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.
 	}
 	// The stop is recorded even if the run's label is not safe yet, so it never waits for a `run next`.
 	if r := rc.stoppable(number); r != nil {
+		number = r.Number
 		rc.answers.confirm()
 		if f := r.fill; !f.Stop {
 			f.Stop, f.StopNs = true, int64(now.Sub(f.start))
@@ -101,12 +102,12 @@ func (rc *runControl) ForceStop(who string, number ids.Run, now time.Time) (mode
 	return run, err
 }
 
-// stoppable returns the run with this number, or the current run for number 0, if a stop of that run would end its
-// fill. Otherwise it returns nil.
+// stoppable returns the run with this number, or the open fill's current run for number 0, if a stop of that run would
+// end its fill. Otherwise it returns nil.
 func (rc *runControl) stoppable(number ids.Run) *run {
 	r := rc.fills.run(number)
-	if number == 0 {
-		r = currentOf(rc.fills.runs)
+	if open := rc.fills.open(); number == 0 && len(open) > 0 { // after a recovery, a later fill may have ended
+		r = currentOf(open[len(open)-1].runs)
 	}
 	if r == nil || r.followedByNext() || r.fill.Ended {
 		return nil
