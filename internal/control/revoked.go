@@ -53,10 +53,22 @@ func (k *keepers) wouldKnow(s *site.Site, blankLedger bool) bool {
 	return len(k.heard) > 0 && (!blankLedger && k.informed || k.withList || len(k.storeRacks) >= 2 || !slices.ContainsFunc(s.Nodes, unheard))
 }
 
-func (l *leader) revoked(c caller, _ rpc.None) (*model.Revocations, error) {
-	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*model.Revocations, error) {
+// racksUnheard counts the racks of which no store has called. Every revocation has been in two.
+func (k *keepers) racksUnheard(s *site.Site) int {
+	unheard := map[int]bool{}
+	for _, n := range s.Nodes {
+		if n.Role == site.Store && !k.storeRacks[n.Rack] {
+			unheard[n.Rack] = true
+		}
+	}
+	return len(unheard)
+}
+
+func (l *leader) revoked(c caller, _ rpc.None) (*nodeapi.RevokedList, error) {
+	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*nodeapi.RevokedList, error) {
 		if list, sure := l.revocations(lg, now); sure {
-			return &list, nil
+			_, checked := lg.Revocations()
+			return &nodeapi.RevokedList{Revocations: list, Unproved: !checked && l.roster.keepers.racksUnheard(l.site) >= 2}, nil
 		}
 		return nil, nil
 	})

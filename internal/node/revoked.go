@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/durable"
 )
@@ -105,7 +106,7 @@ func (e Env) storeRevokedSoon(list model.Revocations) {
 // revokedList is a running node's list of revoked users.
 type revokedList struct {
 	Env
-	ask func(context.Context) (*model.Revocations, error)
+	ask func(context.Context) (*nodeapi.RevokedList, error)
 
 	own         *model.Revocations // as on the disk, or nil
 	confirmedAt time.Time
@@ -128,7 +129,7 @@ func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown b
 	}
 	var both model.Revocations
 	if !turnedDown {
-		r.own = r.followRevoked(r.own, *told)
+		r.own = r.followRevoked(r.own, told.Revocations)
 	}
 	if r.own != nil {
 		both.Revoked = r.own.Revoked
@@ -137,6 +138,9 @@ func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown b
 		both = both.Merge(model.Revocations{Revoked: told.Revoked})
 	}
 	r.Credentials.Revoke(both.Revoked)
+	if told.Unproved && r.Node.Role == site.Store { // control gives readers no blocks meanwhile
+		return
+	}
 	if r.confirmedAt, r.heeds = asked, told.RevokedAt; r.Node.Role == site.Store {
 		r.Credentials.TrustRevoked(asked.Add(trustFor))
 	} else {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -47,7 +48,12 @@ func startStore(t *testing.T, onDisk model.Revocations, leaders **model.Revocati
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &revokedList{Env: e, own: own, ask: func(context.Context) (*model.Revocations, error) { return *leaders, nil }}
+	return &revokedList{Env: e, own: own, ask: func(context.Context) (*nodeapi.RevokedList, error) {
+		if *leaders == nil {
+			return nil, nil
+		}
+		return &nodeapi.RevokedList{Revocations: **leaders}, nil
+	}}
 }
 
 func TestAStoreServesUsersOnlyWhileALeaderConfirmsItsList(t *testing.T) {
@@ -106,4 +112,16 @@ func TestAReadoutStillKnowsWhoIsRevokedAfterAPowerCut(t *testing.T) {
 			t.Errorf("it starts with %+v, %v", own, err)
 		}
 	})
+}
+
+func TestAStoreServesNoUserByAListThatIsUnproved(t *testing.T) {
+	r := startStore(t, model.Revocations{RevokedAt: 1}, nil)
+	for _, unproved := range []bool{true, false} {
+		r.ask = func(context.Context) (*nodeapi.RevokedList, error) {
+			return &nodeapi.RevokedList{Unproved: unproved}, nil
+		}
+		if r.confirm(t.Context(), time.Now(), false); r.Credentials.KnowsRevoked() == unproved {
+			t.Errorf("the list is unproved: %v, and the store serves users: %[1]v", unproved)
+		}
+	}
 }

@@ -161,8 +161,8 @@ func (cl *claims) relocate() {
 // settle accepts or dismisses an offer, if that can be decided now. Only a segment on two racks wins anything, so by
 // the time a loser is deleted, the segments that beat it are durable.
 func (cl *claims) settle(s *seg) {
-	if s.id.Kind == segment.Archive {
-		cl.settleArchive(s)
+	if s.id.Kind != segment.Buffer {
+		cl.settleLost(s)
 		return
 	} else if s.offer.awaitsPages() {
 		return

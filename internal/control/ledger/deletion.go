@@ -185,7 +185,8 @@ func (dl *deletions) dropIfSpent(s *seg) {
 	if len(s.IDs) == 0 || s.Kept != nil || dl.fills.takesAny(s.Blocks) {
 		return
 	}
-	switch verdict := dl.recordArchived(s); {
+	verdict := dl.recordArchived(s)
+	switch {
 	case s.Gone && (verdict != proven || s.WonSum != 0): // its suspects are in no archive, and are to be judged if it returns
 		return
 	case s.Salvage != nil && verdict == wanting:
@@ -203,14 +204,14 @@ func (dl *deletions) dropIfSpent(s *seg) {
 			dl.note("replaced by a fuller archive", s.id, c.store)
 		}
 	}
-	dl.segments.discard(s)
+	dl.segments.discard(s, verdict)
 }
 
 // dropInput deletes a buffer segment that has been judged. A farm node can write to a store that the ledger does not hear.
 // The input then stays, as a loser does, until repair has copied the result or an archive has replaced it.
 func (dl *deletions) dropInput(input, result *seg) {
-	if result.safeOn(twoRacks) == proven {
-		dl.segments.discard(input)
+	if verdict := result.safeOn(twoRacks); verdict == proven {
+		dl.segments.discard(input, verdict)
 		return
 	}
 	dl.keepAWhile(input.id, func() bool { return dl.segments.byID[result.id] == result && result.safeOn(twoRacks) == notYet }, input.holders())

@@ -217,7 +217,7 @@ func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
 		d.written = &seg{id: id, segRecord: segRecord{Order: id.Name, Blocks: []blockKey{keyOf(d.fill.Number, d.content.Blocks[0].Block)}}}
 	}
 	if d.written.id == id && d.written.replicaOn(st) == nil {
-		d.written.copies = append(d.written.copies, replica{store: st})
+		d.written.copies = append(d.written.copies, replica{store: st, seen: st.inventory})
 	}
 	return true
 }
@@ -242,7 +242,7 @@ func (fi *filing) finishDraft() {
 	d := fi.draft
 	waited := fi.now.Sub(d.began)
 	s := d.written
-	durable := s != nil && s.onTwoRacks(replica.lasting) && (d.elder == nil || s.replicaOn(d.elder) != nil)
+	durable := s != nil && s.draftSafe() == proven && (d.elder == nil || s.replicaOn(d.elder) != nil)
 	if !durable || len(s.copies) < len(d.sent) && waited < manifestPatience || !fi.members.allInventoried() {
 		if waited > SilentAfter {
 			fi.draft, fi.resting[keyOf(d.fill.Number, d.content.Blocks[0].Block)] = nil, fi.now.Add(SilentAfter)
@@ -307,7 +307,7 @@ func (fi *filing) unfile(v *volume) {
 			fi.unfileArchive(v, b)
 		}
 	}
-	fi.segments.discard(fi.segments.byID[v.Manifest])
+	fi.segments.discard(fi.segments.byID[v.Manifest], inTheLedger)
 	fi.attachListed(v)
 }
 

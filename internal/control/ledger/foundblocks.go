@@ -42,22 +42,29 @@ func (hi *history) admitted(fill ids.Fill) (blocks ids.Set) {
 }
 
 // toAdmit returns the blocks of another history's fill that are due to be admitted, if this ledger has the fill too.
-func (r *recovery) toAdmit(found *Ledger, other *fill) ids.Range {
-	own, blocks := r.fills.get(other.Number), ids.Range{End: other.count()}
-	if own == nil || own.lost() || !own.Start.Equal(other.Start) || len(other.archivedIDs().Minus(own.archivedIDs())) == 0 {
-		return ids.Range{}
+func (r *recovery) toAdmit(found *Ledger, other *fill) ids.Set {
+	own, blocks := r.fills.sameAs(other), ids.Of(ids.Range{End: other.count()})
+	if own == nil || len(other.archivedIDs().Minus(own.archivedIDs())) == 0 {
+		return nil
 	}
 	for _, run := range other.runs {
-		if transfer := found.transfers.of(run.Number); transfer.Uncounted {
-			blocks.First = max(blocks.First, run.blocks().End)
-		} else if len(transfer.Freed.Set) > 0 {
-			blocks.First = max(blocks.First, run.First+transfer.Freed.Span().End)
+		transfer := found.transfers.of(run.Number)
+		if transfer.Uncounted {
+			blocks.Remove(run.blocks())
+		}
+		for _, freed := range transfer.Freed.Set {
+			blocks.Remove(ids.Range{First: run.First + freed.First, End: run.First + freed.End})
 		}
 	}
-	if blocks.First >= blocks.End || r.history.admitted(own.Number).Covers(blocks) {
-		return ids.Range{}
+	return blocks.Minus(r.history.admitted(own.Number))
+}
+
+// sameAs returns this ledger's record of another history's fill, or nil.
+func (fs *fills) sameAs(other *fill) *fill {
+	if own := fs.get(other.Number); own != nil && !own.lost() && own.Start.Equal(other.Start) {
+		return own
 	}
-	return blocks
+	return nil
 }
 
 // archivedIDs returns the IDs that have decisions in the fill's closed blocks.
@@ -73,16 +80,29 @@ func (f *fill) archivedIDs() (all ids.Set) {
 	return all
 }
 
-// admit records that some blocks' lost archives count, and the payloads with which those were decided.
-func (l *Ledger) admit(found *Ledger, other *fill, blocks ids.Range) {
-	l.history.record("ledger", admitAction, fmt.Sprintf(admitDetail, other.Number, blocks.First, blocks.End))
+// admit records that some blocks' lost archives and some lost results count, and the payloads with which those were decided.
+func (l *Ledger) admit(found *Ledger, other *fill, blocks ids.Set, results []lostResult) {
+	for _, r := range blocks {
+		l.history.record("ledger", admitAction, fmt.Sprintf(admitDetail, other.Number, r.First, r.End))
+	}
 	own := l.fills.get(other.Number)
+	if len(results) > 0 {
+		l.history.record("ledger", admitAction, fmt.Sprintf("%d lost results of the fill of run %d count again", len(results), other.Number))
+		own.LostResults = append(own.LostResults, results...)
+		l.fills.save(own)
+	}
+	for _, run := range other.runs {
+		if same := l.fills.run(run.Number); same == nil || same.fill != own {
+			l.history.recordOnce(admitAction, fmt.Sprintf("the lost number %d stood for the IDs %v of the fill of run %d, which stay in the runs that have them now", run.Number, run.span(), own.Number))
+		}
+	}
 	for _, name := range found.payloads.table.Names() {
-		for number := blocks.First; number < blocks.End && (number < own.count() || !own.final()); number++ {
+		for number := uint64(0); number < other.reached() && (number < own.count() || !own.final()); number++ {
 			theirs, ours := other.spot(number), own.spot(number)
 			used, isKnown := found.payloads.table.At(name, theirs.number, theirs.block)
 			_, settled := l.payloads.table.At(name, ours.number, ours.block)
-			if isKnown && !other.takes(number) && !ours.run.Late && (!settled || !own.decidedInStageTwo(number)) {
+			returns := blocks.Has(number) && !other.takes(number) || len(results) > 0 && other.takes(number) && other.decidedInStageTwo(number)
+			if isKnown && returns && !ours.run.Late && (!settled || !own.decidedInStageTwo(number)) {
 				used.Run, used.Blocks = ours.number, ids.One(ours.block)
 				l.payloads.set(used)
 			}
@@ -90,8 +110,19 @@ func (l *Ledger) admit(found *Ledger, other *fill, blocks ids.Range) {
 	}
 }
 
-// lostVerdicts returns the decisions in an offered archive that has no record, if it is admitted and can win some IDs.
+// lostVerdicts returns the decisions in an offered archive or result that has no record, if it is admitted and can win some IDs.
 func (cl *claims) lostVerdicts(o nodeapi.Offer) []model.Part {
+	parts := cl.admittedArchive(o)
+	if o.Segment.Kind == segment.Result {
+		parts = cl.admittedResult(o)
+	}
+	if won, _ := cl.lacking(parts); len(won) == 0 {
+		return nil
+	}
+	return parts
+}
+
+func (cl *claims) admittedArchive(o nodeapi.Offer) []model.Part {
 	follows := func(b commitlog.Break) bool { return o.Segment.Name>>termShift <= b.Term }
 	if o.Segment.Kind != segment.Archive || len(o.Parts) == 0 || !slices.ContainsFunc(cl.commits.Breaks, follows) {
 		return nil
@@ -103,36 +134,40 @@ func (cl *claims) lostVerdicts(o nodeapi.Offer) []model.Part {
 		}
 	}
 	f := cl.fills.get(all.Fill)
-	if f == nil || cl.commits.MayBeLostFill(o.Segment.Name>>termShift, all.Fill) || len(cl.lacking(all)) == 0 || !cl.blocks.history.admitted(all.Fill).Has(all.Block) {
+	if f == nil || cl.commits.MayBeLostFill(o.Segment.Name>>termShift, all.Fill) || !cl.blocks.history.admitted(all.Fill).Has(all.Block) {
 		return nil
 	}
 	return []model.Part{all}
 }
 
-// lacking returns the IDs of a lost archive for which their blocks have no result. Some may have had winners, which the
-// lost history judged and deleted. An archive wins only once, so it gets nothing while its blocks have segments to judge.
-func (cl *claims) lacking(archived model.Part) byBlock {
-	f, lacking := cl.fills.get(archived.Fill), byBlock{}
-	for _, p := range cl.fills.locate([]model.Part{archived}) {
+// lacking returns the IDs of a lost file for which their blocks have no result. Some may have had winners, which the
+// lost history judged and deleted. A file wins only once, so nothing is known while its blocks have segments to judge.
+func (cl *claims) lacking(lost []model.Part) (_ byBlock, known bool) {
+	if len(lost) == 0 {
+		return nil, true
+	}
+	f, lacking := cl.fills.get(lost[0].Fill), byBlock{}
+	for _, p := range cl.fills.locate(lost) {
 		switch b := f.block(p.Block); {
 		case p.Block >= f.count() && !f.Ended: // the readouts have yet to say where the block lies
-			return nil
+			return nil, false
 		case p.Block >= f.count():
 			lacking.add(blockOf(p), cl.undecided(p).Minus(ids.Of(ids.Range{End: f.span().End})))
 		case f.open[p.Block].judging() || f.awaitingPages.Has(p.Block):
-			return nil
+			return nil, false
 		case b == nil:
 			lacking.add(blockOf(p), f.unjudged(p.Block, p.IDs))
 		case b.Freed == nil:
 			lacking.add(blockOf(p), f.unjudged(p.Block, p.IDs.Within(b.Range())))
 		}
 	}
-	return lacking
+	return lacking, true
 }
 
-// settleArchive is settle for a lost archive. One that can win nothing is then treated as any archive with no record is.
-func (cl *claims) settleArchive(s *seg) {
-	f, won := cl.fills.get(s.offer.sent[0].Fill), cl.lacking(s.offer.sent[0])
+// settleLost is settle for a lost archive or result. One that can win nothing is then treated as any file with no record is.
+func (cl *claims) settleLost(s *seg) {
+	f := cl.fills.get(s.offer.sent[0].Fill)
+	won, _ := cl.lacking(s.offer.sent)
 	if len(won) == 0 {
 		cl.deletions.keepAWhile(s.id, func() bool { return false }, s.holders())
 		cl.segments.forget(s)
@@ -147,6 +182,10 @@ func (cl *claims) settleArchive(s *seg) {
 		all.AddSet(won[k])
 	}
 	cl.add(f, all)
+	if result := f.lostResult(s.id); result != nil {
+		result.Decided = packedSet{}
+		cl.fills.save(f)
+	}
 	s.lose(f.Number, all.Missing(segment.Everything))
 	cl.segments.endOffer(s)
 	cl.makeWay(won)

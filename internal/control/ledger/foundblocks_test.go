@@ -88,3 +88,34 @@ func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
 	r.wantComplete(r.fills.get(1).runs[1].Number, 1)
 	r.wantComplete(lastNumber(r.fills.runs), 3)
 }
+
+func TestTheResultsOfBlocksThatWereOpenAtALossCountAgain(t *testing.T) {
+	for _, judgedAgain := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.cut(2, false)
+		r.pass(time.Second)
+		rollBack := r.mirrorsNow()
+		r.park(span(10, 2*blockIDs-10), 0, 1)
+		r.drain(0, 1)
+		putBack := r.mirrorsNow()
+		r.HoldStageTwo("op", true, r.clock)
+		r.write(segment.ID{Kind: segment.Result, Name: r.next(), Bytes: 1}, span(0, 10), 0, 1) // it was never committed
+		r.end(2)
+		r.start("two")
+		r.goOnFrom(rollBack)
+		if r.end(2); judgedAgain {
+			r.park(span(50, 70), 2, 3)
+		}
+		for _, then := range []func(){putBack, func() {}} {
+			for range 20 {
+				r.pass(time.Second)
+				r.drain(2, 3)
+			}
+			then()
+			r.passTakingBack(15 * time.Second)
+		}
+		if totals := r.Runs()[0].Totals; totals.Rejected != 2*blockIDs-20 || totals.DeadTime != 20 {
+			t.Errorf("the run has %+v", totals)
+		}
+	}
+}

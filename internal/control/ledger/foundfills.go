@@ -32,7 +32,7 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	}
 	merged.releases.takeBack(found.releases.records)
 	for _, f := range shared {
-		merged.admit(found, f, r.toAdmit(found, f))
+		merged.admit(found, f, r.toAdmit(found, f), r.resultsToAdmit(f))
 	}
 	for _, f := range taken {
 		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))

@@ -245,7 +245,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	var taken, waiting []*fill
 	for _, f := range found.fills.list {
 		switch {
-		case f.lost() || !r.fills.hasPlaceFor(f) && r.toAdmit(found, f).Empty():
+		case f.lost() || !r.fills.hasPlaceFor(f) && len(r.toAdmit(found, f))+len(r.resultsToAdmit(f)) == 0:
 		case obstacle(f) == "":
 			taken = append(taken, f)
 		default:

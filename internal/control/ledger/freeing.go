@@ -251,15 +251,16 @@ func (fr *freeing) step() {
 func (fr *freeing) swapArchive(b *block, k blockKey, p *replacement) bool {
 	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{k}}}
 	for _, st := range fr.members.stores {
-		if id, made := p.offeredBy(st); made && st.inventoried && !st.isToDelete(id) && cmp.Or(s.id, id) == id {
-			s.id, s.copies = id, append(s.copies, replica{store: st})
+		if id, made := p.offeredBy(st); made && cmp.Or(s.id, id) == id {
+			s.id, s.copies = id, append(s.copies, replica{store: st, seen: st.inventory})
 		}
 	}
-	if !s.onTwoRacks(replica.lasting) {
+	verdict := s.draftSafe()
+	if verdict != proven {
 		return false
 	}
 	fr.segments.adopt(s)
-	fr.segments.discard(fr.segments.byID[*b.Archive])
+	fr.segments.discard(fr.segments.byID[*b.Archive], verdict)
 	b.Archive = new(s.id)
 	fr.replacements = slices.DeleteFunc(fr.replacements, func(o *replacement) bool { return o == p })
 	return true

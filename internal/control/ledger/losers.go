@@ -88,9 +88,9 @@ func (fs *fills) hasWinnerOfExactly(set byBlock) bool {
 
 // dropLoser deletes a loser if all its verdicts are replaced, and otherwise keeps it until that changes.
 func (dl *deletions) dropLoser(s *seg, parts []model.Part) {
-	switch dl.replaced(parts) {
+	switch verdict := dl.replaced(parts); verdict {
 	case proven:
-		dl.segments.discard(s)
+		dl.segments.discard(s, verdict)
 		return
 	case notYet:
 		dl.keepAWhile(s.id, func() bool { return dl.replaced(parts) == notYet }, s.holders())

@@ -13,22 +13,41 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // guessEvery spaces out the guessing, which looks at every kept segment.
 const guessEvery = time.Second
 
-// printsOf returns the prints for a new page.
-func printsOf(tasks []*task) pagefile.Prints {
+// printEvery spaces out the reading of old pages, so that they do not push out those that stage two needs.
+const printEvery = time.Second
+
+// givePrints reads the pages that were written at site version 1, and gives them prints.
+func (pa *paging) givePrints() {
+	if pa.SiteVersion() < siteversion.Second || pa.now.Sub(pa.printedAt).Abs() < printEvery {
+		return
+	}
+	pa.printedAt = pa.now
+	for _, p := range pa.readFirst(slices.Backward(pa.pages.list), func(p *page) bool { return p.Prints == nil }) {
+		pa.print(p)
+	}
+}
+
+// print stores the prints of a page whose content is in memory, if the site's version allows that.
+func (pa *paging) print(p *page) {
+	if pa.SiteVersion() < siteversion.Second || p.content == nil {
+		return
+	}
 	var whole, partial []pagefile.Winner
-	for _, t := range tasks {
-		if w := (pagefile.Winner{Name: t.seg.id.Name, WonSum: t.seg.WonSum}); len(t.seg.Lost) == 0 {
+	for _, paged := range p.content.segments {
+		if w := (pagefile.Winner{Name: paged.id.Name, WonSum: paged.WonSum}); len(paged.Lost) == 0 {
 			whole = append(whole, w)
 		} else {
 			partial = append(partial, w)
 		}
 	}
-	return pagefile.PrintsOf(whole, partial)
+	p.Prints = new(pagefile.PrintsOf(whole, partial))
+	pa.dirty[numberedKey(pagePrefix, p.File.Name)] = &p.Summary
 }
 
 // guessRecords adds to a destroyed page's recall the records that can be proved.

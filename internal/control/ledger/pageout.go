@@ -12,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // This file chooses the waiting segments whose records leave the memory, and writes their pages.
@@ -40,6 +39,7 @@ type paging struct {
 	draft      *pageDraft
 	queue      queueSurvey
 	surveyedAt time.Time
+	printedAt  time.Time
 	overdue    map[*store]bool // the stores whose paged copies are to be replaced now
 }
 
@@ -83,6 +83,7 @@ func (pa *paging) step() {
 	pa.restoreRecalled()
 	pa.noteOverdue()
 	pa.readForChecks()
+	pa.givePrints()
 	if pa.draft != nil {
 		pa.finishDraft()
 	}
@@ -251,11 +252,11 @@ func (pa *paging) finishDraft() {
 	d, waited := pa.draft, pa.now.Sub(pa.draft.began)
 	file := &seg{id: d.file, segRecord: segRecord{Order: d.Name}}
 	for _, st := range pa.members.stores {
-		if st.inventoried && d.written[st] == st.inventory && !st.isToDelete(d.file) && !st.damaged[d.file] {
-			file.copies = append(file.copies, replica{store: st})
+		if seen, offered := d.written[st]; offered {
+			file.copies = append(file.copies, replica{store: st, seen: seen})
 		}
 	}
-	if !file.onTwoRacks(replica.lasting) || len(file.copies) < d.targets && waited < manifestPatience {
+	if file.draftSafe() != proven || len(file.copies) < d.targets && waited < manifestPatience {
 		if waited > SilentAfter {
 			pa.draft = nil
 		}
@@ -276,14 +277,12 @@ func (pa *paging) finishDraft() {
 		}
 	}
 	file.Blocks = slices.SortedFunc(maps.Keys(blocks), blockKey.compare)
-	if pa.SiteVersion() >= siteversion.Second {
-		p.Prints = new(printsOf(d.tasks))
-	}
 	pa.segments.adopt(file)
 	pa.pages.add(p)
 	pa.dirty[numberedKey(pagePrefix, d.Name)] = &p.Summary
 	pa.dropRecords(d.tasks, file.Blocks)
 	pa.pages.takeContent(p, d.Text)
+	pa.print(p)
 	for _, st := range pa.pages.holdersOf(p) {
 		p.checkBy(st).toList = true
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
@@ -140,7 +139,7 @@ func TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight(t *testing.T) {
 	r.wantBacklogJudged()
 }
 
-func TestSegmentsThatCannotBeProvedAreKept(t *testing.T) {
+func TestADestroyedSegmentKeepsNoOtherFromBeingProved(t *testing.T) {
 	r, _ := newBacklog(t)
 	lost := r.pages.list[3]
 	destroyed := r.disks[lost.Holders[0].Store].lists.Recall(lost.File.Name).Segments[0]
@@ -157,5 +156,25 @@ func TestSegmentsThatCannotBeProvedAreKept(t *testing.T) {
 	for _, d := range r.disks {
 		copies += d.count(segment.Buffer)
 	}
-	openbug.Expect(t, copies == 2*(testPageSegments-1), "L13: one destroyed segment keeps the others of its group from being proved")
+	if run := r.Runs()[0]; copies > 0 || run.Damaged != 1 {
+		t.Errorf("%d copies are not judged, and %d blocks are damaged", copies, run.Damaged)
+	}
+}
+
+func TestThePagesOfSiteVersionOneAreGivenPrints(t *testing.T) {
+	r, _ := newBacklog(t)
+	for _, p := range r.pages.list {
+		p.Prints = nil
+		r.dirty[numberedKey(pagePrefix, p.File.Name)] = &p.Summary
+	}
+	r.flush()
+	r.elect()
+	r.pass(20 * time.Second)
+	r.elect()
+	for _, d := range r.disks {
+		d.lists = pagelists.Lists{}
+	}
+	r.destroyPages(r.pages.list[len(r.pages.list)-2])
+	r.pass(10 * time.Second)
+	r.wantBacklogJudged()
 }

@@ -225,7 +225,7 @@ func (pg *pages) remove(p *page) {
 	if !p.destroyed {
 		pg.countSegments(p, -1)
 	}
-	pg.segments.discard(pg.fileOf(p))
+	pg.segments.discard(pg.fileOf(p), inTheLedger)
 	pg.dirty[numberedKey(pagePrefix, p.File.Name)] = nil
 	p.loaded, p.content, p.checks = true, nil, nil
 }

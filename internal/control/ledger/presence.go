@@ -150,9 +150,13 @@ func (pr *presence) checkStanding(m *member, to model.Standing) error {
 	case role == site.Store && to == model.Retired && m.store.writable() && pr.members.racks(func(st *store) bool { return st != m.store && st.writable() }) < 2:
 		down := slices.DeleteFunc(slices.Clone(pr.members.stores), func(st *store) bool { return st.Standing != model.Present || st.writable() })
 		return rpc.ErrConflict.With("without %s, nothing could be written on two racks; first bring back, or make room on, %s", name, strings.Join(namesOf(down), ", "))
+	case role == site.Store && to == model.Retired && m.store.staysWritable() && pr.members.racks(func(st *store) bool { return st != m.store && st.staysWritable() }) < 2:
+		return rpc.ErrConflict.With("without %s, writes on two racks would need a drained store, which may be stopped at any moment; first end the drain with `kestrel node resume`", name)
 	}
 	return nil
 }
+
+func (st *store) staysWritable() bool { return st.writable() && !st.Drain.InForce() }
 
 // applyStanding updates a store's copies, repairs and mirror after its standing has changed.
 func (pr *presence) applyStanding(st *store) {

@@ -3,6 +3,8 @@ package ledger
 // This file says when a replacement is safe enough for the file that it replaces to be deleted. deletion.go says what
 // replaces each kind of file.
 
+import "slices"
+
 // proof says whether a segment may be deleted. The zero value keeps the segment. When several answers are combined, the
 // lowest prevails.
 type proof uint8
@@ -12,6 +14,10 @@ const (
 	notYet               // a replacement is expected, or is not on enough racks yet
 	proven               // the replacement is on record and on enough racks
 )
+
+// inTheLedger is the proof for a file whose content is in the ledger's own records, or that has none worth keeping.
+// Every deletion waits until those records are on two racks.
+const inTheLedger = proven
 
 // twoRacks is the least on which any replacement must be.
 const twoRacks = 2
@@ -31,6 +37,19 @@ func (s *seg) safeOn(racks int) proof {
 		return notYet
 	}
 	return proven
+}
+
+// draftSafe is safeOn for a manifest, page or archive that stores have just offered, and that has no record yet. No
+// inventory corrects such copies, so it first drops those whose stores have had trouble since. Nor does repair know of
+// them, so it asks in addition that the stores are to stay.
+func (s *seg) draftSafe() proof {
+	s.copies = slices.DeleteFunc(s.copies, func(c replica) bool {
+		return !c.store.inventoried || c.seen != c.store.inventory || c.store.isToDelete(s.id) || c.store.damaged[s.id]
+	})
+	if !s.onTwoRacks(replica.lasting) {
+		return notYet
+	}
+	return s.safeOn(twoRacks)
 }
 
 // hasBeenOnThree reports whether some verdicts of a block may have had a third copy before its archive was written: in a

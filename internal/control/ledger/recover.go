@@ -33,6 +33,7 @@ type recovery struct {
 	history    *history
 	orders     *orders
 	mirrors    *mirrors
+	segments   *segments
 
 	config   Config
 	known    knownRuns

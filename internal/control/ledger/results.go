@@ -193,7 +193,7 @@ func (re *results) commitResult(result, input *seg, written byBlock, commit node
 	re.deletions.dropIfSpent(result)
 	for _, s := range []*seg{input, result} {
 		if s.Kept != nil && s.keepsNothing() {
-			re.segments.discard(s)
+			re.segments.discard(s, inTheLedger)
 		}
 	}
 }

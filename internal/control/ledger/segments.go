@@ -113,7 +113,7 @@ func (sg *segments) forgetCopy(s *seg, st *store) {
 	s.copies = slices.DeleteFunc(s.copies, func(c replica) bool { return c.store == st })
 	delete(st.held, s)
 	if s.offer != nil && len(s.copies) == 0 {
-		sg.discard(s)
+		sg.forget(s)
 	} else {
 		sg.repairQueue.review(s)
 	}
@@ -129,8 +129,11 @@ func (sg *segments) cancelCopies(st *store) {
 	}
 }
 
-// discard forgets a segment, and has its copies deleted.
-func (sg *segments) discard(s *seg) {
+// discard forgets a segment, and has its copies deleted. It demands the proof that the segment is replaced (proof.go).
+func (sg *segments) discard(s *seg, replaced proof) {
+	if replaced != proven {
+		panic(fmt.Sprintf("%v is to be deleted with no proof that it is replaced", s.id))
+	}
 	for _, c := range s.copies {
 		sg.deleteCopy(c.store, s.id)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 )
 
 // After a power cut any store may have an old disk, so the dead one may have the last copy of an ID that no other offers.
@@ -83,7 +86,7 @@ func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
 	r.disks[0].silent = true
 	r.elect()
 	r.withFarm(2*time.Minute, 0)
-	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person, if no beam follows")
+	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person while it may have a last copy")
 }
 
 func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
@@ -106,4 +109,71 @@ func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T)
 			t.Errorf("the new disk is store-%d and not store-%d, and store-5 is disk %q", sync.Node.Index, want, r.members.storeAt(5).Disk)
 		}
 	}
+}
+
+// cutPowerAndLoseADisk restarts every store but the first, and ends the fill after one block.
+func cutPowerAndLoseADisk(r *rig) {
+	r.writeOffAfter(40 * time.Second)
+	for _, d := range r.disks {
+		d.restart()
+	}
+	r.disks[0].silent = true
+	r.elect()
+	r.cut(1, false)
+	r.end(1)
+}
+
+func TestADiskThatDiesInAPowerCutIsWrittenOffThoughNoBeamFollows(t *testing.T) {
+	r := newRig(t, 1)
+	r.park(span(0, blockIDs), 1, 2)
+	cutPowerAndLoseADisk(r)
+	if r.withFarm(30*time.Second, 0); r.Runs()[0].Ended {
+		t.Error("the fill does not wait for a machine that is slow to start")
+	}
+	if r.withFarm(time.Minute, 0); !r.Runs()[0].Ended || r.members.storeAt(0).Standing != model.Absent {
+		t.Errorf("the disk is %s, and the history is %+v", r.members.storeAt(0).Standing, r.History(0))
+	}
+}
+
+func TestAFillEndsInDoubtWithoutADeadDiskThatMayHaveALastCopy(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		r := newRig(t, 1)
+		r.park(span(10, blockIDs), 1, 2)
+		cutPowerAndLoseADisk(r)
+		winner := r.park(span(0, 10), 0)
+		lesser := r.park(graded(parcel.ProvisionalIncomplete, span(0, 10)), 1, 2)
+		for range 2 {
+			r.withFarm(time.Minute, 0)
+			r.drain(1, 2)
+			if b := r.blocks(1)[0]; b.State != model.Damaged || b.Counts.DeadTime != 10 || !b.AwaitsResults {
+				t.Fatalf("the block is %+v", b)
+			}
+			if r.members.storeAt(0).Standing != model.Present || r.allClear.storage().UnderReplicated == 0 {
+				t.Fatal("a last copy is given up without a person")
+			}
+			r.elect()
+		}
+		if r.pass(10 * time.Second); returns {
+			r.disks[0].restart()
+		} else {
+			r.stand("store-0", model.Absent)
+			winner = lesser
+		}
+		r.pass(10 * time.Second)
+		if s := r.segments.byID[winner]; s == nil || !s.parked() {
+			t.Errorf("if the disk returns: %v, the wrong verdict counts", returns)
+		}
+		r.drain(1, 2)
+		r.wantStates(model.Complete)
+	}
+}
+
+func TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack(t *testing.T) {
+	r := newRig(t, 1)
+	r.must(r.Drain("op", []string{"store-0", "store-3"}, time.Hour, r.clock))
+	r.stand("store-1", model.Retired)
+	if err := r.SetStanding("op", userapi.SetStanding{Node: "store-4", Standing: model.Retired}, r.clock); !errors.Is(err, rpc.ErrConflict) {
+		t.Errorf("retiring the last store of a second rack gives %v", err)
+	}
+	r.stand("store-0", model.Retired)
 }

@@ -212,7 +212,7 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		return false
 	case o.Segment.Kind == segment.Release:
 		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
-	case sy.paging.takeDraftCopy(st, o.Segment):
+	case sy.paging.takeDraftCopy(st, o.Segment) || sy.claims.mustOfferAgain(o):
 		return false
 	case sy.leases.byNumber[o.Segment.Name] == nil && sy.claims.lostVerdicts(o) != nil:
 		s = sy.claims.openOffer(nodeapi.Offer{Segment: o.Segment, Parts: sy.claims.lostVerdicts(o)})

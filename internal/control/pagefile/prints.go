@@ -3,10 +3,12 @@ package pagefile
 // If a page is lost together with the stores' lists, the ledger can only guess which segments it had, and which IDs those
 // had won. A wrong guess could change a decision, so a page's summary has *prints* by which guesses are proved.
 //
-// Nearly all segments have won every ID that they have. Their prints are combined by exclusive or, in groups, which takes a
-// third of a byte for each. The right guesses for a group are those whose prints add up to its sum, and are found by
-// Gaussian elimination. Each of the few segments that have lost some IDs has a print of its own, since it can be guessed
-// only once its rivals are known.
+// Nearly all segments have won every ID that they have. Their prints are combined by exclusive or, in groups. The right
+// guesses for a group are those whose prints add up to its sum, and are found by Gaussian elimination. A destroyed segment
+// spoils its group, so the segments are grouped in three ways, which takes a byte for each.
+//
+// A segment that would share all its groups with another has a print of its own. So has each of the few that have lost
+// some IDs, since it can be guessed only once its rivals are known.
 
 import (
 	"encoding/binary"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	groupSize = 48
+	groupSize, groupings = 48, 3
 	// mostGuesses in one group keep the chance that wrong ones add up to its sum of 128 bits below 2^-32.
 	mostGuesses = 96
 
@@ -28,8 +30,9 @@ type Winner struct{ Name, WonSum uint64 }
 
 // Prints can tell whether a Winner is in a page.
 type Prints struct {
-	Groups []byte `json:"groups,omitempty"`
-	Own    []byte `json:"own,omitempty"`
+	Groups  []byte `json:"groups,omitempty"`  // the sums of the first grouping
+	Crossed []byte `json:"crossed,omitempty"` // and those of the others
+	Own     []byte `json:"own,omitempty"`
 }
 
 // bits is a vector of 128 bits.
@@ -43,45 +46,81 @@ func (w Winner) print() bits {
 }
 
 // group does not depend on the print, of which it would otherwise use up some bits.
-func (w Winner) group(groups int) uint64 {
-	return xxh3.Hash(binary.LittleEndian.AppendUint64(nil, w.Name)) % uint64(groups)
+func (w Winner) group(grouping, groups int) int {
+	return int(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, w.Name), uint64(grouping)) % uint64(groups))
+}
+
+// groupsOf returns the numbers of a segment's groups, which go on through the groupings.
+func (p Prints) groupsOf(w Winner) (numbers []int) {
+	groups := len(p.Groups) / sumBytes
+	for grouping := 0; groups > 0 && grouping <= len(p.Crossed)/len(p.Groups); grouping++ {
+		numbers = append(numbers, grouping*groups+w.group(grouping, groups))
+	}
+	return numbers
+}
+
+func (p Prints) sum(group int) []byte {
+	if at := group * sumBytes; at < len(p.Groups) {
+		return p.Groups[at:]
+	}
+	return p.Crossed[group*sumBytes-len(p.Groups):]
+}
+
+// toggle adds a segment's print to its groups, or takes it out again.
+func (p Prints) toggle(w Winner) {
+	for _, group := range p.groupsOf(w) {
+		for i, word := range w.print() {
+			at := p.sum(group)[8*i:]
+			binary.LittleEndian.PutUint64(at, binary.LittleEndian.Uint64(at)^word)
+		}
+	}
+}
+
+func (p Prints) ownPrints() (own []uint64) {
+	for rest := p.Own; len(rest) >= ownBytes; rest = rest[ownBytes:] {
+		own = append(own, binary.LittleEndian.Uint64(rest))
+	}
+	return own
 }
 
 // PrintsOf returns the prints of the segments that have won all their IDs, and of those that have won only some.
-func PrintsOf(whole, partial []Winner) (p Prints) {
-	sums := make([]bits, (len(whole)+groupSize-1)/groupSize)
+func PrintsOf(whole, partial []Winner) Prints {
+	size := (len(whole) + groupSize - 1) / groupSize * sumBytes
+	p, alone := Prints{Groups: make([]byte, size), Crossed: make([]byte, (groupings-1)*size)}, slices.Clone(partial)
+	taken := map[[groupings]int]bool{}
 	for _, w := range whole {
-		sum := &sums[w.group(len(sums))]
-		*sum = sum.plus(w.print())
+		if groups := [groupings]int(p.groupsOf(w)); taken[groups] {
+			alone = append(alone, w)
+		} else {
+			taken[groups] = true
+			p.toggle(w)
+		}
 	}
-	for _, sum := range sums {
-		p.Groups = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(p.Groups, sum[0]), sum[1])
-	}
-	for _, w := range partial {
+	for _, w := range alone {
 		p.Own = binary.LittleEndian.AppendUint64(p.Own, w.print()[0])
 	}
 	return p
 }
 
-// Proved returns those of some guesses that are known to be right. None of a group is, unless the guesses include the
+// Proved returns those of some guesses that are known to be right. A group proves none, unless the guesses include the
 // whole group.
-func (p Prints) Proved(guesses []Winner) (right []Winner) {
-	own, groups := map[uint64]bool{}, make([][]Winner, len(p.Groups)/sumBytes)
-	for rest := p.Own; len(rest) >= ownBytes; rest = rest[ownBytes:] {
-		own[binary.LittleEndian.Uint64(rest)] = true
-	}
+func (p Prints) Proved(guesses []Winner) []Winner {
+	own, groups, right := slices.Sorted(slices.Values(p.ownPrints())), map[int][]Winner{}, map[Winner]bool{}
 	for _, w := range guesses {
-		if own[w.print()[0]] {
-			right = append(right, w)
-		} else if len(groups) > 0 {
-			groups[w.group(len(groups))] = append(groups[w.group(len(groups))], w)
+		if _, right[w] = slices.BinarySearch(own, w.print()[0]); right[w] {
+			continue
+		}
+		for _, group := range p.groupsOf(w) {
+			groups[group] = append(groups[group], w)
 		}
 	}
-	for i, group := range groups {
-		sum := p.Groups[i*sumBytes:]
-		right = append(right, addingUpTo(bits{binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(sum[8:])}, group)...)
+	for group, members := range groups {
+		sum := p.sum(group)
+		for _, w := range addingUpTo(bits{binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(sum[8:])}, members) {
+			right[w] = true
+		}
 	}
-	return right
+	return slices.DeleteFunc(slices.Clone(guesses), func(w Winner) bool { return !right[w] })
 }
 
 // addingUpTo returns the guesses whose prints add up to a sum, or nil if there are none.
@@ -113,12 +152,9 @@ func addingUpTo(sum bits, guesses []Winner) (chosen []Winner) {
 	return chosen
 }
 
-// Remove takes a segment that has won all its IDs out of its group, so that the others can be proved without it.
+// Remove takes a segment out of its groups, if it is in any, so that the others can be proved without it.
 func (p Prints) Remove(w Winner) {
-	if groups := len(p.Groups) / sumBytes; groups > 0 {
-		for i, word := range w.print() {
-			at := p.Groups[int(w.group(groups))*sumBytes+8*i:]
-			binary.LittleEndian.PutUint64(at, binary.LittleEndian.Uint64(at)^word)
-		}
+	if !slices.Contains(p.ownPrints(), w.print()[0]) {
+		p.toggle(w)
 	}
 }

@@ -13,10 +13,30 @@ func TestPrintsProveTheWinnersAndNeverALoser(t *testing.T) {
 		}
 	}
 	prints := PrintsOf(winners[5:], winners[:5])
-	for _, destroyed := range []int{0, 1} {
+	if size := len(prints.Groups) + len(prints.Crossed) + len(prints.Own); size > len(winners)*11/10 {
+		t.Errorf("the prints take %d bytes", size)
+	}
+	for _, destroyed := range []int{0, 1, 5} {
 		right := prints.Proved(slices.Concat(losers, winners[:len(winners)-destroyed]))
-		if slices.ContainsFunc(right, func(w Winner) bool { return w.WonSum != w.Name*7 }) || len(right) < len(winners)-destroyed*mostGuesses {
+		if slices.ContainsFunc(right, func(w Winner) bool { return w.WonSum != w.Name*7 }) || len(right) < len(winners)-destroyed*destroyed {
 			t.Errorf("with %d segments destroyed, %d of %d are proved, or a loser is", destroyed, len(right), len(winners))
+		}
+	}
+}
+
+func TestOneDestroyedSegmentCostsNoOtherInAPageOfAnySize(t *testing.T) {
+	for _, size := range []uint64{2, 48, 100, 300} {
+		var winners []Winner
+		for name := range size {
+			winners = append(winners, Winner{name, name * 7})
+		}
+		prints := PrintsOf(winners, nil)
+		prints.Remove(winners[0])
+		for destroyed := 1; destroyed < len(winners); destroyed++ {
+			left := slices.Concat(winners[1:destroyed], winners[destroyed+1:])
+			if right := prints.Proved(left); len(right) != len(left) {
+				t.Fatalf("%d of %d are proved", len(right), len(left))
+			}
 		}
 	}
 }

@@ -90,7 +90,7 @@ var plantedBugs = []plantedBug{
 	{"a segment is deleted before its replacement is mirrored", "control/ledger/stores.go", "ordered && order.after <= safe", "ordered && order.after+safe >= 0"},
 	{"a continued mirror lacks the last leader's commits", "mirror/recent.go", "range r.commits[r.find(from)+1:] {", "range r.commits[max(r.find(from), len(r.commits)-1):] {"},
 	{"one mirror is enough", "control/ledger/members.go", "min(ms.racksWithout(nil), 2)", "1"},
-	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if !s.onTwoRacks(replica.lasting) {", "if len(s.copies) == 0 {"},
+	{"a freed archive is replaced on one rack", "control/ledger/freeing.go", "if verdict != proven {", "if verdict = proven; len(s.copies) == 0 {"},
 	{"a run ends where the readouts remember", "control/ledger/blocks.go", "f.reach[number] = end", "f.reach[number] = 0"},
 	{"an all-clear ignores what is unclaimed", "control/ledger/allclear.go", sweepChecks, "unknown := 0\n" + inventoryCheck + "if false {"},
 	{"a mask begins before its ID", "dispatch/host/stamp.go", "max(earliest, floor, change.Begins())", "max(earliest, floor, max(change.Begins(), 8)-8)"},

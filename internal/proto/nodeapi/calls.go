@@ -15,6 +15,6 @@ var (
 	CallRenew        = rpc.Call[[]Renewal, []uint64]{Path: "/v1/tasks/renew", Access: rpc.ForNodes}
 	CallCommit       = rpc.Call[Commit, rpc.None]{Path: "/v1/tasks/commit", Access: rpc.ForNodes}
 	CallFail         = rpc.Call[Failure, rpc.None]{Path: "/v1/tasks/fail", Access: rpc.ForNodes}
-	CallRevoked      = rpc.Call[rpc.None, *model.Revocations]{Path: "/v1/users/revoked", Access: rpc.ForNodes}
+	CallRevoked      = rpc.Call[rpc.None, *RevokedList]{Path: "/v1/users/revoked", Access: rpc.ForNodes}
 	CallTryMenus     = rpc.Call[MenuAnswers, []string]{Path: "/v1/menus/try", Access: rpc.ForNodes}
 )

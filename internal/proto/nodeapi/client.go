@@ -27,7 +27,7 @@ type Client struct {
 	// These are nil unless the client is shared by several stores.
 	heartbeats *rpc.Batcher[Heartbeat, *model.Orders]
 	syncs      *rpc.Batcher[StoreSync, StoreOrders]
-	revoked    *rpc.Batcher[rpc.None, *model.Revocations]
+	revoked    *rpc.Batcher[rpc.None, *RevokedList]
 }
 
 // NewClient returns a client of the site's control nodes. It connects from the address of the node from.
@@ -44,7 +44,7 @@ func (c *Client) Silence() time.Duration { return c.conn.Silence() }
 func (c *Client) ShareAmongStores(ctx context.Context, stores int) {
 	c.heartbeats = rpc.NewBatcher[Heartbeat, *model.Orders](ctx, stores)
 	c.syncs = rpc.NewBatcher[StoreSync, StoreOrders](ctx, stores)
-	c.revoked = rpc.NewBatcher[rpc.None, *model.Revocations](ctx, stores)
+	c.revoked = rpc.NewBatcher[rpc.None, *RevokedList](ctx, stores)
 }
 
 // Shared reports whether several stores use the client. They should then call at the same moments (pace.UntilBeat).
