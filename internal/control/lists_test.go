@@ -18,7 +18,7 @@ func TestARevocationIsConfirmedOnlyOnceTheStoresHaveIt(t *testing.T) {
 	list := func() *model.Revocations {
 		for {
 			if list := must(c.node.Revoked(t.Context())); list != nil && len(list.Revoked) > 0 {
-				return list
+				return &list.Revocations
 			}
 			time.Sleep(10 * time.Millisecond)
 		}

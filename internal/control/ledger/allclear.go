@@ -165,7 +165,7 @@ func (ac *allClear) tookNothingUnclaimed(st *store) bool {
 			return false
 		}
 		blocks := uint64(max(ac.fills.latest(f)-idle+doubtMargin, 0)/f.Block) + 1
-		if blocks > f.count() || len(f.Lacks) > 0 {
+		if blocks > f.count() || slices.ContainsFunc(f.Lacks, f.mayHaveLost) {
 			return true
 		}
 		sent := f.span()

@@ -75,7 +75,7 @@ func (up *upkeep) replaced(st *store) bool {
 	swept := !slices.Contains(up.head.Unswept, st.Node.Index) && (!up.allClear.unheard(st) || up.fills.allClaimed())
 	inDoubt := slices.ContainsFunc(up.fills.list, func(f *fill) bool {
 		l, lacks := lackOf(f.Lacks, st)
-		return lacks && (!l.Outwaited || !f.allClaimed())
+		return lacks && f.mayHaveLost(l)
 	})
 	if !swept || inDoubt || st.returning() || st.Keeps && len(up.segments.gone) > 0 || st.paged > 0 || up.members.unused(st) || up.members.racksWithout(st) < 2 {
 		return false

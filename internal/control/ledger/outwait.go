@@ -26,6 +26,9 @@ func (f *fill) outwaits(st *store) bool {
 	return ok && !st.live && sign.Equal(st.lastSign()) && f.concerns(st)
 }
 
+// mayHaveLost reports whether a lack may have cost IDs that count as claimed. Outwaiting a store can only cause dead time.
+func (f *fill) mayHaveLost(l lack) bool { return !l.Outwaited || !l.Away || f.hasDeadTime() }
+
 func (ms *members) stillOutwaited(l lack) bool {
 	at, known := ms.storeIndex(l.Store)
 	if !known || !l.Outwaited {
