@@ -42,9 +42,21 @@ A backlog must come from the last mirror of its history, since judging it again 
 
 **Cost.** An event that was exported before the recovery can return under another run's number. Its fill and ID are the same.
 
-**What is left.**
+## Results in blocks that were open at the loss
 
-- A run that `run next` began in the lost time does not get its number back, because the recovered history may have shown its blocks in another run (`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`, which is expected to fail).
-- Events that the lost history had judged, in blocks that it had not closed, stay dead time. Their results are kept. An offer does not say whether a result has undecided events, so it cannot be used as an archive is.
-- Blocks up to the last that the lost history freed are not admitted. A late run does not get the ranges of the payloads that decided it.
+**Found by** reading what that fix had left. Events that the lost history had judged, in blocks that it had not closed, stayed dead time. So did every block before the last one that it had freed.
+
+**Cause.** A result's file does not say whether it was committed, so it could not be used as an archive is. And the admitted blocks were one range.
+
+**Fix.** The fill's record takes the names and IDs of the committed results from the returned mirror (`ledger/foundresults.go`). They then win as the archives do. Only the freed blocks themselves are left out. On real processes, a block with 2,792 dead IDs became complete from 18 such results, and passed the audit.
+
+**Tests.** `TestTheResultsOfBlocksThatWereOpenAtALossCountAgain`, which also checks that an uncommitted result wins nothing and that no ID counts twice, and `TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`.
+
+**Cost.** A list in the fill's record, which needs site version 2.
+
+## What is left
+
+- A run that `run next` began in the lost time does not get its number back (`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`, which is expected to fail). Within seconds of the recovery, the readouts either report that run's blocks, which are then shown in the earlier run, or end the fill. After that the number could return only by moving shown blocks to another run, which would change their exports and transfers. One of the two histories must lose its labels. The history now says which IDs the number stood for.
+- A block that the lost history freed stays damaged, and its events can be read only at the destination. Its archive has verdicts without events, so it cannot be merged with what the present history has of that block. The whole record of the block would have to be exchanged, together with the run's record at the destination. That has not been tried.
+- A result that still has undecided events, or events of two fills, is kept and not used. A late run does not get the ranges of the payloads that decided it.
 - A segment with events of both a wholly lost fill and a known one is kept, but its lost events count as dead time.

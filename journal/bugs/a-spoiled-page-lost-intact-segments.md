@@ -37,3 +37,15 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 **Fix.** A guess leaves the page's counts alone, and a destroyed page that ends is not counted out again.
 
 **Test.** `TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight`.
+
+## One destroyed segment cost 47 others, and old pages had no prints
+
+**Found by** the reviewer of the proof above, who showed that the code gave up on more than the proof covers.
+
+**Fix.** The segments are now grouped in three independent ways, and one sound group proves a segment. A segment that would share all three groups with another gets a print of its own, so one destroyed segment never costs another, whatever the page's size. After `upgrade finish`, the ledger reads six old pages a second and gives them prints.
+
+**Tests.** `TestADestroyedSegmentKeepsNoOtherFromBeingProved` and `TestThePagesOfSiteVersionOneAreGivenPrints` failed without the fix. `TestOneDestroyedSegmentCostsNoOtherInAPageOfAnySize` tries every segment.
+
+**Cost.** A byte for each paged segment, which is 30 MB for three days of backlog. Pages of under 50 segments take 8 bytes for each.
+
+**What is left.** A segment waits for a disk if each of its three groups has a destroyed segment. By arithmetic, 10 destroyed segments in a full page cost 1.5 others, and 50 cost 130 (`TestManyDestroyedSegmentsCostNoOthers`, which is expected to fail). Proving every possible set of survivors takes a print for each segment, which is the memory that pages exist to save.

@@ -13,3 +13,21 @@ A result was deleted while no copy of one of its blocks' archives could be read.
 **Tests.** `TestAResultStaysWhileTheArchiveOfOneOfItsBlocksIsAway`, `TestACommitIsRefusedIfADiskOfItsOutputHasFailed` and `TestAnInputStaysUntilItsResultIsOnTwoRacksThatAreHeard`.
 
 **Cost.** Files stay until repair has copied their replacements.
+
+## A second look at every definition
+
+Each caller of `onTwoRacks`, `safeOn` and `discard` was read again.
+
+| Who | What it counted | Verdict |
+|---|---|---|
+| Inputs, losers, results, archives, left-over manifests | `safeOn` | One definition |
+| A new manifest, a new page, a freed block's archive | Three separate tests of whether an offer is still fresh | They disagreed |
+| Surplus copies | Copies that count for `safeOn` and have also been read in full | Stricter in every case |
+| Filed archives | The volume's counts, with every live holder's inventory | The same rule, applied to a summary |
+| Claims, repair, receipts | Their own | They delete nothing |
+
+**The disagreement.** A manifest's copy still counted after its disk had failed and come back without it, within the seconds that filing takes. A page's did not. So blocks could be filed with their only records on one store, and the ledger believed in two. A freed block's archive did not look at reports of damage.
+
+**Fix.** All three use `draftSafe`, which ends in `safeOn`. `discard` takes a proof as an argument, and treats anything less than `proven` as a broken invariant.
+
+**Test.** `TestAManifestDoesNotCountOnADiskThatHasFailedSinceItWasOffered` failed without the fix.

@@ -26,3 +26,13 @@ Control could start on empty or old disks while no node with the list ran, and t
 **What no fix can cover.** Control and the stores of two racks may all run on empty disks, while every node with the list is off. Every running byte is then that of a new site with one store down, whose operator must be able to give `--new-site`. The user is shut out again as soon as a node with the list calls.
 
 **A gap in that fix**, which the second tester of the stores found by reading. Beside an old ledger, one farm node with an empty disk was enough. A node now counts only if its first heartbeat shows a list or a fill (`TestANodeWithAnEmptyDiskDoesNotVouchForAnOldLedgersRevocations`). A node that was off during the revocation, or that has had orders from an earlier leader on the same old ledger, still counts. Waiting for the stores in every case would leave nobody able to stop the beam after an election while they are down.
+
+## Control from an older backup
+
+**Found by** the reviewer of the proof. Beside an old ledger, a store that had missed the revocation was enough for the leader, which then let that store serve the user.
+
+**Fix.** While the ledger is not known to be current and stores in two racks are unheard, the leader marks its list as unproved, and no store serves users by such a list. Readers lose nothing, since control lists no blocks in that state. So a revoked user reads no event.
+
+**Tests.** `TestAStoreServesNoUserByAListThatIsUnproved` and `TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard`.
+
+**What is left.** Control itself still serves that user the few calls that an unchecked ledger takes, such as `status`, `run stop` and `recover`. The second test expects that failure. Every running byte is the same as on a site with no revocation whose two racks are destroyed, and there an operator must be able to stop the beam and give `recover --lose-data`. So some name must be served that may have been revoked. Serving only the site's first operator would narrow that, but would shut the crew out after every restart of control beside two dead racks. I judged that the greater harm.

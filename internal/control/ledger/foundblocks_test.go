@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -118,4 +120,30 @@ func TestTheResultsOfBlocksThatWereOpenAtALossCountAgain(t *testing.T) {
 			t.Errorf("the run has %+v", totals)
 		}
 	}
+}
+
+func TestOnlyTheFreedBlocksOfALostHistoryStayDamaged(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(3, true)
+	r.park(span(0, 3*blockIDs), 0, 1)
+	r.pass(5 * time.Second)
+	rollBack := r.mirrorsNow()
+	r.drain(0, 2)
+	freed := model.Freed{URL: "file:///tape/run-1", Segment: r.blocks(1)[1].Archive.Segment, SHA256: strings.Repeat("ab", 32)}
+	if !r.tryFree(userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{1: freed}}, 20*time.Second) {
+		t.Fatal("the block is not freed")
+	}
+	r.start("two")
+	putBack := r.mirrorsNow()
+	r.goOnFrom(rollBack)
+	putBack()
+	r.passTakingBack(15 * time.Second)
+	for range 10 {
+		r.drain(0, 2)
+	}
+	blocks := r.blocks(1)
+	if blocks[0].State != model.Complete || blocks[2].State != model.Complete {
+		t.Errorf("the blocks are %+v", blocks)
+	}
+	openbug.Expect(t, blocks[1].State != model.Complete, "L9: a block that a lost history has freed stays damaged")
 }

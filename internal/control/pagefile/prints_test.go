@@ -3,6 +3,8 @@ package pagefile
 import (
 	"slices"
 	"testing"
+
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestPrintsProveTheWinnersAndNeverALoser(t *testing.T) {
@@ -39,4 +41,13 @@ func TestOneDestroyedSegmentCostsNoOtherInAPageOfAnySize(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestManyDestroyedSegmentsCostNoOthers(t *testing.T) {
+	var winners []Winner
+	for name := range uint64(8192) {
+		winners = append(winners, Winner{name, name * 7})
+	}
+	left := winners[50:]
+	openbug.Expect(t, len(PrintsOf(winners, nil).Proved(left)) < len(left), "L13: a segment whose three groups are all spoiled cannot be proved")
 }
