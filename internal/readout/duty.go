@@ -193,9 +193,9 @@ func (d *duty) mayDrop(fill ids.Fill, knownMasks int, below uint64) (may bool) {
 }
 
 // mayEndUnfed implements MayEndUnfed in feed.Config.
-func (d *duty) mayEndUnfed(fill ids.Fill) (may bool) {
-	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayEndUnfed(fill) })
-	return may
+func (d *duty) mayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { may, holdsUpStop = f.MayEndUnfed(fill) })
+	return may, holdsUpStop
 }
 
 // beamTime implements BeamTime in feed.Config.

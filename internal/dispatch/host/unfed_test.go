@@ -15,8 +15,37 @@ func TestAStopWaitsForAnUnfedReadoutOnlyIfOtherFeedersHaveReachedIt(t *testing.T
 		}
 		r.run(time.Second)
 		r.stopRun()
-		if r.run(10 * time.Second); r.machines[2].duty.MayEndUnfed(1) == othersFed {
+		r.run(10 * time.Second)
+		if may, holdsUpStop := r.machines[2].duty.MayEndUnfed(1); may == othersFed || holdsUpStop != othersFed {
 			t.Errorf("with the others fed %v, the readout may end the fill: %[1]v", othersFed)
+		}
+	}
+}
+
+func TestAReadoutThatWasNeverFedIsAwaitedOnlyWhileEventsWaitForIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		readouts, fed int
+		then          func(*rig)
+		awaited       bool
+	}{
+		"most are fed":          {3, 2, func(*rig) {}, true},
+		"one of three is fed":   {3, 1, func(*rig) {}, true},
+		"one of two is fed":     {2, 1, func(*rig) {}, true},
+		"none is fed":           {3, 0, func(*rig) {}, false},
+		"its boards are masked": {3, 2, func(r *rig) { r.mask(true, 4, 5) }, false},
+		"a spill has run out":   {3, 2, func(r *rig) { r.machines[0].spillFill = 1 }, false},
+	} {
+		r := newRig(t, c.readouts)
+		for _, m := range r.machines[c.fed:] {
+			m.stalled = true
+		}
+		r.startRun()
+		r.run(2 * time.Second)
+		c.then(r)
+		r.stopRun()
+		r.run(4 * time.Second)
+		if regard, _ := r.machines[c.readouts-1].duty.Regard(r.now); regard.Awaited != c.awaited {
+			t.Errorf("if %s, the last readout is regarded as %+v", name, regard)
 		}
 	}
 }

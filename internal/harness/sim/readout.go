@@ -104,7 +104,9 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 }
 
 // MayEndUnfed is part of merge.Readout.
-func (r *readoutNode) MayEndUnfed(fill ids.Fill) bool { return r.duty.MayEndUnfed(fill) }
+func (r *readoutNode) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
+	return r.duty.MayEndUnfed(fill)
+}
 
 // Resumable is part of merge.Readout.
 func (r *readoutNode) Resumable(fill ids.Fill) bool { return r.duty.Resumable(fill) }

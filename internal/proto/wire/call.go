@@ -73,6 +73,8 @@ type Regard struct {
 	Hurried bool
 	// Outvoted means that its IDs are of other collisions, so that it has no say in dead time.
 	Outvoted bool
+	// Awaited means that it has no mark of the fill yet, and that other readouts hold events which wait for its feeders.
+	Awaited bool
 }
 
 // Call is a dispatcher's message to a readout, sent on a timer and on any news. The readout answers with a Status.
@@ -212,6 +214,9 @@ func (c *Call) Append(dst []byte) []byte {
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Abandoned), f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
+		if c.Awaited { // this comes last, where a program of site version 1 has stopped reading
+			b = appendNumbers(b, 1)
+		}
 		return b
 	})
 }
@@ -228,6 +233,7 @@ func DecodeCall(body []byte) (c Call, err error) {
 			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(), Begun: f.missed(),
 		})
 	}
+	c.Awaited = len(f.Rest) > 0 && f.flag()
 	return c, errors.Join(f.err(), err)
 }
 

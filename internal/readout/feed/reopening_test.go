@@ -19,7 +19,7 @@ func TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain(t *tes
 		if p.runFor(time.Second); p.server.feed.Fills()[0].Fed() {
 			t.Error("the feeder has been welcomed to a fill that has ended")
 		}
-		p.server.MayEndUnfed = func(ids.Fill) bool { return false } // the ledger has ended the fill
+		p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, false } // the ledger has ended the fill
 		p.Reopen()
 		p.runFor(time.Second)
 		c.send(mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))

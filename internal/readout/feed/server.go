@@ -49,7 +49,7 @@ type Config struct {
 	// These are as in merge.Readout. They may be nil.
 	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
 	Resumable, Resume func(fill ids.Fill) bool
-	MayEndUnfed       func(fill ids.Fill) bool
+	MayEndUnfed       func(fill ids.Fill) (may, holdsUpStop bool)
 	MayDrop           func(fill ids.Fill, knownMasks int, below uint64) bool
 }
 
@@ -188,8 +188,11 @@ func (s surroundings) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 	return s.server.MayDrop == nil || s.server.MayDrop(fill, knownMasks, below)
 }
 
-func (s surroundings) MayEndUnfed(fill ids.Fill) bool {
-	return s.server.MayEndUnfed == nil || s.server.MayEndUnfed(fill)
+func (s surroundings) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
+	if s.server.MayEndUnfed == nil {
+		return true, false
+	}
+	return s.server.MayEndUnfed(fill)
 }
 
 func (s surroundings) Resumable(fill ids.Fill) bool {

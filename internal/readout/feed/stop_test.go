@@ -82,10 +82,36 @@ func TestAForcedStopLetsASoundFeederReachTheStop(t *testing.T) {
 func TestASpareThatStoodByWaitsForItsFeederAtAStop(t *testing.T) {
 	withPiped(t, func(p *piped) {
 		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
-		p.server.MayEndUnfed = func(ids.Fill) bool { return false } // the other readouts have reached the stop
+		p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, true } // the other readouts have reached the stop
 		time.Sleep(time.Second)
 		p.stopAt(1)
 		p.runFor(2 * merge.SilentPatience)
 		p.wantEnded(false)
+		if p.metrics.Gauge("unmarked_s").Value() < merge.SilentPatience.Seconds() {
+			t.Error("nothing tells the alarms that the stop waits for this readout's feeder")
+		}
 	})
+}
+
+func TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo(t *testing.T) {
+	for name, end := range map[string]func(*piped){
+		"the feeder comes": func(p *piped) {
+			p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, int64(time.Hour), 2))
+			p.wantHead(2)
+		},
+		"the events wait no longer": func(p *piped) { p.server.Heed(merge.Regard{Reached: true}) },
+		"the stop is forced":        func(p *piped) { p.forceStop(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPiped(t, func(p *piped) {
+				p.stopAt(1)
+				p.server.Heed(merge.Regard{Awaited: true, Reached: true})
+				p.runFor(2 * merge.SilentPatience)
+				p.wantEnded(false)
+				end(p)
+				p.runFor(merge.AbsentPatience + time.Second)
+				p.wantEnded(true)
+			})
+		})
+	}
 }

@@ -15,18 +15,18 @@ import (
 // MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
 // the fill already, since waiting then holds up nothing. It also refuses if other feeders have reached the stop. The
 // boards are not off then, and the events would be incomplete for good.
-func (f *Follower) MayEndUnfed(number ids.Fill) bool {
+func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 	fill := f.state.fill(number)
 	switch {
 	case fill == nil:
 	case f.state.Orders.Epoch().Over(number):
-		return !f.awaitsFeeders(fill)
+		return !f.awaitsFeeders(fill), false
 	case f.fedToStop == wire.FillIDOf(&fill.Fill) && fill.End == nil:
-		return false
+		return false, true
 	case fill.End == nil && !fill.Unfed:
 		f.edit(number, func(fill *Fill) { fill.Unfed = true })
 	}
-	return true
+	return true, false
 }
 
 // awaitsFeeders reports whether feeders may still bring events that belong in a leftover fill's tail. They cannot if

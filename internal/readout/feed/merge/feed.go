@@ -34,8 +34,9 @@ type Readout interface {
 	// MayDrop is asked before masked feeders' packets below an ID are dropped, so that no unmask begins among them.
 	// knownMasks is how many changes MasksOf has returned.
 	MayDrop(fill ids.Fill, knownMasks int, below uint64) bool
-	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart.
-	MayEndUnfed(fill ids.Fill) bool
+	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart. holdsUpStop means
+	// that it may not, and that the rest of the site waits for this readout.
+	MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool)
 	// Resumable reports whether the site has gone on past the end that this readout's feeders gave a fill. Resume then
 	// opens the fill's buffer again, unless that is no longer so.
 	Resumable(fill ids.Fill) bool

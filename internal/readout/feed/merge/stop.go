@@ -29,6 +29,7 @@ type stop struct {
 	dueFor    time.Duration // for how long the fill has been due to end
 	forcedFor time.Duration // for how long it has been able to take marks under a forced stop
 	lastFed   time.Duration // when a feeder was last connected
+	awaited   time.Duration // when other readouts' events last waited for this one's first feeder
 }
 
 // obey takes what the fill's newest order says of its end.
@@ -87,6 +88,9 @@ func (f *Fill) tickStop(elapsed time.Duration) {
 	if f.hasFeeder() {
 		f.stop.lastFed = f.now
 	}
+	if f.standing.Awaited {
+		f.stop.awaited = f.now
+	}
 }
 
 // givesUpOnFeeders reports whether the fill is to end at its last mark, although its feeders have not reached the stop.
@@ -97,9 +101,9 @@ func (f *Fill) givesUpOnFeeders() bool {
 	_, hadEnded := f.Buffer.Resumed()
 	neverFed := len(f.merger.lanes) == 0
 	switch {
-	case f.stop.forced, f.stop.abandoned, neverFed && !f.merger.restarted:
+	case f.stop.forced, f.stop.abandoned, neverFed && !f.merger.restarted && f.now-f.stop.awaited >= AbsentPatience:
 		return still >= SilentPatience || min(still, f.now-f.stop.lastFed) >= AbsentPatience
-	case neverFed, hadEnded: // the feeders may have lost power with the last process, or have been told of its end
+	case neverFed && f.merger.restarted, hadEnded: // the feeders may have lost power with the last process, or have been told of its end
 		return still >= SilentPatience
 	}
 	return false
@@ -112,7 +116,8 @@ func (f *Fill) givesUpOnFeeders() bool {
 // since it would hear that the fill has ended, and might throw its events away.
 func (f *Fill) endWithoutFeeders() {
 	if f.Order.External && f.merger.restarted && len(f.merger.lanes) == 0 && !f.stop.forced && !f.stop.abandoned {
-		if f.stop.awaitsStragglers = true; !f.readout().MayEndUnfed(f.Order.Number) {
+		may, holdsUpStop := f.readout().MayEndUnfed(f.Order.Number)
+		if f.stop.awaitsStragglers = !holdsUpStop; !may {
 			return
 		}
 		f.confirmed, f.stop.awaitsReopening = false, true
