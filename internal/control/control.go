@@ -34,7 +34,7 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", env.Node.Name(), err)
 	}
-	s := &server{site: env.Site, node: env.Node, log: env.Log, readBack: readBack}
+	s := &server{site: env.Site, node: env.Node, log: env.Log, readBack: readBack, began: time.Now()}
 	member := quorum.New(quorum.Config{
 		Site: env.Site, Node: env.Node, Dir: env.Dir, Credentials: env.Credentials, Log: env.Log, Check: ledger.CheckRecord, Era: ledger.Era,
 		Confirmed: s.confirmed, Vouched: s.vouched, OwnsProcess: true,
@@ -45,11 +45,7 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 	group.Go(func() error { return s.serve(ctx, listener, member.Whereabouts) })
 	group.Go(func() error { return member.Run(ctx, s.lead) })
 	group.Go(func() error {
-		began := time.Now()
-		pace.Repeat(ctx, model.ClockTolerance, func(context.Context) {
-			now := time.Now()
-			s.clockSteps.Note(now, now.Sub(began))
-		})
+		pace.Repeat(ctx, model.ClockTolerance, func(context.Context) { s.noteClock() })
 		return nil
 	})
 	group.Go(func() error {
@@ -72,9 +68,17 @@ func RunWith(ctx context.Context, env node.Env, readBack ReadBack) error {
 			env.Metrics.Gauge("ledger_bytes").Set(float64(member.DatabaseBytes()))
 			env.Metrics.Gauge("ledger_disk_short").SetFlag(member.DiskIsShort())
 			return inside
-		}, nil, s.callers.tell)
+		}, func(orders model.Orders) {
+			s.noteClock()
+			s.clockSteps.NoteOrders(&orders)
+		}, s.callers.tell)
 	})
 	return group.Wait()
+}
+
+func (s *server) noteClock() {
+	now := time.Now()
+	s.clockSteps.Note(now, now.Sub(s.began))
 }
 
 // confirmed reports whether this member leads, with a ledger that the stores have confirmed.

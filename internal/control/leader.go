@@ -63,6 +63,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	}
 	config := ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}
 	config.WriteOffAfter = cmp.Or(s.site.WriteOffAfter, site.DefaultWriteOffAfter)
+	s.noteClock()
 	config.Transfer, config.ClockSteps = s.site.Transfer, &s.clockSteps
 	lg, err := ledger.Open(config, stored, time.Now())
 	if err != nil {

@@ -39,6 +39,7 @@ type server struct {
 	// revoked is the list as this member's last term knew it. A ledger that it recovered may lack some of the names.
 	revoked model.Revocations
 
+	began      time.Time
 	clockSteps ledger.ClockSteps
 
 	readBack  ReadBack

@@ -46,6 +46,8 @@ type beamEvidence struct {
 	agreeing  int
 	// earliestStart is the earliest start of the fill that any clock or mark has implied.
 	earliestStart time.Time
+	// keptStart is the start by this member's own monotonic clock, if it saw the fill ordered before it came to lead.
+	keptStart time.Time
 	// dispatchersStart is the start by the clock in the last report. dispatcherIsSound is like clockIsSound, for that clock.
 	dispatchersStart  time.Time
 	dispatcherIsSound bool
@@ -152,6 +154,8 @@ func (fs *fills) latest(f *fill) time.Duration {
 	switch byPace, known := fs.byPace(f); {
 	case known && e.dispatcherIsSound: // two witnesses agree, and the leader's own clock is about to be corrected
 		return max(byPace, fs.now.Sub(e.dispatchersStart))
+	case known && !e.keptStart.IsZero() && fs.now.Sub(e.keptStart)+time.Second >= byPace: // a suspended machine's clock falls behind the marks
+		return max(byPace, fs.now.Sub(e.keptStart))
 	case known:
 		return min(max(byPace, byClock), byPace+longestHiddenLag)
 	}

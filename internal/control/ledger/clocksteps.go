@@ -13,6 +13,11 @@ import (
 type ClockSteps struct {
 	mu     sync.Mutex
 	spells []clockSpell
+	// steady means that the clock has not been set since orders last came. newestStart is the start of their newest fill.
+	steady      bool
+	newestStart time.Time
+	// originAtStart is the clock's origin when that fill was ordered, or zero if this member did not see that happen.
+	originAtStart time.Time
 }
 
 // clockSpell is the wall times that were seen between two steps.
@@ -31,8 +36,40 @@ func (c *ClockSteps) Note(wall time.Time, uptime time.Duration) {
 	if n > 0 && spell.origin.Sub(c.spells[n-1].origin).Abs() <= model.ClockTolerance {
 		n--
 		spell.from = c.spells[n].from
+	} else {
+		c.steady = false
 	}
 	c.spells = append(c.spells[max(n+1-mostSpells, 0):n], spell)
+}
+
+// NoteOrders is called with each version of the orders, just after Note. If a new fill's start is just ahead by a clock
+// that has not been set lately, the clock agrees with the one that dated the fill. This member then keeps the fill's time.
+func (c *ClockSteps) NoteOrders(orders *model.Orders) {
+	const longestLead, longestDelay = model.StartLead + time.Second + model.ClockTolerance, time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := orders.Fill; f != nil && !f.Start.Equal(c.newestStart) {
+		present := c.spells[len(c.spells)-1]
+		c.newestStart, c.originAtStart = f.Start, time.Time{}
+		if lead := f.Start.Sub(present.until); c.steady && lead <= longestLead && lead >= -longestDelay {
+			c.originAtStart = present.origin
+		}
+	}
+	c.steady = true
+}
+
+// setBackSinceOrder is how far the clock has been set back since a fill was ordered, if this member keeps that fill's
+// time. It is negative after a step forward.
+func (c *ClockSteps) setBackSinceOrder(start time.Time) (back time.Duration, kept bool) {
+	if c == nil {
+		return 0, false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.originAtStart.IsZero() || !start.Equal(c.newestStart) {
+		return 0, false
+	}
+	return c.originAtStart.Sub(c.spells[len(c.spells)-1].origin), true
 }
 
 // setBackSince is how far the clock has been set back since it first showed a time. It is 0 if that time was not seen.
@@ -52,7 +89,10 @@ func (c *ClockSteps) setBackSince(wall time.Time) time.Duration {
 // recallSteps lets commands allow for each open fill's start as this member's clock gave it at the time.
 func (fs *fills) recallSteps(steps *ClockSteps) {
 	for _, f := range fs.open() {
-		if back := steps.setBackSince(f.Start); back > 0 {
+		if back, kept := steps.setBackSinceOrder(f.Start); kept {
+			f.evidence.keptStart = f.start.Add(-back)
+			f.evidence.allowStart(f.evidence.keptStart)
+		} else if back := steps.setBackSince(f.Start); back > 0 {
 			f.evidence.allowStart(f.start.Add(-back))
 		}
 	}

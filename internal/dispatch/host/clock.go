@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,9 +22,13 @@ func (d dating) at(now time.Time) model.ClockReading {
 // one starts again.
 func (l *lead) setClock(now time.Time, t *tracker) {
 	own, was := t.at(now), t.start
-	outranks := func(f *follower) bool { return f.at(now).Outranks(own, time.Duration(f.BeamNs)) }
-	nearer := func(f *follower) bool { return f.at(now).NearerToMarks(own, time.Duration(f.BeamNs), clockSlack) }
-	if f := t.medianClock(outranks); f != nil {
+	outranks := func(f *follower) bool { return f.Counts() && f.at(now).Outranks(own, time.Duration(f.BeamNs)) }
+	nearer := func(f *follower) bool {
+		return f.Counts() && f.at(now).NearerToMarks(own, time.Duration(f.BeamNs), clockSlack)
+	}
+	// A masked or absent readout has no say in the marks, but its clock may be the only one that has run since the fill began.
+	keptTime := func(f *follower) bool { return f.Mute && f.at(now).Outranks(own, time.Duration(t.vote.BeamNs)) }
+	if f := cmp.Or(t.medianClock(outranks), t.medianClock(keptTime)); f != nil {
 		if off := t.start.Sub(f.start); off < -model.ClockTolerance || off > model.ClockTolerance+f.answeredIn {
 			t.start = f.start
 		}
@@ -31,7 +36,7 @@ func (l *lead) setClock(now time.Time, t *tracker) {
 			t.dated = f.dated
 		}
 	} else if t.medianClock(nearer) != nil {
-		if f := t.medianClock(func(*follower) bool { return true }); nearer(f) {
+		if f := t.medianClock((*follower).Counts); nearer(f) {
 			t.start = f.start
 		}
 	}
@@ -43,12 +48,12 @@ func (l *lead) setClock(now time.Time, t *tracker) {
 	}
 }
 
-// medianClock returns the readout with the middle clock, of those that count, have told theirs and pass a test. It
+// medianClock returns the readout with the middle clock, of those that have told theirs and pass a test. It
 // returns nil if there is none.
 func (t *tracker) medianClock(passes func(*follower) bool) *follower {
 	var dated []*follower
 	for i := range t.readouts {
-		if f := &t.readouts[i]; !f.start.IsZero() && f.Counts() && passes(f) {
+		if f := &t.readouts[i]; !f.start.IsZero() && passes(f) {
 			dated = append(dated, f)
 		}
 	}

@@ -52,3 +52,17 @@ func TestAFillsFirstDatingOutlivesEveryProcessThatHadIt(t *testing.T) {
 		t.Errorf("the beam time is off by %v", run.Start.Sub(fill.start))
 	}
 }
+
+func TestAMaskedReadoutHandsOnTheTimeIfNoOtherHasKeptIt(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.mask(true, 4, 5)
+	r.run(5 * time.Second)
+	l := r.machines[r.dispatchers()[0]].lead
+	kept := l.fills[0].readouts[2].dating
+	fill := r.dateAnew(20 * time.Second)
+	fill.readouts[0].dating, fill.readouts[1].dating = fill.dating, fill.dating // they have rebooted
+	if l.setClock(r.now, fill); !fill.start.Equal(kept.start) {
+		t.Errorf("the beam time is off by %v", kept.start.Sub(fill.start))
+	}
+}

@@ -54,17 +54,18 @@ func (c *checker) menuOrdered(orders *model.Orders) {
 		if fill.StopAt == 0 || change.FromBlock < fill.StopAt || c.w.seen["clock stepped"] == 0 { // a later block has no event of the stopped run
 			c.notPast("menu "+change.Menu, fill.Start.Add(time.Duration(change.FromBlock)*fill.Block), c.w.now)
 		}
-		c.changes[fill.Number]++
+		c.watchChange(&fill, menuChange, change.Number, time.Duration(change.FromBlock)*fill.Block)
 	}
 }
 
 // maskOrdered records control's orders just after a change of mask.
 func (c *checker) maskOrdered(orders *model.Orders) {
 	for _, fill := range orders.Open {
-		if from := fill.Masks[len(fill.Masks)-1].FromID; !fill.Stop && !c.w.isDark(fill.Number) { // or the IDs may have ended
+		from := fill.Masks[len(fill.Masks)-1].FromID
+		if !fill.Stop && !c.w.isDark(fill.Number) { // or the IDs may have ended
 			c.notPast("a mask", fill.Start.Add(time.Duration(c.schedule.TimeOf(from+1))), c.w.now)
 		}
-		c.changes[fill.Number]++
+		c.watchChange(&fill, maskChange, len(fill.Masks), time.Duration(c.schedule.TimeOf(from)))
 	}
 }
 
@@ -85,7 +86,7 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 }
 
 // followed checks a drained fill's decisions against its record and its commands. Its setting must change no more often than
-// was ordered. A successor knows only a bound on where a late change began, so drawn schedules ask that only of a lone dispatcher.
+// was ordered. A successor knows only a bound on where a late change began, so such a change excuses the flips of its own kind.
 func (c *checker) followed(fill model.RunInfo) {
 	lone := len(c.sessions[fill.Fill]) == 1 || c.w.scripted
 	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m model.MaskChange) bool { return m.BeganID != 0 }) {
@@ -106,7 +107,7 @@ func (c *checker) followed(fill model.RunInfo) {
 		}
 		c.moveOrdered(fill.Fill, id, e.setting.Menu)
 	}
-	if changes := c.changes[fill.Fill]; len(spells) > changes+1 && lone && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
+	if changes := len(c.changes[fill.Fill]); len(spells) > changes+1 && (lone || !c.latenessExplains(fill.Fill, spells)) && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
 		c.w.failf("flips back: run %d had %d changes of menu or mask, and its events have in turn %v", fill.Number, changes, spells)
 	} else if len(spells) > changes+1 {
 		c.w.seen["late order and a second dispatcher"]++

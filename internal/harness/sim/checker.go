@@ -20,26 +20,27 @@ import (
 // them against the promises. It shares no state with the nodes. This file has
 // what it checks on the way to the stores, and answers.go what readers are told.
 type checker struct {
-	w          *world
-	schedule   beam.Schedule
-	events     map[nodeapi.EventRef]*history
-	changes    map[ids.Fill]int      // by fill: how many of menu or mask any leader has recorded
-	sessions   map[ids.Fill][]uint64 // by fill: the dispatchers for which something was built
-	masksGiven map[sessionEvent]parcel.Set
-	moves      map[move]bool
-	menus      map[sessionBlock]string
-	masks      map[ids.Fill][]model.MaskChange // by run
-	parcels    map[string]*parcelHistory       // by their records
-	segments   map[segment.ID]*segmentHistory
-	blocks     map[blockRef]model.Block // as last seen
-	absent     []int                    // the readouts, in the last orders
-	lastClosed map[blockRef]model.Block // as last seen closed
-	stopAsked  map[ids.Fill]time.Time   // by run
-	calmStops  []ids.Fill               // the fills whose stops met no fault on their way to the readouts
-	firstStops map[ids.Fill]uint64      // by run: where a readout first ended it
-	told       []model.RunInfo          // the runs, as a reader was last told
-	deferring  []*history               // the events that have been shown as dead time for now
-	stops      map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
+	w              *world
+	schedule       beam.Schedule
+	events         map[nodeapi.EventRef]*history
+	changes        map[ids.Fill][]*orderedChange // those of menu or mask that any leader has recorded
+	stoppedInDoubt map[ids.Fill]bool             // the stop was placed when the beam time may have been lost
+	sessions       map[ids.Fill][]uint64         // by fill: the dispatchers for which something was built
+	masksGiven     map[sessionEvent]parcel.Set
+	moves          map[move]bool
+	menus          map[sessionBlock]string
+	masks          map[ids.Fill][]model.MaskChange // by run
+	parcels        map[string]*parcelHistory       // by their records
+	segments       map[segment.ID]*segmentHistory
+	blocks         map[blockRef]model.Block // as last seen
+	absent         []int                    // the readouts, in the last orders
+	lastClosed     map[blockRef]model.Block // as last seen closed
+	stopAsked      map[ids.Fill]time.Time   // by run
+	calmStops      []ids.Fill               // the fills whose stops met no fault on their way to the readouts
+	firstStops     map[ids.Fill]uint64      // by run: where a readout first ended it
+	told           []model.RunInfo          // the runs, as a reader was last told
+	deferring      []*history               // the events that have been shown as dead time for now
+	stops          map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
 
 	releases []segment.ID // of the releases of physics code that control has confirmed
 
@@ -121,7 +122,8 @@ type history struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		changes: map[ids.Fill]int{}, sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
+		changes: map[ids.Fill][]*orderedChange{}, stoppedInDoubt: map[ids.Fill]bool{},
+		sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[nodeapi.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]model.MaskChange{},
 		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]model.Block{}, stops: map[ids.Fill]uint64{},
 		lastClosed: map[blockRef]model.Block{},

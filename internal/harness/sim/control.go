@@ -98,6 +98,8 @@ func (l *leader) commitIfDue() {
 		if landed {
 			batch.Apply(l.quorum.records)
 			l.checker.notePagesInUse()
+			l.checker.noteStops(l)
+			l.tellMembers()
 		}
 		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) && !l.mild() {
 			landed = false

@@ -126,6 +126,7 @@ func (h *hostNode) call(readout int) {
 	if !due {
 		return
 	}
+	h.checker.called(&message)
 	if c.open, c.again, c.due = true, false, h.now+period; c.presence == nil || c.presence.closed {
 		c.presence = h.connect(to, func(far *socket) { far.onClosed = func() { far.owner.readout.duty.HungUp(message.Candidate) } })
 	}

@@ -66,6 +66,9 @@ type process struct {
 	leaderGuess int
 	began       time.Time // by the true clock
 	clockSteps  ledger.ClockSteps
+	// heardOrders means that this control member has had orders. keptStart is the start of a fill that it then saw ordered.
+	heardOrders bool
+	keptStart   time.Time
 	threads
 
 	// What it is, by its machine's role.

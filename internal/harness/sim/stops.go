@@ -51,12 +51,11 @@ func (c *checker) expectStop(fill ids.Fill) {
 			w.failf("stop held back: no readout has ended run %d, %v after the command", fill, epoch.Add(w.now).Sub(asked))
 		}
 	}
-	unheard := c.absent // the dispatcher does not listen to these readouts, so the time that they have kept is of no use
 	w.after(stopWithin, func() {
 		if calm() {
 			c.calmStops = append(c.calmStops, fill)
 		}
-		if w.beamTimeMayBeLost(unheard...) {
+		if w.beamTimeMayBeLost(leader) {
 			w.after(stepDelaysStop, wantEnded)
 		} else {
 			wantEnded()
@@ -68,7 +67,7 @@ func (c *checker) expectStop(fill ids.Fill) {
 func (c *checker) ended(fill model.Fill, stop uint64) {
 	asked, known := c.stopAsked[fill.Number]
 	early := fill.Start.Add(time.Duration(stop) * fill.Block).Before(asked.Add(-stopSkew))
-	if !known || early && (!c.w.beamTimeMayBeLost() || !c.w.lagMayPassForStep()) {
+	if !known || early && (!c.stoppedInDoubt[fill.Number] || !c.w.lagMayPassForStep()) {
 		c.w.failf("early stop: run %d ends at block %d, before it was asked to", fill.Number, stop)
 	}
 	first, known := c.firstStops[fill.Number]
@@ -147,4 +146,15 @@ func (m *machine) holdsAFillInVain() bool {
 		return len(state.Fills) > 0
 	}
 	return r.fills[0].joined || r.fills[0].buffer.OldestAge() > 0
+}
+
+// noteStops records, for each stop that a leader has just placed, whether that leader could know the beam time.
+func (c *checker) noteStops(l *leader) {
+	for _, fill := range l.Ledger.Orders().Open {
+		if _, noted := c.stoppedInDoubt[fill.Number]; fill.StopAt == 0 {
+			delete(c.stoppedInDoubt, fill.Number)
+		} else if !noted {
+			c.stoppedInDoubt[fill.Number] = c.w.beamTimeMayBeLost(l)
+		}
+	}
 }

@@ -76,12 +76,26 @@ func stepClocks(w *world, lasts time.Duration) {
 	}
 }
 
-// beamTimeMayBeLost reports whether a clock has been set, and every readout's machine has lost power since the fill was
-// ordered. No node may then have the time by which the fill was dated, so the boards may stop early or late.
-// The readouts with the given indexes are left out.
-func (w *world) beamTimeMayBeLost(leftOut ...int) bool {
-	keptTime := func(m *machine) bool { return m.darkUntil == 0 && !slices.Contains(leftOut, m.node.Index) }
-	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, keptTime)
+// tellMembers stands in for the heartbeats by which control's members get the orders.
+func (l *leader) tellMembers() {
+	orders := l.Ledger.Orders()
+	for _, p := range l.voters() {
+		p.noteClock()
+		p.clockSteps.NoteOrders(orders)
+		if f := orders.Fill; f != nil && p.heardOrders && l.seen["clock stepped"] == 0 && p.steadyClock().Before(f.Start) {
+			p.keptStart = f.Start
+		}
+		p.heardOrders = p.heardOrders || orders.Fill == nil || p.steadyClock().After(orders.Fill.Start)
+	}
+}
+
+// beamTimeMayBeLost reports whether a clock has been set, every readout's machine has lost power since the fill was
+// ordered, and the leader's process did not see that order. The boards may then stop early or late.
+func (w *world) beamTimeMayBeLost(l *leader) bool {
+	if f := l.Ledger.Orders().Fill; f != nil && f.Start.Equal(l.keptStart) {
+		return false
+	}
+	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
 }
 
 // stepLooksLikeLag reports whether no node that control hears can know that the beam is past a given time. That needs a
