@@ -65,6 +65,7 @@ type tracker struct {
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
+	fedToNs  int64 // see noteFed
 	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
 	answered, inherited model.Epoch
 	rate                meter
@@ -78,6 +79,7 @@ type follower struct {
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
 	dropped         wire.Missed   // likewise
+	unfed           bool          // likewise
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
@@ -196,6 +198,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	f.outages, f.dropsAssumed = s.Outages, s.DropsAssumed
+	f.unfed, f.Ended = s.Unfed, s.Ended && (!s.Unfed || !t.fedPast(f))
 	return s.StopBlock
 }
 
@@ -303,6 +306,7 @@ func (l *lead) due() *tracker {
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
 	l.mute(t)
+	l.noteFed(t)
 	var furthestNs int64
 	awaited, ended, stuckBefore := false, false, now.Add(-l.stuckAfter())
 	for i := range t.readouts {

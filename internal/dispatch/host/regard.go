@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -17,15 +16,9 @@ func (l *lead) regardPeers(now time.Time, t *tracker, spillFill, memoryFill floa
 		var regard wire.Regard
 		if t != nil {
 			regard = wire.Regard{Hurried: l.skipped(i) || pressing && (l.stuck(now, t, i) || l.behind(t, i)), Outvoted: t.readouts[i].Outvoted}
-			regard.Awaited = t.awaitsFirstMark(&t.readouts[i])
+			regard.Awaited = t.awaitsFirstMark(&t.readouts[i]) || t.fedPast(&t.readouts[i])
 		}
 		l.node.out.CallAll = l.node.out.CallAll || regard.Hurried && !l.peers[i].regard.Hurried
 		l.peers[i].regard = regard
 	}
-}
-
-// awaitsFirstMark is as Awaited in wire.Regard. The synthetic detector keeps no events for a readout that it joins late.
-func (t *tracker) awaitsFirstMark(f *follower) bool {
-	v := &t.vote
-	return t.ordered.External && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
 }

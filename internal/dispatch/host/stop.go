@@ -44,7 +44,7 @@ func (l *lead) endIfAbandoned(now time.Time, t *tracker) {
 func (l *lead) abandonedAt(now time.Time, t *tracker) (end time.Duration, abandoned bool) {
 	var ended, still int
 	for i := range t.readouts {
-		if f := &t.readouts[i]; !f.Mute && f.Ended {
+		if f := &t.readouts[i]; !f.Mute && f.Ended && !f.unfed {
 			ended, end = ended+1, max(end, time.Duration(f.BeamNs))
 		}
 	}

@@ -49,3 +49,45 @@ func TestAReadoutThatWasNeverFedIsAwaitedOnlyWhileEventsWaitForIt(t *testing.T) 
 		}
 	}
 }
+
+// endUnfed stops a run whose feeders have all fallen silent. The first readouts then give up on theirs.
+func endUnfed(t *testing.T, readouts int) *rig {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(1500 * ms)
+	for _, m := range r.machines {
+		m.stalled = true
+	}
+	r.run(3 * time.Second)
+	r.stopRun()
+	r.run(2 * time.Second)
+	for _, m := range r.machines[:readouts] {
+		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
+	}
+	r.run(2 * time.Second)
+	return r
+}
+
+func TestAFillThatReadoutsEndUnfedOneByOneStillAwaitsItsFeeders(t *testing.T) {
+	r := endUnfed(t, 2)
+	r.machines[2].fills[1].Ended, _ = r.machines[2].duty.MayEndUnfed(1)
+	r.run(3 * time.Second)
+	for i, m := range r.machines {
+		if state, _ := m.duty.State(); !r.ledger.Runs()[0].Ended || state.Awaited() != 1 || state.Fills[0].Abandoned {
+			t.Errorf("readout %d holds %+v", i, state.Fills)
+		}
+	}
+}
+
+func TestAReadoutTakesBackAnUnfedEndIfOtherFeedersReturn(t *testing.T) {
+	for _, ended := range []int{1, 2} {
+		r := endUnfed(t, ended)
+		r.machines[2].stalled = false
+		r.run(time.Second)
+		r.machines[0].stalled, r.machines[1].stalled = false, false
+		if span := r.finish(1); span.Len() < 4500 {
+			t.Errorf("a run that was stopped after 4.5 s has %v", span)
+		}
+		r.wantAllWhole(1)
+	}
+}

@@ -73,7 +73,7 @@ type Regard struct {
 	Hurried bool
 	// Outvoted means that its IDs are of other collisions, so that it has no say in dead time.
 	Outvoted bool
-	// Awaited means that it has no mark of the fill yet, and that other readouts hold events which wait for its feeders.
+	// Awaited means that other readouts' events need its feeders, so it must not end the fill for lack of those.
 	Awaited bool
 }
 
@@ -135,6 +135,8 @@ type FillStatus struct {
 	StopBlock uint64
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
+	// Unfed means that the readout has ended the fill only because no feeder has come back to it.
+	Unfed bool
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
 	Clock model.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
@@ -250,12 +252,12 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 || f.DropsAssumed }) {
+		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
 			}
 			for i := range s.Fills {
-				b = appendNumbers(b, bit(s.Fills[i].DropsAssumed))
+				b = appendNumbers(b, bit(s.Fills[i].DropsAssumed), bit(s.Fills[i].Unfed))
 			}
 		}
 		return b
@@ -278,7 +280,7 @@ func DecodeStatus(body []byte) (s Status, err error) {
 		s.Fills[i].Outages = Outages{f.set(), f.set()}
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
-		s.Fills[i].DropsAssumed = f.flag()
+		s.Fills[i].DropsAssumed, s.Fills[i].Unfed = f.flag(), f.flag()
 	}
 	return s, errors.Join(f.err(), err)
 }

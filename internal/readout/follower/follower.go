@@ -192,6 +192,9 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		if about.StopBlock != 0 && about.FromBlock >= about.StopBlock { // a dispatcher asks from the last boundary that it has
 			f.fedToStop = about.FillID
 		}
+		if followed && call.Awaited {
+			f.takeBackUnfedEnd(about.Number)
+		}
 		own := f.statusOf(now, about, call)
 		if followed {
 			f.noteMasksHeard(about, f.state.fill(about.Number).Block, time.Duration(own.BeamNs))
@@ -211,6 +214,7 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
+	s.Unfed = s.Ended && fill.Unfed
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
 	return s
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
-// the fill already, since waiting then holds up nothing. It also refuses if other feeders have reached the stop. The
+// the fill already, since waiting then holds up nothing. It also refuses if other feeders have gone further. The
 // boards are not off then, and the events would be incomplete for good.
 func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 	fill := f.state.fill(number)
@@ -21,12 +21,20 @@ func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 	case fill == nil:
 	case f.state.Orders.Epoch().Over(number):
 		return !f.awaitsFeeders(fill), false
-	case f.fedToStop == wire.FillIDOf(&fill.Fill) && fill.End == nil:
+	case (f.regard.Awaited || f.fedToStop == wire.FillIDOf(&fill.Fill)) && fill.End == nil:
 		return false, true
 	case fill.End == nil && !fill.Unfed:
 		f.edit(number, func(fill *Fill) { fill.Unfed = true })
 	}
 	return true, false
+}
+
+// takeBackUnfedEnd is called if other readouts' feeders come back before the whole site has ended the fill.
+func (f *Follower) takeBackUnfedEnd(number ids.Fill) {
+	if fill := f.state.fill(number); fill.Unfed && fill.End != nil && !f.state.Orders.Epoch().Over(number) {
+		f.Buffers.Reopen(number)
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.End = false, nil })
+	}
 }
 
 // awaitsFeeders reports whether feeders may still bring events that belong in a leftover fill's tail. They cannot if

@@ -17,7 +17,7 @@ type Regard struct {
 	Hurried bool
 	// Outvoted means that this readout's blocks begin at other IDs than most readouts' do.
 	Outvoted bool
-	// Awaited means that other readouts hold events which wait for this readout's first feeder.
+	// Awaited means that other readouts' events need this readout's feeders.
 	Awaited bool
 	// Reached means that a dispatcher has lately called.
 	Reached bool
