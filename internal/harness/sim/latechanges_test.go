@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+func TestOnlyALateChangeExcusesAFlipOfItsKind(t *testing.T) {
+	masked := parcel.SetOf(5)
+	maskReturns := []stamp{{"a", ""}, {"a", masked}, {"b", ""}, {"b", masked}, {"b", ""}}
+	for late, excused := range []bool{true, false, true, false} {
+		changes := []*orderedChange{{kind: maskChange}, {kind: menuChange}, {kind: maskChange}}
+		if late < len(changes) {
+			changes[late].late = true
+		}
+		c := checker{changes: map[ids.Fill][]*orderedChange{1: changes}}
+		if c.latenessExplains(1, maskReturns) != excused {
+			t.Errorf("with change %d late, the mask's return is excused: %v", late, !excused)
+		}
+	}
+}
