@@ -59,7 +59,7 @@ func (s *Store) until(period time.Duration) time.Duration {
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	asked, request := s.Clock.Now(), s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
-	request.Disk, request.OnRoot = s.Disk, s.OnRoot
+	request.Disk, request.OnRoot, request.Place, request.DoubtfulNote = s.Disk, s.OnRoot, s.Where, s.DoubtfulNote
 	if s.ledger() == "" {
 		request.Elsewhere = s.Elsewhere
 	}

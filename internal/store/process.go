@@ -202,6 +202,7 @@ func (l *life) serve(ctx context.Context, held heldDisk) error {
 	defer peers.Close()
 	renumber, isClone := disks.Unnumbered, false
 	config := l.config(held.label, peers)
+	config.Placement = held.placement
 	config.Renumber = func(number int, newID bool) {
 		if renumber, isClone = number, newID; isClone {
 			l.Log.Warn("another disk has this disk's label, so this one takes a new ID and becomes a store of its own", "disk", held.label.ID, "number", number)

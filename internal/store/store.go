@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/segfiles"
@@ -31,12 +32,13 @@ type Ledger interface {
 
 // Config is what a Store needs.
 type Config struct {
-	Node        site.Node
-	Boot        uint64
-	FS          disk.FS
-	Disk        string   // the ID on the disk's label
-	OnRoot      bool     // as in nodeapi.StoreSync
-	Elsewhere   []string // likewise
+	Node      site.Node
+	Boot      uint64
+	FS        disk.FS
+	Disk      string   // the ID on the disk's label
+	OnRoot    bool     // as in nodeapi.StoreSync
+	Elsewhere []string // likewise
+	Placement
 	BufferBytes int64
 	RepairShare float64       // of the buffer, which the disk must hold beside it
 	ScrubPeriod time.Duration // by default site.DefaultScrubPeriod
@@ -55,6 +57,14 @@ type Config struct {
 	Dismissed func()
 	// ListStores asks control for every store that may hold data.
 	ListStores func(context.Context) ([]site.Node, error)
+}
+
+// Placement is what a store knows of the mount that its folder lies under.
+type Placement struct {
+	Where        model.StorePlace // as Place in nodeapi.StoreSync
+	DoubtfulNote string           // as there
+	// Unproven means that only the ledger can tell the folder from an old copy, so nothing is taken before it has answered.
+	Unproven bool
 }
 
 // Store is one node's segments and the work on them.
@@ -90,6 +100,9 @@ func Open(c Config) (*Store, error) {
 		diskReads: make(chan struct{}, 4), repairReads: make(chan struct{}, copiers), userReads: make(chan struct{}, 16),
 	}
 	s.ScrubPeriod, s.scrubLog = cmp.Or(c.ScrubPeriod, site.DefaultScrubPeriod), newScrubLog(c.Clock.Now())
+	if c.Unproven {
+		s.syncState.AwaitLedger()
+	}
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {

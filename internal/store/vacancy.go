@@ -26,8 +26,9 @@ const vacantPeriod = nodeapi.SyncPeriod / 2
 
 // heldDisk is a disk that this process has locked.
 type heldDisk struct {
-	label disks.Label
-	lock  *os.File
+	label     disks.Label
+	lock      *os.File
+	placement Placement
 }
 
 // awaitDisk returns once the store's place has a disk with the store's number.
@@ -85,6 +86,8 @@ func (l *life) takeDisk() (held heldDisk, err error) {
 		err = l.Place.Check(held.label)
 	}
 	if err == nil {
+		note := l.Place.DoubtfulNote(held.label)
+		held.placement = Placement{Where: l.Place.Describe(), DoubtfulNote: note, Unproven: note != "" && !l.Place.KeepsSecondNote()}
 		if err := l.Place.Remember(held.label); err != nil { // a full system disk must not keep a store down
 			l.Log.Warn("cannot note on this machine that the store has a disk; control remembers it", "error", err)
 		}

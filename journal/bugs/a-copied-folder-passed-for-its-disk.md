@@ -12,6 +12,8 @@
 
 **The first boot after an upgrade.** The tester of the operator's tools found that the fix did nothing for a note that `b2c413b` had written, and lost 23 saved events again. Such a note has only the device's number. A place is now refused if that number has changed and the place is on the root's file system or the note's own. `TestANoteOfSiteVersionOneAlsoTellsThatADiskIsMissing` failed without that. The cost is that a plain folder can be refused, with the advice to remove the note, if the same boot renumbers its device.
 
-**The site's own folder on the disk.** The same tester lost 23 saved events with `dir` itself on the late disk. The only guard is then a second note among the credentials, and the supplied systemd unit makes those read-only. The unit now has a second state folder, which `KESTREL_NOTES` names. `TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly` and `TestTheServiceCanKeepNotesOutsideTheSitesFolder` failed without that. The tester's script passes only when given the unit's variable, so a service or container of a site's own making that lacks it is still unguarded. Control could keep the note for those, but that was not tried.
+**The site's own folder on the disk.** The same tester lost 23 saved events with `dir` itself on the late disk. The only guard is then a second note among the credentials, and the supplied systemd unit makes those read-only. The unit now has a second state folder, which `KESTREL_NOTES` names. `TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly` and `TestTheServiceCanKeepNotesOutsideTheSitesFolder` failed without that.
 
-**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). The mount tables of systemd and of a container are modelled in the test, and neither was run.
+**With nowhere to keep the second note.** A service or container of a site's own making lacks that variable, and was still unguarded. Control now records each store's folder and mount point, after `upgrade finish`. It refuses a store that calls from the same folder without that mount, if the store's first note lies beside the folder and so may be an old copy too. Removing that note is still the operator's word. A store that cannot write a second note serves reads at once, but takes no data before control has answered. `TestAnOldCopyOfTheSitesFolderIsRefusedWhileItsDiskIsLate` and `TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers` failed without that, and the tester's script now passes unchanged. The cost is that such a store takes nothing if it restarts while control is down. Keeping it shut until control answers was dropped, since `recover` needs the stores' mirrors first.
+
+**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). If writable credentials were copied to the disk along with `dir`, the machine is wholly as it was before the disk came. Only control can then tell, so the old folder is served until control answers. The mount tables of systemd and of a container are modelled in the test, and neither was run.

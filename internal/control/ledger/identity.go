@@ -120,6 +120,7 @@ func (st *store) hasHadDisk() bool { return st.Boot != 0 || st.segments() > 0 }
 
 // noteDisk records which disk a store now is. The store's inventory then shows which copies went with the last one.
 func (pr *presence) noteDisk(st *store, sync nodeapi.StoreSync) {
+	pr.members.noteMount(st, sync)
 	if sync.Disk == "" || sync.Disk == st.Disk && sync.OnRoot == st.OnRoot {
 		return
 	}

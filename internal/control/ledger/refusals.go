@@ -40,7 +40,7 @@ func (pr *presence) identify(sync nodeapi.StoreSync) (*store, error) {
 	brandNew := sync.Ledger == "" && (known == nil || ms.unused(known.store)) && pr.commits.Current()
 	disk := diskOf(sync)
 	disk.RanBesideStore = ms.ranBesideStore(node)
-	err := cmp.Or(ms.checkMachine(node), ms.table.CheckMove(disk, ms.activity(node.Name())))
+	err := cmp.Or(ms.checkMachine(node), ms.checkMount(sync), ms.table.CheckMove(disk, ms.activity(node.Name())))
 	if err == nil {
 		pr.followDisk(node)
 		err = pr.Join(node, pr.now)

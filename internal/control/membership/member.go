@@ -32,6 +32,8 @@ type Member struct {
 	Disk string `json:"disk,omitempty"`
 	// OnRoot means that this disk is only a folder on its machine's root file system, and so cannot be unmounted.
 	OnRoot bool `json:"on_root,omitempty"`
+	// StorePlace is where the store lay at its last call that was accepted.
+	StorePlace model.StorePlace `json:"store_place,omitzero"`
 	// RanAt is the address of the store's last call that was accepted.
 	RanAt string `json:"ran_at,omitempty"`
 	// MovedAt is the ledger's last commit before the store first called from RanAt. A clone of the disk that stayed at

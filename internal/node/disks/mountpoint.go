@@ -4,17 +4,14 @@ import (
 	"path/filepath"
 
 	"github.com/prometheus/procfs"
+
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // mountTable reads the kernel's table of mounts. Tests change it.
 var mountTable = procfs.GetMounts
 
-// mountPoint is where the file system that has a place is mounted. It is zero for the root file system.
-type mountPoint struct {
-	Path string `json:"path,omitempty"`
-	// Whole means that all of the file system is mounted there, and not just one of its folders.
-	Whole bool `json:"whole,omitempty"`
-}
+type mountPoint model.MountPoint
 
 // mountPointOf returns the innermost mount point above an absolute path that has no links. It passes over a folder that
 // is only bound onto itself, as systemd does for a service, since that is there whether or not a disk is.
@@ -48,12 +45,7 @@ func locate(table []*procfs.MountInfo, path string) (found *procfs.MountInfo, fo
 	return found, folder
 }
 
-// missingAbove reports whether a folder lies under the mount point, and what was mounted there is not. A container's
-// volume is always a mount point, but without its disk it is a mere folder of the host's.
+// missingAbove reports whether a folder lies under the mount point, and what was mounted there is not.
 func (m mountPoint) missingAbove(folder string) bool {
-	if m.Path == "" || !within(folder, m.Path) {
-		return false
-	}
-	now := mountPointOf(folder)
-	return !within(now.Path, m.Path) || now.Path == m.Path && m.Whole && !now.Whole
+	return m.Path != "" && within(folder, m.Path) && model.MountPoint(m).MissingFrom(model.MountPoint(mountPointOf(folder)))
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // setMounts makes the kernel's table show the root file system, and the given mounts.
@@ -108,6 +106,17 @@ func TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly(t *
 	}
 }
 
-func TestOpenBugAnOldCopyOfTheSitesFolderIsServedIfNoNoteCanBeKept(t *testing.T) {
-	openbug.Expect(t, servesAnOldSiteFolder(t), "L4: with nowhere to keep a note, the folder under the mount point is served")
+func TestControlIsAskedAboutANoteThatMayBeAnOldCopy(t *testing.T) {
+	s := newSite(t, 1)
+	p := PlaceOf(s, s.Nodes[0])
+	label := use(t, p)
+	if label.Store = 0; p.DoubtfulNote(label) != p.note || !p.KeepsSecondNote() {
+		t.Errorf("the doubtful note is %q, and a second can be kept: %v", p.DoubtfulNote(label), p.KeepsSecondNote())
+	}
+	if s.Credentials = os.DevNull; PlaceOf(s, s.Nodes[0]).KeepsSecondNote() {
+		t.Error("credentials that cannot be written keep a note")
+	}
+	if must(t, os.Remove(p.note)); p.DoubtfulNote(label) != "" {
+		t.Error("removing the note does not end the doubt")
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/durable"
 )
@@ -166,6 +167,26 @@ func (p Place) formattedSince(found Label, notePath string) bool {
 func (p Place) realFolder() string {
 	folder, _ := filepath.Abs(p.Folder) // empty if the working folder is gone
 	return withoutLinks(folder)
+}
+
+// Describe says where the place lies now, for control to remember.
+func (p Place) Describe() model.StorePlace {
+	return model.StorePlace{Folder: p.realFolder(), Under: model.MountPoint(mountPointOf(p.realFolder()))}
+}
+
+// DoubtfulNote returns the path of the first note, if that may have come to light together with an old copy of the place.
+// Call it before Remember.
+func (p Place) DoubtfulNote(found Label) string {
+	if _, noted := readNote(p.note); !noted || !sameMount(p.Folder, p.note) || p.formattedSince(found, p.note) {
+		return ""
+	}
+	return p.note
+}
+
+// KeepsSecondNote reports whether the machine has anywhere to write a second note.
+func (p Place) KeepsSecondNote() bool {
+	folder := filepath.Dir(p.secondNote)
+	return durable.MakeDir(folder, 0o750) == nil && unix.Access(folder, unix.W_OK) == nil
 }
 
 // Remember notes that the place has a disk. An error concerns the first note, since credentials may well be read-only.

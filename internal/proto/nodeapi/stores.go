@@ -57,6 +57,9 @@ type StoreSync struct {
 	Disk string `json:"disk,omitempty"`
 	// OnRoot means that the store's place is an ordinary folder on its machine's root file system.
 	OnRoot bool `json:"on_root,omitempty"`
+	// Place is where the store lies. DoubtfulNote is set if the machine's note of that is on the same mount, and is its path.
+	Place        model.StorePlace `json:"place,omitzero"`
+	DoubtfulNote string           `json:"doubtful_note,omitempty"`
 	// Vacancy is set if the store's place has no disk. The call then has only Node, Boot and OnRoot besides.
 	Vacancy Vacancy `json:"vacancy,omitempty"`
 	// Elsewhere has the IDs of the disks that the machine last served in its other places. It goes with SeemsNew, and
