@@ -33,9 +33,6 @@ func (p Place) LayOut(sc scenario.Scenario) (*sitefile.File, error) {
 		if len(p.Site.OnHost(p.Host)) == 0 {
 			return nil, fmt.Errorf("the site has no node on host %q; spell it as the site file does", p.Host)
 		}
-		if len(p.Site.Under(sc).OnHost(p.Host)) == 0 {
-			return nil, fmt.Errorf("host %q has only movers, and this scenario has no transfer policy, so leave that machine out", p.Host)
-		}
 		return withScenario(*p.Site, sc)
 	}
 	old, err := sitefile.Load(filepath.Join(p.Dir, site.FileName))

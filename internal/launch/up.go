@@ -106,7 +106,7 @@ func (c UpConfig) LayOut() (*sitefile.File, error) {
 	s, err := sitefile.Load(filepath.Join(c.Dir, site.FileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return sitefile.Local(idle(), c.Dir), nil
-	} else if err == nil && s.Transfer.Rehearsal { // the policy has ended with its fill
+	} else if err == nil && hasPolicyOfPastFill(s) { // the policy has ended with its fill
 		s.Scenario.Transfer = nil
 		return withScenario(*s, s.Scenario)
 	}

@@ -14,8 +14,14 @@ A fill from a site file, or from a copy of one, used that file's destinations an
 
 **Tests.** `TestMadeUpRunsAndRealOnesShareNoPolicy`, `TestAFillFromACopyOfTheSiteFileKeepsAwayFromItsDestinations`, `TestUpKeepsItsOwnTransferPolicyAndNotThatOfAPastFill`, `TestARehearsalsFolderStaysApartFromAPolicyThatComesLater` and, on real processes, `TestAFillFromASiteFileLeavesItsDestinationAndItsRealRunsAlone`.
 
-**Cost.** To rehearse transfers, the policy must be in the scenario that the fill is given. Runs and site files that fills of earlier versions left have no mark, and still count as the site's own.
+**Cost.** To rehearse transfers, the policy must be in the scenario that the fill is given.
 
 **What was dropped.** A key in the nodes' site file would have kept the previous version from starting there, so the mark is a comment. A file beside it could not have been replaced in the same step.
 
-**A bug of the fix.** With the policy gone, a machine that had only a mover had no node left, and waited for ever. The tester of the fix showed that twice. Such a machine is now told to stay out, and `TestAMachineWithNoPartInAFillIsToldSo` failed before. It no longer exits with the fill's result.
+**A bug of the fix.** With the policy gone, a machine that had only a mover had no node left, and waited for ever. The tester of the fix showed that twice. The first answer told such a machine to stay out, which broke scripts that run a fill on every machine. The real cause was that the lead counted the machines without the movers, took itself for alone, and announced nothing. It now counts those of the site's own file, and the machine exits with the fill's result again. `TestAMachineWithOnlyMoversEndsWithTheFillsResult` failed before.
+
+## What earlier versions have left
+
+A site file of an earlier version's fill has no mark. But a finished fill keeps its scenario beside that file, so `up` now drops a policy that a kept scenario has too, unless the site file has been written since. `TestUpDropsThePolicyThatAnEarlierVersionsFillHasLeft` failed before. A fill that was interrupted kept no scenario, and its folder is the same as one that `up` made from that scenario.
+
+The runs cannot be told apart. An earlier fill started its run with the same call and the same kind of token as any operator, and its kept scenario is only on the machine that led it. Guessing from the run's settings would leave some real runs uncopied, which is worse. `from_run` keeps such runs out of a policy, and `TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal` shows the case.

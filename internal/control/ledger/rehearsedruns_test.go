@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -19,4 +20,11 @@ func TestMadeUpRunsAndRealOnesShareNoPolicy(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal(t *testing.T) {
+	r, _ := transferred(t)
+	m := withMovers(r)
+	m.fills.run(1).fill.Token = "QEB5XWKZ3JHV7C2MTNRD4YAPLG" // as both `fill` and `run start` drew it
+	openbug.Expect(t, len(m.report("mover-0").Runs) > 0, "L1: the site's policy copies a made-up run of an earlier version")
 }

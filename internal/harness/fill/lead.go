@@ -48,7 +48,8 @@ func (l *lead) violate(format string, args ...any) {
 // finish sees the run through. It fails only if ctx ends or a file cannot be
 // written: any trouble with the cluster is a violation in the report.
 func (l *lead) finish(ctx context.Context) (*Report, error) {
-	alone := len(l.Hosts()) == 1
+	// The site's own file also has the machines whose movers take no part in the fill.
+	alone := len(l.Hosts()) == 1 && (l.Site == nil || len(l.Site.OnHost(l.Name())) == len(l.Site.Nodes))
 	if !alone {
 		l.work.Go(func() { l.publish(ctx) })
 	}
