@@ -8,4 +8,6 @@ before the removal can finish it later. A file that was only found in the folder
 
 **Options that we did not build.** Renaming in place of deleting breaks the other site's reads just the same. Putting the ledger's ID in each archive would not protect the files that are already transferred.
 
-**Cost.** If a site loses its own manifest while the folder has an outdated file, the transfer fails until someone moves that file out.
+**Cost.** If a site loses its own manifest while the folder has an outdated file, that file stays.
+
+**A bug of the fix.** At first such a file also made the transfer fail until someone moved it out, so a mover never finished the run. The failure protected nothing, since readers go by the manifest and the listed file has all the same events. Its advice was even harmful, since moving the file breaks the other site's reads. It is now a warning. `TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt` and `TestAnotherSitesFileStaysThoughThisSiteHasMore` demand that the transfer succeeds and the file stays.

@@ -21,6 +21,6 @@ The whole manifest is rewritten to list new blocks, so the bytes of all its vers
 
 Instead, if the server gives a version to what is written, the interval between manifests is a third of the transfer's age, up to 15 minutes. By arithmetic that makes about 70 manifests in 12 hours. The cost is that a block waits up to 15 minutes to be listed and freed. Other destinations are as prompt as before.
 
-## What remains
+## A manifest on tape
 
-A manifest that is itself on tape stops the transfer, with an error that says so. Writing it afresh would be unsafe, since it may be another site's, or may list blocks that this site has lost.
+A manifest that was itself on tape stopped the transfer until a person restored it. Writing it afresh would be unsafe, since it may be another site's, or may list blocks that this site has lost. The transfer now asks the bucket to restore it. A command waits for that, and a mover tries again by itself. `TestATransferGoesOnWithItsManifestOnTape` failed before. It uses a model of Amazon's answers, and no real tape was tried. The cost is one paid request for each such manifest. The checks of other runs ask for nothing, and pass over such a manifest.

@@ -28,7 +28,8 @@ type bucket struct {
 	files    map[string][]byte
 	versions map[string]int
 	cold     map[string]bool
-	spoiled  string // a key whose contents are never sent in full
+	recalls  map[string]int // of each file; nil if the keys may not ask for that
+	spoiled  string         // a key whose contents are never sent in full
 	// The request with the number unlucky is answered with 503.
 	requests, unlucky int
 }
@@ -53,6 +54,15 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusServiceUnavailable, "SlowDown")
 	case r.URL.Query().Has("lifecycle"):
 		refuse(http.StatusForbidden, "AccessDenied")
+	case r.URL.Query().Has("restore") && b.recalls == nil:
+		refuse(http.StatusForbidden, "AccessDenied")
+	case r.URL.Query().Has("restore"):
+		if b.recalls[key]++; b.recalls[key] == 1 {
+			w.WriteHeader(http.StatusAccepted)
+			return
+		}
+		b.cold[key] = false
+		refuse(http.StatusConflict, "RestoreAlreadyInProgress")
 	case key == "":
 		var list strings.Builder
 		for _, key := range slices.Sorted(maps.Keys(b.files)) {
@@ -149,5 +159,26 @@ func TestAnOnlyCopyThatABucketKeepsBreakingOffIsALoss(t *testing.T) {
 	r.must(err)
 	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*transfer.LossError)) {
 		t.Errorf("freeing beside it gives %v", err)
+	}
+}
+
+func TestATransferGoesOnWithItsManifestOnTape(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	_, err := r.toBucket(b, false)
+	r.must(err)
+	b.cold["run-1/manifest.json"], b.recalls = true, map[string]int{}
+	if got, err := r.toBucket(b, true); err != nil || got.Resumed != 3 || got.Freed != 3 {
+		t.Errorf("%+v, %v", got, err)
+	}
+
+	b.cold["run-1/manifest.json"], b.recalls = true, map[string]int{}
+	c := r.config(true)
+	c.To, c.Control = b.url, trusting{}
+	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{c})
+	r.must(err)
+	for try := 1; try <= 3; try++ {
+		if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); (err == nil) != (try == 3) {
+			t.Errorf("a mover's try %d gives %v", try, err)
+		}
 	}
 }

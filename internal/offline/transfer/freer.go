@@ -96,7 +96,7 @@ func (f *Freer) check(ctx context.Context, blocks []model.Block) (batch []outcom
 
 // checkHolds fails unless the manifest lists the blocks as they are now, and their files and releases read back intact.
 func (t *transfer) checkHolds(ctx context.Context, blocks []model.Block) error {
-	m, err := readManifest(ctx, t.to)
+	m, err := t.readOrRecallManifest(ctx)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errGarbled) || errors.Is(err, errAltered) {
 		return t.loss(destination.ManifestName, nil)
 	} else if err != nil {

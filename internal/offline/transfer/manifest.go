@@ -143,7 +143,7 @@ func findUnknownKey(text []byte) error {
 
 // earlierManifest returns what an earlier transfer of the run wrote, which is empty if there was none or it is garbled.
 func (t *transfer) earlierManifest(ctx context.Context) (m Manifest, damage, err error) {
-	if m, err = readManifest(ctx, t.to); errors.Is(err, errAltered) || errors.Is(err, errGarbled) {
+	if m, err = t.awaitManifest(ctx); errors.Is(err, errAltered) || errors.Is(err, errGarbled) {
 		damage, err = err, t.checkMendable(ctx, err)
 	}
 	switch {

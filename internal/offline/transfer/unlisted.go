@@ -1,7 +1,7 @@
 package transfer
 
 // A manifest can be lost, and a block can get another archive. So a transfer goes by the files that the folder has, and
-// succeeds only if the manifest accounts for each: it is listed, or is removed since the listed one has all that it has.
+// succeeds only if the manifest accounts for each: it is listed, or the listed one has all that it has.
 //
 // Equal contents do not show whose a file is, and another site finds its freed events by the file's name. So a transfer
 // removes only a file that this site's own manifest has listed.
@@ -145,7 +145,8 @@ func (t *transfer) accountFor(ctx context.Context, name string) error {
 		return unlisted(fmt.Sprintf("has results that the entry of block %d lacks", c.Block))
 	}
 	if !t.own[name] {
-		return unlisted(fmt.Sprintf("adds nothing to block %d but may be another site's only copy", c.Block))
+		t.Notice("warning: %s in %s adds nothing to block %d, but stays, since it may be another site's only copy", name, t.to.URL(), c.Block)
+		return nil
 	}
 	if err := t.writer.Remove(ctx, name); err != nil {
 		return fmt.Errorf("%s is an outdated copy of block %d, and must be removed: %w", name, c.Block, err)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -195,7 +196,7 @@ func TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt(t *testing.T) {
 	strangers := archiveAgain() // as if another site had taken the same generated beam
 	r.alter("\n ", "\n!")
 	for range 2 {
-		r.wantRefused("may be another site's")
+		r.wantWarned("may be another site's")
 		r.read(r.path(strangers))
 	}
 }
@@ -219,9 +220,19 @@ func TestAnotherSitesFileStaysThoughThisSiteHasMore(t *testing.T) {
 			lose(r)
 			r.Set(whole)
 			for range 2 {
-				r.wantRefused("may be another site's")
+				r.wantWarned("may be another site's")
 				r.read(r.path(strangers))
 			}
 		})
+	}
+}
+
+// wantWarned demands a transfer that succeeds with a warning.
+func (r rig) wantWarned(text string) {
+	r.Helper()
+	c, warned := r.config(true), false
+	c.Notice = func(format string, _ ...any) { warned = warned || strings.Contains(format, text) }
+	if r.run(c); !warned {
+		r.Errorf("no warning says %q", text)
 	}
 }
