@@ -33,14 +33,16 @@ var Steps = []Step{
 			"readout/follower":    "A readout saves the blocks in which its feeders were away.",
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
-			"offline/destination": "A destination has a folder of marks.",
+			"offline/destination": "A destination has a folder of marks and of notes of losses.",
 			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record, as are the lost results that count again and the stores that a fill no longer waits for.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
+			"control/membership":  "A store's folder and mount point are on record.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",
 			"proto/userapi":       "One request can give several payloads. A trust names the storage that was replaced.",
 			"control/pagefile":    "A destroyed page's summary names the segments that have been taken out of it. Every summary has prints of its segments.",
 			"proto/nodeapi": "A store's list for a page has the segments' records, and gives them back. " +
 				"The list of revoked users says whether it is unproved. " +
+				"A store says under which mount it lies. " +
 				"Movers and control exchange the destinations' marks. " +
 				"A new store names the disks that its machine has had in other places. " +
 				"A judge task's commit says where it has decided events. " +
@@ -49,6 +51,7 @@ var Steps = []Step{
 				"A store's offer names its masks, which the ledger notes until their blocks close. " +
 				"An ended fill has the beam time of its end, which the ledger stores too. " +
 				"A block says whether it had an outage. " +
+				"A store's place has a mount point. " +
 				"A menu says whether it is in force only as the default. " +
 				"A run's record at a destination lists the blocks whose files are lost.",
 		},
