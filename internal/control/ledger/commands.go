@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // commandsKept is far more commands than operators give while one of them is being repeated.
@@ -24,8 +25,10 @@ type obeyed struct {
 	Reply json.RawMessage `json:"reply"`
 	// Confirmed means that its reply is refused while its commit cannot become safe.
 	Confirmed bool `json:"confirmed,omitempty"`
-	// Idle means that it found nothing to do.
+	// Idle means that it found nothing to do. It is stored from site version 2 on.
 	Idle bool `json:"idle,omitempty"`
+
+	wasIdle bool // the same at any version, but only for the leader that obeyed it
 }
 
 // Once calls act, unless it has succeeded for this token before. It then returns what act returned that time, which
@@ -43,7 +46,9 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
 	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
 	if err == nil && token != "" && acted {
-		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], obeyed{token, mustJSON(reply), an.confirming, hi.HistoryLen() == before})
+		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, wasIdle: hi.HistoryLen() == before}
+		command.Idle = command.wasIdle && l.SiteVersion() >= siteversion.Second
+		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], command)
 		hi.dirty[commandsKey] = &hi.commands
 	}
 	return reply, err
@@ -51,7 +56,7 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 
 // FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
 func (l *Ledger) FoundNothingToDo(token string) bool {
-	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && c.Idle })
+	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && (c.Idle || c.wasIdle) })
 }
 
 // StopOnce is StopRun or ForceStop under Once. Only the run's number is remembered, since its beam profile can be large.

@@ -117,6 +117,7 @@ func (r *rig) start(token string) model.Fill {
 func (r *rig) flush() {
 	puts, deletes := r.Changes()
 	Batch{puts, deletes}.Apply(r.stored)
+	r.checkWayBack(puts)
 	if _, timed := r.TB.(*testing.B); len(puts)+len(deletes) > 0 && !timed && !r.tooLargeToCheck {
 		r.must(r.CheckInvariants())
 	}
