@@ -8,6 +8,6 @@ In the middle of an upgrade from `b2c413b`, a new leader obeyed a repeated `stag
 
 **Fix.** The key is stored from site version 2 on. Before that, only the leader that obeyed the command remembers it. For the whole kind, the ledger's test rig now fails on any key of version 2 in a commit at version 1.
 
-**Test.** `TestACommandWithNothingToDoLeavesTheWayBackOpen`, which failed without the fix.
+**Test.** `TestACommandWithNothingToDoLeavesTheWayBackOpen`, which failed without the fix. The tester's script then passed 3 times of 3. All the ledger's tests were also run once at version 1, and stored no other new key.
 
 **Cost.** Before `upgrade finish`, a command that is repeated across an election says that it has acted, even if it had nothing to do. A site that has already stored the key loses it after 256 further commands.
