@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/membership"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -46,6 +47,9 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.at) >= fragmentsDueWithin
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
+	if err == nil && stoodBy {
+		err = cmp.Or(l.checkLayout(beat), checkNotResting(lg, m, claim))
+	}
 	if err == nil {
 		if stoodBy && !claim.Fed {
 			lg.LendPlace(beat.Node, now)
@@ -58,6 +62,15 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		v.misfit, v.standby = cmp.Or(unfit, err), unfit == nil
 	}
 	return v
+}
+
+// checkNotResting keeps a drained readout's place from a spare that has only stood by. The holder's silence is planned,
+// and costs nothing while no fill needs its boards.
+func checkNotResting(lg *ledger.Ledger, m ledger.Member, claim membership.Claim) error {
+	if orders := lg.Orders(); !m.Drain.InForce() || claim.Fed || len(orders.Open) > 0 && !model.AllMasked(m.Node, orders.Masked) {
+		return nil
+	}
+	return rpc.ErrConflict.With("%s is drained, and keeps its place; if it will not be back, give `kestrel node move %[1]s --to %s`", m.Node.Name(), claim.Node.DataAddr())
 }
 
 // late reports whether a node has missed its heartbeats under this leader.

@@ -118,3 +118,30 @@ func TestASpareThatIsHeardFirstAfterACutOfControlGetsNoPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareThatStandsByWaitsOutADrainAndMustFit(t *testing.T) {
+	for name, c := range map[string]struct{ drained, stoodBy, fed, unfit, takes bool }{
+		"stands by for a drained readout":     {drained: true, stoodBy: true},
+		"has a drained readout's feeder":      {drained: true, stoodBy: true, fed: true, takes: true},
+		"is started once that one is stopped": {drained: true, takes: true},
+		"stands by with other cabling":        {stoodBy: true, unfit: true},
+	} {
+		d := newDoor(t)
+		old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Layout: d.layout}
+		if spare.Node.Host = "spare"; c.unfit {
+			spare.Layout.Cabling++
+		}
+		if d.knock(time.Second, old); c.stoodBy {
+			d.knock(time.Second, old, spare)
+		}
+		if c.drained {
+			if err := d.lg.Drain("op", []string{"readout-0"}, time.Hour, d.roster.began); err != nil {
+				t.Fatal(err)
+			}
+		}
+		spare.Fed = c.fed
+		if got := d.knock(time.Minute, spare); (got == "spare") != c.takes {
+			t.Errorf("beside a spare that %s, the readout is at %s", name, got)
+		}
+	}
+}

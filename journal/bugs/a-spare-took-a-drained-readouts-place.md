@@ -1,0 +1,13 @@
+# A spare took a drained readout's place
+
+A readout's machine was drained and rebooted between fills, while a spare without cables stood by. The spare took the place, `node resume --host` found no node, and the next fill's first 137 events were `incomplete`. A spare whose site file had another cabling took the place too, and then no fill started.
+
+**Found by** the tester of the operator's tools.
+
+**Cause.** Control took any long silence of the holder for its death. It checked a spare's cabling only when it refused that spare anyway.
+
+**Fix.** A spare that has stood by gets no place if its cabling differs, or while the holder is drained and no fill needs its boards. A TCP feeder still moves the place, and so does a spare that an operator starts afterwards.
+
+**Test.** `TestASpareThatStandsByWaitsOutADrainAndMustFit` failed before, and has those two opposite cases.
+
+**Cost.** If a drained machine never returns, a spare that stood by needs `node move`, `node resume` or the end of the drain.
