@@ -10,6 +10,8 @@ The clocks were set, every readout rebooted, and control got a new leader whose 
 
 **Tests.** `TestALeaderThatSawTheFillOrderedPlacesCommandsByItsOwnClock`, `TestALeaderThatHasKeptTheTimeStopsTheBoardsWithTheRun` and `TestAMaskedReadoutHandsOnTheTimeIfNoOtherHasKeptIt` all failed before. The first also has the opposite case, a wrong clock that is corrected. The simulation's `beamTimeMayBeLost` no longer excuses such a leader or readout.
 
+**On real processes** we tried the case that needs no step. The feeders lagged by 36 s, and the leader, the farm and the readouts were killed. The readouts came back with empty disks. A mask that was asked for at 46.0 s used to be placed at 42.1 s, and is now placed at 48.1 s.
+
 **Cost.** None.
 
 **What remains.** The leader may have missed the fill's order, for example because it has restarted. If every machine was off during the step, [no fix exists](../commands-wait-for-evidence.md#what-no-rule-can-cure). Otherwise a store, a farm node or another member may have kept the time, and the leader does not ask them. That has not been tried. `TestOpenBugAStepThatNoNodeSawPutsACommandInThePast` and `TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop` are expected failures.

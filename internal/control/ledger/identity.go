@@ -53,7 +53,7 @@ func (ms *members) FarmNumber(node site.Node) int { return ms.table.NumberAt(nod
 // Member returns what the ledger knows of the node with a name.
 func (ms *members) Member(name string) (_ Member, known bool) {
 	if m := ms.byName[name]; m != nil {
-		return Member{Node: m.Node, Standing: m.Standing, Listed: m.Listed, Place: m.Place}, true
+		return Member{Node: m.Node, Standing: m.Standing, Listed: m.Listed, Place: m.Place, Drain: m.Drain}, true
 	}
 	return Member{}, false
 }
