@@ -54,3 +54,12 @@ func repairObstacle(status model.Status) string {
 	}
 	return "what is left is damaged, or is kept since nothing replaces it; `kestrel history` names it"
 }
+
+// retireObstacle says why a retired store that runs does not count as empty.
+func retireObstacle(status model.Status, store model.NodeStatus) error {
+	if !store.Ready && status.Storage.KnownShort() == 0 {
+		return fmt.Errorf("the disk of %s is out of order, so it cannot show that it is empty. Mend it, or write it off with `kestrel node absent %[1]s`, "+
+			"which is refused if that could lose data", store.Name)
+	}
+	return fmt.Errorf("%s must stay on, since its data is not moving: %s. It stays retired, and this command can be given again", store.Name, repairObstacle(status))
+}

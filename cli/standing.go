@@ -94,7 +94,7 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 			if !status.Nodes[at].Alive {
 				return true, fmt.Errorf("%s is silent, and may hold data that is still needed. Bring it back, or if its machine is dead, use `kestrel node absent %[1]s`", name)
 			}
-			return true, fmt.Errorf("%s must stay on, since its data is not moving: %s. It stays retired, and this command can be given again", name, repairObstacle(status))
+			return true, retireObstacle(status, status.Nodes[at])
 		}
 		return left == 0, nil
 	})

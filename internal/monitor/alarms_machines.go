@@ -40,7 +40,7 @@ func diskAlarms(o *observation) {
 	})
 	o.blame(hung, model.Alarm{
 		Name: "store_hung", Severity: severity, Losing: losing, Message: "Disk not answering" + effect,
-		Action: "Its data is not written off, and it is used again once it answers. If that lasts, reboot its machine, or `kestrel node retire` it.",
+		Action: "Its data is not written off, and it is used again once it answers. If that lasts, reboot its machine, or write it off with `kestrel node absent`.",
 	})
 	action := "Mount the disk. If it is lost, mount a new one and give `kestrel disk format FOLDER` on its machine."
 	if len(vacant) > 0 && vacant[0].last.Obstacle != nil {

@@ -173,10 +173,18 @@ func (dl *deletions) offerArchived(o nodeapi.Offer) proof {
 			return wanting
 		case p.Grade == parcel.ProvisionalDead: // dead time is no decision, and needs no replacement
 			return proven
+		case dl.mayBeOfLostHistory(o.Segment) && dl.archived(blockOf(p), p.IDs, twoRacks) != notYet: // until then it may still win IDs
+			return wanting
 		default:
 			return dl.archived(blockOf(p), p.IDs, dl.segments.racksForGood()) // nothing says on how many it was
 		}
 	})
+}
+
+// mayBeOfLostHistory reports whether a result or archive with no record may have been committed by a ledger that a recovery
+// has lost. That ledger may have used other payloads or menus, so verdicts on the same IDs do not replace such a file.
+func (dl *deletions) mayBeOfLostHistory(id segment.ID) bool {
+	return slices.ContainsFunc(dl.commits.Breaks, func(b commitlog.Break) bool { return id.Name>>termShift <= b.Term })
 }
 
 // dropIfSpent deletes a result, or the old archive of a reopened block, once its blocks' archives hold all its
@@ -197,6 +205,10 @@ func (dl *deletions) dropIfSpent(s *seg) {
 		return
 	case verdict == notYet:
 		dl.keepAWhile(s.id, func() bool { return dl.recordArchived(s) == notYet }, nil)
+		return
+	case dl.forGood[s.id]:
+		dl.keepForGood(s.id, s.holders()...)
+		dl.segments.forget(s)
 		return
 	}
 	for _, c := range s.copies {

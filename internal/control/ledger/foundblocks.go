@@ -10,9 +10,7 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 
-	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -123,8 +121,7 @@ func (cl *claims) lostVerdicts(o nodeapi.Offer) []model.Part {
 }
 
 func (cl *claims) admittedArchive(o nodeapi.Offer) []model.Part {
-	follows := func(b commitlog.Break) bool { return o.Segment.Name>>termShift <= b.Term }
-	if o.Segment.Kind != segment.Archive || len(o.Parts) == 0 || !slices.ContainsFunc(cl.commits.Breaks, follows) {
+	if o.Segment.Kind != segment.Archive || len(o.Parts) == 0 || !cl.deletions.mayBeOfLostHistory(o.Segment) {
 		return nil
 	}
 	all := model.Part{Fill: o.Parts[0].Fill, Block: o.Parts[0].Block}
@@ -182,6 +179,11 @@ func (cl *claims) settleLost(s *seg) {
 		all.AddSet(won[k])
 	}
 	cl.add(f, all)
+	for _, p := range s.offer.sent {
+		if len(p.IDs.Minus(all)) > 0 { // its other verdicts need not be those that count
+			cl.deletions.markForGood(s.id)
+		}
+	}
 	if result := f.lostResult(s.id); result != nil {
 		result.Decided = packedSet{}
 		cl.fills.save(f)

@@ -147,3 +147,50 @@ func TestOnlyTheFreedBlocksOfALostHistoryStayDamaged(t *testing.T) {
 	}
 	openbug.Expect(t, blocks[1].State != model.Complete, "L9: a block that a lost history has freed stays damaged")
 }
+
+// Each history may have judged the same events under its own payloads, and so have saved others.
+func TestALostHistorysArchiveIsKeptIfItsEventsWereDecidedAgain(t *testing.T) {
+	for _, again := range []uint64{0, 30, blockIDs} {
+		r := newRig(t, 2)
+		r.cut(1, false)
+		r.pass(time.Second)
+		rollBack := r.mirrorsNow()
+		r.finish()
+		lost := r.blocks(1)[0].Archive.Segment
+		r.start("two")
+		putBack := r.mirrorsNow()
+		if r.goOnFrom(rollBack); again > 0 {
+			r.park(span(0, again), 2, 3)
+		}
+		r.end(1)
+		for range 5 {
+			r.drain(2, 3)
+		}
+		putBack()
+		r.passTakingBack(15 * time.Second)
+		r.wantComplete(1, 1)
+		r.elect()
+		if r.pass(time.Minute); (len(r.holders(lost)) >= 2) != (again > 0) {
+			t.Errorf("with %d events decided again, the archive is on %v", again, r.holders(lost))
+		}
+	}
+}
+
+func TestARecoveryOnTwoEmptyRacksDecidesNothingAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, blockIDs), 0, 1)
+	r.pass(5 * time.Second)
+	r.silence(0, 3)
+	r.drain(1, 2)
+	r.wantStates(model.Complete)
+	for _, d := range r.disks {
+		if d.restart(); d.node.Rack != 0 {
+			d.wipe()
+		}
+	}
+	r.restore(nil)
+	r.recover()
+	r.pass(5 * time.Second)
+	openbug.Expect(t, r.Lease("farm-0", r.clock) != nil, "L9: parked events are decided again if every record of their decisions is lost")
+}

@@ -54,7 +54,7 @@ func (r *recovery) resultsToAdmit(other *fill) (results []lostResult) {
 				decided.AddSet(s.readable(i))
 			}
 		}
-		if decided = decided.Minus(archived); len(decided) > 0 {
+		if len(decided.Minus(archived)) > 0 {
 			results = append(results, lostResult{s.id, packedSet{decided}})
 		}
 	}

@@ -37,7 +37,7 @@ func (dl *deletions) keep(id segment.ID, needed func() bool, holders ...*store) 
 	}
 }
 
-// keepForGood keeps a buffer segment for a reason that a new leader could not find out, and so puts it on record.
+// keepForGood keeps a segment for a reason that a new leader could not find out, and so puts it on record.
 func (dl *deletions) keepForGood(id segment.ID, holders ...*store) {
 	dl.markForGood(id)
 	dl.keep(id, func() bool { return true }, holders...)

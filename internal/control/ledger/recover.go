@@ -205,8 +205,8 @@ func (r *recovery) advance() {
 		r.records = map[string][]byte{} // the only mirror of a site's first commits is lost, and none of them was safe
 	case len(r.lacking) > 0:
 		later := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(r.lacking))...))))
-		r.failure = rpc.ErrConflict.With("%v know of commits that are in no mirror that can be read; "+
-			"bring back the stores' disks, or go on without those commits with --lose-data", later)
+		r.failure = rpc.ErrConflict.With("%v know of commits that are in no mirror that can be read, or not all in the same one; "+
+			"bring back any of the stores' disks that are away, or go on without those commits with --lose-data", later)
 	default:
 		r.failure = rpc.ErrConflict.With("no store has a mirror of the ledger that can be read; restore control's disks from a backup")
 	}
