@@ -34,7 +34,7 @@ var Steps = []Step{
 			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks and of notes of losses.",
-			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record, as are the lost results that count again and the stores that a fill no longer waits for.",
+			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record, as are the lost results that count again.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"control/membership":  "A store's folder and mount point are on record.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",

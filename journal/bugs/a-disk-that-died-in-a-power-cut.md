@@ -12,14 +12,16 @@
 
 **What no fix can cover.** Suppose that no running store offers some ID from before the cut. In one history it died in the readouts' memory. In another it was written to the dead store and to one that has come back with an old disk, and the readouts had not yet recorded that. All running disks are the same in both. In the second, a write-off gives up a last copy and the all-clear is false. Control must never do either by itself, so it waits in both, and `store_awaited` names the store.
 
-## The fill no longer waits
+## When the beam ended with the cut
 
-**Found by** the reviewer of that proof, who showed that it covers only the write-off and the all-clear. The fill and its blocks waited for a person too, even if no ID was missing and the beam had merely ended with the cut.
+**Found by** the reviewer of that proof, who showed that it does not cover a fill in which no ID is missing.
 
-**Fix.** After `write_off_after`, a fill stops waiting for the silent stores of one rack (`ledger/outwait.go`). The blocks that they could have taken are put in doubt, so missing IDs are dead time that cannot be freed, and verdicts that lack boards are deferred. The doubt ends when the store returns or a person writes it off. If no ID turns out to be missing, control writes the store off by itself.
+**Fix.** If every ID up to the readouts' end has a winner, the store is awaited only for `write_off_after`, and is then written off as usual. If it returns with later IDs, those get a late run.
 
-**Tests.** `TestADiskThatDiesInAPowerCutIsWrittenOffThoughNoBeamFollows`, and `TestAFillEndsInDoubtWithoutADeadDiskThatMayHaveALastCopy`, in which the whole result still wins if the disk returns. On real processes, a stop just after such a cut ended after 10 s.
+**Tests.** `TestADiskThatDiesInAPowerCutIsWrittenOffThoughNoBeamFollows`, and its opposite `TestAnEndedFillWaitsForADeadDiskThatMayHaveALastCopy`.
 
-**What failed.** The first version let the doubt itself forbid the write-off, even once every ID had a result. The older test caught that.
+**Cost.** The all-clear is false if the readouts have forgotten their last IDs, and one of those was written only to the dead store and to one that has come back with an old disk. Nothing is deleted on that ground.
 
-**Cost.** It needs site version 2. A store that returns later raises the revisions of the blocks that it fills. The write-off of a store that may have a last copy still waits for a person, by the proof above (`TestADiskThatDiesInAPowerCutIsWrittenOff`, which is expected to fail).
+## What failed: ending in doubt
+
+The reviewer also proposed to end the fill with the missing IDs as dead time in doubt, which a late result would fill. I built that, and it passed its own tests and 300 schedules. Seed 484 of the simulation then showed an event as dead time while its released result lay on a store that was merely switched off. Kestrel promises that an outage costs time and never an answer, so I took it out again. While an ID is missing, the store waits for a person (`TestADiskThatDiesInAPowerCutIsWrittenOff`, which is expected to fail).

@@ -52,6 +52,8 @@ type allClear struct {
 	mirrors     *mirrors
 	thirdCopies *thirdCopies
 
+	writeOffAfter time.Duration
+
 	sweep  sweep
 	riskAt time.Time // when this leader last withdrew the all-clear
 }
@@ -161,11 +163,11 @@ func (ac *allClear) tookNothingUnclaimed(st *store) bool {
 	}
 	idle := ac.now.Sub(slices.MaxFunc([]time.Time{st.silentAt, st.writtenAt}, time.Time.Compare))
 	return !slices.ContainsFunc(ac.fills.list, func(f *fill) bool {
-		if f.allClaimed() {
+		if f.allClaimed() || ac.writeOffAfter > 0 && idle >= ac.writeOffAfter && f.claimedToItsEnd() {
 			return false
 		}
 		blocks := uint64(max(ac.fills.latest(f)-idle+doubtMargin, 0)/f.Block) + 1
-		if blocks > f.count() || slices.ContainsFunc(f.Lacks, f.mayHaveLost) {
+		if blocks > f.count() || len(f.Lacks) > 0 {
 			return true
 		}
 		sent := f.span()
@@ -176,6 +178,19 @@ func (ac *allClear) tookNothingUnclaimed(st *store) bool {
 		}
 		return !f.claimed.Covers(sent)
 	})
+}
+
+// claimedToItsEnd reports whether every ID has a winner, up to the end that the readouts have reported. They may have
+// forgotten later IDs, so a silent store still gets time to return. Whatever it brings after that gets a late run.
+func (f *fill) claimedToItsEnd() bool {
+	if !f.Ended || f.Released == nil || *f.Released == 0 || len(f.Lacks) > 0 {
+		return false
+	}
+	known := ids.Of(f.span(), f.claimed.Span())
+	if f.Last != nil {
+		known.Add(f.Last.Range())
+	}
+	return f.claimed.Covers(known.Span())
 }
 
 // note restores the all-clear once the sweep is over and every segment is on two racks.

@@ -77,7 +77,8 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
 		repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, pages: l.pages, rounds: l.rounds, claims: l.claims, mirrors: l.mirrors,
-		thirdCopies: l.thirdCopies,
+		thirdCopies:   l.thirdCopies,
+		writeOffAfter: config.WriteOffAfter,
 	}
 	l.schedules = &schedules{txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders}
 	l.calibrating = &calibrating{

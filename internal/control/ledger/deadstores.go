@@ -45,10 +45,7 @@ func (up *upkeep) writeOffDead() {
 		misplaced := st.refusal != nil && !st.refusal.vacant // it runs, and an alarm asks the operator to settle it
 		return st.Standing != model.Present || st.Drain.InForce() || misplaced || st.outOfOrderFor(up.now) < min(up.writeOffAfter, awaitedWriteOffAfter)
 	})
-	if len(dead) == 0 || !up.commits.Established() {
-		return
-	}
-	if up.outwait(); up.head.AtRisk || !up.allClear.sweep.from.IsZero() {
+	if len(dead) == 0 || !up.commits.Established() || up.head.AtRisk || !up.allClear.sweep.from.IsZero() {
 		return
 	}
 	if storage := up.allClear.storage(); storage.UnderReplicated+storage.Unchecked > 0 {
@@ -73,10 +70,7 @@ func (up *upkeep) writeOffDead() {
 // has no record and is not repaired, but it can be needed only in place of a winner that has been destroyed.
 func (up *upkeep) replaced(st *store) bool {
 	swept := !slices.Contains(up.head.Unswept, st.Node.Index) && (!up.allClear.unheard(st) || up.fills.allClaimed())
-	inDoubt := slices.ContainsFunc(up.fills.list, func(f *fill) bool {
-		l, lacks := lackOf(f.Lacks, st)
-		return lacks && f.mayHaveLost(l)
-	})
+	inDoubt := slices.ContainsFunc(up.fills.list, func(f *fill) bool { return f.concerns(st) })
 	if !swept || inDoubt || st.returning() || st.Keeps && len(up.segments.gone) > 0 || st.paged > 0 || up.members.unused(st) || up.members.racksWithout(st) < 2 {
 		return false
 	}

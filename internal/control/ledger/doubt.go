@@ -24,8 +24,6 @@ type lack struct {
 	// Away means that it is only written off, so its return settles the matter. Nothing proves that a store which has
 	// lost files has them all again.
 	Away bool `json:"away,omitempty"`
-	// Outwaited means that the store is silent, and that the fill has stopped waiting for it (outwait.go).
-	Outwaited bool `json:"outwaited,omitempty"`
 	// Spared is the stores that were dispensable at the time, and so share none of what it lacks. A new leader could not tell.
 	Spared []int `json:"spared,omitempty"`
 }
@@ -121,9 +119,9 @@ func (ac *allClear) castDoubt(f *fill, a, b lack) {
 }
 
 // stillLacking reports whether the stores that a fill is in doubt for, and that have not come back and offered all,
-// still span two racks, or include one that is outwaited.
+// still span two racks.
 func (ms *members) stillLacking(f *fill) bool {
-	return slices.ContainsFunc(f.Lacks, ms.stillOutwaited) || ms.racks(func(st *store) bool {
+	return ms.racks(func(st *store) bool {
 		l, lacks := lackOf(f.Lacks, st)
 		return lacks && (!l.Away || st.Standing == model.Absent || st.offered == 0)
 	}) >= 2

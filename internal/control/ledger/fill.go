@@ -89,8 +89,6 @@ type fill struct {
 	lateHeard time.Time
 	// heldAt is when a readout last said that it still holds the fill, which has ended.
 	heldAt time.Time
-	// outwaited has the last signs of the stores for which this leader no longer waits (outwait.go).
-	outwaited map[*store]time.Time
 
 	// These fields are derived from volumes and blocks.
 	cuts       uint64

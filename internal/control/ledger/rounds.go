@@ -49,9 +49,8 @@ func (ro *rounds) askAfter(serial uint64) { ro.asked = serial }
 // offered. It returns 0 while a store that is needed does not answer.
 func (ro *rounds) offeredUpTo(fillNumber ids.Fill) uint64 {
 	offered := map[int]uint64{} // by rack: the oldest round that one of its stores has finished last
-	f := ro.members.fills.get(fillNumber)
 	for _, st := range ro.members.stores {
-		if !ro.members.mayHold(st, fillNumber) || f != nil && f.outwaits(st) {
+		if !ro.members.mayHold(st, fillNumber) {
 			continue
 		}
 		own := max(st.offered, 1)

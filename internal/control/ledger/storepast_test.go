@@ -135,39 +135,6 @@ func TestADiskThatDiesInAPowerCutIsWrittenOffThoughNoBeamFollows(t *testing.T) {
 	}
 }
 
-func TestAFillEndsInDoubtWithoutADeadDiskThatMayHaveALastCopy(t *testing.T) {
-	for _, returns := range []bool{true, false} {
-		r := newRig(t, 1)
-		r.park(span(10, blockIDs), 1, 2)
-		cutPowerAndLoseADisk(r)
-		winner := r.park(span(0, 10), 0)
-		lesser := r.park(graded(parcel.ProvisionalIncomplete, span(0, 10)), 1, 2)
-		for range 2 {
-			r.withFarm(time.Minute, 0)
-			r.drain(1, 2)
-			if b := r.blocks(1)[0]; b.State != model.Damaged || b.Counts.DeadTime != 10 || !b.AwaitsResults {
-				t.Fatalf("the block is %+v", b)
-			}
-			if r.members.storeAt(0).Standing != model.Present || r.allClear.storage().UnderReplicated == 0 {
-				t.Fatal("a last copy is given up without a person")
-			}
-			r.elect()
-		}
-		if r.pass(10 * time.Second); returns {
-			r.disks[0].restart()
-		} else {
-			r.stand("store-0", model.Absent)
-			winner = lesser
-		}
-		r.pass(10 * time.Second)
-		if s := r.segments.byID[winner]; s == nil || !s.parked() {
-			t.Errorf("if the disk returns: %v, the wrong verdict counts", returns)
-		}
-		r.drain(1, 2)
-		r.wantStates(model.Complete)
-	}
-}
-
 func TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack(t *testing.T) {
 	r := newRig(t, 1)
 	r.must(r.Drain("op", []string{"store-0", "store-3"}, time.Hour, r.clock))
@@ -176,4 +143,16 @@ func TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack(t *testing.T) {
 		t.Errorf("retiring the last store of a second rack gives %v", err)
 	}
 	r.stand("store-0", model.Retired)
+}
+
+func TestAnEndedFillWaitsForADeadDiskThatMayHaveALastCopy(t *testing.T) {
+	r := newRig(t, 1)
+	r.park(span(10, blockIDs), 1, 2)
+	cutPowerAndLoseADisk(r)
+	r.park(span(0, 10), 0)
+	r.withFarm(2*time.Minute, 0)
+	r.drain(1, 2)
+	r.wantStates(model.Open)
+	r.disks[0].restart()
+	r.wantComplete(1, 1)
 }
