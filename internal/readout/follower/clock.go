@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -17,6 +18,24 @@ const clockSlack = 500 * time.Millisecond
 type beamClock struct {
 	start time.Time
 	heard model.HeardClock
+	// A clock is set back only after several readings, but a feeder keeps the time of its first welcome. So truerStart is
+	// the start by the dispatcher's last reading, if that has refuted this clock. The reading came at readAt.
+	truerStart, readAt time.Time
+}
+
+// check takes a reading that the clock has not yet followed. A reading that was held up is too low, but a dispatcher
+// makes each one after the answer to the one before. So only the first can leave the clock in doubt.
+func (c *beamClock) check(now time.Time, own, reading model.ClockReading, marks time.Duration) (inDoubt bool) {
+	ahead, before := own.Beam-reading.Beam, c.readAt
+	c.truerStart, c.readAt = time.Time{}, now
+	switch {
+	case reading.Beam <= 0 || !reading.Outranks(own, marks):
+	case before.IsZero():
+		return ahead > clockSlack
+	case ahead > now.Sub(before)+model.ClockTolerance:
+		c.truerStart = now.Add(-reading.Beam)
+	}
+	return false
 }
 
 // Boot is one run of a machine's kernel. Its clock is never stepped, and outlives the readout's process.
@@ -59,7 +78,11 @@ func (f *Follower) beamTime(now time.Time, fill *Fill, reading model.ClockReadin
 	c := f.clocks[id]
 	c.start = c.heard.Start(now, c.start, reading, time.Duration(headNs), clockSlack)
 	f.keepClock(fill, c)
-	return model.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
+	own := model.ClockReading{Beam: now.Sub(c.start), Age: now.Sub(c.heard.Dated)}
+	if c.check(now, own, reading, time.Duration(headNs)) {
+		f.absence.calls, f.absence.until = max(f.absence.calls, 1), now.Add(patienceAfter(0, f.Buffer))
+	}
+	return own
 }
 
 // BeamTime is a fill's present beam time, or 0 if it has not begun, or the readout has only its wall clock to go by.
@@ -74,5 +97,5 @@ func (f *Follower) BeamTime(now time.Time, number ids.Fill) time.Duration {
 			return 0
 		}
 	}
-	return max(now.Sub(c.start), 0)
+	return max(now.Sub(cmp.Or(c.truerStart, c.start)), 0)
 }
