@@ -11,6 +11,17 @@ Readout R is cut off from every other node when the run is stopped. The others c
 
 R cannot stop by itself, since a cut with no stop must lose nothing. So every rule has a history with incomplete events after the command. Going on, as [the old stop](../a-stop-is-a-label.md) did, is the worse choice: the tail then fills the spills in which the stopped run's own events wait for R.
 
+**Tried.** A reviewer proposed going on for a limited time. We stopped the boards 10 s later in the dispatcher's test rig, at 1,000 events a second, and counted the tail's `incomplete` events.
+
+| Readout R | Stopping at once | Going on for 10 s |
+|---|---|---|
+| Is cut off for 4 s | 4,000 | 0 |
+| Is cut off for 20 s | 20,000 | 10,000 |
+| Is cut off for 9 s, and the spills hold 5 s | 9,000 | 6,080 |
+| Is dead | No tail | 10,000 |
+
+The stopped run was the same under both rules. Going on cures a short cut, but gives every stop beside a dead readout the very fault that it was to cure, so we did not keep it. This is a choice between two losses, and all the events of both come after the command.
+
 **Test.** `TestTheTailOfALateStopIsWhole`, an expected failure.
 
 ## A lone readout's corrected counter is refused
