@@ -11,3 +11,13 @@
 **Tests.** `TestAHoldOfARunCoversItsTail` and `TestAMoveOfARunCoversItsTail`.
 
 **Cost.** None.
+
+## After `run next` and a quick stop
+
+**Found by** a tester, as a lead. If the stop falls before the block at which the next run was to begin, that run stays empty, and the tail takes blocks of the run before it. The tail still inherited only from the empty run, so those blocks lost their hold and their move.
+
+**Fix.** A tail is the sequel of every run whose blocks it takes. It is held if any of them is, and has the moves of all. The simulation's checker allows a move in just those tails.
+
+**The opposite case.** A tail that begins just where the next run was to begin has only that run's events. `run next` carries neither a hold nor a move into the new run, so such a tail rightly lacks those of the earlier one.
+
+**Test.** `TestATailKeepsTheHoldAndMoveOfEveryRunWhoseBlocksItTakes`. The fix has no cost.

@@ -55,8 +55,8 @@ func (gs *gates) beginUnasked(record runRecord) *run {
 	for slices.ContainsFunc(named, inTheWay) {
 		record.Unused++
 	}
-	used, before, standing := gs.usedFrom(f, record.First), f.lastRun(), gs.standingOrder()
-	record.moveRecord = *before.ownMoves()
+	used, before, standing := gs.usedFrom(f, record.First), f.forerunners(&record), gs.standingOrder()
+	record.moveRecord = joinedMoves(before)
 	gs.fills.emptyRunsAhead(f)
 	r := gs.fills.beginRun(record)
 	gs.inheritHold(r, before, standing)

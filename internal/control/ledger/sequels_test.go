@@ -59,3 +59,31 @@ func TestAMoveOfARunCoversItsTail(t *testing.T) {
 	move("v3")
 	want("after a further move", "v3")
 }
+
+func TestATailKeepsTheHoldAndMoveOfEveryRunWhoseBlocksItTakes(t *testing.T) {
+	for nextFrom, covered := range map[uint64]bool{3: true, 2: false} {
+		for _, early := range []bool{true, false} {
+			r := newGateRig(t)
+			command := func() {
+				r.must(r.HoldRun("op", 1, true, r.clock))
+				r.PutMenu("op", model.Menu{Version: "v2"}, r.clock)
+				r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock)
+			}
+			r.beginRun(nextFrom)
+			if r.fills.get(1).TailFrom = 2; early {
+				command()
+			}
+			if r.parkBlocks(4, 1, true); !early {
+				command()
+			}
+			r.elect()
+			r.work(3 * time.Second)
+			if held, moved := r.used[2] == "", r.fills.get(1).decidingMenu(2) == "v2"; held != covered || moved != covered {
+				t.Errorf("with the next run from block %d and early commands (%v), the tail is held: %v, and moved: %v", nextFrom, early, held, moved)
+			}
+			r.must(r.HoldRun("op", 1, false, r.clock))
+			r.work(3 * time.Second)
+			r.wantComplete(3, 2)
+		}
+	}
+}
