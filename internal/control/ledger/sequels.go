@@ -50,12 +50,13 @@ func joinedMoves(runs []*run) moveRecord {
 	return joined
 }
 
-// inheritHold holds or resumes a new sequel, if the standing order does so to any of its forerunners.
+// inheritHold holds or resumes a new sequel, if an operator has done so to any of its forerunners. A hold counts even
+// if its run has drained.
 func (gs *gates) inheritHold(sequel *run, before []*run, standing model.RunOrder) {
 	anyIn := func(listed []ids.Run) bool {
 		return slices.ContainsFunc(before, func(r *run) bool { return slices.Contains(listed, r.Number) })
 	}
-	held, resumed := anyIn(standing.HeldRuns), anyIn(standing.ResumedRuns)
+	held, resumed := anyIn(gs.order.HeldRuns), anyIn(standing.ResumedRuns)
 	if order := gs.order; held || resumed {
 		setHold(&order, sequel.Number, held, resumed && !held)
 		gs.saveOrder(order)

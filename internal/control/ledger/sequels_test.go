@@ -87,3 +87,22 @@ func TestATailKeepsTheHoldAndMoveOfEveryRunWhoseBlocksItTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldCoversATailThatOpensAfterItsRunHasDrained(t *testing.T) {
+	for _, resumed := range []bool{false, true} {
+		r := newGateRig(t)
+		r.parkBlocks(2, 1, false)
+		r.work(3 * time.Second)
+		r.must(r.HoldRun("op", 1, true, r.clock))
+		r.cut(2, true)
+		if r.pass(3 * time.Second); resumed {
+			r.must(r.HoldRun("op", 1, false, r.clock))
+		}
+		if r.elect(); !r.fills.run(1).drained() {
+			t.Fatal("the run has not drained")
+		}
+		if sequel := r.gates.beginUnasked(r.fills.get(1).furtherRun()); r.gates.held(sequel.Number) == resumed {
+			t.Errorf("the run was resumed: %v, and its sequel is held: %v", resumed, resumed)
+		}
+	}
+}
