@@ -35,6 +35,8 @@ type block struct {
 	Dead     packedSet     `json:"provisional_dead,omitzero"` // its dead time, which is part of Gone once it has closed
 	Revision uint32        `json:"revision,omitempty"`        // how often it has opened again
 	Freed    *model.Freed  `json:"freed,omitempty"`
+	// LostResults means that it has closed without some results of stage two, which may yet return.
+	LostResults bool `json:"lost_results,omitempty"`
 }
 
 func (b *block) closed() bool { return !b.Closed.IsZero() }

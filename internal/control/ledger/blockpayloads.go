@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // spot is a block as users name it. The block need not have been taken yet.
@@ -186,13 +187,25 @@ func (gs *gates) inherited(r *run, name string) (hash string, found bool) {
 
 // decidedInStageTwo reports whether stage two may have decided any of a block's events with a payload.
 func (f *fill) decidedInStageTwo(number uint64) bool {
-	if number < f.count() && !f.takes(number) {
+	if b := f.blocks[number]; b != nil && b.LostResults {
+		return true
+	} else if number < f.count() && !f.takes(number) {
 		withPayloads := func(version string) bool { return version != conditions.AsParked(version) }
 		b := f.block(number) // nil once it is filed
 		return b == nil || withPayloads(b.Menu) || slices.ContainsFunc(b.Shares, func(s model.Share) bool { return withPayloads(s.Menu) })
 	}
 	w := f.open[number]
-	return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool {
-		return s.id.Kind != segment.Buffer && (s.Split == nil || !slices.Contains(s.Split.Left, keyOf(f.Number, number)))
-	})
+	return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool { return s.hasDecisionsIn(keyOf(f.Number, number)) })
+}
+
+func (s *seg) hasDecisionsIn(k blockKey) bool {
+	return s.id.Kind != segment.Buffer && (s.Split == nil || !slices.Contains(s.Split.Left, k))
+}
+
+// noteLostResults keeps the payloads of a block fixed if it is about to close without some of its decisions.
+func (t *txn) noteLostResults(f *fill, b *block) {
+	if w := f.open[b.Block]; w != nil && len(b.Gone.Set) > 0 && t.SiteVersion() >= siteversion.Second {
+		lost := func(s *seg) bool { return s.Gone && s.hasDecisionsIn(keyOf(f.Number, b.Block)) }
+		b.LostResults = b.LostResults || slices.ContainsFunc(w.segments, lost)
+	}
 }

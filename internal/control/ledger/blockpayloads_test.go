@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -163,5 +164,30 @@ func TestCommandsCanNameAnyNumberThatARunMayGet(t *testing.T) {
 	r.wantRanges(10, "0-end given b")
 	if held := r.Status(r.clock).Backlog.HeldRuns; !slices.Equal(held, []ids.Run{10}) {
 		t.Errorf("the runs %v are held", held)
+	}
+}
+
+func TestAPayloadDoesNotReachBackToDecisionsWhoseDisksAreAway(t *testing.T) {
+	for _, judged := range []bool{true, false} {
+		r := newGateRig(t, waitForever)
+		r.give("a", 1, ids.Range{})
+		r.park(span(0, blockIDs/2), 4, 5)
+		if r.pass(time.Second); judged {
+			r.work(time.Second)
+		}
+		r.park(span(blockIDs/2, blockIDs), 4, 5)
+		r.cut(1, false)
+		r.pass(time.Second)
+		r.disks[4].silent, r.disks[5].silent = true, true
+		r.pass(SilentAfter + time.Second)
+		r.stand("store-4", model.Absent)
+		r.stand("store-5", model.Absent)
+		r.drain(0, 1)
+		r.wantStates(model.Damaged)
+		r.elect()
+		r.pass(time.Second)
+		if given := r.give("b", 1, ids.Range{}); given.Blocks.Has(0) == judged {
+			t.Errorf("some of block 0 was judged: %v, and the payload goes to %v", judged, given.Blocks)
+		}
 	}
 }
