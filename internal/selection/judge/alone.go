@@ -30,15 +30,47 @@ type trials struct {
 	// repeats counts the reported failures that fresh workers have repeated, by the menu's base version. It is negative once
 	// one was not repeated.
 	repeats map[string]int
+	strain  strain
 }
 
 // A broken algorithm can report a failure on most events, and a set-up for each would keep its run from draining. So once fresh
-// workers have repeated stormRepeats failures without exception, a worker that cannot be forked counts as fresh for its first
-// youngEvents events.
+// workers have repeated stormRepeats failures without exception, and further repeats have then strained the trials, a worker that
+// cannot be forked counts as fresh for its first youngEvents events.
 const stormRepeats, youngEvents = 8, 32
 
+const strainLimit = 5 * time.Second
+
+// strain tells whether fresh workers are too slow for the failures. It begins once they have taken strainLimit longer than the
+// trials have stood idle, and ends when idle time has made up for that.
+type strain struct {
+	high      bool
+	excess    time.Duration
+	running   int
+	idleSince time.Time
+}
+
+func (s *strain) begin(now time.Time) {
+	if s.running++; s.running == 1 {
+		s.excess = max(s.excess-now.Sub(s.idleSince), 0)
+		s.high = s.high && s.excess > 0
+	}
+}
+
+func (s *strain) end(now time.Time) { s.running, s.idleSince = s.running-1, now }
+
+func (s *strain) spend(took time.Duration) {
+	s.excess = min(s.excess+took, strainLimit)
+	s.high = s.high || s.excess == strainLimit
+}
+
+func (t *trials) note(moment func(time.Time)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	moment(time.Now())
+}
+
 // noteRepeat records whether a reported failure came again.
-func (t *trials) noteRepeat(version string, repeated bool) {
+func (t *trials) noteRepeat(version string, repeated bool, took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.repeats == nil {
@@ -49,6 +81,9 @@ func (t *trials) noteRepeat(version string, repeated bool) {
 	} else if t.repeats[version] >= 0 {
 		t.repeats[version]++
 	}
+	if t.repeats[version] > stormRepeats {
+		t.strain.spend(took)
+	}
 }
 
 // isYoung reports whether a failure that a pool's workers report next would count.
@@ -56,7 +91,7 @@ func (t *trials) isYoung(pool *Pool, version string) bool {
 	separate := pool.hasWorker(func(w *engine.Worker) bool { return !w.Forked() })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats
+	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && t.strain.high
 }
 
 // trial is what became of an event that had a worker to itself.
@@ -70,8 +105,10 @@ type trial struct {
 func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers, b.repeated = 1, *panicked
 	version := b.Menu.BaseVersion()
+	t.note(t.strain.begin)
+	defer t.note(t.strain.end)
 	for pool := t.take(); ; pool = nil {
-		fresh := pool == nil
+		fresh, began := pool == nil, time.Now()
 		if fresh {
 			if pool, err = newPool(config, 0); err != nil {
 				return parcel.Outcome{}, false, err
@@ -82,7 +119,7 @@ func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked
 		lives := err == nil && !result.fatal
 		sound, counts := lives && !result.panicked, fresh || young && lives
 		if pool.tried++; *panicked && (sound || lives && fresh) {
-			t.noteRepeat(version, !sound)
+			t.noteRepeat(version, !sound, time.Since(began))
 		}
 		if sound && pool.hasWorker(slowToReplace) || lives && t.isYoung(pool, version) {
 			t.keep(pool)

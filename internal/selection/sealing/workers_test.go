@@ -124,12 +124,24 @@ func TestFailuresThatSpoilASeparateWorkerCostNoOtherEvent(t *testing.T) {
 	}
 }
 
-func TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent(t *testing.T) {
+// soundAfterFailures returns the decision on a sound event that follows 12 whose failures spoil a worker that cannot be forked.
+func soundAfterFailures(t *testing.T, setUp string) parcel.Reason {
 	r := newRig(t)
-	m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY)`)
+	m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY); `+setUp)
 	got, err := r.replayRare(m, 13)
 	must(t, err)
-	openbug.Expect(t, got[12].Reason != parcel.Saved, "W5: in a storm of failures, a spoiled worker sends a sound event to debug")
+	return got[12].Reason
+}
+
+func TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent(t *testing.T) {
+	if got := soundAfterFailures(t, ""); got != parcel.Saved {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestOpenBugAStormThatOutrunsTheSetUpsSendsASoundEventToDebug(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, soundAfterFailures(t, "sleep(2)") != parcel.Saved, "W5: in a long storm of failures, a spoiled worker sends a sound event to debug")
 }
 
 func TestAWorkerThatKeepsFailingIsReplaced(t *testing.T) {
