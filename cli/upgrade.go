@@ -39,6 +39,8 @@ type upgradeCheck struct {
 	// CanFinish means that the site's version is below this program's newest, and that every node speaks that one.
 	CanFinish bool                  `json:"can_finish"`
 	Nodes     []userapi.NodeProgram `json:"nodes"`
+
+	needsRelease bool // the menu in force has algorithms of the site's own that are in no release
 }
 
 func newUpgradeCheckCommand(o *options) *cobra.Command {
@@ -78,6 +80,7 @@ func checkUpgrade(ctx context.Context, control *userapi.Client, ownBoards bool) 
 		m, err := menu.ParseStored(stored.Version, stored.Text)
 		if err == nil && stored.InForce { // as the next `run start` will
 			_, err = judge.Readmit(ctx, m, ownBoards)
+			check.needsRelease = m.NeedsRelease()
 		} else if err == nil {
 			err = judge.Check(ctx, m)
 		}
@@ -87,7 +90,7 @@ func checkUpgrade(ctx context.Context, control *userapi.Client, ownBoards bool) 
 	}
 	check.CanJoin = len(check.Obstacles) == 0
 	check.CanGoBack = check.CanJoin // a program writes only the formats of the site's version
-	check.CanFinish = check.CanJoin && check.Speaks.Newest > check.SiteVersion && len(check.awaited()) == 0
+	check.CanFinish = check.CanJoin && check.Speaks.Newest > check.SiteVersion && len(check.awaited()) == 0 && !check.needsRelease
 	return check, ctx.Err()
 }
 
@@ -125,6 +128,10 @@ func (u upgradeCheck) String() string {
 	lines = append(lines,
 		"This program can join the site, and any node can go back until you give `kestrel upgrade finish`.",
 		fmt.Sprintf("Site version %d brings this: %s", next, siteversion.Steps[len(siteversion.Steps)-1].Summary))
+	if u.needsRelease {
+		return strings.Join(append(lines, "The upgrade cannot be finished while the menu in force has no release. "+
+			"Give `kestrel menu switch FILE` with the program that registers its algorithms."), "\n")
+	}
 	if u.CanFinish {
 		return strings.Join(append(lines, "Every node speaks it, so the upgrade can be finished."), "\n")
 	}

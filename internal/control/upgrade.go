@@ -108,6 +108,9 @@ func menusInUse(lg *ledger.Ledger) []string {
 }
 
 func (l *leader) finishUpgrade(c caller, request userapi.FinishUpgrade) (siteversion.Version, error) {
+	if err := l.refuseLoose("", request.To); err != nil {
+		return 0, err
+	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (siteversion.Version, error) {
 		return lg.FinishUpgrade(c.who, request, now)
 	})

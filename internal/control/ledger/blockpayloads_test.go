@@ -170,6 +170,9 @@ func TestCommandsCanNameAnyNumberThatARunMayGet(t *testing.T) {
 func TestAPayloadDoesNotReachBackToDecisionsWhoseDisksAreAway(t *testing.T) {
 	for _, judged := range []bool{true, false} {
 		r := newGateRig(t, waitForever)
+		r.config.VolumeBlocks = 64 // a filed block takes no payload anyway
+		r.elect()
+		r.pass(time.Second)
 		r.give("a", 1, ids.Range{})
 		r.park(span(0, blockIDs/2), 4, 5)
 		if r.pass(time.Second); judged {
