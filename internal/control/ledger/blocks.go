@@ -51,6 +51,7 @@ func (bl *blocks) add(f *fill, cut model.BlockCut) {
 
 // close ends the work on a block, and adds its counts to its run's totals.
 func (bl *blocks) close(f *fill, b *block) {
+	bl.noteLostResults(f, b)
 	b.Closed = bl.now.UTC()
 	bl.fills.saveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {
@@ -110,7 +111,7 @@ const resultsReturned = "results that it lacked have turned up, or are no longer
 // reopen undoes the closing of a block, and raises its revision. Its archive becomes one of its results.
 func (bl *blocks) reopen(f *fill, b *block, why string) {
 	archive, decided := b.Archive, b.decided()
-	*b = block{BlockCut: b.BlockCut, Dead: b.Dead, Revision: b.Revision + 1}
+	*b = block{BlockCut: b.BlockCut, Dead: b.Dead, Revision: b.Revision + 1, LostResults: b.LostResults}
 	bl.fills.saveBlock(f, b)
 	r := f.runOfBlock(b.Block)
 	r.Revisions++

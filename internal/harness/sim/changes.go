@@ -141,18 +141,21 @@ func maskAt(changes []model.MaskChange, id uint64) (masked parcel.Set) {
 }
 
 // moveOrdered checks that an event has moved to another menu only if its own run's backlog was to. The move of
-// a run includes the late runs that follow it with no other run between.
+// a run includes the late runs that follow it with no other run between, and a tail that has taken some of its blocks.
 func (c *checker) moveOrdered(fill ids.Fill, id uint64, menu string) {
 	if !isMoved(menu) {
 		return
 	}
 	c.w.seen["moved event"]++
-	ordered := false
+	ordered, movedUntil := false, int64(0) // the beam time at which the last moved run was to end
 	if !slices.ContainsFunc(c.told, func(r model.RunInfo) bool {
 		if r.Fill != fill {
 			return false
 		}
-		ordered = ordered && r.Late || c.moves[move{r.Number, conditions.Base(menu)}]
+		if ordered && !r.Late {
+			movedUntil = r.OffsetNs
+		}
+		ordered = r.Late && (ordered || r.OffsetNs < movedUntil) || c.moves[move{r.Number, conditions.Base(menu)}]
 		return ordered && r.IDs.Has(id)
 	}) {
 		c.w.failf("wrong move: event %d of fill %d is decided under %s, and the moves were %v", id, fill, menu, c.moves)
