@@ -45,3 +45,5 @@ The farm's memory is flat. **Control's is not**, which was the aim. My first rea
 Heap profiles put a payload's own cost at about 5 KB, whatever the menu's size, and the garbage collector doubles that. It is the records of the payload's three segments, its range, its set and its entry in the history, with etcd's index of each. A bounded part comes on top: each command rewrites the record of recent commands, which has 57 KB, and etcd keeps up to 2,500 entries of its log.
 
 A payload a minute for 200 days would thus take 1.4 GB of heap. Removing that needs those records to be filed on the stores as blocks' are, with their repair. That was not attempted.
+
+Stored menus grow in the same way (H8). In heap profiles of 60 switches of a menu of 1,000 lines, the two parts that grew were each menu's text and its encoded record, at about 0.2 MB each. Compressing them would only slow the growth, so they too would have to be filed. `TestOpenBugMenusThatAreOutOfUseStayInMemory` shows it.

@@ -21,3 +21,13 @@
 **The opposite case.** A tail that begins just where the next run was to begin has only that run's events. `run next` carries neither a hold nor a move into the new run, so such a tail rightly lacks those of the earlier one.
 
 **Test.** `TestATailKeepsTheHoldAndMoveOfEveryRunWhoseBlocksItTakes`. The fix has no cost.
+
+## The run drained before its tail opened
+
+**Found by** the tester of the clients. A run was held and stopped while its feeders were away, and drained since it had nothing parked. The feeders returned, and stage two decided the tail's 930 events.
+
+**Cause.** A sequel inherited from the order that the status shows, which leaves out drained runs.
+
+**Fix.** A hold that nobody has ended counts, even if its run has drained. The alarm then names the tail, and resuming either run ends the hold.
+
+**Test.** `TestAHoldCoversATailThatOpensAfterItsRunHasDrained` also has the opposite case, in which the run was resumed. The tester's script passed 3 times of 3.

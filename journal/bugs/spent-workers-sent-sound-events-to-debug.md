@@ -26,7 +26,7 @@ An algorithm caught its failed allocation and called `kestrel_fail`. About 2,900
 
 ## What remains: a storm of failures (W5)
 
-If a program that cannot be forked fails on nearly all events, and a failure spoils its worker, the shortcut above can still send a sound event to `debug`. The event is saved whole there. `TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent` shows it.
+If a program that cannot be forked fails on nearly all events, and a failure spoils its worker, the shortcut above can still send a sound event to `debug`. The event is saved whole there. `TestOpenBugAStormThatOutrunsTheSetUpsSendsASoundEventToDebug` shows it.
 
 **An attempt that failed.** We kept the shortcut only for the built-in algorithms. That test then passed, but `TestBrokenLineCostsOnlyItself` failed: the run had not drained after two minutes, and its sound protected line waited with it.
 
@@ -39,4 +39,14 @@ If a program that cannot be forked fails on nearly all events, and a failure spo
 
 Either the event's label or the beam must give way. A wrong label loses no event, so the shortcut stays.
 
-**What is left to try.** A reviewer found two ways to make the case rarer. The shortcut could wait until suspects press on the buffer. And a program that only has an open file could be forked, if the child opened that file anew.
+## The shortcut began long before it was needed
+
+**Found by** a reviewer of that proof. Step 4 does not apply after a mere 8 failures, or while the failures come more slowly than the set-ups.
+
+**Fix.** The shortcut now also waits until further set-ups have taken 5 s longer than the trials have stood idle. It ends once idle time has made up for that.
+
+**Tests.** `TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent` failed without the fix. `TestTrialsAreStrainedOnlyWhileFailuresOutrunTheSetUps` has the rule, and `TestBrokenLineCostsOnlyItself` is the opposite case, on real processes.
+
+**Cost.** A storm holds up a node's suspects for 5 s longer.
+
+**What was not tried.** A program that only has an open file could be forked, if the child opened that file anew. That needs a change in the header with which releases are built, and does nothing for threaded programs or those in Go.

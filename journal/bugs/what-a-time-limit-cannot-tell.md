@@ -22,6 +22,8 @@ The trials already wait on one core a node, behind the beam. What the beam pays 
 
 A new menu with algorithms of a site's own always has a release, so two kinds are left.
 
-**Menus that `f2fe9f4` stored: no fix exists for their backlog.** Their record has a hash of the executable, and fingerprints. Upgrading Kestrel makes a new executable, so the hash differs whether or not an algorithm has changed. Take two upgrades, one with the same algorithm and one that differs only on an event outside the sample. The record and all checks against it are alike for both, and neither the old code nor its model was stored. So a rule accepts both, or refuses both and leaves the parked events undecided for ever. A site can end its exposure by storing the menu's file again, which gives it a release. Kestrel could demand that for new runs, and does not yet.
+**Menus that `f2fe9f4` stored: no fix exists for their backlog.** Their record has a hash of the executable, and fingerprints. Upgrading Kestrel makes a new executable, so the hash differs whether or not an algorithm has changed. Take two upgrades, one with the same algorithm and one that differs only on an event outside the sample. The record and all checks against it are alike for both, and neither the old code nor its model was stored. So a rule accepts both, or refuses both and leaves the parked events undecided for ever. `TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed` shows the gap.
+
+**New runs are cured.** A reviewer noted that this proof covers only the backlog. `upgrade finish` is now refused while such a menu is in force, and at site version 2 no start or switch accepts one. Switching to the menu's file gives it a release, so the cost is one command. We tied the rule to the finish, since a start that an upgraded node suddenly refused would cost beam. `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` failed without the fix, and also checks that a menu with no code of its own is still accepted.
 
 **The built-in algorithms.** They judge only the synthetic detector, read no file, and are part of Kestrel like the evaluator of cuts. A rolling upgrade needs two builds of Kestrel to judge under one version, so a hash of the build cannot be demanded, and whether two builds agree on every event cannot be decided. A hash of the algorithms' source would notice an edit there, though not one in the compiler or in the code that they call. It would also refuse every stored menu after a harmless edit, so it was not added.
