@@ -20,7 +20,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 var openBugScripts = map[string]string{
 	"T7": "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
 	"T9": "overload2/starved_readout.py",
-	"H8": "../boards/many_menus.py",
 }
 
 // These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.
