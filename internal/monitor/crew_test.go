@@ -119,7 +119,7 @@ func TestAMaskStaysInTheBannerWithTheLinesThatItKills(t *testing.T) {
 	r.pass(30, r.selecting(20, 10))
 	r.nodes["readout-1"].down, r.ledger.Status.Masked = true, parcel.SetBelow(16).Minus(parcel.SetBelow(8))
 	r.pass(10, r.selecting(20, 10))
-	r.shows(takingData+"; boards 8-15 masked", view.Warning, "readout_silent", "boards_masked")
+	r.shows(takingData+", but no event counts as recorded; boards 8-15 masked", view.Warning, "readout_silent", "boards_masked")
 	r.says(r.last.Alarms[0].Action, "Its boards are masked")
 	r.pass(10, r.selecting(0, 10))
 	r.shows("Data is being lost at boards 8-15, line z", view.Warning, "readout_silent", "boards_masked", "line_dead")

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -133,11 +132,17 @@ func TestEventsUnderAMaskAreNotCalledRecordedBeforeTheNodesReportThem(t *testing
 	}
 }
 
-func TestOpenBugTheBannerIsGreenWhileNothingCountsAsRecorded(t *testing.T) {
+func TestTheBannerIsNotGreenWhileNothingCountsAsRecorded(t *testing.T) {
 	r := newRig(t)
 	r.ledger.Status.Masked, r.run().Masks = parcel.SetOf(3), []model.MaskChange{{Boards: parcel.SetOf(3)}}
 	r.pass(2, nil)
 	r.acknowledge(boardsMasked)
 	r.pass(1, nil)
-	openbug.Expect(t, view.BannerOf(r.last).Tone == view.Good && r.last.Fills[0].Recorded == 0, "U5: the banner and the fill's row disagree")
+	r.shows(takingData+", but no event counts as recorded; board 3 masked", view.Warning, boardsMasked)
+	if r.last.Fills[0].Recorded != 0 {
+		t.Errorf("the fill is %+v", r.last.Fills[0])
+	}
+	r.ledger.Status.Masked = ""
+	r.pass(20, nil)
+	r.shows(takingData, view.Good)
 }

@@ -145,8 +145,10 @@ func incompleteAlarm(o *observation) {
 	}
 	if part > 0.5 || part*margin >= incompleteWarning && perS*margin >= leastIncompletePerS {
 		action := "Mend the source, or take its boards out with `kestrel board mask`."
-		if o.spoilers.suspected != nil {
+		if len(o.spoilers.proven) > 0 {
 			action = "Only part of the farm finds them so. Take the farm nodes at fault out with `kestrel node retire`."
+		} else if o.spoilers.suspected != nil {
+			action = "So far only part of the farm finds them so. Mask no board until an alarm names the board or the farm node at fault."
 		}
 		parties, message := first(nodeParties(o.spoilers.proven), o.lackingFragments()), view.Percent(part)+" of events are incomplete"
 		if wentOn := o.wentPastStop(); len(wentOn) > 0 {

@@ -26,6 +26,8 @@ const (
 	// A node that spoils a smaller share is named once slightBeats of its heartbeats have reported incomplete events.
 	// They are forgotten over tallyMemory.
 	slightBeats, tallyMemory = 16, time.Minute
+	// Until then it is only suspected, and only if a board's fault would have spoiled leastMissed events on the other nodes.
+	leastMissed = 3
 )
 
 // streak follows a farm node's successive heartbeats that report incomplete events.
@@ -35,6 +37,8 @@ type streak struct {
 	// wholeAfter is a time after which the node is known to have built whole events.
 	wholeAfter time.Time
 	tally      tally // outlasts the streak
+	// finding means that the last heartbeat reported incomplete events, however few.
+	finding bool
 }
 
 // tally is a fading count of the events that were built, and of the heartbeats that reported incomplete ones. It counts
@@ -63,7 +67,12 @@ func (s *streak) hear(before, now telemetry.Snapshot, beforeAt, at time.Time) {
 	case s.beats < spoilerBeats:
 		s.beats = 0
 	}
+	s.finding = incomplete > 0
 }
+
+func (s *streak) findsMany() bool { return s.beats > 0 }
+
+func (s *streak) findsSome() bool { return s.finding || s.tally.spoiledBeats >= spoilerBeats }
 
 // spoilers is the farm nodes that alone find events incomplete.
 type spoilers struct {
@@ -74,7 +83,10 @@ type spoilers struct {
 }
 
 func (o *observation) findSpoilers() spoilers {
-	found := o.spoilersByStreak()
+	found := o.spoilersByStreak((*streak).findsMany, 0)
+	if found.suspected == nil {
+		found.suspected = o.spoilersByStreak((*streak).findsSome, leastMissed).suspected
+	}
 	if slight := o.spoilersByTally(); len(found.proven) == 0 && len(slight.proven) > 0 {
 		return slight
 	}
@@ -99,12 +111,14 @@ func (o *observation) spoilersByTally() spoilers {
 	return found
 }
 
-func (o *observation) spoilersByStreak() (found spoilers) {
+// spoilersByStreak compares the nodes that find events incomplete with the others. Those must have built so many events
+// that at least missed of them would be incomplete if they had the same fault.
+func (o *observation) spoilersByStreak(finds func(*streak) bool, missed float64) (found spoilers) {
 	var suspects, others struct{ nodes, built, incomplete float64 }
 	var wholeAfter time.Time
 	for _, p := range o.live(site.Farm) {
 		group := &others
-		if p.streak.beats > 0 {
+		if finds(&p.streak) {
 			group = &suspects
 		} else if p.streak.wholeAfter.After(wholeAfter) {
 			wholeAfter = p.streak.wholeAfter
@@ -113,12 +127,13 @@ func (o *observation) spoilersByStreak() (found spoilers) {
 			group.nodes, group.built, group.incomplete = group.nodes+1, group.built+built, group.incomplete+incomplete
 		}
 	}
-	if suspects.nodes == 0 || others.nodes == 0 || spoilerContrast*share(others.incomplete, others.built) > share(suspects.incomplete, suspects.built) {
+	spoiled := share(suspects.incomplete, suspects.built)
+	if suspects.nodes == 0 || others.nodes == 0 || spoilerContrast*share(others.incomplete, others.built) > spoiled || spoiled*others.built < missed {
 		return found
 	}
 	found.suspected = map[string]bool{}
 	for n, p := range o.live(site.Farm) {
-		found.suspected[n.Name] = p.streak.beats > 0
+		found.suspected[n.Name] = finds(&p.streak)
 		if _, incomplete := supplied(p.rate); p.streak.beats >= spoilerBeats && incomplete > 0 && !wholeAfter.Before(p.streak.since) {
 			found.proven = append(found.proven, n.Name)
 		}

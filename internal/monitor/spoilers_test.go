@@ -140,3 +140,51 @@ func TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard(t *testing.T) {
 		r.says(view.BannerOf(r.last).Headline, "Data is being lost at "+party+":")
 	}
 }
+
+// finding has a farm node find board 3 damaged in so many events.
+func (r *rig) finding(name string, events int64) {
+	for _, counter := range []string{"events_incomplete", "board_incomplete/3", model.BoardGarbled + "/3"} {
+		r.nodes[name].Counter(counter).Add(events)
+	}
+}
+
+func TestAFarmNodeThatSpoilsFewOfItsEventsIsNeverTakenForABoard(t *testing.T) {
+	r := newRig(t)
+	r.pass(5, r.garbling())
+	for second := range 25 {
+		r.pass(1, func() { r.garbling()(); r.finding("farm-2", beamRate/40) })
+		r.says(view.BannerOf(r.last).Headline, "Data is being lost")
+		for _, a := range r.last.Alarms {
+			if slices.ContainsFunc(a.Parties, func(p model.Party) bool { return p.Kind == model.PartyBoard }) {
+				t.Fatalf("after %d s, %s blames %v", second, a.Name, a.Parties)
+			}
+		}
+	}
+	r.says(view.BannerOf(r.last).Headline, "Data is being lost at farm-2:")
+}
+
+func TestABoardThatSpoilsFewEventsIsNamedWithinSeconds(t *testing.T) {
+	farm := []string{"farm-0", "farm-1", "farm-2"}
+	for name, fault := range map[string]func(r *rig, second int){
+		"evenly": func(r *rig, _ int) {
+			r.garbling()()
+			for _, name := range farm {
+				r.finding(name, beamRate/40)
+			}
+		},
+		"in bursts that one node after another meets": func(r *rig, second int) { r.garbling()(); r.finding(farm[second%3], beamRate/25) },
+		"where one node builds nearly all events": func(r *rig, _ int) {
+			r.nodes["farm-1"].Counter("events_built").Add(2)
+			r.finding("farm-0", beamRate/25)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for second := range 30 {
+				if r.pass(1, func() { fault(r, second) }); second >= 4 {
+					r.says(view.BannerOf(r.last).Headline, "Data is being lost at board 3:")
+				}
+			}
+		})
+	}
+}

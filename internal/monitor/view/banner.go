@@ -17,8 +17,8 @@ type Banner struct {
 }
 
 // BannerOf chooses the headline: a loss comes first, then a danger, and otherwise the run's state. An acknowledged
-// warning no longer colours the banner, but a loss or a critical alarm always does. Earlier losses are appended to the
-// headline.
+// warning no longer colours the banner, but a loss, a mask or a critical alarm always does. Earlier losses are appended to
+// the headline.
 func BannerOf(s model.Status) Banner {
 	alarms := func(want func(model.Alarm) bool) []model.Alarm {
 		return slices.DeleteFunc(slices.Clone(s.Alarms), func(a model.Alarm) bool { return !want(a) })
@@ -104,7 +104,11 @@ func calm(s model.Status) Banner {
 	case s.Rates.Input == 0:
 		return Banner{Headline: "Run in progress", Tone: Idle}
 	}
-	return Banner{Headline: "Taking data, live time " + Percent(s.LiveTime.Now), Tone: Good}
+	taking := "Taking data, live time " + Percent(s.LiveTime.Now)
+	if !s.Masked.Empty() { // live time counts masked events as whole, and the fill's recorded share does not
+		return Banner{Headline: taking + ", but no event counts as recorded", Tone: Warning}
+	}
+	return Banner{Headline: taking, Tone: Good}
 }
 
 // at names the parties to the most severe of the alarms.
