@@ -98,11 +98,18 @@ func (d *Dispatcher) roomInFlight(b *Builder) bool {
 	if d.flying < leastInFlight {
 		return true
 	}
+	// The site may have come back slower than it was, so it is not given its whole backlog at once.
+	if c.unmeasuredSinceOutage(d.ticked) && d.inFlight.events >= d.trend.eventsPerS()*(longest+d.delay()).Seconds() {
+		return false
+	}
 	if queues := b.free() < timing.Depth; queues && c.load(theFarm, c.farmBusy(), d.inFlight) > (longest/2+f.waited+f.writing).Seconds() {
 		return false
 	}
 	// Builders take some of a wait for their own work, so a queue must not be allowed for as time that is spent elsewhere.
 	elsewhere := min(f.typical-f.waited, longest/2)
+	if f.waited < longest/8 { // with no sign of a queue, less would leave the readout idle, and its limit would follow the results down
+		elsewhere = min(f.typical-f.waited, max(longest/2, d.timing.SliceTime()+f.writing))
+	}
 	for _, l := range c.limits {
 		var allowed time.Duration
 		switch l.resource {

@@ -97,7 +97,7 @@ type capacity struct {
 	blocked time.Duration
 	// flowed is how long ago that last passed Timing.Patience, and paused is the length that it then reached.
 	flowed, paused time.Duration
-	// Attempts that were given before resumed lived through an outage, and are not measured.
+	// Attempts that were given before resumed lived through an outage, and are not measured during its aftermath.
 	resumed time.Duration
 	// The next result begins a measurement if resuming, and that is not used until it has its full length if settling.
 	resuming, settling bool
@@ -123,7 +123,7 @@ func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work)
 		}
 		c.blocked = 0
 	}
-	if a.given < c.resumed {
+	if a.given < c.resumed && now < c.resumed+c.aftermath() {
 		return
 	}
 	if c.resuming {
@@ -141,6 +141,15 @@ func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work)
 	f.unseen += max(took-(r.Fetching+r.Judging+r.Packing+r.Writing).Seconds(), 0)
 	f.building, f.writing, f.waited = f.building+(r.Fetching+r.Judging).Seconds(), f.writing+r.Writing.Seconds(), f.waited+r.Waited.Seconds()
 	c.machines.note(r)
+}
+
+// aftermath is how long the results that an outage has held up may take to come in. They come in a burst, which says nothing
+// of the site's speed. Any that come later have waited in a queue, which may take seconds to drain, and do show that speed.
+func (c *capacity) aftermath() time.Duration { return c.timing.Park / 2 }
+
+// unmeasuredSinceOutage reports whether an outage and its aftermath are over, and no new measurement is ready yet.
+func (c *capacity) unmeasuredSinceOutage(now time.Duration) bool {
+	return (c.resuming || c.settling) && c.resumed > 0 && now > c.resumed+c.aftermath()
 }
 
 // tick takes the time that has passed. working means that there is unfinished work, pressed

@@ -49,6 +49,7 @@ type ladder struct {
 	usualRate float64
 	lullEnds  time.Duration
 	retry     retry
+	parked    parkedSpeed
 	// short means that the site cannot carry the beam at the lowest step, which judges every event in full.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
@@ -147,7 +148,11 @@ func (d *Dispatcher) carries(s step) float64 {
 	if s.parking != parkNone && !d.mayPark(s) {
 		return 0
 	}
-	return 1 / max(d.capacity.time(d.adjusted(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
+	perS := 1 / max(d.capacity.time(d.adjusted(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
+	if measured := d.ladder.parked.failedAt; measured > 0 && s.parking == parkAll {
+		return min(perS, measured*d.capacity.builders)
+	}
+	return perS
 }
 
 // backlog is the live events that are neither durable nor given up.
@@ -182,6 +187,7 @@ func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	d.judgeProbe(now)
 	d.dropRecoveredReadouts()
 	d.assumeSlow()
+	d.weighParking(now, elapsed, b)
 	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
 	working := d.capacity.workingFor(now)
@@ -204,6 +210,8 @@ func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	switch {
 	case d.retrying(now, elapsed, b, whole), !l.overloaded:
 		l.at = 0
+	case l.parked.trying:
+		l.at = l.topJudging()
 	case losing:
 		l.at = d.lowestStep(math.Inf(1), most)
 	default:

@@ -4,17 +4,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/timing"
 )
-
-func TestOpenBugAReadoutsLimitAllowsTooLittleInFlightToMeetIt(t *testing.T) {
-	d := busyLargeSite()
-	d.flow = flow{typical: 450 * ms, waited: 30 * ms, writing: 150 * ms}
-	d.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 200_000}}
-	d.inFlight, d.ladder.overloaded = wholeEvent.times(200_000*d.flow.typical.Seconds()), true
-	openbug.Expect(t, !d.roomInFlight(&Builder{credit: timing.Depth}), "T9: work is held back although the readout has no queue")
-}
 
 // The readouts' memory could hold what this shortage leaves waiting. Its first half second is that of a lasting one.
 func TestOpenBugAShortageOfASecondShedsEvents(t *testing.T) {
@@ -26,4 +16,40 @@ func TestOpenBugAShortageOfASecondShedsEvents(t *testing.T) {
 	r.farm = large(0).farm
 	r.run(2 * s)
 	openbug.Expect(t, r.early > 0, "T9: a shortage of a second drops low-priority events that could have waited")
+}
+
+// lostOnlyAtFirst runs a site that a prescale level can carry, and reports whether it had dead time before it settled.
+func lostOnlyAtFirst(t *testing.T, r *rig) bool {
+	t.Helper()
+	if r.run(12 * s); r.measure(5*s).deadTime > 0 {
+		t.Fatalf("no level carries this beam: %v", r)
+	}
+	return r.lost() > 0
+}
+
+// Its first slices are whole, and cannot be taken back from the readout's queue.
+func TestOpenBugANewDispatcherOverloadsAReadoutThatHasJustSlowed(t *testing.T) {
+	r := newRig(large(1).with(medium))
+	r.run(2 * s)
+	r.ports[0].speed = 0.2
+	r.pauseFarm(300 * ms)
+	r.takeOver()
+	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: a new dispatcher loses beam that a prescale level would have carried")
+}
+
+// Slow writes put more whole slices in flight.
+func TestOpenBugAStarvedReadoutCausesDeadTimeBeforeTheLevelActs(t *testing.T) {
+	r := newRig(large(1).with(medium))
+	r.writeDelay = 150 * ms
+	r.run(3 * s)
+	r.ports[0].speed = 0.15
+	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: a starved readout loses beam that a prescale level would have carried")
+}
+
+func TestOpenBugHalfOfTheFarmParksTooLongBeforeItTriesPrescales(t *testing.T) {
+	r := newRig(large(1).with(dearParking))
+	r.judging, r.parkingCost = 0.8, 14
+	r.run(2 * s)
+	r.kill(2)
+	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: half of the farm loses beam that a prescale level would have carried")
 }

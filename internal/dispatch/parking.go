@@ -61,6 +61,10 @@ func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Du
 		return 0
 	case s.parking == parkAll:
 		return time.Millisecond
+	case d.capacity.storesBusy() >= 1: // the slice would be later still, and so would all those behind it
+		return 0
+	case !d.capacity.measured: // a new dispatcher's first slices are all old and slow, and it does not know what the stores can take
+		left = 2 * d.timing.Park
 	case short && d.spills.absorbs:
 		left = 2 * d.timing.Park
 	case short: // every slice waits in the backlog, so that wait alone must not make it late

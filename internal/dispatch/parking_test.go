@@ -39,3 +39,26 @@ func TestDearParkingDoesNotMakeJudgingSeemSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestParkingThatIsSlowerThanJudgingGivesWayToPrescales(t *testing.T) {
+	forSeeds(t, "half of the farm is lost", func(sh *shape) { dearParking(sh); sh.judging, sh.parkingCost = 0.9, 14 }, func(t *testing.T, r *rig) {
+		r.kill(2)
+		if r.run(parkedMemory + 15*s); r.lost() > 0 {
+			t.Error("there was dead time, which prescales would have avoided")
+		}
+		r.farm *= 3
+		if r.run(3 * s); r.measure(2*s).early > 0 {
+			t.Error("the prescales outlasted the shortage")
+		}
+	})
+}
+
+func TestParkingThatFallsBehindGoesOnIfJudgingIsSlowerStill(t *testing.T) {
+	forSeeds(t, "a tenth of the farm is left", func(sh *shape) { dearParking(sh); sh.parkingCost = 2 }, func(t *testing.T, r *rig) {
+		r.farm /= 10
+		r.run(8 * s)
+		if settled := r.measure(20 * s); settled.deadTime == 0 || settled.unjudged < 0.75*settled.built {
+			t.Errorf("of 20 s, %.1f were built and %.1f parked", settled.built, settled.unjudged)
+		}
+	})
+}

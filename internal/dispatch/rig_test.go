@@ -57,6 +57,8 @@ type shape struct {
 	hidden float64
 	// asksForABoard is the share of the events whose algorithms ask for a given tracker board, if it is not 2%.
 	asksForABoard float64
+	// writeDelay is what a write takes beyond the usual, however idle the stores are.
+	writeDelay time.Duration
 	// fillIn is the share of the buffer that a second of beam takes at level 0.
 	fillIn float64
 }
@@ -375,7 +377,7 @@ func (r *rig) write(j *job) (durable time.Duration) {
 	j.Result.ParkedBytes, r.fill = int(parked*rigEventBytes/30), r.fill+parked*r.fillIn/r.nominal
 	j.Result.ProtectedBytes = min(int(0.2*events*rigEventBytes/30), j.Result.ParkedBytes)
 	r.storesFree = max(r.storesFree, r.now) + time.Duration(parked/r.stores/r.nominal*float64(s))
-	return r.storesFree + 5*ms
+	return r.storesFree + 5*ms + r.writeDelay
 }
 
 // count takes a parcel that is durable.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -35,5 +36,17 @@ func TestASliceInTwoStepsHasAtMostAFewTimesTheEventsOfAWholeOne(t *testing.T) {
 	whole, twoSteps := d.sliceEvents(b, wholeEvent), d.sliceEvents(b, step{early: true}.work([]wire.LevelCost{{Examined: 0.12, Fetched: 0.12}}))
 	if twoSteps <= whole || twoSteps > 3*whole {
 		t.Errorf("a whole slice has %d events, and one in two steps %d", whole, twoSteps)
+	}
+}
+
+func TestAReadoutsLimitAllowsAsMuchInFlightAsItTakesToMeetIt(t *testing.T) {
+	for waited, room := range map[time.Duration]bool{30 * ms: true, 150 * ms: false} {
+		d := busyLargeSite()
+		d.flow = flow{typical: 450 * ms, waited: waited, writing: 150 * ms}
+		d.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 200_000}}
+		d.inFlight, d.ladder.overloaded = wholeEvent.times(200_000*d.flow.typical.Seconds()), true
+		if d.roomInFlight(&Builder{credit: timing.Depth}) != room {
+			t.Errorf("with waits of %v for the readout, there is room in flight: %v", waited, !room)
+		}
 	}
 }

@@ -87,9 +87,23 @@ func (d *Dispatcher) readoutLacksProcessor() bool {
 }
 
 // HoldsSpill reports whether the readouts are to hold their spills. Each slice says so too, but none is given out while a long queue
-// drains, which is when a spill would do most harm. Once nothing gets through, there is no bottleneck to keep it from.
+// drains, which is when a spill would do most harm. Once nothing gets through, there is no bottleneck to keep it from. A starved
+// readout finishes slices only now and then, so what it sends to the builders counts as getting through.
 func (d *Dispatcher) HoldsSpill() bool {
-	return d.spills.held && d.capacity.blocked < d.timing.Patience
+	return d.spills.held && (d.capacity.blocked < d.timing.Patience || d.laggardsSend())
+}
+
+// laggardsSend reports whether builders are waiting for some readouts, and each of those sends a useful part of the beam.
+// If one sends nothing, no slice can end, and the others need their spills.
+func (d *Dispatcher) laggardsSend() (some bool) {
+	for i := range d.lags {
+		if d.Sends(d.ticked, i) {
+			some = true
+		} else if d.lags[i].lasted(d.timing, d.ticked) > lagMemory(d.timing) {
+			return false
+		}
+	}
+	return some && d.capacity.blocked < d.timing.Buffer/2
 }
 
 // holdSpill decides whether the readouts may spill, when the best step carries so many events a second. A spill that competes is held. Under
