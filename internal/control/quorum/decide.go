@@ -48,6 +48,8 @@ type report struct {
 	Address string `json:"address,omitempty"`
 	// SlowestSync is the longest that the member's disk has lately taken for a write, or 0 if that is not known.
 	SlowestSync time.Duration `json:"slowest_sync_ns,omitempty"`
+	// Absent has a bit for each member that this one has found absent (absence.go).
+	Absent uint `json:"absent,omitempty"`
 }
 
 // String is for logs.

@@ -87,7 +87,7 @@ func (m *Member) answer(d disk) (r report) {
 	if !m.lacksRoom.Load() && !m.unseated() && (m.InQuorum() || !m.pulse.stopped()) {
 		r = m.report(d)
 	}
-	r.Address = m.config.Node.ExtraAddr()
+	r.Address, r.Absent = m.config.Node.ExtraAddr(), m.absentees()
 	_, r.SlowestSync = m.pulse.times()
 	return r
 }

@@ -37,7 +37,7 @@ func (m *Member) dueToRefound(reports []report) bool {
 	} else if m.founderSince.IsZero() {
 		m.founderSince = time.Now()
 	}
-	return time.Since(m.founderSince) >= m.refoundAfter
+	return time.Since(m.founderSince) >= m.waitForOthers(reports)
 }
 
 // awaitRefounding returns errRefound once this running member must stop in order to found or follow. It returns nil when ctx ends.

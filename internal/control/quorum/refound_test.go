@@ -166,3 +166,14 @@ func TestRandomFaultsLoseNoCommit(t *testing.T) {
 func (c *cluster) startAllBut(away []int) {
 	c.start(slices.DeleteFunc(c.all(), func(i int) bool { return c.procs[i] != nil || slices.Contains(away, i) })...)
 }
+
+func TestAMajorityIncludesAMemberThatHasMovedSinceTheOthersStarted(t *testing.T) {
+	c := startCluster(t, 3)
+	c.restartWithStores()
+	_, lost := c.progress()
+	c.kill(lost...)
+	must(t, os.RemoveAll(c.dir(lost[0])))
+	c.move(lost[0])
+	c.start(lost[0])
+	c.progress()
+}

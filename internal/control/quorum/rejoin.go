@@ -125,19 +125,32 @@ func (m *Member) agrees(ctx context.Context, method string, to site.Node, path s
 
 // survey asks all members for their reports at once. It stops early on hearing of
 // a leader from any but the spoiled ones, so that a hung member does not delay a copy.
+// It waits only briefly for an absent member, but leaves that question open.
 func (m *Member) survey(ctx context.Context, spoiled ...site.Node) []report {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	reports := make([]report, len(m.members))
+	type answer struct {
+		from site.Node
+		report
+	}
+	answers := make(chan answer, len(m.members))
 	var all sync.WaitGroup
-	for i, member := range m.members {
-		all.Go(func() {
-			if reports[i] = m.ask(ctx, member); reports[i].State == led && !slices.Contains(spoiled, member) && !m.unseated() {
+	for _, member := range m.members {
+		all.Go(func() { answers <- answer{member, m.ask(ctx, member)} })
+	}
+	go func() { all.Wait(); cancel() }()
+
+	reports, awaited, briefly := make([]report, len(m.members)), slices.Clone(m.members), time.After(absentTimeout)
+	for slices.ContainsFunc(awaited, func(n site.Node) bool { return briefly != nil || n == m.config.Node || !m.absent(n.Index, reports) }) {
+		select {
+		case a := <-answers:
+			reports[a.from.Index], awaited = a.report, slices.DeleteFunc(awaited, func(n site.Node) bool { return n == a.from })
+			if a.State == led && !slices.Contains(spoiled, a.from) && !m.unseated() {
 				cancel()
 			}
-		})
+		case <-briefly:
+			briefly = nil
+		}
 	}
-	all.Wait()
 	return reports
 }
 
@@ -149,9 +162,11 @@ func (m *Member) ask(ctx context.Context, member site.Node) report {
 		defer m.mu.Unlock()
 		return m.before
 	}
+	asked := time.Now()
 	r, err := readReport(m.request(ctx, http.MethodGet, member, reportPath))
 	if err == nil || !errors.Is(ctx.Err(), context.Canceled) {
 		m.seats[member.Index].refusesUs.Store(errors.Is(err, errNoSeat))
+		m.seats[member.Index].attendance.note(asked, err == nil && r.State != silent || errors.Is(err, errNoSeat), m.InQuorum())
 	}
 	if err != nil || !slices.Contains([]state{waiting, damaged, leaderless, led, inviting}, r.State) || r.State == led && (r.Identity == nil || !r.InQuorum) {
 		return report{}
@@ -203,7 +218,7 @@ func (w watched) Read(p []byte) (int, error) {
 }
 
 func (m *Member) request(ctx context.Context, method string, to site.Node, path string) (io.ReadCloser, error) {
-	return m.requestAt(ctx, method, to.Name(), to.ExtraAddr()+path, m.signature())
+	return m.requestAt(ctx, method, to.Name(), m.addressOf(ctx, to)+path, m.signature())
 }
 
 func (m *Member) requestAt(ctx context.Context, method, member, addrAndPath string, header http.Header) (io.ReadCloser, error) {

@@ -45,7 +45,8 @@ type sender struct {
 
 // seat is what this member knows of the machines that run as one other member.
 type seat struct {
-	refusesUs atomic.Bool // that member has given this one's seat to another machine
+	refusesUs  atomic.Bool // that member has given this one's seat to another machine
+	attendance attendance
 
 	mu         sync.Mutex
 	addr       string

@@ -26,13 +26,31 @@ func (m *Member) Whereabouts() []site.Node {
 	return members
 }
 
+// addressOf is where to call a member. That is the address in this member's site file, unless a machine at another address
+// holds the member's seat and answers there.
+func (m *Member) addressOf(ctx context.Context, member site.Node) string {
+	s, listed := &m.seats[member.Index], member.ExtraAddr()
+	s.mu.Lock()
+	holder := s.addr
+	s.mu.Unlock()
+	if holder == "" || holder == listed {
+		return listed
+	}
+	ctx, cancel := context.WithTimeout(ctx, rivalTimeout)
+	defer cancel()
+	if r, err := readReport(m.requestAt(ctx, http.MethodGet, member.Name(), holder+reportPath, http.Header{})); err != nil || r.Address != holder {
+		return listed
+	}
+	return holder
+}
+
 // WatchReach keeps trying the other members while this one is in the quorum, and tells found whether each has answered.
 func (m *Member) WatchReach(ctx context.Context, found func(member string, reached bool)) {
 	for pace.Sleep(ctx, pulsePause) {
 		for _, member := range m.members {
 			if member != m.config.Node && m.InQuorum() {
 				limited, cancel := context.WithTimeout(ctx, surveyTimeout)
-				_, err := readReport(m.request(limited, http.MethodGet, member, reportPath))
+				_, err := readReport(m.requestAt(limited, http.MethodGet, member.Name(), member.ExtraAddr()+reportPath, m.signature()))
 				cancel()
 				found(member.Name(), err == nil)
 			}
