@@ -18,8 +18,9 @@ const accountRecord, lookedRecord, runRecord, linesRecord, boardsRecord = "accou
 
 const overflowsRecord = "overflows"
 
-// acknowledgedRecord has the tokens of the latest commandsKept acknowledgements.
-const acknowledgedRecord, commandsKept = "acknowledged", 256
+// acknowledgedRecord has the tokens of the latest commandsKept acknowledgements. One that had nothing to do is listed
+// again with idleSuffix.
+const acknowledgedRecord, commandsKept, idleSuffix = "acknowledged", 256, " idle"
 
 // learntEvery is how often the usual rates are stored while no line or board changes its state. With thousands of lines they are large.
 const learntEvery = 30 * time.Second

@@ -269,16 +269,20 @@ func (m *Monitor) Lines() []model.LineRate {
 
 // Acknowledge records that someone has seen an alarm, or reports that none of that name is raised. It does nothing if it
 // has succeeded for that command before, since the alarm may be worse by now. An empty command is never a repeat.
-func (m *Monitor) Acknowledge(command, name, who string, now time.Time) (done, repeat bool) {
+//
+// held says that the same person had acknowledged the alarm already, and idle is what held was at the command's first try.
+func (m *Monitor) Acknowledge(command, name, who string, held bool, now time.Time) (done, repeat, idle bool) {
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	if slices.Contains(m.acknowledged, command) {
-		return true, true
+		return true, true, slices.Contains(m.acknowledged, command+idleSuffix)
 	} else if !m.logbook.Acknowledge(name, who, now) {
-		return false, false
+		return false, false, false
 	}
 	if command != "" {
-		m.acknowledged = append(m.acknowledged[max(len(m.acknowledged)+1-commandsKept, 0):], command)
+		if m.acknowledged = append(m.acknowledged[max(len(m.acknowledged)+1-commandsKept, 0):], command); held {
+			m.acknowledged = append(m.acknowledged, command+idleSuffix)
+		}
 		m.logbook.Keep(acknowledgedRecord, m.acknowledged)
 	}
 	if name == eventsLost {
@@ -288,5 +292,5 @@ func (m *Monitor) Acknowledge(command, name, who string, now time.Time) (done, r
 		m.logbook.Keep(accountRecord, m.account)
 	}
 	m.save()
-	return true, false
+	return true, false, held
 }
