@@ -47,7 +47,7 @@ The stores are asked twice. The ledger's own check after the election is the pro
 
 The simulation has no raft, so it shows only that the ledger bears what a refounding can lose. The rule itself is tested on real etcd.
 
-From the restart to the next leader took 13 s beside a killed member, and 21 to 28 s beside a paused one. Each survey of the members waits 3 s for one that hangs. That was left alone, since the beam does not wait for control. `TestOpenBugAMajorityStillWaitsForAMemberThatCountsAsDown` shows the first 10 s of it.
+From the restart to the next leader took 13 s beside a killed member, and 21 to 28 s beside a paused one. Each survey of the members waits 3 s for one that hangs. Both waits [are now shorter](bugs/a-majority-waited-for-a-dead-member.md) for a member that was already down.
 
 ## What still needs a person
 

@@ -31,6 +31,6 @@ readout's", and so names no peer. Its packets name their boards, and a wrong rea
 
 A review of the known issues found that such a node was never told apart from a board. The monitor now also counts, over about a minute, each node's heartbeats that report incomplete events. It names a node that has 16 of them, if they are 20 times rarer on the rest of the farm for the events built. It counts heartbeats and not events, because one burst of a board hits one node.
 
-Until that evidence is in, which takes about 4 s on a small site and longer for a rare fault, the board is still named.
+That evidence takes about 4 s on a small site, and longer for a rare fault. At first the board was named meanwhile, with the advice to mask it. Now a node's word against a board is set aside as soon as the other nodes have built enough whole events that three should have been incomplete too. The loss is shown at once, and the alarm says to mask nothing yet. The cost is that a board's single burst can be named one heartbeat later. This was shown in the monitor's tests only, since no setting makes a real farm node spoil events.
 
-**Test.** `TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard`.
+**Tests.** `TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard`, and `TestAFarmNodeThatSpoilsFewOfItsEventsIsNeverTakenForABoard`, which failed without the second change. `TestABoardThatSpoilsFewEventsIsNamedWithinSeconds` is the opposite case.

@@ -6,8 +6,8 @@ During a fault of control, a command whose effect held already reported that it 
 
 **Cause.** A repeat finds nothing to do also when its own first try has acted. The client could not tell the two apart, so any try in doubt counted as a change.
 
-**Fix.** The ledger already remembers each command's token. It now also remembers whether that command found nothing to do, and the reply says so. A command that the ledger keeps no token for, such as a note or an acknowledgement, still counts a try in doubt as a change.
+**Fix.** The ledger already remembers each command's token. It now also remembers whether that command found nothing to do, and the reply says so. The monitor keeps the tokens of acknowledgements, and now does the same. A note has no token, and always counts as a change.
 
-**Test.** `TestACommandWhoseAnswerWasLostStillLearnsWhetherItHadNothingToDo` failed without the fix. There was no script to rerun.
+**Test.** `TestACommandWhoseAnswerWasLostStillLearnsWhetherItHadNothingToDo` and `TestARepeatedAcknowledgementStillLearnsWhetherItHadNothingToDo` failed without the fix. There was no script to rerun.
 
 **Cost.** The ledger's list of commands has one more key.
