@@ -31,7 +31,7 @@ var Steps = []Step{
 			"offline/archive":     "A block's summary says whether it had an outage.",
 			"proto/wire":          "A readout's status may end with the blocks in which its feeders were away.",
 			"readout/follower":    "A readout saves the blocks in which its feeders were away.",
-			"control/quorum":      "Members sign their calls, and report their address and their disk's speed.",
+			"control/quorum":      "Members sign their calls, and report their address, their disk's speed and the members that are absent.",
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks and of notes of losses.",
 			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record, as are the lost results that count again.",

@@ -33,7 +33,7 @@ func (m *Member) addressOf(ctx context.Context, member site.Node) string {
 	s.mu.Lock()
 	holder := s.addr
 	s.mu.Unlock()
-	if holder == "" || holder == listed {
+	if holder == "" || holder == m.members[member.Index].ExtraAddr() {
 		return listed
 	}
 	ctx, cancel := context.WithTimeout(ctx, rivalTimeout)
