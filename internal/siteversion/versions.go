@@ -35,6 +35,7 @@ var Steps = []Step{
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks and of notes of losses.",
 			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A store's return after a recovery is on record, as are the lost results that count again.",
+			"monitor":             "The list of acknowledgements says which had nothing to do, in entries that older programs ignore.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"control/membership":  "A store's folder and mount point are on record.",
 			"node/disks":          "A place's note names the mount point that it lay under, and says whether its disk is missing.",

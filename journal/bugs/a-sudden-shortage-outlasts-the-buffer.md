@@ -56,3 +56,17 @@ In the failed runs that were traced, the starved readout delivered less than the
 B15's own case needs 32 cores, and was not run. At 130% of bare sockets its protected streams park about 1.1 GB/s before packing. Three direct writers got 1.37 GB/s from this disk, so that case is near the disk's limit, and past it if that figure is for one copy.
 
 **Cost.** A call has one more field.
+
+## B13 and B15 beside `f2fe9f4`
+
+Both cases had failed at `b2c413b`, and nobody knew whether that was new. We ran them with both programs in turn, scaled to a few cores of a crowded machine, with 1 GiB each of spill and buffer. B15 ran at the rate that bare sockets had just reached on the same cores. A cell has the dead events of one run.
+
+| Case | `f2fe9f4` | `d997d7c` | With [the fixes for a pause](a-pause-on-a-short-site.md) |
+|---|---|---|---|
+| B15 on three cores, at 35,344 events/s | 54,971 | 73,003 | Not run |
+| B15 on four cores, at 39,555 | 56,520 | Not run | 24,114 |
+| B13 on three cores at 15,000, with and without a spill | 4,231 and 0 | 0 and 0 | Not run |
+| B13 on four cores at 25,000 | 0 and 0 | Not run | 0 and 0 |
+| B13 on four cores at 39,062 | 0 and 26,258 | Not run | 0 and 38,870 |
+
+So B15 fails with `f2fe9f4` too, and is no regression. It loses 2 to 5% of the beam, and 29 nodes on so few cores may simply be past their limit. B13 failed only with `f2fe9f4`. Builds and tests shared the cores during several of these runs, so the differences between the programs mean little. Neither case has been run at its own size of 8 or 32 cores.

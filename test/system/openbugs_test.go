@@ -19,7 +19,6 @@ var faultScripts = flag.String("fault-scripts", "", "the folder of the scripts t
 // openBugScripts has a script for rows of the README's known issues.
 var openBugScripts = map[string]string{
 	"T7": "promises/takeover_behind_a_rejecting_firewall.py whole-tail",
-	"T9": "overload2/starved_readout.py",
 }
 
 // These tests are expected to fail. A script can miss its moment, so each only says whether its bug showed.
