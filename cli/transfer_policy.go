@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ func newTransferStatusCommand(o *options) *cobra.Command {
 			status, err := c.Control.Status(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if at := slices.IndexFunc(status.Alarms, func(a model.Alarm) bool { return a.Name == "ledger_stale" }); at >= 0 {
+				return fmt.Errorf("%s. %s", status.Alarms[at].Message, status.Alarms[at].Action)
 			}
 			transfer := status.Transfer
 			if transfer == nil {

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -140,6 +141,17 @@ func (l *leader) parseStored(version string) (*menu.Menu, error) {
 	return m.WithPayloads(conditions.Sets{}), nil
 }
 
+// parseNamed is parseStored for a menu that a user has named. Only a ledger that is current may say that there is none.
+func (l *leader) parseNamed(c caller, version string) (*menu.Menu, error) {
+	m, err := l.parseStored(version)
+	if errors.Is(err, rpc.ErrNotFound) {
+		if _, refusal := durably(l, c, func(lg *ledger.Ledger, _ time.Time) (model.Menu, error) { return lg.Menu(version) }); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return m, err
+}
+
 // runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
 // is the menu's own version with stage one's newest payloads, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
 // stored again under the present rules.
@@ -150,7 +162,7 @@ func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, err
 
 // runnableWith is runnable for the payloads that withPayloads adds to a stored menu's version.
 func (l *leader) runnableWith(c caller, version string, withPayloads func(menu string) string) (string, error) {
-	m, err := l.parseStored(version)
+	m, err := l.parseNamed(c, version)
 	if err != nil {
 		return "", err
 	}

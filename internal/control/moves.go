@@ -48,7 +48,7 @@ func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Mov
 	if err != nil {
 		return userapi.Moved{}, err
 	}
-	to, err := l.parseStored(version)
+	to, err := l.parseNamed(c, version)
 	if err != nil {
 		return userapi.Moved{}, err
 	}

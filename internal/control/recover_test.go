@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -25,4 +27,13 @@ func TestASiteLooksNewOnlyIfEveryReadoutKnowsOfNoRun(t *testing.T) {
 			t.Errorf("after heartbeat %d the site looks new: %v", i, got)
 		}
 	}
+}
+
+func TestAStaleLedgerDoesNotDenyThatAMenuIsStored(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	c.beat(site.Store, telemetry.Snapshot{})
+	later := mirrorwire.Report{Mark: mirrorwire.Position{Era: 1 << 62, Seq: 9}}
+	must(c.node.StoreSync(ctx, nodeapi.StoreSync{Node: c.site.Of(site.Store)[0], Boot: 99, Seq: 1, Mirror: later}))
+	_, err := c.operator.SwitchMenu(ctx, "abcdef")
+	c.want(err, rpc.ErrConflict)
 }

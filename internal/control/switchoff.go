@@ -140,7 +140,7 @@ func (l *leader) respondTo(ctx context.Context, f failures.Failing, current stri
 }
 
 func (l *leader) switchLines(c caller, request userapi.SwitchLines) (model.Menu, error) {
-	m, err := l.parseStored("")
+	m, err := l.parseNamed(c, "")
 	if err != nil {
 		return model.Menu{}, err
 	}

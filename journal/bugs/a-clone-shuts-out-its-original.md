@@ -25,3 +25,15 @@ Control picks neither. The disk that runs keeps the store's name. The other take
 Two things show that there are two disks and not one that has moved. Either the caller knows of no commit since the store moved, or both go on calling for two seconds. A wrong guess is harmless: the disk's files count under another name, and the old name is a silent store.
 
 `TestNeitherADiskNorItsCloneIsShutOut` also has the reverse case, which had the same fault: a snapshot is put back in the store's own slot, and the original is mounted in another.
+
+## A clone that reached a new leader first
+
+**Found by** the tester of the record. A clone in another rack called a new leader before its running original did, and took the name. Both names then seemed to have lost files, in two racks, so some blocks ended in doubt.
+
+**Cause.** A new leader accepted a move between listed addresses at once.
+
+**Fix.** A move to another rack waits until the old address has called, or counts as silent. Within a rack the two disks can still exchange names, which casts no doubt.
+
+**Test.** `TestADiskMovesToAnotherRackOnlyOnceItsOldAddressIsSilent`.
+
+**Cost.** A disk that has really moved to another rack joins a new leader 5 s later.

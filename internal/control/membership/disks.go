@@ -89,7 +89,7 @@ func (t Table) CheckMove(d Disk, atOldAddress Activity) error {
 			"keep both, since either may have files that the other lacks", node.Name(), was, node.DataAddr()))
 	case atOldAddress == Running:
 		return rpc.ErrConflict.With("%s is running at %s, and its disk or a clone of it at %s; control waits to see whether both go on", node.Name(), was, node.DataAddr())
-	case atOldAddress == Unheard && (leftBehind || another || !listed || !d.Tied):
+	case atOldAddress == Unheard && (leftBehind || another || !listed || !d.Tied || m.RanAt != "" && node.Rack != m.Node.Rack):
 		return rpc.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), was)
 	}
 	return nil
