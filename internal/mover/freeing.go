@@ -31,7 +31,8 @@ type freeing struct {
 	// freers are kept from one round to the next, since each goes round the destinations' files bit by bit.
 	freers map[ids.Run]*transfer.Freer
 	// failures has the runs whose last freeing failed. They rest, and hold up no other run.
-	failures map[ids.Run]freeingFailure
+	failures      map[ids.Run]freeingFailure
+	lastFruitless time.Duration // see restAfter
 }
 
 type freeingFailure struct {
@@ -119,7 +120,15 @@ func (f *freeing) round() (rest time.Duration) {
 	if len(orders.Excess) > 0 {
 		rest = gaugeLag
 	}
-	return max(rest, syncPeriod, min(20*fruitless, time.Minute))
+	return max(rest, syncPeriod, f.restAfter(fruitless))
+}
+
+// restAfter returns the rest that keeps fruitless looks at the ledger to a twentieth of the time. One slow look may only
+// have waited for an election, so it takes two in a row.
+func (f *freeing) restAfter(fruitless time.Duration) time.Duration {
+	usual := min(fruitless, f.lastFruitless)
+	f.lastFruitless = fruitless
+	return min(20*usual, time.Minute)
 }
 
 // demand says which blocks the policy wants freed now.
@@ -133,6 +142,8 @@ type demand struct {
 func (d *demand) horizon(run model.RunInfo) ids.Range {
 	switch {
 	case len(d.excess) > 0 || d.after != nil && *d.after == 0:
+		return archive.AllBlocks
+	case d.after != nil && d.now.Sub(run.Start) < time.Duration(run.Complete)*run.Block-run.Block: // the clocks have been set back
 		return archive.AllBlocks
 	case d.after == nil || d.now.Sub(run.Start) < *d.after:
 		return ids.Range{}
