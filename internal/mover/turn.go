@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -97,7 +98,8 @@ func (t *turn) config(run ids.Run, to site.Destination) transfer.Config {
 	return transfer.Config{
 		Reader: m.reader, Control: m.Control, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
-		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
+		ListsDecisions: func() bool { return m.SiteVersion() >= siteversion.Second },
+		Notice:         func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
 	}
 }
 

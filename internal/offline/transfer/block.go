@@ -41,6 +41,9 @@ func (t *transfer) onlyCopy(b model.Block) bool {
 // place makes sure that a closed block's file is at the destination, and has been read back from there.
 func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err error) {
 	o.block, o.Entry = b, entryOf(b)
+	if err := t.checkSupersedes(ctx, b, t.listed(b.Block)); err != nil {
+		return o, err
+	}
 	if last, err := t.lastCopy(ctx, b); err != nil || last.File != "" {
 		o.Entry, o.Resumed = last, true
 		return o, err

@@ -173,6 +173,11 @@ func (t *transfer) checkKeptOthers(ctx context.Context) error {
 func (t *transfer) checkHoldsBlock(ctx context.Context, b model.Block) error {
 	defer t.Checked()
 	e, lost := t.listed(b.Block), t.loss("", ids.Of(ids.One(b.Block)))
+	if !t.Tables {
+		if err := t.checkSupersedes(ctx, b, e); err != nil {
+			return err
+		}
+	}
 	if e.File == "" || !t.Tables && e.State == model.Complete && e.Revision == b.Revision && e.File != siteFile(b) {
 		return lost
 	}

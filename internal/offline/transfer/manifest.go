@@ -59,6 +59,8 @@ type Entry struct {
 	SHA256   string           `json:"sha256,omitempty"`
 	// Rows is the number of events in the file, if that is a table.
 	Rows *uint64 `json:"rows,omitempty"`
+	// Decisions is a digest of a complete block's decisions, if the file is a table.
+	Decisions string `json:"decisions,omitempty"`
 	// Record is the ledger's record of the block, without the locations of its data. It saves a reader from counting
 	// the file's verdicts. An incomplete manifest is rewritten often, so it has only those of blocks that have lost
 	// results or had an outage, which their files do not show.

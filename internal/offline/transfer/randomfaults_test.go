@@ -80,6 +80,9 @@ func (h *history) Free(ctx context.Context, request userapi.Free) (int, error) {
 
 func (h *history) harm(place rig) {
 	files, _ := filepath.Glob(place.path("[^.]*"))
+	if freed := h.Block(h.random.IntN(3)).Freed; freed != nil && h.random.IntN(2) == 0 { // aim at an only copy
+		files, _ = filepath.Glob(h.path(destination.FileName(freed.Segment)))
+	}
 	if len(files) == 0 {
 		return
 	}

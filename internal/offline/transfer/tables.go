@@ -54,6 +54,9 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 	if o.Destroyed = destroyed(b) || b.Destroyed(); o.Destroyed {
 		return o, nil
 	}
+	if err := t.checkSameDecisions(ctx, b, &o.Entry, t.lastListed(b.Block)); err != nil {
+		return o, err
+	}
 	t.unlist(b.Block) // its file is about to change
 	if err := t.writeTable(ctx, b, &o.Entry); err != nil {
 		return o, err

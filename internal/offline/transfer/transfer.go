@@ -71,6 +71,8 @@ type Config struct {
 	// Tables means that the destination holds a table of each block, which Maker makes, and not the block's archive.
 	Tables bool
 	Maker  TableMaker
+	// ListsDecisions, if set, reports whether the site's version lets a manifest have Entry.Decisions.
+	ListsDecisions func() bool
 	// FirstRun is the oldest run whose files the destination is still expected to have.
 	FirstRun ids.Run
 	// Roll, if set, has a Freer check that the destination has kept the other runs that the policy has copied there.
@@ -450,7 +452,7 @@ func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Blocks that are lost for good must not keep the others from being copied.
-	if t.failures[b.Block] = err; !errors.Is(err, errLost) {
+	if t.failures[b.Block] = err; !errors.Is(err, errLost) && !errors.Is(err, errDecidedAgain) {
 		t.troubles++
 		if t.Supervisor != nil && !t.run.Drained { // nobody would start the transfer again before the run's end
 			t.putOff.Add(ids.One(b.Block))

@@ -1,0 +1,64 @@
+package transfer_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// decideAgain gives block 1 a new archive with as many saved events, and with the same decisions or with others.
+func (r rig) decideAgain(otherwise bool) {
+	b, contents := r.Block(1), archivetest.Example(r.T).Blocks[1]
+	if otherwise {
+		contents.Replace(parcel.Verdict{Range: r.first(parcel.Incomplete), Outcome: parcel.Outcome{Reason: parcel.Stage2}})
+	}
+	b.Archive, b.Counts = new(r.Put(r.T, segment.Archive, contents.Parcel)), contents.Sheet.Counts()
+	r.Set(b)
+}
+
+func TestACompleteArchiveIsNotReplacedByOneOfOtherDecisions(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	before := r.manifest().Blocks[1]
+	r.decideAgain(true)
+	for range 2 {
+		r.wantRefused("has decided block 1 otherwise")
+		r.wantOnly(before.File)
+	}
+	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{r.config(true)})
+	r.must(err)
+	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); err == nil || len(transfer.Losses(err)) > 0 || r.Block(1).Freed != nil {
+		t.Errorf("freeing gives %v", err)
+	}
+}
+
+// forgetful is a supervisor with no copy on record, as after a recovery.
+type forgetful struct{ supervisor }
+
+func (forgetful) OnRecord(uint64) bool { return false }
+
+func TestACompleteTableIsNotReplacedByOneOfOtherDecisions(t *testing.T) {
+	r, c := newRig(t).tables()
+	run, err := r.Reader.Run(r.Context(), 1)
+	r.must(err)
+	c.Supervisor, c.ListsDecisions = forgetful{supervisor{run: run, confirms: new(1000)}}, func() bool { return true }
+	r.run(c)
+	if r.decideAgain(false); r.run(c).Copied != 4 {
+		t.Error("the tables of the same decisions are not made again")
+	}
+	before := r.manifest().Blocks[1]
+	table := r.read(r.path(before.File))
+	r.decideAgain(true)
+	for range 2 {
+		_, err := transfer.Run(r.Context(), c)
+		if err == nil || !strings.Contains(err.Error(), "otherwise") || r.manifest().Blocks[1].SHA256 != before.SHA256 || !bytes.Equal(table, r.read(r.path(before.File))) {
+			t.Fatalf("the table is replaced: %v", err)
+		}
+	}
+}
