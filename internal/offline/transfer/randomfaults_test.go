@@ -91,9 +91,9 @@ func (h *history) harm(place rig) {
 	switch data := h.read(file); kind {
 	case 0:
 		h.must(os.RemoveAll(place.path("")))
-	case 1, 2:
+	case 1:
 		h.must(os.Remove(file))
-	case 3, 4:
+	case 2:
 		h.must(os.Truncate(file, int64(len(data)/2)))
 	default:
 		clear(data[len(data)/2:])
