@@ -137,6 +137,7 @@ func (c *Copy) lookBesideBatches() error {
 }
 
 func (c *Copy) keepVerifying(ctx context.Context, pause time.Duration) {
+	defer c.lockFiles(ctx)()
 	for pace.Sleep(ctx, pause) {
 		reader := slowReader{rest: func(d time.Duration) bool { return pace.Sleep(ctx, d) }, since: time.Now()}
 		err := c.VerifyInTurn(ctx, c.Folder, func(file io.Reader) io.Reader {

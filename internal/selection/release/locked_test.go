@@ -1,0 +1,45 @@
+package release
+
+import (
+	"context"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAWatchedCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
+	var limit unix.Rlimit
+	if must(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit)); limit.Cur < 8<<20 || lockableBytes() == 0 {
+		t.Skip("this process may not lock memory")
+	}
+	folder := t.TempDir()
+	write(t, folder, "locked-model", "weights")
+	s := seal(t, folder)
+	folder = unpack(t, s)
+	isLocked := func() bool {
+		mappings, err := os.ReadFile("/proc/self/smaps")
+		must(t, err)
+		return regexp.MustCompile(`/locked-model\n(?:[A-Z].*\n)*?VmFlags:.* lo `).Match(mappings)
+	}
+	await := func(locked bool) {
+		for began := time.Now(); isLocked() != locked; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				t.Fatal("the model is locked in memory:", !locked)
+			}
+		}
+	}
+	c, err := NewCopy(folder, s.Contents, &Manifest{})
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _ = c.Watch(ctx) }()
+	await(true)
+	if c.lockFiles(ctx)(); !isLocked() {
+		t.Error("another user of the copy has unlocked it")
+	}
+	cancel()
+	await(false)
+}
