@@ -18,7 +18,10 @@ A mapped model was overwritten on a farm node, and about 130 of 1,634 signal eve
 
 **Faulty memory: no check on the node can.** An algorithm may copy its model into memory of its own, in any form, beside state that rightly changes. Take a node on which a bit of that copy has flipped, and a sound one whose algorithm has itself written that bit. Their files hash alike and their memories are equal, so no inspection tells them apart. Running the sample misses any weight that the sample does not use. The only witness is the same event in another copy of the model, so every event would have to be judged twice, on a farm of twice the size. Memory with error correction is the cure.
 
-**A faulty disk: a cure exists, and is not built.** Bad bytes reach a worker only if Linux has dropped a verified page and reads it again. Two ways were considered, and neither was tried:
+**A faulty disk: cured where the node may lock the copy.** Bad bytes reach a worker only if Linux has dropped a verified page and reads it again. So a node now locks the files of each release that it uses in memory, up to an eighth of the machine's memory and 16,384 files. The supplied systemd units lift the limit on that.
 
-- Locking the copy in memory needs a limit that ordinary users lack, and up to 16 GiB for each release.
-- The node could map the copy, look after each batch for pages that have gone, and hash their files again. Linux drops a release's unused pages as a matter of course, so the beam would then wait for that hashing. Sums of small parts would bound the wait.
+- **On real processes,** we changed a model's byte in the image beneath a farm node's file system, and dropped its cached pages. Before the fix, 19 of 714 signal events were rejected. With it none were, 3 times of 3.
+- **The test** is `TestAWatchedCopyIsNeverReadFromItsDiskAgain`, which failed without the fix. `TestAChangedModelDecidesNothing` still shows that a locked file which is overwritten is noticed.
+- **The cost** is that the unused parts of a release take memory too.
+- **What failed** was a way that needs no lock. The node can map the copy, and look in `/proc/self/pagemap` after each batch for pages that have gone. A prototype did see pages that had been dropped and read again. But each look took 16 ms for a model of 500 MB, which is longer than a batch.
+- **What remains** is any file that the node may not lock: `TestNoResultCountsAfterDamageThatChangesNoTime`.
