@@ -23,3 +23,9 @@ Nine fitters that an algorithm had forked still spun 80 s after their release's 
 **Tests.** `TestAWorkerThatRaisesAllItsLimitsLeavesNoProcessBehind` and `TestAWorkerLeavesNoProcessBehindWhereLocksAreLimited`. The two races have no test.
 
 **Cost.** A release's `setrlimit` fails for `RLIMIT_LOCKS`, `RLIMIT_RSS` and `RLIMIT_RTTIME`. A node with a hard limit on all three starts no worker, and says why. Code that a site lets run unconfined can still shed the mark, as it can do anything else.
+
+## What remains: the node itself is killed
+
+**Found by** the tester of the clients. Only the node knows the marks, so after a SIGKILL its workers die, but what they have started lives on. The same holds for a killed `export` or `replay`. Under `kestrel up` or systemd, the supervisor should end the whole group. `TestOpenBugWhatAWorkerHasStartedOutlivesAKilledNode` shows it.
+
+Two cures were considered, and neither has been tried. A mark could name its node's process, so that the next node ends what a dead one has left, though a mistake there would kill another node's workers. Or each node could keep a second process that does nothing but wait for its death.
