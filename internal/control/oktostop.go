@@ -46,6 +46,7 @@ func (q stopQuestion) answer(lg *ledger.Ledger, nodes userapi.NodeSelection, now
 	if orders := lg.Orders(); len(orders.Open) > 0 || lg.ReadoutsHoldEvents() {
 		q.checkReadouts(orders)
 		q.checkFarm()
+		q.checkUnheard(lg.UsedUnheard)
 		q.checkStores(lg.BufferWithout(v.Nodes))
 	}
 	v.OK, v.Passing = len(q.obstacles) == 0, len(q.obstacles) > 0
@@ -141,6 +142,18 @@ func (q *stopQuestion) checkFarm() {
 		q.object(h.starting > 0, "no farm node would be left to take the beam")
 	default:
 		q.checkLoad(model.FarmResource, "farm nodes", h)
+	}
+}
+
+// checkUnheard covers the chosen nodes that have not answered. They may be cut off from control alone.
+func (q *stopQuestion) checkUnheard(inUse func(name string) bool) {
+	needed := map[site.Role]bool{site.Farm: len(q.count(site.Farm).left) == 0, site.Store: racksOf(q.count(site.Store).left) < 2}
+	unheard := namesWhere(q.members, func(m ledger.Member) bool {
+		_, answered := q.answered[m.Node.Name()]
+		return needed[m.Node.Role] && q.chosen[m.Node.Name()] && !answered && m.Standing == model.Present && inUse(m.Node.Name())
+	})
+	if len(unheard) > 0 {
+		q.object(true, "the beam may depend on %s, which control does not hear; look at the network between them", view.SomeOf(unheard))
 	}
 }
 

@@ -45,3 +45,15 @@ func TestAControlNodeMayNotStopIfTheOthersCannotMeet(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatOnlyControlMissesMayNotStopIfTheBeamNeedsIt(t *testing.T) {
+	for _, name := range []string{"farm-0", "store-1"} {
+		for _, inUse := range []bool{false, true} {
+			q := stopQuestion{members: smallSite(), chosen: map[string]bool{name: true}}
+			q.answered = map[string]pulse{"store-2": {Heartbeat: &nodeapi.Heartbeat{Ready: true}}}
+			if q.checkUnheard(func(string) bool { return inUse }); (len(q.obstacles) > 0) != inUse {
+				t.Errorf("if %s is in use: %v, the obstacles are %v", name, inUse, q.obstacles)
+			}
+		}
+	}
+}

@@ -86,10 +86,16 @@ func (up *upkeep) Drain(who string, names []string, lasts time.Duration, now tim
 	// A rack's drain must not hold up the repair of a disk in it that is dead. But an operator who names only nodes
 	// that are down, as after a crash, means that they will be back.
 	someRun := slices.ContainsFunc(chosen, func(m *member) bool { return !up.members.silent(m) })
+	// Once all the nodes are back, a further drain is for a further restart. Until then it only gives them more time.
+	allBack := !slices.ContainsFunc(chosen, func(m *member) bool {
+		return m.Drain.InForce() && !m.Drain.WasDown && m.Standing == model.Present && (m.beatBoot == 0 || m.beatBoot == m.Drain.Boot)
+	})
 	for _, m := range chosen {
 		drain := m.Drain
 		if !drain.InForce() {
 			drain.Boot, drain.WasDown = m.beatBoot, someRun && up.members.silent(m)
+		} else if allBack {
+			drain.Boot = m.beatBoot
 		}
 		drain.By, drain.For, drain.Until = who, lasts, now.Add(lasts).UTC()
 		up.setDrain(m, drain)
