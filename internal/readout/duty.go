@@ -99,6 +99,13 @@ func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	beat.Awaited, beat.HeldVersion = state.Awaited(), state.Orders.Version
 }
 
+// noteRefusal learns from a heartbeat that control has refused the one before.
+func (d *duty) noteRefusal(beat *nodeapi.Heartbeat) {
+	if beat.Refused {
+		d.act(func(f *follower.Follower, _ time.Time) { f.TurnedAway() })
+	}
+}
+
 // step advances the follower's time and updates its gauges. It returns the dispatcher's view of this readout.
 func (d *duty) step() (regard wire.Regard, recent bool) {
 	var h follower.Health

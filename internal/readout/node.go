@@ -77,7 +77,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { r.duty.save(ctx); return nil })
 	group.Go(func() error { r.intake.lacked.keep(ctx); return nil })
 	group.Go(func() error {
-		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, dispatcher.Amend)
+		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, r.duty.noteRefusal, dispatcher.Amend)
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{

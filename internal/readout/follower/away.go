@@ -14,7 +14,13 @@ type absence struct {
 	// The readout waits for this many more calls from an informed dispatcher, but not past the time in until.
 	calls int
 	until time.Time
+	// told means that this process has had orders from control, or another node's call as dispatcher. turnedAway is set by TurnedAway.
+	told, turnedAway bool
 }
+
+// TurnedAway records that control refuses this process, as it does if another machine has the readout's place. The site
+// is then running without it, and the fill on its disk may be long over. So it waits for news without a limit.
+func (f *Follower) TurnedAway() { f.absence.turnedAway = true }
 
 // absenceAtStart is that of a new process. One that holds no fill may have replaced a machine that vanished, and is called
 // only after the dispatcher's call to that machine has timed out. Its ring is as new as it is, so it can afford to wait longer.
@@ -42,4 +48,6 @@ func patienceAfter(away, buffer time.Duration) time.Duration {
 }
 
 // over reports whether the readout has heard enough, or has waited long enough.
-func (a *absence) over(now time.Time) bool { return a.calls == 0 || !now.Before(a.until) }
+func (a *absence) over(now time.Time) bool {
+	return (a.calls == 0 || !now.Before(a.until)) && (a.told || !a.turnedAway)
+}

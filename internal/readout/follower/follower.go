@@ -96,6 +96,7 @@ func New(now time.Time, c Config, state State) *Follower {
 // Obey takes orders from control.
 func (f *Follower) Obey(orders model.Orders) {
 	f.adopt(&orders)
+	f.absence.told = true
 	f.refused = orders.Epoch().Lacks(f.state.Orders.Epoch())
 }
 
@@ -161,6 +162,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	}
 	if followed && call.Informed && !call.Epoch.After(f.state.Orders.Epoch()) {
 		f.absence.calls = max(f.absence.calls-1, 0)
+		f.absence.told = f.absence.told || call.Candidate != wire.CandidateOf(f.Self)
 	}
 	status := wire.Status{Epoch: f.state.Orders.Epoch(), Following: f.following, Quiet: now.Sub(f.calledAt), Left: f.left}
 	if status.Epoch.After(call.Epoch) {

@@ -48,7 +48,7 @@ func (f *Fill) heedStop() (mayMark bool) {
 	stopBlock, mayMark := f.readout().StopOf(f.Order.Number, atNs)
 	f.stop.block = max(f.stop.block, stopBlock)
 	if !mayMark {
-		f.stop.forcedFor = 0
+		f.stop.forcedFor, f.confirmed = 0, f.confirmed && len(f.merger.lanes) > 0
 		return false
 	}
 	if !f.confirmed && !f.stop.awaitsReopening {

@@ -1,0 +1,46 @@
+package follower
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
+)
+
+func TestAReadoutThatControlTurnsAwayOffersNoFillFromItsDisk(t *testing.T) {
+	fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
+	orders := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}
+	self, now := site.Node{Role: site.Readout}, fill.Start
+	callFrom := func(host site.Node, epoch model.Epoch) func(*Follower) {
+		return func(f *Follower) {
+			f.Answer(now, &wire.Call{Claim: wire.Claim{Candidate: wire.CandidateOf(host), Standing: wire.Sound}, Epoch: epoch, Informed: true})
+		}
+	}
+	for name, c := range map[string]struct {
+		turnedAway bool
+		then       func(*Follower)
+		offers     bool
+	}{
+		"control is down":            {false, func(*Follower) {}, true},
+		"it is turned away":          {true, func(*Follower) {}, false},
+		"it dispatches for itself":   {true, callFrom(self, orders.Epoch()), false},
+		"a dispatcher calls it":      {true, callFrom(site.Node{Role: site.Farm}, orders.Epoch()), true},
+		"that one has newer orders":  {true, callFrom(site.Node{Role: site.Farm}, model.Epoch{Fill: 2, Ended: 1, Version: 2}), false},
+		"control gives it its place": {true, func(f *Follower) { f.Obey(orders) }, true},
+	} {
+		f := New(now, Config{Self: self, Buffer: 2 * time.Second, Buffers: &restarted{}}, State{Orders: orders, Fills: []Fill{{Fill: fill}}})
+		if c.turnedAway {
+			f.TurnedAway()
+		}
+		c.then(f)
+		for range 100 {
+			now = now.Add(StepEvery)
+			f.Step(now)
+		}
+		if _, offers := f.StopOf(now, 1); offers != c.offers {
+			t.Errorf("if %s, the readout offers the fill: %v", name, offers)
+		}
+	}
+}
