@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestALateMaskStaysWhereItBeganThoughItsDispatcherNeverTellsControl(t *testing.T) {
@@ -173,4 +174,29 @@ func TestAnOldDiskDoesNotBringALiftedMaskBack(t *testing.T) {
 			t.Errorf("after a restart of %v, %v were masked, and the mask ended at %d", readouts, masked, lifted)
 		}
 	}
+}
+
+// Readout 2 has saved its releases, but not the orders with the unmask. It concludes that the unmask came late.
+func TestOpenBugUnsavedOrdersBringALiftedMaskBack(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(500 * ms)
+	r.mask(true, 5)
+	r.run(2550 * ms)
+	unsaved := r.machines[2]
+	disk := unsaved.disk
+	lifted := r.mask(false, 5).FromID
+	r.run(1700 * ms)
+	for _, i := range []int{r.dispatchers()[0], 0, 1, 2} {
+		r.kill(i)
+	}
+	r.run(100 * ms)
+	unsaved.disk = disk
+	for i := range 3 {
+		r.start(i)
+	}
+	unsaved.duty.Buffers = recalling{unsaved, unsaved.fills[1].Boundaries}
+	r.run(3 * time.Second)
+	masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() })
+	openbug.Expect(t, masked.Span().End > lifted, "F6: a readout that could not save an unmask brings the mask back")
 }
