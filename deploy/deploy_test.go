@@ -69,7 +69,9 @@ func TestUnitsThatRunAReadoutLeaveItsBoardProgramAloneAndRestartItInTime(t *test
 }
 
 func TestTheServiceCanKeepNotesOutsideTheSitesFolder(t *testing.T) {
-	if unit := settings(t, "kestrel.service"); unit["Environment"] != "KESTREL_NOTES=%S/kestrel-notes" || !strings.Contains(unit["StateDirectory"], " kestrel-notes") {
-		t.Errorf("the unit has %v", unit)
+	for _, name := range []string{"kestrel.service", "kestrel-farm@.service"} {
+		if unit := settings(t, name); !strings.HasSuffix(unit["Environment"], "KESTREL_NOTES=%S/kestrel-notes") || !strings.Contains(unit["StateDirectory"], " kestrel-notes") {
+			t.Errorf("%s has %v", name, unit)
+		}
 	}
 }

@@ -80,9 +80,16 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	defer s.health.writes.begin()()
 	if s.syncState.Apply(request, orders); !orders.Held {
 		s.renewOrders(asked)
+		s.probationEnds.Store(nil)
 	}
 	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err
+}
+
+// beginsNoSegment reports whether the store is retired, or is on probation.
+func (s *Store) beginsNoSegment() bool {
+	ends := s.probationEnds.Load()
+	return s.syncState.Retired() || ends != nil && s.Clock.Now().Before(*ends)
 }
 
 // ledger is the ID of the ledger that the disk belongs to, if any.

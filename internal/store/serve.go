@@ -123,7 +123,7 @@ func (c *session) refuse(cause error) error {
 
 // bufferOnOffer is the size of the store's buffer, or 0 if the store would refuse a parcel however empty it is.
 func (s *Store) bufferOnOffer() int64 {
-	if room := s.files.Room(); !room.Faulty && !s.syncState.Retired() {
+	if room := s.files.Room(); !room.Faulty && !s.beginsNoSegment() {
 		return room.BufferBytes
 	}
 	return 0

@@ -63,8 +63,9 @@ type Config struct {
 type Placement struct {
 	Where        model.StorePlace // as Place in nodeapi.StoreSync
 	DoubtfulNote string           // as there
-	// Unproven means that only the ledger can tell the folder from an old copy, so nothing is taken before it has answered.
-	Unproven bool
+	// Probation is set if only the ledger can tell the folder from an old copy. For so long, the store takes nothing unless
+	// the ledger has answered. It cannot wait longer, since the beam must go on while control is down.
+	Probation time.Duration
 }
 
 // Store is one node's segments and the work on them.
@@ -80,8 +81,9 @@ type Store struct {
 	// the disk's queue short for the live writes.
 	diskReads, repairReads, userReads chan struct{}
 
-	ledgerID    atomic.Pointer[string]
-	ordersLapse atomic.Pointer[time.Time] // see orderLife
+	ledgerID      atomic.Pointer[string]
+	probationEnds atomic.Pointer[time.Time] // nil once the ledger has accepted the store
+	ordersLapse   atomic.Pointer[time.Time] // see orderLife
 
 	putOff         map[segment.ID]time.Time // since when each deletion has waited, which only deleteDoomed uses
 	pageListsSaved uint64                   // the version on the disk, which only savePageLists uses
@@ -100,8 +102,8 @@ func Open(c Config) (*Store, error) {
 		diskReads: make(chan struct{}, 4), repairReads: make(chan struct{}, copiers), userReads: make(chan struct{}, 16),
 	}
 	s.ScrubPeriod, s.scrubLog = cmp.Or(c.ScrubPeriod, site.DefaultScrubPeriod), newScrubLog(c.Clock.Now())
-	if c.Unproven {
-		s.syncState.AwaitLedger()
+	if c.Probation > 0 {
+		s.probationEnds.Store(new(c.Clock.Now().Add(c.Probation)))
 	}
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}

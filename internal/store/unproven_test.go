@@ -3,8 +3,10 @@ package store_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
 	"valmont.example/kestrel/internal/store"
@@ -26,11 +28,10 @@ func (l lateLedger) StoreSync(ctx context.Context, sync nodeapi.StoreSync) (node
 	}
 }
 
-func TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers(t *testing.T) {
-	t.Parallel()
-	ledger, up := new(fakeLedger), make(chan struct{})
-	c := storetest.Start(t, 1, ledger.join, func(c *store.Config) { c.Unproven, c.Ledger = true, lateLedger{c.Ledger, up} })
-	takes := func() bool {
+// onProbation starts a store whose ledger is late. takes reports whether the store begins a segment.
+func onProbation(t *testing.T, probation time.Duration, ledger *fakeLedger, up chan struct{}) (takes func() bool) {
+	c := storetest.Start(t, 1, ledger.join, func(c *store.Config) { c.Probation, c.Ledger = probation, lateLedger{c.Ledger, up} })
+	return func() bool {
 		socket, err := c.Config().Dial(t.Context(), c.Nodes[0])
 		if err != nil {
 			t.Fatal(err)
@@ -42,11 +43,30 @@ func TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers(t *testing.T) {
 		}
 		return err == nil
 	}
+}
+
+func TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers(t *testing.T) {
+	t.Parallel()
+	ledger, up := new(fakeLedger), make(chan struct{})
+	takes := onProbation(t, time.Hour, ledger, up)
 	if takes() {
 		t.Error("it takes a segment before control has answered")
 	}
 	close(up)
-	if ledger.await(t, 0, "it has heard control", func(r nodeapi.StoreSync) bool { return !r.Refusing }); !takes() {
+	if ledger.await(t, 0, "it has heard control", func(r nodeapi.StoreSync) bool { return r.Ledger != "" }); !takes() {
 		t.Error("it takes none afterwards")
 	}
+}
+
+func TestAStoreThatRestartsWhileControlIsDownTakesData(t *testing.T) {
+	t.Parallel()
+	if takes := onProbation(t, time.Nanosecond, new(fakeLedger), nil); !takes() {
+		t.Error("it still waits for control")
+	}
+}
+
+func TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown(t *testing.T) {
+	t.Parallel()
+	takes := onProbation(t, time.Nanosecond, new(fakeLedger), nil)
+	openbug.Expect(t, takes(), "L4: with no note outside the disk, an old copy takes data until control answers")
 }

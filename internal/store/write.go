@@ -28,7 +28,7 @@ const (
 
 // append takes a builder's segment, and seals it however the connection ends.
 func (c *session) append(request storewire.Request) error {
-	if _, room := c.files.Offer(); room < int64(request.Length) || c.syncState.Retired() {
+	if _, room := c.files.Offer(); room < int64(request.Length) || c.beginsNoSegment() {
 		return c.refuse(segfiles.ErrFull)
 	}
 	done := c.health.writes.begin()
@@ -162,7 +162,7 @@ func (a *appender) sync(now time.Time) error {
 // put takes a whole segment, and keeps it only if its end mark comes.
 func (c *session) put(ctx context.Context, request storewire.Request) error {
 	trusted := c.isNode || c.user().CanOperate()
-	if c.syncState.Retired() || !trusted && !c.files.RoomForCalibrators() {
+	if c.beginsNoSegment() || !trusted && !c.files.RoomForCalibrators() {
 		return c.refuse(segfiles.ErrFull)
 	}
 	done := c.health.writes.begin()

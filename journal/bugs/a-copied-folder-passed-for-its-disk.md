@@ -14,6 +14,8 @@
 
 **The site's own folder on the disk.** The same tester lost 23 saved events with `dir` itself on the late disk. The only guard is then a second note among the credentials, and the supplied systemd unit makes those read-only. The unit now has a second state folder, which `KESTREL_NOTES` names. `TestAnOldCopyOfTheSitesFolderIsNotServedThoughTheCredentialsAreReadOnly` and `TestTheServiceCanKeepNotesOutsideTheSitesFolder` failed without that.
 
-**With nowhere to keep the second note.** A service or container of a site's own making lacks that variable, and was still unguarded. Control now records each store's folder and mount point, after `upgrade finish`. It refuses a store that calls from the same folder without that mount, if the store's first note lies beside the folder and so may be an old copy too. Removing that note is still the operator's word. A store that cannot write a second note serves reads at once, but takes no data before control has answered. `TestAnOldCopyOfTheSitesFolderIsRefusedWhileItsDiskIsLate` and `TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers` failed without that, and the tester's script now passes unchanged. The cost is that such a store takes nothing if it restarts while control is down. Keeping it shut until control answers was dropped, since `recover` needs the stores' mirrors first.
+**With nowhere to keep the second note.** A service or container of a site's own making lacks that variable, and was still unguarded. Control now records each store's folder and mount point, after `upgrade finish`. It refuses a store that calls from the same folder without that mount, if the store's first note lies beside the folder and so may be an old copy too. Removing that note is still the operator's word. A store that cannot write a second note serves reads at once, but waits up to half a second for control's answer before it takes data. `TestAnOldCopyOfTheSitesFolderIsRefusedWhileItsDiskIsLate` and `TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers` failed without that, and the tester's script now passes unchanged. Keeping it shut until control answers was dropped, since `recover` needs the stores' mirrors first.
 
-**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). If writable credentials were copied to the disk along with `dir`, the machine is wholly as it was before the disk came. Only control can then tell, so the old folder is served until control answers. The mount tables of systemd and of a container are modelled in the test, and neither was run.
+**A bug of that fix.** At first the wait had no limit. The tester of the operator's tools restarted such a store while control was down, and got 100% dead time with two racks. The one-node systemd unit also lacked `KESTREL_NOTES`. The wait is now bounded, which `TestAStoreThatRestartsWhileControlIsDownTakesData` checks, and both units have the variable. Sparing only the stores that never lay under another mount is not possible, because an old copy has just the same notes.
+
+**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). If no second note lies outside the disk, the machine is wholly as it was before the disk came. Only control can then tell, so the old folder is served while control is down (`TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown`). The mount tables of systemd and of a container are modelled in the test, and neither was run.

@@ -158,13 +158,6 @@ func (a *State) Retired() bool {
 	return a.retired
 }
 
-// AwaitLedger has the store refuse new segments, as if it were retired, until the ledger's first reply.
-func (a *State) AwaitLedger() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.retired = true
-}
-
 // Fences counts the rounds that have begun with nodeapi.StoreOrders.Fence.
 func (a *State) Fences() uint64 {
 	a.mu.Lock()
