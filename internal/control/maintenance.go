@@ -44,7 +44,7 @@ func (l *leader) drain(c caller, request userapi.DrainNodes) (userapi.StopVerdic
 func (l *leader) resume(c caller, request userapi.ResumeNodes) (userapi.NodeNames, error) {
 	roll := l.callRoll(c.ctx)
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (reply userapi.NodeNames, _ error) {
-		chosen, err := choose(lg.Members(), request.NodeSelection)
+		chosen, err := roll.choose(lg.Members(), request.NodeSelection)
 		if err != nil {
 			return reply, err
 		}
@@ -87,7 +87,7 @@ func (c rollCall) awaited(m ledger.Member, restarted bool) bool {
 func (l *leader) forget(c caller, nodes userapi.NodeSelection) (userapi.NodeNames, error) {
 	roll := l.callRoll(c.ctx)
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (reply userapi.NodeNames, _ error) {
-		chosen, err := choose(lg.Members(), nodes)
+		chosen, err := roll.choose(lg.Members(), nodes)
 		if err != nil {
 			return reply, err
 		}

@@ -27,7 +27,7 @@ type stopQuestion struct {
 
 func (q stopQuestion) answer(lg *ledger.Ledger, nodes userapi.NodeSelection, now time.Time) (v userapi.StopVerdict, _ error) {
 	q.members, q.chosen = lg.Members(), map[string]bool{}
-	chosen, err := choose(q.members, nodes)
+	chosen, err := q.choose(q.members, nodes)
 	if err != nil {
 		return v, err
 	}

@@ -34,7 +34,7 @@ func TestNodesAreChosenByNameHostOrRack(t *testing.T) {
 		"closing bracket":                          {Nodes: []string{"farm-[3"}},
 		"no node fits":                             {Rack: new(7)},
 	} {
-		chosen, err := choose(smallSite(), selection)
+		chosen, err := rollCall{}.choose(smallSite(), selection)
 		if got := fmt.Sprint(namesOf(chosen), err); !strings.Contains(got, want) {
 			t.Errorf("%+v gives %s, want %s", selection, got, want)
 		}

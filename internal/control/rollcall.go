@@ -56,7 +56,7 @@ func (c rollCall) ready(m ledger.Member) bool {
 }
 
 // choose returns the members that a selection names, in the order of the list.
-func choose(members []ledger.Member, s userapi.NodeSelection) (chosen []ledger.Member, _ error) {
+func (c rollCall) choose(members []ledger.Member, s userapi.NodeSelection) (chosen []ledger.Member, _ error) {
 	named := map[string]bool{}
 	for _, m := range members {
 		named[m.Node.Name()] = false
@@ -73,10 +73,14 @@ func choose(members []ledger.Member, s userapi.NodeSelection) (chosen []ledger.M
 			named[name] = true
 		}
 	}
+	there := func(n site.Node) bool {
+		return n.Host == s.Host && s.Host != "" || s.Rack != nil && n.Rack == *s.Rack && (n.Role != site.Readout || len(s.Roles) > 0)
+	}
 	for _, m := range members {
-		n := m.Node
-		inRack := s.Rack != nil && n.Rack == *s.Rack && (n.Role != site.Readout || len(s.Roles) > 0)
-		if (named[n.Name()] || n.Host == s.Host && s.Host != "" || inRack) && (len(s.Roles) == 0 || slices.Contains(s.Roles, n.Role)) {
+		n, beat := m.Node, c.answered[m.Node.Name()].Heartbeat
+		// A member keeps the address in the leader's site file, which may be from before the node moved.
+		movedThere := beat != nil && n.Role == site.Control && there(beat.Node)
+		if (named[n.Name()] || there(n) || movedThere) && (len(s.Roles) == 0 || slices.Contains(s.Roles, n.Role)) {
 			chosen = append(chosen, m)
 		}
 	}
