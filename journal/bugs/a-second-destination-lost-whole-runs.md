@@ -12,6 +12,13 @@ With two destinations, the second lost every file of two runs. Three more runs w
 
 **Cost.** A batch makes about 66 more requests at each destination. A turn reads each run's manifest once, and again in each round of a second destination. Whoever deletes old tables must now raise `from_run` first, as the manual always asked.
 
+## Two faults of the fix
+
+The tester of the fix found both. Their tests failed first, but the tester's scripts had not been run again when this was written.
+
+- A second bucket with a rule that deletes old tables stopped all freeing, and was filled again each time. Such a bucket is now left out of these checks (`TestASecondBucketThatIsSetToDeleteItsFilesNeedNotKeepEarlierRuns`). That costs one more request for each block at each further bucket.
+- A folder that had gone back to a snapshot agreed with its own manifest, and passed. The manifest must now have as many complete blocks as control has on record (`TestADestinationThatHasGoneBackToASnapshotHasLostTheLaterBlocks`).
+
 ## What bound is possible
 
 Storage does not announce a loss. If a check asks about k of N files, then losing one of the other N − k changes none of its answers. So a check that costs k files for each batch needs N / k batches in the worst case, and only a cost that grows with the destination could find every loss at once. Even then a file could vanish just after its answer.

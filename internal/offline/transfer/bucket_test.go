@@ -29,6 +29,7 @@ type bucket struct {
 	versions map[string]int
 	cold     map[string]bool
 	recalls  map[string]int // of each file; nil if the keys may not ask for that
+	expires  bool           // a rule deletes every file after a day
 	spoiled  string         // a key whose contents are never sent in full
 	// The request with the number unlucky is answered with 503.
 	requests, unlucky int
@@ -52,6 +53,8 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch b.requests++; {
 	case b.requests == b.unlucky:
 		refuse(http.StatusServiceUnavailable, "SlowDown")
+	case r.URL.Query().Has("lifecycle") && b.expires:
+		_, _ = io.WriteString(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
 	case r.URL.Query().Has("lifecycle"):
 		refuse(http.StatusForbidden, "AccessDenied")
 	case r.URL.Query().Has("restore") && b.recalls == nil:

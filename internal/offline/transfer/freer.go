@@ -78,6 +78,9 @@ func (f *Freer) check(ctx context.Context, blocks []model.Block) (batch []outcom
 			if err := t.checkHolds(checking, blocks); err != nil || t.Roll == nil {
 				return err
 			}
+			if expires, err := t.expiresFiles(checking, blocks); expires || err != nil {
+				return err
+			}
 			if err := t.callRoll(checking, others); err != nil || t == f.home { // patrolBefore inspects the only copies
 				return err
 			}

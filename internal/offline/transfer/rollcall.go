@@ -57,6 +57,23 @@ func (t *transfer) copiedRuns(ctx context.Context) ([]model.RunInfo, error) {
 	return slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.CopiedBlocks == nil || *run.CopiedBlocks == 0 }), err
 }
 
+// expiresFiles reports whether the destination is a bucket that is set to delete files like those of some blocks. Such a
+// bucket is not expected to keep earlier runs. Nothing is ever freed into one, which checkFit sees to.
+func (t *transfer) expiresFiles(ctx context.Context, blocks []model.Block) (bool, error) {
+	if _, local := t.to.(destination.Folder); local || t.Free {
+		return false, nil
+	}
+	names := []string{destination.ManifestName}
+	for _, b := range blocks {
+		names = append(names, t.listed(b.Block).File)
+	}
+	err := t.to.CheckKeeps(ctx, names...)
+	if errors.Is(err, destination.ErrUnfit) {
+		return true, nil
+	}
+	return false, err
+}
+
 // following rotates some runs so that they begin after the given one. With none given they begin anywhere, so that short
 // turns do not all check the same runs.
 func following(runs []model.RunInfo, last ids.Run) []model.RunInfo {
@@ -116,7 +133,7 @@ func (t *transfer) callRun(ctx context.Context, run model.RunInfo) (int, error) 
 		return 0, err
 	}
 	names, err := t.namesIn(ctx, folder)
-	digest := sha256.Sum256([]byte(strings.Join(names, "/")))
+	digest := sha256.Sum256(fmt.Append(nil, *run.CopiedBlocks, names))
 	if err != nil || t.Roll.passed[run.Number] == digest {
 		return len(names), err
 	}
@@ -161,12 +178,30 @@ func (t *transfer) settledFiles(ctx context.Context, folder destination.Destinat
 	case err != nil && !outOfBounds(err):
 		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
 	}
+	if blocks := forgotten(m, run); err == nil && len(blocks) > 0 {
+		return nil, &LossError{To: t.To, Run: run.Number, Folder: folder.URL(), Blocks: blocks}
+	}
 	for _, e := range m.Blocks {
 		if e.File != "" && e.State == model.Complete {
 			files = append(files, Entry{Block: e.Block, File: e.File, Bytes: e.Bytes, SHA256: e.SHA256})
 		}
 	}
 	return files, nil
+}
+
+// forgotten returns the blocks that a manifest lacks, if it has fewer complete ones than had been copied before it was
+// read. That is how a folder looks which has gone back to a snapshot.
+func forgotten(m Manifest, run model.RunInfo) ids.Set {
+	var complete ids.Set
+	for _, e := range slices.Concat(m.Blocks, m.Withdrawn) {
+		if e.State == model.Complete {
+			complete.Add(ids.One(e.Block))
+		}
+	}
+	if max(complete.Len()+run.Blocks-run.Complete, uint64(len(m.Blocks))) >= *run.CopiedBlocks {
+		return nil
+	}
+	return complete.Missing(ids.Range{End: run.Blocks})
 }
 
 // confirmLoss reports those of the gone blocks that the manifest still lists as they were sought. A writer unlists a table

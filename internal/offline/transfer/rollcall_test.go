@@ -23,7 +23,7 @@ type withCopiedRuns struct {
 func (l withCopiedRuns) Runs(ctx context.Context) ([]model.RunInfo, error) {
 	runs, err := l.Ledger.Runs(ctx)
 	for other := runs[0]; other.Number < l.last+2; runs = append(runs, other) {
-		other.Number, other.CopiedBlocks = other.Number+1, new(other.Blocks)
+		other.Number, other.Complete, other.CopiedBlocks = other.Number+1, other.Blocks, new(other.Blocks)
 	}
 	runs[l.last].CopiedBlocks, runs[l.last+1].CopiedBlocks = nil, new(uint64)
 	return runs, err
@@ -100,5 +100,59 @@ func TestASingleLostFileIsFoundWithinOneRoundOfTheFolders(t *testing.T) {
 			t.Errorf("a loss in run %d gives %v", run, losses)
 		}
 		r.must(os.Rename(file+".away", file))
+	}
+}
+
+func TestADestinationThatHasGoneBackToASnapshotHasLostTheLaterBlocks(t *testing.T) {
+	r := newRig(t)
+	snapshot, tables := r.tables()
+	whole := r.Block(2)
+	r.Set(model.Block{BlockCut: whole.BlockCut, Run: whole.Run, State: model.Open})
+	ctx, stop := context.WithCancel(r.Context())
+	defer stop()
+	run, err := r.Reader.Run(ctx, 1)
+	r.must(err)
+	tables.Follow, tables.Supervisor = true, stopAtThree{supervisor{run: run}, stop}
+	_, _ = transfer.Run(ctx, tables) // it ends because it is stopped
+	r.Set(whole)
+
+	second, free := r.twoDestinations(3)
+	r.must(free(0))
+	r.must(errors.Join(os.RemoveAll(second.inRun(2, "")), os.Rename(snapshot.path(""), second.inRun(2, ""))))
+	if losses := transfer.Losses(free(1)); len(losses) != 1 || losses[0].Blocks.Len() != 1 || !losses[0].Blocks.Has(2) {
+		t.Errorf("the losses are %v", losses)
+	}
+}
+
+// stopAtThree ends a transfer once it has listed three blocks.
+type stopAtThree struct {
+	supervisor
+	stop func()
+}
+
+func (s stopAtThree) Listed(_ context.Context, m transfer.Manifest) {
+	if len(m.Blocks) == 3 {
+		s.stop()
+	}
+}
+
+func TestASecondBucketThatIsSetToDeleteItsFilesNeedNotKeepEarlierRuns(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	home, scratch := r.config(false), r.config(false)
+	scratch.To = b.url
+	r.run(home)
+	r.run(scratch)
+	r.must(os.CopyFS(r.inRun(2, ""), os.DirFS(r.path(""))))
+	r.Reader.Ledger = withCopiedRuns{r.Reader.Ledger, 2}
+	home.Free, home.Roll, scratch.Roll = true, &transfer.Roll{}, &transfer.Roll{}
+	for _, expires := range []bool{false, true} {
+		b.Lock()
+		b.expires = expires
+		b.Unlock()
+		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{home, scratch})
+		r.must(err)
+		if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); (err == nil) != expires {
+			t.Errorf("the bucket has a rule: %v; freeing gives %v", expires, err)
+		}
 	}
 }
