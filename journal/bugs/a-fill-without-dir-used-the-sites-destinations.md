@@ -18,7 +18,7 @@ A fill from a site file, or from a copy of one, used that file's destinations an
 
 **What was dropped.** A key in the nodes' site file would have kept the previous version from starting there, so the mark is a comment. A file beside it could not have been replaced in the same step.
 
-**A bug of the fix.** With the policy gone, a machine that had only a mover had no node left, and waited for ever. The tester of the fix showed that twice. The first answer told such a machine to stay out, which broke scripts that run a fill on every machine. The real cause was that the lead counted the machines without the movers, took itself for alone, and announced nothing. It now counts those of the site's own file, and the machine exits with the fill's result again. `TestAMachineWithOnlyMoversEndsWithTheFillsResult` failed before.
+**A bug of the fix.** With the policy gone, a machine that had only a mover had no node left, and waited for ever. The tester of the fix showed that twice. The first answer told such a machine to stay out, which broke scripts that run a fill on every machine. The real cause was that the lead counted the machines without the movers, took itself for alone, and announced nothing. It now counts those of the site's own file, and the machine exits with the fill's result again. `TestAMachineWithOnlyMoversEndsWithTheFillsResult` checks that.
 
 ## What earlier versions have left
 
