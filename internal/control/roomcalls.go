@@ -58,7 +58,7 @@ func (l *leader) lineRates(c caller, _ rpc.None) ([]model.LineRate, error) {
 func (l *leader) acknowledge(c caller, alarm userapi.AlarmRef) (rpc.None, error) {
 	repeated := func(a model.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
 	held := slices.ContainsFunc(l.look().Alarms, repeated)
-	done, repeat, idle := l.monitor.Acknowledge(c.command, alarm.Name, c.who, held, time.Now())
+	done, repeat, idle := l.monitor.Acknowledge(c.token, alarm.Name, c.who, held, time.Now())
 	defer c.idle.Store(idle) // the ledger does not know this command
 	if c.changed.Store(done && !held && !repeat); !done {
 		return rpc.None{}, rpc.ErrNotFound.With("no alarm named %q is raised", alarm.Name)

@@ -57,8 +57,9 @@ type caller struct {
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
 	// idle is set if the ledger knows that no try of the command has had anything to do.
-	idle    *atomic.Bool
-	command string // the same in all tries of one command, or empty
+	idle *atomic.Bool
+	// token is the same in all tries of one command, or empty. command is that with the call's path, as ledger.Once wants it.
+	token, command string
 	// speaksSiteVersion is true of a Kestrel program that states its site versions, which checkProgram compares.
 	speaksSiteVersion bool
 }
@@ -181,7 +182,8 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {
-			c.command = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(body))))[:32]
+			c.token = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(body))))[:32]
+			c.command = c.token + " " + call.Path
 		}
 		reply, err := handle(l, c, request)
 		if refusal := rpc.ErrNotLeader; err != nil && c.changed.Load() {

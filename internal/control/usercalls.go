@@ -50,7 +50,7 @@ func (l *leader) menu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 }
 
 func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error) {
-	request.Detector, request.Token = model.DetectorOf(l.site), cmp.Or(request.Token, c.command)
+	request.Detector, request.Token = model.DetectorOf(l.site), cmp.Or(request.Token, c.token)
 	request.Rate, request.Block = cmp.Or(request.Rate, l.site.Rate), cmp.Or(request.Block, l.site.Block)
 	if len(request.Token) > maxTokenBytes || max(len(request.Beam), len(request.Faults)) > maxPhases {
 		return model.Run{}, rpc.ErrInvalid.With("a run may have a token of %d bytes, and %d phases of beam and as many board faults", maxTokenBytes, maxPhases)

@@ -35,7 +35,7 @@ var Steps = []Step{
 			"selection/release":   "A release may list the folders in which its libraries are looked for.",
 			"offline/destination": "A destination has a folder of marks and of notes of losses.",
 			"offline/transfer":    "A table's entry has a digest of its block's decisions.",
-			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command says whether it had nothing to do. A fill lists its dead blocks. A store's return after a recovery is on record, as are the lost results that count again.",
+			"control/ledger":      "Each destination has a mark and a shape of tables on record. A remembered command names its call, and says whether it had nothing to do. A fill lists its dead blocks. A store's return after a recovery is on record, as are the lost results that count again.",
 			"monitor":             "The list of acknowledgements says which had nothing to do, in entries that older programs ignore.",
 			"monitor/account":     "A run's losses include what lines that are off have missed.",
 			"control/membership":  "A store's folder and mount point are on record.",

@@ -4,9 +4,11 @@ package ledger
 // ledger remembers the latest commands that it has obeyed, in the commit that has their effect.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -16,8 +18,9 @@ import (
 	"valmont.example/kestrel/internal/siteversion"
 )
 
-// commandsKept is far more commands than operators give while one of them is being repeated.
-const commandsKept = 256
+// commandsKept is far more commands than operators give while one of them is being repeated. A program can give
+// more, so the latest keptOfEachKind of each kind stay beyond those.
+const commandsKept, keptOfEachKind = 256, 16
 
 // obeyed is a command that has had its effect.
 type obeyed struct {
@@ -27,14 +30,36 @@ type obeyed struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 	// Idle means that it found nothing to do. It is stored from site version 2 on.
 	Idle bool `json:"idle,omitempty"`
+	// Call is the path at which it was given. It too is stored from site version 2 on.
+	Call string `json:"call,omitempty"`
 
-	wasIdle bool // the same at any version, but only for the leader that obeyed it
+	// These are the same at any version, but only for the leader that obeyed it.
+	wasIdle bool
+	call    string
+}
+
+// withoutOldCommands leaves out the commands that need not be remembered any more.
+func withoutOldCommands(commands []obeyed) (kept []obeyed) {
+	type kind struct {
+		call string
+		idle bool
+	}
+	newer := map[kind]int{}
+	for _, c := range slices.Backward(commands) {
+		k := kind{cmp.Or(c.Call, c.call), c.Idle || c.wasIdle}
+		if newer[k]++; len(kept) < commandsKept || newer[k] <= keptOfEachKind {
+			kept = append(kept, c)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // Once calls act, unless it has succeeded for this token before. It then returns what act returned that time, which
-// must be small. An empty token is never a repeat.
+// must be small. An empty token is never a repeat. The token may be followed by a space and the name of its call.
 func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply Reply, err error) {
 	hi, an := l.history, l.answers
+	token, call, _ := strings.Cut(token, " ")
 	if at := slices.IndexFunc(hi.commands, func(c obeyed) bool { return c.Token == token }); at >= 0 {
 		if an.awaitAll(); hi.commands[at].Confirmed {
 			an.confirm()
@@ -46,9 +71,11 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
 	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
 	if err == nil && token != "" && acted {
-		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, wasIdle: hi.HistoryLen() == before}
-		command.Idle = command.wasIdle && l.SiteVersion() >= siteversion.Second
-		hi.commands = append(hi.commands[max(len(hi.commands)+1-commandsKept, 0):], command)
+		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, wasIdle: hi.HistoryLen() == before, call: call}
+		if l.SiteVersion() >= siteversion.Second {
+			command.Idle, command.Call = command.wasIdle, call
+		}
+		hi.commands = withoutOldCommands(append(hi.commands, command))
 		hi.dirty[commandsKey] = &hi.commands
 	}
 	return reply, err
@@ -56,6 +83,7 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 
 // FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
 func (l *Ledger) FoundNothingToDo(token string) bool {
+	token, _, _ = strings.Cut(token, " ")
 	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && (c.Idle || c.wasIdle) })
 }
 

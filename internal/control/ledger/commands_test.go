@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
@@ -82,5 +84,31 @@ func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
 	r.pass(2 * time.Second)
 	if r.must(switchTo("v1")); r.head.Menu != "v1" {
 		t.Error("a command that was refused passed for one that was obeyed")
+	}
+}
+
+func TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten(t *testing.T) {
+	for _, version := range []siteversion.Version{siteversion.First, siteversion.Second} {
+		r := newRig(t, 2)
+		r.head.SiteVersion = version
+		stop := func() model.Run {
+			run, err := r.StopOnce("token stop", "op", userapi.StopRun{}, r.clock)
+			r.must(err)
+			return run
+		}
+		stop()
+		if r.end(0); version == siteversion.Second {
+			r.elect()
+		}
+		r.pass(2 * time.Second)
+		r.start("two")
+		for i := range 3 * commandsKept { // which have nothing to do
+			_, err := Once(r.Ledger, fmt.Sprint(i, " ", []string{"hold", "stop"}[i%2]), func() (int, error) { return 0, nil })
+			r.must(err)
+		}
+		r.pass(time.Second)
+		if run := stop(); run.Number != 1 || r.Runs()[1].Stop || len(r.history.commands) != commandsKept+1 {
+			t.Errorf("at version %d, the repeat is answered with run %d, and %d commands are kept", version, run.Number, len(r.history.commands))
+		}
 	}
 }
