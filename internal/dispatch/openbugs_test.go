@@ -53,3 +53,16 @@ func TestOpenBugHalfOfTheFarmParksTooLongBeforeItTriesPrescales(t *testing.T) {
 	r.kill(2)
 	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: half of the farm loses beam that a prescale level would have carried")
 }
+
+func TestOpenBugLimpingNodesTakeResidencePastASecond(t *testing.T) {
+	r := newRig(large(1).with(medium).with(costlyProtectedLines))
+	r.judging, r.parkingCost, r.farm, r.writeDelay = 0.9, 9, 1/0.7, 50*ms
+	r.run(3 * s)
+	for _, n := range r.nodes[:3] {
+		n.limps = 8
+	}
+	if r.run(6 * s); r.lost()+r.measure(3*s).early > 0 {
+		t.Fatalf("the rest of the farm does not carry the beam: %v", r)
+	}
+	openbug.Expect(t, r.worst > s, "H9: residence passes 1 s among limping farm nodes")
+}

@@ -11,3 +11,7 @@ A short farm parked events unjudged into a buffer of 16 MiB while stage two was 
 **Test.** `TestAllThatMayBeParkedFitsInTheBuffer`.
 
 **Cost.** A buffer that holds only a few slices parks less, so its prescales rise sooner and its slow slices are hedged instead. A large buffer is not affected.
+
+## A level of 0 with the buffer 85% full
+
+A tester left that as a lead, with no script. We found no bug behind it. Prescales rise only while the buffer is filling, because shedding gains nothing while stage two is emptying it. Parking stops at just 85%, so a buffer often begins to empty from there. The level is also 0 while there is no beam, and up to 91% in a large buffer. `TestANearlyFullBufferHasNoPrescalesOnlyWhileItEmpties` shows that the level rises within 3 s once the buffer fills, even slowly. This was checked in the dispatcher's model only.

@@ -7,4 +7,13 @@ At `4bd0615`, on a real disk, the worst residence was 1,090 ms against a limit o
 
 **What failed.** The scenario needs 20 idle cores. Half of it, on a busy machine, was simply short of processor, and showed nothing.
 
-The dispatcher's model does not show it either. With 12 builders, trains, a hung node and two at a fifth of their speed, the worst residence was 0.4 to 0.7 s in 12 cases. It reached 1.1 s only in six cases with so small a farm that events were parked unjudged. So this bug has no test.
+The dispatcher's model does not show it either. With 12 builders, trains, a hung node and two at a fifth of their speed, the worst residence was 0.4 to 0.7 s in 12 cases. It reached 1.1 s only in six cases with so small a farm that events were parked unjudged.
+
+A later sweep found it in the model when a quarter of a farm that is 70% busy slows to an eighth, and writes take 50 ms. The slices that those nodes already have keep advancing, so they are hedged late. `TestOpenBugLimpingNodesTakeResidencePastASecond` shows that. We do not know whether the real case had the same cause.
+
+In that sweep, 24 sites passed 1 s with at least half of their nodes sound. Two cures failed:
+
+| We tried | Sites that still passed 1 s |
+|---|---|
+| Allowing hedges while the beam waits for the farm | 24 or 25, by the variant |
+| No longer excusing a slice while its stage one advances | 21. About as many sites had more dead time as had less |

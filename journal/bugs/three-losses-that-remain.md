@@ -28,7 +28,11 @@ The stopped run was the same under both rules. Going on cures a short cut, but g
 
 A counter that jumps sends the same bytes as one that is right after an outage of its boards. Promise 5 therefore makes the site close that block with the skipped IDs in it, and the events after the jump get final decisions. The correction can come at any later time. The true events then carry IDs of a closed block with the beam times of later ones, and will reach IDs that already have decisions. Taking them breaks promise 5 and then promise 1. Giving them other IDs changes the boards' checksummed bytes. Only a new fill has room for them.
 
-**Test.** `TestACorrectedCounterIsRefusedUntilItHasPassedItsJump`, which demands that the loss is loud.
+**Test.** `TestACorrectedCounterIsRefusedUntilItHasPassedItsJump`, which demands that the loss is loud. `TestALoneReadoutTakesEventsAgainOnceItsCounterIsCorrected` is the expected failure.
+
+A review noted that this does not cover a correction that comes before any skipped ID has a decision. We read the code for that case, and did not try a fix. On a working site, the dispatcher gives the jumped events out about 10 ms after their mark, and the stores then offer the results whatever the readout says later. So a readout could take its mark back only if it had told nobody. The cure that is left to try is to keep a large jump in doubt for up to half of the buffer's time. That would delay the beam after every real outage of the boards, and would help only a feeder that corrects itself within that second.
+
+The other half of T10, the limit of 8 MiB on an event, was not tried either. It is part of the fragment's format, the spill's format and the feeders' header, and `b2c413b` cannot read a larger fragment. `TestAnEventOverEightMiBIsKeptIfTheReadoutHasRoom` is its expected failure.
 
 ## A feeder that lags too far loses its fragments
 

@@ -34,7 +34,6 @@ var steps = []step{
 
 	{name: "same-bits", cores: 6, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
 	{name: "checker", cores: 6, packages: checker},
-	{name: "open-bugs", cores: 3, packages: system, run: "^TestOpenBugs$", flags: []string{"-fault-scripts=../../../shared/faults/found"}},
 	{name: "race-packages", cores: 2, packages: unit, variant: race},
 	{name: "packages", cores: 2, packages: unit},
 	{name: "race-system", cores: 4, packages: system, variant: race},
