@@ -13,3 +13,7 @@ The command copied a spoiled file again and gave a warning. Movers and later com
 **Cost.** Each batch lists one more folder. A user who may write a run's folder but not `.kestrel` gets an error after the repair.
 
 **What was dropped.** A call to control would have needed an operator's credentials, which a physicist's transfer lacks, and control keeps no record of destinations outside its policy.
+
+## A whole folder
+
+The tester of this fix found that a command copied a purged folder again and left no note, since a folder with no manifest looks new. At one of the site's destinations, a command now first compares the manifest with control's count of copied blocks. That costs one more call and one more read. `TestACommandNotesALostFolderBeforeItCopiesItAgain` failed without it.

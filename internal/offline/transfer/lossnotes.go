@@ -82,6 +82,28 @@ func (t *transfer) recordLoss(ctx context.Context, loss *LossError) {
 	}
 }
 
+// noteLostFolder notes a loss if the run's folder lacks blocks that the movers have copied there. Once a command has
+// copied them again, no mover could tell.
+func (t *transfer) noteLostFolder(ctx context.Context) error {
+	if t.Supervisor != nil || !t.isSitesDestination() {
+		return nil
+	}
+	run, err := t.Reader.Run(ctx, t.run.Number) // before the manifest, which is then at least as new
+	if err != nil || run.CopiedBlocks == nil || *run.CopiedBlocks == 0 {
+		return err
+	}
+	m, damage, err := t.earlierManifest(ctx)
+	blocks := forgotten(m, run)
+	if err != nil || damage != nil || len(blocks) == 0 { // resume notes the damage
+		return err
+	}
+	expires, err := t.expiresFiles(ctx, nil)
+	if err == nil && !expires {
+		t.recordLoss(ctx, t.loss("", blocks))
+	}
+	return err
+}
+
 // leaveNote notes a command's first loss, and its first lost only copy.
 func (t *transfer) leaveNote(ctx context.Context, loss *LossError) {
 	k := &t.notes

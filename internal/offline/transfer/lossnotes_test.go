@@ -1,9 +1,11 @@
 package transfer_test
 
 import (
+	"context"
 	"os"
 	"testing"
 
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -59,5 +61,36 @@ func TestTheNoteOfAnOnlyCopyStaysUntilTheCopyIsBack(t *testing.T) {
 	r.must(os.WriteFile(file, intact, 0o600))
 	if r.run(r.config(true)); len(r.notes()) > 0 {
 		t.Errorf("the notes are %v", r.notes())
+	}
+}
+
+// allCopied is a ledger by which movers have copied every run.
+type allCopied struct{ archive.Ledger }
+
+func (l allCopied) Runs(ctx context.Context) ([]model.RunInfo, error) {
+	runs, err := l.Ledger.Runs(ctx)
+	for i := range runs {
+		runs[i].Complete, runs[i].CopiedBlocks = runs[i].Blocks, new(runs[i].Blocks)
+	}
+	return runs, err
+}
+
+func TestACommandNotesALostFolderBeforeItCopiesItAgain(t *testing.T) {
+	r := newRig(t)
+	r.want(false, 3, 0, 0)
+	c := r.config(false)
+	c.Reader.Ledger = allCopied{c.Reader.Ledger}
+	policy := &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To}}}
+	for _, step := range []struct {
+		policy *model.TransferStatus
+		purged bool
+		notes  int
+	}{{policy, false, 0}, {nil, true, 0}, {policy, true, 1}} {
+		if c.Policy = step.policy; step.purged {
+			r.must(os.RemoveAll(r.path("")))
+		}
+		if r.run(c); len(r.notes()) != step.notes {
+			t.Errorf("%+v leaves the notes %v", step, r.notes())
+		}
 	}
 }

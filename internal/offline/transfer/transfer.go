@@ -270,6 +270,9 @@ func folderName(run ids.Run) string { return fmt.Sprint("run-", run) }
 
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
+	if err := t.noteLostFolder(ctx); err != nil {
+		return err
+	}
 	earlier, damage, err := t.earlierManifest(ctx)                   // again, now that nobody else can write it
 	if damage != nil && uint64(len(earlier.Blocks)) > t.run.Blocks { // no entry can be trusted, but their number can
 		err = cmp.Or(err, notMended(damage, "it has more blocks than the ledger"))
