@@ -291,7 +291,7 @@ func (ca *calibrating) HoldRun(who string, number ids.Run, held bool, now time.T
 		}
 		setHold(order, number, held, !held && ca.head.Held)
 		if r := ca.gates.fills.run(number); r != nil {
-			for _, sequel := range slices.DeleteFunc(r.withSequels(), (*run).drained) {
+			for _, sequel := range slices.DeleteFunc(r.withSequels(), func(r *run) bool { return held && r.drained() }) {
 				setHold(order, sequel.Number, held, !held && ca.head.Held)
 			}
 		}

@@ -106,3 +106,19 @@ func TestAHoldCoversATailThatOpensAfterItsRunHasDrained(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumeEndsTheHoldOfADrainedTailToo(t *testing.T) {
+	r := newGateRig(t)
+	r.park(span(blockIDs, 2*blockIDs), 0, 1)
+	r.work(3 * time.Second)
+	r.fills.get(1).TailFrom = 1
+	r.must(r.HoldRun("op", 1, true, r.clock))
+	r.park(span(0, blockIDs), 0, 1)
+	r.cut(2, true)
+	r.work(5 * time.Second)
+	r.must(r.HoldRun("op", 1, false, r.clock))
+	r.work(5 * time.Second)
+	if late := r.gates.beginUnasked(r.fills.get(1).furtherRun()); r.gates.held(late.Number) {
+		t.Errorf("late run %d is held, although the only hold was ended", late.Number)
+	}
+}

@@ -264,6 +264,7 @@ func (a *Attempt) fetchRest() wire.Stage {
 		}
 	}
 	if !a.minority.Empty() {
+		wanted.Add(ids.One(a.Range.First))
 		wanted.Add(ids.One(a.Range.End - 1))
 	}
 	return a.makeWhole(wanted)

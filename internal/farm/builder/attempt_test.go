@@ -131,7 +131,7 @@ func TestTwoStepsKeepWhatOneWouldAndFetchLess(t *testing.T) {
 	if one.Job.Bytes != sliceEvents*8*fragmentBytes || one.Parcel.Sheet.Counts().PartlyBuilt > 0 {
 		t.Errorf("with no overload, %d bytes were fetched", one.Job.Bytes)
 	}
-	if two.Job.Bytes != (2*sliceEvents+3*8)*fragmentBytes || !slices.Equal(two.judgedWhole, []uint64{3, 4}) || two.Parcel.Sheet.Counts().PartlyBuilt != 8 {
+	if two.Job.Bytes != (2*sliceEvents+4*8)*fragmentBytes || !slices.Equal(two.judgedWhole, []uint64{3, 4}) || two.Parcel.Sheet.Counts().PartlyBuilt != 8 {
 		t.Errorf("in two steps, %d bytes were fetched and %v judged whole", two.Job.Bytes, two.judgedWhole)
 	}
 	if len(two.Parcel.Events) != 1 || !slices.Equal(two.Parcel.Events[0].Data, one.Parcel.Events[0].Data) {

@@ -12,7 +12,8 @@ import (
 
 // findings says which boards were sick in a slice that has been packed.
 func (s *slice) findings(heldEvents int) wire.Findings {
-	if s.sheet.AllowsPartly() && heldEvents+len(s.missing) == 0 { // some boards may not have been fetched for any event
+	// Some boards may not have been fetched for any event.
+	if s.sheet.AllowsPartly() && heldEvents+len(s.missing) == 0 && slices.Contains(s.event(s.Range.End-1).Offsets, event.Unfetched) {
 		return wire.Findings{}
 	}
 	found := wire.Findings{EndID: s.Range.End, Unchecked: s.sheet.Masked}

@@ -28,8 +28,8 @@ func (a *Attempt) askForFirstBoards(boards parcel.Set) (partly bool) {
 
 // firstStepHasSlipped reports whether any whole event has over a quarter of its boards at odds with all those of the first step.
 //
-// The witness may have slipped too. So unless the first step has a majority of the boards, a slice's last event is always
-// made whole. A counter that has slipped stays so, and that event therefore vouches for all those before it.
+// The witness may have slipped too. So unless the first step has a majority of the boards, a slice's first and last events are
+// always made whole. They show any slip that does not both begin and end between them.
 func (a *Attempt) firstStepHasSlipped() bool {
 	for i := range a.Job.Clocks {
 		if !a.minority.Empty() && !a.Job.Clocks[i].Agrees() && a.disputesFirstStep(eventOf(&a.Job, a.Range.First+uint64(i))) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,22 +35,27 @@ var locked = struct {
 	bytes int64
 }{files: map[inode]*lockedFile{}}
 
-// lockableBytes is an eighth of the machine's memory, or nothing if the process is short of addresses.
-func lockableBytes() int64 {
+// lockableBytes is an eighth of the memory that the process may use, or nothing if it is short of addresses.
+func lockableBytes(groupLimit func() (uint64, error)) int64 {
 	var machine unix.Sysinfo_t
 	var addresses unix.Rlimit
 	if unix.Sysinfo(&machine) != nil || unix.Getrlimit(unix.RLIMIT_AS, &addresses) != nil || addresses.Cur != unix.RLIM_INFINITY {
 		return 0
 	}
-	return int64(machine.Totalram) * int64(machine.Unit) / 8
+	memory := machine.Totalram * uint64(machine.Unit)
+	if limit, err := groupLimit(); err == nil {
+		memory = min(memory, limit)
+	}
+	return int64(memory / 8)
 }
 
 func (c *Copy) lockFiles(ctx context.Context) (unlock func()) {
 	var held []inode
+	mostBytes := lockableBytes(memlimit.FromCgroup)
 	for _, f := range c.Contents {
 		if ctx.Err() != nil {
 			break
-		} else if id, ok := lockFile(filepath.Join(c.Folder, f.Path)); ok {
+		} else if id, ok := lockFile(filepath.Join(c.Folder, f.Path), mostBytes); ok {
 			held = append(held, id)
 		}
 	}
@@ -60,7 +66,7 @@ func (c *Copy) lockFiles(ctx context.Context) (unlock func()) {
 	}
 }
 
-func lockFile(place string) (id inode, ok bool) {
+func lockFile(place string, mostBytes int64) (id inode, ok bool) {
 	file, err := os.Open(place)
 	if err != nil {
 		return id, false
@@ -75,7 +81,7 @@ func lockFile(place string) (id inode, ok bool) {
 	if id = (inode{status.Dev, status.Ino}); locked.files[id] != nil {
 		locked.files[id].users++
 		return id, true
-	} else if len(locked.files) >= mostLockedFiles || locked.bytes+status.Size > lockableBytes() {
+	} else if len(locked.files) >= mostLockedFiles || locked.bytes+status.Size > mostBytes {
 		return id, false
 	}
 	mapping, err := unix.Mmap(int(file.Fd()), 0, int(status.Size), unix.PROT_READ, unix.MAP_SHARED)

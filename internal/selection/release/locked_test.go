@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
 
 func TestAWatchedCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
 	var limit unix.Rlimit
-	if must(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit)); limit.Cur < 8<<20 || lockableBytes() == 0 {
+	if must(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit)); limit.Cur < 8<<20 || lockableBytes(memlimit.FromCgroup) == 0 {
 		t.Skip("this process may not lock memory")
 	}
 	folder := t.TempDir()
@@ -42,4 +43,10 @@ func TestAWatchedCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
 	}
 	cancel()
 	await(false)
+}
+
+func TestLockingLeavesAContainerMostOfItsMemory(t *testing.T) {
+	if got := lockableBytes(func() (uint64, error) { return 8 << 20, nil }); got > 1<<20 {
+		t.Errorf("%d bytes may be locked in a container of 8 MiB", got)
+	}
 }
