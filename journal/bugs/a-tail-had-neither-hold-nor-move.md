@@ -31,3 +31,5 @@
 **Fix.** A hold that nobody has ended counts, even if its run has drained. The alarm then names the tail, and resuming either run ends the hold.
 
 **Test.** `TestAHoldCoversATailThatOpensAfterItsRunHasDrained` also has the opposite case, in which the run was resumed. The tester's script passed 3 times of 3.
+
+**What the fix broke.** Its tester found that a resume skipped a drained tail, whose hold then passed to a late run. A resume now covers every sequel: `TestAResumeEndsTheHoldOfADrainedTailToo`.

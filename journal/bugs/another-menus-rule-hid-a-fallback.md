@@ -23,3 +23,5 @@ The script still found 82 such events.
 **Tests.** `TestAMenuThatWaitsHoldsUpItsBlocksOtherSegments` and `TestAMenuThatCanNoLongerWaitIsMarkedAsFallenBack` failed without the fix. `TestATailThatHasBegunWithAGivenPayloadHasNotFallenBack` is the opposite case. The script passed 3 times of 3, each time with the waiting menu's own fallback.
 
 **Cost.** In the second case the events get the block's payload even if their menu says `fallback: default`. Giving them the default was considered, and would break the rule that a block has one payload. An `audit` of an earlier version reports the mark as not on record.
+
+**What the fix hid.** The mark also covered a planted bug in which no block waits. Every menu of the simulation waits, so it now fails on any fallback with this cause.

@@ -22,8 +22,12 @@ Every first step now fetches a witness, from a readout that it does not otherwis
 
 The tester of that fix slipped a third board, which was the witness in a quarter of the slices, and 565 events were rejected. We had wrongly argued that only fetching every board of every event could exclude this. A counter that has slipped stays so, and one whole event therefore vouches for all before it.
 
-**Fix.** Unless the first step has a majority of the boards, a slice's last event is made whole. If over a quarter of any whole event's boards disagree with the whole first step, the slice is fetched whole and judged afresh. A few other boards that slip do not cause that, so they do not cost the farm its two steps.
+**Fix.** Unless the first step has a majority of the boards, a slice's first and last events are made whole. If over a quarter of any whole event's boards disagree with the whole first step, the slice is fetched whole and judged afresh. A few other boards that slip do not cause that, so they do not cost the farm its two steps.
 
-**Tests.** `TestNoEventIsRejectedWhenTheWitnessHasSlippedWithTheStartBoards`, which was an expected failure, and `TestOnlyASlipOfTheWholeFirstStepHasItsSliceBuiltWhole`. The tester's script passed 3 times of 3. A test that counts the fetched bytes now counts that event too.
+**Tests.** `TestNoEventIsRejectedWhenTheWitnessHasSlippedWithTheStartBoards`, which was an expected failure, and `TestOnlyASlipOfTheWholeFirstStepHasItsSliceBuiltWhole`. The tester's script passed 3 times of 3. A test that counts the fetched bytes now counts those events too.
 
-**Cost.** One more whole event for each slice that is built in two steps, which matters only if slices have few events. A slip of the start boards and the witness that also mends itself within one slice would not be seen.
+**Cost.** Two more whole events for each slice that is built in two steps, which matters only if slices have few events.
+
+**What the tester of the fix found.** At first only the last event was made whole, which missed the slice in which a slip ends: `TestNoEventIsRejectedInTheSliceInWhichASlipEnds`. And that event was reported only if it lacked a board, so a board that spoiled few events looked sick in every slice: `TestABoardThatSpoilsFewEventsIsNotSickInTwoSteps`.
+
+**What remains.** A slip of the start boards and the witness that begins and ends between two whole events leaves no trace in any fetched fragment. Only fetching more could show it: `TestOpenBugASlipWithinOneSliceIsNotSeen`.

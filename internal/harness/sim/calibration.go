@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -154,6 +155,11 @@ func putRunFirst(w *world, _ time.Duration) {
 
 // noteTerms learns the payloads that a task's terms name, as a farm node would by asking control.
 func (w *world) noteTerms(l *ledger.Ledger, task *nodeapi.Task) {
+	// Every menu here waits, so the ledger may not put a fallback down to one that does not.
+	unawaited := func(c model.Change) bool { return strings.Contains(c.Detail, "a menu that does not wait") }
+	if w.calibration.rules != nil && w.family != twoRacks && slices.ContainsFunc(l.History(0), unawaited) {
+		w.failf("stale payload: a block was judged without waiting for its payload")
+	}
 	for _, terms := range task.Terms {
 		if terms.Leave {
 			w.seen["split task"]++
