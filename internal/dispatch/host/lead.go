@@ -87,6 +87,9 @@ type follower struct {
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
+	// backlogAt is when its feeders last brought events that were already old. freshBacklog means that was within stragglersWithin.
+	backlogAt    time.Time
+	freshBacklog bool
 }
 
 func newLead(n *Node, now time.Time) *lead {
@@ -190,8 +193,11 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))
 	}
 	if s.BeamNs != f.BeamNs {
-		f.moved = now
+		if f.moved = now; f.heard && s.Load.Age > stragglersWithin/2 {
+			f.backlogAt = now
+		}
 	}
+	f.freshBacklog = now.Sub(f.backlogAt) < stragglersWithin
 	if t.release(s.Released); brief {
 		s.Released = f.Released
 	}

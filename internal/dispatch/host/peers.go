@@ -219,7 +219,7 @@ func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float6
 // The memory of a readout that has ended the fill never fills, so there the wait has a limit, and the stop ends.
 func spillPressure(f *follower) float64 {
 	load := &f.Load
-	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin {
+	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin && !f.freshBacklog {
 		return load.SpillFill
 	}
 	return min(spillPressed*load.MemoryFill/unspilledPressed, 1)

@@ -3,6 +3,9 @@ package host
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 func TestAStopWaitsForAnUnfedReadoutOnlyIfOtherFeedersHaveReachedIt(t *testing.T) {
@@ -89,5 +92,26 @@ func TestAReadoutTakesBackAnUnfedEndIfOtherFeedersReturn(t *testing.T) {
 			t.Errorf("a run that was stopped after 4.5 s has %v", span)
 		}
 		r.wantAllWhole(1)
+	}
+}
+
+// aged is a readout's buffer whose events were already a minute old when they arrived.
+type aged struct{ *machine }
+
+func (b aged) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillProgress, bool) {
+	p, open := b.machine.Progress(fill, fromBlock, count)
+	p.Load.Age += time.Minute
+	return p, open
+}
+
+func TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders(t *testing.T) {
+	for apart, waits := range map[time.Duration]bool{stragglersWithin / 3: true, stragglersWithin + 5*time.Second: false} {
+		r := endUnfed(t, 0)
+		first := r.machines[2]
+		first.duty.Buffers, first.stalled, first.spillFill, first.memoryFill = aged{first}, false, 1, 0.1
+		r.run(apart)
+		if spoiled := r.ids(1, without(0)); (len(spoiled) == 0) != waits {
+			t.Errorf("%v after one feeder's return, %v have been built without the others", apart, spoiled)
+		}
 	}
 }
