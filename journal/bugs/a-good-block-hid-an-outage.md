@@ -31,3 +31,5 @@ All drivers were away for 3 s of a block of 5 s, while the event counters stood 
 **Wrong guess.** We had thought that a fix needed another word from the feeder. But a block is good only on evidence that the detector was live, so doubt is enough.
 
 **Cost.** At a trickle, a block in which all feeders were away can have the flaw although the cards kept every event.
+
+**A bug of that fix.** Its tester found that those times were read outside `ring.Guard`, so a ring that shrank just then killed its readout. `TestARingThatShrinksAfterAnOutageDoesNotKillItsReadout` crashed without the guard.

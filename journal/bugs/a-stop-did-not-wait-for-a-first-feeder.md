@@ -11,3 +11,13 @@ One readout's driver started late, while its card kept the events. The run was s
 **Tests.** `TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo` failed before. `TestAReadoutThatWasNeverFedIsAwaitedOnlyWhileEventsWaitForIt` has the opposite cases. On real processes no event was lost, once with the driver back and once with a mask.
 
 **Cost.** If some readouts are fed and others never are, a stop now waits for a mask or `run stop --force`. A call to a readout may end with one more flag, which the last release does not read.
+
+## A bug of that fix
+
+**Found by** its tester. After a power cut with the boards off, a stop never ended if one readout came back with no mark.
+
+**Cause.** That readout was awaited while any event was unreleased, and those events could be released only once it had ended.
+
+**Fix.** It is now awaited only while another readout has really been fed, and has not given up on its own feeders.
+
+**Test.** `TestAStopEndsAfterAPowerCutThoughAReadoutHasNoMark` failed before. The simulation had missed it, because its operator forces such a stop after 40 s.

@@ -66,6 +66,7 @@ type tracker struct {
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
 	fedToNs  int64 // see noteFed
+	fed      bool  // likewise
 	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
 	answered, inherited model.Epoch
 	rate                meter

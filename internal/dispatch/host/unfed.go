@@ -5,11 +5,10 @@ package host
 
 import "valmont.example/kestrel/internal/format/ids"
 
-// awaitsFirstMark reports whether events wait for a readout that has no mark yet. The synthetic detector keeps no events
-// for a readout that it joins late.
+// awaitsFirstMark reports whether a fed readout's events wait for one that has no mark yet.
 func (t *tracker) awaitsFirstMark(f *follower) bool {
 	v := &t.vote
-	return t.ordered.External && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
+	return t.fed && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
 }
 
 // fedPast reports whether another readout's feeders have taken a stopped fill further than this one has got.
@@ -18,11 +17,12 @@ func (t *tracker) fedPast(f *follower) bool { return !f.Mute && f.BeamNs < t.fed
 // noteFed finds how far feeders have taken a stopped fill, without ending it themselves. An unfed end before there does
 // not count. The furthest readout is never awaited, so no two can wait for each other.
 func (l *lead) noteFed(t *tracker) {
-	t.fedToNs = 0
+	t.fed, t.fedToNs = false, 0
 	waits := t.ordered.Stop && t.ordered.External && !t.ordered.Forced && !t.abandoned && t.late == nil && !t.vote.Ended
 	for i := 0; waits && i < len(t.readouts); i++ {
 		f := &t.readouts[i]
-		if f.Counts() && !f.unfed && !l.skipped(i) && f.Filled > f.Load.Recalled && (!f.Ended || t.reachedStop(f)) {
+		fed := f.Counts() && !f.unfed && !l.skipped(i) && f.Filled > f.Load.Recalled && f.BeamNs > 0
+		if t.fed = t.fed || fed; fed && (!f.Ended || t.reachedStop(f)) {
 			t.fedToNs = max(t.fedToNs, f.BeamNs)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 )
 
 // shortestOutage is the least beam time in a block that counts as an outage.
@@ -61,11 +62,13 @@ func (f *Fill) noteOutage(s step) {
 	var gapNs int64
 	for _, b := range s.batches {
 		arrived += b.Len()
-		for i, part := 0, &b.Parts[0]; i < int(b.Len()); i++ {
-			if at := StatedNs(part.Data[part.Offsets[i]:part.Offsets[i+1]]); at > f.liveNs && at < s.beamNs {
-				gapNs, f.liveNs = max(gapNs, min(at, all.untilNs)-f.liveNs), at
+		_ = ring.Guard(func() { // a ring that has shrunk has lost its events, and the feed's sweep refuses it
+			for i, part := 0, &b.Parts[0]; i < int(b.Len()); i++ {
+				if at := StatedNs(part.Data[part.Offsets[i]:part.Offsets[i+1]]); at > f.liveNs && at < s.beamNs {
+					gapNs, f.liveNs = max(gapNs, min(at, all.untilNs)-f.liveNs), at
+				}
 			}
-		}
+		})
 	}
 	if max(gapNs, all.untilNs-f.liveNs) >= int64(shortestOutage) {
 		f.readout().NoteOutage(f.Order.Number, uint64(block), arrived < span.Len())
