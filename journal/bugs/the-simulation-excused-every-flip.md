@@ -12,12 +12,12 @@ The check `followed` demands that a fill's menu and mask change no more often th
 
 ## What it hid, and what is still open
 
-We then played the family `clocks` for the seeds from 4,001 to 34,000, and four schedules failed. None is fixed.
+We then played the family `clocks` for the seeds from 4,001 to 34,000, and four schedules failed. Only the last is mended.
 
 | Seed | What happens | Failed under the old checks |
 |---|---|---|
 | 13437 | A mask that began on time is lifted for 7 events. A readout could not save its orders, and restarted while the dispatcher changed | No |
 | 16737 and 30657 | A command begins 0.7 s and 3.1 s in the past. The clocks had been set back and all of control had restarted. Both belong to W11 | Yes |
-| 4827 | The check `early mask` fails for a mask that control had advanced. By reading, the checker has not heard of the new ID | Yes |
+| 4827 | The check `early mask` fails for a mask that control had advanced. That was right, but the checker had not heard of the new ID. It now does (`noteAdvances`) | Yes |
 
 By reading, the first is a fault of `recallTold`. A restarted readout takes its saved releases to have been built under its saved orders, which is false if only the state file could not be written. The journal of releases would have to say which changes were known. That is a change of format, and has not been tried. `TestOpenBugUnsavedOrdersBringALiftedMaskBack` is an expected failure.

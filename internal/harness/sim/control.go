@@ -99,6 +99,7 @@ func (l *leader) commitIfDue() {
 			batch.Apply(l.quorum.records)
 			l.checker.notePagesInUse()
 			l.checker.noteStops(l)
+			l.checker.noteAdvances(l.Ledger.Orders())
 			l.tellMembers()
 		}
 		if landed && len(batch.Puts) > 0 && l.now < l.calmAt && l.oneIn(100) && !l.mild() {

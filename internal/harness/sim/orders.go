@@ -22,6 +22,21 @@ func (c *checker) ordered(orders *model.Orders) {
 	}
 }
 
+// noteAdvances records the masks that a leader has moved to an earlier ID, because the beam was slow to reach theirs.
+// Such a mask must have been ordered, and must still begin after its command.
+func (c *checker) noteAdvances(orders *model.Orders) {
+	for _, fill := range orders.Open {
+		for _, now := range fill.Masks {
+			same := func(m model.MaskChange) bool { return m.Boards == now.Boards && m.GivenNs == now.GivenNs }
+			known := func(m model.MaskChange) bool { return same(m) && m.FromID <= now.FromID }
+			afterCommand := time.Duration(c.schedule.TimeOf(now.FromID+1)) >= time.Duration(now.GivenNs)
+			if all := c.masks[fill.Number]; afterCommand && slices.ContainsFunc(all, same) && !slices.ContainsFunc(all, known) {
+				c.masks[fill.Number] = append(all, now)
+			}
+		}
+	}
+}
+
 // masked checks that a sheet has no mask from before its recorded ID.
 func (c *checker) masked(s *parcel.Sheet) {
 	if s.Masked.Empty() {
