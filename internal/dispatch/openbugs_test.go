@@ -66,3 +66,12 @@ func TestOpenBugLimpingNodesTakeResidencePastASecond(t *testing.T) {
 	}
 	openbug.Expect(t, r.worst > s, "H9: residence passes 1 s among limping farm nodes")
 }
+
+func TestOpenBugANewDispatcherFloodsStoresThatHaveJustSlowed(t *testing.T) {
+	r := newRig(large(1).with(dearParking))
+	r.run(2 * s)
+	r.stores = 0.25
+	r.pauseFarm(400 * ms)
+	r.takeOver()
+	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: a new dispatcher parks its first slices on stores that cannot take them")
+}

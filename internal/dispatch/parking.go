@@ -63,7 +63,7 @@ func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Du
 		return time.Millisecond
 	case d.capacity.storesBusy() >= 1: // the slice would be later still, and so would all those behind it
 		return 0
-	case !d.capacity.measured: // a new dispatcher's first slices are all old and slow, and it does not know what the stores can take
+	case d.predecessorShunnedParking(): // the first slices are all old, and would all be parked
 		left = 2 * d.timing.Park
 	case short && d.spills.absorbs:
 		left = 2 * d.timing.Park
@@ -71,6 +71,13 @@ func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Du
 		left += d.timing.Park / 2
 	}
 	return max(left, leastJudging, 2*d.flow.typical)
+}
+
+// predecessorShunnedParking reports whether this dispatcher has yet to measure the site, and the last one was shedding
+// although the buffer had ample room. Parking was then no help, as when the stores are slow.
+func (d *Dispatcher) predecessorShunnedParking() bool {
+	const margin = 0.1 // the last one counted the slices in flight too
+	return !d.capacity.measured && d.ladder.inherited.Early && d.buffer.fill+margin < d.buffer.marks().parkAllBelow
 }
 
 // mostlyParking reports whether so many recent events were parked unjudged that they set the farm's speed.

@@ -92,3 +92,32 @@ func TestOnlyTheFirstResultsThatAnOutageHeldUpGoUnmeasured(t *testing.T) {
 		}
 	}
 }
+
+// Most of the farm is lost together with the dispatcher. What is left carries the beam by parking.
+func TestASuccessorOnAShortFarmParksBeforeItLosesBeam(t *testing.T) {
+	for farm, pause := range map[float64]time.Duration{0.2: 400 * ms, 0.3: 700 * ms} {
+		r := newRig(large(1).with(dearParking))
+		r.parkingCost = 2
+		r.run(3 * s)
+		r.farm = farm
+		r.pauseFarm(pause)
+		r.takeOver()
+		if r.run(7 * s); r.lost() > 0 {
+			t.Errorf("with a farm of %v and a takeover of %v: %v", farm, pause, r)
+		}
+	}
+}
+
+func TestASuccessorParksAtOnceIfOnlyTheBuffersFillHadCalledForPrescales(t *testing.T) {
+	r := newRig(large(1).with(dearParking))
+	r.parkingCost, r.fill, r.fillIn = 2, 0.52, 0.0001
+	r.run(3 * s)
+	r.farm = 0.2
+	r.run(8 * s)
+	before := r.lost()
+	r.pauseFarm(400 * ms)
+	r.takeOver()
+	if r.run(7 * s); r.lost() > before {
+		t.Error(r)
+	}
+}

@@ -84,13 +84,24 @@ type spoilers struct {
 
 func (o *observation) findSpoilers() spoilers {
 	found := o.spoilersByStreak((*streak).findsMany, 0)
-	if found.suspected == nil {
+	if found.suspected == nil && !o.othersHaveFoundSome() {
 		found.suspected = o.spoilersByStreak((*streak).findsSome, leastMissed).suspected
 	}
 	if slight := o.spoilersByTally(); len(found.proven) == 0 && len(slight.proven) > 0 {
 		return slight
 	}
 	return found
+}
+
+// othersHaveFoundSome reports whether a node that is no suspect has found incomplete events in about the last minute. Each
+// burst of a board is met by one node alone, but not always by the same one.
+func (o *observation) othersHaveFoundSome() bool {
+	for _, p := range o.live(site.Farm) {
+		if !p.streak.findsSome() && p.streak.tally.spoiledBeats > 1/math.E {
+			return true
+		}
+	}
+	return false
 }
 
 // spoilersByTally finds the nodes that spoil few of their events, but do so far more often than the rest of the farm.

@@ -1,13 +1,16 @@
 package monitor
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // garbling has all three farm nodes build for a second, and the named ones find board 3 damaged in every event.
@@ -186,5 +189,39 @@ func TestABoardThatSpoilsFewEventsIsNamedWithinSeconds(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Board 3 garbles a burst of events now and then. Each burst lies in one slice, which goes to any farm node.
+func TestABoardThatFailsInBurstsIsNamed(t *testing.T) {
+	for _, c := range []struct{ farm, every, burst int }{{3, 5, 40}, {3, 10, 40}, {3, 20, 40}, {8, 1, 60}, {8, 5, 60}, {20, 1, 80}} {
+		r, rnd := newRig(t), rand.New(rand.NewPCG(1, 2))
+		for i := 3; i < c.farm; i++ {
+			n := site.Node{Role: site.Farm, Index: i}
+			r.site.Nodes, r.nodes[n.Name()] = append(r.site.Nodes, n), &rigNode{Set: telemetry.NewSet()}
+			r.ledger.Members = append(r.ledger.Members, Member{Node: n, Standing: model.Present})
+		}
+		r.elect()
+		raised, named := 0, 0
+		for second := range 120 {
+			r.pass(1, func() {
+				for i := 1; i < c.farm; i++ {
+					r.nodes["farm-"+strconv.Itoa(i)].Counter("events_built").Add(beamRate)
+				}
+				if name := "farm-" + strconv.Itoa(rnd.IntN(c.farm)); second%c.every == 0 {
+					r.finding(name, int64(c.burst))
+				}
+			})
+			for _, a := range r.last.Alarms {
+				if a.Name == "incomplete" {
+					if raised++; slices.ContainsFunc(a.Parties, func(p model.Party) bool { return p.Kind == model.PartyBoard }) {
+						named++
+					}
+				}
+			}
+		}
+		if named < raised-3 { // until a second node has met a burst, the first may be at fault
+			t.Errorf("%+v: the alarm was raised for %d s, and named the board for %d s", c, raised, named)
+		}
 	}
 }

@@ -34,3 +34,5 @@ A review of the known issues found that such a node was never told apart from a 
 That evidence takes about 4 s on a small site, and longer for a rare fault. At first the board was named meanwhile, with the advice to mask it. Now a node's word against a board is set aside as soon as the other nodes have built enough whole events that three should have been incomplete too. The loss is shown at once, and the alarm says to mask nothing yet. The cost is that a board's single burst can be named one heartbeat later. This was shown in the monitor's tests only, since no setting makes a real farm node spoil events.
 
 **Tests.** `TestAFarmNodeThatSpoilsFewOfItsEventsIsToldFromABoard`, and `TestAFarmNodeThatSpoilsFewOfItsEventsIsNeverTakenForABoard`, which failed without the second change. `TestABoardThatSpoilsFewEventsIsNamedWithinSeconds` is the opposite case.
+
+That change at first left a board that fails in short bursts unnamed for most of the time, as the tester of the trigger found, because each burst is met by one node alone. A node's word is now set aside only if no other node has found incomplete events in about the last minute. `TestABoardThatFailsInBurstsIsNamed` failed without that.

@@ -6,7 +6,7 @@ A site whose stores or readout were slow, but which a prescale level carried, lo
 
 | Cause | Fix | Test, which was seen to fail | Dead time in the sweep without this fix alone |
 |---|---|---|---|
-| A new dispatcher's first slices are all old, so each had 150 ms for stage one and was then parked unjudged. That gave slow stores up to 30 times the bytes | Until the site is measured, stage one has 1 s | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` | 154 s more |
+| A new dispatcher's first slices are all old, so each had 150 ms for stage one and was then parked unjudged. That gave slow stores up to 30 times the bytes | Until the site is measured, stage one has 1 s, [if parking had been no help](#the-first-fix-went-too-far) | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` | 154 s more |
 | Late slices were parked even if the stores were what made them late | No slice is parked for lateness while the stores are at their limit | `TestLateSlicesAreNotParkedOnStoresThatAreAtTheirLimit` | 5 s more, on one site |
 | Attempts from before an outage were never measured. If they waited in a slow readout's queue, the dispatcher measured nothing for up to 4 s | Only the first quarter of a second of results is left out | `TestOnlyTheFirstResultsThatAnOutageHeldUpGoUnmeasured` | 18 s more |
 | Meanwhile it kept half a second of whole slices in flight | Until the next measurement, the work in flight follows the latest results | `TestASiteThatComesBackSlowerIsMeasuredBeforeItsQueueHasDrained` | 27 s more |
@@ -15,7 +15,11 @@ A site whose stores or readout were slow, but which a prescale level carried, lo
 
 With [the fix for slow parking](parking-was-slower-than-judging.md), the sweep's dead time fell from 3,003 s to 2,582 s. Most of the rest is on sites that no level can carry. 186 sites gained over 0.3 s and 34 lost as much, since near a limit a small change decides whether a site tips over. The 400 sites that were short of nothing lost 52 s, where they had lost 82 s.
 
-**Cost.** In a new dispatcher's first second, a straggler waits for its hedge and is not parked. If the farm dies while the spill is held for a starved readout, the hold can last up to 150 ms longer, or 280 ms with 480 readouts.
+**Cost.** In the first second of a dispatcher that takes over such a site, a straggler waits for its hedge and is not parked. If the farm dies while the spill is held for a starved readout, the hold can last up to 150 ms longer, or 280 ms with 480 readouts.
+
+## The first fix went too far
+
+At first every new dispatcher gave stage one that second, and the figures above are from that version. The tester of the live path showed in the model that a farm which is short, and needs parking, then lost up to 1 s of beam. The rule now holds only if the last dispatcher was prescaling early with ample room in the buffer, which shows that parking was no help. `TestASuccessorOnAShortFarmParksBeforeItLosesBeam` and `TestASuccessorParksAtOnceIfOnlyTheBuffersFillHadCalledForPrescales` cover that. Stores that slow at the very moment of the change are still flooded, as `TestOpenBugANewDispatcherFloodsStoresThatHaveJustSlowed` shows.
 
 ## What failed
 
