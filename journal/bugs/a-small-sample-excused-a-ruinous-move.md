@@ -27,3 +27,13 @@ Three rejected events vouched for any move, since no yield can fall from zero. S
 **Tests.** `TestAnotherLinesEventsDoNotVouchForAChangeToARareLine`, which was an expected failure, and `TestOnlyALineWithANewRequirementOrOtherCodeMayNarrow`.
 
 **Cost.** Another release puts every line at risk, so under a large menu such a move usually needs the flag. A looser cut counts as a new requirement.
+
+## The sample never reached a second menu
+
+**Found by** the tester of that fix. The sample is a run's first 10,000 parked events. A move could therefore undo a mend that a later `menu switch` had made, with no warning.
+
+**Fix.** Each further menu of the run's open blocks gets a sample of its own, and the worst result counts.
+
+**Test.** `TestAMoveIsTriedOnEachMenuOfTheBacklog`, which also has a move that keeps the mend.
+
+**Cost.** The trial of a run with several menus takes about twice as long.

@@ -59,6 +59,8 @@ func (y *Yield) add(before, after bool) {
 
 func (y Yield) change() int { return max(y.Lost-y.Gained, y.Gained-y.Lost) }
 
+func (y Yield) halves() bool { return y.Kept+y.Lost >= grossFactor*(y.Kept+y.Gained) }
+
 // allStreams names the yield of all saved events.
 const allStreams = "all streams"
 
@@ -79,6 +81,14 @@ type Shift struct {
 	AtRisk parcel.Set
 }
 
+func emptyShift(to *menu.Menu) Shift {
+	s := Shift{Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}}
+	for _, l := range to.Lines {
+		s.Lines = append(s.Lines, Yield{Of: "line " + l.Name})
+	}
+	return s
+}
+
 func (s Shift) discards() bool {
 	return s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
 }
@@ -91,7 +101,7 @@ func (s Shift) Blind() bool { return s.Saved.Kept+s.Saved.Lost+s.Saved.Gained ==
 func (s Shift) Rare() string {
 	var rare []Yield
 	for line := range s.AtRisk.All() {
-		if y := s.Lines[line]; y.Kept+y.Lost >= grossFactor*(y.Kept+y.Gained) {
+		if y := s.Lines[line]; y.halves() {
 			rare = append(rare, y)
 		}
 	}
@@ -121,10 +131,7 @@ func describeYields(yields []Yield) string {
 // Move judges a sample of a run's backlog under the menus that would decide it after the run's earlier moves, and under
 // another. Like a move, it leaves out events whose stage one differs from that menu's.
 func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Run, earlier ...model.Move) (_ Shift, err error) {
-	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: Shift{Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}}}
-	for _, l := range to.Lines {
-		m.shift.Lines = append(m.shift.Lines, Yield{Of: "line " + l.Name})
-	}
+	m := &move{to: to, earlier: earlier, movedTo: map[string]*menu.Menu{}, shift: emptyShift(to)}
 	if m.payloads, err = reader.LastPayloads(ctx, run); err != nil {
 		return Shift{}, err
 	}
@@ -139,6 +146,9 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Ru
 	if err = m.tryRun(ctx, reader, run, m.suits); err == nil {
 		err = m.tryEarlierRuns(ctx, reader, run)
 	}
+	if err == nil {
+		err = m.tryLaterMenus(ctx, reader, run)
+	}
 	if errors.Is(err, errFailing) {
 		err = nil
 	}
@@ -148,9 +158,9 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run ids.Ru
 // tryRun adds a run's parked events to the shift, and its saved ones if those are few.
 func (m *move) tryRun(ctx context.Context, reader *archive.Reader, run ids.Run, suits func(*menu.Menu) bool) error {
 	before := m.shift.Events
-	err := m.try(ctx, reader, run, archive.ParkedSample, moveEvents, suits)
+	err := m.try(ctx, reader, run, archive.ParkedSample, &sample{left: moveEvents, suits: suits})
 	if m.shift.Discards = m.shift.Discards || m.shift.discards(); err == nil && m.shift.Events-before < fewParked {
-		err = m.try(ctx, reader, run, "", fewParked, suits)
+		err = m.try(ctx, reader, run, "", &sample{left: fewParked, suits: suits})
 		m.shift.Discards = m.shift.Discards || m.shift.discards() // they stand for what the run has yet to park
 	}
 	return err
@@ -175,15 +185,15 @@ func (m *move) tryEarlierRuns(ctx context.Context, reader *archive.Reader, numbe
 	return err
 }
 
-// try adds up to so many events of a stream to the shift.
-func (m *move) try(ctx context.Context, reader *archive.Reader, run ids.Run, stream string, events uint64, suits func(*menu.Menu) bool) error {
+// try adds a sample of a stream to the shift.
+func (m *move) try(ctx context.Context, reader *archive.Reader, run ids.Run, stream string, s *sample) error {
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s := &sample{left: events, suits: suits, instead: m.moved, take: func(c judge.Case, _ parcel.Verdict) error {
+	s.instead, s.take = m.moved, func(c judge.Case, _ parcel.Verdict) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return m.judge(ctx, c) })
 		return nil
-	}}
+	}
 	err := s.readRun(ctx, reader, run, stream)
 	return cmp.Or(judging.Wait(), err)
 }
