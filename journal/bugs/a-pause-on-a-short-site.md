@@ -19,7 +19,7 @@ With [the fix for slow parking](parking-was-slower-than-judging.md), the sweep's
 
 ## The first fix went too far
 
-At first every new dispatcher gave stage one that second, and the figures above are from that version. The tester of the live path showed in the model that a farm which is short, and needs parking, then lost up to 1 s of beam. The rule now holds only if the last dispatcher was prescaling early with ample room in the buffer, which shows that parking was no help. `TestASuccessorOnAShortFarmParksBeforeItLosesBeam` and `TestASuccessorParksAtOnceIfOnlyTheBuffersFillHadCalledForPrescales` cover that. Stores that slow at the very moment of the change are still flooded, as `TestOpenBugANewDispatcherFloodsStoresThatHaveJustSlowed` shows.
+At first every new dispatcher gave stage one that second, and the figures above are from that version. The tester of the live path showed in the model that a farm which is short, and needs parking, then lost up to 1 s of beam. The rule now holds only if the last dispatcher was prescaling early with ample room in the buffer, which shows that parking was no help. `TestASuccessorOnAShortFarmParksBeforeItLosesBeam` and `TestASuccessorParksAtOnceIfOnlyTheBuffersFillHadCalledForPrescales` cover that. With that rule the sweep has 2,645 s of dead time, against 3,003 s before all these fixes, and 170 sites gained while 40 lost. Stores that slow at the very moment of the change are still flooded, as `TestOpenBugANewDispatcherFloodsStoresThatHaveJustSlowed` shows.
 
 ## What failed
 
