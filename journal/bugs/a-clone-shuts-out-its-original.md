@@ -37,3 +37,15 @@ Two things show that there are two disks and not one that has moved. Either the 
 **Test.** `TestADiskMovesToAnotherRackOnlyOnceItsOldAddressIsSilent`.
 
 **Cost.** A disk that has really moved to another rack joins a new leader 5 s later.
+
+## A recovery waited for running clones
+
+**Found by** the tester of the record. With a clone in a listed place in each of two racks, `recover` waited for those places for ever, and advised `--lose-data`.
+
+**Cause.** A clone got its own ID only from a current ledger, and the recovery waited for its word.
+
+**Fix.** A ledger that is known to be stale gives the new ID too.
+
+**Test.** `TestARecoveryHearsAClonedDiskAsAStoreOfItsOwn`.
+
+**Cost.** None.

@@ -91,9 +91,9 @@ func (pr *presence) renumbering(sync nodeapi.StoreSync) *int {
 }
 
 // numberOfSecondDisk returns the number under which a disk is to run with a new ID, if it was refused because another
-// disk has its ID. It returns nil otherwise.
+// disk has its ID. It returns nil otherwise. A stale ledger gives numbers too, since its recovery waits for every disk.
 func (pr *presence) numberOfSecondDisk(sync nodeapi.StoreSync, refusal error) *int {
-	if !errors.Is(refusal, membership.ErrSecondDisk) || sync.Disk == "" || !pr.commits.Current() {
+	if !errors.Is(refusal, membership.ErrSecondDisk) || sync.Disk == "" || !pr.commits.Current() && pr.commits.Stale == "" {
 		return nil
 	}
 	if number := pr.members.table.NumberAt(sync.Node); number != sync.Node.Index {
