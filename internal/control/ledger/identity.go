@@ -109,7 +109,7 @@ func (ms *members) activity(name string) membership.Activity {
 		return membership.Silent
 	case !m.store.live:
 		return membership.Stopped
-	case !m.store.begun:
+	case !m.store.begun && !m.store.heardStale:
 		return membership.Unheard
 	}
 	return membership.Running

@@ -21,12 +21,13 @@ const SilentAfter = model.SilentAfter
 
 type store struct {
 	*member
-	held  map[*seg]struct{}
-	filed holding // its archives in volumes, which are not in held
-	paged int     // its copies of paged segments, which are not in held either
-	heard time.Time
-	live  bool
-	room  model.Room
+	held       map[*seg]struct{}
+	filed      holding // its archives in volumes, which are not in held
+	paged      int     // its copies of paged segments, which are not in held either
+	heard      time.Time
+	heardStale bool // it has called a stale ledger, which begins no session
+	live       bool
+	room       model.Room
 	// faulty means that the disk is returning errors (faultydisks.go).
 	faulty   bool
 	faultyAt time.Time

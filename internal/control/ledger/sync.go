@@ -106,6 +106,7 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
 			sy.presence.hear(st)
 		}
+		st.heardStale = sy.commits.Stale != ""
 		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
 	if number := sy.presence.renumbering(sync); number != nil { // this very call has made the ledger current
