@@ -10,6 +10,8 @@ A fill was lost under beam, and taken back when its disks returned. Its last blo
 
 **The same mistake elsewhere.** A recovery can go on from the middle of a fill that the readouts have since left. They then report only that it is over, and its last block was cut short in the same way. The rule covers that too (`TestLostArchivesPastTheEndOfAFinishedRunGetALateRun`).
 
+The tester of this fix found that an unreported first block could still lack its first IDs. It now stays in its run only if it begins at ID 0 (`TestALostFillsFirstBlockIsLateIfItsStartIsUnknown`).
+
 **What was rejected.** Calling the block `damaged` needs the IDs that it lacks, and nobody knows where it ended.
 
 **Test.** `TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed`. It used to demand that the last block is in the run, which was the bug. It now also checks that proved blocks stay, and that no late run is opened without need.

@@ -227,7 +227,7 @@ func (en *endings) extend(f *fill) {
 		if unclaimed := union(f.claimed.Missing(cut.Range()), f.DeadAhead.Within(cut.Range())); len(unclaimed) > 0 && unclaimed[0].First == cut.First {
 			f.Gaps = append(f.Gaps, gap{unclaimed[0], cut.Block})
 		}
-		if en.endIsLost(f) && !f.lastRun().unasked() && !f.claimed.Has(cut.End) {
+		if en.endIsLost(f) && !f.lastRun().unasked() && (!f.claimed.Has(cut.End) || cut.Block == 0 && cut.First > 0) {
 			en.endBeforeUnboundedBlock(f, cut, reported)
 		}
 		en.blocks.add(f, cut)
@@ -253,8 +253,8 @@ func (en *endings) endIsLost(f *fill) bool {
 }
 
 // endBeforeUnboundedBlock is for a fill whose end is lost. A block of it is known to have all its IDs only if the next
-// block has the ID that follows. The run ends before the first block without that proof, and a late run, which has no
-// good blocks, takes the rest.
+// block has the ID that follows, and the fill's first only if no ID can precede it. The run ends before the first block
+// without that proof, and a late run, which has no good blocks, takes the rest.
 func (en *endings) endBeforeUnboundedBlock(f *fill, cut model.BlockCut, reported uint64) {
 	ended := f.lastRun()
 	late := en.tasks.gates.beginUnasked(runRecord{Fill: f.Number, First: cut.Block, Marked: cut.Block, Menu: cut.Menu, Late: true, origin: origin{StartedBy: "ledger"}})

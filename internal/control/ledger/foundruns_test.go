@@ -153,6 +153,23 @@ func TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed(t *testing
 		} else if last.Late {
 			r.wantComplete(last.Number, 1)
 		}
+		r.start("three")
+	}
+}
+
+func TestALostFillsFirstBlockIsLateIfItsStartIsUnknown(t *testing.T) {
+	for _, first := range []uint64{0, 10} {
+		r := newRig(t, 2)
+		rollBack := r.mirrorsNow()
+		r.end(0)
+		r.start("two")
+		r.goOnFrom(rollBack)
+		r.park(span(first, 2*blockIDs), 0, 1)
+		if r.end(0); first == 0 {
+			r.wantComplete(1, 1)
+		} else {
+			r.wantComplete(1, 0)
+		}
 	}
 }
 
