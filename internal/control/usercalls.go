@@ -130,7 +130,9 @@ func (l *leader) setStanding(c caller, request userapi.SetStanding) (rpc.None, e
 		}
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-		if err := l.roster.refuseLastFarmNode(lg.Members(), request, now); err != nil && len(lg.Orders().Open) > 0 {
+		members := lg.Members()
+		err := cmp.Or(l.roster.refuseLastFarmNode(members, request, now), l.roster.refuseLastRackInReach(members, request, now))
+		if err != nil && len(lg.Orders().Open) > 0 {
 			return rpc.None{}, err
 		}
 		return rpc.None{}, lg.SetStanding(c.who, request, now)

@@ -13,3 +13,5 @@ With one of three racks drained, `node retire` agreed to a second. The drained s
 **Tests.** `TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack` and `TestTheLastFarmNodeThatWorksIsNotRetired`. The tester's script passes in both forms.
 
 **Cost.** To take a sick last farm node from the beam, the operator stops its process.
+
+**A gap in that fix,** which its tester found: a rack that the farm cannot reach still counted. The command now makes the same check of reach as `ok-to-stop` (`TestAStoreIsNotRetiredIfTheFarmWouldReachOnlyOneRack`). A node that died in the last 5 s still counts. That costs no more than its death a moment after the command would, and `node present` undoes the retirement.

@@ -30,3 +30,20 @@ func TestTheLastFarmNodeThatWorksIsNotRetired(t *testing.T) {
 		t.Error("a drained node counts as working")
 	}
 }
+
+func TestAStoreIsNotRetiredIfTheFarmWouldReachOnlyOneRack(t *testing.T) {
+	now := time.Unix(1000, 0)
+	r, members := newRoster(4, now), []ledger.Member{{Node: site.Node{Role: site.Farm}, Standing: model.Present}}
+	beat := nodeapi.Heartbeat{Node: members[0].Node, Ready: true}
+	beat.Metrics.Gauges = map[string]float64{model.StoreUnreached + "/store-0": 1}
+	r.hear(beat, now)
+	for rack := range 3 {
+		members = append(members, ledger.Member{Node: site.Node{Role: site.Store, Index: rack, Rack: rack}, Standing: model.Present})
+		r.hear(nodeapi.Heartbeat{Node: members[rack+1].Node, Ready: true}, now)
+	}
+	for name, refused := range map[string]bool{"store-0": false, "store-1": true} {
+		if err := r.refuseLastRackInReach(members, userapi.SetStanding{Node: name, Standing: model.Retired}, now); (err != nil) != refused {
+			t.Errorf("retiring %s gives %v", name, err)
+		}
+	}
+}
