@@ -93,12 +93,7 @@ func (t *transfer) noteLostFolder(ctx context.Context) error {
 		return err
 	}
 	m, damage, err := t.earlierManifest(ctx)
-	blocks := forgotten(m, run)
-	if err != nil || damage != nil || len(blocks) == 0 { // resume notes the damage
-		return err
-	}
-	expires, err := t.expiresFiles(ctx, nil)
-	if err == nil && !expires {
+	if blocks := forgotten(m, run); err == nil && damage == nil && len(blocks) > 0 { // resume notes the damage
 		t.recordLoss(ctx, t.loss("", blocks))
 	}
 	return err

@@ -94,3 +94,14 @@ func TestACommandNotesALostFolderBeforeItCopiesItAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandCopiesARunAgainIntoABucketThatHasLostIt(t *testing.T) {
+	r := newRig(t)
+	c := r.config(false)
+	c.Reader.Ledger, c.To = allCopied{c.Reader.Ledger}, newBucket(t).url
+	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To}}}
+	r.run(c)
+	if notes, err := transfer.LossNotes(r.Context(), c.To); len(notes) != 1 {
+		t.Errorf("the notes are %v, %v", notes, err)
+	}
+}
