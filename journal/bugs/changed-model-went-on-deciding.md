@@ -25,4 +25,5 @@ A mapped model was overwritten on a farm node, and about 130 of 1,634 signal eve
 - **The cost** is that the unused parts of a release take memory too.
 - **What failed** was a way that needs no lock. The node can map the copy, and look in `/proc/self/pagemap` after each batch for pages that have gone. A prototype did see pages that had been dropped and read again. But each look took 16 ms for a model of 500 MB, which is longer than a batch.
 - **The tester of the fix** saw that the eighth ignored a container's limit on memory, so a large release could have got its node killed. The lower of the two now counts: `TestLockingLeavesAContainerMostOfItsMemory`.
+- **The race detector** found that the locking read a list of files which sealing went on to sort. A copy now has its own list: `TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted`.
 - **What remains** is any file that the node may not lock: `TestNoResultCountsAfterDamageThatChangesNoTime`.

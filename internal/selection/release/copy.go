@@ -50,7 +50,7 @@ func OpenCopy(folder string, contents Contents) (*Copy, error) {
 // NewCopy is OpenCopy for a release that is still being sealed, and whose manifest is not yet a file.
 func NewCopy(folder string, contents Contents, manifest *Manifest) (*Copy, error) {
 	stamps, err := stampsOf(folder)
-	return &Copy{Contents: contents, Manifest: manifest, Folder: folder, watch: watch{stamps: stamps}}, err
+	return &Copy{Contents: slices.Clone(contents), Manifest: manifest, Folder: folder, watch: watch{stamps: stamps}}, err
 }
 
 // Read copies one of the files to w, and fails with ErrDamaged if the bytes that it has copied are not the file's.

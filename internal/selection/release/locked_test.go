@@ -50,3 +50,12 @@ func TestLockingLeavesAContainerMostOfItsMemory(t *testing.T) {
 		t.Errorf("%d bytes may be locked in a container of 8 MiB", got)
 	}
 }
+
+func TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted(t *testing.T) {
+	s := seal(t, exampleFolder(t))
+	c, err := NewCopy(unpack(t, s), s.Contents, &Manifest{})
+	must(t, err)
+	if &c.Contents[0] == &s.Contents[0] {
+		t.Error("the copy's watch would read a list that sealing sorts")
+	}
+}
