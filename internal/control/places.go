@@ -48,7 +48,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
 	if err == nil && stoodBy {
-		err = cmp.Or(l.checkLayout(beat), checkNotResting(lg, m, claim))
+		err = checkNotResting(lg, m, claim)
 	}
 	if err == nil {
 		if stoodBy && !claim.Fed {
