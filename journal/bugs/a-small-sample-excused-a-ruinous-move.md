@@ -37,3 +37,5 @@ Three rejected events vouched for any move, since no yield can fall from zero. S
 **Test.** `TestAMoveIsTriedOnEachMenuOfTheBacklog`, which also has a move that keeps the mend.
 
 **Cost.** The trial of a run with several menus takes about twice as long.
+
+**What remains.** The same tester moved a run just after a switch, before the new menu had parked anything. The move reaches that menu's events untried: `TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet`. Control could tell the trial every menu that the move would reach, which has not been tried.

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
@@ -19,7 +20,8 @@ func init() {
 	}})
 }
 
-func TestAMoveIsTriedOnEachMenuOfTheBacklog(t *testing.T) {
+// switchedRun has two blocks under a faulty menu and a third under a mended one, and has parked the first so many.
+func switchedRun(t *testing.T, parked int) (_ *archivetest.Cluster, faulty, mended *menu.Menu) {
 	keeping := func(tenths int) *menu.Menu {
 		return menutest.Parse(t, fmt.Sprintf(`{name: m, streams: {s: {priority: protected}},
   lines: [{name: l, stream: s, stage1: [{algorithm: last_digit}], stage2: ["any(last_digit, digit < %d)"]}]}`, tenths))
@@ -35,11 +37,23 @@ func TestAMoveIsTriedOnEachMenuOfTheBacklog(t *testing.T) {
 		run.Blocks[i].Cut.Menu, run.Blocks[i].Sheet.Menu = faulty.Version, faulty.Version
 	}
 	c := run.Serve(t)
-	for i, b := range run.Blocks[:3] {
+	c.Reopen(2)
+	for i, b := range run.Blocks[:parked] {
 		b.Sheet.Verdicts = []parcel.Verdict{{Range: b.Cut.Range(), Held: true, Outcome: parcel.Outcome{Reason: parcel.Parked, Passed: parcel.SetOf(0)}}}
 		c.Reopen(i, c.Put(t, segment.Buffer, b.Parcel))
 	}
-	for _, to := range run.Menus {
+	return c, faulty, mended
+}
+
+func TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet(t *testing.T) {
+	c, faulty, _ := switchedRun(t, 2)
+	shift, err := Move(t.Context(), faulty, c.Reader, archivetest.Number)
+	openbug.Expect(t, err == nil && !shift.Discards && shift.Rare() == "", "W11: a move reaches a coming menu untried")
+}
+
+func TestAMoveIsTriedOnEachMenuOfTheBacklog(t *testing.T) {
+	c, faulty, mended := switchedRun(t, 3)
+	for _, to := range []*menu.Menu{faulty, mended} {
 		if shift, err := Move(t.Context(), to, c.Reader, archivetest.Number); err != nil || shift.Discards != (to == faulty) || to == mended && shift.Rare() != "" {
 			t.Errorf("a move that undoes the mend (%v) gives %+v and %v", to == faulty, shift, err)
 		}
