@@ -8,7 +8,7 @@ A readout's machine was drained and rebooted between fills, while a spare withou
 
 **Fix.** A spare that has stood by gets no place while the holder is drained and no fill needs its boards. A TCP feeder still moves the place, and so does a spare that an operator starts afterwards.
 
-**Test.** `TestASpareThatStandsByWaitsOutADrain` failed before, and has those two opposite cases. The tester's script then held 3 times of 3, and once with the other cabling.
+**Test.** `TestASpareThatStandsByWaitsOutADrain` failed before, and has those two opposite cases. The tester's script then held 3 times of 3.
 
 **Cost.** If a drained machine never returns, a spare that stood by needs `node move`, `node resume` or the end of the drain.
 

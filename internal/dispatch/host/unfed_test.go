@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -114,4 +115,16 @@ func TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders(t *testing.T) {
 			t.Errorf("%v after one feeder's return, %v have been built without the others", apart, spoiled)
 		}
 	}
+}
+
+func TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders(t *testing.T) {
+	r := endUnfed(t, 0)
+	first := r.machines[2]
+	first.duty.Buffers, first.stalled, first.spillFill, first.memoryFill = aged{first}, false, 1, 0.1
+	r.run(2 * time.Second)
+	host := r.dispatchers()[0]
+	r.kill(host)
+	r.start(host)
+	r.run(stragglersWithin / 3)
+	openbug.Expect(t, len(r.ids(1, without(1))) > 0, "T7: with no spill, a new dispatcher gives up at once on the other feeders")
 }
