@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/site"
 )
 
 // loadWindow is the time over which loads are smoothed. The scheduler must react within a fraction of a second, so its
@@ -37,28 +36,6 @@ func (r *recentLoads) describe(o *observation) {
 			samples[i] = model.Load{Resource: l.Resource, Load: min(o.Buffer.Fill/o.bufferMark(bufferHigh), 1)}
 		}
 	}
-	o.Loads = o.withFullPorts(model.LoadsExceededBy(0.5, samples))
+	o.Loads = model.LoadsExceededBy(0.5, samples)
 	o.Bottleneck = &o.Loads[0]
-}
-
-// fullPortAbove is the share of its samples in which a port that is at its limit is found busy.
-const fullPortAbove = 0.8
-
-// withFullPorts corrects loads that name the farm while readouts' ports are full. Builders count a wait as their own time
-// unless one readout stands out, so what the dispatcher has measured is then the limit of those ports.
-func (o *observation) withFullPorts(loads []model.Load) []model.Load {
-	var full []string
-	for n, p := range o.live(site.Readout) {
-		if share(p.rate(model.PortBusySamples), p.rate(model.PortSamples)) > fullPortAbove {
-			full = append(full, n.Name)
-		}
-	}
-	farm := slices.IndexFunc(loads, func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load > shortAbove })
-	readout := slices.IndexFunc(loads, func(l model.Load) bool { return l.Resource == model.ReadoutResource })
-	if len(full) == 0 || farm < 0 || readout < farm {
-		return loads
-	}
-	loads[readout] = model.Load{Resource: model.ReadoutResource, Nodes: full, Load: loads[farm].Load, Overload: loads[farm].Overload}
-	loads[farm] = model.Load{Resource: model.FarmResource, Load: shortAbove} // its own load is hidden, and it is not what is short
-	return model.LoadsExceededBy(0, loads)
 }

@@ -55,20 +55,3 @@ func TestALineIsNotCalledDeadUnderARepairedMenu(t *testing.T) {
 	r.pass(5, passing(0)) // the repair has failed
 	r.shows("Data is being lost at line z", view.Warning, "line_dead")
 }
-
-func TestReadoutsWhosePortsAreAllFullAreNamedInPlaceOfTheFarm(t *testing.T) {
-	for busy, short := range map[int64]string{20: "a readout machine's speed (readout-0, readout-1)", 12: "the farm's time"} {
-		r := newRig(t)
-		r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 1, Overload: 0.4}, {Resource: model.ReadoutResource, Load: 0.2}}
-		r.pass(8, func() {
-			for _, name := range []string{"readout-0", "readout-1"} {
-				r.nodes[name].Counter(model.PortSamples).Add(20)
-				r.nodes[name].Counter(model.PortBusySamples).Add(busy)
-			}
-		})
-		alarm := r.recorded("headroom_low", "needs 140% of "+short)
-		if farm := alarm.Parties[0].Kind == model.PartyRole; farm != (busy == 12) {
-			t.Errorf("with ports that are busy in %d samples of 20, the alarm names %v", busy, alarm.Parties)
-		}
-	}
-}

@@ -68,11 +68,8 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 		}
 		grant, err := wire.DecodeGrant(body)
 		if err == nil {
-			if s.packing = nil; remote {
-				now := time.Now()
-				if r.portLoad.sending(now, conn); r.packing.port.sending(now, conn) || grant.Pack {
-					s.packing = r.packing
-				}
+			if s.packing = nil; remote && (r.packing.port.sending(time.Now(), conn) || grant.Pack) {
+				s.packing = r.packing
 			}
 			err = s.Answer(ctx, &grant)
 		}

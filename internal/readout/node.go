@@ -29,7 +29,6 @@ type readout struct {
 	intake     *intake
 	duty       *duty
 	packing    *packing
-	portLoad   portLoad
 	chores     chores
 	spillReads buffer.DiskReads
 
@@ -40,7 +39,6 @@ type readout struct {
 func Run(ctx context.Context, env node.Env) error {
 	r := &readout{Env: env, intake: newIntake(env), packing: newPacking(), builders: len(env.Site.Of(site.Farm))}
 	defer r.intake.close()
-	r.portLoad.metrics = env.Metrics
 	r.spillReads.Patience = env.Site.ReadoutBuffer / 8
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf

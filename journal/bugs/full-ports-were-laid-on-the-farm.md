@@ -1,4 +1,4 @@
-# Full ports at every readout were laid on the farm (U5)
+# Full ports at every readout are laid on the farm (U5, open)
 
 With three readouts' ports each cut to half of their need, the banner said "Data is being lost at the farm nodes", and the farm's load was about 190%. The farm was nearly idle.
 
@@ -6,8 +6,13 @@ With three readouts' ports each cut to half of their need, the banner said "Data
 
 **Cause.** A builder counts a wait against a readout only as far as that readout is later than the others. If all are equally late, the whole wait passes for the builder's own time.
 
-**Fix.** About 20 times a second, a readout asks its kernel whether packets of its last piece are still waiting to leave the machine (`SO_MEMINFO`). If the farm seems short while some readouts find that in over 80% of their samples, the monitor gives the farm's load to those readouts. The dispatcher's own choices are unchanged.
+**Test.** `TestOpenBugTheFarmIsNamedWhenEveryReadoutsLinkIsFull`, an expected failure.
 
-**Tests.** `TestReadoutsWhosePortsAreAllFullAreNamedInPlaceOfTheFarm` failed without the fix, and has the opposite case. `TestAPortsLoadIsTheShareOfTimeInWhichPiecesWaitForIt` covers the samples. They replace an expected failure of the dispatcher, which still cannot tell the two apart by itself. On real processes, the alarms named the farm before the fix and the three readouts after it, in one run each.
+**What failed.** In commit `96396261`, each readout asked its kernel 20 times a second whether packets were waiting to leave the machine (`SO_MEMINFO`). If the farm seemed short meanwhile, the monitor gave the farm's load to the readouts with busy ports. We tried two rules on real processes, and then undid the change.
 
-**Cost.** A readout that serves other machines makes 20 more system calls a second. If a whole site shares one kernel, and `tc` limits the farm nodes' addresses, the packets do wait on the readouts' machine, and the readouts are now named. We saw that. A queue in a real switch cannot have this effect, but we had no second machine on which to show it.
+| Rule | With all ports full | With a farm that was really short |
+|---|---|---|
+| Any port is busy in over 80% of its samples | The readouts were named in 6 looks of 6 | A readout with a busy but sufficient port was named in 4 looks of 7, as the tester of the trigger found |
+| Over three quarters of the ports are busy in over 93% | The farm was still named in 2 looks of 6, just as dead time began | The farm was named |
+
+The first rule also named the readouts when `tc` limited the farm nodes' addresses, because within one kernel those packets do wait on the sender's machine. What is left to try is the second rule with the first one's share, and with samples from several seconds.

@@ -22,9 +22,6 @@ const (
 	SpillResource Resource = "spill"
 )
 
-// A readout counts how often it has looked at its own network port, and how often that port was busy.
-const PortSamples, PortBusySamples = "port_samples", "port_busy_samples"
-
 // Load is how near one resource is to its limit.
 type Load struct {
 	Resource Resource `json:"resource"`

@@ -56,17 +56,6 @@ func (s *Socket) Unread() int { return s.queued(unix.SIOCINQ) }
 // Undelivered is the number of bytes that were written, and that the peer's kernel has not yet acknowledged.
 func (s *Socket) Undelivered() int { return s.queued(unix.SIOCOUTQ) }
 
-// WaitsForPort reports whether the kernel has sent packets that have not yet left this machine. Bytes that wait for room in
-// the peer's window do not count.
-func (s *Socket) WaitsForPort() bool {
-	var memory [unix.SK_MEMINFO_VARS]uint32
-	bytes := uint32(unsafe.Sizeof(memory))
-	_ = s.raw.Control(func(fd uintptr) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&bytes)), 0)
-	})
-	return memory[unix.SK_MEMINFO_WMEM_ALLOC] > 0
-}
-
 // queued is 0 for a connection that is closed.
 func (s *Socket) queued(request uintptr) int {
 	var bytes int32
