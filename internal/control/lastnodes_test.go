@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -26,6 +27,9 @@ func TestTheLastFarmNodeThatWorksIsNotRetired(t *testing.T) {
 	if r.hear(nodeapi.Heartbeat{Node: members[1].Node}, now); refused("farm-0") {
 		t.Error("one of two running nodes cannot be retired")
 	}
+	now = now.Add(3 * time.Second)
+	r.hear(nodeapi.Heartbeat{Node: members[0].Node}, now)
+	openbug.Expect(t, !refused("farm-0"), "a retirement counts on a node that has just died")
 	if members[1].Drain.Until = now.Add(time.Hour); !refused("farm-0") {
 		t.Error("a drained node counts as working")
 	}
