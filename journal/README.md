@@ -158,7 +158,10 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test.
 
-- [what-the-fixes-cost.md](what-the-fixes-cost.md): The reference scenario on the third release and after the fixes.
+- [state-of-the-bugs.md](state-of-the-bugs.md): Each bug since `b2c413b`, with its entry, its state and its test. The list below has the earlier ones.
+- [the-last-checks.md](the-last-checks.md): The older fault cases, the repeats of flaky tests, and the record of the final code.
+- [review-of-changed-checks.md](review-of-changed-checks.md), [review-of-later-fixes.md](review-of-later-fixes.md) and [review-of-the-last-fixes.md](review-of-the-last-fixes.md): Whether the checks that have changed since `b2c413b` are as strict, and whether the proofs hold.
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): Two scenarios on `b2c413b` and after the fixes.
 - [promises-since-the-third-release.md](promises-since-the-third-release.md): What the documents promise beyond the third release, and what they dropped.
 - [review-of-changed-tests.md](review-of-changed-tests.md): Whether each test that a fix changed is as strict as before.
 - [a-backlog-in-another-shape.md](bugs/a-backlog-in-another-shape.md): A TCP backlog in large packets, or with its marks behind it, was dead time.

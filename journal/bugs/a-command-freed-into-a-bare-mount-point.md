@@ -16,4 +16,4 @@ Our first attempt compared only the URLs' spelling, so a link passed it by. The 
 
 ## Still open: a second destination that loses whole runs
 
-The same tester removed two whole runs from the second of two destinations. Three more runs were freed with no alarm, since other runs are patrolled only where the site reads them. No fix has been tried. `TestOpenBugASecondDestinationLosesAWholeRunUnseen` shows it.
+The same tester removed two whole runs from the second of two destinations. Three more runs were freed with no alarm, since other runs are patrolled only where the site reads them. That has [its own entry and fix](a-second-destination-lost-whole-runs.md).
