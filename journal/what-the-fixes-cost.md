@@ -26,3 +26,14 @@ We then did the same with `a0ec790e`, which also has the fixes for T4, T5, T7, T
 | | `a0ec790e` | 3 of 3 | 553–573 | 80–100 | 45–58 |
 
 Again no cost shows. Neither fill is overloaded at these rates, so the cost of W7's further board in two-step building is not measured.
+
+The last comparison was with `23fe6d1c`, which also has the fixes for T9 and locks releases in memory.
+
+| Scenario | Version | Passed | Worst residence, ms | Readouts' CPU, s | Farm's CPU, s |
+|---|---|---|---|---|---|
+| `reference.yaml` | `b2c413b` | 3 of 3 | 404–457 | 51–54 | 191–202 |
+| | `23fe6d1c` | 3 of 3 | 193–384 | 48–52 | 174–194 |
+| `fan-in.yaml` | `b2c413b` | 3 of 3 | 449–610 | 84–107 | 45–63 |
+| | `23fe6d1c` | 3 of 3 | 456–689 | 90–111 | 51–62 |
+
+The ranges overlap. With `fan-in.yaml` the new readouts used more processor time in each of the three pairs, by 3 to 31%, so three runs cannot rule out a cost there.

@@ -18,4 +18,4 @@ The command copied a spoiled file again and gave a warning. Movers and later com
 
 The tester of this fix found that a command copied a purged folder again and left no note, since a folder with no manifest looks new. At one of the site's destinations, a command now first compares the manifest with control's count of copied blocks. That costs one more call and one more read. `TestACommandNotesALostFolderBeforeItCopiesItAgain` failed without it.
 
-The first version tried to spare a bucket that expires its files, by asking about the very manifest that had gone, and so refused every such bucket (`TestACommandCopiesARunAgainIntoABucketThatHasLostIt`). Now a command that copies an expired run again leaves a note too, and an operator must give `transfer trust`.
+The first version tried to spare a bucket that expires its files, by asking about the very manifest that had gone, and so refused every such bucket (`TestACommandCopiesARunAgainIntoABucketThatHasLostIt`). The second spared no bucket, so copying an expired run again stopped all freeing (`TestARunThatABucketHasExpiredIsNoLoss`). Now a bucket's rules are also applied to a file that has gone.

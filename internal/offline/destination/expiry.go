@@ -35,7 +35,8 @@ func (b *bucket) CheckKeeps(ctx context.Context, names ...string) error {
 				err = fmt.Errorf("the bucket's lifecycle rule %q will delete it on %s, so %w", info.ExpirationRuleID, info.Expiration.Format(time.DateOnly), ErrUnfit)
 			}
 			for _, rule := range config.Rules {
-				if err == nil && deletes(rule, b.key(name), info.Size) {
+				gone := minio.ToErrorResponse(err).Code == minio.NoSuchKey // perhaps by this very rule
+				if (err == nil || gone) && deletes(rule, b.key(name), max(info.Size, 1)) {
 					err = fmt.Errorf("the bucket's lifecycle rule %q will delete it, so %w", rule.ID, ErrUnfit)
 				}
 			}

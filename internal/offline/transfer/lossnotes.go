@@ -94,7 +94,9 @@ func (t *transfer) noteLostFolder(ctx context.Context) error {
 	}
 	m, damage, err := t.earlierManifest(ctx)
 	if blocks := forgotten(m, run); err == nil && damage == nil && len(blocks) > 0 { // resume notes the damage
-		t.recordLoss(ctx, t.loss("", blocks))
+		if expires, _ := t.expiresFiles(ctx, nil); !expires { // with no rule for it, a missing manifest is an error
+			t.recordLoss(ctx, t.loss("", blocks))
+		}
 	}
 	return err
 }

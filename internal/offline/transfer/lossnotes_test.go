@@ -105,3 +105,17 @@ func TestACommandCopiesARunAgainIntoABucketThatHasLostIt(t *testing.T) {
 		t.Errorf("the notes are %v, %v", notes, err)
 	}
 }
+
+func TestARunThatABucketHasExpiredIsNoLoss(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	b.Lock()
+	b.expires = true
+	b.Unlock()
+	c := r.config(false)
+	c.Reader.Ledger, c.To = allCopied{c.Reader.Ledger}, b.url
+	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To}}}
+	r.run(c)
+	if notes, err := transfer.LossNotes(r.Context(), c.To); len(notes) > 0 || err != nil {
+		t.Errorf("the notes are %v, %v", notes, err)
+	}
+}
