@@ -4,8 +4,8 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 
 - *Fixed* means that the test passes now. The linked entry has any further tests, and says what was rerun on real processes.
 - *Fixed in part* means that a narrower case has an open line of its own.
-- *Open* means that the test is an expected failure, and that [the README](../README.md#known-issues) lists the bug.
-- *Incurable* means that the linked entry has a proof, which [a reviewer](review-of-later-fixes.md) has checked.
+- *Open* means that [the README](../README.md#known-issues) lists the bug. Its test, if it has one, is an expected failure.
+- *Incurable* means that the linked entry has a proof, which was checked in [one review](review-of-later-fixes.md) or [another](review-of-the-last-fixes.md).
 
 [The last checks](the-last-checks.md) says what was run on the final code.
 
@@ -14,25 +14,35 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | F1 | [A run began before its driver had attached](bugs/a-run-began-before-its-driver.md) | Fixed | `TestABoardProgramIsReadyOnlyOnceItsFeederHasShownItself` |
 | F2 | [A short farm got the stores blamed for a stalled lease](bugs/a-short-farm-got-the-stores-blamed.md) | Fixed | `TestAStalledLeaseIsBlamedOnTheFarmOnlyIfItIsShort` |
 | F2 | [A starved farm blamed a sound readout](bugs/a-starved-farm-blamed-a-readout.md) | Fixed | `TestABuildersOwnPauseIsNoWaitForAReadout` |
+| F2 | [On crowded cores, an alarm can come late or name another party](the-last-checks.md#the-flaky-tests) | **Open** | `TestTheCrewSeesEachFault/short_farm` shows it now and then |
 | F3 | [A starved readout got others blamed, and was given up between its turns](bugs/a-starved-readout-got-others-blamed.md) | Fixed | `TestSlicesThatAReadoutHasNotSuppliedAreNeverBlamedOnTheirBuilders` |
+| F3 | [On crowded cores, an alarm can come late or name another party](the-last-checks.md#the-flaky-tests) | **Open** | `TestTheCrewSeesEachFault/slow_readout` shows it now and then |
 | F4 | [A start trusted old heartbeats, and succeeded before anyone had heard of it](bugs/a-start-did-not-listen-to-the-readouts.md) | Fixed | `TestNoRunStartsOnTheLastHeartbeatOfAReadoutThatHasJustDied` |
 | F5 | The rig took a program that had just started for one that had ended. `cd715463` had already mended this likely cause | Fixed | `TestAProgramWhoseEnvironmentCannotBeReadIsStillAwaited` |
+| F6 | [The simulation excused every flip under a second dispatcher](bugs/the-simulation-excused-every-flip.md) | Fixed in part | `TestOnlyALateChangeExcusesAFlipOfItsKind` |
+| F6 | [Checks had been widened or deleted after they failed](review-of-changed-checks.md) | Each was reviewed, and the bugs that they hid have lines of their own | None |
 | F6 | A readout that could not save an unmask brings the mask back | **Open** | [`TestOpenBugUnsavedOrdersBringALiftedMaskBack`](../internal/dispatch/host/latemask_test.go) |
+| L1 | [A fill without `--dir` sent its made-up run to the site's destinations](bugs/a-fill-without-dir-used-the-sites-destinations.md) | Fixed in part | `TestMadeUpRunsAndRealOnesShareNoPolicy` |
 | L1 | [A rehearsal freed the site's real runs into its scratch folder](bugs/a-rehearsal-freed-real-runs.md) | Fixed | `TestAFillIsRefusedOnASiteWithARealRun` |
 | L1 | [A rehearsal with `--dir` used the site's disks, destination and hook](bugs/a-rehearsal-used-real-disks-and-destinations.md) | Fixed | `TestARehearsalsFolderKeepsItFromTheSitesDisksAndDestinations` |
 | L1 | The site's policy copies a made-up run of an earlier version | **Open** | [`TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal`](../internal/control/ledger/rehearsedruns_test.go) |
 | L2 | [A calibrator could overwrite a release](bugs/a-calibrator-overwrote-a-release.md) | Fixed | `TestACalibratorCanWriteNothingUnderTheNameOfAnotherSegment` |
 | L3 | [Events were freed into memory under an overlay](bugs/freeing-into-an-overlay.md) | Fixed | `TestEventsAreNotFreedIntoAnOverlay` |
 | L3 | [`blocks/free` deleted events that had no whole copy](bugs/freeing-on-a-callers-word.md) | Fixed | `TestAClaimOfACopyHoldsOnlyIfTheCopyReadsBack` |
+| L3 | [Blocks were freed into memory behind FUSE or the device mapper](bugs/memory-behind-fuse-or-the-device-mapper.md) | Fixed in part | `TestEventsAreNotFreedIntoMemoryBehindFUSE` |
+| L3 | [A server or FUSE program can hide that it keeps files in memory](bugs/memory-behind-fuse-or-the-device-mapper.md#what-cannot-be-seen) | Incurable | None |
 | L4 | [An old store folder under a mount point passed for the disk (L4)](bugs/a-copied-folder-passed-for-its-disk.md) | Fixed in part | `TestNoLabelIsServedWhileItsPlacesMountIsMissing` |
 | L4 | With no note outside the disk, an old copy takes data until control answers | **Open** | [`TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown`](../internal/store/unproven_test.go) |
 | L5 | [A surplus copy can be deleted just after the other two have vanished](bugs/a-surplus-copy-is-deleted-as-two-vanish.md) | Incurable | The simulation bounds it (`noteSurplusDeleted`) |
 | L5 | [An old order to delete destroyed the last copies](bugs/an-old-order-deleted-last-copies.md) | Fixed | `TestAnOldOrderToDeleteIsWithdrawnOnceItsFileIsTheLastCopy` |
 | L5 | [Deletions did not agree on what "on two racks" means](bugs/deletions-disagreed-on-two-racks.md) | Fixed | `TestAResultStaysWhileTheArchiveOfOneOfItsBlocksIsAway` |
 | L5 | [Scrubbed events fell back to two copies when their block completed](bugs/scrubbed-events-fell-back-to-two-copies.md) | Fixed | `TestScrubbedEventsOutliveTheTwoStoresOfTheirNewArchive` |
+| L6 | [A loss that only `kestrel transfer` found was not recorded](bugs/a-commands-loss-was-not-recorded.md) | Fixed | `TestALossThatACommandHasFoundIsRemembered` |
 | L6 | [A mover mended a loss, and never reported it](bugs/a-mover-forgot-a-loss.md) | Fixed | `TestALossOutlivesItsTurnAndIsNotMendedBeforeItIsOnRecord` |
+| L6 | [A second destination lost whole runs, and the site never noticed](bugs/a-second-destination-lost-whole-runs.md) | Fixed | `TestNothingIsFreedOnceASecondDestinationHasLostFilesOfAnotherRun` |
 | L6 | [A mover went on freeing into a destination that had lost only copies](bugs/freeing-beside-lost-files.md) | Fixed | `TestEachBatchLooksForLossesAgain` |
 | L6 | [`transfer trust` excused an only copy that was known to be spoiled](bugs/trust-excused-a-spoiled-only-copy.md) | Fixed | `TestALostOnlyCopyCountsFromAnyTurnAndOnlyAReadBackEndsIt` |
+| L6 | [In a large destination, a lost file may be found only after more blocks are freed](bugs/a-second-destination-lost-whole-runs.md#what-bound-is-possible) | Incurable | None |
 | L7 | [An empty disk, a bare mount point or a second path counted as a copy](bugs/a-destination-was-known-by-its-url.md) | Fixed | `TestADestinationIsKnownByItsMarkAndNotByItsPath` |
 | L7 | [A damaged block that returned was never copied](bugs/a-returned-block-was-never-copied.md) | Fixed | `TestADamagedBlockThatReturnsIsCopiedAgain` |
 | L7 | [Blocks were freed although their tables lacked the policy's new columns](bugs/tables-kept-their-old-columns.md) | Fixed | `TestCopiesCountOnlyForTheStorageAndTheColumnsThatTheyWereMadeFor` |
@@ -42,6 +52,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L8 | [A mover with an outdated policy went on freeing](bugs/an-outdated-mover-went-on-freeing.md) | Fixed | `TestAMoverWithAnOutdatedPolicyFreesNothing` |
 | L9 | [A lost run stayed lost when its disks were back](bugs/a-lost-run-stayed-lost.md) | Fixed in part | `TestALostRunIsTakenBackWhenAMirrorThatHasItReturns` |
 | L9 | [`recover` ignored a disk that was brought back](bugs/recover-ignored-a-returned-disk.md) | Fixed | `TestARecoveryThatWasRefusedReadsADiskThatIsBroughtBack` |
+| L9 | A payload is confirmed after a recovery for a block whose earlier decisions then return | **Open** | None |
 | L9 | A block that a lost history has freed stays damaged | **Open** | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | Parked events are decided again if every record of their decisions is lost | **Open** | [`TestARecoveryOnTwoEmptyRacksDecidesNothingAgain`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | A lost run of a fill that the recovery knew does not get its number back | **Open** | [`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`](../internal/control/ledger/foundruns_test.go) |
@@ -73,7 +84,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | W5 | [`pthread_exit` crashed a release](bugs/pthread-exit-crashed-a-release.md) | Fixed | `TestAThreadCanExit` |
 | W5 | [Workers that had leaked their memory sent sound events to debug](bugs/spent-workers-sent-sound-events-to-debug.md) | Fixed in part | `TestAFailureCountsOnlyInAFreshWorker` |
 | W5 | [An inherited stack limit changed decisions](bugs/stack-limit-changed-decisions.md) | Fixed | `TestInheritedLimitsChangeNoDecision` |
-| W5 | [Three limits on algorithms that no fix removes](bugs/what-a-time-limit-cannot-tell.md) | Fixed in part | `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` |
+| W5 | A release can decide by [the clock, or by arithmetic that its sample does not show](sealing-a-release.md), and can [overwrite the tables of other events](running-a-release.md) | **Open** | None |
 | W5 | In a long storm of failures, a spoiled worker sends a sound event to debug | **Open** | [`TestOpenBugAStormThatOutrunsTheSetUpsSendsASoundEventToDebug`](../internal/selection/sealing/workers_test.go) |
 | W6 | [A changed copy of a model went on deciding](bugs/changed-model-went-on-deciding.md) | Fixed in part | `TestAChangedModelDecidesNothing` |
 | W6 | Such a copy decides until it is next hashed | **Open** | [`TestNoResultCountsAfterDamageThatChangesNoTime`](../internal/selection/release/watch_test.go) |
@@ -86,8 +97,12 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | W9 | [A new dispatcher began a late unmask among dropped packets](bugs/a-successor-forgot-dropped-packets.md) | Fixed | `TestASuccessorBeginsALateUnmaskAfterAllThatAReadoutMayHaveDropped` |
 | W10 | [`recover` on two empty racks used run numbers again](bugs/two-empty-racks-reused-run-numbers.md) | Fixed | `TestARecoveryOnTwoEmptyRacksSkipsNumbersAndSaysWhy` |
 | W10 | [A run's number is used twice once every disk that knew it is lost](run-numbers-after-lost-commits.md#why-the-limit-stays) | Incurable | None |
-| W11 | [A small sample excused a ruinous move (W11)](bugs/a-small-sample-excused-a-ruinous-move.md) | Fixed | `TestASmallSampleDoesNotExcuseARuinousMove` |
+| W11 | [A new leader did not go by the time that it had kept](bugs/a-leader-ignored-the-time-that-it-had-kept.md) | Fixed in part | `TestALeaderThatSawTheFillOrderedPlacesCommandsByItsOwnClock` |
+| W11 | [A small sample excused a ruinous move (W11)](bugs/a-small-sample-excused-a-ruinous-move.md) | Fixed in part | `TestASmallSampleDoesNotExcuseARuinousMove` |
+| W11 | [Three limits on algorithms that no fix removes](bugs/what-a-time-limit-cannot-tell.md) | Fixed in part | `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` |
+| W11 | [A lesser verdict stands after old disks return in two racks](readouts-bear-witness.md) | Incurable | None |
 | W11 | A step back of all clocks is hidden by feeders that lag | **Open** | [`TestOpenBugAStepThatNoNodeSawPutsACommandInThePast`](../internal/control/ledger/clocksteps_test.go) |
+| W11 | A move reaches a coming menu untried | **Open** | [`TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet`](../internal/offline/trial/latermenus_test.go) |
 | W11 | Changed code decides under a menu with no release | **Open** | [`TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed`](../internal/selection/judge/model_test.go) |
 | T1 | [A run began before its driver had attached](bugs/a-run-began-before-its-driver.md) | Fixed | `TestABoardProgramIsReadyOnlyOnceItsFeederHasShownItself` |
 | T1 | [A start trusted old heartbeats, and succeeded before anyone had heard of it](bugs/a-start-did-not-listen-to-the-readouts.md) | Fixed | `TestNoRunStartsOnTheLastHeartbeatOfAReadoutThatHasJustDied` |
@@ -102,12 +117,19 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T5 | [An automatic mask missed the waiting events after a gap in the beam](bugs/an-automatic-mask-missed-the-events-after-a-gap.md) | Fixed | `TestAMaskCoversTheWaitingEventsHoweverLateThePressureComes` |
 | T6 | [Replacing two long-dead disks damaged blocks](bugs/new-disks-cast-doubt.md) | Fixed | `TestNewDisksOfLongDeadStoresCastNoDoubt` |
 | T6 | [`ok-to-stop` agreed to a drained store that the beam depended on](bugs/ok-to-stop-agreed-to-the-reserve.md) | Fixed | `TestNodesMayStopOnlyIfTheRestCanTakeTheBeam` |
+| T6 | A retirement counts on a node that has just died | **Open** | [`TestTheLastFarmNodeThatWorksIsNotRetired`](../internal/control/lastnodes_test.go) |
 | T7 | [A stop gave up on a restarted readout's feeder](bugs/a-stop-gave-up-on-a-restarted-readouts-feeder.md) | Fixed | `TestAStopWaitsForAnUnfedReadoutOnlyIfOtherFeedersHaveReachedIt` |
 | T7 | [Over TCP, package `feeder` dropped 0.1 s of beam when a spilling readout restarted](bugs/the-tcp-library-dropped-events-after-a-restart.md) | Fixed | `TestAFullRingHasRoomUntilARestartedReadoutsFirstStatus` |
 | T7 | A spare with other cabling takes a place, and then no fill starts | **Open** | [`TestOpenBugASpareWithOtherCablingTakesThePlace`](../internal/control/places_test.go) |
 | T7 | A readout that hears of a stop late adds incomplete events to the tail | **Open** | [`TestTheTailOfALateStopIsWhole`](../internal/dispatch/host/latestop_test.go) |
+| T7 | With no spill, a new dispatcher gives up at once on the other feeders | **Open** | [`TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders`](../internal/dispatch/host/unfed_test.go) |
+| T7 | A feeder that returns after an unfed end is not asked for all the events that it holds | **Open** | [`TestOpenBugAnUnfedEndSkipsTheEventsThatWereMarkedAndNotBuilt`](../internal/readout/buffer/eventindex/unfedend_test.go) |
 | T7 | A feeder that lags by more than its neighbour's ring can bear loses its fragments | **Open** | [`TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`](../internal/readout/feed/openbugs_test.go) |
 | T8 | [Parking overfilled a small buffer](bugs/parking-overfilled-a-small-buffer.md) | Fixed | `TestAllThatMayBeParkedFitsInTheBuffer` |
+| T9 | [A pause or a new dispatcher tipped a short site into dead time (T9)](bugs/a-pause-on-a-short-site.md) | Fixed in part | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` |
+| T9 | [A readout or disk that suddenly slowed cost dead time that a level would have avoided](bugs/a-sudden-shortage-outlasts-the-buffer.md) | Fixed in part | `TestOnlyTheDispatcherThatIsFollowedHoldsTheSpill` |
+| T9 | [A farm that parked more slowly than it judged never tried prescales (T9)](bugs/parking-was-slower-than-judging.md) | Fixed in part | `TestParkingThatIsSlowerThanJudgingGivesWayToPrescales` |
+| T9 | [Sites of 480 readouts tip over with cores to spare](bugs/a-pause-on-a-short-site.md#still-open) | **Open** | None |
 | T9 | A shortage of a second drops low-priority events that could have waited | **Open** | [`TestOpenBugAShortageOfASecondShedsEvents`](../internal/dispatch/openbugs_test.go) |
 | T9 | A new dispatcher loses beam that a prescale level would have carried | **Open** | [`TestOpenBugANewDispatcherOverloadsAReadoutThatHasJustSlowed`](../internal/dispatch/openbugs_test.go) |
 | T9 | A starved readout loses beam that a prescale level would have carried | **Open** | [`TestOpenBugAStarvedReadoutCausesDeadTimeBeforeTheLevelActs`](../internal/dispatch/openbugs_test.go) |
@@ -116,6 +138,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T10 | An event over 8 MiB is dead time | **Open** | [`TestAnEventOverEightMiBIsKeptIfTheReadoutHasRoom`](../internal/readout/feed/openlimits_test.go) |
 | T10 | A lone readout's corrected counter is refused | **Open** | [`TestALoneReadoutTakesEventsAgainOnceItsCounterIsCorrected`](../internal/readout/feed/openlimits_test.go) |
 | U1 | [`export --parked` left out the events that a split task had copied](bugs/a-parked-export-missed-split-events.md) | Fixed | `TestAnEventThatAResultLeavesParkedIsSeenOnceUntilItIsDecided` |
+| U1 | A freed block's shares lack their IDs once the stores have lost its decisions | **Open** | [`TestOpenBugSharesLackTheirIDsIfNoStoreHasTheBlock`](../internal/offline/archive/freedshares_test.go) |
 | U2 | [A fill was 100% recorded although its tail had lost events (U2)](bugs/a-fills-row-left-out-its-tail.md) | Fixed | `TestAFillsRowCountsATailFromBeforeTheStop` |
 | U2 | [A good block hid an outage](bugs/a-good-block-hid-an-outage.md) | Fixed | `TestAnOutageIsNotedAlthoughItLostNoID` |
 | U2 | [A new loss showed as acknowledged (U2)](bugs/a-new-loss-showed-as-acknowledged.md) | Fixed | `TestAnAcknowledgementDoesNotCoverALossWhileControlIsAway` |
@@ -131,16 +154,22 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | U4 | [A gateway's 404 passed for lost files](bugs/a-gateways-404-passed-for-a-loss.md) | Fixed | `TestAGatewaysOwn404IsNoLoss` |
 | U4 | [`recover --lose-data` listed runs that never existed](bugs/a-recovery-invented-lost-runs.md) | Fixed | `TestARecoveryListsAsLostOnlyTheRunsThatANodeNames` |
 | U5 | [A dead line was said to be usually at 0 Hz (U5)](bugs/a-dead-line-was-usually-at-zero.md) | Fixed | `TestADeadLineIsGivenNoUsualRateWhileNoEventsFlow` |
+| U5 | [The banner was green while no event counted as recorded (U5)](bugs/a-green-banner-under-a-mask.md) | Fixed | `TestTheBannerIsNotGreenWhileNothingCountsAsRecorded` |
 | U5 | [A link reached the wrong readout, and the boards were blamed](bugs/a-link-reaches-the-wrong-readout.md) | Fixed | `TestAFarmNodeWithAnOutdatedSiteFileCostsNoEventAndIsNamed` |
 | U5 | [A fill under a mask seemed partly recorded](bugs/a-masked-fill-seemed-partly-recorded.md) | Fixed | `TestEventsUnderAMaskAreNotCalledRecordedBeforeTheNodesReportThem` |
 | U5 | [A pause of control spoiled the history (U5)](bugs/a-pause-of-control-spoiled-the-history.md) | Fixed | `TestHeartbeatsThatWaitedForControlGiveNoImpossibleRate` |
 | U5 | [A silent farm got the wrong advice (U5)](bugs/a-silent-farm-got-the-wrong-advice.md) | Fixed | `TestTheCrewIsToldToBringBackAFarmThatIsAllSilent` |
+| U5 | [Full ports at every readout are laid on the farm (U5, open)](bugs/full-ports-were-laid-on-the-farm.md) | **Open**, since its fix was undone | See below |
 | U5 | [No alarm named workers that kept dying or spinning](bugs/no-alarm-named-dying-or-spinning-workers.md) | Fixed | `TestAnAlarmNamesWorkersThatKeepDying` |
 | U5 | [Sound nodes were blamed for a full buffer (U5)](bugs/sound-nodes-were-blamed-for-a-full-buffer.md) | Fixed | `TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt` |
 | U5 | [The banner hid a wait for a payload (U5)](bugs/the-banner-hid-a-wait-for-a-payload.md) | Fixed | `TestTheBannerTellsOfAWaitForAPayload` |
+| U5 | The farm is named although the readouts' links are short | **Open** | [`TestOpenBugTheFarmIsNamedWhenEveryReadoutsLinkIsFull`](../internal/dispatch/unevenlinks_test.go) |
 | U6 | [An open range overflowed its type in the API](bugs/an-open-range-overflowed-its-type.md) | Fixed | `TestAnOpenRangeFitsTheAPIsSignedIntegers` |
 | U7 | [A command that had to ask twice never said "Nothing to do"](bugs/a-repeat-could-not-say-nothing-to-do.md) | Fixed | `TestACommandWhoseAnswerWasLostStillLearnsWhetherItHadNothingToDo` |
+| U7 | [A stop did not wait for a readout's first feeder](bugs/a-stop-did-not-wait-for-a-first-feeder.md) | Fixed | `TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo` |
 | U7 | [The manual's pages disagreed in twelve places](bugs/pages-that-disagreed.md) | Fixed in part | None compares prose |
+| U7 | This version has passed no fill at 200,000 events a second | **Open** | None, since it needs many machines |
+| U7 | [A menu is accepted although some farm nodes cannot run it](bugs/pages-that-disagreed.md) | **Open**, by choice | None |
 | H1 | [One old control node answered for the whole site](bugs/an-old-control-node-answered-for-the-site.md) | Fixed | `TestOnlyALeaderCanSayThatControlDoesNotKnowACall` |
 | H1 | [After an upgrade, no fill started under a calibrated menu](bugs/an-upgrade-refused-a-calibrated-menu.md) | Fixed | `TestAStoredMenuWithoutStageTwosFingerprintsGetsThemBeforeItIsPutInForceAgain` |
 | H2 | [A sound majority had no leader](bugs/a-sound-majority-had-no-leader.md) | Fixed | `TestAMemberThatOnlyRemembersALeaderCountsAsSilent` |
@@ -160,6 +189,8 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H5 | [A disk that was added after one was removed never joined](bugs/an-added-disk-was-born-retired.md) | Fixed | `TestANewDiskAtAForgottenStoresAddressIsANewStore` |
 | H5 | A disk that does not return after a power cut waits for a person while it may have a last copy | **Open** | [`TestADiskThatDiesInAPowerCutIsWrittenOff`](../internal/control/ledger/storepast_test.go) |
 | H6 | [A mover could not find disks that had changed slots](bugs/a-reader-lost-disks-that-changed-slots.md) | Fixed | `TestAReaderFindsStoresAtWhoseOldAddressesOthersAnswer` |
+| H6 | [A transfer deleted another site's only copy](bugs/a-transfer-deleted-another-sites-file.md) | Fixed | `TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt` |
+| H6 | [A transfer gave up too soon, and piled up versions](bugs/a-transfer-gave-up-too-soon.md) | Fixed | `TestATransferGoesOnWithItsManifestOnTape` |
 | H6 | [A policy's `columns` stopped every run whose menu lacked one](bugs/columns-of-another-menu-stopped-a-run.md) | Fixed | `TestAMakerTakesColumnsThatAMenuLacksAndStopsWithoutItsLock` |
 | H6 | [A mover that hung while freeing kept the turn](bugs/hung-freeing-kept-the-turn.md) | Fixed | `TestAMoverThatHangsOrFailsWhileFreeingIsStuck` |
 | H6 | [A backlog at one destination stopped the others](bugs/one-backlog-stopped-other-destinations.md) | Fixed | `TestOneDestinationsBacklogKeepsNoRunFromAnother` |
@@ -170,42 +201,41 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H7 | [A library could not open the plug-in beside it](bugs/library-missed-its-plug-in.md) | Fixed | `TestALibraryFindsThePlugInBesideIt` |
 | H7 | [A release could not read its own SQLite file](bugs/release-could-not-read-sqlite.md) | Fixed | `TestAReleaseReachesOnlyItsOwnFiles` |
 | H8 | [Large orders were sent for ever, and the run never ended (H8)](bugs/large-orders-were-sent-for-ever.md) | Fixed | `TestOrdersAreNotSentAgainUntilTheReadoutHasSaidThatItLacksThem` |
+| H8 | Control's memory grows with each payload, and many switches of a large menu on one core leave events incomplete | **Open** | None |
 | H8 | Control keeps the text of every stored menu in memory | **Open** | [`TestOpenBugMenusThatAreOutOfUseStayInMemory`](../internal/control/ledger/menumemory_test.go) |
-| H9 | [A recovered readout stayed fetched last (H9)](bugs/a-recovered-readout-stayed-fetched-last.md) | Fixed | `TestARecoveredReadoutIsNotHeldToTheWaitsOfAQuieterNetwork` |
+| H9 | [A majority waited for a control node that was long dead (H9)](bugs/a-majority-waited-for-a-dead-member.md) | Fixed | `TestAMajorityWaitsLongOnlyForAMemberThatMayJustBeRestarting` |
+| H9 | [A recovered readout stayed fetched last (H9)](bugs/a-recovered-readout-stayed-fetched-last.md) | One cause is fixed, and no large site has run since | `TestARecoveredReadoutIsNotHeldToTheWaitsOfAQuieterNetwork` |
 | H9 | [A cut of 3.5 s became a silence of 6 s](bugs/a-short-cut-becomes-a-long-silence.md) | Fixed | `TestANodeIsHeardSoonAfterAShortCut` |
 | H9 | [A switch counted unequal farm nodes equally (H9)](bugs/a-switch-counted-unequal-nodes-equally.md) | Fixed | `TestASwitchWeighsFarmNodesByTheirWorkers` |
-| H9 | [Residence passed a second among hung and limping farm nodes (open)](bugs/stragglers-pass-a-second.md) | Fixed in part |  |
+| H9 | [Residence passed a second among hung and limping farm nodes (open)](bugs/stragglers-pass-a-second.md) | **Open** | `TestOpenBugLimpingNodesTakeResidencePastASecond` |
+| H9 | [A repaired readout welcomes its feeder to a finished fill for a moment](bugs/a-repaired-readout-restarted-a-finished-fill.md) | **Open** | None |
 | H9 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
+| H9 | Once the whole farm is dead, its nodes can be drained only by force | **Open** | [`TestOpenBugNoNodeOfADeadFarmMayStop`](../internal/control/ledger/deadfarm_test.go) |
 | H9 | Residence passes 1 s among limping farm nodes | **Open** | [`TestOpenBugLimpingNodesTakeResidencePastASecond`](../internal/dispatch/openbugs_test.go) |
 | Later | [A calibrated block's first raw file was empty](bugs/a-calibrated-blocks-first-raw-file-was-empty.md) | Fixed | `TestABlockWithAPayloadInStageTwoHasOneRawFile` |
 | Later | [A leader whose clock was ahead forced fallbacks](bugs/a-clock-that-was-ahead-forced-fallbacks.md) | Fixed | `TestALeaderWhoseClockIsAheadLetsNoBlockFallBackEarly` |
 | Later | [A stale clone shut its original out](bugs/a-clone-shuts-out-its-original.md) | Fixed | `TestADiskMovesToAnotherRackOnlyOnceItsOldAddressIsSilent` |
 | Later | [`transfer --free` freed beside a lost only copy that control had on record](bugs/a-command-freed-beside-a-recorded-loss.md) | Fixed | `TestALostOnlyCopyCountsFromAnyTurnAndOnlyAReadBackEndsIt` |
 | Later | [`transfer --free` freed into a bare mount point](bugs/a-command-freed-into-a-bare-mount-point.md) | Fixed | `TestACommandFreesIntoASitesDestinationOnlyIfThatHasItsMark` |
-| Later | [A loss that only `kestrel transfer` found was not recorded](bugs/a-commands-loss-was-not-recorded.md) | Fixed | `TestALossThatACommandHasFoundIsRemembered` |
 | Later | [A full destination's alarm ended at each change of turn](bugs/a-destinations-trouble-ended-with-the-turn.md) | Fixed | `TestADestinationsTroubleStandsUntilAMoverMakesProgressThere` |
 | Later | [A drain missed a control node that had just moved](bugs/a-drain-missed-a-moved-control-node.md) | Fixed | `TestAControlNodeIsChosenWhereItHasMovedTo` |
 | Later | [A feeder whose clock had jumped ousted a sound one before it was masked](bugs/a-fast-clock-ousted-a-sound-feeder-before-its-mask.md) | Fixed | `TestALaneWhoseClockIsAheadOustsNoSoundLaneBeforeItIsMasked` |
 | Later | [A feeder whose clock had been put right was ignored](bugs/a-feeder-with-a-corrected-clock-was-ignored.md) | Fixed | `TestAFeederThatReturnsWithItsClockPutRightIsHeard` |
-| Later | [A fill without `--dir` sent its made-up run to the site's destinations](bugs/a-fill-without-dir-used-the-sites-destinations.md) | Fixed in part | `TestMadeUpRunsAndRealOnesShareNoPolicy` |
 | Later | [A flood of commands made a stop forgotten](bugs/a-flood-of-commands-made-a-stop-forgotten.md) | Fixed | `TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten` |
+| Later | [A freed block's shares were listed without their IDs](bugs/a-freed-blocks-shares-lacked-their-ids.md) | **Open** | See U1 |
 | Later | [A given payload that its blocks' release refused stalled stage two](bugs/a-given-payload-stalled-stage-two.md) | Fixed | `TestAPayloadIsTriedWithEveryReleaseThatItWouldReach` |
-| Later | [The banner was green while no event counted as recorded (U5)](bugs/a-green-banner-under-a-mask.md) | Fixed | `TestTheBannerIsNotGreenWhileNothingCountsAsRecorded` |
-| Later | [A new leader did not go by the time that it had kept](bugs/a-leader-ignored-the-time-that-it-had-kept.md) | Fixed in part | `TestALeaderThatSawTheFillOrderedPlacesCommandsByItsOwnClock` |
 | Later | [A leader with a slow disk kept its office](bugs/a-leader-with-a-slow-disk.md) | Fixed | `TestALeaderWithASlowDiskGivesWay` |
 | Later | [An old run's payload switched a line off for a numbered run (W4)](bugs/a-line-was-switched-off-between-fills.md) | Fixed | `TestBetweenFillsNoPayloadCountsAsTheComingBlocks` |
 | Later | [A lost backlog waited for disks that were running](bugs/a-lost-backlog-waited-for-disks-that-ran.md) | Fixed | `TestALostBacklogDoesNotWaitForDisksThatRunAndWereOffInItsTime` |
 | Later | [A lost history's archives were deleted, with events that only they had saved](bugs/a-lost-historys-archives-were-deleted.md) | Fixed in part | `TestALostHistorysArchiveIsKeptIfItsEventsWereDecidedAgain` |
-| Later | [A majority waited for a control node that was long dead (H9)](bugs/a-majority-waited-for-a-dead-member.md) | Fixed | `TestAMajorityWaitsLongOnlyForAMemberThatMayJustBeRestarting` |
 | Later | [A control node on a new machine made no majority](bugs/a-moved-member-made-no-majority.md) | Fixed | `TestAMajorityIncludesAMemberThatHasMovedSinceTheOthersStarted` |
 | Later | [After a recovery, a mover replaced confirmed blocks with others](bugs/a-mover-replaced-confirmed-blocks.md) | Fixed | `TestACompleteArchiveIsNotReplacedByOneOfOtherDecisions` |
-| Later | [A pause or a new dispatcher tipped a short site into dead time (T9)](bugs/a-pause-on-a-short-site.md) | Fixed in part | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` |
 | Later | [A payload reached back to decisions whose disks were away](bugs/a-payload-reached-results-that-were-away.md) | Fixed | `TestAPayloadDoesNotReachBackToDecisionsWhoseDisksAreAway` |
 | Later | [A power cut took the stores' records of paged segments](bugs/a-power-cut-took-the-stores-lists.md) | Fixed | `TestRecordsOutlastTheirPage` |
 | Later | [A readout's hung disk cost beam in two ways](bugs/a-readouts-hung-disk-cost-beam.md) | Fixed | `TestANewFillIsTakenWithoutReadingTheDisk` |
 | Later | [A real mover copied a rehearsal's blocks into a real run](bugs/a-real-mover-copied-a-rehearsal.md) | Fixed | `TestAMoverListsNothingThatItReadAfterItsTurn` |
 | Later | [A previous payload that the farm refused stopped stage two](bugs/a-refused-fallback-was-dead-time.md) | Fixed | `TestAPreviousPayloadThatTheFarmRefusesGivesWayToTheDefault` |
-| Later | [A repaired readout restarted a finished fill](bugs/a-repaired-readout-restarted-a-finished-fill.md) | Fixed | `TestAReadoutThatControlTurnsAwayOffersNoFillFromItsDisk` |
+| Later | [A repaired readout restarted a finished fill](bugs/a-repaired-readout-restarted-a-finished-fill.md) | Fixed in part | `TestAReadoutThatControlTurnsAwayOffersNoFillFromItsDisk` |
 | Later | [A restart reported false dead time](bugs/a-restart-reported-false-dead-time.md) | Fixed | `TestEventsThatAnEarlierDispatcherMayHaveReleasedAreNotReported` |
 | Later | [A restarted driver took a stepped clock](bugs/a-restarted-driver-took-a-stepped-clock.md) | Fixed | `TestARestartedDriverTakesTheSitesBeamTimeAfterAStepOfItsClock` |
 | Later | [A returned fill's last block was cut short, and counted as good](bugs/a-returned-fills-last-block-was-cut-short.md) | Fixed | `TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed` |
@@ -213,7 +243,6 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | Later | [A disk that kept spoiling files could stop every store's deletions](bugs/a-rotten-disk-stopped-all-deletions.md) | Fixed | `TestADiskThatKeepsSpoilingFilesDoesNotStopTheOthersDeletions` |
 | Later | [A script caught its planted bug only by luck](bugs/a-script-caught-its-planted-bug-by-luck.md) | Fixed | `TestPlantedBugsAreCaught` |
 | Later | [The second disk to die in a fill was never written off](bugs/a-second-dead-disk-was-never-written-off.md) | Fixed | `TestASecondDeadDiskIsWrittenOffThoughAVerdictOnItWaits` |
-| Later | [A second destination lost whole runs, and the site never noticed](bugs/a-second-destination-lost-whole-runs.md) | Fixed | `TestNothingIsFreedOnceASecondDestinationHasLostFilesOfAnotherRun` |
 | Later | [A second reboot passed for done](bugs/a-second-reboot-passed-for-done.md) | Fixed | `TestADrainOfNodesThatHaveAllRestartedAwaitsAnotherRestart` |
 | Later | [A second `recover --lose-data` acted, and said "Nothing to do"](bugs/a-second-recovery-said-nothing-to-do.md) | Fixed | `TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory` |
 | Later | [A short farm never masked a dead board](bugs/a-short-farm-never-masked-a-dead-board.md) | Fixed | `TestASickBoardIsMaskedBehindAStandingBacklog` |
@@ -224,17 +253,13 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | Later | [Freeing went on beside only copies that a bucket could not read](bugs/a-spoiled-file-in-a-bucket-passed-the-patrol.md) | Fixed | `TestAnOnlyCopyThatABucketKeepsBreakingOffIsALoss` |
 | Later | [A stalled lease was blamed on all stores once the guilty one was back](bugs/a-stalled-lease-blamed-all-stores.md) | Fixed | `TestAStalledLeaseStaysWithTheStoreThatHasJustReturned` |
 | Later | [`run start` counted stores that the farm could not reach](bugs/a-start-counted-stores-out-of-reach.md) | Fixed | `TestAStartCountsOnlyTheStoresThatTheFarmReaches` |
-| Later | [A stop did not wait for a readout's first feeder](bugs/a-stop-did-not-wait-for-a-first-feeder.md) | Fixed | `TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo` |
 | Later | [`run stop` said "Nothing to do" beside a running run](bugs/a-stop-named-a-lost-run.md) | Fixed | `TestAStopEndsTheOpenFillThoughALaterRunIsLost` |
 | Later | [A readout whose counter stood still was never masked](bugs/a-stuck-counter-was-never-masked.md) | Fixed | `TestAReadoutWhoseCounterStandsStillIsMasked` |
-| Later | [A readout or disk that suddenly slowed cost dead time that a level would have avoided](bugs/a-sudden-shortage-outlasts-the-buffer.md) | Fixed | `TestOnlyTheDispatcherThatIsFollowedHoldsTheSpill` |
 | Later | [A tail's renumbering dropped a coming run's payload (W2)](bugs/a-tail-dropped-a-coming-runs-payload.md) | Fixed | `TestATailHandsNothingOnToANumberThatIsSpokenFor` |
 | Later | [A tail had neither its run's hold nor its move](bugs/a-tail-had-neither-hold-nor-move.md) | Fixed | `TestAHoldOfARunCoversItsTail` |
 | Later | [A tail made `stage2 move` undo a mend (W1)](bugs/a-tail-made-a-move-undo-a-mend.md) | Fixed | `TestAMoveChoosesItsCodeByTheRunThatItMoves` |
 | Later | [A test destroyed both mirrors](bugs/a-test-destroyed-both-mirrors.md) | Fixed | `TestARecoveryThatFollowsAnInterruptedOneSaysWhatItDid` |
 | Later | [A test forbade an alarm that was true](bugs/a-test-forbade-a-true-stall.md) | Fixed | `TestACalibrationJobThatDiesCausesNoDeadTime` |
-| Later | [A transfer deleted another site's only copy](bugs/a-transfer-deleted-another-sites-file.md) | Fixed | `TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt` |
-| Later | [A transfer gave up too soon, and piled up versions](bugs/a-transfer-gave-up-too-soon.md) | Fixed | `TestATransferGoesOnWithItsManifestOnTape` |
 | Later | [A stop that waited for a feeder did not say so](bugs/a-waiting-stop-did-not-name-the-feeder.md) | Fixed | `TestASpareThatStoodByWaitsForItsFeederAtAStop` |
 | Later | [A welcome gave a driver a wrong beam time](bugs/a-welcome-gave-a-wrong-beam-time.md) | Fixed | `TestTheFirstWelcomeAfterABootHasTheSitesBeamTime` |
 | Later | [Two alarms outlasted a loss that was mended](bugs/alarms-outlasted-a-mended-loss.md) | Fixed | `TestNothingCountsAsDestroyedOnceLostArchivesHaveReplacedIt` |
@@ -253,21 +278,18 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | Later | [Dead time passed for the beginning of a late unmask](bugs/dead-time-passed-for-an-unmask.md) | Fixed | `TestDeadTimeDoesNotPassForTheBeginningOfALateUnmask` |
 | Later | [Feeders of version 1 missed two rules](bugs/feeders-of-version-1-missed-two-rules.md) | Fixed | `TestAFeederOfVersion1ThatWaitsForARunCountsAsPointedAtTheReadout` |
 | Later | [Freeing stalled after a step of the clocks](bugs/freeing-stalled-after-a-step-of-the-clocks.md) | Fixed | `TestBlocksComeOfAgeThoughTheClocksHaveBeenSetBack` |
-| Later | [Full ports at every readout were laid on the farm (U5)](bugs/full-ports-were-laid-on-the-farm.md) | Fixed | `TestReadoutsWhosePortsAreAllFullAreNamedInPlaceOfTheFarm` |
-| Later | [Blocks were freed into memory behind FUSE or the device mapper](bugs/memory-behind-fuse-or-the-device-mapper.md) | Fixed | `TestEventsAreNotFreedIntoMemoryBehindFUSE` |
+| Later | [Feeders that returned after a stop was cut short were not asked for their marked events](bugs/marked-events-were-not-asked-for-again.md) | **Open** | See T7 |
 | Later | [A move or a numbered start was tried with another run's payloads (H3)](bugs/menus-were-tried-with-another-runs-payloads.md) | Fixed | `TestAMoveIsTriedWithItsOwnRunsPayloads` |
 | Later | [A test's stores never read a release again](bugs/model-stores-never-read-a-release-again.md) | Fixed | `TestAMenusVersionFollowsTheReleaseThatItsNameMeans` |
 | Later | [Nodes lost a leader that had just moved](bugs/nodes-lost-a-leader-that-had-moved.md) | Fixed | `TestCallerFindsAMemberThatMovedBeforeTheLeaderDied` |
 | Later | [`ok-to-stop` counted a rack that the farm could not reach](bugs/ok-to-stop-counted-a-rack-out-of-reach.md) | Fixed | `TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack` |
-| Later | [`ok-to-stop` took an unheard node for dead](bugs/ok-to-stop-took-an-unheard-node-for-dead.md) | Fixed | `TestANodeThatOnlyControlMissesMayNotStopIfTheBeamNeedsIt` |
+| Later | [`ok-to-stop` took an unheard node for dead](bugs/ok-to-stop-took-an-unheard-node-for-dead.md) | Fixed, but see H9 | `TestANodeThatOnlyControlMissesMayNotStopIfTheBeamNeedsIt` |
 | Later | [One failing folder made a disk flip between faulty and sound](bugs/one-failing-folder-made-a-disk-flip.md) | Fixed | `TestADiskThatTakesSegmentsStaysSoundThoughAnotherFileKeepsFailing` |
 | Later | [One refused payload made a block drop its sound ones](bugs/one-refused-payload-dropped-the-others.md) | Fixed | `TestARefusedPayloadCostsABlockNoneOfItsOthers` |
-| Later | [A farm that parked more slowly than it judged never tried prescales (T9)](bugs/parking-was-slower-than-judging.md) | Fixed in part | `TestParkingThatIsSlowerThanJudgingGivesWayToPrescales` |
-| Later | [`node retire` took what the beam needed](bugs/retire-took-what-the-beam-needed.md) | Fixed | `TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack` |
+| Later | [`node retire` took what the beam needed](bugs/retire-took-what-the-beam-needed.md) | Fixed in part | `TestAStoreIsNotRetiredIfTheBeamWouldNeedADrainedRack` |
 | Later | [Retiring a hung disk failed with a false cause](bugs/retiring-a-hung-disk-gave-a-false-cause.md) | Fixed | `TestARetirementThatAHungDiskHoldsUpSaysSo` |
 | Later | [Eight stragglers stopped a node, however many workers it had](bugs/stragglers-borrowed-every-slot.md) | Fixed | `TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting` |
 | Later | [The API ignored or invented parts of a call](bugs/the-api-ignores-parts-of-a-call.md) | Fixed | `TestARequestIsUnderstoodWholeOrRefused` |
-| Later | [The simulation excused every flip under a second dispatcher](bugs/the-simulation-excused-every-flip.md) | Fixed in part | `TestOnlyALateChangeExcusesAFlipOfItsKind` |
 | Later | [`transfer trust` accepted another destination's bare mount point](bugs/trust-accepted-a-bare-mount-point.md) | Fixed | `TestOtherStorageIsAcceptedOnlyByItsURL` |
 | Later | [Two processes seemed to be one that kept restarting (U5)](bugs/two-processes-seemed-one-that-kept-restarting.md) | Fixed | `TestTwoProcessesUnderOneNameAreNotANodeThatKeepsRestarting` |
-| Later | [With no spill, a tail did not wait for the other feeders](bugs/with-no-spill-a-tail-did-not-wait.md) | Fixed | `TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders` |
+| Later | [With no spill, a tail did not wait for the other feeders](bugs/with-no-spill-a-tail-did-not-wait.md) | Fixed in part | `TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders` |

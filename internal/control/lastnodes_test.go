@@ -29,7 +29,7 @@ func TestTheLastFarmNodeThatWorksIsNotRetired(t *testing.T) {
 	}
 	now = now.Add(3 * time.Second)
 	r.hear(nodeapi.Heartbeat{Node: members[0].Node}, now)
-	openbug.Expect(t, !refused("farm-0"), "a retirement counts on a node that has just died")
+	openbug.Expect(t, !refused("farm-0"), "T6: a retirement counts on a node that has just died")
 	if members[1].Drain.Until = now.Add(time.Hour); !refused("farm-0") {
 		t.Error("a drained node counts as working")
 	}

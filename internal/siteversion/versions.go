@@ -24,6 +24,7 @@ var Steps = []Step{
 	{
 		Version: Second,
 		Summary: "More guards against lost data and wrong decisions take effect. The changelog lists them.",
+		Commit:  "f7a9a3cb44eabab0762964257aa9bb10a3378a9f",
 		Changes: map[string]string{
 			// Each package that has changed has one entry.
 			"proto/rpc":           "A client asks for the status to learn whether a member that has refused it leads. Replies give the addresses of the members.",

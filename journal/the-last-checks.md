@@ -1,0 +1,34 @@
+# The last checks of the fixes since `b2c413b`
+
+## The older fault cases
+
+These 279 scripts show bugs that were fixed before `b2c413b`, or have never failed. The 267 that need four cores or fewer ran once at `d997d7c`, four at a time on six cores, and 260 behaved.
+
+| The other seven | Result |
+|---|---|
+| `stale-level.yaml`, `parking-raises-prescales.yaml` and `straggler-in-a-full-buffer.yaml` | They missed their limits on residence or dead time. Each passed alone on six cores at `7e17c7fc`. Crowding is the likely cause, but the code had changed too. |
+| `many_menus.py`, in two variants | Memory grows, as at `b2c413b` (H8). |
+| `try_misses_write.sh` and `stale_stage_time.sh` | They cannot make their case, as at `b2c413b`. |
+
+Five cases that ask for eight cores ran alone on six, at `7e17c7fc`, and four passed. In `stalling_readout.sh`, residence reached 1.4 s and 208 events were spilled. A sixth was interrupted, and the six that need 16 or 32 cores were not run at that size.
+
+## The flaky tests
+
+Each run had four cores and a network namespace, as in CI. The first series, near `d997d7c`, shared its cores with four other sites and with builds. The second, at `db0a0cf0`, ran beside other sites and often shared two of its cores.
+
+| Row | Test | First series | Second series |
+|---|---|---|---|
+| F1 | `TestARunIsRefusedWithItsBoardProgramsCause/feeds_11_of_its_12_boards` | 10 of 10 | 39 of 39 |
+| F2 | `TestTheCrewSeesEachFault/short_farm` | 7 of 10 | 37 of 38 |
+| F3 | `TestTheCrewSeesEachFault/slow_readout` | 9 of 10 | 37 of 38 |
+| F4 | `TestAFillStartsWithADeadReadoutThatThePolicyMayMask` | 10 of 10 | 38 of 38 |
+| F5 | `TestTheCrewSeesEachFault/lagging_counter` | 8 of 9 | 38 of 38 |
+
+One failure of F2 in the first series was [a bug, now fixed](bugs/a-short-farm-got-the-stores-blamed.md). In another, the starved farm stayed short after the fault had ended. In F2's failure in the second series, the farm was rightly named, but `prescaled` was not shown everywhere within 10 s. In each of the other failures, an alarm named a party that the test had not slowed. That party may really have been short of processor time, but we did not show it, so F2 and F3 stay in the known issues.
+
+CI still gives each site's processes 32 threads on three or four cores. That number also sets a local site's workers, so lowering it would lighten the tests' workload.
+
+The README's `fill` passed in a fresh clone of `23fe6d1c`, on two cores. The unlanded work of `fifth-version` (`901cc13`) and `6439d41` is not in the repository, so its bugs were fixed afresh.
+
+## The record against the promises
+
