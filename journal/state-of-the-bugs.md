@@ -53,6 +53,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L9 | [A lost run stayed lost when its disks were back](bugs/a-lost-run-stayed-lost.md) | Fixed in part | `TestALostRunIsTakenBackWhenAMirrorThatHasItReturns` |
 | L9 | [`recover` ignored a disk that was brought back](bugs/recover-ignored-a-returned-disk.md) | Fixed | `TestARecoveryThatWasRefusedReadsADiskThatIsBroughtBack` |
 | L9 | A payload is confirmed after a recovery for a block whose earlier decisions then return | **Open** | None |
+| L9 | [After two racks and control had lost their disks, `events` once left out announced events](the-last-checks.md#the-record-against-the-promises) | **Open** | None |
 | L9 | A block that a lost history has freed stays damaged | **Open** | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | Parked events are decided again if every record of their decisions is lost | **Open** | [`TestARecoveryOnTwoEmptyRacksDecidesNothingAgain`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | A lost run of a fill that the recovery knew does not get its number back | **Open** | [`TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack`](../internal/control/ledger/foundruns_test.go) |

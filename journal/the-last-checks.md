@@ -32,3 +32,16 @@ The README's `fill` passed in a fresh clone of `23fe6d1c`, on two cores. The unl
 
 ## The record against the promises
 
+A tester recorded what feeders, operators, API callers and readers sent and received during kills, pauses, cuts, power cuts and returns with old or empty disks. A checker recomputed every decision. Its excuses for losing two racks were first tightened, and it then caught five planted errors that it had missed.
+
+There were 41 records, with 612 faults, 1,589 confirmed commands and 832,212 events: 8 on `83aa3a72`, 21 on `db0a0cf0` and 12 on `17528e45`. None ran on `f7a9a3cb`, which changes how expiring buckets are treated.
+
+In 35 records every rule held, including those for masks, menus, payloads, holds, tails, freeing and exports. No decision changed into another, and no saved event was altered or repeated.
+
+Three records were flagged for documented behaviour. Three failed, all after two racks lost their disks:
+
+- `blocks` omitted the IDs of a freed block's shares. `d997d7c` does so too.
+- With control lost too and the third rack behind, confirmed commands were forgotten, an open run briefly shrank, and a confirmed payload yielded to returning decisions. `d997d7c` also fails that case.
+- With control lost too, one successful `events` listing omitted 27 announced events until the disks returned. This was not repeated, and whether it is a regression is unknown.
+
+The records could not check scale, speed, overload prescales, clock steps, wrong counters, the sandbox, ROOT files, upgrades, security, installation or the control room.
