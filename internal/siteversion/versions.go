@@ -11,6 +11,8 @@ const (
 	First Version = 1
 	// Second adds the records and messages that some guards against lost data and wrong decisions need.
 	Second Version = 2
+	// Third lets work in flight outlive its dispatcher, and adds records that keep readers and recoveries truthful.
+	Third Version = 3
 )
 
 // Steps lists the site versions, oldest first.
@@ -57,6 +59,13 @@ var Steps = []Step{
 				"A store's place has a mount point. " +
 				"A menu says whether it is in force only as the default. " +
 				"A run's record at a destination lists the blocks whose files are lost.",
+		},
+	},
+	{
+		Version: Third,
+		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
+		Changes: map[string]string{
+			// Each package that has changed has one entry, in alphabetical order.
 		},
 	},
 	// The next site version goes here.
