@@ -196,6 +196,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
+- [an-unrelated-mount-stopped-the-stores.md](bugs/an-unrelated-mount-stopped-the-stores.md): An unrelated line in the table of mounts or in `/etc/fstab` made stores refuse their disks.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
 - [a-half-read-packet-pins-the-memory.md](bugs/a-half-read-packet-pins-the-memory.md): A packet that was half read cost other lanes their backlog.

@@ -22,9 +22,9 @@ func (ms *members) checkMount(sync nodeapi.StoreSync) error {
 	return nil
 }
 
-// noteMount records under which mount an accepted store lies.
+// noteMount records under which mount an accepted store lies, if the store could tell.
 func (ms *members) noteMount(st *store, sync nodeapi.StoreSync) {
-	if ms.SiteVersion() >= siteversion.Second && st.StorePlace != sync.Place {
+	if ms.SiteVersion() >= siteversion.Second && st.StorePlace != sync.Place && sync.Place.Folder != "" {
 		st.StorePlace = sync.Place
 		ms.save(st.member)
 	}

@@ -13,7 +13,8 @@ var fileSystemTable = "/etc/fstab"
 var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 
 // checkMounted refuses a place under which the machine is meant to mount a disk, and has not. Nothing else can protect
-// a new place, of which neither the machine nor control has any record.
+// a new place, of which neither the machine nor control has any record. An entry does not count if another
+// file system is mounted further in, since the place is then on that one.
 func checkMounted(place string) error {
 	table, _ := os.ReadFile(fileSystemTable) // a machine need not have one
 	given, _ := filepath.Abs(place)          // empty if the working folder is gone
@@ -26,7 +27,7 @@ func checkMounted(place string) error {
 		if point == "/" || !within(given, point) && !within(withoutLinks(given), point) {
 			continue // without a look at it, since another disk may hang
 		}
-		if mountOf(point).device == mountOf(filepath.Dir(withoutLinks(point))).device {
+		if bare := mountOf(point).device; bare == mountOf(filepath.Dir(withoutLinks(point))).device && bare == mountOf(place).device {
 			return fmt.Errorf("%s lies under %s, where %s has a disk that is not mounted", place, point, fileSystemTable)
 		}
 	}

@@ -7,14 +7,17 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/prometheus/procfs"
+	"github.com/moby/sys/mountinfo"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/util/mounttable"
 )
 
 // setMounts makes the kernel's table show the root file system, and the given mounts.
-func setMounts(t *testing.T, mounts ...*procfs.MountInfo) {
-	root := &procfs.MountInfo{MajorMinorVer: "8:0", Root: "/", MountPoint: "/"}
-	mountTable = func() ([]*procfs.MountInfo, error) { return append([]*procfs.MountInfo{root}, mounts...), nil }
-	t.Cleanup(func() { mountTable = procfs.GetMounts })
+func setMounts(t *testing.T, mounts ...*mountinfo.Info) {
+	root := &mountinfo.Info{Major: 8, Minor: 0, Root: "/", Mountpoint: "/"}
+	mountTable = func() ([]*mountinfo.Info, error) { return append([]*mountinfo.Info{root}, mounts...), nil }
+	t.Cleanup(func() { mountTable = mounttable.Read })
 }
 
 func TestNoLabelIsServedWhileItsPlacesMountIsMissing(t *testing.T) {
@@ -22,13 +25,13 @@ func TestNoLabelIsServedWhileItsPlacesMountIsMissing(t *testing.T) {
 	p := PlaceOf(s, s.Nodes[0])
 	label, folder := use(t, p), p.realFolder()
 	var (
-		disk       = &procfs.MountInfo{MajorMinorVer: "8:16", Root: "/", MountPoint: folder}
-		renumbered = &procfs.MountInfo{MajorMinorVer: "8:32", Root: "/", MountPoint: folder}
-		above      = &procfs.MountInfo{MajorMinorVer: "8:48", Root: "/", MountPoint: s.Dir}
-		ontoItself = &procfs.MountInfo{MajorMinorVer: "8:0", Root: folder, MountPoint: folder}
-		bareVolume = &procfs.MountInfo{MajorMinorVer: "8:64", Root: "/data/00", MountPoint: folder}
+		disk       = &mountinfo.Info{Major: 8, Minor: 16, Root: "/", Mountpoint: folder}
+		renumbered = &mountinfo.Info{Major: 8, Minor: 32, Root: "/", Mountpoint: folder}
+		above      = &mountinfo.Info{Major: 8, Minor: 48, Root: "/", Mountpoint: s.Dir}
+		ontoItself = &mountinfo.Info{Major: 8, Minor: 0, Root: folder, Mountpoint: folder}
+		bareVolume = &mountinfo.Info{Major: 8, Minor: 64, Root: "/data/00", Mountpoint: folder}
 	)
-	type table = []*procfs.MountInfo
+	type table = []*mountinfo.Info
 	for name, c := range map[string]struct {
 		before, after table
 		served        bool
@@ -88,7 +91,7 @@ func servesAnOldSiteFolder(t *testing.T) bool {
 	setMounts(t)
 	label := use(t, p)
 	oldNote, err := os.ReadFile(p.note)
-	setMounts(t, &procfs.MountInfo{MajorMinorVer: "8:16", Root: "/", MountPoint: s.Dir})
+	setMounts(t, &mountinfo.Info{Major: 8, Minor: 16, Root: "/", Mountpoint: s.Dir})
 	must(t, err, p.Remember(label), os.WriteFile(p.note, oldNote, 0o600))
 	setMounts(t)
 	return p.Check(label) == nil
@@ -118,5 +121,32 @@ func TestControlIsAskedAboutANoteThatMayBeAnOldCopy(t *testing.T) {
 	}
 	if must(t, os.Remove(p.note)); p.DoubtfulNote(label) != "" {
 		t.Error("removing the note does not end the doubt")
+	}
+}
+
+func TestAnUnreadableTableOfMountsIsNoEvidence(t *testing.T) {
+	s := newSite(t, 1)
+	p := PlaceOf(s, s.Nodes[0])
+	setMounts(t, &mountinfo.Info{Major: 8, Minor: 16, Root: "/", Mountpoint: p.realFolder()})
+	label := use(t, p)
+	label.Store = 0
+	mountTable = func() ([]*mountinfo.Info, error) { return nil, os.ErrPermission }
+	must(t, p.Check(label), p.Remember(label))
+	if where := p.Describe(); where != (model.StorePlace{}) {
+		t.Errorf("control is told that the store lies at %+v", where)
+	}
+	if setMounts(t); p.Check(label) == nil {
+		t.Error("the note has lost its mount, so a bare mount point is served")
+	}
+}
+
+func TestAnUnmountedEntryAboveAMountedDiskDoesNotCount(t *testing.T) {
+	dir := t.TempDir()
+	defer func(was string) { fileSystemTable = was }(fileSystemTable)
+	fileSystemTable = filepath.Join(dir, "fstab")
+	must(t, os.Mkdir(dir+"/mnt", 0o700), os.Symlink(otherFileSystem(t), dir+"/mnt/disk0"),
+		os.WriteFile(fileSystemTable, []byte("LABEL=stick "+dir+"/mnt vfat noauto,user 0 0"), 0o600))
+	if must(t, checkMounted(dir+"/mnt/disk0/store")); checkMounted(dir+"/mnt/disk1/store") == nil {
+		t.Error("a place with no disk of its own is served under the bare mount point")
 	}
 }

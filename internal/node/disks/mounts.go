@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/prometheus/procfs"
+	"valmont.example/kestrel/internal/util/mounttable"
 )
 
 // Mounts records which file systems were mounted at a place, or above it, at some moment.
@@ -17,10 +17,10 @@ type Mounts struct {
 func MountsAt(place string) Mounts {
 	place, _ = filepath.Abs(place) // empty if the working folder is gone
 	m := Mounts{place: place}
-	table, _ := procfs.GetMounts() // without the table, no change is ever seen
+	table, _ := mounttable.Read() // without the table, no change is ever seen
 	for _, entry := range table {
-		if within(place, unescape(entry.MountPoint)) {
-			m.list += fmt.Sprintln(entry.MountID, entry.MajorMinorVer)
+		if within(place, entry.Mountpoint) {
+			m.list += fmt.Sprintln(entry.ID, entry.Major, entry.Minor)
 		}
 	}
 	return m

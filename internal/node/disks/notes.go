@@ -146,14 +146,17 @@ func (p Place) Check(found Label) error {
 	return checkMounted(p.Folder)
 }
 
-// mountMissing reports whether the mount that a note's place lay under is gone. A note that does not name it shows that only
-// if the place has fallen back to the root's file system or the note's own, since a restart may renumber any other device.
+// mountMissing reports whether the mount that a note's place lay under is gone. Without that mount's name, or without the
+// table of mounts, this shows only if the place has fallen back to the root's file system or the note's own, since a restart
+// may renumber any other device.
 func (p Place) mountMissing(last note, notePath string) bool {
-	if last.Under != nil {
-		return last.Under.missingAbove(p.realFolder())
+	folder := p.realFolder()
+	under := mountPointOf(folder)
+	if was := last.Under; was != nil && under != nil {
+		return was.Path != "" && within(folder, was.Path) && model.MountPoint(*was).MissingFrom(model.MountPoint(*under))
 	}
 	device := mountOf(p.Folder).device
-	fellBack := device == mountOf(notePath).device || mountPointOf(p.realFolder()) == mountPoint{}
+	fellBack := device == mountOf(notePath).device || under != nil && *under == mountPoint{}
 	return last.Mounted && last.Device != 0 && last.Device != device && fellBack
 }
 
@@ -169,9 +172,13 @@ func (p Place) realFolder() string {
 	return withoutLinks(folder)
 }
 
-// Describe says where the place lies now, for control to remember.
+// Describe says where the place lies now, for control to remember. It is zero if that cannot be told.
 func (p Place) Describe() model.StorePlace {
-	return model.StorePlace{Folder: p.realFolder(), Under: model.MountPoint(mountPointOf(p.realFolder()))}
+	folder := p.realFolder()
+	if under := mountPointOf(folder); under != nil {
+		return model.StorePlace{Folder: folder, Under: model.MountPoint(*under)}
+	}
+	return model.StorePlace{}
 }
 
 // DoubtfulNote returns the path of the first note, if that may have come to light together with an old copy of the place.
@@ -193,7 +200,8 @@ func (p Place) KeepsSecondNote() bool {
 func (p Place) Remember(label Label) error {
 	own := mountOf(p.Folder)
 	save := func(path string) error {
-		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: new(mountPointOf(p.realFolder()))})
+		last, _ := readNote(path)
+		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: cmp.Or(mountPointOf(p.realFolder()), last.Under)})
 		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
 			return err
 		}
