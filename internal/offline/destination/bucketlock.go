@@ -7,6 +7,9 @@ package destination
 // also reads the file before each of its writes, and so stops if it was cut off or suspended for long enough to be replaced.
 //
 // A holder that nobody asks writes nothing, because a bucket with Object Lock keeps every version of the file.
+//
+// A lifecycle rule may move the file to tape. Its size and version can still be had. The size shows whether anybody holds
+// the lock, and the holder knows it by its version. It counts as asked, so a holder that lives writes it again.
 
 import (
 	"context"
@@ -19,6 +22,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -32,6 +36,7 @@ const leasePeriod, beatsInLease = 30 * time.Second, 6
 type bucketWriter struct {
 	*bucket
 	self     holder
+	version  atomic.Value // the ETag under which the lock last named this writer
 	stop     context.CancelFunc
 	renewing sync.WaitGroup
 }
@@ -54,7 +59,7 @@ func (b *bucket) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
 	w.self.Turn = turn
 	etag, err := w.awaitVacancy(ctx)
 	if err == nil {
-		err = b.writeLock(ctx, w.self, etag)
+		err = w.sign(ctx, w.self, etag)
 	}
 	if err != nil {
 		return nil, err
@@ -63,9 +68,9 @@ func (b *bucket) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
 	w.stop = stop
 	w.renewing.Go(func() {
 		for renewed := w.self; pace.Sleep(renewals, b.lease/beatsInLease); {
-			if h, etag, err := b.readLock(renewals); err == nil && h.Token == renewed.Token && h.Asked {
+			if h, etag, err := w.ownLock(renewals); err == nil && h.Asked {
 				renewed.Beat++
-				_ = b.writeLock(renewals, renewed, etag) // if the lease is lost, the next write says so
+				_ = w.sign(renewals, renewed, etag) // if the lease is lost, the next write says so
 			}
 		}
 	})
@@ -118,8 +123,22 @@ func (b *bucket) readLock(ctx context.Context) (h holder, etag string, err error
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return holder{}, "", nil
+	} else if errors.Is(err, ErrCold) {
+		return b.lockOnTape(ctx)
 	}
 	return h, etag, err
+}
+
+// releasedLock is the text of a lock that nobody holds. That of any holder is longer.
+const releasedLock = `{"beat":0}`
+
+// lockOnTape is readLock for a lock that cannot be read. Its version stands in for the holder's token.
+func (b *bucket) lockOnTape(ctx context.Context) (h holder, etag string, _ error) {
+	info, err := b.stat(ctx, lockName)
+	if err == nil && info.Size > int64(len(releasedLock)) {
+		h = holder{Token: info.ETag, Asked: true}
+	}
+	return h, info.ETag, b.explain(lockName, err)
 }
 
 // ifStill makes a write depend on a file's version, which is empty if there is no file.
@@ -149,17 +168,29 @@ func (b *bucket) writeLock(ctx context.Context, h holder, etag string) error {
 	return err
 }
 
-// ownLock returns the version of the lock, if this writer still holds it.
-func (w *bucketWriter) ownLock(ctx context.Context) (etag string, err error) {
-	h, etag, err := w.readLock(ctx)
-	if err == nil && h.Token != w.self.Token {
+// sign writes this writer's name into the lock, and learns the lock's new version.
+func (w *bucketWriter) sign(ctx context.Context, self holder, etag string) error {
+	err := w.writeLock(ctx, self, etag)
+	if err == nil {
+		_, _, _ = w.ownLock(ctx) // if this fails, the next look learns it
+	}
+	return err
+}
+
+// ownLock returns the lock and its version, if this writer still holds it.
+func (w *bucketWriter) ownLock(ctx context.Context) (h holder, etag string, err error) {
+	switch h, etag, err = w.readLock(ctx); {
+	case err != nil:
+	case h.Token == w.self.Token:
+		w.version.Store(etag)
+	case h.Token != w.version.Load() || etag == "":
 		err = lockLost(w.place())
 	}
-	return etag, err
+	return h, etag, err
 }
 
 func (w *bucketWriter) replaceLock(ctx context.Context, with holder) error {
-	etag, err := w.ownLock(ctx)
+	_, etag, err := w.ownLock(ctx)
 	if err != nil {
 		return err
 	}
@@ -167,7 +198,7 @@ func (w *bucketWriter) replaceLock(ctx context.Context, with holder) error {
 }
 
 func (w *bucketWriter) Held(ctx context.Context) error {
-	_, err := w.ownLock(ctx)
+	_, _, err := w.ownLock(ctx)
 	return err
 }
 

@@ -84,7 +84,7 @@ func (h holder) fateIn(proc string) fate {
 // busy is the refusal that a second writer gets.
 func (h holder) busy(place string) error {
 	who := "another command"
-	if h.Token != "" {
+	if h.Process != 0 {
 		who = fmt.Sprintf("process %d on %s", h.Process, h.Host)
 	}
 	return fmt.Errorf("%s is being written by %s, and %w; wait for that to end, or choose another folder", place, who, ErrBusy)

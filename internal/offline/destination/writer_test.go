@@ -44,6 +44,8 @@ func setKeys(t *testing.T, credentials, config string) {
 type server struct {
 	sync.Mutex
 	files map[string][]byte
+	// onTape is the contents of the file that cannot be read until it is written again.
+	onTape []byte
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -59,6 +61,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case name == "tape":
 	case r.Method != http.MethodPut && !exists:
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	case r.Method == http.MethodGet && s.onTape != nil && bytes.Equal(data, s.onTape):
+		http.Error(w, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
 	case r.Method != http.MethodPut:
 		if w.Header().Set("ETag", etag); strings.HasPrefix(name, "expiring") {
 			w.Header().Set("x-amz-expiration", `expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="scratch"`)
@@ -69,13 +73,15 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case exists && r.Header.Get("If-None-Match") == "*", match != "" && match != etag:
 		w.WriteHeader(http.StatusPreconditionFailed)
 	default:
-		s.files[name] = body
+		s.files[name], s.onTape = body, nil
 	}
 }
 
-func newBucket(t *testing.T) *bucket {
+func newBucket(t *testing.T) *bucket { return bucketOn(t, &server{files: map[string][]byte{}}) }
+
+func bucketOn(t *testing.T, storage http.Handler) *bucket {
 	setKeys(t, "[default]\naws_access_key_id = a\naws_secret_access_key = b\n", "")
-	s := httptest.NewServer(&server{files: map[string][]byte{}})
+	s := httptest.NewServer(storage)
 	t.Cleanup(s.Close)
 	d, err := Open("s3://tape/run-1?region=test&endpoint=" + s.URL)
 	must(t, err)
