@@ -25,7 +25,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L1 | [A fill without `--dir` sent its made-up run to the site's destinations](bugs/a-fill-without-dir-used-the-sites-destinations.md) | Fixed in part | `TestMadeUpRunsAndRealOnesShareNoPolicy` |
 | L1 | [A rehearsal freed the site's real runs into its scratch folder](bugs/a-rehearsal-freed-real-runs.md) | Fixed | `TestAFillIsRefusedOnASiteWithARealRun` |
 | L1 | [A rehearsal with `--dir` used the site's disks, destination and hook](bugs/a-rehearsal-used-real-disks-and-destinations.md) | Fixed | `TestARehearsalsFolderKeepsItFromTheSitesDisksAndDestinations` |
-| L1 | The site's policy copies a made-up run of an earlier version | **Open** | [`TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal`](../internal/control/ledger/rehearsedruns_test.go) |
+| L1 | The site's policy copies a made-up run of an earlier version | Fixed | `TestASyntheticRunOfSiteVersionOneWaitsForTheOperatorsWord` |
 | L2 | [A calibrator could overwrite a release](bugs/a-calibrator-overwrote-a-release.md) | Fixed | `TestACalibratorCanWriteNothingUnderTheNameOfAnotherSegment` |
 | L3 | [Events were freed into memory under an overlay](bugs/freeing-into-an-overlay.md) | Fixed | `TestEventsAreNotFreedIntoAnOverlay` |
 | L3 | [`blocks/free` deleted events that had no whole copy](bugs/freeing-on-a-callers-word.md) | Fixed | `TestAClaimOfACopyHoldsOnlyIfTheCopyReadsBack` |

@@ -24,4 +24,6 @@ A fill from a site file, or from a copy of one, used that file's destinations an
 
 A site file of an earlier version's fill has no mark. But a finished fill keeps its scenario beside that file, so `up` now drops a policy that a kept scenario has too, unless the site file has been written since. `TestUpDropsThePolicyThatAnEarlierVersionsFillHasLeft` failed before. A fill that was interrupted kept no scenario, and its folder is the same as one that `up` made from that scenario.
 
-The runs cannot be told apart. An earlier fill started its run with the same call and the same kind of token as any operator, and its kept scenario is only on the machine that led it. Guessing from the run's settings would leave some real runs uncopied, which is worse. `from_run` keeps such runs out of a policy, and `TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal` shows the case.
+The runs cannot be told apart. An earlier fill started its run with the same call and the same kind of token as any operator, and its kept scenario is only on the machine that led it. Guessing from the run's settings would leave some real runs uncopied, which is worse. So the site asks. If the policy has no `from_run`, and covers an unmarked synthetic run from before the site reached version 2, then that run is not copied, the movers free nothing, and `transfer_failing` says what to set. That also stops the policy of an interrupted fill, whose folder has such a run. Other runs are still copied, since that destroys nothing. `TestASyntheticRunOfSiteVersionOneWaitsForTheOperatorsWord` checks it.
+
+Asking about every unmarked synthetic run was dropped, because it would stop each new site that is tried out with `run start`. The history's entry for site version 2 says which runs are old.

@@ -137,6 +137,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	}
 	l.claims.inherit(stored)
 	l.transfers.noteUncounted(l.history.entries)
+	l.transfers.lastUnmarked = lastRunOfVersionOne(l.history.entries)
 	for _, f := range l.fills.list {
 		l.claims.upgradeDeadTime(f)
 		if err := l.blocks.resume(f); err != nil {

@@ -178,7 +178,7 @@ func (mv *movers) recordLosses(report nodeapi.MoverReport) {
 
 func (mv *movers) orders() nodeapi.MoverOrders {
 	tr := mv.transfers
-	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.distrusted() == "" && tr.lostAfterFreeing() == ""}
+	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.checkMoverFrees(tr.current.Turn) == nil}
 	tr.describeDestinations(&orders)
 	toCopy, toFree := mv.runsToCopy(), 0
 	unfinished := func(r *run) bool {
@@ -199,7 +199,7 @@ func (mv *movers) mayNeedCopying(r *run) bool {
 	tr := mv.transfers
 	sketch, copies := model.RunInfo{Drained: r.drained(), Revisions: r.Revisions, Complete: r.complete}, tr.of(r.Number).Copies
 	lacks := func(d site.Destination) bool { return !copies[d.URL].Done(sketch) }
-	return tr.covers(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
+	return tr.covers(r) && !tr.inDoubt(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
 }
 
 // TrustDestinations records an operator's word that the destinations which have lost files are sound again, and that

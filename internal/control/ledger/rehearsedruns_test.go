@@ -1,9 +1,10 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
+	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -22,9 +23,35 @@ func TestMadeUpRunsAndRealOnesShareNoPolicy(t *testing.T) {
 	}
 }
 
-func TestOpenBugARunThatAnEarlierVersionsFillBeganCountsAsReal(t *testing.T) {
-	r, _ := transferred(t)
-	m := withMovers(r)
-	m.fills.run(1).fill.Token = "QEB5XWKZ3JHV7C2MTNRD4YAPLG" // as both `fill` and `run start` drew it
-	openbug.Expect(t, len(m.report("mover-0").Runs) > 0, "L1: the site's policy copies a made-up run of an earlier version")
+func TestASyntheticRunOfSiteVersionOneWaitsForTheOperatorsWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		upgrade         string
+		external        bool
+		fromRun         uint32
+		copies, doubted bool
+	}{
+		"an old synthetic run":           {upgrade: "site version 2", doubted: true},
+		"one that the operator wants":    {upgrade: "site version 2", fromRun: 1, copies: true},
+		"one that the operator does not": {upgrade: "site version 2", fromRun: 2},
+		"an old run of real boards":      {upgrade: "site version 2", external: true, copies: true},
+		"a run of site version 2":        {upgrade: "site version 3", copies: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, request := transferred(t)
+			r.history.record("op", "upgrade finish", c.upgrade)
+			r.pass(time.Second)
+			m := withMovers(r)
+			m.changePolicy(func(policy *site.Transfer) { policy.FromRun = c.fromRun })
+			m.fills.run(1).fill.External = c.external
+			orders, trouble := m.report("mover-0"), m.TransferStatus(m.clock).FreeingTrouble
+			if len(orders.Runs) > 0 != c.copies || orders.MayFree == c.doubted || strings.Contains(trouble, "from_run") != c.doubted {
+				t.Errorf("the orders are %+v, and the trouble is %q", orders, trouble)
+			}
+			if c.doubted { // the policy of an interrupted fill has copied that fill's run
+				m.copied("mover-0", cloudURL, 3)
+				request.Turn = m.copied("mover-0", tapeURL, 3).Turn
+				m.wantNotFreed(request, "from_run")
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@ package ledger
 // A destination that has N blocks of a run has been behind since the run had more than N.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 	if word := mv.heard[tr.current.Mover]; mv.fit(word) {
 		holder = word
 	}
-	status.Mover, status.FreeingTrouble = holder.Node, holder.FreeingTrouble
+	status.Mover, status.FreeingTrouble = holder.Node, cmp.Or(tr.doubt(), holder.FreeingTrouble)
 	if lost := tr.lostAfterFreeing(); lost != "" {
 		status.FreeingTrouble = lost + ". Nothing more is freed until that file has been read back"
 	}

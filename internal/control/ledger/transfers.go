@@ -7,7 +7,6 @@ package ledger
 import (
 	"fmt"
 	"maps"
-	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -57,6 +56,8 @@ type transfers struct {
 	identities map[string]identity
 	// agreedTurn is the last turn whose holder has shown this leader that it has the same policy.
 	agreedTurn uint64
+	// lastUnmarked is the newest run that may be a rehearsal without saying so (oldfills.go).
+	lastUnmarked ids.Run
 	// reported is from the holder's last report. It has the lost blocks that a site of the first version cannot store.
 	reported []nodeapi.CopyReport
 }
@@ -117,7 +118,7 @@ func (tr *transfers) setCopy(number ids.Run, url string, has model.RunCopy) {
 // covers reports whether the policy applies to a run. Made-up runs and real ones never share a policy.
 func (tr *transfers) covers(r *run) bool {
 	return len(tr.policy.To) > 0 && r.Number >= ids.Run(tr.policy.FromRun) && !r.fill.lost() &&
-		tr.policy.Rehearsal == strings.HasPrefix(r.fill.Token, model.RehearsalToken)
+		tr.policy.Rehearsal == r.fill.isRehearsal()
 }
 
 // atEveryDestination returns the blocks that are in the chosen set of every destination's record.
@@ -222,6 +223,8 @@ func (tr *transfers) checkMoverFrees(turn uint64) error {
 		return rpc.ErrConflict.With("%s has lost a file, so the site frees nothing by itself", tr.distrusted())
 	case lost != "":
 		return rpc.ErrConflict.With("%s, so the site frees nothing by itself", lost)
+	case tr.doubt() != "":
+		return rpc.ErrConflict.With("%s", tr.doubt())
 	case turn != tr.agreedTurn:
 		return rpc.ErrNotReady.With("control's leader has yet to hear which policy this mover has")
 	}
