@@ -48,6 +48,8 @@ fills its dead time, and raises its revision.`,
 // listBlocks prints the blocks. It counts open blocks too if q asks for their sources.
 func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
+	var lacking ids.Set
+	defer func() { noticeLacking(cmd, lacking) }()
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(),
 		func(ctx context.Context, b model.Block) (archive.Summary, error) {
 			s, err := r.Summary(ctx, b, q.Sources)
@@ -57,6 +59,12 @@ func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Que
 			return s, err
 		},
 		func(s archive.Summary) error {
+			if s.LacksResults {
+				lacking.Add(ids.One(s.Block))
+			}
+			if s.IDsUnknown != "" {
+				notice(cmd, "warning: the shares of block %d are listed without their IDs: %s", s.Block, s.IDsUnknown)
+			}
 			err := list.add(s, func() []any { return blockCells(s) })
 			for i := 0; i < len(s.Shares) && err == nil && !o.json; i++ {
 				err = list.add(nil, func() []any { return append([]any{"", "", "", ""}, blockCells(s.Shares[i])[4:]...) })
@@ -84,6 +92,7 @@ func blockDetail(s archive.Summary) string {
 		set.Add(ids.Range{First: r.First, End: r.Last + 1})
 	}
 	var d details
+	d.add(s.LacksResults, "DESTROYED results")
 	d.add(len(set) > 0, "IDs "+archive.RangesText(set))
 	if len(s.Shares) == 0 {
 		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))

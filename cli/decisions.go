@@ -56,9 +56,10 @@ lists them too.`,
 func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, all bool) error {
 	list := &spanListing{out: cmd.OutOrStdout(), json: o.json}
 	var undecided uint64
-	var dead ids.Set
+	var dead, lacking ids.Set
 	fetch := func(ctx context.Context, b model.Block) (*archive.Encoded, error) { return r.Fetch(ctx, b, b.Range()) }
 	err := archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(), fetch, func(block *archive.Encoded) error {
+		lacking.AddSet(archive.Destroyed(block.Block))
 		err := block.Decisions(cmd.Context(), func(s archive.Span) error {
 			switch {
 			case all || s.Outcome.Final():
@@ -82,6 +83,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 	if len(dead) > 0 {
 		notice(cmd, "DEAD TIME: %d events were lost and have no decision (IDs %s); --all lists them.", dead.Len(), archive.RangesText(dead))
 	}
+	noticeLacking(cmd, lacking)
 	return err
 }
 
@@ -121,6 +123,7 @@ var explanations = map[string]string{
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
 	parcel.Suspect.String():    "it killed or hung a process, or made an algorithm panic, and is waiting to be judged again",
 	archive.ReasonInFlight:     "no result for it has been committed yet",
+	archive.ReasonUnknown:      "no result for it can be read, and its block has lost results, which may have decided it",
 	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
 }
 

@@ -120,6 +120,7 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	if len(result.Damaged) > 0 {
 		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
 	}
+	noticeLacking(cmd, result.Lacking)
 	if len(result.Destroyed) > 0 {
 		notice(cmd, "DESTROYED: blocks %s. No store has a copy, so they get no new file.", archive.RangesText(result.Destroyed))
 	}

@@ -47,8 +47,7 @@ func checkExported(ctx context.Context, r *archive.Reader, runs []model.RunInfo,
 // an export writes no file.
 func blocksWithoutFiles(ctx context.Context, r *archive.Reader, q archive.Query, found ids.Set) (missing ids.Set, _ error) {
 	err := r.EachBlock(ctx, q, func(b model.Block) error {
-		destroyed := len(b.Gone) > 0 && b.Gone.Covers(b.Range())
-		if b.State != model.Open && !destroyed && !found.Has(b.Block) {
+		if b.State != model.Open && b.Lacks() != model.LacksAll && !found.Has(b.Block) {
 			missing.Add(ids.One(b.Block))
 		}
 		return nil

@@ -146,6 +146,13 @@ func notice(cmd *cobra.Command, format string, args ...any) {
 	_, _ = fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) // nowhere to report it
 }
 
+// noticeLacking names the blocks that a command has described although they lack results.
+func noticeLacking(cmd *cobra.Command, blocks ids.Set) {
+	if len(blocks) > 0 {
+		notice(cmd, "DESTROYED: blocks %s have lost every copy of some results, with any saved events among them.", archive.RangesText(blocks))
+	}
+}
+
 // listCell joins names for a table.
 func listCell(names []string) string {
 	if len(names) == 0 {

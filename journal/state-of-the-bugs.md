@@ -223,7 +223,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | Later | [A feeder whose clock had jumped ousted a sound one before it was masked](bugs/a-fast-clock-ousted-a-sound-feeder-before-its-mask.md) | Fixed | `TestALaneWhoseClockIsAheadOustsNoSoundLaneBeforeItIsMasked` |
 | Later | [A feeder whose clock had been put right was ignored](bugs/a-feeder-with-a-corrected-clock-was-ignored.md) | Fixed | `TestAFeederThatReturnsWithItsClockPutRightIsHeard` |
 | Later | [A flood of commands made a stop forgotten](bugs/a-flood-of-commands-made-a-stop-forgotten.md) | Fixed | `TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten` |
-| Later | [A freed block's shares were listed without their IDs](bugs/a-freed-blocks-shares-lacked-their-ids.md) | **Open** | See U1 |
+| Later | [A freed block's shares were listed without their IDs](bugs/a-freed-blocks-shares-lacked-their-ids.md) | Fixed | `TestAFreedBlocksSharesGetTheirIDsFromTheDestination` |
 | Later | [A given payload that its blocks' release refused stalled stage two](bugs/a-given-payload-stalled-stage-two.md) | Fixed | `TestAPayloadIsTriedWithEveryReleaseThatItWouldReach` |
 | Later | [A leader with a slow disk kept its office](bugs/a-leader-with-a-slow-disk.md) | Fixed | `TestALeaderWithASlowDiskGivesWay` |
 | Later | [An old run's payload switched a line off for a numbered run (W4)](bugs/a-line-was-switched-off-between-fills.md) | Fixed | `TestBetweenFillsNoPayloadCountsAsTheComingBlocks` |

@@ -66,6 +66,8 @@ var Steps = []Step{
 		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
+			"offline/archive": "A block's summary says whether it lacks results, or the IDs of its shares.",
+			"proto/model":     "A block says whether a kept result is destroyed.",
 		},
 	},
 	// The next site version goes here.

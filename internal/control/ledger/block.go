@@ -93,6 +93,16 @@ func (w *work) sources(k blockKey, wanted func(*seg) bool) (segments []*seg, sou
 	return segments, sources
 }
 
+// hasLostSources reports whether an open block, which has the IDs in span, may lack verdicts because every copy of a
+// segment or a page has been destroyed.
+func (f *fill) hasLostSources(number uint64, span ids.Range) bool {
+	w := cmp.Or(f.open[number], &work{})
+	lost := slices.ContainsFunc(w.segments, (*seg).destroyed) || slices.ContainsFunc(f.pagesOf(number), func(p *page) bool { return p.destroyed })
+	return lost && !w.covered.Covers(span)
+}
+
+func (s *seg) destroyed() bool { return s.Gone }
+
 // takes reports whether a block can still accept verdicts: it is open, or its fill may yet reach it.
 func (f *fill) takes(number uint64) bool {
 	if number < f.count() {

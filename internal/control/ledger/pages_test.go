@@ -307,7 +307,11 @@ func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
 	}
 	r.pass(4 * time.Second)
 	for number := range uint64(backlogBlocks) {
-		query := userapi.BlockQuery{Run: 1, From: number, Limit: 1, Sources: true}
+		query := userapi.BlockQuery{Run: 1, From: number, Limit: 1}
+		if reply, err := r.Blocks(query); err != nil || (reply.Blocks[0].Lacks() == model.LacksUnknown) != lost.blocks[1].Has(number) {
+			t.Errorf("a reader that asks for no sources of block %d gets %+v, %v", number, reply, err)
+		}
+		query.Sources = true
 		reply, err := r.Blocks(query)
 		for tries := 0; errors.Is(err, ErrAgain) && tries < 100; tries++ {
 			r.pass(TickPeriod)

@@ -155,17 +155,17 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 	}
 	kept, keptIDs := qu.segments.keptIn(keyOf(f.Number, number), b.Range())
 	out.KeptEvents = keptIDs.Len()
+	out.KeptDestroyed = slices.ContainsFunc(qu.segments.keptResults[keyOf(f.Number, number)], (*seg).destroyed)
+	out.SourcesDestroyed = !b.closed() && f.hasLostSources(number, b.Range())
 	if withSources {
 		out.Kept = kept
 	}
 	if w := f.open[number]; w != nil && withSources {
 		_, out.Sources = w.sources(keyOf(f.Number, number), func(*seg) bool { return true })
-		out.SourcesDestroyed = slices.ContainsFunc(w.segments, func(s *seg) bool { return s.Gone })
 	}
 	if !b.closed() && withSources {
 		paged, err := qu.pages.sourcesIn(f, number)
 		out.Sources = append(out.Sources, paged...)
-		out.SourcesDestroyed = out.SourcesDestroyed || slices.ContainsFunc(f.pagesOf(number), func(p *page) bool { return p.destroyed })
 		return out, err
 	}
 	if !b.closed() {

@@ -47,6 +47,8 @@ type Decision struct {
 const (
 	ReasonInFlight  = "in_flight" // no result has been committed yet
 	ReasonDestroyed = "destroyed" // its verdict was destroyed with all its copies
+	// ReasonUnknown takes the place of ReasonInFlight in an open block that has lost results, which may have had the ID.
+	ReasonUnknown = "unknown"
 )
 
 // DebugStream takes the events that some line could not judge. No menu declares it.
@@ -191,6 +193,9 @@ func (w *walk) verdict(v *parcel.Verdict, share *Share) error {
 func (w *walk) gap(end uint64) error {
 	for w.next < end {
 		s := Span{ids.Range{First: w.next, End: end}, w.outcome(parcel.DecisionUndecided, ReasonInFlight)}
+		if w.block.Lacks() == model.LacksUnknown {
+			s.Outcome.Reason = ReasonUnknown
+		}
 		switch gone := w.block.Gone.Within(s.Range); {
 		case len(gone) == 0:
 		case gone[0].First > s.First:

@@ -85,7 +85,7 @@ type Listing struct {
 
 // Destroyed returns the set of just the block's number if results of it have no copy left, and else an empty set.
 func Destroyed(b model.Block) ids.Set {
-	if len(b.Gone) == 0 {
+	if b.Lacks() == model.LacksNothing {
 		return nil
 	}
 	return ids.Of(ids.One(b.Block))

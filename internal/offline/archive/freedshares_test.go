@@ -1,18 +1,39 @@
-package archive
+package archive_test
 
 import (
-	"encoding/json"
+	"os"
+	"path/filepath"
+	"reflect"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-func TestOpenBugSharesLackTheirIDsIfNoStoreHasTheBlock(t *testing.T) {
-	var b model.Block
-	if err := json.Unmarshal([]byte(`{"state": "complete", "archive": {}, "freed": {}, "shares": [{"menu": "a"}, {"menu": "b"}]}`), &b); err != nil {
+func TestAFreedBlocksSharesGetTheirIDsFromTheDestination(t *testing.T) {
+	run := archivetest.Example(t)
+	run.Split()
+	c, tape := run.Serve(t), t.TempDir()
+	b := c.Block(0)
+	before, err := c.Reader.Summary(t.Context(), b, false)
+	if err != nil || len(before.Shares) != 2 || len(before.Shares[1].IDs) == 0 {
+		t.Fatalf("the summary is %+v, %v", before, err)
+	}
+	b.Freed, b.Archive = &model.Freed{URL: "file://" + tape, Segment: b.Archive.Segment}, &model.Source{}
+	got, err := c.Reader.Summary(t.Context(), b, false)
+	if err != nil || got.IDsUnknown == "" || got.Saved != before.Saved || len(got.Shares) != 2 {
+		t.Errorf("with no destination, the summary is %+v, %v", got, err)
+	}
+
+	data, err := os.ReadFile(c.Path(0, 0))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(tape, b.Freed.Segment.String()+".seg"), data, 0o600)
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
-	shares, err := new(Reader).listShares(t.Context(), b, false)
-	openbug.Expect(t, err == nil && len(shares) == 2 && len(shares[0].ids) == 0, "U1: a freed block's shares lack their IDs once the stores have lost its decisions")
+	got, err = c.Reader.Summary(t.Context(), b, false)
+	if err != nil || got.IDsUnknown != "" || !reflect.DeepEqual(got.Shares, before.Shares) {
+		t.Errorf("the summary is %+v, %v, and had the shares %+v", got, err, before.Shares)
+	}
 }

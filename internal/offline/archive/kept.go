@@ -20,6 +20,7 @@ const KeptEvents = "(kept)"
 // most boards. The block must have been listed with its sources.
 func (r *Reader) KeptView(ctx context.Context, b model.Block) (model.Block, error) {
 	view := model.Block{BlockCut: b.BlockCut, Run: b.Run, Fill: b.Fill, FillBlock: b.FillBlock, State: model.Open, Revision: b.Revision, Sources: b.Kept}
+	view.SourcesDestroyed = b.KeptDestroyed
 	encoded, err := r.Fetch(ctx, view, b.Range())
 	if err != nil {
 		return model.Block{}, err

@@ -38,6 +38,11 @@ type Summary struct {
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
 	KeptEvents uint64 `json:"kept_events,omitempty"`
+	// LacksResults means that every copy of some of the block's results is destroyed. In an open block, their events
+	// count as undecided.
+	LacksResults bool `json:"lacks_results,omitempty"`
+	// IDsUnknown says why the shares of a freed block lack their IDs.
+	IDsUnknown string `json:"ids_unknown,omitempty"`
 	// FreedTo is where its events are, once they have left the stores.
 	FreedTo string `json:"freed_to,omitempty"`
 	// IDs is set in a share: the events that were judged under its setting.
@@ -122,16 +127,27 @@ func at(list []uint64, i int) uint64 {
 	return 0
 }
 
-// Summary describes a block. It reads the stores only to count an open block when countOpen is set, or to find which
+// Summary describes a block. It reads verdicts only to count an open block when countOpen is set, or to find which
 // IDs had which setting when there are several. IDs that the counts leave out are undecided while the block is open,
 // and dead time once it is closed.
 func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Summary, error) {
-	summaries, err := r.summarizeShares(ctx, b, countOpen)
+	shares, unread := r.listShares(ctx, b, countOpen)
+	if unread != nil {
+		// A user may have no access to the destination, and the ledger has all but the IDs.
+		if b.Freed == nil || len(b.Archive.Stores) > 0 || ctx.Err() != nil {
+			return Summary{}, unread
+		}
+		shares = recordedShares(b)
+	}
+	summaries, err := r.summarizeShares(ctx, b, shares)
 	if err != nil {
 		return Summary{}, err
 	}
 	s := sum(summaries)
-	s.Destroyed, s.KeptEvents = b.Gone.Len(), b.KeptEvents
+	s.Destroyed, s.KeptEvents, s.LacksResults = b.Gone.Len(), b.KeptEvents, b.Lacks() != model.LacksNothing
+	if unread != nil {
+		s.IDsUnknown = unread.Error()
+	}
 	if b.Freed != nil {
 		s.FreedTo = b.Freed.URL
 	}
@@ -144,11 +160,7 @@ func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Su
 	return s, nil
 }
 
-func (r *Reader) summarizeShares(ctx context.Context, b model.Block, countOpen bool) (summaries []Summary, _ error) {
-	shares, err := r.listShares(ctx, b, countOpen)
-	if err != nil {
-		return nil, err
-	}
+func (r *Reader) summarizeShares(ctx context.Context, b model.Block, shares []listedShare) (summaries []Summary, _ error) {
 	for _, share := range shares {
 		m, err := r.Menu(ctx, share.Menu)
 		if err != nil {
@@ -163,26 +175,31 @@ func (r *Reader) summarizeShares(ctx context.Context, b model.Block, countOpen b
 	return summaries, nil
 }
 
-func (r *Reader) listShares(ctx context.Context, b model.Block, countOpen bool) (shares []listedShare, _ error) {
+// recordedShares returns what the ledger has of a block's shares, which is all but their IDs.
+func recordedShares(b model.Block) (shares []listedShare) {
 	for _, share := range b.EveryShare() {
 		shares = append(shares, listedShare{Share: share})
 	}
-	shares = joinStages(shares)
-	if b.State == model.Open && countOpen || len(shares) > 1 && b.Archive != nil && len(b.Archive.Stores) > 0 {
-		c, err := r.Read(ctx, b, Choice{})
-		if err != nil {
-			return nil, err
-		}
-		shares = nil
-		for _, share := range c.Shares {
-			shares = append(shares, listedShare{model.Share{Setting: share.Sheet.Setting, Counts: share.Counts}, share.IDs})
-		}
-		return joinStages(shares), nil
+	if shares = joinStages(shares); b.Lacks() == model.LacksAll { // what the ledger counted is no longer there
+		return []listedShare{{Share: model.Share{Setting: shares[0].Setting}}}
 	}
-	if len(b.Gone) > 0 && b.Gone.Covers(b.Range()) { // what the ledger counted is no longer there
-		shares = []listedShare{{Share: model.Share{Setting: shares[0].Setting}}}
+	return shares
+}
+
+func (r *Reader) listShares(ctx context.Context, b model.Block, countOpen bool) ([]listedShare, error) {
+	shares := recordedShares(b)
+	if b.State == model.Open && !countOpen || b.State != model.Open && (len(shares) == 1 || b.Archive == nil) {
+		return shares, nil
 	}
-	return shares, nil
+	c, err := r.Read(ctx, b, Choice{})
+	if err != nil {
+		return nil, err
+	}
+	shares = nil
+	for _, share := range c.Shares {
+		shares = append(shares, listedShare{model.Share{Setting: share.Sheet.Setting, Counts: share.Counts}, share.IDs})
+	}
+	return joinStages(shares), nil
 }
 
 // Programs reads from the stores which programs judged a block's events.

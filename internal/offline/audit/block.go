@@ -41,7 +41,7 @@ type shareAudit struct {
 }
 
 func (a *auditor) auditBlock(ctx context.Context, block model.Block) (Result, error) {
-	if block.State == model.Open && a.Live {
+	if block.State == model.Open && a.Live && block.Lacks() == model.LacksNothing {
 		return Result{Open: 1}, nil
 	}
 	b := &blockAudit{auditor: a, block: block}
@@ -72,15 +72,19 @@ func (b *blockAudit) violate(format string, args ...any) {
 }
 
 func (b *blockAudit) check(ctx context.Context) error {
+	switch gone := b.block.Gone; b.block.Lacks() {
+	case model.LacksNothing:
+	case model.LacksUnknown:
+		b.violate("every copy of some of its results was destroyed")
+	case model.LacksSome, model.LacksAll:
+		b.violate("the verdicts on %d events from %d on were destroyed", gone.Len(), gone[0].First)
+	}
 	if b.block.State == model.Open {
 		b.result.Open++
 		b.violate("it is still open, so its %d events are not known to be decided", b.block.Range().Len())
 		return nil
 	}
 	b.result.Blocks, b.result.Events = 1, b.block.Range().Len()
-	if gone := b.block.Gone; len(gone) > 0 {
-		b.violate("the verdicts on %d events from %d on were destroyed", gone.Len(), gone[0].First)
-	}
 	stores := b.readSheets(ctx)
 	if b.block.Archive != nil && len(stores) == 0 {
 		return nil
@@ -236,7 +240,7 @@ func (b *blockAudit) checkTotal() {
 		b.checkCounts(b.block.Counts, model.SumOf(b.block.Shares))
 	}
 	dead := b.result.Totals.DeadTime
-	if damaged := dead > 0 || len(b.block.Gone) > 0; damaged != (b.block.State == model.Damaged) {
+	if damaged := dead > 0 || b.block.Lacks() != model.LacksNothing; damaged != (b.block.State == model.Damaged) {
 		b.violate("it is %s with %d events of dead time", b.block.State, dead)
 	}
 }

@@ -80,7 +80,8 @@ type File struct {
 type Result struct {
 	Written, Resumed, Events uint64 // files written, blocks that were there already, events written
 	Open, Damaged, Destroyed ids.Set
-	Live                     bool // the run may yet add chosen blocks
+	Lacking                  ids.Set // the blocks, open or damaged, that have lost only some results
+	Live                     bool    // the run may yet add chosen blocks
 	Failures                 Failures
 	// Outdated holds the blocks whose files were withdrawn or replaced, as out of date or damaged. SetAside lists the
 	// paths to which those files were moved, if they have not yet been fully replaced.
@@ -265,7 +266,7 @@ func (e *exporter) record(o *outcome) error {
 	}
 	r, block := &e.result, ids.One(o.Block)
 	if o.State == model.Open {
-		if !r.Open.Has(o.Block) {
+		if r.noteLack(o.block); !r.Open.Has(o.Block) {
 			r.Open.Add(block)
 			o.Of = e.known
 			e.Progress(o.File)
@@ -286,6 +287,12 @@ func (e *exporter) record(o *outcome) error {
 	return e.report(o.File, false)
 }
 
+func (r *Result) noteLack(b model.Block) {
+	if r.Lacking.Remove(ids.One(b.Block)); !destroyed(b) {
+		r.Lacking.AddSet(archive.Destroyed(b))
+	}
+}
+
 // noteDone adds a closed block to the result.
 func (e *exporter) noteDone(b model.Block) {
 	r, block := &e.result, ids.One(b.Block)
@@ -293,7 +300,7 @@ func (e *exporter) noteDone(b model.Block) {
 	e.done.Add(block)
 	r.Destroyed.Remove(block)
 	r.Damaged.Remove(block)
-	if destroyed(b) {
+	if r.noteLack(b); destroyed(b) {
 		r.Destroyed.Add(block)
 	} else if b.State == model.Damaged {
 		r.Damaged.Add(block)
@@ -348,4 +355,4 @@ func (e *exporter) block(ctx context.Context, b model.Block, there bool) (*outco
 }
 
 // destroyed reports whether no store has anything of a block. It gets no file, since an empty one would claim that nothing was saved.
-func destroyed(b model.Block) bool { return b.Destroyed() }
+func destroyed(b model.Block) bool { return b.Lacks() == model.LacksAll }

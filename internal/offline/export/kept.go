@@ -1,11 +1,13 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -24,9 +26,9 @@ func Kept(ctx context.Context, c Config) (files []File, _ error) {
 	if err := archive.CheckBlocks(run, c.Blocks); err != nil {
 		return nil, err
 	}
-	blocks, err := readKept(ctx, c.Reader, archive.Query{Run: run.Number, Blocks: c.Blocks, Sources: true})
+	blocks, destroyed, err := readKept(ctx, c.Reader, archive.Query{Run: run.Number, Blocks: c.Blocks, Sources: true})
 	if err != nil || len(blocks) == 0 {
-		return nil, err
+		return nil, cmp.Or(err, archive.DestroyedError(destroyed))
 	}
 	c.Run, c.Stream = run.Number, archive.KeptEvents
 	for _, contents := range blocks {
@@ -48,13 +50,14 @@ func Kept(ctx context.Context, c Config) (files []File, _ error) {
 		}
 		files = append(files, f)
 	}
-	return files, nil
+	return files, archive.DestroyedError(destroyed)
 }
 
 // readKept returns the verdicts of the kept results that selected events, for each of the chosen blocks that has any.
-func readKept(ctx context.Context, r *archive.Reader, q archive.Query) (blocks []*archive.Contents, err error) {
+// It also names the blocks that have lost kept results.
+func readKept(ctx context.Context, r *archive.Reader, q archive.Query) (blocks []*archive.Contents, destroyed ids.Set, err error) {
 	read := func(ctx context.Context, b model.Block) (*archive.Contents, error) {
-		if len(b.Kept) == 0 {
+		if len(b.Kept) == 0 && !b.KeptDestroyed {
 			return nil, nil
 		}
 		view, err := r.KeptView(ctx, b)
@@ -64,12 +67,15 @@ func readKept(ctx context.Context, r *archive.Reader, q archive.Query) (blocks [
 		return r.Read(ctx, view, archive.Stream(archive.KeptEvents))
 	}
 	err = archive.Map(ctx, r, q, archive.BlocksAtOnce(), read, func(contents *archive.Contents) error {
-		if contents != nil && len(contents.Shares[0].IDs) > 0 {
+		if contents == nil {
+			return nil
+		}
+		if destroyed.AddSet(archive.Destroyed(contents.Block)); len(contents.Shares[0].IDs) > 0 {
 			blocks = append(blocks, contents)
 		}
 		return nil
 	})
-	return blocks, err
+	return blocks, destroyed, err
 }
 
 func (e *exporter) writeKept(ctx context.Context, contents *archive.Contents) (File, error) {

@@ -74,10 +74,7 @@ type parkedBlock struct {
 }
 
 func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) (read parkedBlock, _ error) {
-	if b.SourcesDestroyed || len(b.Gone) > 0 {
-		read.destroyed = ids.Of(ids.One(b.Block))
-	}
-	if b.State != model.Open {
+	if read.destroyed = archive.Destroyed(b); b.State != model.Open {
 		return read, nil
 	}
 	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream).Passing(e.Line).First(limit))

@@ -99,7 +99,7 @@ func (h *holdings) noteState(b model.Block) {
 	if !b.Freeable() && !b.Range().Empty() {
 		h.unsettled.Add(block)
 	}
-	if len(b.Gone) > 0 {
+	if b.Lacks() != model.LacksNothing {
 		h.lacking.Add(block)
 	}
 }
@@ -264,7 +264,7 @@ func (e *exporter) review(ctx context.Context) (outdated bool, err error) {
 		err := e.Reader.EachBlock(ctx, archive.Query{Run: e.Run, Blocks: blocks}, func(b model.Block) error {
 			f := e.files[b.Block]
 			switch {
-			case len(b.Gone) > 0 && e.narrow.Has(b.Block): // a wider file may lack events that this one has
+			case b.Lacks() != model.LacksNothing && e.narrow.Has(b.Block): // a wider file may lack events that this one has
 				outdated = true
 				return e.outdate(f)
 			case destroyed(b) || currentRevision(b) == e.revisions[b.Block]: // the file of a destroyed block is all that is left of it

@@ -51,7 +51,7 @@ func (e *exporter) rewrite(ctx context.Context, blocks ids.Range, silent *sync.M
 	var t *table
 	var read []model.Block
 	err := archive.Map(ctx, e.Reader, archive.Query{Run: e.Run, Blocks: blocks}, e.Workers, func(ctx context.Context, b model.Block) (o outcome, err error) {
-		if b.State == model.Open || len(b.Gone) > 0 || !e.hasMenusOf(b) {
+		if b.State == model.Open || b.Lacks() != model.LacksNothing || !e.hasMenusOf(b) {
 			return o, errNotWhole
 		}
 		place := cmp.Or(b.Freed, &model.Freed{}).URL

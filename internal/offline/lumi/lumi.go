@@ -112,7 +112,7 @@ func Of(s archive.Summary) Block {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
 	for flaw, has := range map[Flaw]bool{
-		Open: s.State == model.Open, Destroyed: s.Destroyed > 0, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
+		Open: s.State == model.Open, Destroyed: s.LacksResults, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
 		Fallback: len(s.FellBack) > 0, Outage: s.Outage,
 	} {
 		if has {

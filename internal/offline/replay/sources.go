@@ -99,6 +99,9 @@ func (f *files) replay(ctx context.Context, path string) error {
 	}
 	tally, err := j.Compare(ctx, r.Menu, &r.Sheet, r.Events)
 	block := cmp.Or(r.Header.InRun, &raw.InRun{Run: r.Header.Run, Block: r.Header.Block})
+	if n := r.Header.Destroyed; n > 0 {
+		tally.Warnings = append(tally.Warnings, fmt.Sprintf("%s lacks the results for %d events of its block, which were destroyed before it was exported", path, n))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.total.Add(tally.inBlock(block.Run, block.Block))

@@ -84,7 +84,7 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 	default:
 		if o.SHA256, err = t.copy(ctx, b, source); err == nil {
 			err = t.verify(ctx, o.Entry)
-		} else if b.Gone.Covers(b.Range()) && errors.Is(err, segment.ErrDamaged) { // it had only dead time
+		} else if b.Lacks() == model.LacksAll && errors.Is(err, segment.ErrDamaged) { // it had only dead time
 			o.Entry, o.Destroyed, err = entryOf(b), true, nil
 		}
 	}

@@ -1,6 +1,9 @@
 package transfer
 
-import "valmont.example/kestrel/internal/format/ids"
+import (
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+)
 
 // noteDestruction records whether a block has lost results on the stores. It goes by the ledger's record, as an export
 // does, and not by whether a file was copied: a block whose results were destroyed before it closed still gets an
@@ -12,11 +15,11 @@ func (r *Result) noteDestruction(o outcome) {
 	r.PartlyDestroyed.Remove(block)
 	onlyDeadTime := o.File == siteFile(o.block) && o.block.Counts.DeadTime == o.block.Range().Len()
 	switch {
-	case o.Destroyed || o.block.Destroyed() && onlyDeadTime:
+	case o.Destroyed || o.block.Lacks() == model.LacksAll && onlyDeadTime:
 		r.Destroyed.Add(block)
-	case o.block.Destroyed():
+	case o.block.Lacks() == model.LacksAll:
 		r.Survived.Add(block)
-	case len(o.block.Gone) > 0:
+	case o.block.Lacks() != model.LacksNothing:
 		r.PartlyDestroyed.Add(block)
 	}
 }

@@ -187,7 +187,7 @@ func (t *transfer) manifest() Manifest {
 	m.Complete = t.run.Drained && len(m.Pending) == 0 && uint64(len(t.cuts)) == t.run.Blocks
 	for _, block := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[block]
-		if t.Tables || !m.Complete && e.Record != nil && len(e.Record.Gone) == 0 && !e.Record.Outage {
+		if t.Tables || !m.Complete && e.Record != nil && e.Record.Lacks() == model.LacksNothing && !e.Record.Outage {
 			e.Record = nil
 		}
 		m.Blocks = append(m.Blocks, e)

@@ -28,7 +28,7 @@ func (t *transfer) checkMendable(ctx context.Context, damage error) error {
 		switch {
 		case b.State == model.Open:
 			return notMended(damage, fmt.Sprintf("block %d is not finished", b.Block))
-		case len(b.Gone) > 0:
+		case b.Lacks() != model.LacksNothing:
 			return notMended(damage, fmt.Sprintf("the stores have lost events of block %d", b.Block))
 		}
 		return nil

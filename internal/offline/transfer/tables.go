@@ -51,7 +51,7 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 			return o, err
 		}
 	}
-	if o.Destroyed = destroyed(b) || b.Destroyed(); o.Destroyed {
+	if o.Destroyed = destroyed(b) || b.Lacks() == model.LacksAll; o.Destroyed {
 		return o, nil
 	}
 	if err := t.checkSameDecisions(ctx, b, &o.Entry, t.lastListed(b.Block)); err != nil {

@@ -38,8 +38,8 @@ type Block struct {
 	// await stage two. No ID counts in two of them. A source may be deleted at any time once it is replaced, and the
 	// reader must then ask again.
 	Sources []Source `json:"sources,omitempty"`
-	// SourcesDestroyed means that Sources lacks a segment, because every copy of that segment, or of the page that
-	// lists it, has been destroyed. Which IDs that costs is known only when the block closes.
+	// SourcesDestroyed means that an open block has lost a segment, because every copy of that segment, or of the page
+	// that lists it, has been destroyed. Which IDs that costs is known only when the block closes.
 	SourcesDestroyed bool `json:"sources_destroyed,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
@@ -54,6 +54,8 @@ type Block struct {
 	// Kept is the segments with those results. Like Sources, it is filled in only on request. An ID may be in several of them.
 	KeptEvents uint64   `json:"kept_events,omitempty"`
 	Kept       []Source `json:"kept,omitempty"`
+	// KeptDestroyed means that every copy of a further kept result has been destroyed.
+	KeptDestroyed bool `json:"kept_destroyed,omitempty"`
 	// Freed is set once the events have left the stores. Archive then holds the verdicts alone.
 	Freed *Freed `json:"freed,omitempty"`
 }
@@ -203,7 +205,6 @@ type Freed struct {
 
 // Freeable reports whether a block has an archive, and expects no more results. If it has dead time, a result may still
 // turn up and raise its revision, until it is freed.
-func (b Block) Freeable() bool { return b.Archive != nil && len(b.Gone) == 0 && !b.AwaitsResults }
-
-// Destroyed reports whether the block had results, and the stores have no copy left of any of them.
-func (b Block) Destroyed() bool { return len(b.Gone) > 0 && b.Gone.Covers(b.Range()) }
+func (b Block) Freeable() bool {
+	return b.Archive != nil && b.Lacks() == LacksNothing && !b.AwaitsResults
+}
