@@ -152,10 +152,8 @@ func (l *leader) checkStageTwo(ctx context.Context, version string, chosen ids.R
 
 // runnableInBothStages is runnable for a menu that is to come into force, and so must pass checkStageTwo as well.
 func (l *leader) runnableInBothStages(c caller, menu string, chosen ids.Run) (string, error) {
-	if site := l.version.Load(); site != nil {
-		if err := l.refuseLoose(menu, site.version); err != nil {
-			return "", err
-		}
+	if err := l.refuseLoose(menu); err != nil {
+		return "", err
 	}
 	version, err := l.runnable(c, menu, chosen)
 	if err != nil {

@@ -26,7 +26,7 @@ func TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade(t *testing.T) {
 		op := caller{ctx: t.Context(), who: "op"}
 		_, switched := l.switchMenu(op, userapi.MenuRef{Version: version})
 		must(durably(l, op, func(lg *ledger.Ledger, now time.Time) (any, error) { return lg.SwitchMenu("op", version, now) }))
-		_, finished := l.finishUpgrade(op, userapi.FinishUpgrade{To: siteversion.Second})
+		_, finished := l.finishUpgrade(op, userapi.FinishUpgrade{To: siteversion.Spoken().Newest})
 		for _, err := range []error{switched, finished} {
 			if strings.Contains(fmt.Sprint(err), "in no release") != refused {
 				t.Errorf("menu %s should be refused: %v, and gives %v", version, refused, err)

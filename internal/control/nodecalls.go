@@ -1,14 +1,12 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orders, err error) {
@@ -43,19 +41,8 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 
 func (l *leader) reportBlocks(c caller, report nodeapi.BlockReport) (uint64, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (uint64, error) {
-		return lg.ReportBlocks(storableAt(lg.SiteVersion(), report), now)
+		return lg.ReportBlocks(report, now)
 	})
-}
-
-// storableAt returns a report without what a leader of that site version could not read from the ledger.
-func storableAt(version siteversion.Version, report nodeapi.BlockReport) nodeapi.BlockReport {
-	if version < siteversion.Second {
-		report.Blocks = slices.Clone(report.Blocks)
-		for i := range report.Blocks {
-			report.Blocks[i].Outage = false
-		}
-	}
-	return report
 }
 
 // maxPending keeps a commit well within quorum.MaxCommitBytes when a whole rack

@@ -108,7 +108,7 @@ func menusInUse(lg *ledger.Ledger) []string {
 }
 
 func (l *leader) finishUpgrade(c caller, request userapi.FinishUpgrade) (siteversion.Version, error) {
-	if err := l.refuseLoose("", request.To); err != nil {
+	if err := l.refuseLoose(""); err != nil {
 		return 0, err
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (siteversion.Version, error) {

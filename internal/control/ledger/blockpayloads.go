@@ -14,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // spot is a block as users name it. The block need not have been taken yet.
@@ -204,7 +203,7 @@ func (s *seg) hasDecisionsIn(k blockKey) bool {
 
 // noteLostResults keeps the payloads of a block fixed if it is about to close without some of its decisions.
 func (t *txn) noteLostResults(f *fill, b *block) {
-	if w := f.open[b.Block]; w != nil && len(b.Gone.Set) > 0 && t.SiteVersion() >= siteversion.Second {
+	if w := f.open[b.Block]; w != nil && len(b.Gone.Set) > 0 {
 		lost := func(s *seg) bool { return s.Gone && s.hasDecisionsIn(keyOf(f.Number, b.Block)) }
 		b.LostResults = b.LostResults || slices.ContainsFunc(w.segments, lost)
 	}

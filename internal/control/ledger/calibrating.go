@@ -145,7 +145,7 @@ func (ca *calibrating) GivePayload(who string, request userapi.GivePayload, now 
 		return userapi.PayloadGiven{}, err
 	}
 	given := all[0].PayloadGiven
-	given.Blocks.End, given.TooLate = ca.signed(given.Blocks.End), ca.signed(given.TooLate)
+	given.Blocks.End, given.TooLate = signed(given.Blocks.End), signed(given.TooLate)
 	if given.Unread = slices.ContainsFunc(all, func(p givenTo) bool { return p.Unread }); isRepeat(all) {
 		return given, ca.answers.beginChange()
 	}

@@ -9,13 +9,12 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // noteClaimedMasks notes the masks of the IDs that a part has won.
 func (cl *claims) noteClaimedMasks(p model.Part, won ids.Set) {
 	f := cl.fills.get(p.Fill)
-	if len(f.Schedule.Masks) == 0 || cl.SiteVersion() < siteversion.Second {
+	if len(f.Schedule.Masks) == 0 {
 		return
 	}
 	shares := []decidedShare{{ids: won}}

@@ -4,7 +4,6 @@ package ledger
 // ledger remembers the latest commands that it has obeyed, in the commit that has their effect.
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // commandsKept is far more commands than operators give while one of them is being repeated. A program can give
@@ -28,14 +26,10 @@ type obeyed struct {
 	Reply json.RawMessage `json:"reply"`
 	// Confirmed means that its reply is refused while its commit cannot become safe.
 	Confirmed bool `json:"confirmed,omitempty"`
-	// Idle means that it found nothing to do. It is stored from site version 2 on.
+	// Idle means that it found nothing to do.
 	Idle bool `json:"idle,omitempty"`
-	// Call is the path at which it was given. It too is stored from site version 2 on.
+	// Call is the path at which it was given.
 	Call string `json:"call,omitempty"`
-
-	// These are the same at any version, but only for the leader that obeyed it.
-	wasIdle bool
-	call    string
 }
 
 // withoutOldCommands leaves out the commands that need not be remembered any more.
@@ -46,7 +40,7 @@ func withoutOldCommands(commands []obeyed) (kept []obeyed) {
 	}
 	newer := map[kind]int{}
 	for _, c := range slices.Backward(commands) {
-		k := kind{cmp.Or(c.Call, c.call), c.Idle || c.wasIdle}
+		k := kind{c.Call, c.Idle}
 		if newer[k]++; len(kept) < commandsKept || newer[k] <= keptOfEachKind {
 			kept = append(kept, c)
 		}
@@ -71,10 +65,7 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
 	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
 	if err == nil && token != "" && acted {
-		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, wasIdle: hi.HistoryLen() == before, call: call}
-		if l.SiteVersion() >= siteversion.Second {
-			command.Idle, command.Call = command.wasIdle, call
-		}
+		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, Idle: hi.HistoryLen() == before, Call: call}
 		hi.commands = withoutOldCommands(append(hi.commands, command))
 		hi.dirty[commandsKey] = &hi.commands
 	}
@@ -84,7 +75,7 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 // FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
 func (l *Ledger) FoundNothingToDo(token string) bool {
 	token, _, _ = strings.Cut(token, " ")
-	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && (c.Idle || c.wasIdle) })
+	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && c.Idle })
 }
 
 // StopOnce is StopRun or ForceStop under Once. Only the run's number is remembered, since its beam profile can be large.

@@ -88,7 +88,7 @@ func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
 }
 
 func TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten(t *testing.T) {
-	for _, version := range []siteversion.Version{siteversion.First, siteversion.Second} {
+	for _, version := range []siteversion.Version{siteversion.Spoken().Oldest, siteversion.Spoken().Newest} {
 		r := newRig(t, 2)
 		r.head.SiteVersion = version
 		stop := func() model.Run {
@@ -97,9 +97,8 @@ func TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten(t *testing.T) {
 			return run
 		}
 		stop()
-		if r.end(0); version == siteversion.Second {
-			r.elect()
-		}
+		r.end(0)
+		r.elect()
 		r.pass(2 * time.Second)
 		r.start("two")
 		for i := range 3 * commandsKept { // which have nothing to do

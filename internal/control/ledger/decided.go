@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // decidedShare is the IDs of a block that were decided under one setting.
@@ -58,7 +57,7 @@ func (bl *blocks) noteDecided(f *fill, b *block, shares []decidedShare) {
 		if f.DeadBlocks.Overlaps(b.Range()) { // a result has returned
 			f.DeadBlocks, changed = packedSet{f.DeadBlocks.Minus(ids.Of(b.Range()))}, true
 		}
-	} else if len(f.Schedule.Masks) > 0 && bl.SiteVersion() >= siteversion.Second && !b.Range().Empty() {
+	} else if len(f.Schedule.Masks) > 0 && !b.Range().Empty() {
 		f.DeadBlocks.AddSet(b.holes().Missing(b.Range()))
 		changed = true
 	}

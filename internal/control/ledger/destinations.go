@@ -13,7 +13,6 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // identity is what the records of one URL hold for.
@@ -44,9 +43,9 @@ func (tr *transfers) adoptPolicy() {
 	tr.forgetCopies(func(url string) bool { return !holds[url] })
 }
 
-// saveIdentities has the next commit store the identities, if the site's version allows.
+// saveIdentities has the next commit store the identities.
 func (tr *transfers) saveIdentities() {
-	if tr.SiteVersion() >= siteversion.Second && !maps.Equal(tr.current.Identities, tr.identities) {
+	if !maps.Equal(tr.current.Identities, tr.identities) {
 		tr.current.Identities, tr.dirty[moversKey] = maps.Clone(tr.identities), &tr.current
 	}
 }

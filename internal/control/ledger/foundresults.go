@@ -12,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // lostResult is a result that only a lost history has committed.
@@ -32,7 +31,7 @@ func (f *fill) lostResult(id segment.ID) *lostResult {
 // resultsToAdmit returns the results of another history's fill that may have verdicts which this ledger lacks.
 func (r *recovery) resultsToAdmit(other *fill) (results []lostResult) {
 	own := r.fills.sameAs(other)
-	if own == nil || r.SiteVersion() < siteversion.Second {
+	if own == nil {
 		return nil
 	}
 	inOpenBlocks := map[*seg]bool{}

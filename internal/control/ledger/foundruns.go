@@ -18,7 +18,6 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -88,9 +87,6 @@ func (r *recovery) recordReturn(st *store, mark mirrorwire.Position) {
 
 // beginRecordOfReturns is called as a recovery goes on without the commits after the ledger's last.
 func (r *recovery) beginRecordOfReturns() {
-	if r.SiteVersion() < siteversion.Second {
-		return
-	}
 	r.head.WentOnFrom = r.commits.At
 	for _, st := range r.members.stores {
 		if st.CameBackWith.Era != 0 {

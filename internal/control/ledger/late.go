@@ -16,7 +16,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // lateQuiet is how long a late run stays open after the last sign of more IDs. Those that come later still get a run of their own.
@@ -88,9 +87,6 @@ func (f *fill) lateRuns() (late []runRecord) {
 func (fs *fills) locate(parts []model.Part) []model.Part {
 	located := make([]model.Part, 0, len(parts))
 	for _, p := range parts {
-		if fs.SiteVersion() < siteversion.Second {
-			p.Masked = nil
-		}
 		if f := fs.get(p.Fill); f != nil {
 			located = f.appendLocated(located, p)
 		} else {

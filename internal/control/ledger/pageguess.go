@@ -13,7 +13,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // guessEvery spaces out the guessing, which looks at every kept segment.
@@ -24,7 +23,7 @@ const printEvery = time.Second
 
 // givePrints reads the pages that were written at site version 1, and gives them prints.
 func (pa *paging) givePrints() {
-	if pa.SiteVersion() < siteversion.Second || pa.now.Sub(pa.printedAt).Abs() < printEvery {
+	if pa.now.Sub(pa.printedAt).Abs() < printEvery {
 		return
 	}
 	pa.printedAt = pa.now
@@ -33,9 +32,9 @@ func (pa *paging) givePrints() {
 	}
 }
 
-// print stores the prints of a page whose content is in memory, if the site's version allows that.
+// print stores the prints of a page whose content is in memory.
 func (pa *paging) print(p *page) {
-	if pa.SiteVersion() < siteversion.Second || p.content == nil {
+	if p.content == nil {
 		return
 	}
 	var whole, partial []pagefile.Winner

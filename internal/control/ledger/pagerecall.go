@@ -9,7 +9,6 @@ import (
 	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // A segment's file does not say which of its IDs it has won. Only its record does. So a store's list for a page has the
@@ -121,7 +120,7 @@ func (pa *paging) restoreRecalled() {
 			continue
 		}
 		due := slices.DeleteFunc(slices.SortedFunc(maps.Keys(p.recall.found), segment.ID.Compare), pa.hasSecondRecord)
-		if len(due) == p.Segments || len(due) > 0 && pa.SiteVersion() >= siteversion.Second {
+		if len(due) == p.Segments || len(due) > 0 {
 			pa.takeOut(p, due)
 		}
 	}

@@ -6,7 +6,6 @@ package ledger
 import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // checkMount refuses a store that calls from the same folder as before, without the mount that the folder lay under.
@@ -24,7 +23,7 @@ func (ms *members) checkMount(sync nodeapi.StoreSync) error {
 
 // noteMount records under which mount an accepted store lies, if the store could tell.
 func (ms *members) noteMount(st *store, sync nodeapi.StoreSync) {
-	if ms.SiteVersion() >= siteversion.Second && st.StorePlace != sync.Place && sync.Place.Folder != "" {
+	if st.StorePlace != sync.Place && sync.Place.Folder != "" {
 		st.StorePlace = sync.Place
 		ms.save(st.member)
 	}

@@ -14,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -102,9 +101,6 @@ func (tr *transfers) change(number ids.Run) *transferRecord {
 
 // setCopy records what a destination has of a run.
 func (tr *transfers) setCopy(number ids.Run, url string, has model.RunCopy) {
-	if tr.SiteVersion() < siteversion.Second {
-		has.Lost = nil
-	}
 	if known := tr.of(number).Copies; tr.fills.run(number) != nil && !known[url].Equal(has) {
 		copies := map[string]model.RunCopy{}
 		maps.Copy(copies, known)

@@ -11,7 +11,6 @@ import (
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // readInStageTwo lists the conditions that any of a run's menus reads in stage two, or only those that one waits for.
@@ -86,19 +85,13 @@ func (qu *queries) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 		list = append(list, shown[name]...)
 	}
 	for i := range list {
-		list[i].Blocks.End = qu.signed(list[i].Blocks.End)
+		list[i].Blocks.End = signed(list[i].Blocks.End)
 	}
 	return list, nil
 }
 
-// signed makes the end of a range of blocks, or its length, fit the API's integers. The first version's program knows
-// only model.ToRunsEnd.
-func (t *txn) signed(blocks uint64) uint64 {
-	if t.SiteVersion() < siteversion.Second {
-		return blocks
-	}
-	return min(blocks, model.ToRunsEndInAPI)
-}
+// signed makes the end of a range of blocks, or its length, fit the API's integers.
+func signed(blocks uint64) uint64 { return min(blocks, model.ToRunsEndInAPI) }
 
 // LastPayloads returns, for each condition, the payload that was given for a run's latest block or the nearest one before it.
 func (qu *queries) LastPayloads(number ids.Run) (set conditions.Set, _ error) {
