@@ -34,3 +34,13 @@ func TestAnotherLinesEventsDoNotVouchForAChangeToARareLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAMenuWithNoSampleStopsAMoveThatMayNarrowIt(t *testing.T) {
+	tried := trial.Shift{Events: 90, Saved: trial.Yield{Kept: 50}, Lines: []trial.Yield{{Kept: 50}}}
+	for atRisk, refused := range map[parcel.Set]bool{parcel.SetOf(0): true, parcel.SetOf[int](): false} {
+		untried := trial.Shift{Lines: []trial.Yield{{}}, AtRisk: atRisk}
+		if err := checkShifts([]trial.Shift{tried, untried}, "v", true, nil); (err != nil) != refused {
+			t.Errorf("with the lines %v at risk: %v", atRisk, err)
+		}
+	}
+}

@@ -13,7 +13,7 @@ func TestAMoveWithNoSampleIsRefused(t *testing.T) {
 	c := run.Serve(t)
 	c.Edit(func(_ *model.RunInfo, blocks []model.Block) []model.Block { return blocks[:1] })
 	c.Reopen(0)
-	if err := tryMove(t.Context(), c.Reader, archivetest.Number, run.Menus[0].Version, false, func(string) {}); !errors.Is(err, errNoSample) {
+	if _, err := tryMove(t.Context(), c.Reader, archivetest.Number, run.Menus[0].Version, false, func(string) {}); !errors.Is(err, errNoSample) {
 		t.Errorf("the trial gave %v", err)
 	}
 }

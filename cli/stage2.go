@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,15 +39,17 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
-			"Stage two's rejections are final, so the move is first tried here on up to 10,000 of the events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
+			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
 			"It is refused if it would halve what a line saves of them, or if neither menu saves any. " +
 			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 			stored, err := o.storeMenu(cmd, c, args[0], backlogOf(run))
+			var tried []string
 			if err == nil && !force {
-				err = o.withReader(cmd, func(reader *archive.Reader) error {
-					return tryMove(cmd.Context(), reader, run, stored.Version, acceptRare, func(text string) { notice(cmd, "%s", text) })
+				err = o.withReader(cmd, func(reader *archive.Reader) (err error) {
+					tried, err = tryMove(cmd.Context(), reader, run, stored.Version, acceptRare, func(text string) { notice(cmd, "%s", text) })
+					return err
 				})
 			}
 			if err != nil && !errors.Is(err, errNoSample) { // control may know why there is none, and refuses too
@@ -55,7 +58,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			if err := awaitFarm(cmd, c, stored); err != nil {
 				return err
 			}
-			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil}) // control need not try it again
+			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil, Tried: tried}) // control need not try it again
 			if err != nil {
 				return err
 			}
@@ -81,14 +84,14 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 func init() { control.TryMove = tryMoveAsNode }
 
 // tryMoveAsNode is tryMove for a control node, on behalf of a caller of the API.
-func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version string) error {
+func tryMoveAsNode(ctx context.Context, s *site.Site, run ids.Run, version string) ([]string, error) {
 	creds, err := credentials.Load(s.Credentials, credentials.Node)
 	if err != nil {
-		return notTried(err)
+		return nil, notTried(err)
 	}
 	reader, err := archive.NewReader(ctx, s, userapi.NewClient(s, creds), storeclient.ForReader(s, creds))
 	if err != nil {
-		return notTried(err)
+		return nil, notTried(err)
 	}
 	defer reader.Close()
 	reader.Releases.Origin = func(context.Context, release.Hash, *releasestore.Draft) error { return errControlRunsNoRelease }
@@ -103,14 +106,15 @@ func notTried(err error) error {
 	return fmt.Errorf("nothing was moved, since the menu could not be tried on a sample (--force, or `force` in the API, moves without that): %w", err)
 }
 
-// tryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own.
-func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, acceptRare bool, warn func(string)) error {
+// tryMove fails unless samples show that a stored menu saves about as much of a run's backlog as the menus that would decide
+// it now. It returns the menus that it has covered.
+func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, version string, acceptRare bool, warn func(string)) (tried []string, _ error) {
 	run, err := reader.Run(ctx, number)
 	if errors.Is(err, rpc.ErrNotFound) || err == nil && run.Drained { // control explains why a drained run cannot move
-		return err
+		return nil, err
 	}
 	var to *menu.Menu
-	var shift trial.Shift
+	var shifts []trial.Shift
 	if err == nil {
 		to, err = reader.Menu(ctx, version)
 	}
@@ -118,28 +122,58 @@ func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, versio
 		to, err = menu.ParseStored(to.Version, to.Text)
 	}
 	if err == nil {
-		shift, err = trial.Move(ctx, to, reader, run.Number, run.Moves...)
+		shifts, tried, err = trial.Move(ctx, to, reader, run)
 	}
-	if err != nil {
-		return notTried(err)
+	if err == nil {
+		err = checkShifts(shifts, version, acceptRare, warn)
+	} else {
+		err = notTried(err)
 	}
-	return checkShift(shift, version, acceptRare, warn)
+	if err != nil || len(run.ComingMenus) == 0 { // no switch can reach the run, or its control nodes are too old to take the list
+		return nil, err
+	}
+	return tried, nil
+}
+
+// checkShifts fails unless every shift passes. A menu needs no sample if the move can narrow none of its lines, provided that
+// another menu's sample has shown the new one at work.
+func checkShifts(shifts []trial.Shift, version string, acceptRare bool, warn func(string)) error {
+	if !slices.ContainsFunc(shifts, func(s trial.Shift) bool { return s.Events > 0 }) {
+		return notTried(errNoSample)
+	}
+	if last := shifts[len(shifts)-1]; last.Discards { // the gravest refusal goes first
+		return checkShift(last, version, acceptRare, warn)
+	}
+	shown := slices.ContainsFunc(shifts, func(s trial.Shift) bool { return !s.Blind() })
+	var warnings []string
+	for _, shift := range shifts {
+		if shown && shift.Blind() && shift.AtRisk.Empty() {
+			continue
+		} else if err := checkShift(shift, version, acceptRare, func(text string) { warnings = append(warnings, text) }); err != nil {
+			return err
+		}
+	}
+	for _, text := range warnings {
+		warn(text)
+	}
+	return nil
 }
 
 func checkShift(shift trial.Shift, version string, acceptRare bool, warn func(string)) error {
+	sample := fmt.Sprintf("%d of the run's events under menu %s", shift.Events, shift.From)
 	switch gross := shift.Gross(); {
 	case shift.Events == 0:
-		return notTried(errNoSample)
+		return notTried(fmt.Errorf("the move reaches menu %s, under which no event has been parked or saved yet; try again once there are some", shift.From))
 	case shift.Discards:
-		return fmt.Errorf("nothing was moved: on %d of the run's events, menu %s changes the yield of %s. "+
-			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", shift.Events, version, gross)
+		return fmt.Errorf("nothing was moved: on %s, menu %s changes the yield of %s. "+
+			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", sample, version, gross)
 	case shift.Blind():
-		return notTried(fmt.Errorf("neither menu saves any of the %d events that there are to try, so they cannot show a loss", shift.Events))
+		return notTried(fmt.Errorf("neither menu saves any of the %d events that there are to try for menu %s, so they cannot show a loss", shift.Events, shift.From))
 	case !acceptRare && shift.Rare() != "":
-		return fmt.Errorf("nothing was moved: menu %s changes lines that are too rare for %d of the run's events to vouch for: %s. No other line loses half of its events. "+
-			"Stage two's rejections are final, so check `kestrel menu diff`, and give --accept-rare or --force (`force` in the API) if this is meant", version, shift.Events, shift.Rare())
+		return fmt.Errorf("nothing was moved: menu %s changes lines that are too rare for %s to vouch for: %s. "+
+			"Stage two's rejections are final, so check `kestrel menu diff`, and give --accept-rare or --force (`force` in the API) if this is meant", version, sample, shift.Rare())
 	case gross != "":
-		warn(fmt.Sprintf("Warning: on %d of the run's events, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", shift.Events, version, gross))
+		warn(fmt.Sprintf("Warning: on %s, menu %s changes the yield of %s. If that is not meant, see `kestrel menu diff`, and move back with --force.", sample, version, gross))
 	}
 	return nil
 }

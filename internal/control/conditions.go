@@ -12,7 +12,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -77,26 +76,11 @@ func (l *leader) runTrials(c caller, request userapi.GivePayload) (progress user
 	if !l.algorithms.trial.await(c.ctx, trials[0][0]) {
 		return userapi.FarmProgress{Version: trials[0][0], Summary: "the farm is trying another payload first"}, trials, c.ctx.Err()
 	}
-	for _, versions := range trials {
-		if progress, err = l.awaitAny(c.ctx, versions, progressPeriod); err != nil || !progress.Enough {
-			break
-		}
-	}
-	if errors.Is(err, rpc.ErrConflict) {
+	if progress, err = l.awaitTrials(c.ctx, trials, progressPeriod); errors.Is(err, rpc.ErrConflict) {
 		l.endTrials(trials)
 		err = rpc.ErrConflict.With("the payload is refused, since it cannot be used on %s", describeRefusals(progress.Refusals))
 	}
 	return progress, trials, err
-}
-
-// awaitAny is awaitSetUp for the first of some versions that the farm does not refuse.
-func (l *leader) awaitAny(ctx context.Context, versions []string, wait time.Duration) (progress userapi.FarmProgress, err error) {
-	for _, version := range versions {
-		if progress, err = l.awaitSetUp(ctx, version, wait); !errors.Is(err, rpc.ErrConflict) {
-			break
-		}
-	}
-	return progress, err
 }
 
 func (l *leader) givePayload(c caller, request userapi.GivePayload) (userapi.PayloadGiven, error) {
@@ -123,43 +107,6 @@ func (l *leader) endTrials(trials [][]string) {
 		l.algorithms.farm.stopAsking(version)
 		l.algorithms.trial.end(version)
 	}
-}
-
-// awaitStageTwo has the farm try a version that is to come into force with the payloads that stage two would get unasked.
-// chosen is the number of the run that is to start with it, if its caller chooses one.
-func (l *leader) awaitStageTwo(ctx context.Context, version string, chosen ids.Run, wait time.Duration) (userapi.FarmProgress, error) {
-	var versions []string
-	if l.apply(func(lg *ledger.Ledger, now time.Time) { versions = lg.StageTwoTrial(version, chosen, now) }); len(versions) == 0 {
-		return userapi.FarmProgress{Enough: true}, nil
-	}
-	return l.awaitAny(ctx, versions, wait)
-}
-
-// checkStageTwo fails unless that trial has passed.
-func (l *leader) checkStageTwo(ctx context.Context, version string, chosen ids.Run) error {
-	progress, err := l.awaitStageTwo(ctx, version, chosen, firstAnswerWait)
-	if errors.Is(err, rpc.ErrConflict) {
-		var sets conditions.Sets
-		l.apply(func(lg *ledger.Ledger, _ time.Time) { sets, _ = lg.PayloadsOf(progress.Version) })
-		return rpc.ErrConflict.With("stage two would give menu %s the payloads %v, with which it cannot run on %s. "+
-			"First give the run payloads that the menu can use, or hold it with `kestrel stage2 hold --run N` until it has them",
-			conditions.Base(version), sets[1], describeRefusals(progress.Refusals))
-	} else if err == nil && !progress.Enough {
-		return rpc.ErrNotReady.With("%s. They carry on, so try again", progress.Summary)
-	}
-	return err
-}
-
-// runnableInBothStages is runnable for a menu that is to come into force, and so must pass checkStageTwo as well.
-func (l *leader) runnableInBothStages(c caller, menu string, chosen ids.Run) (string, error) {
-	if err := l.refuseLoose(menu); err != nil {
-		return "", err
-	}
-	version, err := l.runnable(c, menu, chosen)
-	if err != nil {
-		return version, err
-	}
-	return version, l.checkStageTwo(c.ctx, version, chosen)
 }
 
 // checkStillNewest fails if a fill would start with other payloads in stage one than its first block now has. That happens if
@@ -241,10 +188,4 @@ func (l *leader) takeDuePayloads(ctx context.Context) (taken bool, obstacle stri
 		return rpc.None{}, lg.TakePayloads(due, now)
 	})
 	return err == nil, ""
-}
-
-// withNewestPayloads returns the version under which a stored menu would come into force now.
-func (l *leader) withNewestPayloads(menu string, chosen ids.Run) (version string) {
-	l.apply(func(lg *ledger.Ledger, now time.Time) { version = lg.WithPayloadsFor(menu, chosen, now) })
-	return version
 }

@@ -163,17 +163,17 @@ func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgres
 	if err != nil {
 		return userapi.FarmProgress{}, err
 	}
-	return l.prepare(c.ctx, l.withNewestPayloads(stored.Version, 0))
+	return l.prepare(c.ctx, l.versionFor(stored.Version, inForce(0)))
 }
 
 // prepare has the farm set up a version for both stages. A refusal of the coming block's payloads is left to the switch or
 // start, since the menu may be meant for a move or for another run.
 func (l *leader) prepare(ctx context.Context, version string) (userapi.FarmProgress, error) {
-	progress, err := l.awaitAny(ctx, slices.Compact([]string{version, conditions.Base(version)}), progressPeriod)
+	progress, err := l.awaitTrials(ctx, [][]string{slices.Compact([]string{version, conditions.Base(version)})}, progressPeriod)
 	if err != nil || !progress.Enough || progress.Version != version {
 		return progress, err
 	}
-	if second, err := l.awaitStageTwo(ctx, version, 0, progressPeriod); err == nil && !second.Enough {
+	if second, err := l.awaitStageTwo(ctx, version, inForce(0), progressPeriod); err == nil && !second.Enough {
 		return second, nil
 	}
 	return progress, nil

@@ -10,7 +10,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -152,44 +151,6 @@ func (l *leader) parseNamed(c caller, version string) (*menu.Menu, error) {
 	return m, err
 }
 
-// runnable checks that control and every farm node can run a stored menu, and returns the version to put in force. That
-// is the menu's own version with stage one's newest payloads, unless an earlier version of Kestrel stored it with the old rules for failing algorithms. It is then
-// stored again under the present rules.
-// chosen is the number of the run that is to start with it, if its caller chooses one.
-func (l *leader) runnable(c caller, version string, chosen ids.Run) (string, error) {
-	return l.runnableWith(c, version, func(menu string) string { return l.withNewestPayloads(menu, chosen) })
-}
-
-// runnableWith is runnable for the payloads that withPayloads adds to a stored menu's version.
-func (l *leader) runnableWith(c caller, version string, withPayloads func(menu string) string) (string, error) {
-	m, err := l.parseNamed(c, version)
-	if err != nil {
-		return "", err
-	}
-	if m.Rules == 1 {
-		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text, Release: menu.BuiltIn}, func(*menu.Menu) error { return nil })
-		if err != nil {
-			return "", err
-		}
-		return l.runnableWith(c, renewed.Version, withPayloads)
-	}
-	completed, err := l.readmitMenu(c.ctx, m)
-	if completed != nil {
-		_, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-			return rpc.None{}, lg.CompleteMenu(c.who, m.Version, completed, now)
-		})
-		l.algorithms.farm.askAfresh(m.Version)
-	}
-	if err != nil {
-		return "", err
-	}
-	if len(m.Releases()) > 0 {
-		version = withPayloads(m.Version)
-		return version, l.checkSetUp(c.ctx, version)
-	}
-	return m.Version, l.askFarm(c.ctx, m.Version, len(m.Algorithms) > 0)
-}
-
 func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 	if ref.Version == "" { // that would mean the menu in force, and end a move
 		return model.Menu{}, rpc.ErrInvalid.With(`a switch needs a "version"`)
@@ -202,7 +163,7 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 			l.algorithms.farm.askInForce(inForce.Version)
 		}
 	})
-	version, err := l.runnableInBothStages(c, ref.Version, 0)
+	version, err := l.runnable(c, ref.Version, inForce(0))
 	if err != nil {
 		return model.Menu{}, err
 	}

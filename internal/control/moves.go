@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,33 +19,43 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// TryMove fails unless a sample shows that a stored menu saves about as much of a run's backlog as its own. Like
-// CheckForReaders, it is set by the program.
-var TryMove = func(_ context.Context, _ *site.Site, _ ids.Run, _ string) error { return nil }
+// TryMove fails unless samples show that a stored menu saves about as much of a run's backlog as the menus that would decide
+// it now. It returns the menus that it has covered. Like CheckForReaders, it is set by the program.
+var TryMove = func(_ context.Context, _ *site.Site, _ ids.Run, _ string) (tried []string, _ error) { return nil, nil }
 
 // trialTime leaves time to answer within the minute that the server gives a call.
 const trialTime = 40 * time.Second
 
-// tryMove returns the refusal of a move that is not forced, if its trial fails or takes too long.
-func (l *leader) tryMove(c caller, request userapi.MoveBacklog, version string) error {
+// tryMove returns the menus that the move's trial has covered. It fails if the move is not forced, and its trial fails or
+// takes too long.
+func (l *leader) tryMove(c caller, request userapi.MoveBacklog, version string) (tried []string, _ error) {
 	if request.Force {
-		return nil
+		return request.Tried, nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, trialTime)
 	defer cancel()
 	l.algorithms.trying.Lock()
 	defer l.algorithms.trying.Unlock()
-	if err := TryMove(ctx, l.site, request.Run, version); err != nil {
-		return rpc.ErrConflict.With("%v", err)
+	tried, err := TryMove(ctx, l.site, request.Run, version)
+	if err != nil {
+		return nil, rpc.ErrConflict.With("%v", err)
+	}
+	return tried, nil
+}
+
+// checkCovered fails if a move from some menus would reach events of one that its trial has missed, as after a switch
+// during the trial.
+func checkCovered(lg *ledger.Ledger, run ids.Run, from, tried []string) error {
+	for _, version := range lg.MenusToTry(run) {
+		if len(tried) > 0 && slices.Contains(from, version) && !slices.Contains(tried, version) {
+			return rpc.ErrConflict.With("nothing was moved, because menu %s came into force while the move was being tried; repeat the command if you still want it", version)
+		}
 	}
 	return nil
 }
 
 func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Moved, error) {
-	version, err := l.runnableWith(c, request.Menu, func(menu string) (version string) {
-		l.apply(func(lg *ledger.Ledger, _ time.Time) { version = lg.WithParkedPayloads(menu, request.Run) })
-		return version
-	})
+	version, err := l.runnable(c, request.Menu, forBacklog(request.Run))
 	if err != nil {
 		return userapi.Moved{}, err
 	}
@@ -52,7 +63,7 @@ func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Mov
 	if err != nil {
 		return userapi.Moved{}, err
 	}
-	untried := l.tryMove(c, request, to.Version)
+	tried, untried := l.tryMove(c, request, to.Version)
 	l.algorithms.moving.Lock()
 	defer l.algorithms.moving.Unlock()
 	moved := userapi.Moved{To: to.Version, Left: map[string]string{}}
@@ -85,8 +96,9 @@ func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Mov
 		}
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.Moved, error) {
-		if untried != nil { // only here, since a repeat gets its first reply whatever the sample now shows
-			return userapi.Moved{}, untried
+		// Only here, since a repeat gets its first reply whatever the sample now shows.
+		if err := cmp.Or(untried, checkCovered(lg, moved.Run, moved.From, tried)); err != nil {
+			return userapi.Moved{}, err
 		}
 		from := map[string][]string{}
 		for i, m := range deciding {

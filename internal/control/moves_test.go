@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -34,4 +35,20 @@ func TestAMoveReachesEveryVersionOfAMenuWhoseLinesGoOffAndOn(t *testing.T) {
 		}
 	}
 	t.Errorf("a line that went off ended the move: the history has none %s", want)
+}
+
+func TestAMoveIsRefusedIfASwitchHasOvertakenItsTrial(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	put := func(first, second bool) string {
+		const text = "name: m\nstreams: {s: {priority: protected}}\nlines: [{name: a, stream: s, sample: 2, switchable: %t}, {name: b, stream: s, sample: 3, switchable: %t}]"
+		return must(c.operator.PutMenu(ctx, "m", fmt.Appendf(nil, text, first, second))).Version
+	}
+	coming := func() []string { return must(c.operator.Runs(ctx))[0].ComingMenus }
+	c.startRun()
+	must(c.operator.SwitchMenu(ctx, put(false, false)))
+	tried := coming()
+	must(c.operator.SwitchMenu(ctx, put(true, false)))
+	_, err := c.operator.MoveBacklog(ctx, userapi.MoveBacklog{Menu: put(true, true), Force: true, Tried: tried})
+	c.want(err, rpc.ErrConflict)
+	must(c.operator.MoveBacklog(ctx, userapi.MoveBacklog{Menu: put(true, true), Force: true, Tried: append(tried, coming()...)}))
 }

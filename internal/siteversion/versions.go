@@ -67,7 +67,8 @@ var Steps = []Step{
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
 			"offline/archive": "A block's summary says whether it lacks results, or the IDs of its shares.",
-			"proto/model":     "A block says whether a kept result is destroyed.",
+			"proto/model":     "A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events.",
+			"proto/userapi":   "A move may list the menus on which it has been tried.",
 		},
 	},
 	// The next site version goes here.

@@ -32,23 +32,52 @@ func (ls *leases) BacklogMenus(number ids.Run) (run ids.Run, versions []string, 
 	if err != nil {
 		return 0, nil, err
 	}
-	f := r.fill
 	if r.drained() {
 		return 0, nil, errNoBacklog(r.Number)
 	}
-	schedule := f.schedule()
-	for i, change := range schedule.Menus[schedule.MenuAt(r.Marked):] {
+	return r.Number, r.withOpenMenus(r.scheduledMenus(r.Marked)), nil
+}
+
+// MenusToTry lists those of [leases.BacklogMenus] that have an open or a coming block. A move must be tried on each of them.
+func (ls *leases) MenusToTry(number ids.Run) []string {
+	r, err := ls.answers.findRun(number)
+	if err != nil {
+		return nil // the move itself is refused
+	}
+	return r.withOpenMenus(r.comingMenus())
+}
+
+// scheduledMenus lists the menus that are scheduled for the run and its tail, from a marked block on.
+func (r *run) scheduledMenus(from uint64) (versions []string) {
+	schedule := r.fill.schedule()
+	for i, change := range schedule.Menus[schedule.MenuAt(from):] {
 		if i == 0 || r.next == nil || change.FromBlock < r.next.Marked || r.next.Late {
 			versions = append(versions, conditions.Base(change.Menu))
 		}
 	}
+	slices.Sort(versions)
+	return slices.Compact(versions)
+}
+
+// comingMenus lists the menus of the blocks that the run, or its tail, has yet to show.
+func (r *run) comingMenus() []string {
+	shown := r.Marked + r.blocks().Len()
+	if r.drained() || r.next != nil && !r.next.Late && shown >= r.next.Marked {
+		return nil
+	}
+	return r.scheduledMenus(shown)
+}
+
+// withOpenMenus adds the menus of the run's open blocks to a list, and sorts it.
+func (r *run) withOpenMenus(versions []string) []string {
+	f := r.fill
 	for number, b := range f.blocks {
 		if menu := conditions.Base(b.Menu); menu != "" && !slices.Contains(versions, menu) && (f.open[number] != nil || f.paged.Has(number)) && f.runOfBlock(number) == r {
 			versions = append(versions, menu)
 		}
 	}
 	slices.Sort(versions)
-	return r.Number, slices.Compact(versions), nil
+	return versions
 }
 
 // MoveBacklog makes stage two decide a run's events under the menu to, if they were parked under one of the menus in

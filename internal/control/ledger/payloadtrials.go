@@ -161,6 +161,15 @@ func (ca *calibrating) parkedSet(at spot, menu string) conditions.Set {
 	return conditions.Sets{}.Completed(ca.menus.rules[menu], parked[0], 1)[0]
 }
 
+// firstOpen is the first of a run's blocks that may still have events to judge.
+func (r *run) firstOpen() spot {
+	at := spot{r.Number, r, 0}
+	for at.block+1 < r.length() && !r.fill.takes(at.inFill()) {
+		at.block++
+	}
+	return at
+}
+
 // WithParkedPayloads returns the version with which a stored menu is tried for a run's backlog. It has stage one's payloads
 // of the run's first open block. Number 0 means the current run.
 func (ca *calibrating) WithParkedPayloads(menu string, number ids.Run) string {
@@ -168,19 +177,29 @@ func (ca *calibrating) WithParkedPayloads(menu string, number ids.Run) string {
 	if err != nil {
 		return menu // the move itself is refused
 	}
-	at := spot{r.Number, r, 0}
-	for at.block+1 < r.length() && !r.fill.takes(at.inFill()) {
-		at.block++
+	return ca.menus.putSets(menu, conditions.Sets{ca.parkedSet(r.firstOpen(), conditions.Base(menu))})
+}
+
+// BacklogTrial is StageTwoTrial for a move, and so for the run's first open block.
+func (ca *calibrating) BacklogTrial(version string, number ids.Run, now time.Time) []string {
+	ca.now = now
+	r, err := ca.answers.findRun(number)
+	if err != nil {
+		return nil // the move itself is refused
 	}
-	return ca.menus.putSets(menu, conditions.Sets{ca.parkedSet(at, conditions.Base(menu))})
+	return ca.stageTwoTrial(version, r.firstOpen())
 }
 
 // StageTwoTrial returns the trial of the payloads that stage two would use for the coming block with no further command, if
-// a version came into force now. chosen is as for WithPayloadsFor. There is nothing to try if the block's run is held, or if
-// the version has those payloads already.
+// a version came into force now. chosen is as for WithPayloadsFor.
 func (ca *calibrating) StageTwoTrial(version string, chosen ids.Run, now time.Time) []string {
 	ca.now = now
-	at, menu := ca.comingBlock(chosen), conditions.Base(version)
+	return ca.stageTwoTrial(version, ca.comingBlock(chosen))
+}
+
+// stageTwoTrial has nothing to try if the block's run is held, or if the version has those payloads already.
+func (ca *calibrating) stageTwoTrial(version string, at spot) []string {
+	menu := conditions.Base(version)
 	sets, _ := ca.menus.setsOf(version)
 	unasked := ca.trialSet(at, menu, func(rule conditions.Rule) bool { return rule.FallbackAfter > 0 })
 	isNew := func(p conditions.Payload) bool { return p.Hash != "" && p.Hash != sets.HashIn(2, p.Name) }

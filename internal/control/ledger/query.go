@@ -78,6 +78,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	if !info.Drained && len(r.moves()) > 0 {
 		info.Moves = r.listMoves()
 	}
+	info.ComingMenus = r.comingMenus()
 	info.Totals.Merge(r.Totals) // Merge makes a deep copy
 	info.EstimateMasked()
 	for s := range qu.segments.gone {

@@ -9,13 +9,43 @@ import (
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
 )
+
+// stillRunning serves a run whose blocks are all decided, and which goes on under a menu.
+func stillRunning(t *testing.T, run *archivetest.Run, under *menu.Menu) *archivetest.Cluster {
+	c := run.Serve(t)
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Ended, run.ComingMenus = false, []string{under.Version}
+		return blocks
+	})
+	return c
+}
+
+func shiftsOf(t *testing.T, to *menu.Menu, reader *archive.Reader, number ids.Run) ([]Shift, error) {
+	run, err := reader.Run(t.Context(), number)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shifts, _, err := Move(t.Context(), to, reader, run)
+	return shifts, err
+}
+
+// onlyShift tries a move that reaches one menu.
+func onlyShift(t *testing.T, to *menu.Menu, reader *archive.Reader, number ids.Run) (Shift, error) {
+	shifts, err := shiftsOf(t, to, reader, number)
+	if len(shifts) != 1 {
+		t.Fatalf("the move gives %+v and %v", shifts, err)
+	}
+	return shifts[0], err
+}
 
 func TestOnlyALargeChangeThatIsNoChanceIsGross(t *testing.T) {
 	for y, want := range map[Yield]bool{
@@ -35,10 +65,10 @@ func TestAMoveIsTriedOnTheEventsThatItWouldReach(t *testing.T) {
 		counts := b.Sheet.Counts()
 		saved += int(counts.Saved - counts.Debug)
 	}
-	reader := run.Serve(t).Reader
+	reader := stillRunning(t, run, run.Menus[0]).Reader
 	for field, gross := range map[float64]bool{2.001: false, 0.2: true} {
 		to := menutest.Parse(t, fmt.Sprintf("%sstage2_calibration: {field_tesla: %v}", reco.ReferenceMenu(0, true), field))
-		shift, err := Move(t.Context(), to, reader, archivetest.Number)
+		shift, err := onlyShift(t, to, reader, archivetest.Number)
 		if err != nil || shift.Discards != gross || shift.Events != saved || shift.Saved.Kept+shift.Saved.Lost != saved || strings.Contains(shift.Gross(), "all streams from") != gross {
 			t.Errorf("a field of %v gives %+v (%s) and %v, on %d saved events", field, shift, shift.Gross(), err, saved)
 		}
@@ -70,7 +100,12 @@ func TestASecondMoveIsComparedWithTheFirst(t *testing.T) {
 	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
 	run.Menus = append(slices.Clone(run.Menus), wrong)
 	earlier := model.Move{Fill: archivetest.Number, From: first.Version, To: wrong.Version}
-	shift, err := Move(t.Context(), first, run.Serve(t).Reader, archivetest.Number, earlier)
+	c := stillRunning(t, run, first)
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Moves = []model.Move{earlier}
+		return blocks
+	})
+	shift, err := onlyShift(t, first, c.Reader, archivetest.Number)
 	if err != nil || shift.Discards || !shift.Saved.gross() {
 		t.Errorf("moving back gives %+v and %v", shift.Saved, err)
 	}
@@ -97,7 +132,7 @@ func TestTheMoveOfARunThatHasJustBegunIsTriedOnTheRunBefore(t *testing.T) {
 	reader := archivetest.Example(t).Serve(t).Reader
 	reader.Ledger = justBegun{reader.Ledger}
 	wrong := menutest.Parse(t, string(reco.ReferenceMenu(0, true))+"stage2_calibration: {field_tesla: 0.2}")
-	if shift, err := Move(t.Context(), wrong, reader, archivetest.Number+1); err != nil || !shift.Discards {
+	if shift, err := onlyShift(t, wrong, reader, archivetest.Number+1); err != nil || !shift.Discards {
 		t.Errorf("the move gives %+v and %v", shift, err)
 	}
 }
@@ -116,8 +151,9 @@ func TestAnEarlierRunThatCannotBeReadFailsOnlyAMoveWithTooSmallASample(t *testin
 	reader := archivetest.Example(t).Serve(t).Reader
 	reader.Ledger = unreadableBefore{justBegun{reader.Ledger}}
 	for events, want := range map[int]error{fewEvents - 1: fs.ErrPermission, fewEvents: nil} {
-		m := &move{shift: Shift{Events: events}}
-		if err := m.tryEarlierRuns(t.Context(), reader, archivetest.Number+1); !errors.Is(err, want) {
+		run, _ := reader.Run(t.Context(), archivetest.Number+1)
+		m := &menuTrial{move: &move{reader: reader, run: run}, shift: Shift{Events: events}}
+		if err := m.tryEarlierRuns(t.Context()); !errors.Is(err, want) {
 			t.Errorf("with %d events of its own, the trial gave %v", events, err)
 		}
 	}

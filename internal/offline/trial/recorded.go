@@ -33,8 +33,6 @@ type sample struct {
 	take func(judge.Case, parcel.Verdict) error
 	// suits, unless nil, says whether events that were recorded under a menu may be taken.
 	suits func(was *menu.Menu) bool
-	// instead, unless nil, may give another menu than the recorded one for a sheet's cases.
-	instead func(*parcel.Sheet) *menu.Menu
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
 	debug  bool
 	biased bool // some event was not saved to its stream by a blind line
@@ -68,9 +66,6 @@ func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offe
 
 // read takes the chosen events of one sheet.
 func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
-	if s.instead != nil {
-		was = cmp.Or(s.instead(sheet), was).WithPayloads(was.Payloads)
-	}
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()

@@ -103,6 +103,8 @@ type RunInfo struct {
 	MaskExceptions []MaskException `json:"mask_exceptions,omitempty"`
 	// Moves are those that apply to its undecided events.
 	Moves []Move `json:"moves,omitempty"`
+	// ComingMenus are the menus under which it, or its tail, may yet park events.
+	ComingMenus []string `json:"coming_menus,omitempty"`
 	RunTransfer
 	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
 	Step time.Duration `json:"-"`

@@ -13,6 +13,8 @@ type MoveBacklog struct {
 	Menu string  `json:"menu"`
 	// Force skips control's trial of the menu on a sample of the backlog.
 	Force bool `json:"force,omitempty"`
+	// Tried, with Force, lists the menus that the caller's own trial has covered. The move is refused if it would reach another.
+	Tried []string `json:"tried,omitempty"`
 }
 
 // Moved tells what became of each menu in the backlog.

@@ -1,0 +1,108 @@
+package trial
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+// A change is gross if the yield changes by grossFactor or more, and by more than grossSigmas standard deviations
+// of the sample's noise.
+const grossFactor, grossSigmas = 2, 3
+
+// Yield counts a sample's events that are selected only before a move of the backlog, only after it, and both times.
+type Yield struct {
+	Of     string `json:"of"`
+	Lost   int    `json:"lost"`
+	Gained int    `json:"gained"`
+	Kept   int    `json:"kept"`
+}
+
+func (y *Yield) add(before, after bool) {
+	switch {
+	case before && after:
+		y.Kept++
+	case before:
+		y.Lost++
+	case after:
+		y.Gained++
+	}
+}
+
+func (y Yield) change() int { return max(y.Lost-y.Gained, y.Gained-y.Lost) }
+
+func (y Yield) halves() bool { return y.Kept+y.Lost >= grossFactor*(y.Kept+y.Gained) }
+
+// allStreams names the yield of all saved events.
+const allStreams = "all streams"
+
+// gross never puts a fall in all saved events down to noise, since a small sample must not excuse a ruinous move.
+func (y Yield) gross() bool {
+	return y.Kept+max(y.Lost, y.Gained) >= grossFactor*(y.Kept+min(y.Lost, y.Gained)) &&
+		(y.Of == allStreams && y.Lost > y.Gained || float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained)))
+}
+
+// Shift is what a move of the backlog does to a sample of one menu's events.
+type Shift struct {
+	// From is the version of the menu that would decide the events without the move.
+	From         string
+	Events       int
+	Saved, Debug Yield
+	Lines        []Yield
+	// Discards means that a yield falls grossly in the sample, or that its events go to debug instead.
+	Discards bool
+	// AtRisk has the lines that the move may narrow, by their places in Lines.
+	AtRisk parcel.Set
+}
+
+func emptyShift(to *menu.Menu) Shift {
+	s := Shift{Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}}
+	for _, l := range to.Lines {
+		s.Lines = append(s.Lines, Yield{Of: "line " + l.Name})
+	}
+	return s
+}
+
+func (s Shift) discards() bool {
+	return s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
+}
+
+// Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.
+func (s Shift) Blind() bool { return s.Saved.Kept+s.Saved.Lost+s.Saved.Gained == 0 }
+
+// Rare describes the lines at risk of which the sample keeps no more than half, if only because it has none of their
+// events. It is empty if there are none.
+func (s Shift) Rare() string {
+	var rare []Yield
+	for line := range s.AtRisk.All() {
+		if y := s.Lines[line]; y.halves() {
+			rare = append(rare, y)
+		}
+	}
+	return describeYields(rare)
+}
+
+func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Debug.Lost }
+
+// Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.
+func (s Shift) Gross() string {
+	return describeYields(slices.DeleteFunc(append([]Yield{s.Saved, s.Debug}, s.Lines...), func(y Yield) bool { return !y.gross() }))
+}
+
+func describeYields(yields []Yield) string {
+	const most = 6
+	slices.SortStableFunc(yields, func(a, b Yield) int { return cmp.Compare(b.change(), a.change()) })
+	var parts []string
+	for _, y := range yields[:min(len(yields), most)] {
+		parts = append(parts, fmt.Sprintf("%s from %d to %d", y.Of, y.Kept+y.Lost, y.Kept+y.Gained))
+	}
+	if len(yields) > most {
+		parts = append(parts, fmt.Sprintf("and %d more", len(yields)-most))
+	}
+	return strings.Join(parts, ", ")
+}
