@@ -317,6 +317,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
 - [dead-stores-held-up-later-fills.md](bugs/dead-stores-held-up-later-fills.md): Stores that had died long ago held up every later fill.
+- [dead-time-overtaken-by-a-late-result.md](bugs/dead-time-overtaken-by-a-late-result.md): The simulation reported a released event as lost, and was wrong.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
@@ -30,7 +31,7 @@ func (c *checker) shown(sources []model.Source) {
 			s.shown = true
 			for i, sheet := range source.Counting(s.content.sheets()) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
-					c.verdict(&sheet, id, v, e)
+					c.verdict(&sheet, id, v, e, s.sealedAt)
 					c.kept(s.content[i], id, v)
 				})
 			}
@@ -38,10 +39,11 @@ func (c *checker) shown(sources []model.Source) {
 	}
 }
 
-// verdict checks a verdict that counts.
-func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) {
-	// Past the readouts' end, an ID of which nothing survives is dead time. So is one that only a late attempt has, and no readout released.
-	forgotten := v.Reason == parcel.DeadTime && !e.inTime && !e.released && c.mayEndShort(s.Fill, id)
+// verdict checks a verdict that counts, in a segment that was sealed at the given time.
+func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history, sealedAt time.Duration) {
+	// Past the readouts' end, an ID of which nothing survives is dead time. So is one that only a late attempt has, and no readout
+	// released. If one did, the dead time must be older than the ledger's knowledge of that attempt.
+	forgotten := v.Reason == parcel.DeadTime && !e.inTime && c.mayEndShort(s.Fill, id) && (!e.released || c.overtaken(s, e, sealedAt))
 	switch e.yieldTo(v); {
 	case e.exposed && v.Reason == parcel.DeadTime: // unrestored checks that it does not stay so
 		c.w.seen["exposed event shown as dead time"]++

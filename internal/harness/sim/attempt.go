@@ -22,6 +22,7 @@ type work struct {
 }
 
 func (c *connection) begin(assign wire.Assign) {
+	c.pervert(&assign)
 	assign.Setting.FetchedLast = c.fetchedLast(assign)
 	w := &work{connection: c, asked: map[int]time.Duration{}, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
 	c.works = append(c.works, w)

@@ -119,7 +119,7 @@ func (f *farmNode) workFor(at *machine) {
 	c.session = builder.NewSession(f.now, f.timing, builder.Link{
 		Able: c.able, BufferFill: f.bufferFill, Last: &f.last, Laggards: c.laggards,
 		Close:     func() { c.next = following; c.socket.close() },
-		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(r) }) },
+		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(c.garbled(r)) }) },
 		Obstacles: c.obstacles,
 		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },
 		Ping:      func() { c.socket.send(func() { c.link.ping() }) },

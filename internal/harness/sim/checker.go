@@ -76,6 +76,9 @@ type segmentHistory struct {
 	racks   rackSet
 	judged  map[ids.Fill]ids.Set // by run; dead time aside
 	shown   bool
+
+	sealedAt time.Duration // when its first copy was
+	offered  rackSet       // the racks whose offers the ledger has taken
 }
 
 // loss is how much of an event a verdict has to do without.
@@ -103,6 +106,8 @@ type history struct {
 	durable  bool // some verdict has been synced on two racks
 	inTime   bool // and that was before the run's end was reported, so no round at that end can have missed it
 	released bool
+	// offeredAt is when the ledger first knew of a verdict on it on two racks, dead time aside. Until then it is 0.
+	offeredAt time.Duration
 	// worst is the greatest loss among the attempts that were built before the event's release. No later attempt may
 	// have a greater one.
 	worst       loss
@@ -220,7 +225,7 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 		if err != nil {
 			c.w.failf("not synced: %v has its name before its bytes: %v", id, err)
 		}
-		s := &segmentHistory{file: slices.Clone(file), content: parcels, judged: map[ids.Fill]ids.Set{}}
+		s := &segmentHistory{file: slices.Clone(file), content: parcels, judged: map[ids.Fill]ids.Set{}, sealedAt: c.w.now}
 		for _, p := range parcels {
 			judged := s.judged[p.Sheet.Fill]
 			judged.AddSet(p.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason != parcel.DeadTime }))

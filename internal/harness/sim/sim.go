@@ -59,6 +59,20 @@ func familyOf(seed uint64) family {
 	}
 }
 
+// round is a further playing of the seeds that are multiples of every.
+type round struct {
+	name  family
+	every uint64
+	play  func(seed uint64, trace io.Writer) (Outcome, error)
+}
+
+var rounds = []round{
+	{withBacklog, backlogEvery, playWithBacklog},
+	{withUpkeep, upkeepEvery, playWithUpkeep},
+	{withCalibration, calibrationEvery, playWithCalibration},
+	{withPolicy, policyEvery, playWithPolicy},
+}
+
 // Run plays the schedule of a seed. Its error names the seed and the first
 // promise that was broken. If trace is not nil, the story is written to it.
 func Run(seed uint64, trace io.Writer) (Outcome, error) {
@@ -70,20 +84,12 @@ func Run(seed uint64, trace io.Writer) (Outcome, error) {
 	if err == nil && seed%10 == 5 {
 		err = playCounters(seed, outcome.Seen, trace)
 	}
-	if err == nil && seed%backlogEvery == 0 {
-		var again Outcome
-		again, err = playWithBacklog(seed, trace)
-		maps.Copy(outcome.Seen, again.Seen)
-	}
-	if err == nil && seed%upkeepEvery == 0 {
-		var again Outcome
-		again, err = playWithUpkeep(seed, trace)
-		maps.Copy(outcome.Seen, again.Seen)
-	}
-	if err == nil && seed%calibrationEvery == 0 {
-		var again Outcome
-		again, err = playWithCalibration(seed, trace)
-		maps.Copy(outcome.Seen, again.Seen)
+	for _, r := range rounds {
+		if err == nil && seed%r.every == 0 {
+			var again Outcome
+			again, err = r.play(seed, trace)
+			maps.Copy(outcome.Seen, again.Seen)
+		}
 	}
 	return outcome, err
 }
@@ -170,6 +176,7 @@ type world struct {
 	shape
 	clock
 	archiveCopies int           // 0, as in the scripts, means 2
+	policy        policy        // none, unless the schedule is played under a perverse one
 	writeOffAfter time.Duration // 0 unless the schedule is played with upkeep
 
 	seed   uint64

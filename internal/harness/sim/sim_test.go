@@ -17,7 +17,7 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
 	schedules = flag.Uint64("schedules", 2400, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
-	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or backlog, which plays so many schedules with stage two on hold; or upkeep, which plays them with drains and write-offs")
+	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or play so many schedules in one further round: backlog, upkeep, calibration or policy")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
@@ -35,7 +35,7 @@ var rarePaths = []string{
 	"command: run next", "command: run stop", "command: menu switch", "command: board mask and unmask",
 	"payload given", "payload too late", "block fell back",
 	"page loaded", "page read", "inventory with pages", "page unconfirmed",
-	"drain", "store written off by the ledger",
+	"perverse policy", "drain", "store written off by the ledger",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"counter stands still", "counter jumps", "drivers guess boundaries",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",
@@ -71,12 +71,8 @@ func TestSchedules(t *testing.T) {
 			for n := next.Add(1); n <= count && failed.Load() < *failures; n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				run := Run
-				if family(*oneFamily) == withBacklog {
-					seed, run = *firstSeed/backlogEvery*backlogEvery+n*backlogEvery, playWithBacklog
-				} else if family(*oneFamily) == withUpkeep {
-					seed, run = *firstSeed/upkeepEvery*upkeepEvery+n*upkeepEvery, playWithUpkeep
-				} else if family(*oneFamily) == withCalibration {
-					seed, run = *firstSeed/calibrationEvery*calibrationEvery+n*calibrationEvery, playWithCalibration
+				if i := slices.IndexFunc(rounds, func(r round) bool { return r.name == family(*oneFamily) }); i >= 0 {
+					seed, run = (*firstSeed/rounds[i].every+n)*rounds[i].every, rounds[i].play
 				} else if *oneFamily != "" && familyOf(seed) != family(*oneFamily) {
 					continue
 				}

@@ -64,6 +64,11 @@ func (n *storeNode) StoreSync(_ context.Context, sent nodeapi.StoreSync) (nodeap
 	if err == nil && !orders.Held && sent.Offered != 0 && !n.dead {
 		n.lossUnheard = false
 	}
+	for _, offer := range sent.Offers {
+		if err == nil && !orders.Held {
+			n.checker.offered(offer.Segment, n.node.Rack)
+		}
+	}
 	for _, id := range orders.ReadManifests {
 		n.seen[id.Kind.String()+" read"]++
 	}

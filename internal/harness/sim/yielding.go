@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -18,7 +20,8 @@ import (
 //
 //  1. A closed block changes only if it has dead time, has not been freed, and was shown as one that may open again.
 //  2. Its revision rises exactly when it gets another archive, and it then has less dead time.
-//  3. An event that a readout freed for a verdict is shown as dead time only while that verdict is deferred.
+//  3. An event that a readout freed for a verdict is shown as dead time only while that verdict is deferred, or if it
+//     was built after its fill had ended and the dead time had been recorded first. Either way it ends with its verdict.
 //
 // No result is thrown away in favour of dead time. keptresults.go checks that.
 
@@ -76,6 +79,34 @@ func (c *checker) defers(s *parcel.Sheet, v parcel.Verdict, e *history) bool {
 	}
 	c.w.seen["deferred verdict"]++
 	c.deferring = append(c.deferring, e)
+	return true
+}
+
+// offered records that the ledger has taken a store's offer of a segment.
+func (c *checker) offered(id segment.ID, rack int) {
+	s := c.segments[id]
+	if s == nil || s.offered.two() {
+		return
+	}
+	if s.offered |= 1 << rack; !s.offered.two() {
+		return
+	}
+	for _, p := range s.content {
+		c.eachEvent(&p.Sheet, func(_ uint64, v parcel.Verdict, e *history) {
+			if v.Reason != parcel.DeadTime {
+				e.offeredAt = cmp.Or(e.offeredAt, c.w.now)
+			}
+		})
+	}
+}
+
+// overtaken reports whether an event's dead time was sealed before the ledger could know of its verdict, and the reader is
+// told that the block may open again. A readout that had no say in a fill's end can still be freed of its last events.
+func (c *checker) overtaken(s *parcel.Sheet, e *history, sealedAt time.Duration) bool {
+	if e.offeredAt != 0 && e.offeredAt < sealedAt || !c.blocks[blockRef{s.Fill, s.Block}].Reopenable {
+		return false
+	}
+	c.w.seen["dead time overtaken by a late result"]++
 	return true
 }
 
