@@ -105,6 +105,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 ## Checks
 
 - [simulation.md](simulation.md): The seeded simulation, and the bugs that it found.
+- [a-model-of-the-site.md](a-model-of-the-site.md): Judging a dispatcher in simulated time, and how the model compares with real fills.
 - [faults-from-outside.md](faults-from-outside.md): How a fill applies faults, on one machine or many.
 - [audit-and-export.md](audit-and-export.md): Checking results with readers that share no fault with the writer.
 - [readers-at-speed.md](readers-at-speed.md): The audit and joined exports against their roofline, and reading a block of 30 million IDs.

@@ -1,50 +1,26 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/harness/agenda"
+)
 
 // step is something that is to happen, in a process or, if that is nil, outside all of them.
 type step struct {
-	at      time.Duration
-	serial  uint64
 	process *process
 	do      func()
 }
 
-func (s *step) before(o *step) bool { return s.at < o.at || s.at == o.at && s.serial < o.serial }
-
-// clock is simulated time, and a binary heap of the steps to come. The heap is
-// written out because container/heap would allocate for every step.
+// clock is simulated time, and the steps to come.
 type clock struct {
 	now    time.Duration
-	steps  []step
-	serial uint64
+	steps  agenda.Agenda[step]
 	digest uint64
 }
 
 func (c *clock) schedule(at time.Duration, p *process, do func()) {
-	c.serial++
-	s, i := step{max(at, c.now), c.serial, p, do}, len(c.steps)
-	for c.steps = append(c.steps, s); i > 0 && s.before(&c.steps[(i-1)/2]); i = (i - 1) / 2 {
-		c.steps[i] = c.steps[(i-1)/2]
-	}
-	c.steps[i] = s
-}
-
-func (c *clock) takeFirst() step {
-	n := len(c.steps) - 1
-	first, last, i := c.steps[0], c.steps[n], 0
-	for child := 1; child < n; i, child = child, 2*child+1 {
-		if child+1 < n && c.steps[child+1].before(&c.steps[child]) {
-			child++
-		}
-		if last.before(&c.steps[child]) {
-			break
-		}
-		c.steps[i] = c.steps[child]
-	}
-	c.steps[i] = last
-	c.steps = c.steps[:n]
-	return first
+	c.steps.Add(max(at, c.now), step{p, do})
 }
 
 // after schedules a step that no crash or pause can stop.
@@ -59,8 +35,8 @@ func (w *world) after(wait time.Duration, do func()) {
 
 // step takes the next step. Those that a pause held up come in any order afterwards.
 func (w *world) step() {
-	s := w.takeFirst()
-	w.now = s.at
+	var s step
+	w.now, s = w.steps.Take()
 	switch p := s.process; {
 	case p == nil:
 		s.do()

@@ -1,0 +1,63 @@
+package sitemodel
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/farm/builder"
+)
+
+// farmNode is a farm node's process.
+type farmNode struct {
+	*process
+	wire     *resource
+	current  *connection // nil between two
+	last     builder.LastSlice
+	givenAt  time.Duration // when it last got a slice
+	attempts []*attempt    // oldest first
+	links    []link        // by port
+	granted  int           // the grants under way
+	turn     int           // the port that is granted first in the next step
+	judging  int           // the workers that are busy
+	// laggardTurn is the port with which the next list of laggards begins.
+	laggardTurn int
+	// slowness multiplies the processor time of its work.
+	slowness float64
+}
+
+func (w *world) startFarmNode(index int) {
+	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), wire: w.newResource(w.BuilderPort, 1), turn: w.random.IntN(w.Ports), slowness: 1}
+	for _, p := range w.ports {
+		f.links = append(f.links, link{farmNode: f, port: p, grants: stream{to: p.process}, pieces: stream{to: f.process}})
+	}
+	w.farm[index] = f
+	f.startHost(nil)
+	f.seekWork(w.upTo(50*time.Millisecond), w.readoutNodes[index%w.Readouts])
+	f.every(w.config.Timing.NoteEvery()/3, func() {
+		if f.current != nil {
+			f.current.session.Tick(f.now)
+		}
+	})
+}
+
+// kill ends the process, whose kernel then closes its connections.
+func (f *farmNode) kill() {
+	if f.current != nil {
+		f.current.hangUp()
+	}
+	f.dead = true
+	for _, c := range f.host.callers {
+		if c != nil {
+			c.hangUp()
+		}
+	}
+	for _, other := range f.farm {
+		if c := other.current; c != nil && c.at == f.host {
+			c.down.send(c.leave)
+		}
+	}
+}
+
+// work spends some of the builder's processor time.
+func (f *farmNode) work(cost time.Duration, then func()) { f.compute(scaled(cost, f.slowness), then) }
+
+func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -1,0 +1,126 @@
+package sitemodel
+
+import (
+	"slices"
+	"time"
+)
+
+// Fault is something that happens at a beam time.
+type Fault struct {
+	At time.Duration
+	Do Action
+}
+
+// faultJitter is how much later a fault may come, so that seeds hit different moments of the nodes' cycles.
+const faultJitter = 100 * time.Millisecond
+
+// Action breaks a site. One that lasts for a time is undone afterwards, and ForGood is such a time.
+type Action func(*world)
+
+// ForGood is longer than any fill.
+const ForGood = time.Hour
+
+// Every repeats an action.
+func Every(period time.Duration, do Action) Action {
+	return func(w *world) {
+		do(w)
+		w.after(period+w.upTo(faultJitter), func() { Every(period, do)(w) })
+	}
+}
+
+// Target chooses farm nodes.
+type Target func(*world) []*farmNode
+
+// Dispatcher is the farm node that leads, if one does.
+func Dispatcher(w *world) []*farmNode {
+	return slices.DeleteFunc(slices.Clone(w.farm), func(f *farmNode) bool { return !f.running() || !f.host.leading })
+}
+
+// Builders is some farm nodes that are no hosts. Those that have work come first.
+func Builders(count int) Target {
+	return func(w *world) []*farmNode {
+		hosts := w.control.ledger.Orders().Hosts
+		farm := slices.DeleteFunc(slices.Clone(w.farm), func(f *farmNode) bool { return !f.running() || slices.Contains(hosts, f.node) })
+		slices.SortStableFunc(farm, func(a, b *farmNode) int { return min(len(b.attempts), 1) - min(len(a.attempts), 1) })
+		return farm[:count]
+	}
+}
+
+// strike does something to each node of a target. It is a mistake in the case if there is none.
+func strike(target Target, verb string, lasts time.Duration, do func(*farmNode)) Action {
+	return func(w *world) {
+		farm := target(w)
+		if len(farm) == 0 {
+			panic("no node to " + verb)
+		}
+		w.note("%s %d farm nodes, from %s, for %v", verb, len(farm), farm[0].node.Name(), lasts)
+		for _, f := range farm {
+			do(f)
+		}
+	}
+}
+
+// Kill ends farm nodes' processes, and later starts them again.
+func Kill(target Target, lasts time.Duration) Action {
+	return strike(target, "kill", lasts, func(f *farmNode) {
+		f.kill()
+		f.world.after(lasts, func() { f.startFarmNode(f.node.Index) })
+	})
+}
+
+// Pause stops farm nodes' processes. Their connections stay open.
+func Pause(target Target, lasts time.Duration) Action {
+	return strike(target, "pause", lasts, func(f *farmNode) { f.pause(lasts) })
+}
+
+// Slow makes farm nodes take so many times as long for their work. They still speak on time.
+func Slow(target Target, times float64, lasts time.Duration) Action {
+	return strike(target, "slow", lasts, func(f *farmNode) {
+		f.slowness *= times
+		f.world.after(lasts, func() { f.slowness /= times })
+		f.wire.scale(1/times, lasts)
+	})
+}
+
+// PauseReadout stops the process of a readout.
+func PauseReadout(readout int, lasts time.Duration) Action {
+	return func(w *world) {
+		p := w.readouts[readout]
+		w.note("pause %s for %v", p.node.Name(), lasts)
+		p.pause(lasts)
+	}
+}
+
+// ScalePorts multiplies the speed of the first readouts' ports.
+func ScalePorts(count int, by float64, lasts time.Duration) Action {
+	return func(w *world) {
+		w.note("%d readouts' ports have %v of their speed for %v", count, by, lasts)
+		for _, p := range w.ports[:count] {
+			p.wire.scale(by, lasts)
+		}
+	}
+}
+
+// TakeCores takes away some of the shared cores.
+func TakeCores(count float64, lasts time.Duration) Action {
+	return func(w *world) {
+		w.note("take %v cores for %v", count, lasts)
+		w.cores.change(1, w.cores.lanes-count)
+		w.after(lasts, func() { w.cores.change(1, w.cores.lanes+count) })
+	}
+}
+
+// LosePackets has the network lose a share of all packets from now on.
+func LosePackets(share float64) Action {
+	return func(w *world) {
+		w.note("lose %v of the packets", share)
+		w.loss = share
+	}
+}
+
+func (p *process) pause(lasts time.Duration) { p.pausedUntil, p.stood = p.now+lasts, p.stood+lasts }
+
+func (r *resource) scale(by float64, lasts time.Duration) {
+	r.change(r.speed*by, r.lanes)
+	r.after(lasts, func() { r.change(r.speed/by, r.lanes) })
+}
