@@ -65,8 +65,7 @@ type tracker struct {
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
-	fedToNs  int64 // see noteFed
-	fed      bool  // likewise
+	feeding  feeding
 	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
 	answered, inherited model.Epoch
 	rate                meter
@@ -88,9 +87,9 @@ type follower struct {
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
-	// backlogAt is when its feeders last brought events that were already old. freshBacklog means that was within stragglersWithin.
-	backlogAt    time.Time
-	freshBacklog bool
+	// markedAt is when this dispatcher first heard its newest mark. markedLately means that was within stragglersWithin.
+	markedAt     time.Time
+	markedLately bool
 }
 
 func newLead(n *Node, now time.Time) *lead {
@@ -194,11 +193,9 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))
 	}
 	if s.BeamNs != f.BeamNs {
-		if f.moved = now; f.heard && s.Load.Age > stragglersWithin/2 {
-			f.backlogAt = now
-		}
+		f.moved, f.markedAt = now, now
 	}
-	f.freshBacklog = now.Sub(f.backlogAt) < stragglersWithin
+	f.markedLately = now.Sub(f.markedAt) < stragglersWithin
 	if t.release(s.Released); brief {
 		s.Released = f.Released
 	}
@@ -313,7 +310,7 @@ func (l *lead) due() *tracker {
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
 	l.mute(t)
-	l.noteFed(t)
+	l.noteFed(now, t)
 	var furthestNs int64
 	awaited, ended, stuckBefore := false, false, now.Add(-l.stuckAfter())
 	for i := range t.readouts {

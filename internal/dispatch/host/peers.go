@@ -167,7 +167,7 @@ func (l *lead) judgePeers(now time.Time) {
 		} else if p.maskDue.IsZero() {
 			p.maskDue = now
 		}
-		switch p.excused = stuck && l.masked(current, i); {
+		switch p.excused = stuck && l.masked(current, i) && !l.awaitsDespiteMask(now, current, i); {
 		case t == nil:
 			p.givenUp = p.givenUp && l.silent(now, i)
 		case !stuck:
@@ -219,7 +219,7 @@ func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float6
 // The memory of a readout that has ended the fill never fills, so there the wait has a limit, and the stop ends.
 func spillPressure(f *follower) float64 {
 	load := &f.Load
-	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin && !f.freshBacklog {
+	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin && !f.markedLately {
 		return load.SpillFill
 	}
 	return min(spillPressed*load.MemoryFill/unspilledPressed, 1)

@@ -16,7 +16,7 @@ func (l *lead) regardPeers(now time.Time, t *tracker, spillFill, memoryFill floa
 		var regard wire.Regard
 		if t != nil {
 			regard = wire.Regard{Hurried: l.skipped(i) || pressing && (l.stuck(now, t, i) || l.behind(t, i)), Outvoted: t.readouts[i].Outvoted}
-			regard.Awaited = t.awaitsFirstMark(&t.readouts[i]) || t.fedPast(&t.readouts[i])
+			regard.Awaited = t.awaits(&t.readouts[i])
 		}
 		l.node.out.CallAll = l.node.out.CallAll || regard.Hurried && !l.peers[i].regard.Hurried
 		l.peers[i].regard = regard

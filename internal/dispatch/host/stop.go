@@ -62,13 +62,18 @@ func (l *lead) abandonedAt(now time.Time, t *tracker) (end time.Duration, abando
 // stragglersWithin is how long a late fill's IDs wait for the feeders of the readouts that lack them.
 const stragglersWithin = 30 * time.Second
 
+// stragglersOverdue reports whether a late fill's IDs have waited for that long.
+func (t *tracker) stragglersOverdue(now time.Time) bool {
+	return !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
+}
+
 // waitsInVain reports whether a readout holds a late fill open for feeders that have not come back, although another
 // readout has long had IDs past the end. Those IDs are then built without it.
 func (t *tracker) waitsInVain(now time.Time, s *wire.FillStatus) bool {
 	switch {
 	case t.late == nil:
 	case s.NextID <= t.late.Released:
-		return !s.Ended && !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
+		return !s.Ended && t.stragglersOverdue(now)
 	case t.lateIDsSince.IsZero():
 		t.lateIDsSince = now
 	}

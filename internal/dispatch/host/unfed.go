@@ -2,33 +2,71 @@ package host
 
 // A readout that has no feeder ends a stopped fill after a while, since the boards may be off. Only the dispatcher can see
 // that other readouts are fed, and that such an end would make their events incomplete.
+//
+// A readout counts as unfed only once it has said so itself, and it keeps that on its disk. One that is unheard, or has
+// restarted and is still waiting for its feeders, may yet need the others.
 
-import "valmont.example/kestrel/internal/format/ids"
+import (
+	"time"
 
-// awaitsFirstMark reports whether a fed readout's events wait for one that has no mark yet.
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// feeding is what a dispatcher knows of the feeders of a fill that is stopping.
+type feeding struct {
+	// unheard means that a readout which is waited for does not answer, so that nothing is known of its feeders.
+	unheard bool
+	// marked means that a readout has marks, and has not given up on its feeders.
+	marked bool
+	// fedToNs is how far feeders have taken the fill, without ending it themselves.
+	fedToNs int64
+}
+
+// awaits reports whether a readout must not end the fill for lack of its feeders.
+func (t *tracker) awaits(f *follower) bool {
+	return t.awaitsFirstMark(f) || t.fedPast(f) || t.feeding.unheard && f.heard && !f.Mute && !f.unfed
+}
+
+// awaitsFirstMark reports whether another readout's events wait for one that has no mark yet.
 func (t *tracker) awaitsFirstMark(f *follower) bool {
 	v := &t.vote
-	return t.fed && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
+	return t.feeding.marked && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
 }
 
 // fedPast reports whether another readout's feeders have taken a stopped fill further than this one has got.
-func (t *tracker) fedPast(f *follower) bool { return !f.Mute && f.BeamNs < t.fedToNs }
+func (t *tracker) fedPast(f *follower) bool { return !f.Mute && f.BeamNs < t.feeding.fedToNs }
 
-// noteFed finds how far feeders have taken a stopped fill, without ending it themselves. An unfed end before there does
-// not count. The furthest readout is never awaited, so no two can wait for each other.
-func (l *lead) noteFed(t *tracker) {
-	t.fed, t.fedToNs = false, 0
+// noteFed finds how far feeders have taken a stopped fill. An unfed end before there does not count. The furthest readout
+// is awaited only while another is unheard, so no two can wait for each other.
+func (l *lead) noteFed(now time.Time, t *tracker) {
+	var known feeding
 	waits := t.ordered.Stop && t.ordered.External && !t.ordered.Forced && !t.abandoned && t.late == nil && !t.vote.Ended
 	for i := 0; waits && i < len(t.readouts); i++ {
 		f := &t.readouts[i]
-		fed := f.Counts() && !f.unfed && !l.skipped(i) && f.Filled > f.Load.Recalled && f.BeamNs > 0
-		if t.fed = t.fed || fed; fed && (!f.Ended || t.reachedStop(f)) {
-			t.fedToNs = max(t.fedToNs, f.BeamNs)
+		if !f.Counts() || l.skipped(i) {
+			continue
+		}
+		known.unheard = known.unheard || !f.heard || l.silent(now, i)
+		if f.unfed || f.BeamNs == 0 {
+			continue
+		}
+		// After a power cut the readouts' saved marks differ, so short of the stop only a new fragment shows a feeder.
+		if known.marked = true; t.reachedStop(f) || !f.Ended && f.Filled > f.Load.Recalled {
+			known.fedToNs = max(known.fedToNs, f.BeamNs)
 		}
 	}
+	t.feeding = known
 	for i := 0; t.ordered.Stop && i < len(t.readouts); i++ {
 		if f := &t.readouts[i]; f.unfed {
 			f.Ended = !t.fedPast(f)
 		}
 	}
+}
+
+// awaitsDespiteMask reports whether a fill that was cut short still waits for a readout that was masked only afterwards.
+// The tail's events are incomplete without that readout, whose feeders therefore get as long to return as any others.
+func (l *lead) awaitsDespiteMask(now time.Time, t *tracker, readout int) bool {
+	return t.late != nil && t.late.CutShort && !t.stragglersOverdue(now) &&
+		!model.AllMasked(l.node.Readouts[readout], t.ordered.LastMask())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -117,7 +116,7 @@ func TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders(t *testing.T) {
 	}
 }
 
-func TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders(t *testing.T) {
+func TestWithNoSpillASuccessorWaitsForTheOtherFeedersToo(t *testing.T) {
 	r := endUnfed(t, 0)
 	first := r.machines[2]
 	first.duty.Buffers, first.stalled, first.spillFill, first.memoryFill = aged{first}, false, 1, 0.1
@@ -126,5 +125,70 @@ func TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders(t *testing.T)
 	r.kill(host)
 	r.start(host)
 	r.run(stragglersWithin / 3)
-	openbug.Expect(t, len(r.ids(1, without(1))) > 0, "T7: with no spill, a new dispatcher gives up at once on the other feeders")
+	if spoiled := r.ids(1, without(1)); len(spoiled) > 0 {
+		t.Errorf("%v have been built without the other feeders", spoiled)
+	}
+	if r.run(stragglersWithin); len(r.ids(1, without(1))) == 0 {
+		t.Error("the wait does not end")
+	}
+}
+
+// restarted is a readout's buffer as a new process finds it, with every mark and event on its disk.
+type restarted struct{ *machine }
+
+func (b restarted) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillProgress, bool) {
+	p, open := b.machine.Progress(fill, fromBlock, count)
+	p.Load.Recalled = p.NextID
+	return p, open
+}
+
+// The last readout has never been fed. It would end the fill if it were not awaited for 5 s, and at any such moment after a restart.
+func TestASecondFaultDoesNotEndTheWaitForAFirstFeeder(t *testing.T) {
+	for name, fault := range map[string]func(r *rig){
+		"the fed readouts restart": func(r *rig) {
+			for i, m := range r.machines[:2] {
+				r.kill(i)
+				r.start(i)
+				m.duty.Buffers = restarted{m}
+			}
+		},
+		"the waiting readout is cut off": func(r *rig) { r.part(2, 0, 1, 3, 4) },
+		"the fed readouts and the hosts are down": func(r *rig) {
+			for _, i := range []int{0, 1, 3, 4} {
+				r.kill(i)
+			}
+		},
+		"the dispatcher is replaced": func(r *rig) { r.kill(r.dispatchers()[0]) },
+	} {
+		r := newSite(t, 3, 2)
+		r.machines[2].stalled = true
+		r.startRun()
+		r.run(2 * time.Second)
+		r.stopRun()
+		r.run(4 * time.Second)
+		fault(r)
+		for began := r.now; r.now.Sub(began) < 10*time.Second; r.run(10 * ms) {
+			if regard, _ := r.machines[2].duty.Regard(r.now); !regard.Awaited {
+				t.Errorf("%v after %s, the last readout is no longer awaited", r.now.Sub(began), name)
+				break
+			}
+		}
+	}
+}
+
+// The run is cut short, and the operator masks a readout whose feeder is still away.
+func TestATailWaitsForAReadoutThatWasMaskedAfterItsFill(t *testing.T) {
+	for apart, whole := range map[time.Duration]bool{stragglersWithin / 3: true, stragglersWithin + 5*time.Second: false} {
+		r := endUnfed(t, 3)
+		r.mask(true, 4, 5)
+		r.run(3 * time.Second)
+		ended := r.ids(1, all).Span().End
+		r.machines[0].stalled, r.machines[1].stalled = false, false
+		r.run(apart)
+		r.machines[2].stalled = false
+		r.run(3 * time.Second)
+		if built, spoiled := r.ids(1, all).Span(), r.ids(1, without(2)); built.End < ended+3000 || (len(spoiled) == 0) != whole {
+			t.Errorf("with its feeder %v late, the tail is %d to %d, and %v were built without it", apart, ended, built.End, spoiled)
+		}
+	}
 }

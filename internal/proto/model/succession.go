@@ -50,6 +50,8 @@ type LateFill struct {
 	EndNs int64 `json:"end_ns,omitempty"`
 	// AtBoundary means that the last of those blocks has its full length.
 	AtBoundary bool `json:"at_boundary,omitempty"`
+	// CutShort means that the feeders' marks ended before the stop.
+	CutShort bool `json:"cut_short,omitempty"`
 	// Outvoted is the readouts whose own ends were outvoted. Their IDs from End on belong to no collision.
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.

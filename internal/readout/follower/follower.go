@@ -158,7 +158,9 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	f.adopt(call.Orders)
 	followed := f.follows(now, call.Claim)
 	if followed {
+		awaited := call.Awaited || f.regard.Awaited && !call.Informed // a dispatcher that has only just begun cannot know
 		f.regard = call.Regard
+		f.regard.Awaited = awaited
 	}
 	if followed && call.Informed && !call.Epoch.After(f.state.Orders.Epoch()) {
 		f.absence.calls = max(f.absence.calls-1, 0)
