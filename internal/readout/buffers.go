@@ -77,6 +77,13 @@ func (b Buffers) Reopen(fill ids.Fill) {
 	}
 }
 
+// Rewind is part of follower.Buffers.
+func (b Buffers) Rewind(fill ids.Fill, again ids.Range) {
+	if h := b(fill); h != nil {
+		h.Rewind(again)
+	}
+}
+
 // follow keeps a buffer open for each fill in the follower's state, until ctx ends.
 func (r *readout) follow(ctx context.Context) error {
 	for ctx.Err() == nil {

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // maxEmptyBlocks bounds the empty blocks that are added to a fill to reach a result with a damaged, very high block
@@ -91,6 +92,9 @@ func (en *endings) endFill(f *fill, last *model.BlockCut, report nodeapi.BlockRe
 	f.Ended, f.Last, f.Released, f.Outvoted = true, last, &report.Front.NextID, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	f.EndNs = report.Front.BeamNs
+	if en.SiteVersion() >= siteversion.Third {
+		f.Unfed = report.Unfed
+	}
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
 		f.CutShortNs = int64(short)
 		en.history.record("readout", "run cut short", fmt.Sprintf("run %d: the feeders' marks ended %v before the stop, and any later events are in no run", f.lastRun().Number, short.Round(100*time.Millisecond)))

@@ -93,6 +93,9 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		})
 	}
 	report.Ended = settled && t.report.next+uint64(len(report.Blocks)) >= report.Total
+	if report.Ended {
+		report.Unfed = t.builtUnfed()
+	}
 	for i := range t.readouts {
 		if f := &t.readouts[i]; report.Ended && f.Ended && f.Outvoted {
 			report.Outvoted = append(report.Outvoted, i)

@@ -603,3 +603,5 @@ func (m *machine) RecalledBoundaries(ids.Fill) []uint64 { return nil }
 func (m *machine) HoldSpill(ids.Fill) {}
 
 func (m *machine) Reopen(fill ids.Fill) { m.fills[fill].Ended = false }
+
+func (m *machine) Rewind(fill ids.Fill, _ ids.Range) { m.Reopen(fill) }

@@ -72,7 +72,7 @@ func (t *tracker) stragglersOverdue(now time.Time) bool {
 func (t *tracker) waitsInVain(now time.Time, s *wire.FillStatus) bool {
 	switch {
 	case t.late == nil:
-	case s.NextID <= t.late.Released:
+	case s.NextID <= t.late.Settled():
 		return !s.Ended && t.stragglersOverdue(now)
 	case t.lateIDsSince.IsZero():
 		t.lateIDsSince = now

@@ -64,6 +64,21 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 	}
 }
 
+// builtUnfed returns the last IDs of an ended fill, if every readout with a say had given up on its feeders before they were
+// built. No feeder has been told that it may drop those events.
+func (t *tracker) builtUnfed() (unfed ids.Range) {
+	for i := range t.readouts {
+		switch f := &t.readouts[i]; {
+		case f.Mute:
+		case f.unfedFrom == nil || *f.unfedFrom >= t.vote.NextID:
+			return ids.Range{}
+		default:
+			unfed = ids.Range{First: max(unfed.First, *f.unfedFrom), End: t.vote.NextID}
+		}
+	}
+	return unfed
+}
+
 // awaitsDespiteMask reports whether a fill that was cut short still waits for a readout that was masked only afterwards.
 // The tail's events are incomplete without that readout, whose feeders therefore get as long to return as any others.
 func (l *lead) awaitsDespiteMask(now time.Time, t *tracker, readout int) bool {

@@ -31,6 +31,9 @@ func TestWhatFeedersBringAfterTheFillHasEndedWithoutThemIsInItsTail(t *testing.T
 		}
 		runs := site.checker.told
 		stopped, tail := runs[0], runs[len(runs)-1]
+		if stopped.Totals.DeadTime > 0 {
+			t.Errorf("seed %d: %d events that the feeders held are dead time in the stopped run", seed, stopped.Totals.DeadTime)
+		}
 		atStop := site.cards[0].drivers[0].schedule.IDAt(int64(site.checker.stopAsked[stopped.Fill].Sub(stopped.Start)))
 		if lost := tail.Totals.DeadTime + tail.Totals.Incomplete; !tail.Late || tail.IDs.End < atStop || lost > 0 {
 			t.Errorf("seed %d: the stop came at ID %d, and the last run has the IDs %v, of which %d are lost", seed, atStop, tail.IDs, lost)

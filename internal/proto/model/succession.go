@@ -56,6 +56,16 @@ type LateFill struct {
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`
+	// Unfed is the last of those IDs, if they were built only after the readouts had given up on their feeders.
+	Unfed ids.Range `json:"unfed,omitzero"`
+}
+
+// Settled is the first ID that feeders which return are asked for.
+func (l *LateFill) Settled() uint64 {
+	if l.Unfed.Empty() {
+		return l.Released
+	}
+	return l.Unfed.First
 }
 
 // LateFill returns the entry of Late for a fill, or nil.

@@ -311,6 +311,18 @@ func (buf *Buffer) Reopen() {
 	}
 }
 
+// Rewind is Reopen for a run that has ended without its feeders. They are asked for every event that the buffer lacks and
+// that is not released. The IDs in again no longer count as released, so no feeder must have been told that they are.
+func (buf *Buffer) Rewind(again ids.Range) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.closed {
+		buf.index.AskAgain(again)
+		buf.witness.retract(again)
+		buf.wakeJournal.Ask()
+	}
+}
+
 // Release frees the events in s for good. It may repeat earlier releases, and
 // may name events that have not arrived.
 func (buf *Buffer) Release(s ids.Set) {

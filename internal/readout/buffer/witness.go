@@ -56,6 +56,13 @@ func (buf *Buffer) noteRelease() {
 	w.recent = append(w.recent, recentRelease{now, below})
 }
 
+// retract forgets the release of some IDs, so that feeders are told of it only once it has been saved anew.
+func (w *witness) retract(r ids.Range) {
+	if !r.Empty() {
+		w.released, w.recent, w.told = w.released.Minus(ids.Of(r)), nil, min(w.told, r.First)
+	}
+}
+
 // endPatience lets feeders be told of the releases that have waited long enough for the journal.
 func (w *witness) endPatience(now time.Time) {
 	for len(w.recent) > 0 && now.Sub(w.recent[0].at) >= witnessPatience {

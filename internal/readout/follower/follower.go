@@ -35,6 +35,9 @@ type Buffers interface {
 	HoldSpill(fill ids.Fill)
 	// Reopen takes back the fill's end, so that its feeders can go on from the last mark.
 	Reopen(fill ids.Fill)
+	// Rewind is Reopen for a fill that has ended without its feeders. They are asked for every event that the buffer lacks
+	// and that is not released. The IDs in again no longer count as released.
+	Rewind(fill ids.Fill, again ids.Range)
 }
 
 // Config describes a readout and its site.
@@ -64,7 +67,7 @@ type Follower struct {
 	left       bool
 	regard     wire.Regard
 	wrongHead  *WrongHead
-	reopened   ids.Fill    // the last fill that this process has opened again for its feeders
+	reopened   reopened
 	fedToStop  wire.FillID // the last fill that the site is known to have marked up to its stop
 	absence    absence
 	dropped    dropped
@@ -218,7 +221,9 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
-	s.Unfed = s.Ended && fill.Unfed
+	if s.Unfed = s.Ended && fill.Unfed; s.Unfed {
+		s.UnfedFrom = fill.UnfedFrom
+	}
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
 	return s
 }

@@ -54,11 +54,15 @@ func (f *Follower) owes(fill *Fill) bool {
 	if late == nil {
 		return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: filled})
 	}
-	resending := !own.Ended && fill.End != nil && *fill.End > late.Released && own.NextID <= late.Released // after a restart
-	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || f.maskedAstray(late) || filled <= late.Released) {
+	settled := late.Released
+	if fill.Refed {
+		settled = late.Settled()
+	}
+	resending := !own.Ended && fill.End != nil && *fill.End > settled && own.NextID <= settled // after a restart
+	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || f.maskedAstray(late) || filled <= settled) {
 		return false
 	}
-	f.Buffers.Free(fill.Number, ids.Of(ids.Range{First: first, End: late.Released}), nil)
+	f.Buffers.Free(fill.Number, ids.Of(ids.Range{First: first, End: settled}), nil)
 	return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: own.NextID})
 }
 

@@ -17,6 +17,7 @@ type unreleased struct{}
 func (unreleased) Free(ids.Fill, ids.Set, ids.Set)      {}
 func (unreleased) RecalledBoundaries(ids.Fill) []uint64 { return nil }
 func (unreleased) Reopen(ids.Fill)                      {}
+func (unreleased) Rewind(ids.Fill, ids.Range)           {}
 func (unreleased) HoldSpill(ids.Fill)                   {}
 func (unreleased) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true

@@ -3,14 +3,22 @@ package follower
 // After a power cut the boards often stay off, so a stop ends a fill even if no feeder has come back to a restarted
 // readout. But a feeder on another machine may only be cut off, and still hold events from before the stop. The readout
 // therefore opens such a fill again as soon as the ledger has ended it. Whatever a feeder then brings is built like any
-// other leftover, and goes into the fill's tail. The wait ends when the next fill starts.
+// other leftover, and goes into the fill's tail. The feeders are also asked again for the fill's last events, which had
+// been marked and were then built without them. Those results fill the dead time. The wait ends when the next fill starts.
 
 import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
+
+// reopened is the last fill that this process has opened again for its feeders, and how far its fragments then went.
+type reopened struct {
+	fill   ids.Fill
+	filled uint64
+}
 
 // MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
 // the fill already, since waiting then holds up nothing. It also refuses if other feeders have gone further. The
@@ -24,16 +32,25 @@ func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 	case (f.regard.Awaited || f.fedToStop == wire.FillIDOf(&fill.Fill)) && fill.End == nil:
 		return false, true
 	case fill.End == nil && !fill.Unfed:
-		f.edit(number, func(fill *Fill) { fill.Unfed = true })
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.UnfedFrom = true, new(f.firstUnreleased(number)) })
 	}
 	return true, false
+}
+
+func (f *Follower) firstUnreleased(number ids.Fill) uint64 {
+	own, _ := f.Buffers.Progress(number, 0, 1)
+	first, marked := own.Boundary(0)
+	if len(own.Released) > 0 && (!marked || own.Released[0].First <= first) {
+		return max(first, own.Released[0].End)
+	}
+	return first
 }
 
 // takeBackUnfedEnd is called if other readouts' feeders come back before the whole site has ended the fill.
 func (f *Follower) takeBackUnfedEnd(number ids.Fill) {
 	if fill := f.state.fill(number); fill.Unfed && fill.End != nil && !f.state.Orders.Epoch().Over(number) {
-		f.Buffers.Reopen(number)
-		f.edit(number, func(fill *Fill) { fill.Unfed, fill.End = false, nil })
+		f.Buffers.Rewind(number, ids.Range{})
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.UnfedFrom, fill.End = false, nil, nil })
 	}
 }
 
@@ -57,18 +74,28 @@ func (f *Follower) holdForFeeders(number ids.Fill) bool {
 	own, open := f.Buffers.Progress(number, 0, 1)
 	switch {
 	case !open || late == nil:
-	case f.reopened != number: // this process has yet to open it
-		f.reopened = number
-		f.Buffers.Reopen(number)
-		f.Buffers.Free(number, ids.Of(ids.Range{End: late.Released}), nil)
-		f.edit(number, func(fill *Fill) { fill.End = nil })
+	case f.reopened.fill != number:
+		f.reopenForFeeders(fill, late)
 	case own.Ended: // the feeders have come, and have reached the stop
-		f.edit(number, func(fill *Fill) { fill.Unfed = false })
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Refed = false, true })
 		return false
-	case !fill.Refed && own.Filled > max(late.Released, own.Load.Recalled):
+	case !fill.Refed && own.Filled > max(late.Settled(), f.reopened.filled):
 		f.edit(number, func(fill *Fill) { fill.Refed = true })
 	}
 	return true
+}
+
+// reopenForFeeders is called once in each process, since the last may have died before it had saved the outcome.
+func (f *Follower) reopenForFeeders(fill *Fill, late *model.LateFill) {
+	number, again := fill.Number, late.Unfed
+	if fill.Refed { // they may have been built again, and the feeders told so
+		again = ids.Range{}
+	}
+	f.Buffers.Free(number, ids.Of(ids.Range{End: late.Settled()}), nil)
+	f.Buffers.Rewind(number, again)
+	own, _ := f.Buffers.Progress(number, 0, 0)
+	f.reopened = reopened{number, own.Filled}
+	f.edit(number, func(fill *Fill) { fill.End = nil })
 }
 
 // Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.

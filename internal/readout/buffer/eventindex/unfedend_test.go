@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // Events 10 to 19 were marked, and died with the readout's memory. Their feeder still has them.
-func TestOpenBugAnUnfedEndSkipsTheEventsThatWereMarkedAndNotBuilt(t *testing.T) {
+func TestAfterAnUnfedEndFeedersAreAskedForTheEventsThatWereMarkedAndNotBuilt(t *testing.T) {
 	var ix Index
 	ix.Block = time.Second
 	for block := range int64(3) {
@@ -19,7 +19,14 @@ func TestOpenBugAnUnfedEndSkipsTheEventsThatWereMarkedAndNotBuilt(t *testing.T) 
 	if ix.Rewind(); ix.Head.NextID != 10 {
 		t.Fatalf("a restart leaves the head at %+v", ix.Head)
 	}
-	ix.End()
-	ix.Reopen()
-	openbug.Expect(t, ix.Head.NextID > 10, "T7: a feeder that returns after an unfed end is not asked for all the events that it holds")
+	for _, again := range []ids.Range{{}, {First: 10, End: 20}} { // the second time, they have been built as dead time
+		ix.End()
+		ix.Release(ids.Of(again), 0)
+		if ix.AskAgain(again); ix.Head.NextID != 10 || ix.Head.Ended || ix.Refusal(ids.Range{First: 10, End: 20}).Answer != wire.Sent {
+			t.Errorf("the head is %+v, and %v are released", ix.Head, ix.Released)
+		}
+	}
+	if ix.End(); ix.Head.NextID != 20 {
+		t.Errorf("with no feeder, the run ends at %+v", ix.Head)
+	}
 }
