@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // Buffers returns the buffer of a fill, or nil if that fill is not open. The buffer may be closed at any time.
@@ -51,6 +52,21 @@ func (b Buffers) Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.Fi
 func (b Buffers) RecalledBoundaries(fill ids.Fill) []uint64 {
 	if h := b(fill); h != nil {
 		return h.RecalledBoundaries()
+	}
+	return nil
+}
+
+// KeepTold is part of follower.Buffers.
+func (b Buffers) KeepTold(fill ids.Fill, told eventindex.Told) {
+	if h := b(fill); h != nil {
+		h.KeepTold(told)
+	}
+}
+
+// RecalledTold is part of follower.Buffers.
+func (b Buffers) RecalledTold(fill ids.Fill) *eventindex.Told {
+	if h := b(fill); h != nil {
+		return h.RecalledTold()
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestALateMaskStaysWhereItBeganThoughItsDispatcherNeverTellsControl(t *testing.T) {
@@ -156,6 +155,7 @@ func TestAnOldDiskDoesNotBringALiftedMaskBack(t *testing.T) {
 		r.run(2550 * ms)
 		old := r.machines[2]
 		disk, boundaries, released := old.disk, old.fills[1].Boundaries, old.fills[1].Released.Clone()
+		told := old.told[1]
 		lifted := r.mask(false, 5).FromID
 		r.run(1700 * ms)
 		r.kill(r.dispatchers()[0])
@@ -163,7 +163,7 @@ func TestAnOldDiskDoesNotBringALiftedMaskBack(t *testing.T) {
 			r.kill(i)
 		}
 		r.run(100 * ms)
-		old.disk, old.fills[1].Released = disk, released
+		old.disk, old.fills[1].Released, old.told[1] = disk, released, told
 		for _, i := range readouts {
 			r.start(i)
 		}
@@ -176,8 +176,8 @@ func TestAnOldDiskDoesNotBringALiftedMaskBack(t *testing.T) {
 	}
 }
 
-// Readout 2 has saved its releases, but not the orders with the unmask. It concludes that the unmask came late.
-func TestOpenBugUnsavedOrdersBringALiftedMaskBack(t *testing.T) {
+// Readout 2 has saved its releases, but not the orders with the unmask. It must not conclude that the unmask came late.
+func TestUnsavedOrdersDoNotBringALiftedMaskBack(t *testing.T) {
 	r := newSite(t, 3, 2)
 	r.startRun()
 	r.run(500 * ms)
@@ -197,6 +197,7 @@ func TestOpenBugUnsavedOrdersBringALiftedMaskBack(t *testing.T) {
 	}
 	unsaved.duty.Buffers = recalling{unsaved, unsaved.fills[1].Boundaries}
 	r.run(3 * time.Second)
-	masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() })
-	openbug.Expect(t, masked.Span().End > lifted, "F6: a readout that could not save an unmask brings the mask back")
+	if masked := r.ids(1, func(b built) bool { return !b.Setting.Masked.Empty() }); masked.Span().End != lifted {
+		t.Errorf("%v were masked, and the mask ended at %d", masked, lifted)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	readout "valmont.example/kestrel/internal/readout/follower"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/syncstate"
@@ -66,6 +67,7 @@ type machine struct {
 	diskHangs, writing bool
 	written            readout.State
 	fills              map[ids.Fill]*wire.FillProgress
+	told               map[ids.Fill]eventindex.Told // as in the journals
 	seen               uint64
 	due                []time.Time // by readout: the next call
 	stepAt             time.Time
@@ -111,7 +113,7 @@ func newRig(t *testing.T, readouts int) *rig { return newSite(t, readouts, 0) }
 func newSite(t *testing.T, readouts, farmNodes int) *rig {
 	r := &rig{T: t, now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), cut: map[[2]int]bool{}, readouts: readouts}
 	for range readouts + farmNodes {
-		r.machines = append(r.machines, &machine{fills: map[ids.Fill]*wire.FillProgress{}})
+		r.machines = append(r.machines, &machine{fills: map[ids.Fill]*wire.FillProgress{}, told: map[ids.Fill]eventindex.Told{}})
 	}
 	r.resetLedger()
 	for i := range r.machines {
@@ -605,3 +607,9 @@ func (m *machine) HoldSpill(ids.Fill) {}
 func (m *machine) Reopen(fill ids.Fill) { m.fills[fill].Ended = false }
 
 func (m *machine) Rewind(fill ids.Fill, _ ids.Range) { m.Reopen(fill) }
+
+func (m *machine) KeepTold(fill ids.Fill, told eventindex.Told) {
+	m.told[fill] = m.told[fill].With(told)
+}
+
+func (m *machine) RecalledTold(fill ids.Fill) *eventindex.Told { return new(m.told[fill]) }

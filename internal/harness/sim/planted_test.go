@@ -117,9 +117,9 @@ var plantedBugs = []plantedBug{
 	{"a stop trusts a clock that was set forward", "control/ledger/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(rc.fills.latest(f))"},
 	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.evidence.clockIsSound", "false"},
 	{"a successor forgets where a late menu began", "readout/follower/told.go", "block > change.FromBlock", "block > change.FromBlock+1e6"},
-	{"a late mask is forgotten in a power cut", "readout/follower/told.go", "all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)", ""},
+	{"a late mask is forgotten in a power cut", "readout/follower/told.go", "all.masks.note(int(kept.Masks), 0, all.unsureIDs.First)", ""},
 	{"a late mask is forgotten with the disks", "control/ledger/decided.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},
-	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)", ""},
+	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(int(kept.Menus), 0, all.unsureBlocks.First)", ""},
 	{"a finished run grows", "control/ledger/late.go", "r := bl.tasks.gates.beginUnasked(f.furtherRun())", "r := f.lastRun()"},
 	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.latest(f)", "beamTime := time.Duration(0)"},
 

@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/disk"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -50,6 +51,8 @@ type Config struct {
 	OnLack  func(ids.Range)
 	Metrics *telemetry.Set
 	Clock   pace.Clock // by default the system's
+	// SiteVersion is the version whose formats may be written. By default it is the newest.
+	SiteVersion func() siteversion.Version
 }
 
 // Buffer is one run's fragments in one readout. It is safe for concurrent use.
@@ -62,6 +65,7 @@ type Buffer struct {
 	lent atomic.Int32
 
 	eventsIn, bytesIn *telemetry.Counter
+	recalledTold      *eventindex.Told // never changes
 
 	mu      sync.Mutex
 	index   *eventindex.Index
@@ -69,6 +73,7 @@ type Buffer struct {
 	changed chan struct{} // created on demand, and closed at the next mark
 	closed  bool
 	witness witness
+	told    eventindex.Told
 	// heldUntil is when the last request to hold the spill lapses.
 	heldUntil time.Time
 	// spilling is when the write to the spill began that is under way, or zero.
@@ -87,6 +92,9 @@ func Open(c Config) (*Buffer, error) {
 		return nil, errors.New("a buffer needs a disk, a block length and a buffer time")
 	}
 	c.Clock = cmp.Or(c.Clock, pace.System)
+	if c.SiteVersion == nil {
+		c.SiteVersion = func() siteversion.Version { return siteversion.Spoken().Newest }
+	}
 	buf := &Buffer{
 		config: c,
 		// The start time keeps apart two runs that got one number from different ledgers.
@@ -115,6 +123,9 @@ func (buf *Buffer) recover() (err error) {
 		}
 	}
 	state.marks.Block = buf.config.Block
+	if buf.recalledTold = state.told; state.told != nil {
+		buf.told = *state.told
+	}
 	residence := buf.config.Metrics.Histogram("residence_us")
 	buf.index = eventindex.New(state.marks, state.released, eventindex.Hooks{
 		Unspill:   buf.files.forget,

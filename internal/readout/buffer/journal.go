@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
@@ -40,7 +42,10 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		began = clock.Now()
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
-		c := checkpoint{buf.index.Furthest(), buf.index.Released.Clone()}
+		c := checkpoint{marks: buf.index.Furthest(), released: buf.index.Released.Clone()}
+		if buf.recalledTold != nil || buf.config.SiteVersion() >= siteversion.Third { // a new process may not know the version yet
+			c.told = new(buf.told)
+		}
 		spent := buf.files.spent()
 		buf.witness.began = began
 		buf.mu.Unlock()
@@ -137,3 +142,13 @@ func (buf *Buffer) RecalledBoundaries() []uint64 {
 	defer buf.mu.Unlock()
 	return slices.Clone(buf.index.RecalledBoundaries())
 }
+
+// KeepTold adds to what the journal says of the dispatchers that were told of this run's marks.
+func (buf *Buffer) KeepTold(told eventindex.Told) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.told = buf.told.With(told)
+}
+
+// RecalledTold is what an earlier process's journal says of them, or nil if it does not say.
+func (buf *Buffer) RecalledTold() *eventindex.Told { return buf.recalledTold }

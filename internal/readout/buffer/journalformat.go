@@ -18,13 +18,15 @@ import (
 //	| "KHLD" | version u32 | body bytes u32 | body | CRC-32C of all before it in the entry u32 |
 //	body: | run u32 | flags u32: 1 started, 2 ended | next ID u64 | beam time in ns u64 |
 //	      | boundaries kept from earlier entries u64 | new boundaries u32 | each u64 | released IDs, as ids.Set |
+//	      | only in version 3: changes of mask known u32 | changes of menu known u32 | told until ID u64 |
 //
 // Reading stops at the first entry that is torn or damaged, which leaves a state
 // that was true a little earlier.
 const (
 	journalName       = "journal"
 	journalMagic      = "KHLD"
-	journalVersion    = 2
+	journalVersion    = 3
+	journalToldBytes  = 16
 	journalHeadBytes  = 12
 	journalFixedBytes = 36
 
@@ -35,6 +37,8 @@ const (
 type checkpoint struct {
 	marks    eventindex.Marks
 	released ids.Set
+	// told is nil while the site's version does not allow it, and the entry then has version 2.
+	told *eventindex.Told
 }
 
 // appendEntry encodes c for a journal that has its first kept boundaries already.
@@ -53,9 +57,13 @@ func appendEntry(dst []byte, fill ids.Fill, c checkpoint, kept int) []byte {
 		body = le.AppendUint64(body, id)
 	}
 	body = c.released.Append(body)
+	version := uint32(2)
+	if t := c.told; t != nil {
+		version, body = journalVersion, le.AppendUint64(le.AppendUint32(le.AppendUint32(body, t.Masks), t.Menus), t.Until)
+	}
 
 	start := len(dst)
-	dst = le.AppendUint32(le.AppendUint32(append(dst, journalMagic...), journalVersion), uint32(len(body)))
+	dst = le.AppendUint32(le.AppendUint32(append(dst, journalMagic...), version), uint32(len(body)))
 	dst = append(dst, body...)
 	return le.AppendUint32(dst, checksum(dst[start:]))
 }
@@ -91,8 +99,11 @@ func (c *checkpoint) apply(body []byte, fill ids.Fill) error {
 		return malformed
 	}
 	released, rest, err := ids.Decode(body[journalFixedBytes+8*added:])
-	if err != nil || len(rest) > 0 {
+	if err != nil || len(rest) != 0 && len(rest) != journalToldBytes {
 		return malformed
+	}
+	if c.told = nil; len(rest) > 0 {
+		c.told = &eventindex.Told{Masks: le.Uint32(rest), Menus: le.Uint32(rest[4:]), Until: le.Uint64(rest[8:])}
 	}
 	c.released, c.marks.Boundaries = released, c.marks.Boundaries[:kept]
 	for i := range added {

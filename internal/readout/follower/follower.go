@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -29,6 +30,10 @@ type Buffers interface {
 	Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.FillProgress, open bool)
 	// RecalledBoundaries is the first ID of each block whose boundary an earlier process had saved.
 	RecalledBoundaries(fill ids.Fill) []uint64
+	// KeepTold has what dispatchers were told saved with the releases. RecalledTold is what an earlier process had saved,
+	// or nil if its journal does not say.
+	KeepTold(fill ids.Fill, told eventindex.Told)
+	RecalledTold(fill ids.Fill) *eventindex.Told
 	// Free takes the IDs that are released, and those that are given up as dead time.
 	Free(fill ids.Fill, released, givenUp ids.Set)
 	// HoldSpill pauses the fill's spill for a moment.

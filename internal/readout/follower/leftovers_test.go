@@ -8,17 +8,20 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/site"
 )
 
 // unreleased is a buffer with a hundred events that have no result.
 type unreleased struct{}
 
-func (unreleased) Free(ids.Fill, ids.Set, ids.Set)      {}
-func (unreleased) RecalledBoundaries(ids.Fill) []uint64 { return nil }
-func (unreleased) Reopen(ids.Fill)                      {}
-func (unreleased) Rewind(ids.Fill, ids.Range)           {}
-func (unreleased) HoldSpill(ids.Fill)                   {}
+func (unreleased) Free(ids.Fill, ids.Set, ids.Set)        {}
+func (unreleased) RecalledBoundaries(ids.Fill) []uint64   { return nil }
+func (unreleased) Reopen(ids.Fill)                        {}
+func (unreleased) Rewind(ids.Fill, ids.Range)             {}
+func (unreleased) KeepTold(ids.Fill, eventindex.Told)     {}
+func (unreleased) RecalledTold(ids.Fill) *eventindex.Told { return nil }
+func (unreleased) HoldSpill(ids.Fill)                     {}
 func (unreleased) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}}, true
 }

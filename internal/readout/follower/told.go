@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
 // told records how far a readout had reported its marks to dispatchers before one change of mask or menu was known.
@@ -89,8 +90,8 @@ func lateUntil(told uint64, unsure ids.Range) uint64 {
 	return told
 }
 
-// recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The releases that it saved
-// were of events that had been built with no more changes than its saved orders had.
+// recallTold stands in for what an earlier process had told of a fill, once its buffer is open. The journal says how
+// many changes were known when the released events were told of. Of a release that it does not cover, nothing is known.
 func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 	saved, due := f.unrecalled[id]
 	if !due {
@@ -99,14 +100,18 @@ func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 	if own, open := f.Buffers.Progress(id.Number, 0, 1); open {
 		delete(f.unrecalled, id)
 		all := f.toldOf(id)
-		all.unsureIDs = ids.Range{First: own.Released.Span().End, End: own.Load.Recalled}
+		kept := eventindex.Told{Masks: uint32(len(saved.Masks)), Menus: uint32(saved.MenuChanges()), Until: own.Released.Span().End}
+		if told := f.Buffers.RecalledTold(id.Number); told != nil { // before site version 3, the saved orders are all that there is
+			kept = eventindex.Told{Masks: max(kept.Masks, told.Masks), Menus: max(kept.Menus, told.Menus), Until: min(kept.Until, told.Until)}
+		}
+		all.unsureIDs = ids.Range{First: kept.Until, End: own.Load.Recalled}
 		boundaries := f.Buffers.RecalledBoundaries(id.Number)
 		blocks, _ := slices.BinarySearch(boundaries, all.unsureIDs.First)
 		all.unsureBlocks = ids.Range{First: uint64(blocks), End: uint64(len(boundaries))}
 		all.unsavedUntil = min(time.Duration(len(boundaries))*saved.Block, now.Sub(saved.StartOn(now))) // boundaries are saved at once
-		all.earlierDrops = earlierDrops{knownMasks: len(saved.Masks), restart: now.Sub(saved.StartOn(now)), block: uint64(len(boundaries)) + 1}
-		all.masks.note(len(saved.Masks), 0, all.unsureIDs.First)
-		all.menus.note(saved.MenuChanges(), 0, all.unsureBlocks.First)
+		all.earlierDrops = earlierDrops{knownMasks: int(kept.Masks), restart: now.Sub(saved.StartOn(now)), block: uint64(len(boundaries)) + 1}
+		all.masks.note(int(kept.Masks), 0, all.unsureIDs.First)
+		all.menus.note(int(kept.Menus), 0, all.unsureBlocks.First)
 	}
 }
 
@@ -126,8 +131,10 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	}
 	open, all := &f.state.Orders.Open[at], f.toldOf(about.FillID)
 	if standing > wire.Unstaffed { // one without builders gives out nothing, such as that of a readout which is cut off
-		all.masks.note(max(len(open.Masks), about.KnownMasks), about.Tenure, progress.NextID)
-		all.menus.note(max(open.MenuChanges(), about.KnownMenus), about.Tenure, blocksBegun(progress.BeamNs, open.Block))
+		masks, menus := max(len(open.Masks), about.KnownMasks), max(open.MenuChanges(), about.KnownMenus)
+		all.masks.note(masks, about.Tenure, progress.NextID)
+		all.menus.note(menus, about.Tenure, blocksBegun(progress.BeamNs, open.Block))
+		f.Buffers.KeepTold(about.Number, eventindex.Told{Masks: uint32(masks), Menus: uint32(menus), Until: progress.NextID})
 	}
 	all.followMarks(progress)
 	f.boundEarlierDrops(about.Number, &all.earlierDrops, progress)
