@@ -94,10 +94,18 @@ func (b Buffers) Reopen(fill ids.Fill) {
 }
 
 // Rewind is part of follower.Buffers.
-func (b Buffers) Rewind(fill ids.Fill, again ids.Range) {
+func (b Buffers) Rewind(fill ids.Fill, again ids.Set) {
 	if h := b(fill); h != nil {
 		h.Rewind(again)
 	}
+}
+
+// Lacking is part of follower.Buffers.
+func (b Buffers) Lacking(fill ids.Fill) ids.Set {
+	if h := b(fill); h != nil {
+		return h.Lacking()
+	}
+	return nil
 }
 
 // follow keeps a buffer open for each fill in the follower's state, until ctx ends.

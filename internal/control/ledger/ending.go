@@ -92,7 +92,7 @@ func (en *endings) endFill(f *fill, last *model.BlockCut, report nodeapi.BlockRe
 	f.Ended, f.Last, f.Released, f.Outvoted = true, last, &report.Front.NextID, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	f.EndNs = report.Front.BeamNs
-	if en.SiteVersion() >= siteversion.Third {
+	if en.SiteVersion() >= siteversion.Third && !f.Forced { // a forced stop waits for no feeder
 		f.Unfed = report.Unfed
 	}
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {

@@ -18,7 +18,7 @@ type ending struct {
 	// further, if an earlier dispatcher had gone past that ID.
 	Released *uint64 `json:"released,omitempty"`
 	// Unfed is as in nodeapi.BlockReport. It is stored from site version 3 on.
-	Unfed ids.Range `json:"unfed,omitzero"`
+	Unfed ids.Set `json:"unfed,omitempty"`
 	// EndNs is the beam time of the mark at Released. It is stored from site version 2 on.
 	EndNs int64 `json:"end_ns,omitempty"`
 	// EndsAtBoundary means that the last block is known to have its full length.

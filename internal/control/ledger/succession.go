@@ -188,7 +188,7 @@ func (od *orders) late() (late []model.LateFill, lost []ids.Fill) {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}
 		l.Released, l.AtBoundary, l.Outvoted = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary, f.Outvoted
-		l.CutShort, l.Unfed = f.CutShortNs > 0, f.Unfed.Clip(ids.Range{End: l.Released})
+		l.CutShort, l.Unfed = f.CutShortNs > 0, f.Unfed.Within(ids.Range{End: l.Released})
 		if l.EndNs = f.EndNs; l.EndNs == 0 && f.front.NextID == l.Released {
 			l.EndNs = f.front.BeamNs
 		}

@@ -80,7 +80,7 @@ type follower struct {
 	missed          []wire.Missed // likewise
 	dropped         wire.Missed   // likewise
 	unfed           bool          // likewise
-	unfedFrom       *uint64       // likewise
+	lacked          ids.Set       // likewise
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
@@ -133,7 +133,7 @@ func (l *lead) track(now time.Time) {
 			t.readouts = slices.Repeat([]follower{{moved: now}}, len(l.peers))
 		}
 		if t.ordered, t.late = ordered, late; late != nil {
-			t.release(ids.Of(ids.Range{End: late.Settled()}))
+			t.release(late.Built())
 		}
 		l.mute(t)
 		fills = append(fills, t)
@@ -203,7 +203,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	f.outages, f.dropsAssumed = s.Outages, s.DropsAssumed
-	f.unfed, f.unfedFrom, f.Ended = s.Unfed, s.UnfedFrom, s.Ended && (!s.Unfed || !t.fedPast(f))
+	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.fedPast(f))
 	return s.StopBlock
 }
 

@@ -606,7 +606,9 @@ func (m *machine) HoldSpill(ids.Fill) {}
 
 func (m *machine) Reopen(fill ids.Fill) { m.fills[fill].Ended = false }
 
-func (m *machine) Rewind(fill ids.Fill, _ ids.Range) { m.Reopen(fill) }
+func (m *machine) Rewind(fill ids.Fill, _ ids.Set) { m.Reopen(fill) }
+
+func (m *machine) Lacking(ids.Fill) ids.Set { return nil }
 
 func (m *machine) KeepTold(fill ids.Fill, told eventindex.Told) {
 	m.told[fill] = m.told[fill].With(told)

@@ -64,16 +64,13 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 	}
 }
 
-// builtUnfed returns the last IDs of an ended fill, if every readout with a say had given up on its feeders before they were
-// built. No feeder has been told that it may drop those events.
-func (t *tracker) builtUnfed() (unfed ids.Range) {
+// builtUnfed returns the IDs of an ended fill that every readout with a say lacked when it gave up on its feeders. They are
+// dead time, which a result can still fill, and no feeder has been told that it may drop them.
+func (t *tracker) builtUnfed() ids.Set {
+	unfed := ids.Of(ids.Range{First: t.vote.Boundaries[0], End: t.vote.NextID})
 	for i := range t.readouts {
-		switch f := &t.readouts[i]; {
-		case f.Mute:
-		case f.unfedFrom == nil || *f.unfedFrom >= t.vote.NextID:
-			return ids.Range{}
-		default:
-			unfed = ids.Range{First: max(unfed.First, *f.unfedFrom), End: t.vote.NextID}
+		if f := &t.readouts[i]; !f.Mute {
+			unfed = unfed.Intersect(f.lacked)
 		}
 	}
 	return unfed

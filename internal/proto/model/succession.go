@@ -56,17 +56,20 @@ type LateFill struct {
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`
-	// Unfed is the last of those IDs, if they were built only after the readouts had given up on their feeders.
-	Unfed ids.Range `json:"unfed,omitzero"`
+	// Unfed is those of them that are dead time because the readouts gave up on their feeders.
+	Unfed ids.Set `json:"unfed,omitempty"`
 }
 
 // Settled is the first ID that feeders which return are asked for.
 func (l *LateFill) Settled() uint64 {
-	if l.Unfed.Empty() {
+	if len(l.Unfed) == 0 {
 		return l.Released
 	}
-	return l.Unfed.First
+	return l.Unfed[0].First
 }
+
+// Built is the IDs that are never built again.
+func (l *LateFill) Built() ids.Set { return ids.Of(ids.Range{End: l.Released}).Minus(l.Unfed) }
 
 // LateFill returns the entry of Late for a fill, or nil.
 func (o *Orders) LateFill(fill ids.Fill) *LateFill {

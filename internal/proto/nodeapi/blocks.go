@@ -23,8 +23,8 @@ type BlockReport struct {
 	Skipped []int `json:"skipped,omitempty"`
 	// Outvoted comes with the end. It is the readouts whose own ends were outvoted.
 	Outvoted []int `json:"outvoted,omitempty"`
-	// Unfed comes with the end too. It is the IDs that were built only after every readout had given up on its feeders.
-	Unfed ids.Range `json:"unfed,omitzero"`
+	// Unfed comes with the end too. It is the IDs that every readout lacked when it gave up on its feeders.
+	Unfed ids.Set `json:"unfed,omitempty"`
 }
 
 // MaxBlockCuts is how many new blocks the ledger takes from one report.

@@ -137,8 +137,8 @@ type FillStatus struct {
 	Synced, Unsaved bool
 	// Unfed means that the readout has ended the fill only because no feeder has come back to it.
 	Unfed bool
-	// UnfedFrom, if it is known, is the first ID that had no result at that time.
-	UnfedFrom *uint64
+	// Lacked is the IDs of which it then had neither a fragment nor a release.
+	Lacked ids.Set
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
 	Clock model.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
@@ -262,9 +262,7 @@ func (s *Status) Append(dst []byte) []byte {
 				b = appendNumbers(b, bit(s.Fills[i].DropsAssumed), bit(s.Fills[i].Unfed))
 			}
 			for i := range s.Fills { // and here one of site version 2 has
-				if b = appendNumbers(b, bit(s.Fills[i].UnfedFrom != nil)); s.Fills[i].UnfedFrom != nil {
-					b = appendNumbers(b, *s.Fills[i].UnfedFrom)
-				}
+				b = s.Fills[i].Lacked.Append(b)
 			}
 		}
 		return b
@@ -290,9 +288,7 @@ func DecodeStatus(body []byte) (s Status, err error) {
 		s.Fills[i].DropsAssumed, s.Fills[i].Unfed = f.flag(), f.flag()
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
-		if f.flag() {
-			s.Fills[i].UnfedFrom = new(f.Number())
-		}
+		s.Fills[i].Lacked = f.set()
 	}
 	return s, errors.Join(f.err(), err)
 }

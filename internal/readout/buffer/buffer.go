@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -324,7 +325,7 @@ func (buf *Buffer) Reopen() {
 
 // Rewind is Reopen for a run that has ended without its feeders. They are asked for every event that the buffer lacks and
 // that is not released. The IDs in again no longer count as released, so no feeder must have been told that they are.
-func (buf *Buffer) Rewind(again ids.Range) {
+func (buf *Buffer) Rewind(again ids.Set) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if !buf.closed {
@@ -332,6 +333,13 @@ func (buf *Buffer) Rewind(again ids.Range) {
 		buf.witness.retract(again)
 		buf.wakeJournal.Ask()
 	}
+}
+
+// Lacking is the IDs, marked or not, of which the buffer has neither a fragment nor a release.
+func (buf *Buffer) Lacking() ids.Set {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Lacking(ids.Range{End: board.MaxID}).Minus(buf.index.Released)
 }
 
 // Release frees the events in s for good. It may repeat earlier releases, and

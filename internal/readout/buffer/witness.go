@@ -57,9 +57,9 @@ func (buf *Buffer) noteRelease() {
 }
 
 // retract forgets the release of some IDs, so that feeders are told of it only once it has been saved anew.
-func (w *witness) retract(r ids.Range) {
-	if !r.Empty() {
-		w.released, w.recent, w.told = w.released.Minus(ids.Of(r)), nil, min(w.told, r.First)
+func (w *witness) retract(s ids.Set) {
+	if len(s) > 0 {
+		w.released, w.recent, w.told = w.released.Minus(s), nil, min(w.told, s[0].First)
 	}
 }
 

@@ -42,7 +42,9 @@ type Buffers interface {
 	Reopen(fill ids.Fill)
 	// Rewind is Reopen for a fill that has ended without its feeders. They are asked for every event that the buffer lacks
 	// and that is not released. The IDs in again no longer count as released.
-	Rewind(fill ids.Fill, again ids.Range)
+	Rewind(fill ids.Fill, again ids.Set)
+	// Lacking is the IDs, marked or not, of which the buffer has neither a fragment nor a release.
+	Lacking(fill ids.Fill) ids.Set
 }
 
 // Config describes a readout and its site.
@@ -227,7 +229,7 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
 	if s.Unfed = s.Ended && fill.Unfed; s.Unfed {
-		s.UnfedFrom = fill.UnfedFrom
+		s.Lacked = fill.Lacked
 	}
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID
 	return s

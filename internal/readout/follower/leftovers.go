@@ -54,15 +54,15 @@ func (f *Follower) owes(fill *Fill) bool {
 	if late == nil {
 		return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: filled})
 	}
-	settled := late.Released
+	settled, built := late.Released, ids.Of(ids.Range{First: first, End: late.Released})
 	if fill.Refed {
-		settled = late.Settled()
+		settled, built = late.Settled(), built.Minus(late.Unfed)
 	}
 	resending := !own.Ended && fill.End != nil && *fill.End > settled && own.NextID <= settled // after a restart
 	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || f.maskedAstray(late) || filled <= settled) {
 		return false
 	}
-	f.Buffers.Free(fill.Number, ids.Of(ids.Range{First: first, End: settled}), nil)
+	f.Buffers.Free(fill.Number, built, nil)
 	return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: own.NextID})
 }
 

@@ -18,7 +18,8 @@ type unreleased struct{}
 func (unreleased) Free(ids.Fill, ids.Set, ids.Set)        {}
 func (unreleased) RecalledBoundaries(ids.Fill) []uint64   { return nil }
 func (unreleased) Reopen(ids.Fill)                        {}
-func (unreleased) Rewind(ids.Fill, ids.Range)             {}
+func (unreleased) Lacking(ids.Fill) ids.Set               { return nil }
+func (unreleased) Rewind(ids.Fill, ids.Set)               {}
 func (unreleased) KeepTold(ids.Fill, eventindex.Told)     {}
 func (unreleased) RecalledTold(ids.Fill) *eventindex.Told { return nil }
 func (unreleased) HoldSpill(ids.Fill)                     {}

@@ -29,8 +29,8 @@ type Fill struct {
 	End *uint64 `json:"end,omitempty"`
 	// Unfed means that the fill was ended because no feeder had come back after a restart, and that none has ended it since.
 	Unfed bool `json:"unfed,omitempty"`
-	// UnfedFrom is the first ID that had no result at that time.
-	UnfedFrom *uint64 `json:"unfed_from,omitempty"`
+	// Lacked is the IDs of which the readout then had neither a fragment nor a release.
+	Lacked ids.Set `json:"lacked,omitempty"`
 	// Refed means that a feeder has since brought events that the fill lacked.
 	Refed   bool         `json:"refed,omitempty"`
 	Dating  Dating       `json:"dating,omitzero"`
@@ -87,7 +87,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
 			fill.StopBlock, fill.Abandoned, fill.End, fill.Unfed, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Unfed, old.Dating
-			fill.Outages, fill.UnfedFrom = old.Outages, old.UnfedFrom
+			fill.Outages, fill.Lacked = old.Outages, old.Lacked
 		}
 		fills = append(fills, fill)
 	}

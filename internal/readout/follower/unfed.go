@@ -32,25 +32,16 @@ func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 	case (f.regard.Awaited || f.fedToStop == wire.FillIDOf(&fill.Fill)) && fill.End == nil:
 		return false, true
 	case fill.End == nil && !fill.Unfed:
-		f.edit(number, func(fill *Fill) { fill.Unfed, fill.UnfedFrom = true, new(f.firstUnreleased(number)) })
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked = true, f.Buffers.Lacking(number) })
 	}
 	return true, false
-}
-
-func (f *Follower) firstUnreleased(number ids.Fill) uint64 {
-	own, _ := f.Buffers.Progress(number, 0, 1)
-	first, marked := own.Boundary(0)
-	if len(own.Released) > 0 && (!marked || own.Released[0].First <= first) {
-		return max(first, own.Released[0].End)
-	}
-	return first
 }
 
 // takeBackUnfedEnd is called if other readouts' feeders come back before the whole site has ended the fill.
 func (f *Follower) takeBackUnfedEnd(number ids.Fill) {
 	if fill := f.state.fill(number); fill.Unfed && fill.End != nil && !f.state.Orders.Epoch().Over(number) {
-		f.Buffers.Rewind(number, ids.Range{})
-		f.edit(number, func(fill *Fill) { fill.Unfed, fill.UnfedFrom, fill.End = false, nil, nil })
+		f.Buffers.Rewind(number, nil)
+		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked, fill.End = false, nil, nil })
 	}
 }
 
@@ -89,9 +80,9 @@ func (f *Follower) holdForFeeders(number ids.Fill) bool {
 func (f *Follower) reopenForFeeders(fill *Fill, late *model.LateFill) {
 	number, again := fill.Number, late.Unfed
 	if fill.Refed { // they may have been built again, and the feeders told so
-		again = ids.Range{}
+		again = nil
 	}
-	f.Buffers.Free(number, ids.Of(ids.Range{End: late.Settled()}), nil)
+	f.Buffers.Free(number, late.Built(), nil)
 	f.Buffers.Rewind(number, again)
 	own, _ := f.Buffers.Progress(number, 0, 0)
 	f.reopened = reopened{number, own.Filled}

@@ -19,9 +19,9 @@ func TestAfterAnUnfedEndFeedersAreAskedForTheEventsThatWereMarkedAndNotBuilt(t *
 	if ix.Rewind(); ix.Head.NextID != 10 {
 		t.Fatalf("a restart leaves the head at %+v", ix.Head)
 	}
-	for _, again := range []ids.Range{{}, {First: 10, End: 20}} { // the second time, they have been built as dead time
+	for _, again := range []ids.Set{nil, {{First: 10, End: 20}}} { // the second time, they have been built as dead time
 		ix.End()
-		ix.Release(ids.Of(again), 0)
+		ix.Release(again, 0)
 		if ix.AskAgain(again); ix.Head.NextID != 10 || ix.Head.Ended || ix.Refusal(ids.Range{First: 10, End: 20}).Answer != wire.Sent {
 			t.Errorf("the head is %+v, and %v are released", ix.Head, ix.Released)
 		}
