@@ -30,8 +30,9 @@ func TestARestartedDriverTakesTheSitesBeamTimeAfterAStepOfItsClock(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			readout, taken := &boardtest.Readout{TB: t, Advice: board.Advice{BeamTime: beam}}, make(chan *Run, 1)
 			began := time.Now().Add(-beam)
+			ctx := untilEnd(t)
 			go func() {
-				_ = Serve(t.Context(), Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(_ context.Context, run *Run) error {
+				_ = Serve(ctx, Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(_ context.Context, run *Run) error {
 					taken <- run
 					return nil
 				})

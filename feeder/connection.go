@@ -241,7 +241,7 @@ func (c *connection) next() (kind uint32, next board.Mark, packets []packet) {
 	kind = board.KindMark
 	switch {
 	case st.written && m == st.newest && m.ns >= st.sentNs:
-		kind, st.done = board.KindEnd, true
+		kind, st.done, st.endSent = board.KindEnd, true, true
 	case m.ns <= st.sentNs && m.ns != boundaryNs:
 		return 0, next, nil
 	}

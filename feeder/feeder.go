@@ -144,7 +144,9 @@ var errReadoutGone = errors.New("the readout is gone")
 // Serve calls take for each run, one at a time, from the moment of the run's start. The context of take ends
 // when the run has been stopped. If take returns nil before that, the run ends at its last mark.
 //
-// Serve returns when ctx ends, when GiveUp says so, or with the error of take. The run then goes on without these boards.
+// Serve returns when ctx ends, when GiveUp says so, or when take returns an error. The run then goes on without these
+// boards, unless the error is [ErrLastRun]. Serve first goes on sending until the events that were written have their
+// results on two stores, or the readout has made no progress with them for 5 s. If some are left, its error wraps [ErrUndelivered].
 func Serve(ctx context.Context, c Config, take func(context.Context, *Run) error) (err error) {
 	if err := c.check(); err != nil {
 		return err
@@ -156,13 +158,24 @@ func Serve(ctx context.Context, c Config, take func(context.Context, *Run) error
 	if f.ring, f.file, err = ring.Create(c.RingBytes); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.write(ctx, take) })
+	connecting, hangUp := context.WithCancel(context.WithoutCancel(ctx)) // the connections outlast the writing
+	lanes, connected := errgroup.WithContext(connecting)
 	for lane := range max(c.Lanes, 1) {
-		group.Go(func() error { return f.connect(ctx, lane) })
+		lanes.Go(func() error { return f.connect(connected, lane) })
 	}
-	if err = group.Wait(); errors.Is(err, errReadoutGone) {
+	writing, stopWriting := context.WithCancel(ctx)
+	defer stopWriting()
+	context.AfterFunc(connected, stopWriting)
+	if err = f.write(writing, take); errors.Is(err, ErrLastRun) {
+		f.awaitResults(writing)
 		err = nil
+	}
+	if !c.Synthetic { // the synthetic detector never waits for the site
+		err = errors.Join(err, f.deliver(connected))
+	}
+	hangUp()
+	if broken := lanes.Wait(); !errors.Is(broken, errReadoutGone) {
+		err = errors.Join(err, broken)
 	}
 	return errors.Join(err, f.ring.Close(), f.file.Close())
 }

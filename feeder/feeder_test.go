@@ -29,14 +29,21 @@ type rig struct {
 	served   chan error
 }
 
+// untilEnd is the test's context for Serve, which gets the time to give up on the readout afterwards.
+func untilEnd(t *testing.T) context.Context {
+	t.Cleanup(func() { time.Sleep(2 * deliveryPatience) })
+	return t.Context()
+}
+
 func withRig(t *testing.T, test func(r *rig)) { withRingOf(t, 1, test) }
 
 func withRingOf(t *testing.T, ringBytes int64, test func(r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{Readout: &boardtest.Readout{TB: t}, finish: make(chan error), served: make(chan error, 1)}
 		taken := make(chan struct{})
+		ctx := untilEnd(t)
 		go func() {
-			r.served <- Serve(t.Context(), Config{FirstBoard: 4, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: r.Dial}, func(ctx context.Context, run *Run) error {
+			r.served <- Serve(ctx, Config{FirstBoard: 4, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: r.Dial}, func(ctx context.Context, run *Run) error {
 				r.live, r.Run = ctx, run
 				close(taken)
 				select {

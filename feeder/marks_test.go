@@ -22,8 +22,9 @@ func TestEventMarksOnlyAsOftenAsTheReadoutAsks(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			readout := &boardtest.Readout{TB: t, Advice: board.Advice{MarkEvery: c.every}}
+			ctx := untilEnd(t)
 			go func() {
-				_ = Serve(t.Context(), Config{Boards: 1, RingBytes: 8 << 20, Lanes: 1, Dial: readout.Dial}, func(_ context.Context, run *Run) (err error) {
+				_ = Serve(ctx, Config{Boards: 1, RingBytes: 8 << 20, Lanes: 1, Dial: readout.Dial}, func(_ context.Context, run *Run) (err error) {
 					for id := uint64(0); run.Now() < int64(time.Second) && err == nil; id++ {
 						err = run.Event(id, run.Now(), []byte{})
 						time.Sleep(c.spacing)

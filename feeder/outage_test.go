@@ -22,8 +22,9 @@ func TestEveryBlockOfADriversOutageGetsALostID(t *testing.T) {
 		first, want := c.first, c.want
 		synctest.Test(t, func(t *testing.T) {
 			readout := &boardtest.Readout{TB: t}
+			ctx := untilEnd(t)
 			go func() {
-				_ = Serve(t.Context(), Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(ctx context.Context, run *Run) error {
+				_ = Serve(ctx, Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(ctx context.Context, run *Run) error {
 					if err := run.Mark(45*ms, first); err != nil {
 						t.Error(err)
 					}

@@ -14,8 +14,9 @@ import (
 func TestANewDriverTakesARunThatHadEndedAtItsFirstWelcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readout, taken := &boardtest.Readout{TB: t}, make(chan bool, 3)
+		ctx := untilEnd(t)
 		go func() {
-			_ = Serve(t.Context(), Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(context.Context, *Run) error {
+			_ = Serve(ctx, Config{Boards: 1, RingBytes: 1, Lanes: 1, Dial: readout.Dial}, func(context.Context, *Run) error {
 				taken <- true
 				return nil
 			})

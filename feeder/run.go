@@ -71,6 +71,7 @@ type Run struct {
 	lengthNs   int64
 	chosen     bool // the writer has turned to it
 	written    bool
+	endSent    bool
 	status     board.Status
 	evictedTo  uint64 // the end of the last packet that was freed for lack of room
 }
@@ -136,21 +137,32 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	defer context.AfterFunc(serving, r.stop)()
 	r.position = r.feeder.ring.Head()
 	err := take(r.live, r)
-	switch {
-	case serving.Err() != nil:
-		return nil
-	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
+	last, leaving := errors.Is(err, ErrLastRun), serving.Err() != nil
+	if err != nil && !last && !leaving && (r.live.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
+	if leaving && !last { // another process may go on with the run, so it gets no end
+		if r.feeder.Synthetic || r.eventNs < 0 && !r.doubted.steady {
+			return nil
+		}
+		return r.markAll()
+	}
+	failed := r.markAll()
+	if r.feeder.update(func() { r.written = true }); failed == nil && last {
+		return ErrLastRun
+	}
+	return failed
+}
+
+// markAll writes the events that were held back, and marks them.
+func (r *Run) markAll() error {
 	r.release(math.MaxInt64)
 	r.settle(math.MaxUint64, math.MaxInt64)
 	endNs := max(r.newest.ns, r.eventNs+1)
 	if endNs == r.newest.ns && r.nextID != r.newest.id { // that mark was too late
 		endNs++
 	}
-	err = r.Mark(endNs, r.nextID)
-	r.feeder.update(func() { r.written = true })
-	return err
+	return r.Mark(endNs, r.nextID)
 }
 
 func (r *Run) stopIfLongEnough() {

@@ -7,6 +7,7 @@
 //	kestrel_run    is the run that is to be written now, if any
 //	kestrel_event  writes one collision
 //	kestrel_mark   says that all collisions before a time have been written
+//	kestrel_finish is for a program that is about to exit
 //
 // It assumes a little-endian processor. docs/formats/ring.md describes what goes on underneath.
 #ifndef KESTREL_FEEDER_H
@@ -30,7 +31,7 @@
 #include <unistd.h>
 
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
-enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_PACKET = 5, KESTREL_JOINED = 6, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
+enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_END = 4, KESTREL_PACKET = 5, KESTREL_JOINED = 6, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
 enum { KESTREL_WANTS_NOTICES = 2, KESTREL_CLOCK_SLACK_NS = 100000000 };
 enum { KESTREL_ENDED = 1, KESTREL_OVER = 2 }; // a run that has ended needs its ring until it is over
 
@@ -67,7 +68,8 @@ struct kestrel_run {
   uint64_t held_id;
   int64_t joined_ns;       // the beam time of this process's first welcome
   bool welcomed, join_due; // the readout has yet to hear of joined_ns
-  uint8_t ended; // as in a status
+  bool ends, end_sent;     // the run is to end at its newest mark
+  uint64_t ended, released_below, head_id; // as in the newest status
 };
 
 // An event that waits. It is steady if neither its ID nor its time jumps.
@@ -165,14 +167,15 @@ static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r
 // kestrel_send_marks stops at a full socket, which takes so short a message whole or not at all.
 static inline void kestrel_send_marks(struct kestrel_feeder *f) {
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
-    while (f->link >= 0 && r->welcomed && !r->ended && (r->join_due || r->next_block < r->blocks || r->sent_ns < r->marked_ns)) {
+    while (f->link >= 0 && r->welcomed && !r->ended && (r->join_due || r->next_block < r->blocks || r->sent_ns < r->marked_ns || r->ends != r->end_sent)) {
       bool boundary = r->next_block < r->blocks;
       struct { struct kestrel_header header; uint64_t ns, id, run; } mark = {{KESTREL_MARK, 24}, r->marked_ns, r->marked_id, r->number};
       if (boundary) mark.ns = r->next_block * r->block_ns, mark.id = r->boundaries[r->next_block];
       if (r->join_due) mark.header.kind = KESTREL_JOINED, mark.ns = r->joined_ns, mark.id = 0;
+      else if (!boundary && r->ends) mark.header.kind = KESTREL_END;
       if (send(f->link, &mark, sizeof mark, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return;
       if (r->join_due) r->join_due = false;
-      else r->sent_ns = mark.ns, r->next_block += boundary;
+      else r->sent_ns = mark.ns, r->next_block += boundary, r->end_sent = mark.header.kind == KESTREL_END;
     }
 }
 
@@ -379,6 +382,10 @@ static inline int64_t kestrel_began(const struct kestrel_feeder *f, const struct
   return beam_ns > 0 && (made < f->asked - KESTREL_CLOCK_SLACK_NS || made > now + KESTREL_CLOCK_SLACK_NS) ? now - beam_ns : began;
 }
 
+static inline void kestrel_take_status(struct kestrel_run *r, const struct kestrel_status *s) {
+  r->ended = s->ended, r->released_below = s->released_below, r->head_id = s->taken_id;
+}
+
 static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct kestrel_welcome *w, const char *json) {
   int at = 0, kept = 0;
   while (at < f->run_count && (uint64_t)f->runs[at].start != w->start) at++;
@@ -398,7 +405,8 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
     r->joined_ns = kestrel_now(r);
   }
   r->join_due = r->joined_ns > (int64_t)w->status.taken_ns && strstr(json, "\"beam_time_ns\":"); // an older readout would refuse it
-  r->welcomed = true, r->ended = w->status.ended, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
+  kestrel_take_status(r, &w->status);
+  r->welcomed = true, r->end_sent = false, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }
 
 static inline bool kestrel_receive(struct kestrel_feeder *f) {
@@ -409,7 +417,7 @@ static inline bool kestrel_receive(struct kestrel_feeder *f) {
   if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body, body + sizeof(struct kestrel_welcome));
   if (whole && (h.kind == KESTREL_ERROR || h.kind == KESTREL_NOTICE)) fprintf(stderr, "the readout says: %s\n", body + 4);
   for (int i = 0; whole && h.kind == KESTREL_STATUS && i < f->run_count; i++)
-    if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) f->runs[i].ended = ((struct kestrel_status *)body)->ended;
+    if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) kestrel_take_status(&f->runs[i], (struct kestrel_status *)body);
   free(body);
   return whole;
 }
@@ -446,6 +454,34 @@ static inline bool kestrel_wait(struct kestrel_feeder *f, int milliseconds) {
   for (int i = 0; i < f->run_count; i++)
     if (f->runs[i].ended != KESTREL_OVER && f->run_patience_s > patience_s && getcwd(folder, sizeof folder)) patience_s = f->run_patience_s;
   return kestrel_clock(CLOCK_MONOTONIC) - f->seen < patience_s * INT64_C(1000000000);
+}
+
+// kestrel_unreleased counts the run's marked events that have no result yet. Those past its end are no part of it.
+static inline uint64_t kestrel_unreleased(const struct kestrel_run *r) {
+  if (r->event_ns < 0 || r->blocks == 0 || r->ended == KESTREL_OVER) return 0;
+  uint64_t first = r->released_below > r->boundaries[0] ? r->released_below : r->boundaries[0], end = r->ended && r->head_id < r->marked_id ? r->head_id : r->marked_id;
+  return end > first ? end - first : 0;
+}
+
+// kestrel_finish marks all that is written, and waits until those events have their results on two stores, since the ring ends with
+// the program. If end_run is set, the run ends there. Otherwise the readout waits for another process to go on with it.
+// It returns false, and says why on standard error, if events are left with which the readout has made no progress for patience_s.
+static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
+  struct kestrel_run *on = kestrel_run(f);
+  if (on) {
+    kestrel_release(f, on, INT64_MAX);
+    kestrel_settle(f, on, UINT64_MAX, INT64_MAX);
+    kestrel_mark_written(f, on);
+    on->ends = end_run && on->marked_ns >= 0;
+  }
+  uint64_t least = UINT64_MAX;
+  for (int64_t moved = 0;; kestrel_wait(f, 4)) {
+    uint64_t left = 0;
+    for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) left += kestrel_unreleased(r) + (r->ends && !r->end_sent && !r->ended);
+    if (left == 0) return true;
+    if (left < least) least = left, moved = kestrel_clock(CLOCK_MONOTONIC);
+    if (kestrel_clock(CLOCK_MONOTONIC) - moved >= f->patience_s * INT64_C(1000000000)) return fputs("the readout has not confirmed the last events\n", stderr), false;
+  }
 }
 
 #endif

@@ -88,6 +88,16 @@ int main(int argc, char **argv) {
     if (!kestrel_wait(f, 1000) || recv(ends[0], &message, 8, MSG_DONTWAIT) != 8 || message.header.kind != KESTREL_JOINED) return 1;
     return kestrel_run(f) != r || kestrel_now(r) > INT64_C(300000000000);
   }
+  if (argc > 1 && strcmp(argv[1], "finish") == 0) { // the last event is still held back, and has no mark
+    struct { struct kestrel_header header; struct kestrel_status status; uint64_t run; } released = {{KESTREL_STATUS, 56}, {1, 2, 8, 8, 0, KESTREL_ENDED}, 1};
+    struct { struct kestrel_header header; uint64_t ns, id, run; } mark = {0};
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) return 1;
+    f->link = ends[1], f->patience_s = 1, r->welcomed = true;
+    if (!kestrel_mark(f, r, 0, 7) || !kestrel_event(f, r, 7, 1, &(struct iovec){"payload", 8}) || kestrel_finish(f, true)) return 1;
+    while (recv(ends[0], &mark, sizeof mark, MSG_DONTWAIT) > 0) {}
+    return mark.header.kind != KESTREL_END || mark.id != 8 || write(ends[0], &released, sizeof released) < 0 || !kestrel_finish(f, true);
+  }
   f->boards = 2;
   bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;

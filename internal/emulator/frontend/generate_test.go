@@ -49,7 +49,7 @@ func newRig(t *testing.T, ringBytes int64) rig {
 	source, err := twoBoards()
 	must(t, err)
 	g := rig{&boardtest.Readout{TB: t}, source}
-	c := Config{Config: feeder.Config{Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second}
+	c := Config{Config: feeder.Config{Synthetic: true, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second}
 	ctx, cancel := context.WithCancel(t.Context())
 	var generating sync.WaitGroup
 	generating.Go(func() {

@@ -1,0 +1,102 @@
+package feeder
+
+// The ring ends with the program, and what a readout has only taken dies with the readout's process. So Serve stays until
+// the readout says that the events are released.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// ErrLastRun is what the function that takes a run returns to end both the run and Serve, as the player of a recording
+// would. Serve then waits for the events' results for as long as its context lasts, and returns nil.
+var ErrLastRun = errors.New("feeder: this was the last run")
+
+// ErrUndelivered means that Serve has returned before all events had their results, or before a run's end was sent.
+var ErrUndelivered = errors.New("feeder: the run is not delivered")
+
+// deliveryPatience is how long Serve stays for a readout that makes no progress.
+const deliveryPatience = 5 * time.Second
+
+// remainder is what the readout has yet to confirm of one run.
+type remainder struct {
+	run        *Run
+	unreleased ids.Range
+	takenID    uint64
+	// unended means that the run's end has not been confirmed. It never is while other feeders of the readout go on.
+	unended, endSent bool
+}
+
+// remainders lists the runs that are not wholly confirmed. The channel closes at the next change.
+func (f *feeder) remainders() (left []remainder, changed <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range f.runs {
+		end, ended := r.newest.id, r.status.Ended != 0
+		if ended { // later events are no part of the run
+			end = min(end, r.status.TakenID)
+		}
+		rest := remainder{run: r, takenID: min(r.status.TakenID, end), unended: r.written && !ended, endSent: r.endSent}
+		if len(r.boundaries) > 0 && r.eventNs >= 0 {
+			first := max(r.status.ReleasedBelow, r.boundaries[0])
+			rest.unreleased = ids.Range{First: min(first, end), End: end}
+		}
+		if !rest.unreleased.Empty() || rest.unended {
+			left = append(left, rest)
+		}
+	}
+	return left, f.changed
+}
+
+// awaitResults returns when every event is released, or ctx ends.
+func (f *feeder) awaitResults(ctx context.Context) {
+	for ctx.Err() == nil {
+		left, changed := f.remainders()
+		if !slices.ContainsFunc(left, func(rest remainder) bool { return !rest.unreleased.Empty() }) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// deliver waits for the readout to confirm all that has been written, for as long as it makes progress and ctx lasts.
+func (f *feeder) deliver(ctx context.Context) error {
+	patience := time.NewTimer(deliveryPatience)
+	defer patience.Stop()
+	for before := []remainder(nil); ; {
+		left, changed := f.remainders()
+		if len(left) == 0 {
+			return nil
+		} else if !slices.Equal(left, before) {
+			before = left
+			patience.Reset(deliveryPatience)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return undelivered(left)
+		case <-patience.C:
+			return undelivered(left)
+		}
+	}
+}
+
+func undelivered(left []remainder) (err error) {
+	for _, rest := range left {
+		if events := rest.unreleased; !events.Empty() {
+			err = errors.Join(err, fmt.Errorf("%w: events %d to %d of run %d have no result yet, and the readout has taken those below %d",
+				ErrUndelivered, events.First, events.End-1, rest.run.Number, rest.takenID))
+		} else if !rest.endSent {
+			err = errors.Join(err, fmt.Errorf("%w: the readout has not been told that run %d has ended", ErrUndelivered, rest.run.Number))
+		}
+	}
+	return err
+}
