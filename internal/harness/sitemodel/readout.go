@@ -6,6 +6,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
@@ -123,3 +124,15 @@ func (*port) HoldSpill(ids.Fill) {}
 
 // Reopen is part of follower.Buffers.
 func (*port) Reopen(ids.Fill) {}
+
+// Rewind is part of follower.Buffers.
+func (*port) Rewind(ids.Fill, ids.Set) {}
+
+// Lacking is part of follower.Buffers.
+func (*port) Lacking(ids.Fill) ids.Set { return nil }
+
+// KeepTold is part of follower.Buffers.
+func (*port) KeepTold(ids.Fill, eventindex.Told) {}
+
+// RecalledTold is part of follower.Buffers.
+func (*port) RecalledTold(ids.Fill) *eventindex.Told { return nil }
