@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 )
 
 // addFrom lets a reading command take its run from where it was transferred.
@@ -16,7 +16,7 @@ func readsACopy(_ *options, cmd *cobra.Command, _ []string) bool { return cmd.Fl
 
 // openCopy returns a reader of a transferred run, and makes that run the chosen one.
 func openCopy(cmd *cobra.Command, s *selection) (*archive.Reader, error) {
-	c, err := transfer.Open(cmd.Context(), s.from, s.run)
+	c, err := manifest.Open(cmd.Context(), s.from, s.run)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,8 @@ import (
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/storeclient"
@@ -19,9 +20,9 @@ func runControl(ctx context.Context, env node.Env) error {
 		reader, err := archive.NewReader(ctx, env.Site, client, storeclient.ForReader(env.Site, env.Credentials))
 		if err == nil {
 			defer reader.Close()
-			c := transfer.Config{Reader: reader, Run: request.Run, NodeDirs: []string{env.Site.Dir}, Workers: archive.BlocksAtOnce(), Notice: func(string, ...any) {}}
+			c := verify.Config{Reader: reader, Run: request.Run, NodeDirs: []string{env.Site.Dir}, Workers: archive.BlocksAtOnce(), Notice: func(string, ...any) {}}
 			if _, c.Policy, err = sitesPlaces(ctx, client); err == nil {
-				err = transfer.CheckClaims(ctx, c, request.Blocks)
+				err = freeing.CheckClaims(ctx, c, request.Blocks)
 			}
 		}
 		if archive.Away(err) && ctx.Err() == nil {

@@ -20,7 +20,7 @@ func TestBlocksComeOfAgeThoughTheClocksHaveBeenSetBack(t *testing.T) {
 }
 
 func TestOneSlowAnswerOfControlDoesNotPutFreeingOff(t *testing.T) {
-	f := &freeing{}
+	f := &reclaimer{}
 	f.restAfter(time.Millisecond)
 	if rest := f.restAfter(4 * time.Second); rest > time.Second {
 		t.Errorf("one slow look is followed by %v of rest", rest)

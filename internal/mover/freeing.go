@@ -12,12 +12,12 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -25,11 +25,11 @@ import (
 // heartbeat, so a mover that went on sooner would free for the same excess twice.
 const gaugeLag = 4 * time.Second
 
-// freeing frees blocks by age and by room, during one turn. It belongs to one goroutine.
-type freeing struct {
+// reclaimer frees blocks by age and by room, during one turn. It belongs to one goroutine.
+type reclaimer struct {
 	*turn
 	// freers are kept from one round to the next, since each goes round the destinations' files bit by bit.
-	freers map[ids.Run]*transfer.Freer
+	freers map[ids.Run]*freeing.Freer
 	// failures has the runs whose last freeing failed. They rest, and hold up no other run.
 	failures      map[ids.Run]freeingFailure
 	lastFruitless time.Duration // see restAfter
@@ -40,8 +40,8 @@ type freeingFailure struct {
 	since, notBefore time.Time
 }
 
-func (f *freeing) keepFreeing() {
-	f.freers, f.failures = map[ids.Run]*transfer.Freer{}, map[ids.Run]freeingFailure{}
+func (f *reclaimer) keepFreeing() {
+	f.freers, f.failures = map[ids.Run]*freeing.Freer{}, map[ids.Run]freeingFailure{}
 	for rest := syncPeriod; pace.Sleep(f.ctx, rest); {
 		rest = f.round()
 		var trouble error
@@ -54,10 +54,10 @@ func (f *freeing) keepFreeing() {
 }
 
 // failingSince is when the oldest failure began that another mover might be spared, or zero if there is none.
-func (f *freeing) failingSince() (since time.Time) {
+func (f *reclaimer) failingSince() (since time.Time) {
 	for _, failure := range f.failures {
 		err := failure.err
-		forAll := archive.Away(err) || errors.Is(err, destination.ErrUnfit) || errors.As(err, new(*rpc.Error)) || errors.As(err, new(*transfer.LossError))
+		forAll := archive.Away(err) || errors.Is(err, destination.ErrUnfit) || errors.As(err, new(*rpc.Error)) || errors.As(err, new(*verify.LossError))
 		if !forAll && (since.IsZero() || failure.since.Before(since)) {
 			since = failure.since
 		}
@@ -66,22 +66,22 @@ func (f *freeing) failingSince() (since time.Time) {
 }
 
 // progressed notes that the batch under way does not hang.
-func (f *freeing) progressed() { f.locked(func() { f.batchMoved = time.Now() }) }
+func (f *reclaimer) progressed() { f.locked(func() { f.batchMoved = time.Now() }) }
 
 // Free passes a Freer's request on to control. Time spent waiting for the stores is not this mover's fault.
-func (f *freeing) Free(ctx context.Context, request userapi.Free) (int, error) {
+func (f *reclaimer) Free(ctx context.Context, request userapi.Free) (int, error) {
 	defer f.progressed()
 	return f.mover.Control.Free(ctx, request)
 }
 
 // mayFree is false from the moment when this mover finds a loss, which is before control knows of it.
-func (f *freeing) mayFree() (may bool) {
+func (f *reclaimer) mayFree() (may bool) {
 	f.locked(func() { may = f.orders.MayFree && len(f.mover.losses.unrecorded()) == 0 })
 	return may
 }
 
 // round frees one batch of each run that has blocks due, oldest first. It returns how long to rest before the next.
-func (f *freeing) round() (rest time.Duration) {
+func (f *reclaimer) round() (rest time.Duration) {
 	var orders nodeapi.MoverOrders
 	f.locked(func() { orders, f.orders.Excess = f.orders, nil }) // an excess is freed once, however long the next orders take
 	runs := slices.DeleteFunc(slices.Clone(orders.Runs), func(work nodeapi.RunWork) bool { return len(work.Freeable) == 0 })
@@ -89,7 +89,7 @@ func (f *freeing) round() (rest time.Duration) {
 		return !slices.ContainsFunc(list, func(work nodeapi.RunWork) bool { return work.Run.Number == run })
 	}
 	// What a Freer has checked no longer counts after a loss.
-	maps.DeleteFunc(f.freers, func(run ids.Run, _ *transfer.Freer) bool { return lacks(orders.Runs, run) || !f.mayFree() })
+	maps.DeleteFunc(f.freers, func(run ids.Run, _ *freeing.Freer) bool { return lacks(orders.Runs, run) || !f.mayFree() })
 	maps.DeleteFunc(f.failures, func(run ids.Run, _ freeingFailure) bool { return lacks(runs, run) })
 
 	demand := demand{after: f.policy.FreeAfter, now: orders.Now, excess: maps.Clone(orders.Excess)}
@@ -125,7 +125,7 @@ func (f *freeing) round() (rest time.Duration) {
 
 // restAfter returns the rest that keeps fruitless looks at the ledger to a twentieth of the time. One slow look may only
 // have waited for an election, so it takes two in a row.
-func (f *freeing) restAfter(fruitless time.Duration) time.Duration {
+func (f *reclaimer) restAfter(fruitless time.Duration) time.Duration {
 	usual := min(fruitless, f.lastFruitless)
 	f.lastFruitless = fruitless
 	return min(20*usual, time.Minute)
@@ -171,7 +171,7 @@ var errBatchFull = errors.New("the batch is full")
 
 // choose returns a run's oldest blocks that are due, up to one request's worth. It also notes for control the blocks
 // that turn out to need no freeing.
-func (f *freeing) choose(work nodeapi.RunWork, d *demand) (due []model.Block, err error) {
+func (f *reclaimer) choose(work nodeapi.RunWork, d *demand) (due []model.Block, err error) {
 	spent := nodeapi.SpentBlocks{Run: work.Run.Number}
 	for _, blocks := range work.Freeable.Within(d.horizon(work.Run)) {
 		err = f.mover.reader.EachBlock(f.ctx, archive.Query{Run: work.Run.Number, Blocks: blocks}, func(b model.Block) error {
@@ -202,20 +202,12 @@ func (f *freeing) choose(work nodeapi.RunWork, d *demand) (due []model.Block, er
 }
 
 // free reads blocks back from every destination, and frees them into the first one that has archives.
-func (f *freeing) free(run ids.Run, blocks []model.Block) error {
+func (f *reclaimer) free(run ids.Run, blocks []model.Block) error {
 	if err := f.reviewAll(); err != nil || !f.mayFree() {
 		return err
 	}
 	if f.freers[run] == nil {
-		home := slices.IndexFunc(f.policy.To, func(to site.Destination) bool { return to.Format == "" })
-		var configs []transfer.Config
-		for i, to := range f.policy.To {
-			c := f.config(run, to)
-			c.Free, c.FirstRun = i == home, ids.Run(f.policy.FromRun)
-			c.Control, c.Checked, c.Roll = f, f.progressed, &f.places[to.URL].roll
-			configs = append(configs, c)
-		}
-		freer, err := transfer.NewFreer(f.ctx, configs)
+		freer, err := f.newFreer(run)
 		if err != nil {
 			return err
 		}
@@ -224,10 +216,27 @@ func (f *freeing) free(run ids.Run, blocks []model.Block) error {
 	return f.freers[run].Free(f.ctx, blocks)
 }
 
+func (f *reclaimer) newFreer(run ids.Run) (*freeing.Freer, error) {
+	var folders []*verify.Folder
+	for _, to := range f.policy.To {
+		c := f.config(run, to)
+		c.FirstRun, c.Checked, c.Roll = ids.Run(f.policy.FromRun), f.progressed, &f.places[to.URL].roll
+		c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: to.URL, Mark: f.markOf(to.URL)}}}
+		folder, err := verify.Open(f.ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		folders = append(folders, folder)
+	}
+	at := slices.IndexFunc(folders, func(folder *verify.Folder) bool { return !folder.Tables })
+	home := folders[at]
+	return freeing.New(f.ctx, f, home, slices.Delete(folders, at, at+1)...)
+}
+
 // note records how the freeing of a run went. A new loss has an alarm of its own, and so counts as no failure.
-func (f *freeing) note(run ids.Run, err error) {
+func (f *reclaimer) note(run ids.Run, err error) {
 	since := cmp.Or(f.failures[run].since, time.Now())
-	losses := transfer.Losses(err)
+	losses := verify.Losses(err)
 	if delete(f.failures, run); err == nil || f.ctx.Err() != nil && len(losses) == 0 {
 		return
 	}
@@ -243,7 +252,7 @@ func (f *freeing) note(run ids.Run, err error) {
 }
 
 // reportLoss has a loss recorded, and the file copied again. It returns false if the loss was known.
-func (t *turn) reportLoss(loss *transfer.LossError) (isNew bool) {
+func (t *turn) reportLoss(loss *verify.LossError) (isNew bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j := t.jobs[jobKey{loss.Run, loss.To}]

@@ -22,7 +22,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -43,7 +43,7 @@ type announcement struct {
 	Run    ids.Run `json:"run"`
 	Stream string  `json:"stream,omitempty"`
 	// Entry is the manifest's entry for a block's file.
-	*transfer.Entry
+	*manifest.Entry
 }
 
 // hook calls the site's program for the files of one attempt of a job. The turn's mutex guards its fields.
@@ -51,7 +51,7 @@ type hook struct {
 	job  *job
 	news pace.WakeUp
 
-	manifest transfer.Manifest // the latest
+	manifest manifest.Manifest // the latest
 	// announced has the checksum of each file for which this attempt's call has succeeded, by block.
 	announced map[uint64]string
 	failure   error
@@ -62,7 +62,7 @@ func newHook(j *job) *hook {
 }
 
 // take notes a new manifest. The caller holds the turn's mutex.
-func (h *hook) take(m transfer.Manifest) {
+func (h *hook) take(m manifest.Manifest) {
 	h.manifest = m
 	h.news.Ask()
 }
@@ -103,7 +103,7 @@ func (h *hook) accompany(ctx context.Context, copyRun func() error) error {
 
 // due returns the entries whose files have yet to be announced. Control's record does not say which revision of a block
 // was announced, so it is not relied on for a block that has been revised.
-func (h *hook) due() (entries []transfer.Entry) {
+func (h *hook) due() (entries []manifest.Entry) {
 	h.job.turn.mu.Lock()
 	defer h.job.turn.mu.Unlock()
 	for _, e := range h.manifest.Blocks {

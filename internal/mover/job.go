@@ -11,6 +11,8 @@ import (
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -124,8 +126,7 @@ func (j *job) attempt(ctx context.Context) error {
 	if err := j.turn.identify(ctx, j.to.URL); err != nil {
 		return err
 	}
-	c := j.turn.config(j.number, j.to)
-	c.Follow, c.Supervisor, c.Progress = true, j, j.placed
+	c := transfer.Config{Config: j.turn.config(j.number, j.to), Follow: true, Supervisor: j, Progress: j.placed}
 	if c.Tables {
 		maker, discard, err := j.newMaker(ctx, c)
 		if err != nil {
@@ -233,7 +234,7 @@ func (j *job) OnRecord(block uint64) (is bool) {
 func (j *job) Troubled(err error) { j.turn.locked(func() { j.obstacle = err }) }
 
 // Listed is as in transfer.Supervisor.
-func (j *job) Listed(ctx context.Context, m transfer.Manifest) {
+func (j *job) Listed(ctx context.Context, m manifest.Manifest) {
 	var complete, damaged ids.Set
 	for _, e := range m.Blocks {
 		if e.State == model.Complete {
@@ -251,7 +252,7 @@ func (j *job) Listed(ctx context.Context, m transfer.Manifest) {
 		}
 	})
 	if len(dropped) > 0 {
-		j.Lost(ctx, &transfer.LossError{To: j.to.URL, Run: j.number, Folder: j.folderURL(), File: destination.ManifestName, Blocks: dropped})
+		j.noteDropped(ctx, dropped)
 	}
 	j.turn.mu.Lock()
 	defer j.turn.mu.Unlock()
@@ -263,9 +264,19 @@ func (j *job) Listed(ctx context.Context, m transfer.Manifest) {
 	}
 }
 
+// noteDropped reports the blocks that have gone with a manifest as lost, unless they are known to have expired.
+func (j *job) noteDropped(ctx context.Context, blocks ids.Set) {
+	if folder, err := verify.Open(ctx, j.turn.config(j.number, j.to)); err == nil {
+		if expired, _ := folder.ExpiredWithManifest(ctx, blocks); expired {
+			return
+		}
+	}
+	j.Lost(ctx, &verify.LossError{To: j.to.URL, Run: j.number, Folder: j.folderURL(), File: destination.ManifestName, Blocks: blocks})
+}
+
 // folderURL is that of the run's folder at the destination.
 func (j *job) folderURL() string {
-	folder, err := transfer.RunFolder(j.to.URL, j.number)
+	folder, err := manifest.RunFolder(j.to.URL, j.number)
 	if err != nil { // the site file's check has passed, so this cannot happen
 		return j.to.URL
 	}
@@ -273,7 +284,7 @@ func (j *job) folderURL() string {
 }
 
 // Lost is as in transfer.Supervisor. An attempt waits only for its first loss, which is enough to stop all freeing.
-func (j *job) Lost(ctx context.Context, loss *transfer.LossError) {
+func (j *job) Lost(ctx context.Context, loss *verify.LossError) {
 	var recorded <-chan struct{}
 	var known bool
 	if j.turn.locked(func() { recorded, known = j.noteLoss(loss), j.lossRecorded }); known || recorded == nil {
@@ -288,7 +299,7 @@ func (j *job) Lost(ctx context.Context, loss *transfer.LossError) {
 
 // noteLoss has a loss reported, and returns a channel as losses.add does. It returns nil for blocks that are already known
 // to be lost, since every attempt finds a lost only copy again.
-func (j *job) noteLoss(loss *transfer.LossError) (recorded <-chan struct{}) {
+func (j *job) noteLoss(loss *verify.LossError) (recorded <-chan struct{}) {
 	if loss.File != "" || len(loss.Blocks.Minus(j.has.Lost)) > 0 {
 		recorded = j.turn.mover.losses.add(loss)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
@@ -17,12 +17,12 @@ type losses struct {
 }
 
 type waitingLoss struct {
-	*transfer.LossError
+	*verify.LossError
 	recorded chan struct{}
 }
 
 // add has a loss reported. The channel is closed once control has recorded it.
-func (l *losses) add(loss *transfer.LossError) <-chan struct{} {
+func (l *losses) add(loss *verify.LossError) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	recorded := make(chan struct{})

@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/node"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -18,7 +18,7 @@ func TestALossOutlivesItsTurnAndIsNotMendedBeforeItIsOnRecord(t *testing.T) {
 		m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
 		j, mayMend := m.turn.newJob(nodeapi.RunWork{}, to), make(chan bool, 1) // control has no block on record
 		go func() {
-			j.Lost(t.Context(), &transfer.LossError{To: to.URL, Blocks: ids.Of(ids.One(3))})
+			j.Lost(t.Context(), &verify.LossError{To: to.URL, Blocks: ids.Of(ids.One(3))})
 			mayMend <- true
 		}()
 		synctest.Wait()

@@ -5,7 +5,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -14,7 +14,7 @@ func (t *turn) passOnNotes(url string) error {
 	p := t.places[url]
 	p.marking.Lock()
 	defer p.marking.Unlock()
-	notes, err := transfer.LossNotes(t.ctx, url)
+	notes, err := verify.LossNotes(t.ctx, url)
 	if err != nil {
 		return err
 	}

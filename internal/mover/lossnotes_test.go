@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
@@ -24,12 +24,12 @@ func TestACommandsNoteStaysUntilControlHasItsLoss(t *testing.T) {
 		synctest.Wait()
 		var report nodeapi.MoverReport
 		work.mover.losses.describe(&report)
-		if notes, _ := transfer.LossNotes(t.Context(), url); len(notes) != 2 || len(report.Lost) != 1 || report.Lost[0].Run != 7 || !report.Lost[0].Blocks.Has(3) {
+		if notes, _ := verify.LossNotes(t.Context(), url); len(notes) != 2 || len(report.Lost) != 1 || report.Lost[0].Run != 7 || !report.Lost[0].Blocks.Has(3) {
 			t.Fatalf("the notes are %v, and the report is %+v", notes, report)
 		}
 		work.mover.losses.delivered(report)
 		err := <-reviewed
-		if notes, _ := transfer.LossNotes(t.Context(), url); err != nil || len(notes) > 0 {
+		if notes, _ := verify.LossNotes(t.Context(), url); err != nil || len(notes) > 0 {
 			t.Errorf("the notes are %v: %v", notes, err)
 		}
 	})

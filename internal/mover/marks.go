@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/pace"
 )
@@ -24,20 +24,17 @@ import (
 // markPeriod is how often a mover looks for a destination's mark, besides whenever it begins on a run or frees a batch.
 const markPeriod = 10 * time.Second
 
-var (
-	errStrange = errors.New("it is not the storage that the site has been copying to")
-	errTwice   = errors.New("are one folder, which cannot count as two copies; take one of them out of the policy")
-)
+var errTwice = errors.New("are one folder, which cannot count as two copies; take one of them out of the policy")
 
 // place is what a turn knows of one destination.
 type place struct {
-	marking  sync.Mutex    // held while the folder of the marks is changed; guards passedOn
-	passedOn []string      // notes of losses that have been reported, and not yet removed
-	roll     transfer.Roll // belongs to the goroutine that frees
+	marking  sync.Mutex  // held while the folder of the marks is changed; guards passedOn
+	passedOn []string    // notes of losses that have been reported, and not yet removed
+	roll     verify.Roll // belongs to the goroutine that frees
 	// The turn's mutex guards the other fields.
 	mark     string // as this turn has left it there, or has heard of it
 	expiring bool   // the bucket would delete a mark
-	fault    error  // errStrange or errTwice, if the last look that got an answer found so
+	fault    error  // destination.ErrStrange or errTwice, if the last look that got an answer found so
 }
 
 // markOf returns a destination's mark, or "" if it has none yet.
@@ -52,7 +49,7 @@ func (t *turn) identify(ctx context.Context, url string) error {
 	if err == nil {
 		err = t.checkMark(ctx, url)
 	}
-	if err == nil || errors.Is(err, errStrange) || errors.Is(err, errTwice) {
+	if err == nil || errors.Is(err, destination.ErrStrange) || errors.Is(err, errTwice) {
 		t.locked(func() { t.places[url].fault = err })
 	}
 	return err
@@ -71,19 +68,14 @@ func (t *turn) markIfNew(ctx context.Context, url string) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		} else if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "run-") }) {
-			return fmt.Errorf("%s has no run, so %w", url, errStrange)
+			return fmt.Errorf("%s has no run, so %w", url, destination.ErrStrange)
 		}
 	}
 	mark, err := destination.Mark(ctx, url, t.Turn)
-	switch {
-	case errors.Is(err, destination.ErrUnfit):
-		t.locked(func() { p.expiring = true })
-	case err != nil:
-		return err
-	default:
-		t.locked(func() { p.mark = mark })
+	if err == nil {
+		t.locked(func() { p.mark, p.expiring = mark, mark == "" })
 	}
-	return nil
+	return err
 }
 
 func folderAt(url string) (_ destination.Folder, local bool) {
@@ -99,11 +91,9 @@ func (t *turn) checkMark(ctx context.Context, url string) error {
 	if own == "" {
 		return nil
 	}
-	here, err := destination.Marks(ctx, url)
+	here, err := destination.CheckMark(ctx, url, own)
 	if err != nil {
 		return err
-	} else if !slices.Contains(here, own) {
-		return fmt.Errorf("%s lacks its mark, so %w", url, errStrange)
 	}
 	for _, other := range t.policy.To {
 		if other.URL == url {
@@ -156,7 +146,7 @@ func (t *turn) describePlaces(report *nodeapi.MoverReport) {
 		if p.mark = cmp.Or(t.orders.Marks[to.URL], p.mark); p.mark != "" {
 			report.Marks[to.URL] = p.mark
 		}
-		if errors.Is(p.fault, errStrange) {
+		if errors.Is(p.fault, destination.ErrStrange) {
 			report.Strange = append(report.Strange, to.URL)
 		} else if p.fault != nil {
 			report.Troubles[to.URL] = troubleText(p.fault)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -26,7 +27,7 @@ func TestADestinationIsKnownByItsMarkAndNotByItsPath(t *testing.T) {
 	}
 	dir, none := t.TempDir(), nodeapi.MoverOrders{}
 	tape := dir + "/tape"
-	want("no mount, where an earlier version has put runs,", turnWith(t, nodeapi.MoverOrders{Unmarked: []string{"file://" + tape}}, tape).reviewAll(), errStrange)
+	want("no mount, where an earlier version has put runs,", turnWith(t, nodeapi.MoverOrders{Unmarked: []string{"file://" + tape}}, tape).reviewAll(), destination.ErrStrange)
 	first := turnWith(t, none, tape)
 	want("a new destination", first.reviewAll(), nil)
 	var report nodeapi.MoverReport
@@ -39,8 +40,8 @@ func TestADestinationIsKnownByItsMarkAndNotByItsPath(t *testing.T) {
 
 	next := turnWith(t, known, tape)
 	want("unmounting", errors.Join(os.Rename(tape, dir+"/disk"), os.Mkdir(tape, 0o700)), nil)
-	want("copying to a bare mount point", (&job{turn: next, to: next.policy.To[0]}).attempt(t.Context()), errStrange)
-	want("freeing into it", (&freeing{turn: next}).free(1, nil), errStrange)
+	want("copying to a bare mount point", (&job{turn: next, to: next.policy.To[0]}).attempt(t.Context()), destination.ErrStrange)
+	want("freeing into it", (&reclaimer{turn: next}).free(1, nil), destination.ErrStrange)
 	want("mounting", errors.Join(os.Remove(tape), os.Rename(dir+"/disk", tape)), nil)
 	want("the mount's return", next.reviewAll(), nil)
 }

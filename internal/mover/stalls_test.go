@@ -7,7 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -17,7 +17,7 @@ func TestRefusedFilesKeepTheHookFromNoOthers(t *testing.T) {
 	m.turn.policy.OnFile = []string{"sh", "-c", `case $0 in */1?) exit 0;; *) exit 1;; esac`}
 	h := newHook(m.turn.newJob(nodeapi.RunWork{}, site.Destination{URL: "file:///tape"}))
 	for block := range uint64(20) {
-		h.manifest.Blocks = append(h.manifest.Blocks, transfer.Entry{Block: block, File: fmt.Sprint(block)})
+		h.manifest.Blocks = append(h.manifest.Blocks, manifest.Entry{Block: block, File: fmt.Sprint(block)})
 	}
 	if err := h.announceBlocks(t.Context()); err == nil || h.job.has.Announced.Len() != 10 {
 		t.Errorf("blocks %v are announced, with %v", h.job.has.Announced, err)
@@ -29,7 +29,7 @@ func TestAMoverThatHangsOrFailsWhileFreeingIsStuck(t *testing.T) {
 	m.reader = archivetest.Example(t).Serve(t).Reader
 	work := nodeapi.RunWork{Freeable: ids.Of(ids.One(0))}
 	work.Run.Number = 1
-	f := &freeing{turn: turnWith(t, nodeapi.MoverOrders{MayFree: true, Runs: []nodeapi.RunWork{work}}, "/dev/null/tape"), failures: map[ids.Run]freeingFailure{}}
+	f := &reclaimer{turn: turnWith(t, nodeapi.MoverOrders{MayFree: true, Runs: []nodeapi.RunWork{work}}, "/dev/null/tape"), failures: map[ids.Run]freeingFailure{}}
 	f.mover, f.policy.FreeAfter = m, new(time.Duration)
 
 	hang, ended := &f.places[f.policy.To[0].URL].marking, make(chan time.Duration)

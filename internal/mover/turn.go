@@ -12,10 +12,9 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
@@ -42,7 +41,7 @@ type turn struct {
 	jobs   map[jobKey]*job
 	// waitingSince has, for each destination that has work waiting, the time since which it has made no progress.
 	waitingSince map[string]time.Time
-	// batchMoved is when the batch that is being freed last made progress, and freeingFailed is as in freeing.failingSince.
+	// batchMoved is when the batch that is being freed last made progress, and freeingFailed is as in reclaimer.failingSince.
 	batchMoved, freeingFailed time.Time
 	longestWait               time.Duration
 	// These wait for the next report.
@@ -71,7 +70,7 @@ func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn
 		t.working.Go(func() { t.keepIdentifying(url) })
 	}
 	if t.policy.Frees() {
-		t.working.Go((&freeing{turn: t}).keepFreeing)
+		t.working.Go((&reclaimer{turn: t}).keepFreeing)
 	}
 	return t
 }
@@ -93,13 +92,12 @@ func (t *turn) await(limit time.Duration) {
 }
 
 // config returns what every transfer of this turn has in common.
-func (t *turn) config(run ids.Run, to site.Destination) transfer.Config {
+func (t *turn) config(run ids.Run, to site.Destination) verify.Config {
 	m := t.mover
-	return transfer.Config{
-		Reader: m.reader, Control: m.Control, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
+	return verify.Config{
+		Reader: m.reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
-		ListsDecisions: func() bool { return m.SiteVersion() >= siteversion.Second },
-		Notice:         func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
+		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
 	}
 }
 

@@ -34,8 +34,11 @@ type Destination interface {
 	Size(ctx context.Context, name string) (int64, error)
 	// List returns the names in the folder.
 	List(ctx context.Context) ([]string, error)
+	// Retention says of each file whether the storage is meant to keep it. The files need not exist. It fails only if
+	// asking again may help.
+	Retention(ctx context.Context, files ...File) ([]Verdict, error)
 	// CheckKeeps fails with ErrUnfit if these files must not become the only copy of anything:
-	// the storage is set to delete them, or reading them back proves nothing.
+	// the storage is not known to keep them, or reading them back proves nothing.
 	CheckKeeps(ctx context.Context, names ...string) error
 }
 
@@ -84,6 +87,12 @@ var (
 
 // ErrUnanswered marks a failure to read a segment that says nothing of whether the destination has it intact.
 var ErrUnanswered = errors.New("the destination could not be asked")
+
+// BadSector reports whether an error is a file system's word that it cannot give a file's bytes.
+func BadSector(err error) bool {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	return ok && failure.Op == "read" && disk.Damaged(failure)
+}
 
 // Open returns the folder that a URL names, or one below it. It touches nothing yet.
 // Its errors do not repeat the URL, in which a user may have put a secret.

@@ -8,13 +8,21 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-const marksFolder = ".kestrel"
+const (
+	marksFolder = ".kestrel"
+	markText    = "Kestrel knows this destination by this file's name. Keep it with the runs.\n"
+)
+
+// ErrStrange says that a URL lacks the mark that was left there.
+var ErrStrange = errors.New("it is not the storage that the site has been copying to")
 
 // Marks lists the marks at a URL.
 func Marks(ctx context.Context, url string) ([]string, error) {
@@ -29,7 +37,7 @@ func Marks(ctx context.Context, url string) ([]string, error) {
 	return names, err
 }
 
-// Mark leaves a new mark at a URL. It fails with ErrUnfit if a bucket is set to delete it.
+// Mark leaves a new mark at a URL. It returns "" if the storage is set to delete that, and so is known by its URL alone.
 func Mark(ctx context.Context, url string, turn Turn) (string, error) {
 	folder, err := Open(url, marksFolder)
 	if err != nil {
@@ -41,11 +49,41 @@ func Mark(ctx context.Context, url string, turn Turn) (string, error) {
 	}
 	defer w.Unlock()
 	mark := "mark-" + rand.Text()
-	err = w.Put(ctx, mark, Bytes([]byte("Kestrel knows this destination by this file's name. Keep it with the runs.\n")))
-	if _, local := folder.(Folder); err == nil && !local {
-		err = folder.CheckKeeps(ctx, mark)
+	if err := w.Put(ctx, mark, Bytes([]byte(markText))); err != nil {
+		return "", err
 	}
-	return mark, err
+	if verdict, _ := retentionOfMark(ctx, folder, mark); verdict.Retention == Expires { // CheckMark asks again if it goes
+		return "", nil
+	}
+	return mark, nil
+}
+
+func retentionOfMark(ctx context.Context, folder Destination, mark string) (Verdict, error) {
+	verdicts, err := folder.Retention(ctx, File{Name: mark, Bytes: int64(len(markText))})
+	if err != nil {
+		return Verdict{}, err
+	}
+	return verdicts[0], nil
+}
+
+// CheckMark fails with ErrStrange if a URL lacks a mark, unless the storage is known to be set to delete it. It returns
+// the marks that are there.
+func CheckMark(ctx context.Context, url, mark string) ([]string, error) {
+	here, err := Marks(ctx, url)
+	if err != nil || slices.Contains(here, mark) {
+		return here, err
+	}
+	folder, err := Open(url, marksFolder)
+	if err != nil {
+		return nil, err
+	}
+	switch verdict, err := retentionOfMark(ctx, folder, mark); {
+	case err != nil || verdict.Retention == Expires:
+		return here, err
+	case verdict.Retention == RetentionUnknown:
+		return nil, fmt.Errorf("%s lacks its mark, and %s, so Kestrel must assume that %w", url, verdict.Why, ErrStrange)
+	}
+	return nil, fmt.Errorf("%s lacks its mark, so %w", url, ErrStrange)
 }
 
 // LeaveNote leaves a small file beside the marks at a URL. Marks lists it too.

@@ -187,7 +187,7 @@ func TestWhichLifecycleRulesDeleteAFile(t *testing.T) {
 		`"Status": "Disabled", "Expiration": {"Days": 9}`:                                                               false,
 	} {
 		var rule lifecycle.Rule
-		if must(t, json.Unmarshal([]byte("{"+text+"}"), &rule)); deletes(rule, "2027/run-1/file", 100) != want {
+		if must(t, json.Unmarshal([]byte("{"+text+"}"), &rule)); (rules{list: []lifecycle.Rule{rule}}.judge("2027/run-1/file", File{Bytes: 100}, true).Retention == Expires) != want {
 			t.Errorf("%s: want %v", text, want)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 )
 
 // badSectors is a folder whose next reads fail.
@@ -31,7 +32,8 @@ func TestAnUnreadableFileIsCopiedAgainUnlessItIsTheLastCopy(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer writer.Unlock()
-	tr, b := &transfer{Config: Config{Reader: c.Reader}, to: to, writer: writer, entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}}, c.Block(1)
+	tr, b := newTransfer(Config{Config: verify.Config{Reader: c.Reader}}), c.Block(1)
+	tr.folder, tr.writer = &verify.Folder{Config: tr.Config.Config, At: to}, writer
 	for to.reads = range 2 {
 		o, err := tr.place(t.Context(), b)
 		if err != nil || o.Resumed {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -29,13 +31,20 @@ type bucket struct {
 	versions map[string]int
 	cold     map[string]bool
 	recalls  map[string]int // of each file; nil if the keys may not ask for that
-	expires  bool           // a rule deletes every file after a day
+	expires  bool           // a rule deletes the files after a day
+	filter   string         // of that rule
 	spoiled  string         // a key whose contents are never sent in full
 	// The request with the number unlucky is answered with 503.
 	requests, unlucky int
 }
 
+// setKeys keeps the user's own keys out of the tests. They run in parallel, so t.Setenv cannot do it.
+var setKeys = sync.OnceFunc(func() {
+	_ = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", "test"), os.Setenv("AWS_SECRET_ACCESS_KEY", "test")) // the names are valid
+})
+
 func newBucket(t *testing.T) *bucket {
+	setKeys()
 	b := &bucket{files: map[string][]byte{}, versions: map[string]int{}, cold: map[string]bool{}}
 	server := httptest.NewServer(b)
 	t.Cleanup(server.Close)
@@ -54,7 +63,7 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case b.requests == b.unlucky:
 		refuse(http.StatusServiceUnavailable, "SlowDown")
 	case r.URL.Query().Has("lifecycle") && b.expires:
-		_, _ = io.WriteString(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+		_, _ = io.WriteString(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>"+b.filter+"</Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
 	case r.URL.Query().Has("lifecycle"):
 		refuse(http.StatusForbidden, "AccessDenied")
 	case r.URL.Query().Has("restore") && b.recalls == nil:
@@ -69,7 +78,9 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case key == "":
 		var list strings.Builder
 		for _, key := range slices.Sorted(maps.Keys(b.files)) {
-			list.WriteString("<Contents><Key>" + key + "</Key></Contents>")
+			if strings.HasPrefix(key, r.URL.Query().Get("prefix")) {
+				list.WriteString("<Contents><Key>" + key + "</Key></Contents>")
+			}
 		}
 		_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", &list)
 	case r.Method == http.MethodPut:
@@ -158,9 +169,9 @@ func TestAnOnlyCopyThatABucketKeepsBreakingOffIsALoss(t *testing.T) {
 
 	c := r.config(true)
 	c.To, c.Control = b.url, trusting{}
-	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{c})
+	freer, err := r.newFreer([]transfer.Config{c})
 	r.must(err)
-	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*transfer.LossError)) {
+	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*verify.LossError)) {
 		t.Errorf("freeing beside it gives %v", err)
 	}
 }
@@ -177,7 +188,7 @@ func TestATransferGoesOnWithItsManifestOnTape(t *testing.T) {
 	b.cold["run-1/manifest.json"], b.recalls = true, map[string]int{}
 	c := r.config(true)
 	c.To, c.Control = b.url, trusting{}
-	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{c})
+	freer, err := r.newFreer([]transfer.Config{c})
 	r.must(err)
 	for try := 1; try <= 3; try++ {
 		if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); (err == nil) != (try == 3) {

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -31,9 +32,9 @@ func TestACompleteArchiveIsNotReplacedByOneOfOtherDecisions(t *testing.T) {
 		r.wantRefused("has decided block 1 otherwise")
 		r.wantOnly(before.File)
 	}
-	freer, err := transfer.NewFreer(r.Context(), []transfer.Config{r.config(true)})
+	freer, err := r.newFreer([]transfer.Config{r.config(true)})
 	r.must(err)
-	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); err == nil || len(transfer.Losses(err)) > 0 || r.Block(1).Freed != nil {
+	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); err == nil || len(verify.Losses(err)) > 0 || r.Block(1).Freed != nil {
 		t.Errorf("freeing gives %v", err)
 	}
 }
@@ -47,7 +48,7 @@ func TestACompleteTableIsNotReplacedByOneOfOtherDecisions(t *testing.T) {
 	r, c := newRig(t).tables()
 	run, err := r.Reader.Run(r.Context(), 1)
 	r.must(err)
-	c.Supervisor, c.ListsDecisions = forgetful{supervisor{run: run, confirms: new(1000)}}, func() bool { return true }
+	c.Supervisor = forgetful{supervisor{run: run, confirms: new(1000)}}
 	r.run(c)
 	if r.decideAgain(false); r.run(c).Copied != 4 {
 		t.Error("the tables of the same decisions are not made again")

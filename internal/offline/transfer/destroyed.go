@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -13,7 +14,7 @@ func (r *Result) noteDestruction(o outcome) {
 	r.Destroyed.Remove(block)
 	r.Survived.Remove(block)
 	r.PartlyDestroyed.Remove(block)
-	onlyDeadTime := o.File == siteFile(o.block) && o.block.Counts.DeadTime == o.block.Range().Len()
+	onlyDeadTime := o.File == manifest.SiteFile(o.block) && o.block.Counts.DeadTime == o.block.Range().Len()
 	switch {
 	case o.Destroyed || o.block.Lacks() == model.LacksAll && onlyDeadTime:
 		r.Destroyed.Add(block)

@@ -9,6 +9,9 @@ import (
 
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -30,14 +33,36 @@ func (r rig) run(c transfer.Config) transfer.Result {
 	return result
 }
 
+// newFreer makes a Freer as a mover does. Its home is the destination that has Free set.
+func (r rig) newFreer(configs []transfer.Config) (*freeing.Freer, error) {
+	var control freeing.Control
+	var home *verify.Folder
+	var others []*verify.Folder
+	for _, c := range configs {
+		folder, err := verify.Open(r.Context(), c.Config)
+		if r.must(err); c.Free {
+			control, home = c.Control, folder
+		} else {
+			others = append(others, folder)
+		}
+	}
+	return freeing.New(r.Context(), control, home, others...)
+}
+
+// passOnNotes removes the notes that commands have left, as a mover does before it frees a batch.
+func passOnNotes(places ...rig) {
+	for _, r := range places {
+		r.must(os.RemoveAll(filepath.Join(r.to, ".kestrel")))
+	}
+}
+
 func TestAFreerFreesNothingUnlessEveryDestinationStillHasIt(t *testing.T) {
 	r := newRig(t)
 	second, tables := r.tables()
 	blocks := []model.Block{r.Block(0), r.Block(1), r.Block(2)}
 	free := func() error {
-		home := r.config(true)
-		home.Turn.Number = 1 // a mover has passed on the notes of the repairs
-		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{tables, home})
+		passOnNotes(r, second)
+		freer, err := r.newFreer([]transfer.Config{tables, r.config(true)})
 		r.must(err)
 		return freer.Free(r.Context(), blocks)
 	}
@@ -51,7 +76,7 @@ func TestAFreerFreesNothingUnlessEveryDestinationStillHasIt(t *testing.T) {
 			r.run(tables)
 			damage()
 			err := free()
-			if loss, ok := errors.AsType[*transfer.LossError](err); !ok || loss.To != "file://"+place.to || r.Block(0).Freed != nil || r.Block(1).Freed != nil {
+			if loss, ok := errors.AsType[*verify.LossError](err); !ok || loss.To != "file://"+place.to || r.Block(0).Freed != nil || r.Block(1).Freed != nil {
 				t.Fatalf("after %s in %s: %v", name, place.to, err)
 			}
 		}
@@ -86,7 +111,7 @@ func TestATableIsReplacedByALaterRevisionAndNeverByLess(t *testing.T) {
 	wantRows(0, whole)
 
 	r.wantRefused("cannot hold both archives and tables")
-	if _, err := transfer.Open(r.Context(), tables.To, 1); err == nil || !strings.Contains(err.Error(), "holds tables") {
+	if _, err := manifest.Open(r.Context(), tables.To, 1); err == nil || !strings.Contains(err.Error(), "holds tables") {
 		t.Errorf("reading it as a run gives %v", err)
 	}
 }
@@ -103,11 +128,13 @@ func TestAFreerFreesNothingBesideALostOnlyCopy(t *testing.T) {
 	r := newRig(t)
 	r.run(r.config(false))
 	configs := []transfer.Config{r.config(true)}
-	freer, err := transfer.NewFreer(r.Context(), configs)
+	freer, err := r.newFreer(configs)
 	r.must(err)
 	r.must(freer.Free(r.Context(), []model.Block{r.Block(0)}))
 	r.must(os.Remove(r.path(r.manifest().Blocks[0].File)))
-	if _, err := transfer.NewFreer(r.Context(), configs); err == nil || !strings.Contains(err.Error(), "lost the only copy of blocks 0 of run 1") {
+	freer, err = r.newFreer(configs)
+	r.must(err)
+	if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); err == nil || r.Block(1).Freed != nil || !strings.Contains(err.Error(), "lost the only copy of blocks 0 of run 1") {
 		t.Errorf("got %v", err)
 	}
 }

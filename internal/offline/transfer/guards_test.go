@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 )
 
 func TestEventsAreFreedIntoMemoryOnlyFromStoresThatAreInMemory(t *testing.T) {
@@ -50,7 +51,7 @@ func TestAnAlteredManifestIsNotReadUntilATransferHasMendedIt(t *testing.T) {
 	r.must(os.WriteFile(r.path("manifest.json"), bytes.ReplaceAll(good, []byte("\n "), []byte("\n\t")), 0o600))
 	r.open(1)
 	r.must(os.WriteFile(r.path("manifest.json"), bytes.Replace(good, []byte(`"end": 600`), []byte(`"end": 400`), 1), 0o600))
-	if _, err := transfer.Open(t.Context(), "file://"+r.to, 1); err == nil || !strings.Contains(err.Error(), "checksum") {
+	if _, err := manifest.Open(t.Context(), "file://"+r.to, 1); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Errorf("opening it gave %v", err)
 	}
 	r.want(false, 0, 3, 0)

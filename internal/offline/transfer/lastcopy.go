@@ -11,61 +11,48 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
 
-// destroyed reports whether a block's archive is lost. The ledger still names the stores of copies that cannot be
-// mended. It also has every ID as gone if the results were lost first, and then the archive is all dead time.
-func destroyed(b model.Block) bool {
-	return b.Archive != nil && b.Freed == nil && (len(b.Archive.Stores) == 0 || b.Gone.Covers(b.Range()) && b.Counts.DeadTime < b.Range().Len())
-}
-
-// siteFile is the name of the file that has a block's events as the site has them, if any.
-func siteFile(b model.Block) string {
-	if b.Archive == nil {
-		return ""
-	}
-	return destination.FileName(archive.EventSource(b, *b.Archive).Segment)
-}
-
 // outlives reports whether the entry alone shows that its file has what the site has lost of the block since.
-func (e Entry) outlives(b model.Block) bool {
+func outlives(e manifest.Entry, b model.Block) bool {
 	if e.File == "" {
 		return false
-	} else if e.File == siteFile(b) {
-		return destroyed(b)
+	} else if e.File == manifest.SiteFile(b) {
+		return manifest.ArchiveLost(b)
 	}
 	return e.State == model.Complete && b.State != model.Complete || e.Saved > b.Counts.Saved
 }
 
 // lastCopy returns the entry of an intact file that has more of a block than the site. It is zero if there is none.
-func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e Entry, err error) {
-	last, rival := t.lastListed(b.Block), siteFile(b)
-	if last.outlives(b) {
+func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e manifest.Entry, err error) {
+	last, rival := t.lastListed(b.Block), manifest.SiteFile(b)
+	if outlives(last, b) {
 		if err := t.verifyAgain(ctx, b, last); err == nil {
 			e, rival = last, last.File
-		} else if !spoiled(err) {
+		} else if !verify.Spoiled(err) {
 			return e, err
-		} else {
-			t.noteLoss(ctx, b.Block)
+		} else if err := t.noteFailedCheck(ctx, b, last, err); err != nil {
+			return e, err
 		}
 	}
-	if e.File == "" && destroyed(b) {
+	if e.File == "" && manifest.ArchiveLost(b) {
 		rival = ""
 	}
 	others := t.filesBut(b.Block, rival)
 	if len(others) == 0 || b.State == model.Complete {
 		return e, nil
 	}
-	var least contents
+	var least verify.Contents
 	if e.File != "" {
-		least, err = t.readFile(ctx, e.File, t.readContents)
+		least, err = t.folder.ReadFile(ctx, e.File, t.folder.Everything)
 	} else {
-		least, err = t.siteContents(ctx, b)
+		least, err = t.folder.SiteContents(ctx, b)
 	}
-	if spoiled(err) { // nothing can be shown to have more, and placing the block reports the loss
+	if verify.Spoiled(err) { // nothing can be shown to have more, and placing the block reports the loss
 		return e, nil
 	} else if err != nil {
 		return e, err
@@ -79,17 +66,17 @@ func (t *transfer) lastCopy(ctx context.Context, b model.Block) (e Entry, err er
 
 // fullest returns the entry of the intact file that has all of least and the most besides, and keeps its menus.
 // The entry is zero if none has more.
-func (t *transfer) fullest(ctx context.Context, names []string, least contents) (found Entry, _ error) {
+func (t *transfer) fullest(ctx context.Context, names []string, least verify.Contents) (found manifest.Entry, _ error) {
 	for _, name := range names {
-		c, err := t.readFile(ctx, name, t.readContents)
-		if err == nil && c.covers(least) && !least.covers(c) {
-			if c.Entry, err = t.intactEntry(ctx, c); err == nil {
+		c, err := t.folder.ReadFile(ctx, name, t.folder.Everything)
+		if err == nil && c.Covers(least) && !least.Covers(c) {
+			if c.Entry, err = t.folder.IntactEntry(ctx, c); err == nil {
 				least, found = c, c.Entry
-				err = t.keepMenus(ctx, c.menus)
+				err = t.keepMenus(ctx, c.Menus)
 			}
 		}
-		if err != nil && !spoiled(err) {
-			return Entry{}, err
+		if err != nil && !verify.Spoiled(err) {
+			return manifest.Entry{}, err
 		}
 	}
 	return found, nil
@@ -107,27 +94,25 @@ func (t *transfer) keepMenus(ctx context.Context, versions []string) error {
 	return nil
 }
 
-var errApart = errors.New("choose another destination for what the site has")
-
 // checkHasSites fails if the file that is listed in place of a block's archive lacks something of that.
 func (t *transfer) checkHasSites(ctx context.Context, b model.Block) error {
 	e := t.listed(b.Block)
 	if e.File == "" || e.State == model.Complete {
 		return nil
 	}
-	theirs, err := t.siteContents(ctx, b)
+	theirs, err := t.folder.SiteContents(ctx, b)
 	if err != nil {
 		return err
 	}
-	listed, err := t.readFile(ctx, e.File, t.readContents)
-	if err != nil || listed.covers(theirs) {
+	listed, err := t.folder.ReadFile(ctx, e.File, t.folder.Everything)
+	if err != nil || listed.Covers(theirs) {
 		return err
 	}
-	return fmt.Errorf("%s and the site each have results of block %d that the other lacks, so its file is left as it is; %w", t.to.URL(), b.Block, errApart)
+	return fmt.Errorf("%s and the site each have results of block %d that the other lacks, so its file is left as it is; %w", t.folder.URL(), b.Block, verify.ErrApart)
 }
 
 // lostByLedger returns the blocks of those entries for which the ledger has none.
-func (t *transfer) lostByLedger(ctx context.Context, entries []Entry) (lost ids.Set, _ error) {
+func (t *transfer) lostByLedger(ctx context.Context, entries []manifest.Entry) (lost ids.Set, _ error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -147,7 +132,7 @@ func (t *transfer) lostByLedger(ctx context.Context, entries []Entry) (lost ids.
 
 // checkLedgerKnows fails if the folder has results for which the ledger has no block. If the folder has no manifest,
 // it first gets one that lists its files, so that they can be read.
-func (t *transfer) checkLedgerKnows(ctx context.Context, earlier Manifest, damage error) error {
+func (t *transfer) checkLedgerKnows(ctx context.Context, earlier manifest.Manifest, damage error) error {
 	if damage != nil {
 		earlier.Blocks = nil
 	}
@@ -159,7 +144,7 @@ func (t *transfer) checkLedgerKnows(ctx context.Context, earlier Manifest, damag
 	if err != nil || len(lost) == 0 {
 		return err
 	}
-	found := fmt.Sprintf("%s has blocks %s of run %d, which the ledger has lost", t.to.URL(), archive.RangesText(lost), t.run.Number)
+	found := fmt.Sprintf("%s has blocks %s of run %d, which the ledger has lost", t.folder.URL(), archive.RangesText(lost), t.run.Number)
 	unlisted := lost.Clone()
 	for _, e := range earlier.Blocks {
 		unlisted.Remove(ids.One(e.Block))
@@ -168,17 +153,17 @@ func (t *transfer) checkLedgerKnows(ctx context.Context, earlier Manifest, damag
 	case damage != nil:
 		return notMended(damage, found)
 	case earlier.Format == "":
-		return cmp.Or(t.listFiles(ctx), fmt.Errorf("%s. It had no manifest, and now has one of its files; read it with --from, and %w", found, errApart))
+		return cmp.Or(t.listFiles(ctx), fmt.Errorf("%s. It had no manifest, and now has one of its files; read it with --from, and %w", found, verify.ErrApart))
 	case len(unlisted) > 0:
-		return fmt.Errorf("%s, and its manifest lacks blocks %s. Move the manifest away and run this again, which lists the files; %w", found, archive.RangesText(unlisted), errApart)
+		return fmt.Errorf("%s, and its manifest lacks blocks %s. Move the manifest away and run this again, which lists the files; %w", found, archive.RangesText(unlisted), verify.ErrApart)
 	}
-	return fmt.Errorf("%s, so it is left as it is; read it with --from, and %w", found, errApart)
+	return fmt.Errorf("%s, so it is left as it is; read it with --from, and %w", found, verify.ErrApart)
 }
 
 // listFiles writes a manifest from the folder's files alone. It is not complete, since nothing says where the run ended.
 func (t *transfer) listFiles(ctx context.Context) error {
 	for block, names := range t.files {
-		e, err := t.fullest(ctx, names, contents{})
+		e, err := t.fullest(ctx, names, verify.Contents{})
 		if err != nil {
 			return err
 		} else if e.File != "" {

@@ -10,7 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -27,7 +27,7 @@ func (r rig) zero(block int) {
 
 func (r rig) wantReadable(block int, saved uint64) {
 	r.Helper()
-	copied, err := transfer.Open(r.Context(), "file://"+r.to, 1)
+	copied, err := manifest.Open(r.Context(), "file://"+r.to, 1)
 	r.must(err)
 	defer copied.Close()
 	page, err := copied.Ledger.Blocks(r.Context(), userapi.BlockQuery{Run: 1})

@@ -1,12 +1,17 @@
 package transfer_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // mount mounts something on a new folder until the test ends.
@@ -71,4 +76,39 @@ func TestEventsAreFreedIntoADiskBehindFUSE(t *testing.T) {
 	for _, r.to = range []string{r.mirror(r.to), r.mirror(t.TempDir(), "-o", "fsname=/dev/fuse")} {
 		r.want(true, 3, 0, 3)
 	}
+}
+
+func TestEventsAreNotFreedIntoAnImageThatHasNoFile(t *testing.T) {
+	r := newRig(t)
+	disk, err := os.MkdirTemp("/var/tmp", "kestrel-test-")
+	r.must(err)
+	defer func() { r.must(os.RemoveAll(disk)) }()
+	r.to, r.Reader.Site.Dir = r.mountImageIn(disk, 32<<20), "."
+	r.run(r.config(false))
+	freer, err := r.newFreer([]transfer.Config{r.config(true)})
+	r.must(err)
+	r.must(os.Remove(disk + "/image"))
+	if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); err == nil || r.Block(0).Freed != nil {
+		t.Errorf("a mover that began while the image had its file gets %v", err)
+	}
+	r.wantRefused("has no file any more")
+}
+
+func TestEventsAreNotFreedIntoAnImageInAMemfd(t *testing.T) {
+	r := newRig(t)
+	fd, err := unix.MemfdCreate("image", unix.MFD_CLOEXEC)
+	r.must(err)
+	defer func() { r.must(unix.Close(fd)) }()
+	r.must(unix.Ftruncate(fd, 32<<20))
+	image := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd)
+	if out, err := exec.Command("mkfs.ext4", "-q", image).CombinedOutput(); err != nil {
+		t.Skipf("needs mkfs.ext4: %v: %s", err, out)
+	}
+	device, err := exec.Command("losetup", "--find", "--show", image).Output()
+	if err != nil {
+		t.Skip("needs a loop device: ", err)
+	}
+	defer func() { r.must(exec.Command("losetup", "--detach", strings.TrimSpace(string(device))).Run()) }() // once it is unmounted
+	r.to, r.Reader.Site.Dir = r.mount(strings.TrimSpace(string(device))), "."
+	r.wantRefused("has no file any more")
 }

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -22,11 +24,11 @@ func TestEachBatchLooksForLossesAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.run(r.config(false))
-			freer, err := transfer.NewFreer(r.Context(), []transfer.Config{r.config(true)})
+			freer, err := r.newFreer([]transfer.Config{r.config(true)})
 			r.must(err)
 			r.must(freer.Free(r.Context(), []model.Block{r.Block(0)}))
 			damage(r)
-			if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*transfer.LossError)) || r.Block(1).Freed != nil {
+			if err := freer.Free(r.Context(), []model.Block{r.Block(1)}); !errors.As(err, new(*verify.LossError)) || r.Block(1).Freed != nil {
 				t.Errorf("the next batch gives %v", err)
 			}
 		})
@@ -37,7 +39,7 @@ func TestAClaimOfACopyHoldsOnlyIfTheCopyReadsBack(t *testing.T) {
 	r := newRig(t)
 	claim := model.Freed{URL: "file://" + r.path(""), Segment: r.Block(1).Archive.Segment, SHA256: strings.Repeat("0", 64)}
 	want := func(holds bool, what string) {
-		if err := transfer.CheckClaims(r.Context(), r.config(false), map[uint64]model.Freed{1: claim}); (err == nil) != holds {
+		if err := freeing.CheckClaims(r.Context(), r.config(false).Config, map[uint64]model.Freed{1: claim}); (err == nil) != holds {
 			t.Errorf("%s gives %v", what, err)
 		}
 	}

@@ -7,11 +7,12 @@ import (
 
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-func (r rig) notes() []transfer.LossNote {
-	notes, err := transfer.LossNotes(r.Context(), "file://"+r.to)
+func (r rig) notes() []verify.LossNote {
+	notes, err := verify.LossNotes(r.Context(), "file://"+r.to)
 	r.must(err)
 	return notes
 }
@@ -101,7 +102,7 @@ func TestACommandCopiesARunAgainIntoABucketThatHasLostIt(t *testing.T) {
 	c.Reader.Ledger, c.To = allCopied{c.Reader.Ledger}, newBucket(t).url
 	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To}}}
 	r.run(c)
-	if notes, err := transfer.LossNotes(r.Context(), c.To); len(notes) != 1 {
+	if notes, err := verify.LossNotes(r.Context(), c.To); len(notes) != 1 {
 		t.Errorf("the notes are %v, %v", notes, err)
 	}
 }
@@ -115,7 +116,7 @@ func TestARunThatABucketHasExpiredIsNoLoss(t *testing.T) {
 	c.Reader.Ledger, c.To = allCopied{c.Reader.Ledger}, b.url
 	c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: c.To}}}
 	r.run(c)
-	if notes, err := transfer.LossNotes(r.Context(), c.To); len(notes) > 0 || err != nil {
+	if notes, err := verify.LossNotes(r.Context(), c.To); len(notes) > 0 || err != nil {
 		t.Errorf("the notes are %v, %v", notes, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -47,9 +48,9 @@ func newHistory(t *testing.T, seed uint64) *history {
 
 // holds reports whether a destination lists a block, and has the file that it lists.
 func (r rig) holds(block uint64) bool {
-	var m transfer.Manifest
+	var m manifest.Manifest
 	text, _ := os.ReadFile(r.path("manifest.json"))
-	return json.Unmarshal(text, &m) == nil && slices.ContainsFunc(m.Blocks, func(e transfer.Entry) bool {
+	return json.Unmarshal(text, &m) == nil && slices.ContainsFunc(m.Blocks, func(e manifest.Entry) bool {
 		data, _ := os.ReadFile(r.path(e.File))
 		return e.Block == block && e.SHA256 == fmt.Sprintf("%x", sha256.Sum256(data))
 	})
@@ -107,7 +108,8 @@ func (h *history) harm(place rig) {
 func (h *history) freeAsMover(block int) error {
 	configs := slices.Clone(h.configs)
 	configs[0].Free, configs[0].Turn.Number, configs[0].Control = true, 1, h
-	freer, err := transfer.NewFreer(h.Context(), configs)
+	passOnNotes(h.places...)
+	freer, err := h.newFreer(configs)
 	if err != nil {
 		return err
 	}

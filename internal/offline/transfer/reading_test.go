@@ -12,11 +12,11 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
-	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-func (r rig) editManifest(edit func(*transfer.Manifest)) {
+func (r rig) editManifest(edit func(*manifest.Manifest)) {
 	m := r.manifest()
 	edit(&m)
 	text, _ := json.Marshal(m)
@@ -52,9 +52,9 @@ func (r rig) readAll(reader *archive.Reader) (all []told) {
 	return all
 }
 
-func (r rig) open(run ids.Run) *transfer.Copy {
+func (r rig) open(run ids.Run) *manifest.Copy {
 	r.Helper()
-	c, err := transfer.Open(r.Context(), "file://"+r.to, run)
+	c, err := manifest.Open(r.Context(), "file://"+r.to, run)
 	r.must(err)
 	return c
 }
@@ -79,7 +79,7 @@ func TestACopyTellsWhatTheSiteTold(t *testing.T) {
 	}
 
 	// The third release wrote no records and no fill.
-	r.editManifest(func(m *transfer.Manifest) {
+	r.editManifest(func(m *manifest.Manifest) {
 		m.Run.Fill = 0
 		for i := range m.Blocks {
 			m.Blocks[i].Record = nil
@@ -106,16 +106,16 @@ func TestACopyNamesWhatItLacks(t *testing.T) {
 
 	refused := func(url string, run ids.Run, want string) {
 		t.Helper()
-		if _, err := transfer.Open(t.Context(), "file://"+url, run); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := manifest.Open(t.Context(), "file://"+url, run); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("run %d in %s gives %v, want %q", run, url, err, want)
 		}
 	}
 	refused(r.to, 0, "--run")
 	refused(r.to, 2, "no run-2/manifest.json")
 	refused(r.path(""), 2, "holds run 1")
-	r.editManifest(func(m *transfer.Manifest) { m.Blocks[0].File = "../elsewhere" })
+	r.editManifest(func(m *manifest.Manifest) { m.Blocks[0].File = "../elsewhere" })
 	refused(r.path(""), 0, "is damaged")
-	r.editManifest(func(m *transfer.Manifest) { m.Blocks, m.Complete = nil, true })
+	r.editManifest(func(m *manifest.Manifest) { m.Blocks, m.Complete = nil, true })
 	refused(r.to, 1, "lists 0 blocks of 4")
 }
 

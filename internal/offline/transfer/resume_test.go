@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -82,7 +83,7 @@ func TestNothingMoreIsFreedWhereFreedFilesHaveVanished(t *testing.T) {
 			for range 2 {
 				r.wantRefused("nothing more was freed")
 			}
-			listsLost := slices.ContainsFunc(r.manifest().Blocks, func(e transfer.Entry) bool { return e.Block == 1 })
+			listsLost := slices.ContainsFunc(r.manifest().Blocks, func(e manifest.Entry) bool { return e.Block == 1 })
 			if r.Block(0).Freed != nil || r.manifest().Complete || listsLost {
 				t.Errorf("block 0 is freed to %v, and the manifest is %+v", r.Block(0).Freed, r.manifest())
 			}
@@ -195,7 +196,7 @@ func TestNothingOfAnEarlierManifestIsTakenOnTrust(t *testing.T) {
 	r.want(false, 3, 0, 0)
 	good, damaged := r.manifest(), r.manifest()
 	damaged.Menus[damaged.Run.Menu] = "field_tesla: 3"
-	damaged.Blocks = append(damaged.Blocks, transfer.Entry{Block: 67, State: model.Complete})
+	damaged.Blocks = append(damaged.Blocks, manifest.Entry{Block: 67, State: model.Complete})
 	text, err := json.Marshal(damaged)
 	r.must(err)
 	r.must(os.WriteFile(r.path("manifest.json"), text, 0o600))

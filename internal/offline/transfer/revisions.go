@@ -6,8 +6,9 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"slices"
 
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -18,7 +19,7 @@ func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 			return err
 		}
 		var run model.RunInfo
-		err := retry(ctx, func() (err error) {
+		err := verify.Retry(ctx, func() (err error) {
 			run, err = t.describeRun(ctx)
 			return err
 		})
@@ -28,16 +29,8 @@ func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 	}
 }
 
-// withoutRevised returns the blocks of a batch that are not known to have been revised since they were copied.
-func (t *transfer) withoutRevised(ctx context.Context, batch []outcome) []outcome {
-	return slices.DeleteFunc(slices.Clone(batch), func(o outcome) bool {
-		now, _ := t.Reader.Moved(ctx, o.block)
-		return now.Revision != o.block.Revision
-	})
-}
-
 // noteRevised tells the user if an entry replaces one of an earlier revision. The caller holds t.mu.
-func (t *transfer) noteRevised(e Entry) {
+func (t *transfer) noteRevised(e manifest.Entry) {
 	if earlier := cmp.Or(t.entries[e.Block], t.withdrawn[e.Block]); earlier.File != "" && earlier.Revision < e.Revision {
 		t.Notice("REVISED: block %d was copied at revision %d, and is now at revision %d. Read it again.", e.Block, earlier.Revision, e.Revision)
 	}

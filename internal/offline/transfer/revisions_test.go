@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -55,7 +56,7 @@ func TestAnOlderCopyDoesNotReplaceTheExportOfALaterRevision(t *testing.T) {
 	_, err := export.Run(t.Context(), c)
 	r.must(err)
 	fromTheCopy := func() (export.Result, error) {
-		copied, err := transfer.Open(t.Context(), "file://"+r.to, 1)
+		copied, err := manifest.Open(t.Context(), "file://"+r.to, 1)
 		r.must(err)
 		defer copied.Close()
 		c.Reader = copied.Reader

@@ -11,6 +11,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -42,9 +44,9 @@ func (r rig) twoDestinations(last ids.Run) (second rig, free func(block int) err
 	}
 	r.Reader.Ledger = withCopiedRuns{r.Reader.Ledger, last}
 	configs := []transfer.Config{r.config(true), tables}
-	configs[0].Roll, configs[1].Roll = &transfer.Roll{}, &transfer.Roll{}
+	configs[0].Roll, configs[1].Roll = &verify.Roll{}, &verify.Roll{}
 	return second, func(block int) error {
-		freer, err := transfer.NewFreer(r.Context(), configs)
+		freer, err := r.newFreer(configs)
 		r.must(err)
 		return freer.Free(r.Context(), []model.Block{r.Block(block)})
 	}
@@ -71,7 +73,7 @@ func TestNothingIsFreedOnceASecondDestinationHasLostFilesOfAnotherRun(t *testing
 			r.must(free(0))
 			r.must(damage(second.inRun(2, ""), second.inRun(2, second.manifest().Blocks[1].File)))
 			err := free(1)
-			if loss, ok := errors.AsType[*transfer.LossError](err); !ok || loss.To != "file://"+second.to || loss.Run != 2 || !loss.Blocks.Has(1) || r.Block(1).Freed != nil {
+			if loss, ok := errors.AsType[*verify.LossError](err); !ok || loss.To != "file://"+second.to || loss.Run != 2 || !loss.Blocks.Has(1) || r.Block(1).Freed != nil {
 				t.Errorf("the next batch gives %v", err)
 			}
 		})
@@ -84,7 +86,7 @@ func TestAllLostRunsAreFoundAtOnce(t *testing.T) {
 	for run := range ids.Run(80) {
 		r.must(os.RemoveAll(second.inRun(run+2, "")))
 	}
-	if losses := transfer.Losses(free(0)); len(losses) != 80 {
+	if losses := verify.Losses(free(0)); len(losses) != 80 {
 		t.Errorf("%d of 80 lost runs are found", len(losses))
 	}
 }
@@ -96,7 +98,7 @@ func TestASingleLostFileIsFoundWithinOneRoundOfTheFolders(t *testing.T) {
 	for _, run := range []ids.Run{2, 35, 70, 100} {
 		file := r.inRun(run, r.manifest().Blocks[2].File)
 		r.must(os.Rename(file, file+".away"))
-		if losses := transfer.Losses(errors.Join(free(0), free(0))); len(losses) == 0 || losses[0].Run != run {
+		if losses := verify.Losses(errors.Join(free(0), free(0))); len(losses) == 0 || losses[0].Run != run {
 			t.Errorf("a loss in run %d gives %v", run, losses)
 		}
 		r.must(os.Rename(file+".away", file))
@@ -119,7 +121,7 @@ func TestADestinationThatHasGoneBackToASnapshotHasLostTheLaterBlocks(t *testing.
 	second, free := r.twoDestinations(3)
 	r.must(free(0))
 	r.must(errors.Join(os.RemoveAll(second.inRun(2, "")), os.Rename(snapshot.path(""), second.inRun(2, ""))))
-	if losses := transfer.Losses(free(1)); len(losses) != 1 || losses[0].Blocks.Len() != 1 || !losses[0].Blocks.Has(2) {
+	if losses := verify.Losses(free(1)); len(losses) != 1 || losses[0].Blocks.Len() != 1 || !losses[0].Blocks.Has(2) {
 		t.Errorf("the losses are %v", losses)
 	}
 }
@@ -130,7 +132,7 @@ type stopAtThree struct {
 	stop func()
 }
 
-func (s stopAtThree) Listed(_ context.Context, m transfer.Manifest) {
+func (s stopAtThree) Listed(_ context.Context, m manifest.Manifest) {
 	if len(m.Blocks) == 3 {
 		s.stop()
 	}
@@ -144,12 +146,12 @@ func TestASecondBucketThatIsSetToDeleteItsFilesNeedNotKeepEarlierRuns(t *testing
 	r.run(scratch)
 	r.must(os.CopyFS(r.inRun(2, ""), os.DirFS(r.path(""))))
 	r.Reader.Ledger = withCopiedRuns{r.Reader.Ledger, 2}
-	home.Free, home.Roll, scratch.Roll = true, &transfer.Roll{}, &transfer.Roll{}
+	home.Free, home.Roll, scratch.Roll = true, &verify.Roll{}, &verify.Roll{}
 	for _, expires := range []bool{false, true} {
 		b.Lock()
 		b.expires = expires
 		b.Unlock()
-		freer, err := transfer.NewFreer(r.Context(), []transfer.Config{home, scratch})
+		freer, err := r.newFreer([]transfer.Config{home, scratch})
 		r.must(err)
 		if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); (err == nil) != expires {
 			t.Errorf("the bucket has a rule: %v; freeing gives %v", expires, err)

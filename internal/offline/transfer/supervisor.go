@@ -1,14 +1,12 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -26,35 +24,12 @@ type Supervisor interface {
 	// OnRecord reports whether a block counts as copied under the present policy.
 	OnRecord(block uint64) bool
 	// Listed is called with each manifest, once that has been read back.
-	Listed(context.Context, Manifest)
+	Listed(context.Context, manifest.Manifest)
 	// Lost is called when a file that had been read back has gone or changed, and before the file is written again.
 	// It returns once the loss would outlive this process, or once the context has ended.
-	Lost(context.Context, *LossError)
+	Lost(context.Context, *verify.LossError)
 	// Troubled is called now and then with an error that keeps some block or release from being copied, or with nil.
 	Troubled(error)
-}
-
-// LossError says that a destination has lost or altered a file that had been read back from it.
-type LossError struct {
-	To     string // as in Config
-	Run    ids.Run
-	Folder string  // the URL of the run's folder
-	Blocks ids.Set // those that must be copied again
-	File   string  // set if the file is not a block's
-	// OnlyCopy means that the blocks are known to have been freed into the folder.
-	OnlyCopy bool
-}
-
-func (e *LossError) Error() string {
-	if e.OnlyCopy {
-		return fmt.Sprintf("%s has lost the only copy of blocks %s of run %d, so nothing is freed beside it. "+
-			"Put the files back, or transfer that run to where they are now; or choose another destination", e.Folder, archive.RangesText(e.Blocks), e.Run)
-	}
-	return fmt.Sprintf("%s has lost or altered %s, which had been verified there", e.Folder, cmp.Or(e.File, "the file of block "+archive.RangesText(e.Blocks)))
-}
-
-func (t *transfer) loss(file string, blocks ids.Set) *LossError {
-	return &LossError{To: t.To, Run: t.result.Run, Folder: t.to.URL(), Blocks: blocks, File: file}
 }
 
 // supervised calls tell if the transfer has a Supervisor.
@@ -74,7 +49,7 @@ func (t *transfer) describeRun(ctx context.Context) (run model.RunInfo, err erro
 	if t.Supervisor != nil {
 		run = t.Supervisor.Run()
 	} else {
-		run, err = t.Reader.Run(ctx, cmp.Or(t.result.Run, t.Run))
+		run, err = t.Reader.Run(ctx, t.Run)
 	}
 	run.RunTransfer = model.RunTransfer{} // the manifest has no use for these counts, which change as it is written
 	return run, err

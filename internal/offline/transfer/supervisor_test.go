@@ -6,6 +6,8 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -28,8 +30,8 @@ func (s supervisor) ConfirmTurn(context.Context) error {
 func (s supervisor) Run() model.RunInfo                      { return s.run }
 func (s supervisor) Verified(block uint64) bool              { return s.recorded.Has(block) }
 func (s supervisor) OnRecord(block uint64) bool              { return s.recorded.Has(block) }
-func (supervisor) Listed(context.Context, transfer.Manifest) {}
-func (supervisor) Lost(context.Context, *transfer.LossError) {}
+func (supervisor) Listed(context.Context, manifest.Manifest) {}
+func (supervisor) Lost(context.Context, *verify.LossError)   {}
 func (supervisor) Troubled(error)                            {}
 
 func TestAnOustedMoverLeavesAFinishedManifestAlone(t *testing.T) {

@@ -12,46 +12,41 @@ import (
 	"path/filepath"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
-
-// tablesFormat is the format of the manifest in a folder of tables.
-const tablesFormat = "kestrel-tables"
 
 // TableMaker writes a block's table to a local file. *export.Maker is one.
 type TableMaker interface {
 	Write(context.Context, model.Block) (export.File, error)
 }
 
-// format is that of the manifests which this transfer reads and writes.
-func (t *transfer) format() string {
-	if t.Tables {
-		return tablesFormat
-	}
-	return manifestFormat
-}
-
 // placeTable is like place, for a block's table.
 func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, err error) {
-	o.block, o.Entry = b, entryOf(b)
+	o.block, o.Entry = b, manifest.EntryOf(b)
 	if b.State == model.Open {
 		return o, nil
 	}
 	earlier := t.lastListed(b.Block)
 	current := t.listed(b.Block).File != "" && earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved
-	if earlier.File != "" && (current || destroyed(b) || earlier.outlives(b)) {
+	if earlier.File != "" && (current || manifest.ArchiveLost(b) || outlives(earlier, b)) {
 		switch err := t.verifyAgain(ctx, b, earlier); {
 		case err == nil:
 			o.Entry, o.Resumed = earlier, true
 			return o, nil
-		case spoiled(err) || unreadable(err):
-			t.noteLoss(ctx, b.Block)
-		case !cold(err):
+		case verify.Spoiled(err) || verify.Unreadable(err):
+			if err := t.noteFailedCheck(ctx, b, earlier, err); err != nil {
+				return o, err
+			}
+		case !verify.Cold(err):
 			return o, err
 		}
 	}
-	if o.Destroyed = destroyed(b) || b.Lacks() == model.LacksAll; o.Destroyed {
+	if o.Destroyed = manifest.ArchiveLost(b) || b.Lacks() == model.LacksAll; o.Destroyed {
 		return o, nil
 	}
 	if err := t.checkSameDecisions(ctx, b, &o.Entry, t.lastListed(b.Block)); err != nil {
@@ -61,7 +56,7 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 	if err := t.writeTable(ctx, b, &o.Entry); err != nil {
 		return o, err
 	}
-	return o, t.verify(ctx, o.Entry)
+	return o, t.folder.ReadBack(ctx, o.Entry)
 }
 
 // withdrawUnrecordedTables has the tables made again that are not on record, since they may have the columns of an earlier
@@ -79,7 +74,7 @@ func (t *transfer) withdrawUnrecordedTables(s Supervisor) {
 }
 
 // writeTable makes a block's table, puts it at the destination, and describes the file in the block's entry.
-func (t *transfer) writeTable(ctx context.Context, b model.Block, e *Entry) error {
+func (t *transfer) writeTable(ctx context.Context, b model.Block, e *manifest.Entry) error {
 	table, err := t.Maker.Write(ctx, b)
 	if err != nil {
 		return err
@@ -99,4 +94,33 @@ func (t *transfer) writeTable(ctx context.Context, b model.Block, e *Entry) erro
 		_, err := io.Copy(w, io.NewSectionReader(file, 0, e.Bytes))
 		return err
 	})
+}
+
+// checkSameDecisions gives the entry of a table that is about to be made its Decisions. It fails if the table would
+// replace an intact one of other decisions, which it then lists again.
+func (t *transfer) checkSameDecisions(ctx context.Context, b model.Block, e *manifest.Entry, earlier manifest.Entry) error {
+	if b.State == model.Complete && b.Archive != nil {
+		err := t.Reader.ReadSegment(ctx, archive.EventSource(b, *b.Archive), func(r *segment.Reader) error {
+			c, err := t.folder.Verdicts(r)
+			e.Decisions = c.Digest()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !verify.BothComplete(earlier, b) || earlier.Saved == e.Saved && (earlier.Decisions == "" || earlier.Decisions == e.Decisions) {
+		return nil
+	}
+	if err := t.folder.ReadBack(ctx, earlier); verify.Spoiled(err) || verify.Unreadable(err) {
+		return nil
+	} else if err != nil && !verify.Cold(err) {
+		return err
+	}
+	t.tell(func() {
+		t.changed = t.changed || t.entries[b.Block].File == ""
+		t.entries[b.Block] = earlier
+		delete(t.withdrawn, b.Block)
+	})
+	return t.folder.DecidedAgain(earlier)
 }

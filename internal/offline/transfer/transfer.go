@@ -1,10 +1,8 @@
-// Package transfer copies a run's archives out of the site, verifies them there, and
-// may then have the stores free them.
+// Package transfer owns the copying of a run to a destination, and the manifest that lists the copies. It leaves the
+// checks of the destination to package verify, and the question whether a block may be freed to package freeing.
 //
-// Its invariant is that the ledger is told to free a block only after the block's file, and then the manifest that
-// lists it, have been synced and read back. Any step may be repeated. A transfer that resumes first reads back all that
-// earlier ones wrote. So it frees nothing into a place that has lost files, and keeps no entry that the ledger has
-// outdated.
+// Its invariant is that a manifest lists a file only once that has been synced and read back. Any step may be repeated.
+// A transfer that resumes first reads back all that earlier ones wrote, so it keeps no entry that the ledger has outdated.
 package transfer
 
 import (
@@ -24,9 +22,10 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -34,8 +33,6 @@ const (
 	// A following transfer asks for the blocks that it lacks again and again. Behind a long backlog those are many, so it
 	// then asks less often, and keeps control busy for at most a tenth of the time.
 	pollPeriod, longestPoll = 200 * time.Millisecond, 3 * time.Second
-	// A step is tried this many times, with pauses that double, which takes 15 s in all.
-	attempts, firstPause = 7, 250 * time.Millisecond
 	// maxFailures ends a transfer early, since that many failed blocks probably have one cause, such as the
 	// destination.
 	maxFailures = 8
@@ -45,45 +42,23 @@ const (
 
 // Config says what to transfer.
 type Config struct {
-	Reader  *archive.Reader
-	Run     ids.Run
-	To      string // a URL; the run gets a folder there
-	Follow  bool   // wait for blocks to close, until the run is done
-	Workers int    // blocks at a time
+	verify.Config
+	Follow bool // wait for blocks to close, until the run is done
+	// Free has each block freed once it is listed, through Control, which needs an operator's credentials.
 	Free    bool
-	// NodeDirs is where the nodes say that their machines keep their folders. A user's own site file does not tell.
-	NodeDirs []string
-	// Policy describes the site's own destinations, if it has any. Movers leave it out, since they check the marks themselves.
-	Policy  *model.TransferStatus
-	Control interface { // as an operator; used only to free
-		Free(context.Context, userapi.Free) (int, error)
-	}
-	// Progress is called for each block once it is verified, and Notice with what else
-	// the user should know. Calls do not overlap.
+	Control freeing.Control
+	// Progress is called for each block once it is verified. Its calls do not overlap each other, or those of Notice.
 	Progress func(Progress)
-	Notice   func(format string, args ...any)
 
-	// The other fields are for the transfers that a site runs by itself.
+	// The other fields are for movers.
 
-	// Turn is that of the mover. See destination.Turn.
-	Turn       destination.Turn
 	Supervisor Supervisor
-	// Tables means that the destination holds a table of each block, which Maker makes, and not the block's archive.
-	Tables bool
-	Maker  TableMaker
-	// ListsDecisions, if set, reports whether the site's version lets a manifest have Entry.Decisions.
-	ListsDecisions func() bool
-	// FirstRun is the oldest run whose files the destination is still expected to have.
-	FirstRun ids.Run
-	// Roll, if set, has a Freer check that the destination has kept the other runs that the policy has copied there.
-	Roll *Roll
-	// Checked, if set, is called whenever a destination has answered a look at a block's file. Calls may overlap.
-	Checked func()
+	Maker      TableMaker // if the destination holds Tables
 }
 
 // Progress is a block that is at the destination.
 type Progress struct {
-	Entry
+	manifest.Entry
 	Resumed   bool `json:"resumed"`             // it was there already
 	Destroyed bool `json:"destroyed,omitempty"` // there was nothing left to copy
 }
@@ -108,10 +83,10 @@ type Result struct {
 
 type transfer struct {
 	Config
-	to     destination.Destination
+	folder *verify.Folder
+	freer  *freeing.Freer // nil unless Free is set
 	writer destination.Writer
 	began  time.Time
-	origin model.Block // the run's first, for its Fill and FillBlock
 
 	// These belong to the goroutine that polls the ledger.
 	visited     map[uint64]revision
@@ -119,24 +94,20 @@ type transfer struct {
 	listingTook time.Duration
 
 	// These belong to the goroutine that writes the manifest.
-	fetched            map[string]bool // menus
-	watched            uint64          // the block from which the next look for lost files starts
-	releases           releaseFiles
-	thisRun, otherRuns patrol
-
-	notes noteKeeper
+	fetched  map[string]bool // menus
+	watched  verify.Watch
+	releases releaseFiles
 
 	mu        sync.Mutex
 	run       model.RunInfo
 	cuts      map[uint64]model.BlockCut // of every block that the ledger has listed
-	entries   map[uint64]Entry
-	withdrawn map[uint64]Entry
+	entries   map[uint64]manifest.Entry
+	withdrawn map[uint64]manifest.Entry
 	files     map[uint64][]string    // that the folder has had of each block, listed or not
 	own       map[string]bool        // files that the ledger or a sound manifest names as this site's
 	apart     map[uint64]model.Block // placed blocks whose entry does not name the site's archive
 	putOff    ids.Set                // blocks whose stores did not answer in this pass
 	awaited   ids.Set                // or in any
-	freed     ids.Set
 	menus     conditions.Texts
 	changed   bool      // since the manifest was last written
 	news      []outcome // the blocks placed since the manifest was last written
@@ -162,13 +133,10 @@ func revisionOf(b model.Block) revision {
 }
 
 func newTransfer(c Config) *transfer {
-	if c.Checked == nil {
-		c.Checked = func() {}
-	}
 	return &transfer{
 		Config: c, began: time.Now(), visited: map[uint64]revision{}, fetched: map[string]bool{}, cuts: map[uint64]model.BlockCut{},
-		entries: map[uint64]Entry{}, withdrawn: map[uint64]Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
-		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{}, releases: newReleaseFiles(nil),
+		entries: map[uint64]manifest.Entry{}, withdrawn: map[uint64]manifest.Entry{}, menus: conditions.Texts{}, failures: map[uint64]error{},
+		files: map[uint64][]string{}, own: map[string]bool{}, apart: map[uint64]model.Block{},
 	}
 }
 
@@ -176,6 +144,9 @@ func newTransfer(c Config) *transfer {
 func Run(ctx context.Context, c Config) (Result, error) {
 	t := newTransfer(c)
 	result, err := t.copyRun(ctx)
+	if t.freer != nil {
+		result.Freed = int(t.freer.Freed.Len())
+	}
 	if unsettled := t.settleNotes(ctx, err); unsettled != nil {
 		err = errors.Join(err, unsettled)
 	}
@@ -185,7 +156,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	err := t.checkRequest(ctx)
 	if err == nil {
-		t.writer, err = t.to.LockInTurn(ctx, t.Turn)
+		t.writer, err = t.folder.At.LockInTurn(ctx, t.Turn)
 	}
 	if err != nil {
 		return Result{}, err
@@ -197,14 +168,14 @@ func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	if err = t.resume(ctx); err == nil {
 		err = t.copyUntilCurrent(ctx)
 	}
-	if err == nil {
-		err = t.checkStillFreedHere(ctx)
+	if err == nil && t.Free {
+		err = t.freer.CheckStillHere(ctx)
 	}
 	if err == nil && len(t.failures) == 0 {
 		err = t.accountForFiles(ctx)
 	}
 	if err == nil {
-		_, err = t.checkReleases(ctx)
+		err = t.checkReleases(ctx)
 	}
 	var failures []error
 	for _, block := range slices.Sorted(maps.Keys(t.failures))[:min(len(t.failures), maxFailures)] {
@@ -217,56 +188,32 @@ func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	return t.result, cmp.Or(ctx.Err(), errors.Join(append(failures, err)...))
 }
 
-// openDestination finds the run and its folder, and refuses a folder that is in the wrong place.
-func (t *transfer) openDestination(ctx context.Context) (err error) {
+// checkRequest refuses all that it can before anything is written.
+func (t *transfer) checkRequest(ctx context.Context) (err error) {
 	if t.run, err = t.describeRun(ctx); err != nil {
 		return err
 	}
-	if t.to, err = RunFolder(t.To, t.run.Number); err != nil {
+	t.Run = t.run.Number
+	c := t.Config.Config
+	c.Notice = func(format string, args ...any) { t.tell(func() { t.Notice(format, args...) }) }
+	if t.folder, err = verify.Open(ctx, c); err != nil {
 		return err
 	}
-	t.result = Result{Run: t.run.Number, URL: t.to.URL()}
-	if len(t.to.URL()) > userapi.MaxURLBytes {
-		return fmt.Errorf("a destination may have at most %d bytes", userapi.MaxURLBytes)
-	}
-	if folder, local := t.to.(destination.Folder); local {
-		stores, err := t.Reader.Ledger.Stores(ctx)
-		if err := cmp.Or(err, checkOutside(string(folder), nodeFolders(t.Reader.Site, stores, t.NodeDirs))); err != nil {
-			return err
-		}
-		if t.Free {
-			return checkLasts(string(folder), t.Reader.Site, stores, t.NodeDirs)
-		}
-	}
-	return nil
-}
-
-// checkRequest refuses all that it can before anything is written.
-func (t *transfer) checkRequest(ctx context.Context) (err error) {
-	if err := t.openDestination(ctx); err != nil {
-		return err
-	}
+	t.result = Result{Run: t.Run, URL: t.folder.URL()}
 	if !t.run.Drained && !t.Follow {
-		return fmt.Errorf("run %d is not finished; add --follow to copy its blocks as they complete", t.run.Number)
+		return fmt.Errorf("run %d is not finished; add --follow to copy its blocks as they complete", t.Run)
 	}
 	if t.Free {
-		if err := t.free(ctx, nil); err != nil { // an empty request checks that the user is an operator
+		if t.freer, err = freeing.New(ctx, t.Control, t.folder); err != nil {
 			return err
 		}
-		if err := t.checkOtherRuns(ctx); err != nil {
+		if err := t.freer.CheckPermission(ctx); err != nil {
 			return err
 		}
 	}
 	_, _, err = t.earlierManifest(ctx)
 	return err
 }
-
-// RunFolder returns a run's folder at a destination.
-func RunFolder(url string, run ids.Run) (destination.Destination, error) {
-	return destination.Open(url, folderName(run))
-}
-
-func folderName(run ids.Run) string { return fmt.Sprint("run-", run) }
 
 // resume checks what earlier transfers left. It then writes the manifest, which also keeps other sites out of the folder.
 func (t *transfer) resume(ctx context.Context) error {
@@ -283,7 +230,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		return err
 	}
 	maps.Copy(t.menus, earlier.Menus)
-	t.releases = newReleaseFiles(earlier.Releases)
+	t.releases.listed = earlier.Releases
 	for _, e := range earlier.Blocks {
 		t.entries[e.Block] = e
 	}
@@ -297,14 +244,14 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.own[name] = damage == nil
 	}
 	if damage != nil {
-		t.recordLoss(ctx, t.loss(destination.ManifestName, nil))
+		t.recordLoss(ctx, t.folder.Loss(destination.ManifestName, nil))
 		if err := t.mend(ctx, damage); err != nil {
 			return err
 		}
 	}
-	_, err = t.pass(ctx, func(b model.Block) bool { return t.listed(b.Block).State != "" || t.onlyCopy(b) })
+	_, err = t.pass(ctx, func(b model.Block) bool { return t.listed(b.Block).State != "" || t.folder.HasOnlyCopy(b) })
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
-		maps.DeleteFunc(t.entries, func(block uint64, _ Entry) bool { _, exists := t.cuts[block]; return !exists })
+		maps.DeleteFunc(t.entries, func(block uint64, _ manifest.Entry) bool { _, exists := t.cuts[block]; return !exists })
 	}
 	t.supervised(t.withdrawUnrecordedTables)
 	t.changed = true
@@ -313,21 +260,17 @@ func (t *transfer) resume(ctx context.Context) error {
 		return err
 	}
 	if len(t.lost) > 0 && !t.Free {
-		t.Notice("warning: %s had lost or altered the files of blocks %s", t.to.URL(), archive.RangesText(t.lost))
+		t.Notice("warning: %s had lost or altered the files of blocks %s", t.folder.URL(), archive.RangesText(t.lost))
 	}
-	if !t.Free {
-		if err := t.to.CheckKeeps(ctx, destination.ManifestName); errors.Is(err, destination.ErrUnfit) {
+	if t.Free {
+		return t.beginFreeing(ctx, news)
+	}
+	if t.Supervisor == nil {
+		if err := t.folder.At.CheckKeeps(ctx, destination.ManifestName); errors.Is(err, destination.ErrUnfit) {
 			t.Notice("warning: %v", err)
 		}
-		return nil
 	}
-	if len(t.lost) == 0 && t.troubles > 0 {
-		return errors.New("nothing more is freed until all that was copied before has been read back")
-	}
-	if err := t.checkFit(ctx, destination.ManifestName); err != nil {
-		return err
-	}
-	return t.freeListed(ctx, news)
+	return nil
 }
 
 // copyRest copies blocks as they close. Now and then it lists them in the manifest, and frees them.
@@ -360,7 +303,7 @@ func (t *transfer) copyRest(ctx context.Context) error {
 			case <-placed:
 				return nil
 			case <-time.After(t.checkpointPeriod()):
-				if err := checkpoint(working, filesWatched); err != nil {
+				if err := checkpoint(working, verify.FilesWatched); err != nil {
 					return err
 				}
 			}
@@ -446,7 +389,7 @@ func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	if t.Tables {
 		place = t.placeTable
 	}
-	err := retry(ctx, func() error {
+	err := verify.Retry(ctx, func() error {
 		return t.unlessPutOff(b.Block, archive.MapBlocks(ctx, t.Reader, []model.Block{b}, 1, place, t.note))
 	})
 	if err == nil || ctx.Err() != nil || errors.Is(err, destination.ErrBusy) {
@@ -455,7 +398,7 @@ func (t *transfer) visit(ctx context.Context, b model.Block) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Blocks that are lost for good must not keep the others from being copied.
-	if t.failures[b.Block] = err; !errors.Is(err, errLost) && !errors.Is(err, errDecidedAgain) {
+	if t.failures[b.Block] = err; !errors.Is(err, errLost) && !errors.Is(err, verify.ErrDecidedAgain) {
 		t.troubles++
 		if t.Supervisor != nil && !t.run.Drained { // nobody would start the transfer again before the run's end
 			t.putOff.Add(ids.One(b.Block))
@@ -488,14 +431,14 @@ func (t *transfer) note(o outcome) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.own[o.File] = t.own[o.File] || o.File == siteFile(o.block) || t.Tables
+	t.own[o.File] = t.own[o.File] || o.File == manifest.SiteFile(o.block) || t.Tables
 	o.Adopted = o.File != "" && !t.own[o.File]
 	t.noteRevised(o.Entry)
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
 	delete(t.withdrawn, o.Block)
 	delete(t.apart, o.Block)
-	if t.addFile(o.Entry); o.File != siteFile(o.block) && !t.Tables {
+	if t.addFile(o.Entry); o.File != manifest.SiteFile(o.block) && !t.Tables {
 		t.apart[o.Block] = o.block
 	}
 	r, block := &t.result, ids.One(o.Block)
@@ -508,23 +451,12 @@ func (t *transfer) note(o outcome) error {
 	case o.File != "":
 		r.Copied, r.Bytes = r.Copied+1, r.Bytes+o.Bytes
 	}
-	if t.Free && o.free == nil && o.File != "" {
+	if t.Free && !o.freeable && o.File != "" {
 		r.Kept.Add(block)
 	}
 	o.Record = nil
 	t.Progress(o.Progress)
 	return nil
-}
-
-func retry(ctx context.Context, step func() error) error {
-	for attempt := 1; ; attempt++ {
-		err := step()
-		lasting := errors.Is(err, errLost) || errors.Is(err, errUnlisted) || errors.Is(err, errApart) || cold(err) || errors.Is(err, errNotCopied) ||
-			errors.Is(err, destination.ErrBusy) || errors.Is(err, destination.ErrUnfit) || errors.Is(err, releasestore.ErrLost)
-		if err == nil || lasting || attempt == attempts || !pace.Sleep(ctx, firstPause<<(attempt-1)) {
-			return err
-		}
-	}
 }
 
 // checkpointPeriod grows with the run, since the whole manifest is written each time. Storage that keeps every

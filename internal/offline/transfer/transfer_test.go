@@ -16,6 +16,8 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
@@ -52,7 +54,7 @@ func (r rig) read(path string) []byte {
 	return data
 }
 
-func (r rig) manifest() (m transfer.Manifest) {
+func (r rig) manifest() (m manifest.Manifest) {
 	r.must(json.Unmarshal(r.read(r.path("manifest.json")), &m))
 	return m
 }
@@ -67,7 +69,7 @@ func (r rig) spoil(block int) {
 // Free stands in for control. It demands that what it is told of is in the manifest, and intact.
 func (r rig) Free(_ context.Context, request userapi.Free) (int, error) {
 	for number, freed := range request.Blocks {
-		listed := func(e transfer.Entry) bool { return e.Block == number && e.SHA256 == freed.SHA256 }
+		listed := func(e manifest.Entry) bool { return e.Block == number && e.SHA256 == freed.SHA256 }
 		sum := fmt.Sprintf("%x", sha256.Sum256(r.read(r.path(freed.Segment.String()+".seg"))))
 		if sum != freed.SHA256 || !slices.ContainsFunc(r.manifest().Blocks, listed) {
 			r.Errorf("block %d is freed too soon", number)
@@ -85,8 +87,8 @@ func (r rig) transfer(free bool) (transfer.Result, error) {
 
 func (r rig) config(free bool) transfer.Config {
 	return transfer.Config{
-		Reader: r.Reader, Control: r, Run: 1, To: "file://" + r.to, Workers: 2, Free: free,
-		Progress: func(transfer.Progress) {}, Notice: r.Logf,
+		Config:  verify.Config{Reader: r.Reader, Run: 1, To: "file://" + r.to, Workers: 2, Notice: r.Logf},
+		Control: r, Free: free, Progress: func(transfer.Progress) {},
 	}
 }
 

@@ -17,13 +17,15 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 // archivesBut lists the folder's archives, without those of some entries.
-func (t *transfer) archivesBut(ctx context.Context, entries []Entry) (names []string, err error) {
-	err = retry(ctx, func() error {
-		names, err = t.to.List(ctx)
+func (t *transfer) archivesBut(ctx context.Context, entries []manifest.Entry) (names []string, err error) {
+	err = verify.Retry(ctx, func() error {
+		names, err = t.folder.At.List(ctx)
 		return err
 	})
 	known := map[string]bool{}
@@ -38,8 +40,8 @@ func (t *transfer) archivesBut(ctx context.Context, entries []Entry) (names []st
 
 // survey finds the block of each file, and returns entries for the files that have results. It reads the verdicts of
 // those for which the given entries do not say so.
-func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, err error) {
-	if err := t.findOrigin(ctx); err != nil {
+func (t *transfer) survey(ctx context.Context, sound []manifest.Entry) (results []manifest.Entry, err error) {
+	if err := t.folder.FindOrigin(ctx, t.run); err != nil {
 		return nil, err
 	}
 	for _, e := range sound {
@@ -56,11 +58,11 @@ func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, 
 	group.SetLimit(t.Workers)
 	for _, name := range names {
 		group.Go(func() error {
-			return retry(ctx, func() error {
-				c, err := t.readFile(ctx, name, t.readVerdicts)
-				if err == nil && c.ofRun && len(c.decided) > 0 {
+			return verify.Retry(ctx, func() error {
+				c, err := t.folder.ReadFile(ctx, name, t.folder.Verdicts)
+				if err == nil && c.OfRun && c.HasDecisions() {
 					t.tell(func() { t.addFile(c.Entry); results = append(results, c.Entry) })
-				} else if spoiled(err) || cold(err) { // it is copied again, or accountForFiles names it
+				} else if verify.Spoiled(err) || verify.Cold(err) { // it is copied again, or accountForFiles names it
 					return nil
 				}
 				return err
@@ -72,7 +74,7 @@ func (t *transfer) survey(ctx context.Context, sound []Entry) (results []Entry, 
 }
 
 // addFile notes that the folder has an entry's file. The caller holds t.mu, or is alone.
-func (t *transfer) addFile(e Entry) {
+func (t *transfer) addFile(e manifest.Entry) {
 	if e.File != "" && !slices.Contains(t.files[e.Block], e.File) {
 		t.files[e.Block] = append(t.files[e.Block], e.File)
 	}
@@ -101,51 +103,51 @@ func (t *transfer) accountForFiles(ctx context.Context) error {
 	for _, name := range names {
 		if len(failures) == maxFailures {
 			break
-		} else if err := retry(ctx, func() error { return t.accountFor(ctx, name) }); err != nil {
+		} else if err := verify.Retry(ctx, func() error { return t.accountFor(ctx, name) }); err != nil {
 			failures = append(failures, err)
 		}
 	}
 	for _, block := range slices.Sorted(maps.Keys(t.apart)) {
-		failures = append(failures, retry(ctx, func() error { return t.checkHasSites(ctx, t.apart[block]) }))
+		failures = append(failures, verify.Retry(ctx, func() error { return t.checkHasSites(ctx, t.apart[block]) }))
 	}
 	return errors.Join(append(failures, err)...)
 }
 
-var errUnlisted = errors.New("the manifest does not list it")
+var errUnlisted = verify.Final("the manifest does not list it")
 
 func (t *transfer) accountFor(ctx context.Context, name string) error {
 	unlisted := func(why string) error {
-		return fmt.Errorf("%s in %s %s, and %w; move it out of the folder, keep it, and run this again", name, t.to.URL(), why, errUnlisted)
+		return fmt.Errorf("%s in %s %s, and %w; move it out of the folder, keep it, and run this again", name, t.folder.URL(), why, errUnlisted)
 	}
-	c, err := t.readFile(ctx, name, t.readContents)
+	c, err := t.folder.ReadFile(ctx, name, t.folder.Everything)
 	for _, b := range t.apart {
-		if siteFile(b) == name && t.result.Destroyed.Has(b.Block) && (err != nil || len(c.decided) > 0) {
-			t.Notice("warning: %s in %s is damaged, and is all that is left of block %d", name, t.to.URL(), b.Block)
+		if manifest.SiteFile(b) == name && t.result.Destroyed.Has(b.Block) && (err != nil || c.HasDecisions()) {
+			t.Notice("warning: %s in %s is damaged, and is all that is left of block %d", name, t.folder.URL(), b.Block)
 			return nil
-		} else if siteFile(b) == name && b.Freed != nil {
-			t.Notice("warning: %s in %s stays, since block %d was freed into it; the file that is listed has its events too", name, t.to.URL(), b.Block)
+		} else if manifest.SiteFile(b) == name && b.Freed != nil {
+			t.Notice("warning: %s in %s stays, since block %d was freed into it; the file that is listed has its events too", name, t.folder.URL(), b.Block)
 			return nil
 		}
 	}
 	switch {
-	case spoiled(err):
+	case verify.Spoiled(err):
 		return unlisted("is damaged")
 	case err != nil:
 		return err
-	case !c.ofRun:
+	case !c.OfRun:
 		return unlisted("is of another run")
 	}
-	var listed contents
+	var listed verify.Contents
 	if e := t.listed(c.Block); e.File != "" {
-		if listed, err = t.readFile(ctx, e.File, t.readContents); err != nil {
+		if listed, err = t.folder.ReadFile(ctx, e.File, t.folder.Everything); err != nil {
 			return err
 		}
 	}
-	if !listed.covers(c) {
+	if !listed.Covers(c) {
 		return unlisted(fmt.Sprintf("has results that the entry of block %d lacks", c.Block))
 	}
 	if !t.own[name] {
-		t.Notice("warning: %s in %s adds nothing to block %d, but stays, since it may be another site's only copy", name, t.to.URL(), c.Block)
+		t.Notice("warning: %s in %s adds nothing to block %d, but stays, since it may be another site's only copy", name, t.folder.URL(), c.Block)
 		return nil
 	}
 	if err := t.writer.Remove(ctx, name); err != nil {

@@ -1,4 +1,4 @@
-package transfer
+package manifest
 
 import (
 	"cmp"
@@ -47,7 +47,7 @@ func Open(ctx context.Context, url string, run ids.Run) (*Copy, error) {
 	}
 	l, err := newManifestLedger(folder, m)
 	if err != nil {
-		return nil, fmt.Errorf("%s in %s %w: %w", destination.ManifestName, folder.URL(), errGarbled, err)
+		return nil, fmt.Errorf("%s in %s %w: %w", destination.ManifestName, folder.URL(), ErrGarbled, err)
 	}
 	c := &Copy{Number: m.Run.Number, URL: folder.URL(), Complete: m.Complete}
 	for _, b := range l.blocks {
@@ -66,11 +66,11 @@ func findRun(ctx context.Context, url string, run ids.Run) (folder destination.D
 		return nil, m, err
 	}
 	if run != 0 {
-		m, err = readManifest(ctx, folder)
+		m, err = Read(ctx, folder)
 	}
 	if run == 0 || errors.Is(err, fs.ErrNotExist) {
 		if folder, err = destination.Open(url); err == nil {
-			m, err = readManifest(ctx, folder)
+			m, err = Read(ctx, folder)
 		}
 	}
 	switch {
@@ -78,7 +78,7 @@ func findRun(ctx context.Context, url string, run ids.Run) (folder destination.D
 		err = fmt.Errorf("%s is not the folder of one run, so say which to read with --run", folder.URL())
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%s has no run-%d/%s, which `kestrel transfer` writes", folder.URL(), run, destination.ManifestName)
-	case errors.Is(err, errAltered):
+	case errors.Is(err, ErrAltered):
 		err = fmt.Errorf("%w. Transfer the run there again; or, to read it as it is, take out its key `checksum`", err)
 	case err == nil && m.Format == tablesFormat:
 		err = fmt.Errorf("%s holds tables, which are for other programs to read; --from needs a destination with archives", folder.URL())
@@ -117,7 +117,7 @@ func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLed
 	for _, cut := range m.Pending {
 		cuts[cut.Block] = cut
 	}
-	if listed := uint64(len(entries)); m.Complete && listed < l.run.Blocks || l.run.Blocks > maxBlocks || l.run.Block <= 0 {
+	if listed := uint64(len(entries)); m.Complete && listed < l.run.Blocks || l.run.Blocks > MaxBlocks || l.run.Block <= 0 {
 		return nil, fmt.Errorf("it lists %d blocks of %d, each %v long", listed, l.run.Blocks, l.run.Block)
 	}
 	for number, next := uint64(0), l.run.IDs.First; number < l.run.Blocks; number++ {
@@ -136,8 +136,8 @@ func newManifestLedger(folder destination.Destination, m Manifest) (*manifestLed
 	return l, nil
 }
 
-// maxBlocks is far more than any run has. It keeps a damaged manifest from taking all memory.
-const maxBlocks = 1 << 23
+// MaxBlocks is far more than any run has. It keeps a damaged manifest from taking all memory.
+const MaxBlocks = 1 << 23
 
 // close fills in a block's record from its entry.
 func (l *manifestLedger) close(b *listedBlock, e Entry) error {

@@ -1,4 +1,4 @@
-package transfer
+package freeing
 
 import (
 	"context"
@@ -10,12 +10,14 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 // CheckClaims checks somebody else's word that some blocks of c.Run have been copied out of the site, and fails unless a
 // transfer would free them there. It ignores c.To, and writes nothing.
-func CheckClaims(ctx context.Context, c Config, claims map[uint64]model.Freed) error {
+func CheckClaims(ctx context.Context, c verify.Config, claims map[uint64]model.Freed) error {
 	var numbers ids.Set
 	for number := range claims {
 		numbers.Add(ids.One(number))
@@ -43,28 +45,32 @@ func CheckClaims(ctx context.Context, c Config, claims map[uint64]model.Freed) e
 	return nil
 }
 
-func checkClaimsOn(ctx context.Context, c Config, folder string, blocks []model.Block, claims map[uint64]model.Freed) error {
+func checkClaimsOn(ctx context.Context, c verify.Config, folder string, blocks []model.Block, claims map[uint64]model.Freed) error {
 	to, err := url.Parse(folder)
-	if err != nil || path.Base(to.Path) != folderName(c.Run) {
-		return fmt.Errorf("a block's URL must be that of a folder named %s", folderName(c.Run))
+	if err != nil || path.Base(to.Path) != manifest.FolderName(c.Run) {
+		return fmt.Errorf("a block's URL must be that of a folder named %s", manifest.FolderName(c.Run))
 	}
 	to.Path = path.Dir(path.Clean(to.Path))
-	c.To, c.Free = to.String(), true
-	f, err := NewFreer(ctx, []Config{c})
+	c.To = to.String()
+	home, err := verify.Open(ctx, c)
 	if err != nil {
 		return err
 	}
-	if _, err := readManifest(ctx, f.home.to); err != nil { // a Freer would call that a loss
-		return err
-	}
-	batch, err := f.check(ctx, blocks)
+	f, err := New(ctx, nil, home)
 	if err != nil {
 		return err
 	}
-	for _, o := range batch {
-		if claim := claims[o.Block]; claim.Segment != o.free.Segment || claim.SHA256 != o.free.SHA256 {
-			return fmt.Errorf("the file of block %d in %s is %s, with the checksum %s", o.Block, f.home.to.URL(), o.File, o.SHA256)
+	if _, err := manifest.Read(ctx, home.At); err != nil { // a Freer would call that a loss
+		return err
+	}
+	proofs, err := f.Check(ctx, blocks)
+	if err != nil {
+		return err
+	}
+	for _, b := range blocks {
+		if claim, proof := claims[b.Block], proofs[b.Block]; claim.Segment != proof.Segment || claim.SHA256 != proof.SHA256 {
+			return fmt.Errorf("the file of block %d in %s is %s, with the checksum %s", b.Block, home.URL(), manifest.SiteFile(b), proof.SHA256)
 		}
 	}
-	return f.home.checkBatch(ctx, batch)
+	return nil
 }

@@ -1,4 +1,4 @@
-package transfer
+package verify
 
 // This file finds out what a folder is kept on, through every layer that this machine's kernel shows.
 
@@ -11,12 +11,16 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/mounttable"
 )
 
 // maxLayers ends the search where mounts hide what they are made of, and so seem to lie on each other.
 const maxLayers = 16
+
+// blockDevices has a folder for each block device, by its number.
+const blockDevices = "/sys/dev/block/"
 
 // medium is what a folder is kept on. The zero value stands for any storage that lasts.
 type medium struct {
@@ -24,6 +28,10 @@ type medium struct {
 	// overlay is the device number of the overlay file system that has the folder, if one does. Nothing shows what its upper
 	// layer is kept on. That of a diskless machine is memory, and that of a container goes with the container.
 	overlay uint64
+	// nameless is the last name of the disk image that has the folder, if the image's file has been deleted or is a memfd.
+	nameless string
+	// unknown says why the layers could not be seen, if so.
+	unknown string
 }
 
 // frailest returns the least lasting medium of some parts, since a file system is lost with any of its parts.
@@ -45,8 +53,8 @@ func mediumOf(path string, layers int) medium {
 	switch err := errors.Join(unix.Statfs(path, &system), unix.Stat(path, &file)); {
 	case errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != path:
 		return mediumOf(filepath.Dir(path), layers)
-	case err != nil: // nothing can be read back from there either
-		return medium{}
+	case err != nil:
+		return medium{unknown: err.Error()}
 	case file.Mode&unix.S_IFMT == unix.S_IFBLK:
 		file.Dev = file.Rdev
 	case system.Type == unix.OVERLAYFS_SUPER_MAGIC:
@@ -56,7 +64,10 @@ func mediumOf(path string, layers int) medium {
 	case system.Type == unix.FUSE_SUPER_MAGIC || system.Type == unix.BTRFS_SUPER_MAGIC:
 		return mediumOfMount(path, file.Dev, system, layers)
 	}
-	return mediumOfBlockDevice("/sys/dev/block/"+deviceName(file.Dev), layers)
+	if _, err := os.Stat(blockDevices); err != nil && unix.Major(file.Dev) != 0 { // a server's file system has no device
+		return medium{unknown: err.Error()}
+	}
+	return mediumOfBlockDevice(blockDevices+deviceName(file.Dev), layers)
 }
 
 func deviceName(number uint64) string {
@@ -68,16 +79,19 @@ func deviceName(number uint64) string {
 func mediumOfMount(path string, device uint64, system unix.Statfs_t, layers int) medium {
 	var file unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &file) // without the mount's ID, the device's number must do
-	table, _ := procfs.GetMounts()                                   // without the table, nothing speaks against the folder
+	table, err := mounttable.Read()
+	if err != nil {
+		return medium{unknown: err.Error()}
+	}
 	var sources []string
 	for _, mount := range table {
 		var other unix.Statfs_t
-		switch own := mount.MajorMinorVer == deviceName(device) || file.Mnt_id != 0 && uint64(mount.MountID) == file.Mnt_id; {
+		switch own := unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == device || file.Mnt_id != 0 && uint64(mount.ID) == file.Mnt_id; {
 		case own && strings.Contains(mount.FSType, "overlay"):
 			return medium{overlay: device}
 		case own && filepath.IsAbs(mount.Source): // and so is no server's
-			sources = filepath.SplitList(unescapeSpaces(mount.Source))
-		case mount.FSType == "tmpfs" && system.Files > 0 && unix.Statfs(unescapeSpaces(mount.MountPoint), &other) == nil:
+			sources = filepath.SplitList(mount.Source)
+		case mount.FSType == "tmpfs" && system.Files > 0 && unix.Statfs(mount.Mountpoint, &other) == nil:
 			if other.Type == unix.TMPFS_MAGIC && other.Blocks == system.Blocks && other.Files == system.Files {
 				return medium{inMemory: true}
 			}
@@ -89,8 +103,6 @@ func mediumOfMount(path string, device uint64, system unix.Statfs_t, layers int)
 	}
 	return frailest(slices.DeleteFunc(sources, holdsNothing), layers, mediumOf)
 }
-
-func unescapeSpaces(path string) string { return strings.ReplaceAll(path, `\040`, " ") }
 
 // mediumOfBlockDevice takes a device's folder in /sys. It knows a RAM disk, and sees through a loop device, the device
 // mapper and a RAID.
@@ -110,6 +122,9 @@ func mediumOfBlockDevice(folder string, layers int) medium {
 	if err != nil {
 		parts, _ := filepath.Glob(disk + "/slaves/*") // the pattern is valid
 		return frailest(parts, layers, mediumOfBlockDevice)
+	}
+	if name, deleted := strings.CutSuffix(string(image), " (deleted)\n"); deleted {
+		return medium{nameless: name}
 	}
 	number, _ := os.ReadFile(folder + "/dev") // maxLayers ends the search without it
 	for above := filepath.Dir(string(image)); ; above = filepath.Dir(above) {

@@ -1,4 +1,4 @@
-package transfer
+package verify
 
 // A mover has control record a loss before it mends it. The user of a command may have no right to tell control anything,
 // so a command leaves a *note* beside the destination's mark instead. As with a mark, only the name counts.
@@ -19,8 +19,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
-	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 )
 
 // LossNote is a loss that a command has found.
@@ -51,7 +50,7 @@ func LossNotes(ctx context.Context, url string) (notes []LossNote, _ error) {
 			continue
 		}
 		run, _ := strconv.ParseUint(parts[2], 10, 32) // it has at most nine digits
-		folder, err := RunFolder(url, ids.Run(run))
+		folder, err := manifest.RunFolder(url, ids.Run(run))
 		if err != nil {
 			return nil, err
 		}
@@ -73,37 +72,9 @@ type noteKeeper struct {
 	failure            error    // to leave one
 }
 
-// recordLoss makes a loss outlive this process. Call it before the file is written again.
-func (t *transfer) recordLoss(ctx context.Context, loss *LossError) {
-	if t.Supervisor != nil {
-		t.Supervisor.Lost(ctx, loss)
-	} else if t.writer != nil { // a Freer returns its losses
-		t.leaveNote(ctx, loss)
-	}
-}
-
-// noteLostFolder notes a loss if the run's folder lacks blocks that the movers have copied there. Once a command has
-// copied them again, no mover could tell.
-func (t *transfer) noteLostFolder(ctx context.Context) error {
-	if t.Supervisor != nil || !t.isSitesDestination() {
-		return nil
-	}
-	run, err := t.Reader.Run(ctx, t.run.Number) // before the manifest, which is then at least as new
-	if err != nil || run.CopiedBlocks == nil || *run.CopiedBlocks == 0 {
-		return err
-	}
-	m, damage, err := t.earlierManifest(ctx)
-	if blocks := forgotten(m, run); err == nil && damage == nil && len(blocks) > 0 { // resume notes the damage
-		if expires, _ := t.expiresFiles(ctx, nil); !expires { // with no rule for it, a missing manifest is an error
-			t.recordLoss(ctx, t.loss("", blocks))
-		}
-	}
-	return err
-}
-
-// leaveNote notes a command's first loss, and its first lost only copy.
-func (t *transfer) leaveNote(ctx context.Context, loss *LossError) {
-	k := &t.notes
+// LeaveNote notes a command's first loss, and its first lost only copy.
+func (f *Folder) LeaveNote(ctx context.Context, loss *LossError) {
+	k := &f.notes
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	name := &k.ofFile
@@ -114,37 +85,30 @@ func (t *transfer) leaveNote(ctx context.Context, loss *LossError) {
 		return
 	}
 	*name = nameOfNote(loss)
-	if err := destination.LeaveNote(ctx, t.To, *name, loss.Error()); err != nil {
+	if err := destination.LeaveNote(ctx, f.To, *name, loss.Error()); err != nil {
 		k.failure = fmt.Errorf("a loss in %s could not be noted there, so nothing keeps others from freeing blocks into it: %w", loss.Folder, err)
 	}
 }
 
-func (t *transfer) isSitesDestination() bool {
-	return t.Policy != nil && slices.ContainsFunc(t.Policy.Destinations, func(d model.DestinationStatus) bool { return site.SamePlace(d.URL, t.To) })
-}
-
-// checkNotes fails if a note speaks against freeing into the destination.
-func (t *transfer) checkNotes(ctx context.Context) error {
-	if t.Turn.Number != 0 { // a mover has passed them on
-		return nil
-	}
+// CheckNotes fails if a note speaks against freeing into the destination.
+func (f *Folder) CheckNotes(ctx context.Context) error {
 	var notes []LossNote
-	err := retry(ctx, func() (err error) {
-		if notes, err = LossNotes(ctx, t.To); outOfBounds(err) {
+	err := Retry(ctx, func() (err error) {
+		if notes, err = LossNotes(ctx, f.To); outOfBounds(err) {
 			return nil
 		}
 		return err
 	})
-	k := &t.notes
+	k := &f.notes
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, note := range notes {
 		var refusal error
 		switch {
-		case t.isSitesDestination():
+		case f.IsSites():
 			return fmt.Errorf("%v. A mover is about to report that; give `kestrel transfer trust` afterwards, once the storage is sound", note.Error())
 		case note.OnlyCopy:
-			if lost := t.checkIsBack(ctx, note.LossError); lost != nil {
+			if lost := f.checkIsBack(ctx, note.LossError); lost != nil {
 				return errors.Join(err, lost)
 			}
 		case note.Name != k.ofFile:
@@ -158,38 +122,37 @@ func (t *transfer) checkNotes(ctx context.Context) error {
 }
 
 // checkIsBack fails if a loss is still that of an only copy.
-func (t *transfer) checkIsBack(ctx context.Context, loss *LossError) error {
-	folder, err := RunFolder(t.To, loss.Run)
+func (f *Folder) checkIsBack(ctx context.Context, loss *LossError) error {
+	folder, err := f.beside(loss.Run)
 	if err != nil {
 		return err
 	}
-	freed, err := t.freedInto(ctx, folder, archive.Query{Run: loss.Run, Blocks: loss.Blocks.Span()})
+	freed, err := folder.onlyCopies(ctx, loss.Blocks.Span())
 	if archive.Away(err) { // any other error means that the run is another site's, or lost
 		return err
 	}
-	gone, err := t.inspect(ctx, folder, freed, new(1), new(allowance(1)))
-	if len(gone) > 0 {
-		return loss
-	}
-	return err
+	return folder.inspectOnlyCopies(ctx, freed, new(1), new(allowance(1)))
 }
 
-// settleNotes ends a command. It notes the only copies that the command's error reports as lost, and removes the spent notes.
-func (t *transfer) settleNotes(ctx context.Context, outcome error) error {
-	if t.Supervisor != nil || ctx.Err() != nil {
-		return nil
-	}
+// NoteLosses notes the losses that a command's error reports. A command that has not written to the folder may be looking
+// at a bare mount point, and then leaves nothing there. NoteLosses fails if any of the command's notes could not be left.
+func (f *Folder) NoteLosses(ctx context.Context, outcome error, hasWritten bool) error {
 	for _, loss := range Losses(outcome) {
-		if t.writer != nil || t.isSitesDestination() && t.checkMark(ctx) == nil { // or it may be a bare mount point
-			t.leaveNote(ctx, loss)
+		if hasWritten || f.IsSites() && f.CheckMark(ctx) == nil {
+			f.LeaveNote(ctx, loss)
 		}
 	}
-	k := &t.notes
-	if !t.Free || t.isSitesDestination() {
-		return k.failure
-	}
-	if k.ofFile != "" {
+	return f.notes.failure
+}
+
+// RemoveSpentNotes ends a command that was to free, and has now told its user of the notes. At one of the site's
+// destinations, only a mover removes notes.
+func (f *Folder) RemoveSpentNotes(ctx context.Context) error {
+	k := &f.notes
+	if f.IsSites() {
+		return nil
+	} else if k.ofFile != "" {
 		k.spent = append(k.spent, k.ofFile)
 	}
-	return errors.Join(k.failure, destination.RemoveNotes(ctx, t.To, t.Turn, k.spent...))
+	return destination.RemoveNotes(ctx, f.To, f.Turn, k.spent...)
 }

@@ -1,0 +1,168 @@
+package destination
+
+// A bucket's lifecycle rules may delete any file: data, a manifest, a mark or a note. Whoever finds a file gone, or is
+// about to rely on one, asks Destination.Retention whether the storage is meant to keep it.
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
+	"golang.org/x/sync/errgroup"
+)
+
+// Retention says whether storage is meant to keep a file.
+type Retention int
+
+// A file whose retention is unknown must not become an only copy, and counts as lost once it has gone.
+const (
+	RetentionUnknown Retention = iota
+	Kept
+	Expires
+)
+
+// File describes a file that may have gone.
+type File struct {
+	Name  string
+	Bytes int64
+	// OrMore means that Bytes is only the least that the file can have had.
+	OrMore bool
+}
+
+// Verdict is the retention of one file.
+type Verdict struct {
+	Retention
+	Why string // empty if the file is kept
+}
+
+// Retention is as in Destination. A file system deletes nothing by itself.
+func (f Folder) Retention(_ context.Context, files ...File) (verdicts []Verdict, _ error) {
+	for range files {
+		verdicts = append(verdicts, Verdict{Retention: Kept})
+	}
+	return verdicts, nil
+}
+
+// requestsAtOnce hides the round trips of a check of many files.
+const requestsAtOnce = 16
+
+// Retention asks in two ways. Amazon gives the date of each file that is still there, even to a user who may not read
+// the bucket's rules. SeaweedFS gives no date, but shows its rules to every reader.
+func (b *bucket) Retention(ctx context.Context, files ...File) ([]Verdict, error) {
+	rules, err := b.readRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	verdicts := make([]Verdict, len(files))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for i, file := range files {
+		group.Go(func() error {
+			info, err := b.stat(ctx, file.Name)
+			switch err = b.explain(file.Name, err); {
+			case errors.Is(err, fs.ErrNotExist):
+				verdicts[i] = rules.judge(b.key(file.Name), file, false)
+			case err != nil:
+				return err
+			case !info.Expiration.IsZero():
+				verdicts[i] = Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it on %s", info.ExpirationRuleID, info.Expiration.Format(time.DateOnly))}
+			default:
+				verdicts[i] = rules.judge(b.key(file.Name), File{Bytes: info.Size}, true)
+			}
+			return nil
+		})
+	}
+	return verdicts, group.Wait()
+}
+
+// CheckKeeps is as in Destination.
+func (b *bucket) CheckKeeps(ctx context.Context, names ...string) error {
+	files := make([]File, len(names))
+	for i, name := range names {
+		files[i] = File{Name: name, OrMore: true}
+	}
+	verdicts, err := b.Retention(ctx, files...)
+	for i, verdict := range verdicts {
+		if err == nil && verdict.Retention != Kept {
+			return b.explain(names[i], fmt.Errorf("%s, so %w", verdict.Why, ErrUnfit))
+		}
+	}
+	return err
+}
+
+// rules is what a bucket has told of its lifecycle.
+type rules struct {
+	list []lifecycle.Rule
+	// hidden means that the keys may not read the rules, and garbled that the server's answer made no sense.
+	hidden  bool
+	garbled error
+}
+
+// readRules fails only if asking again may help.
+func (b *bucket) readRules(ctx context.Context) (rules, error) {
+	var config *lifecycle.Configuration
+	err := whileOverloaded(ctx, func() (err error) {
+		config, err = b.client.GetBucketLifecycle(ctx, b.name)
+		return err
+	})
+	_, otherDocument := errors.AsType[xml.UnmarshalError](err)
+	_, noDocument := errors.AsType[*xml.SyntaxError](err)
+	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case err == nil:
+		return rules{list: config.Rules}, nil
+	case status == http.StatusNotFound && !isBare404(err):
+		return rules{}, nil
+	case status == http.StatusMethodNotAllowed || status == http.StatusNotImplemented || otherDocument && strings.Contains(err.Error(), "ListBucketResult"):
+		return rules{}, nil // the server has no lifecycle, and some then ignore the query and list the bucket
+	case status == http.StatusForbidden:
+		return rules{hidden: true}, nil
+	case status == http.StatusBadRequest || otherDocument || noDocument:
+		return rules{garbled: err}, nil
+	}
+	return rules{}, fmt.Errorf("reading the lifecycle rules of %w", b.explain("", err))
+}
+
+// judge takes a file that has no tags, and for which the server has given no date.
+func (r rules) judge(key string, file File, exists bool) Verdict {
+	if r.garbled != nil {
+		return Verdict{Why: fmt.Sprintf("the bucket's lifecycle rules cannot be read (%v)", r.garbled)}
+	} else if r.hidden && !exists {
+		return Verdict{Why: "the keys may not read the bucket's lifecycle rules"}
+	}
+	least, most := file.Bytes, file.Bytes
+	if file.OrMore {
+		most = math.MaxInt64
+	}
+	verdict := Verdict{Retention: Kept}
+	for _, rule := range r.list {
+		filter, and := rule.RuleFilter, rule.RuleFilter.And
+		from, to := max(filter.ObjectSizeGreaterThan, and.ObjectSizeGreaterThan)+1, int64(math.MaxInt64)
+		if below := max(filter.ObjectSizeLessThan, and.ObjectSizeLessThan); below > 0 {
+			to = below - 1
+		}
+		switch {
+		case !deletesUnder(rule, key) || most < from || least > to:
+		case max(least, 1) >= from && most <= to:
+			return Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it", rule.ID)}
+		default:
+			verdict = Verdict{Why: fmt.Sprintf("the bucket's lifecycle rule %q deletes files of some sizes, and this one's is not known", rule.ID)}
+		}
+	}
+	return verdict
+}
+
+// deletesUnder reports whether a rule expires the current version of a file that has no tags, if its size fits.
+func deletesUnder(rule lifecycle.Rule, key string) bool {
+	filter, and := rule.RuleFilter, rule.RuleFilter.And
+	expires := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull()
+	return rule.Status == "Enabled" && expires && strings.HasPrefix(key, cmp.Or(rule.Prefix, filter.Prefix, and.Prefix)) && filter.Tag.IsEmpty() && len(and.Tags) == 0
+}

@@ -1,0 +1,233 @@
+package verify
+
+// Every destination of a site's policy must keep every run that it has been given. A listing names a thousand files for
+// the price of looking for one, so before each batch is freed, the folders of as many runs as can be afforded are listed,
+// in rotation. A listing is compared with the folder's manifest unless the same listing has passed before.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+const (
+	// namesPerPage is how many names a bucket gives for one request.
+	namesPerPage = 1000
+	// pagesCalled is how many pages a batch lists at one destination before it begins on no further folder.
+	pagesCalled = 64
+)
+
+// Roll remembers how far the checks of one destination's runs have come. It belongs to one goroutine at a time. The zero
+// value is ready for use.
+type Roll struct {
+	called ids.Run // the run whose folder was listed last
+	passed map[ids.Run]listing
+	// FullCheck is a time since which every run's folder has been listed, and has lacked nothing. It is zero until then.
+	FullCheck time.Time
+
+	// A listing does not show that a file has changed, so the files are also inspected, run by run.
+	inspected model.RunInfo
+	ahead     []manifest.Entry // what is left of that run
+	bytes     allowance
+}
+
+// listing is the last listing of a folder that had lost nothing.
+type listing struct {
+	digest [sha256.Size]byte
+	at     time.Time
+}
+
+func digestOfListing(run model.RunInfo, names []string) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Append(nil, *run.CopiedBlocks, names))
+}
+
+// Call checks the next of the other runs that the policy has copied to a destination, before a batch of the folder's own
+// files is freed. With inspect, it also reads some of their files back.
+//
+// A bucket that is set to delete every file of the batch is not expected to keep the other runs. Asking that of each of
+// their files would cost a request for every file that it has ever had.
+func (r *Roll) Call(ctx context.Context, f *Folder, batch []manifest.Entry, inspect bool) error {
+	sample := filesOf(batch...)
+	if len(batch) == 0 {
+		sample = append(sample, anyManifest)
+	}
+	if expires, err := f.expires(ctx, sample...); expires || err != nil {
+		return err
+	}
+	runs, err := f.runsBeside(ctx)
+	if err != nil {
+		return err
+	}
+	runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.CopiedBlocks == nil || *run.CopiedBlocks == 0 })
+	if err := r.callNext(ctx, f, runs); err != nil || !inspect {
+		return err
+	}
+	return r.inspectNext(ctx, f, runs, manifest.BytesOf(batch))
+}
+
+// following rotates some runs so that they begin after the given one. With none given they begin anywhere, so that short
+// turns do not all check the same runs.
+func following(runs []model.RunInfo, last ids.Run) []model.RunInfo {
+	next := max(slices.IndexFunc(runs, func(run model.RunInfo) bool { return run.Number > last }), 0)
+	if last == 0 {
+		next = rand.IntN(len(runs) + 1)
+	}
+	return slices.Concat(runs[next:], runs[:next])
+}
+
+// callNext reports the losses in the next of the runs' folders, and every run whose folder has gone.
+func (r *Roll) callNext(ctx context.Context, f *Folder, runs []model.RunInfo) error {
+	top, err := destination.Open(f.To)
+	if err != nil {
+		return err
+	}
+	folders, err := f.namesIn(ctx, top)
+	var losses []error
+	pages, oldest := 0, time.Now()
+	for _, run := range following(runs, r.called) {
+		_, there := slices.BinarySearch(folders, manifest.FolderName(run.Number))
+		vanished := !there && folders != nil && r.passed[run.Number].digest != digestOfListing(run, nil)
+		if err == nil && (pages < pagesCalled || vanished) {
+			names, found := r.callRun(ctx, f, run)
+			if len(Losses(found)) > 0 {
+				losses = append(losses, found)
+			} else if err = found; err == nil && pages < pagesCalled {
+				r.called = run.Number
+			}
+			pages += 1 + names/namesPerPage
+		}
+		if at := r.passed[run.Number].at; at.Before(oldest) {
+			oldest = at
+		}
+	}
+	if err = cmp.Or(errors.Join(losses...), err); err == nil && oldest.After(r.FullCheck) {
+		r.FullCheck = oldest
+	}
+	return err
+}
+
+// callRun fails if a run's folder has lost a file. It returns how many names the folder has.
+func (r *Roll) callRun(ctx context.Context, f *Folder, run model.RunInfo) (int, error) {
+	folder, err := f.beside(run.Number)
+	if err != nil {
+		return 0, err
+	}
+	now := listing{at: time.Now()}
+	names, err := f.namesIn(ctx, folder.At)
+	if now.digest = digestOfListing(run, names); err == nil && r.passed[run.Number].digest != now.digest {
+		var conclusive bool
+		if conclusive, err = folder.checkListing(ctx, run, names); !conclusive {
+			now.digest = [sha256.Size]byte{}
+		}
+	}
+	if err == nil {
+		if r.passed == nil {
+			r.passed = map[ids.Run]listing{}
+		}
+		r.passed[run.Number] = now
+	}
+	return len(names), err
+}
+
+// checkListing fails if the folder has lost a file. It reports whether the same listing would always pass, which it would
+// not if it lacks files that are there.
+func (f *Folder) checkListing(ctx context.Context, run model.RunInfo, names []string) (conclusive bool, _ error) {
+	entries, err := f.settledFiles(ctx, run)
+	if err != nil {
+		return false, err
+	}
+	absent := notAmong(names, entries)
+	gone, altered, err := f.lookFor(ctx, absent) // the manifest is newer than the listing
+	if err != nil {
+		return false, err
+	}
+	lost, err := f.unexcused(ctx, gone, altered)
+	if err != nil {
+		return false, err
+	}
+	return len(lost) == 0 && len(gone) == len(absent), f.confirmLoss(ctx, run, absent, lost)
+}
+
+// settledFiles returns what the manifest lists for complete blocks. It returns none if the manifest is on tape, or has expired.
+func (f *Folder) settledFiles(ctx context.Context, run model.RunInfo) ([]manifest.Entry, error) {
+	defer f.Checked()
+	m, err := manifest.Read(ctx, f.At)
+	switch all := ids.Of(ids.Range{End: run.Blocks}); {
+	case errors.Is(err, fs.ErrNotExist):
+		if expired, err := f.ExpiredWithManifest(ctx, all); expired || err != nil {
+			return nil, err
+		}
+		return nil, f.Loss(destination.ManifestName, all)
+	case manifest.Damaged(err):
+		return nil, f.Loss(destination.ManifestName, nil)
+	case err != nil && !outOfBounds(err):
+		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
+	}
+	if blocks := Forgotten(m, run); err == nil && len(blocks) > 0 {
+		return nil, f.Loss("", blocks)
+	}
+	return m.SettledFiles(), nil
+}
+
+// confirmLoss reports those of the gone blocks that the manifest still lists as they were sought. A writer unlists a table
+// before it makes it again.
+func (f *Folder) confirmLoss(ctx context.Context, run model.RunInfo, sought []manifest.Entry, gone ids.Set) error {
+	if len(gone) == 0 {
+		return nil
+	}
+	failed := map[manifest.Entry]bool{}
+	for _, e := range sought {
+		failed[e] = gone.Has(e.Block)
+	}
+	listed, err := f.settledFiles(ctx, run)
+	var lost ids.Set
+	for _, e := range listed {
+		if failed[e] {
+			lost.Add(ids.One(e.Block))
+		}
+	}
+	if len(lost) == 0 {
+		return err
+	}
+	return f.Loss("", lost)
+}
+
+// inspectNext is the patrol of a destination into which no block is freed, so that the ledger does not know its files.
+func (r *Roll) inspectNext(ctx context.Context, f *Folder, runs []model.RunInfo, batchBytes int64) error {
+	files, reads := blocksPatrolled, filesReread
+	r.bytes.earn(batchBytes)
+	for runs = following(runs, r.inspected.Number)[:min(len(runs), runsSampled)]; files > 0 && len(r.ahead)+len(runs) > 0; {
+		fresh := len(r.ahead) == 0
+		if fresh {
+			r.inspected, runs = runs[0], runs[1:]
+		}
+		folder, err := f.beside(r.inspected.Number)
+		if err == nil && fresh {
+			r.ahead, err = folder.settledFiles(ctx, r.inspected)
+		}
+		if err != nil {
+			return err
+		}
+		next := r.ahead[:min(len(r.ahead), files)]
+		r.ahead, files = r.ahead[len(next):], files-len(next)
+		gone, err := folder.Missing(ctx, next)
+		if err == nil {
+			gone, err = folder.reread(ctx, next, gone, &reads, &r.bytes)
+		}
+		if err := cmp.Or(err, folder.confirmLoss(ctx, r.inspected, next, gone)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
