@@ -174,7 +174,7 @@ var errBatchFull = errors.New("the batch is full")
 func (f *reclaimer) choose(work nodeapi.RunWork, d *demand) (due []model.Block, err error) {
 	spent := nodeapi.SpentBlocks{Run: work.Run.Number}
 	for _, blocks := range work.Freeable.Within(d.horizon(work.Run)) {
-		err = f.mover.reader.EachBlock(f.ctx, archive.Query{Run: work.Run.Number, Blocks: blocks}, func(b model.Block) error {
+		err = f.mover.Reader.EachBlock(f.ctx, archive.Query{Run: work.Run.Number, Blocks: blocks}, func(b model.Block) error {
 			switch {
 			case len(due) == userapi.MaxFreeBlocks || !d.horizon(work.Run).Has(b.Block):
 				return errBatchFull

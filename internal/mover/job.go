@@ -158,7 +158,7 @@ func (j *job) newMaker(ctx context.Context, c transfer.Config) (_ *export.Maker,
 			config.Payloads = append(config.Payloads, board)
 		}
 	}
-	scratch := j.turn.mover.scratch
+	scratch := j.turn.mover.Scratch
 	if err = os.MkdirAll(scratch, 0o750); err == nil {
 		config.Dir, err = os.MkdirTemp(scratch, "")
 	}

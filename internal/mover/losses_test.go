@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -14,7 +13,7 @@ import (
 
 func TestALossOutlivesItsTurnAndIsNotMendedBeforeItIsOnRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, to := &mover{Env: node.Env{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}}, site.Destination{URL: "file:///tape"}
+		m, to := &mover{Config: Config{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}}, site.Destination{URL: "file:///tape"}
 		m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
 		j, mayMend := m.turn.newJob(nodeapi.RunWork{}, to), make(chan bool, 1) // control has no block on record
 		go func() {

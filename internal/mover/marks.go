@@ -12,7 +12,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/offline/destination"
@@ -28,7 +27,7 @@ var errTwice = errors.New("are one folder, which cannot count as two copies; tak
 
 // place is what a turn knows of one destination.
 type place struct {
-	marking  sync.Mutex  // held while the folder of the marks is changed; guards passedOn
+	marking  slowMutex   // held while the folder of the marks is changed; guards passedOn
 	passedOn []string    // notes of losses that have been reported, and not yet removed
 	roll     verify.Roll // belongs to the goroutine that frees
 	// The turn's mutex guards the other fields.
@@ -36,6 +35,14 @@ type place struct {
 	expiring bool   // the bucket would delete a mark
 	fault    error  // destination.ErrStrange or errTwice, if the last look that got an answer found so
 }
+
+func newPlace() *place { return &place{marking: make(slowMutex, 1)} }
+
+// slowMutex may be held during a wait. The simulation's clock would stand still while a sync.Mutex was awaited.
+type slowMutex chan struct{}
+
+func (m slowMutex) Lock()   { m <- struct{}{} }
+func (m slowMutex) Unlock() { <-m }
 
 // markOf returns a destination's mark, or "" if it has none yet.
 func (t *turn) markOf(url string) (mark string) {

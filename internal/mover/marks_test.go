@@ -14,7 +14,7 @@ import (
 func turnWith(t *testing.T, orders nodeapi.MoverOrders, folders ...string) *turn {
 	work := &turn{ctx: t.Context(), orders: orders, places: map[string]*place{}}
 	for _, folder := range folders {
-		work.policy.To, work.places["file://"+folder] = append(work.policy.To, site.Destination{URL: "file://" + folder}), &place{}
+		work.policy.To, work.places["file://"+folder] = append(work.policy.To, site.Destination{URL: "file://" + folder}), newPlace()
 	}
 	return work
 }

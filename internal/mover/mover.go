@@ -9,6 +9,7 @@ package mover
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/releasestore"
@@ -55,9 +57,9 @@ func Run(ctx context.Context, env node.Env) error {
 			return err
 		}
 		defer reader.Close()
-		m := &mover{Env: env, reader: reader, scratch: filepath.Join(env.Dir, "tables"), patience: firstPatience, news: pace.NewWakeUp()}
-		_ = os.RemoveAll(m.scratch) // what an earlier process left costs only room
-		m.serve(ctx)
+		scratch := filepath.Join(env.Dir, "tables")
+		_ = os.RemoveAll(scratch) // what an earlier process left costs only room
+		Serve(ctx, Config{Node: env.Node, Boot: env.Boot, Site: env.Site, Control: env.Control, Reader: reader, Scratch: scratch, Log: env.Log})
 		return ctx.Err()
 	})
 	return group.Wait()
@@ -81,19 +83,35 @@ func openReader(ctx context.Context, env node.Env) (*archive.Reader, error) {
 	}
 }
 
+// Config is all that a mover's work needs of its process.
+type Config struct {
+	Node    site.Node
+	Boot    uint64 // as in node.Env
+	Site    *site.Site
+	Control Control
+	Reader  *archive.Reader
+	Scratch string // the folder in which tables are made
+	Log     *slog.Logger
+}
+
+// Control is the calls that a mover makes besides those of its Reader.
+type Control interface {
+	freeing.Control
+	MoverSync(context.Context, nodeapi.MoverReport) (nodeapi.MoverOrders, error)
+}
+
 type mover struct {
-	node.Env
-	reader   *archive.Reader
-	scratch  string // the folder in which tables are made
+	Config
 	patience time.Duration
 	turn     *turn // nil while the mover stands by
 	losses   losses
 	news     pace.WakeUp // asks for a report at once
 }
 
-// serve reports to control and follows its orders. While control is away the mover keeps its turn, since no other can
+// Serve reports to control and follows its orders. While control is away the mover keeps its turn, since no other can
 // be given one.
-func (m *mover) serve(ctx context.Context) {
+func Serve(ctx context.Context, c Config) {
+	m := &mover{Config: c, patience: firstPatience, news: pace.NewWakeUp()}
 	var refusal error
 	for seq := uint64(1); m.awaitReport(ctx); seq++ {
 		report := nodeapi.MoverReport{Node: m.Node.Name(), Boot: m.Boot, Seq: seq, Policy: nodeapi.SumOfPolicy(m.Site.Transfer)}

@@ -26,7 +26,7 @@ func TestRefusedFilesKeepTheHookFromNoOthers(t *testing.T) {
 
 func TestAMoverThatHangsOrFailsWhileFreeingIsStuck(t *testing.T) {
 	m := inTurn(t)
-	m.reader = archivetest.Example(t).Serve(t).Reader
+	m.Reader = archivetest.Example(t).Serve(t).Reader
 	work := nodeapi.RunWork{Freeable: ids.Of(ids.One(0))}
 	work.Run.Number = 1
 	f := &reclaimer{turn: turnWith(t, nodeapi.MoverOrders{MayFree: true, Runs: []nodeapi.RunWork{work}}, "/dev/null/tape"), failures: map[ids.Run]freeingFailure{}}

@@ -64,7 +64,7 @@ func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn
 	t.orders.Runs = nil // they have no jobs yet
 	t.ctx, t.end = context.WithCancel(ctx)
 	for _, to := range t.policy.To {
-		t.places[to.URL] = &place{}
+		t.places[to.URL] = newPlace()
 	}
 	for url := range t.places {
 		t.working.Go(func() { t.keepIdentifying(url) })
@@ -95,7 +95,7 @@ func (t *turn) await(limit time.Duration) {
 func (t *turn) config(run ids.Run, to site.Destination) verify.Config {
 	m := t.mover
 	return verify.Config{
-		Reader: m.reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
+		Reader: m.Reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
 		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
@@ -14,7 +13,7 @@ import (
 
 // inTurn returns a mover that has the turn 1, with nothing to do.
 func inTurn(t *testing.T) *mover {
-	m := &mover{Env: node.Env{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
+	m := &mover{Config: Config{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
 	m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
 	return m
 }

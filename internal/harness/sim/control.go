@@ -58,9 +58,9 @@ func (w *world) elect() {
 	p := pick(w, able...)
 	l := &leader{process: p, elected: w.now, clockWasSet: p.clockStep != 0}
 	config := ledger.Config{
-		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
+		Nodes: nodesOf(slices.Concat(w.readouts, w.farm, w.stores, w.controls, w.movers)), NewID: strconv.FormatUint(w.random.Uint64(), 16),
 		VolumeBlocks: w.volumeBlocks, ArchiveCopies: w.archiveCopies, PageSegments: w.pageSegments, WriteOffAfter: w.writeOffAfter,
-		ClockSteps: &p.clockSteps,
+		ClockSteps: &p.clockSteps, Transfer: w.transferPolicy,
 	}
 	var err error
 	w.checker.notePagesInUse()

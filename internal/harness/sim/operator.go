@@ -356,5 +356,8 @@ func (o *operator) unfinished(s survey) string {
 	if slices.ContainsFunc(o.readouts, (*machine).holdsAFillInVain) {
 		return "a readout still holds a fill"
 	}
+	if o.leftToMovers != nil && o.leftToMovers(s) != "" {
+		return o.leftToMovers(s)
+	}
 	return cmp.Or(o.checker.stranded(), o.checker.unrestored(s.byFill().blocks), o.checker.untidy(s))
 }

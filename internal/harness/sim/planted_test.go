@@ -24,6 +24,8 @@ var plantedBugs = []plantedBug{
 	{"early prescales are not recorded", "farm/builder/attempt.go", "Block: a.Block, Setting: a.Setting}", "Block: a.Block, Setting: parcel.Setting{Menu: a.Setting.Menu, Level: a.Setting.Level, Masked: a.Setting.Masked}}"},
 	{"a lost builder keeps its slices", "dispatch/builders.go", "d.end(a)", "a.ended = true"},
 	{"a batch is freed by a part of its releases", "readout/buffer/eventindex/index.go", "if from < to && !covered(ix.batches[to-1].Range) {", "if false {"},
+	{"a block is freed without being read back", "offline/transfer/freeing/check.go", "err := p.ReadBack(ctx, e)", "err := p.CheckSize(ctx, e.File, e.Bytes)"},
+	{"a block is freed once one destination has it", "offline/transfer/freeing/check.go", "for _, p := range f.places {", "for _, p := range f.places[:1] {"},
 	{"a stale commit", "control/ledger/leases.go", "delete(ls.byNumber, number)", `if held.node == "" { delete(ls.byNumber, number); continue }; held.node, held.expires = "", ls.now.Add(time.Minute)`},
 	{"a block closes by count", "control/ledger/block.go", "if w.covered.Covers(span) {", "if w.covered.Span().Len() >= span.Len() {"},
 	{"a call is answered before its commit", "control/term/term.go", "t.next = append(t.next, c)", "t.held = append(t.held, c)"},

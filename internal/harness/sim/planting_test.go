@@ -59,6 +59,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				catchByScript(t, binary, bug, script)
 				return
 			}
+			if strings.HasPrefix(bug.file, "offline/") || strings.HasPrefix(bug.file, "mover/") { // only these schedules run that code
+				if _, caught := failingSeed(t, binary, bug, "-test.run", "TestMovers"); !caught {
+					t.Error("no schedule with movers failed")
+				}
+				return
+			}
 			seed := catchByDrawnSchedule(t, binary, bug, known[bug.name])
 			mu.Lock()
 			defer mu.Unlock()

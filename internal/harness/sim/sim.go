@@ -196,6 +196,11 @@ type world struct {
 	operator                         *operator
 	checker                          *checker
 
+	// These are set only in a schedule with movers (movers.go).
+	movers         []*machine
+	transferPolicy site.Transfer
+	leftToMovers   func(survey) string
+
 	lostRack int           // the one rack whose stores may lose what they have synced, until an all-clear
 	lostAt   time.Duration // when they last did
 	harmed   rackSet       // the racks that ever have

@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"strings"
+	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -10,8 +11,12 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
-// transferAndFree copies out the first run's final blocks as they close, and has them freed, until it is killed.
+// transferAndFree copies out the first run's final blocks as they close, and has them freed, until it is killed. It is
+// a model of an operator's command, which also frees damaged blocks. A schedule with movers leaves freeing to those.
 func transferAndFree(w *world, lasts time.Duration) {
+	if len(w.movers) > 0 {
+		return
+	}
 	o, until := w.operator, w.now+lasts
 	w.calmAt = max(w.calmAt, until+time.Second)
 	var follow func()
@@ -21,7 +26,8 @@ func transferAndFree(w *world, lasts time.Duration) {
 			if ref.fill.FirstRun() != request.Run || b.Block >= w.checker.told[0].Blocks || !b.Freeable() {
 				continue
 			}
-			request.Blocks[b.Block] = model.Freed{URL: "sim://far", Segment: wherever(b).Archive.Segment, SHA256: strings.Repeat("0", 64)}
+			archive := wherever(b).Archive.Segment
+			request.Blocks[b.Block] = model.Freed{URL: "sim://far", Segment: archive, SHA256: checksumOf(w.checker.segments[archive].file)}
 			for id := b.First; id < b.End; id++ {
 				w.checker.event(ids.Fill(b.Run), id).transferred = true
 			}
@@ -34,3 +40,5 @@ func transferAndFree(w *world, lasts time.Duration) {
 	}
 	follow()
 }
+
+func checksumOf(file []byte) string { return fmt.Sprintf("%x", sha256.Sum256(file)) }
