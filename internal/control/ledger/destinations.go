@@ -31,40 +31,45 @@ func shapeOf(d site.Destination) string {
 // adoptPolicy forgets the records that do not hold under this leader's policy. It waits for a mover that has the same
 // policy, so that one control node with a wrong site file changes nothing.
 func (tr *transfers) adoptPolicy() {
-	if tr.identities != nil {
+	if tr.adopted {
 		return
 	}
-	tr.identities = map[string]identity{}
-	holds := map[string]bool{}
+	tr.adopted = true
+	identities, holds := map[string]identity{}, map[string]bool{}
 	for _, d := range tr.policy.To {
 		was := tr.current.Identities[d.URL]
-		tr.identities[d.URL], holds[d.URL] = identity{was.Mark, shapeOf(d)}, was.Shape == "" || was.Shape == shapeOf(d)
+		identities[d.URL], holds[d.URL] = identity{was.Mark, shapeOf(d)}, was.Shape == "" || was.Shape == shapeOf(d)
+	}
+	if !maps.Equal(tr.current.Identities, identities) {
+		tr.current.Identities, tr.dirty[moversKey] = identities, &tr.current
 	}
 	tr.forgetCopies(func(url string) bool { return !holds[url] })
 }
 
-// saveIdentities has the next commit store the identities.
-func (tr *transfers) saveIdentities() {
-	if !maps.Equal(tr.current.Identities, tr.identities) {
-		tr.current.Identities, tr.dirty[moversKey] = maps.Clone(tr.identities), &tr.current
+// setMark records the mark of one of the policy's destinations.
+func (tr *transfers) setMark(url, mark string) {
+	if known, is := tr.current.Identities[url]; is && known.Mark != mark {
+		tr.current.Identities[url], tr.dirty[moversKey] = identity{mark, known.Shape}, &tr.current
 	}
 }
 
 // takeMarks records the marks of the destinations that had none.
 func (tr *transfers) takeMarks(marks map[string]string) {
-	for url, known := range tr.identities {
-		if known.Mark == "" {
-			tr.identities[url] = identity{marks[url], known.Shape}
+	for url, mark := range marks {
+		if tr.markOf(url) == "" {
+			tr.setMark(url, mark)
 		}
 	}
 }
+
+func (tr *transfers) markOf(url string) string { return tr.current.Identities[url].Mark }
 
 // describeDestinations tells a mover how to know each destination.
 func (tr *transfers) describeDestinations(orders *nodeapi.MoverOrders) {
 	orders.Marks = map[string]string{}
 	for _, d := range tr.policy.To {
 		isThere := func(r *run) bool { return tr.covers(r) && len(tr.of(r.Number).Copies[d.URL].Complete) > 0 }
-		if mark := tr.identities[d.URL].Mark; mark != "" {
+		if mark := tr.markOf(d.URL); mark != "" {
 			orders.Marks[d.URL] = mark
 		} else if slices.ContainsFunc(tr.fills.runs, isThere) {
 			orders.Unmarked = append(orders.Unmarked, d.URL)
@@ -75,9 +80,8 @@ func (tr *transfers) describeDestinations(orders *nodeapi.MoverOrders) {
 // acceptStorage makes whatever is now at some URLs new destinations.
 func (tr *transfers) acceptStorage(urls []string) {
 	for _, url := range urls {
-		tr.identities[url] = identity{Shape: tr.identities[url].Shape}
+		tr.setMark(url, "")
 	}
-	tr.saveIdentities()
 	tr.forgetCopies(func(url string) bool { return slices.Contains(urls, url) })
 	tr.renewTurn()
 }

@@ -70,7 +70,6 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
 	}
 	mv.transfers.adoptPolicy()
-	defer mv.transfers.saveIdentities()
 	current := &mv.transfers.current
 	inTurn := report.Turn != 0 && report.Turn == current.Turn
 	if inTurn {
@@ -143,7 +142,6 @@ func (mv *movers) giveTurn(to moverWord, why string) {
 func (mv *movers) record(report nodeapi.MoverReport) {
 	tr := mv.transfers
 	mv.noteTroubles(report)
-	tr.reported = report.Copies
 	tr.takeMarks(report.Marks)
 	for _, c := range report.Copies {
 		tr.setCopy(c.Run, c.URL, c.RunCopy)

@@ -130,10 +130,3 @@ func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeap
 	}
 	return list[firstNeeded:]
 }
-
-func (tr *transfers) markOf(url string) string {
-	if tr.identities == nil { // no mover has called this leader yet
-		return tr.current.Identities[url].Mark
-	}
-	return tr.identities[url].Mark
-}

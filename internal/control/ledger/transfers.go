@@ -11,7 +11,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
@@ -51,14 +50,12 @@ type transfers struct {
 	policy  site.Transfer
 	byRun   map[ids.Run]*transferRecord
 	current moversRecord
-	// identities is nil until this leader has heard a mover with its own policy. A site of the first version cannot store it.
-	identities map[string]identity
+	// adopted means that this leader has heard a mover with its own policy.
+	adopted bool
 	// agreedTurn is the last turn whose holder has shown this leader that it has the same policy.
 	agreedTurn uint64
 	// lastUnmarked is the newest run that may be a rehearsal without saying so (oldfills.go).
 	lastUnmarked ids.Run
-	// reported is from the holder's last report. It has the lost blocks that a site of the first version cannot store.
-	reported []nodeapi.CopyReport
 }
 
 func (tr *transfers) load(_ string, record *transferRecord) error {
@@ -173,27 +170,20 @@ func (tr *transfers) lostAfterFreeing() string {
 }
 
 // lostAfterFreeingAt is lostAfterFreeing for the chosen destinations.
-func (tr *transfers) lostAfterFreeingAt(chosen func(url string) bool) (first string) {
-	look := func(r *run, url string, lost ids.Set) {
-		if len(lost) == 0 || first != "" || r == nil || !tr.covers(r) || !chosen(url) {
-			return
-		}
-		if record := tr.of(r.Number); !record.Uncounted {
-			lost = lost.Intersect(record.Freed.Set)
-		}
-		if len(lost) > 0 {
-			first = fmt.Sprintf("%s has lost the file of block %d of run %d, which is freed", url, lost[0].First, r.Number)
-		}
-	}
+func (tr *transfers) lostAfterFreeingAt(chosen func(url string) bool) string {
 	for _, r := range tr.fills.runs {
+		record := tr.of(r.Number)
 		for _, d := range tr.policy.To {
-			look(r, d.URL, tr.of(r.Number).Copies[d.URL].Lost)
+			lost := record.Copies[d.URL].Lost
+			if !record.Uncounted {
+				lost = lost.Intersect(record.Freed.Set)
+			}
+			if len(lost) > 0 && tr.covers(r) && chosen(d.URL) {
+				return fmt.Sprintf("%s has lost the file of block %d of run %d, which is freed", d.URL, lost[0].First, r.Number)
+			}
 		}
 	}
-	for _, c := range tr.reported {
-		look(tr.fills.run(c.Run), c.URL, c.Lost)
-	}
-	return first
+	return ""
 }
 
 // checkAnyoneFreesInto fails if a run's folder is at a destination that is not trusted, or has lost the file of a freed block.
