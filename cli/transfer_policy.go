@@ -34,6 +34,11 @@ func newTransferStatusCommand(o *options) *cobra.Command {
 				return []any{d.URL, d.WaitingBlocks, d.WaitingRuns, time.Duration(d.BehindS) * time.Second, cmp.Or(d.Loss, d.Trouble, "none")}
 			})
 			notice(cmd, "%s has the turn. Blocks that every destination has, and that wait to be freed: %d.", cmp.Or(transfer.Mover, "NO MOVER"), transfer.FreeableBlocks)
+			for _, d := range transfer.Destinations {
+				if d.FullCheckAgeS != nil {
+					notice(cmd, "The last full check of %s began %v ago.", d.URL, time.Duration(*d.FullCheckAgeS)*time.Second)
+				}
+			}
 			if transfer.FreeingTrouble != "" {
 				notice(cmd, "FAILING: %s", transfer.FreeingTrouble)
 			}

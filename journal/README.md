@@ -40,6 +40,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [control-rejoin.md](control-rejoin.md): How a control member rejoins with a wiped or old disk.
 - [mirroring-the-ledger.md](mirroring-the-ledger.md): How the ledger outlives control's disks.
 - [freeing-a-run.md](freeing-a-run.md): How a run leaves the stores.
+- [one-answer-before-freeing.md](one-answer-before-freeing.md): One check before freeing, whether a bucket is meant to keep a file, and real movers in the simulation.
 - [trusting-a-destination.md](trusting-a-destination.md): One writer, lost files, expiry and Object Lock; reading a run with no site.
 - [peers-and-layers.md](peers-and-layers.md): Which packages may import which.
 - [size-and-words.md](size-and-words.md): Why the nodes' code grew, what tidying found, and what made comments hard to read.

@@ -68,6 +68,16 @@ func (f *reclaimer) failingSince() (since time.Time) {
 // progressed notes that the batch under way does not hang.
 func (f *reclaimer) progressed() { f.locked(func() { f.batchMoved = time.Now() }) }
 
+// endBatch notes that no batch is under way, and how far the checks of the destinations have come.
+func (f *reclaimer) endBatch() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.batchMoved = time.Time{}
+	for _, p := range f.places {
+		p.fullCheck = p.roll.FullCheck
+	}
+}
+
 // Free passes a Freer's request on to control. Time spent waiting for the stores is not this mover's fault.
 func (f *reclaimer) Free(ctx context.Context, request userapi.Free) (int, error) {
 	defer f.progressed()
@@ -109,7 +119,7 @@ func (f *reclaimer) round() (rest time.Duration) {
 		} else if err == nil {
 			f.progressed()
 			err = f.free(run, due)
-			f.locked(func() { f.batchMoved = time.Time{} })
+			f.endBatch()
 		}
 		f.note(run, err)
 		if err == nil && len(due) == userapi.MaxFreeBlocks { // the rest of this run comes before any younger block

@@ -31,9 +31,10 @@ type place struct {
 	passedOn []string    // notes of losses that have been reported, and not yet removed
 	roll     verify.Roll // belongs to the goroutine that frees
 	// The turn's mutex guards the other fields.
-	mark     string // as this turn has left it there, or has heard of it
-	expiring bool   // the bucket would delete a mark
-	fault    error  // destination.ErrStrange or errTwice, if the last look that got an answer found so
+	mark      string    // as this turn has left it there, or has heard of it
+	expiring  bool      // the bucket would delete a mark
+	fullCheck time.Time // as in roll, after the last batch
+	fault     error     // destination.ErrStrange or errTwice, if the last look that got an answer found so
 }
 
 func newPlace() *place { return &place{marking: make(slowMutex, 1)} }
@@ -145,13 +146,16 @@ func (t *turn) keepIdentifying(url string) {
 	}
 }
 
-// describePlaces adds the destinations' identities to a report. The caller holds the turn's mutex.
+// describePlaces adds what is known of the destinations to a report. The caller holds the turn's mutex.
 func (t *turn) describePlaces(report *nodeapi.MoverReport) {
-	report.Marks = map[string]string{}
+	report.Marks, report.FullCheckAgeS = map[string]string{}, map[string]float64{}
 	for _, to := range t.policy.To {
 		p := t.places[to.URL]
 		if p.mark = cmp.Or(t.orders.Marks[to.URL], p.mark); p.mark != "" {
 			report.Marks[to.URL] = p.mark
+		}
+		if !p.fullCheck.IsZero() {
+			report.FullCheckAgeS[to.URL] = time.Since(p.fullCheck).Seconds()
 		}
 		if errors.Is(p.fault, destination.ErrStrange) {
 			report.Strange = append(report.Strange, to.URL)

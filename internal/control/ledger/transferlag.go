@@ -86,7 +86,11 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 		if slices.Contains(holder.Strange, d.URL) {
 			loss = strangeStorage(holder.Node, d.URL)
 		}
-		status.Destinations = append(status.Destinations, model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss, Mark: tr.markOf(d.URL)})
+		known := model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss, Mark: tr.markOf(d.URL)}
+		if age, checked := holder.FullCheckAgeS[d.URL]; checked {
+			known.FullCheckAgeS = &age
+		}
+		status.Destinations = append(status.Destinations, known)
 	}
 	closings := map[ids.Run][]closing{}
 	for _, r := range mv.fills.runs {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -156,5 +157,21 @@ func TestASecondBucketThatIsSetToDeleteItsFilesNeedNotKeepEarlierRuns(t *testing
 		if err := freer.Free(r.Context(), []model.Block{r.Block(0)}); (err == nil) != expires {
 			t.Errorf("the bucket has a rule: %v; freeing gives %v", expires, err)
 		}
+	}
+}
+
+func TestAFullCheckIsAsOldAsItsFirstListing(t *testing.T) {
+	r := newRig(t)
+	r.twoDestinations(100)
+	c, began := r.config(true), time.Now()
+	c.Roll = &verify.Roll{}
+	freer, err := r.newFreer([]transfer.Config{c})
+	r.must(err)
+	if r.must(freer.Free(r.Context(), []model.Block{r.Block(0)})); !c.Roll.FullCheck.IsZero() {
+		t.Error("64 of 99 folders count as a full check")
+	}
+	between := time.Now()
+	if r.must(freer.Free(r.Context(), []model.Block{r.Block(1)})); c.Roll.FullCheck.Before(began) || c.Roll.FullCheck.After(between) {
+		t.Errorf("a round from %v counts as of %v", began, c.Roll.FullCheck)
 	}
 }

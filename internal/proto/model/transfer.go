@@ -93,6 +93,9 @@ type DestinationStatus struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Loss describes a file that the destination has lost. Nothing is freed until an operator trusts it again.
 	Loss string `json:"loss,omitempty"`
+	// FullCheckAgeS is how long ago the mover began a round in which it looked for every file of the earlier runs, and missed
+	// none. It looks only while it frees blocks. This is nil until the mover with the turn has finished such a round.
+	FullCheckAgeS *float64 `json:"full_check_age_s,omitempty"`
 	// Mark is the name of the file by which the site knows the destination's storage, once a mover has left one there.
 	Mark string `json:"mark,omitempty"`
 }

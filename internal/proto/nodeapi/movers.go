@@ -40,6 +40,8 @@ type MoverReport struct {
 	// storage than before.
 	Marks   map[string]string `json:"marks,omitempty"`
 	Strange []string          `json:"strange,omitempty"`
+	// FullCheckAgeS is as in model.DestinationStatus.
+	FullCheckAgeS map[string]float64 `json:"full_check_age_s,omitempty"`
 	// Stuck means that the mover has long made no progress at some destination, so another should try.
 	Stuck bool `json:"stuck,omitempty"`
 }
