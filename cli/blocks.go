@@ -32,9 +32,13 @@ A complete block never changes. A damaged one can, until it is freed: a late res
 fills its dead time, and raises its revision.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return o.withSelection(cmd, &chosen, func(r *archive.Reader, _ model.RunInfo, q archive.Query) error {
+			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {
+				run, err := r.Checked(cmd.Context(), run)
+				if err != nil {
+					return err
+				}
 				q.Sources = countOpen || programs
-				return listBlocks(cmd, o, r, q, programs)
+				return listBlocks(cmd, o, r, q, run.Flags, programs)
 			})
 		},
 	}
@@ -46,14 +50,14 @@ fills its dead time, and raises its revision.`,
 }
 
 // listBlocks prints the blocks. It counts open blocks too if q asks for their sources.
-func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, programs bool) error {
+func listBlocks(cmd *cobra.Command, o *options, r *archive.Reader, q archive.Query, flags model.BoardFlags, programs bool) error {
 	list := o.newListing(cmd, "BLOCK\tFIRST\tLAST\tSTATE\tMENU\tLEVEL\tREJECTED\tSAVED\tUNDECIDED\tDEAD\tSTAGE1\tINCOMPLETE\tPRESCALES\tDROPPED\tDETAIL")
 	var lacking ids.Set
 	defer func() { noticeLacking(cmd, lacking) }()
 	return list.finish(archive.Map(cmd.Context(), r, q, archive.BlocksAtOnce(),
 		func(ctx context.Context, b model.Block) (archive.Summary, error) {
 			s, err := r.Summary(ctx, b, q.Sources)
-			if err == nil && programs {
+			if s.BadBoards = flags.BadIn(b.Block); err == nil && programs {
 				s.Programs, err = r.Programs(ctx, b)
 			}
 			return s, err
@@ -99,6 +103,7 @@ func blockDetail(s archive.Summary) string {
 		d.add(s.Early, "early prescales")
 		d.add(!s.FetchedLast.Empty(), "boards "+archive.BoardSetText(s.FetchedLast)+" fetched last")
 	}
+	d.add(!s.BadBoards.Empty(), "BAD boards "+archive.BoardSetText(s.BadBoards))
 	d.add(len(s.FellBack) > 0, "FELL BACK for "+strings.Join(s.FellBack, ", "))
 	d.add(s.Revision > 0 && len(s.IDs) == 0, fmt.Sprint("revision ", s.Revision))
 	d.add(s.KeptEvents > 0, fmt.Sprint("kept results for ", s.KeptEvents, " events"))

@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestEveryReaderTellsOfAnOpenBlocksDestroyedResults(t *testing.T) {
@@ -35,11 +36,11 @@ func TestEveryReaderTellsOfAnOpenBlocksDestroyedResults(t *testing.T) {
 		t.Errorf("one of its events is %+v, %v", d, err)
 	}
 	cmd, out, notices = capturedCommand(t)
-	if err := listBlocks(cmd, o, r, archive.Query{Run: b.Run, Blocks: archive.AllBlocks}, false); err != nil ||
+	if err := listBlocks(cmd, o, r, archive.Query{Run: b.Run, Blocks: archive.AllBlocks}, model.BoardFlags{}, false); err != nil ||
 		!strings.Contains(notices.String(), "DESTROYED: blocks 2 ") || strings.Count(out.String(), "lacks_results") != 1 {
 		t.Errorf("blocks says %q, and ends with %v", notices, err)
 	}
-	if got, err := lumi.Read(ctx, r, b, nil); err != nil || !slices.Contains(got.Flaws, lumi.Destroyed) {
+	if got, err := lumi.Read(ctx, r, model.RunInfo{}, b, nil); err != nil || !slices.Contains(got.Flaws, lumi.Destroyed) {
 		t.Errorf("lumi finds the flaws %v, %v", got.Flaws, err)
 	}
 	if got, err := replay.Cluster(ctx, r, b.Run, ids.One(b.Block), "", replay.Options{Workers: 1}); err != nil || !slices.Equal(got.Destroyed, only) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/proto/model"
@@ -26,7 +27,8 @@ func newLumiCommand(o *options) *cobra.Command {
 		Short: "Give live time and effective prescales by block, or the list of good blocks",
 		Long: `Give each block's live time and each line's effective prescale in it.
 
---good prints instead the blocks with collisions and no dead time, outage, incomplete event or masked board,
+--good prints instead the blocks with collisions and no dead time, outage, incomplete event, masked board or
+bad board, once control has checked that their boards were live. It prints them
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
 leaves out the blocks in which that line was off at any time, or failed on an event.
 For CMS's tools add --cms.
@@ -71,7 +73,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.StringSliceVar(&lines, "line", nil, "`names` of the lines to give prescales for, or that must be on in a good block")
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
-	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback")
+	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback, bad_boards, unchecked")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
@@ -95,13 +97,14 @@ type exposures func(emit func(lumi.Block) error) error
 func eachExposure(ctx context.Context, r *archive.Reader, runs []model.RunInfo, q archive.Query, lines []string, emit func(lumi.Block) error) error {
 	unknown := slices.Clone(lines)
 	for _, run := range runs {
+		run, err := r.Checked(ctx, run)
+		if err != nil {
+			return err
+		}
 		q.Run, q.Sources = run.Number, false
-		err := archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b model.Block) (lumi.Block, error) {
-			return lumi.Read(ctx, r, b, lines)
+		err = archive.Map(ctx, r, q, archive.BlocksAtOnce(), func(ctx context.Context, b model.Block) (lumi.Block, error) {
+			return lumi.Read(ctx, r, run, b, lines)
 		}, func(b lumi.Block) error {
-			if run.Late {
-				b.Flaws = append(b.Flaws, lumi.Late)
-			}
 			unknown = slices.DeleteFunc(unknown, func(line string) bool { return b.On(line) || slices.Contains(b.LinesOff, line) })
 			return emit(b)
 		})
@@ -120,13 +123,19 @@ func eachExposure(ctx context.Context, r *archive.Reader, runs []model.RunInfo, 
 func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms, warn bool) error {
 	list, seen, liveOn := lumi.GoodList{}, map[string]bool{}, map[string]uint64{}
 	failed := map[string]uint64{}
-	var blocks, events, live, debug, left uint64
+	var blocks, events, live, debug, left, unchecked, flagged uint64
+	var bad parcel.Set
 	err := each(func(b lumi.Block) error {
 		for line, n := range b.Failed {
 			failed[line] += n
 		}
 		if !b.Good(allowed) {
 			left++
+			if !b.BadBoards.Empty() && !slices.Contains(allowed, lumi.BadBoards) {
+				flagged, bad = flagged+1, bad.Union(b.BadBoards)
+			} else if b.Good(append([]lumi.Flaw{lumi.Unchecked}, allowed...)) {
+				unchecked++
+			}
 			return nil
 		}
 		if cms {
@@ -145,6 +154,12 @@ func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms,
 		return err
 	}
 	notice(cmd, "%d good blocks have %d collisions, of which %d were live; %d blocks are left out.", blocks, events, live, left)
+	if flagged > 0 {
+		notice(cmd, "In %d of those left out, boards are flagged as bad: %s.", flagged, archive.BoardSetText(bad))
+	}
+	if unchecked > 0 {
+		notice(cmd, "For %d of those left out, nothing shows that the boards were live. The newest blocks are checked within seconds.", unchecked)
+	}
 	if partly := slices.DeleteFunc(slices.Sorted(maps.Keys(seen)), func(line string) bool { return liveOn[line] == live }); warn && len(partly) > 0 {
 		notice(cmd, "These lines were on in only some of them, so their yields need --line: %s.", listCell(partly))
 	}

@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestLiveTimeIsNotGivenForFilesOfAnEarlierRevision(t *testing.T) {
@@ -36,7 +37,7 @@ func TestLiveTimeIsNotGivenForFilesOfAnEarlierRevision(t *testing.T) {
 	check("run 1, blocks 1,", "REVISED: blocks 1 of run 1")
 
 	cmd, out, _ := capturedCommand(t)
-	if err := listBlocks(cmd, &options{json: true}, c.Reader, wholeRun, false); err != nil {
+	if err := listBlocks(cmd, &options{json: true}, c.Reader, wholeRun, model.BoardFlags{}, false); err != nil {
 		t.Fatal(err)
 	}
 	if lines := jsonLines(t, out, "revision"); lines[0]["revision"] != 0.0 || lines[1]["revision"] != 1.0 {

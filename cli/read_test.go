@@ -101,7 +101,7 @@ func TestEventsAndBlocksHaveTheDocumentedKeys(t *testing.T) {
 	}
 	events := jsonLines(t, out, "id", "streams", "menu", "fragments", "sha256", "stores")
 	out.Reset()
-	if err := listBlocks(cmd, &options{json: true}, c.Reader, wholeRun, false); err != nil {
+	if err := listBlocks(cmd, &options{json: true}, c.Reader, wholeRun, model.BoardFlags{}, false); err != nil {
 		t.Fatal(err)
 	}
 	var saved float64

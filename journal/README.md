@@ -22,6 +22,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [hidden-waits.md](hidden-waits.md): Why the model blamed the farm for a slow readout, larger slices in two steps, and a takeover under overload.
 - [the-ladder.md](the-ladder.md): Keeping the physics with part of the farm.
 - [sick-boards.md](sick-boards.md): Keeping the physics when a board fails.
+- [flags-of-bad-boards.md](flags-of-bad-boards.md): Keeping the blocks of a stuck board out of the good list.
 - [traffic-shaping.md](traffic-shaping.md): Grants, against a calendar and unscheduled push.
 - [where-the-buffer-lives.md](where-the-buffer-lives.md): Where parked events wait for stage two.
 - [packing-parked-events.md](packing-parked-events.md): Writing fewer bytes for each parked event.

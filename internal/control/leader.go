@@ -64,7 +64,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	config := ledger.Config{Nodes: s.site.Nodes, NewID: rand.Text(), PageSegments: s.site.PageSegments, ArchiveCopies: s.site.ArchiveCopies}
 	config.WriteOffAfter = cmp.Or(s.site.WriteOffAfter, site.DefaultWriteOffAfter)
 	s.noteClock()
-	config.Transfer, config.ClockSteps = s.site.Transfer, &s.clockSteps
+	config.Transfer, config.ClockSteps, config.ChecksBoards = s.site.Transfer, &s.clockSteps, true
 	lg, err := ledger.Open(config, stored, time.Now())
 	if err != nil {
 		return err
@@ -92,6 +92,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	defer s.leader.Store(nil)
 	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
 	go l.every(watchPeriod, func() { l.tend(l.look()) })
+	go l.every(boardCheckPeriod, l.checkBoards)
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)

@@ -1,26 +1,19 @@
 package monitor
 
 import (
-	"math"
+	"slices"
+	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/monitor/gaps"
+	"valmont.example/kestrel/internal/monitor/stuck"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// A board whose payload has never changed is stuck only if most boards' payloads do change,
-// and the quietest of them has had this many hits. A sparse detector has many quiet boards.
-const leastHitsOfQuietest = 50
-
-// contents follows, for each board, how often its payload differs from one sample of events to the next.
-type contents []boardContents
-
-type boardContents struct {
-	gaps.Series
-	Stuck bool `json:"stuck,omitempty"`
-}
+// contents follows, for each board, how often its payload changes in the samples, in the order in which they are heard.
+type contents []stuck.Board
 
 func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
 	for _, samples := range tallies[model.TallySamples].All {
@@ -38,33 +31,31 @@ func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
 		}
 		unseen, unchanged := byBoard(model.TallyUnseen), byBoard(model.TallyUnchanged)
 		for board := range *c {
-			b, seen := &(*c)[board], max(samples-unseen[board], 0)
-			changes := max(seen-unchanged[board], 0)
-			if b.Stuck && changes > 0 {
-				b.Resume()
-				b.Stuck = false
-			}
-			b.Add(float64(seen), float64(changes)/2) // one hit in a quiet board causes two changes, which are not independent
+			seen := max(samples-unseen[board], 0)
+			(*c)[board].Add(seen, max(seen-unchanged[board], 0))
 		}
 	}
 }
 
 // stuck lists the boards that are not masked and whose payload has stood still for longer than chance allows.
 func (c contents) stuck(masked parcel.Set) (boards []int) {
-	lively, quietest := 0, math.Inf(1)
-	for _, b := range c {
-		if b.Hits > 0 {
-			lively, quietest = lively+1, min(quietest, b.Share())
-		}
-	}
+	rule := stuck.RuleFor(c)
 	for board := range c {
-		b := &c[board]
-		b.Stuck = b.Overdue(0) || b.Hits == 0 && 2*lively > len(c) && b.Since*quietest > leastHitsOfQuietest
-		if b.Stuck && !masked.Has(board) {
+		if c[board].Stuck = rule.Stuck(c[board], 0); c[board].Stuck && !masked.Has(board) {
 			boards = append(boards, board)
 		}
 	}
 	return boards
+}
+
+// CheckBoards finds the blocks in which boards were stuck, as stuck.Checker.Check does. snapshot is as for Look.
+func (m *Monitor) CheckBoards(fills []model.FillToCheck, snapshot func(runs []ids.Run) Snapshot, now time.Time) []model.BoardFindings {
+	return m.boards.Check(fills, func() []stuck.Board {
+		m.Look(snapshot) // which forgets the rates of another detector
+		m.looking.Lock()
+		defer m.looking.Unlock()
+		return slices.Clone(m.contents)
+	}, now)
 }
 
 func stuckBoardAlarm(o *observation) {
@@ -72,7 +63,7 @@ func stuckBoardAlarm(o *observation) {
 		o.raise(model.Alarm{
 			Name: "board_stuck", Severity: model.Warning, Losing: true, Size: float64(len(o.stuckBoards)), EventsPerS: o.Rates.Built, Parties: boardParties(o.stuckBoards),
 			Message: "The fragments of " + view.Boards(o.stuckBoards) + " are well formed, but their data no longer changes, in " + view.Rate(o.Rates.Built) + " of events",
-			Action:  "Those events count as whole. Check the detector's high voltage and front end there, or record the gap with `kestrel board mask`.",
+			Action:  "Those events count as whole. Check the detector's high voltage and front end there, or go on without it with `kestrel board mask`.",
 		})
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/monitor/costs"
 	"valmont.example/kestrel/internal/monitor/linerates"
 	"valmont.example/kestrel/internal/monitor/logbook"
+	"valmont.example/kestrel/internal/monitor/stuck"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -41,6 +42,7 @@ type Config struct {
 // Monitor watches the site for one term of control's leader. It is safe for concurrent use.
 type Monitor struct {
 	config Config
+	boards *stuck.Checker // which has a lock of its own
 
 	// looking is held for a whole look, so that looks are in order of time. It is taken before mu.
 	looking sync.Mutex
@@ -68,7 +70,7 @@ type Monitor struct {
 // Open resumes from the records that earlier leaders committed. get returns nil for a key with no record. If the
 // records are unreadable the monitor starts afresh, since losing trends is better than having no leader.
 func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Monitor, err error) {
-	m := &Monitor{config: c, roster: newRoster(len(c.Site.Nodes), now), unsaved: map[string][]byte{}}
+	m := &Monitor{config: c, boards: stuck.NewChecker(LateAfter(len(c.Site.Nodes))), roster: newRoster(len(c.Site.Nodes), now), unsaved: map[string][]byte{}}
 	if m.logbook, err = logbook.Open(get, now); err == nil {
 		err = m.recall(get)
 	}
@@ -81,6 +83,7 @@ func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Mon
 
 // Hear takes a node's heartbeat, which the caller must not change afterwards.
 func (m *Monitor) Hear(beat nodeapi.Heartbeat, now time.Time) {
+	m.boards.Hear(&beat, now)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inbox = append(m.inbox, heard{&beat, now})

@@ -258,6 +258,7 @@ func (j *job) Listed(ctx context.Context, m manifest.Manifest) {
 	defer j.turn.mu.Unlock()
 	j.has.Complete, j.has.Damaged = complete.Minus(j.has.Lost), damaged.Minus(j.has.Lost)
 	j.has.Revisions, j.has.Finished, j.resumed = m.Run.Revisions, false, true
+	j.has.Flags = m.Run.Flags.Edition()
 	j.unlisted = j.unlisted.Minus(complete).Minus(damaged)
 	if j.hook != nil {
 		j.hook.take(m)

@@ -110,6 +110,8 @@ type fillRecord struct {
 	ending
 	unconfirmed
 	LostResults []lostResult `json:"lost_results,omitempty"`
+	// BoardCheck is set until the fill's boards have been checked (boardflags.go).
+	BoardCheck *model.BoardCheck `json:"board_check,omitempty"`
 }
 
 // count is the number of blocks whose range is known.

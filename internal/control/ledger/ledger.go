@@ -45,6 +45,8 @@ type Config struct {
 	Speaks siteversion.Range
 	// Transfer is the policy that movers carry out.
 	Transfer site.Transfer
+	// ChecksBoards means that the leader calls NoteBoards, so that the blocks of new fills are unchecked until it has.
+	ChecksBoards bool
 	// ClockSteps may be nil.
 	ClockSteps *ClockSteps
 }
@@ -74,9 +76,10 @@ type Ledger struct {
 	volumes     *volumes       // blocks whose records have moved to the stores
 	pages       *pages         // waiting segments whose records have moved to the stores
 
-	thirdCopies *thirdCopies // how many racks are to hold saved events
-	*versions                // the site's version, and the nodes' programs
-	transfers   *transfers   // what has been copied out of the site, and freed
+	thirdCopies  *thirdCopies // how many racks are to hold saved events
+	*versions                 // the site's version, and the nodes' programs
+	transfers    *transfers   // what has been copied out of the site, and freed
+	*boardChecks              // which boards were bad in which blocks
 
 	// These parts take an event from its claim to its archive.
 	*leases                 // work that is given out

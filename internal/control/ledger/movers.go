@@ -195,7 +195,7 @@ func (mv *movers) orders() nodeapi.MoverOrders {
 // mayNeedCopying is a cheap test that passes over the runs which are finished at every destination. Those are most runs.
 func (mv *movers) mayNeedCopying(r *run) bool {
 	tr := mv.transfers
-	sketch, copies := model.RunInfo{Drained: r.drained(), Revisions: r.Revisions, Complete: r.complete}, tr.of(r.Number).Copies
+	sketch, copies := model.RunInfo{Drained: r.drained(), Revisions: r.Revisions, Complete: r.complete, Flags: r.flags()}, tr.of(r.Number).Copies
 	lacks := func(d site.Destination) bool { return !copies[d.URL].Done(sketch) }
 	return tr.covers(r) && !tr.inDoubt(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
 }

@@ -67,7 +67,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 		Rehearsal: strings.HasPrefix(r.fill.Token, model.RehearsalToken),
 		StartedBy: r.StartedBy, IDs: r.span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.masks(), MaskExceptions: r.maskExceptions(),
 		Blocks: r.blocks().Len(), Complete: r.complete, Damaged: r.damaged, Revisions: r.Revisions,
-		Drained: r.drained(), LastClosed: r.LastClosed, CutShortNs: r.cutShortNs(), BeforeStop: r.beforeStop(),
+		Drained: r.drained(), LastClosed: r.LastClosed, CutShortNs: r.cutShortNs(), BeforeStop: r.beforeStop(), Flags: r.flags(),
 	}
 	if r.next != nil && !r.next.Late && r.next.Number > lastNumber(qu.fills.announced()) { // a recovery could still undo its end
 		info.Stop, info.Ended, info.Drained = f.Stop, false, false

@@ -17,14 +17,15 @@ import (
 // runControl starts and stops runs.
 type runControl struct {
 	*txn
-	fills     *fills
-	members   *members
-	answers   *answers
-	history   *history
-	menus     *menus
-	orders    *orders
-	schedules *schedules
-	gates     *gates
+	boardChecks *boardChecks
+	fills       *fills
+	members     *members
+	answers     *answers
+	history     *history
+	menus       *menus
+	orders      *orders
+	schedules   *schedules
+	gates       *gates
 }
 
 // StartRun starts a fill, whose Rate and Block the caller has filled in. With request.Next it starts a further run of
@@ -102,8 +103,9 @@ func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady er
 				Detector: request.Detector, Rate: request.Rate, Beam: request.Beam, Menu: menu.Version, Faults: request.Faults, Scenario: request.Scenario,
 			},
 		},
-		origin:   by,
-		Schedule: rc.schedules.first(),
+		origin:     by,
+		Schedule:   rc.schedules.first(),
+		BoardCheck: rc.boardChecks.first(),
 	})
 	rc.members.beginList(f.Number)
 	f.evidence.clockIsSound = true // this leader has dated it

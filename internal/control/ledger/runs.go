@@ -44,6 +44,8 @@ type runRecord struct {
 	Lacking []int `json:"lacking,omitempty"`
 	// Revisions is the sum of its blocks' revisions.
 	Revisions uint64 `json:"revisions,omitempty"`
+	// Flags leaves it to the fill's BoardCheck to say how far the check has got.
+	Flags model.BoardFlags `json:"board_flags,omitzero"`
 	origin
 	moveRecord // unless it is its fill's first run
 }

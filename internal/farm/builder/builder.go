@@ -126,8 +126,9 @@ func (b *Builder) Late() bool { return int64(b.now()) < b.lateUntil.Load() }
 // BufferFill estimates how full the buffer is, from 0 to 1.
 func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 
-// Amend adds to a heartbeat the stores that take the builder's parcels.
+// Amend adds to a heartbeat the stores that take the builder's parcels, and its samples of the boards.
 func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
+	b.contents.Amend(beat, time.Now())
 	beat.Unreached = b.fetcher.Unreached()
 	beat.WroteTo = b.writer.WroteTo()
 	b.writer.AskUnanswered()

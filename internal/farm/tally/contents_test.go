@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -20,7 +21,7 @@ func TestAPayloadThatNeverChangesIsCountedWhateverItsFragmentsTail(t *testing.T)
 		}
 		e, _ := event.Parse(data, 1, id, 4)
 		for range 2 { // the second comes too soon
-			c.Sample(metrics, time.Unix(int64(id), 0), e.Data, e.Offsets, 4)
+			c.Sample(metrics, time.Unix(int64(id), 0), &parcel.Sheet{Fill: 1}, e.Data, e.Offsets, 4)
 		}
 	}
 	want := map[string]telemetry.Tally{model.TallySamples: {0, 10}, model.TallyUnchanged: {1, 9, 2, 9}, model.TallyUnseen: {0, 1, 1, 1, 2, 1, 3, 10}}

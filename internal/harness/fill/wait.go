@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -135,6 +136,9 @@ func (l *lead) unsettled(s model.Status) string {
 	}
 	if s.Level > 0 {
 		return fmt.Sprintf("prescales are still at level %d, with the buffer %.0f%% full", s.Level, 100*s.Buffer.Fill)
+	}
+	if s.Run != nil && s.Run.Flags.Checking && slices.ContainsFunc(s.Nodes, func(n model.NodeStatus) bool { return n.Role == site.Farm && n.Alive }) {
+		return "control is still checking the boards" // the farm's samples would be lost with its processes
 	}
 	return ""
 }

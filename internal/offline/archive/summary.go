@@ -34,6 +34,8 @@ type Summary struct {
 	FellBack []string `json:"fell_back,omitempty"`
 	// Outage means that all feeders were away for a part of the block.
 	Outage bool `json:"outage,omitempty"`
+	// BadBoards is the boards that are flagged in the block. Flags can change later, so only `kestrel blocks` fills it in.
+	BadBoards parcel.Set `json:"bad_boards,omitempty"`
 	// Revision counts the times that the block has changed after it had closed. See model.Block.
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -37,14 +38,19 @@ const (
 	Outage Flaw = "outage"
 	// Fallback means that stage two judged the block without the payload that its menu waits for.
 	Fallback Flaw = "fallback"
+	// BadBoards means that some boards are flagged as bad in the block.
+	BadBoards Flaw = "bad_boards"
+	// Unchecked means that nothing shows that the boards were live. Either control has yet to read the samples of the
+	// block's events, or those were lost.
+	Unchecked Flaw = "unchecked"
 )
 
 // ParseFlaws reads the names of flaws that are to be allowed.
 func ParseFlaws(names []string) (flaws []Flaw, err error) {
 	for _, name := range names {
 		flaw := Flaw(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty, Outage, Fallback}, flaw) {
-			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed, empty, outage and fallback", name)
+		if !slices.Contains([]Flaw{DeadTime, Incomplete, Masked, Late, LineFailed, Empty, Outage, Fallback, BadBoards, Unchecked}, flaw) {
+			return nil, fmt.Errorf("%q is not one of dead_time, incomplete, masked, late, line_failed, empty, outage, fallback, bad_boards and unchecked", name)
 		}
 		flaws = append(flaws, flaw)
 	}
@@ -65,6 +71,8 @@ type Block struct {
 	// settings. A line that saw none is left out.
 	Prescales map[string]float64 `json:"effective_prescales"`
 	Flaws     []Flaw             `json:"flaws"`
+	// BadBoards is the boards that are flagged in the block.
+	BadBoards parcel.Set `json:"bad_boards,omitempty"`
 	// LinesOff lists the lines of the block's menus that were off, or missing from the menu, for some or all of the
 	// block.
 	LinesOff []string `json:"lines_off,omitempty"`
@@ -123,6 +131,19 @@ func Of(s archive.Summary) Block {
 	return b
 }
 
+// addRunsFlaws adds the flaws that the run's record has, and the block's own does not.
+func (b *Block) addRunsFlaws(run model.RunInfo) {
+	if run.Late {
+		b.Flaws = append(b.Flaws, Late)
+	}
+	if b.BadBoards = run.Flags.BadIn(b.Block); !b.BadBoards.Empty() {
+		b.Flaws = append(b.Flaws, BadBoards)
+	}
+	if b.Live > 0 && run.Flags.Unchecked(b.Block) {
+		b.Flaws = append(b.Flaws, Unchecked)
+	}
+}
+
 // Require gives the block the flaw LineOff unless all those lines were on throughout it.
 func (b *Block) Require(lines []string) {
 	if slices.ContainsFunc(lines, func(line string) bool { return !b.On(line) }) {
@@ -130,13 +151,14 @@ func (b *Block) Require(lines []string) {
 	}
 }
 
-// Read computes a block's exposure, and its flaws for the yields of those lines.
-func Read(ctx context.Context, r *archive.Reader, block model.Block, lines []string) (Block, error) {
+// Read computes the exposure of one of a run's blocks, and its flaws for the yields of those lines.
+func Read(ctx context.Context, r *archive.Reader, run model.RunInfo, block model.Block, lines []string) (Block, error) {
 	s, err := r.Summary(ctx, block, false)
 	if err != nil {
 		return Block{}, err
 	}
 	b := Of(s)
+	b.addRunsFlaws(run)
 	if b.Require(lines); b.Debug == 0 || len(lines) == 0 {
 		return b, nil
 	}

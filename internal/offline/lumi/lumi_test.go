@@ -68,7 +68,7 @@ func TestABlockIsNotGoodForALineThatFailedInIt(t *testing.T) {
 	c, failures := archivetest.Example(t).Serve(t), uint64(0)
 	for n := range 3 {
 		block := c.Block(n)
-		trap, err := Read(t.Context(), c.Reader, block, []string{"trap", "z"})
+		trap, err := Read(t.Context(), c.Reader, model.RunInfo{}, block, []string{"trap", "z"})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -76,7 +76,7 @@ func TestABlockIsNotGoodForALineThatFailedInIt(t *testing.T) {
 		if trap.Failed["trap"] != block.Counts.Debug || slices.Contains(trap.Flaws, LineFailed) != (block.Counts.Debug > 0) {
 			t.Errorf("block %d has %d events in debug, and the trap's line has %+v", n, block.Counts.Debug, trap)
 		}
-		if z, err := Read(t.Context(), c.Reader, block, []string{"z"}); err != nil || !z.Good([]Flaw{Incomplete}) {
+		if z, err := Read(t.Context(), c.Reader, model.RunInfo{}, block, []string{"z"}); err != nil || !z.Good([]Flaw{Incomplete}) {
 			t.Errorf("a line that did not fail has %+v, %v", z, err)
 		}
 	}
@@ -91,5 +91,16 @@ func TestABlockWithNoCollisionIsGoodOnlyIfThatIsAllowed(t *testing.T) {
 	allowed, err := ParseFlaws([]string{"empty"})
 	if err != nil || b.Good(nil) || !b.Good(allowed) {
 		t.Errorf("its flaws are %v, and allowing them gives %v", b.Flaws, err)
+	}
+}
+
+func TestABlockIsGoodOnlyOnceItsBoardsAreKnownToHaveBeenLive(t *testing.T) {
+	run := model.RunInfo{Flags: model.BoardFlags{Unwatched: ids.Of(ids.One(2)), Checking: true, Checked: 4}}
+	run.Flags = run.Flags.With(model.BoardFlag{Boards: parcel.SetOf(5), Blocks: ids.Of(ids.One(1)), Cause: model.StuckBoard})
+	for block, want := range [][]Flaw{{}, {BadBoards}, {Unchecked}, {}, {Unchecked}} {
+		b := Of(archive.Summary{Block: uint64(block), State: model.Complete, Events: 9, Rejected: 9})
+		if b.addRunsFlaws(run); !slices.Equal(b.Flaws, want) || !b.Good(want) {
+			t.Errorf("block %d has the flaws %v, want %v", block, b.Flaws, want)
+		}
 	}
 }

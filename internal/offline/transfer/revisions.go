@@ -7,12 +7,13 @@ import (
 	"cmp"
 	"context"
 
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// copyUntilCurrent repeats copyRest until no block has been revised since the last look at the run.
+// copyUntilCurrent repeats copyRest until no block has been revised or flagged since the last look at the run.
 func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 	for {
 		if err := t.copyRest(ctx); err != nil {
@@ -20,10 +21,10 @@ func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 		}
 		var run model.RunInfo
 		err := verify.Retry(ctx, func() (err error) {
-			run, err = t.describeRun(ctx)
+			run, err = archive.OnceChecked(ctx, t.describeRun)
 			return err
 		})
-		if err != nil || run.Revisions == t.run.Revisions {
+		if err != nil || run.Revisions == t.run.Revisions && run.Flags.Edition() == t.run.Flags.Edition() {
 			return err
 		}
 	}

@@ -6,7 +6,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/transfer"
@@ -69,4 +72,35 @@ func TestAnOlderCopyDoesNotReplaceTheExportOfALaterRevision(t *testing.T) {
 	if result, err := fromTheCopy(); err != nil || result.Written > 0 {
 		t.Errorf("from the current copy: %+v, %v", result, err)
 	}
+}
+
+func TestFlagsReachADestinationThatHasTheOnlyCopy(t *testing.T) {
+	r := newRig(t)
+	setFlags := func(flags model.BoardFlags) {
+		r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+			run.Flags = flags
+			return blocks
+		})
+	}
+	wantBad := func(want ...uint64) {
+		t.Helper()
+		if flags := r.manifest().Run.Flags; flags.Checking || len(flags.Bad) != 1 || flags.Bad[0].Blocks.Len() != uint64(len(want)) || flags.BadIn(want[len(want)-1]).Empty() {
+			t.Errorf("blocks %v are flagged, and the manifest has %+v", want, flags)
+		}
+	}
+	stuckIn := func(block uint64) model.BoardFlag {
+		return model.BoardFlag{Boards: parcel.SetOf(4), Blocks: ids.Of(ids.One(block)), Cause: model.StuckBoard}
+	}
+	flags := model.BoardFlags{}.With(stuckIn(0))
+	setFlags(model.BoardFlags{Checking: true})
+	c := r.config(true)
+	c.Progress = func(transfer.Progress) { time.AfterFunc(500*time.Millisecond, func() { setFlags(flags) }) } // control's check ends after the copy
+	_, err := transfer.Run(t.Context(), c)
+	r.must(err)
+	wantBad(0)
+
+	time.Sleep(500 * time.Millisecond)
+	setFlags(flags.With(stuckIn(2)))
+	r.want(false, 0, 3, 0)
+	wantBad(0, 2)
 }

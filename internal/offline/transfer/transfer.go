@@ -338,7 +338,9 @@ func (t *transfer) startChanged(ctx context.Context, workers *errgroup.Group, ch
 	if run.Revisions != t.run.Revisions {
 		t.settled = nil
 	}
-	t.tell(func() { t.changed, t.run = t.changed || run.Drained != t.run.Drained, run })
+	t.tell(func() {
+		t.changed, t.run = t.changed || run.Drained != t.run.Drained || run.Flags.Edition() != t.run.Flags.Edition(), run
+	})
 	t.tell(func() {
 		maps.DeleteFunc(t.visited, func(block uint64, _ revision) bool { return t.putOff.Has(block) })
 		t.settled, t.putOff = t.settled.Minus(t.putOff), nil

@@ -105,6 +105,8 @@ type RunInfo struct {
 	Moves []Move `json:"moves,omitempty"`
 	// ComingMenus are the menus under which it, or its tail, may yet park events.
 	ComingMenus []string `json:"coming_menus,omitempty"`
+	// Flags says which boards were bad in which blocks.
+	Flags BoardFlags `json:"board_flags,omitzero"`
 	RunTransfer
 	// Step is how far the leader's clock has been set forward since the run began. Only its monitor is told.
 	Step time.Duration `json:"-"`

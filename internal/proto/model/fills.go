@@ -34,6 +34,7 @@ func JoinRuns(runs []RunInfo) RunInfo {
 		fill.Masks = slices.Concat(fill.Masks, r.Masks)
 		fill.MaskExceptions = slices.Concat(fill.MaskExceptions, r.MaskExceptions)
 		fill.Totals.Merge(r.Totals)
+		fill.Flags = BoardFlags{Checking: fill.Flags.Checking || r.Flags.Checking} // the flags themselves go by run
 	}
 	return fill
 }

@@ -32,12 +32,14 @@ type RunCopy struct {
 	Finished bool `json:"finished,omitempty"`
 	// Revisions is the run's RunInfo.Revisions when this was recorded. Damaged and Finished hold only while that stays the same.
 	Revisions uint64 `json:"revisions,omitempty"`
+	// Flags is the BoardFlags.Edition in the manifest.
+	Flags uint64 `json:"flags,omitempty"`
 }
 
 // Equal reports whether two records say the same.
 func (c RunCopy) Equal(o RunCopy) bool {
 	sameBlocks := slices.Equal(c.Complete, o.Complete) && slices.Equal(c.Damaged, o.Damaged) && slices.Equal(c.Announced, o.Announced)
-	return sameBlocks && slices.Equal(c.Lost, o.Lost) && c.Finished == o.Finished && c.Revisions == o.Revisions
+	return sameBlocks && slices.Equal(c.Lost, o.Lost) && c.Finished == o.Finished && c.Revisions == o.Revisions && c.Flags == o.Flags
 }
 
 // Losing returns the record as it is once the destination has lost a file, or the files of some blocks.
@@ -59,7 +61,7 @@ func (c RunCopy) Current(revisions uint64) ids.Set {
 // Done reports whether the destination needs nothing more of the run. A block can become complete again without a new
 // revision, if a store returns with an archive that was taken for destroyed.
 func (c RunCopy) Done(run RunInfo) bool {
-	return c.Finished && run.Drained && c.Revisions == run.Revisions && c.Complete.Len() >= run.Complete
+	return c.Finished && run.Drained && c.Revisions == run.Revisions && c.Flags == run.Flags.Edition() && c.Complete.Len() >= run.Complete
 }
 
 // TransferStatus is how the site's own transfers are getting on.

@@ -1,0 +1,133 @@
+package ledger
+
+// Control checks the boards of every fill, a few seconds behind the beam (package monitor/stuck). The fill's record says how
+// far that check has got, and each run's record has its flags. Flags are no part of a block's record, so they can still
+// change once a block is filed or freed.
+
+import (
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
+)
+
+// mostBlocksToCheck bounds the blocks that one look at a fill covers.
+const mostBlocksToCheck = 4096
+
+// boardChecks records what control finds out about the boards.
+type boardChecks struct {
+	*txn
+	fills   *fills
+	history *history
+
+	enabled bool
+}
+
+// first returns the state in which a new fill's check begins, or nil if the fill is to have none.
+func (bc *boardChecks) first() *model.BoardCheck {
+	if !bc.enabled || bc.SiteVersion() < siteversion.Third {
+		return nil
+	}
+	return &model.BoardCheck{}
+}
+
+// FillsToCheck describes the fills whose boards are being checked.
+func (bc *boardChecks) FillsToCheck() (list []model.FillToCheck) {
+	for _, f := range bc.fills.list {
+		if f.BoardCheck == nil {
+			continue
+		}
+		state := model.FillToCheck{BoardCheck: *f.BoardCheck, Fill: f.Number, Boards: f.Detector.Boards, Block: f.Block, Built: f.BoardCheck.Read}
+		end, final := f.blocksToCheck()
+		for ; state.Built < min(end, state.Read+mostBlocksToCheck); state.Built++ {
+			b := f.block(state.Built)
+			if b == nil { // it is filed
+				continue
+			} else if !b.closed() && !f.claimed.Covers(b.Range()) {
+				break
+			} else if b.Range().Empty() || b.Dead.Covers(b.Range()) {
+				state.Barren.Add(ids.One(state.Built))
+			}
+		}
+		state.Last = final && state.Built >= end
+		list = append(list, state)
+	}
+	return list
+}
+
+// blocksToCheck returns the number of blocks to check so far, and whether it is final. It leaves out late runs, which are
+// not good in any case, and whose samples have other block numbers.
+func (f *fill) blocksToCheck() (end uint64, final bool) {
+	for _, r := range f.runs {
+		if r.Late {
+			return r.First, true
+		}
+	}
+	return f.count(), f.final()
+}
+
+// NoteBoards records a step in the check of a fill's boards. It does so even while the ledger may be stale, since a
+// recovery takes back the flags and the check's progress together.
+func (bc *boardChecks) NoteBoards(found model.BoardFindings, now time.Time) {
+	bc.now = now
+	f := bc.fills.get(found.Fill)
+	if f == nil || f.BoardCheck == nil {
+		return
+	}
+	for _, stuck := range found.Stuck {
+		bc.changeFlags(f, stuck.Blocks, func(flags model.BoardFlags, blocks ids.Range) model.BoardFlags {
+			return flags.With(model.BoardFlag{Boards: stuck.Boards, Blocks: ids.Of(blocks), Cause: model.StuckBoard})
+		})
+		if stuck.Begins {
+			bc.recordStuck(f, stuck.Boards, "from", stuck.Blocks.First)
+		}
+		if stuck.Ends {
+			bc.recordStuck(f, stuck.Boards, "up to", stuck.Blocks.End-1)
+		}
+	}
+	for _, unwatched := range found.Unwatched {
+		if run, block := f.place(unwatched.First); !bc.fills.run(run).Flags.Unwatched.Has(block) {
+			bc.history.record("ledger", "blocks unchecked", fmt.Sprintf("from block %d of run %d on, no samples show whether the boards were live", block, run))
+		}
+		bc.changeFlags(f, unwatched, func(flags model.BoardFlags, blocks ids.Range) model.BoardFlags {
+			flags.Unwatched, flags.Changes = union(flags.Unwatched.Clone(), ids.Of(blocks)), flags.Changes+1
+			return flags
+		})
+	}
+	if f.BoardCheck = &found.BoardCheck; found.Finished {
+		f.BoardCheck = nil
+	}
+	bc.fills.save(f)
+}
+
+// recordStuck enters in the history the first or the last block of a period in which boards were stuck.
+func (bc *boardChecks) recordStuck(f *fill, boards parcel.Set, edge string, number uint64) {
+	subject := "board %s was"
+	if boards.Len() > 1 {
+		subject = "boards %s were"
+	}
+	run, block := f.place(number)
+	bc.history.record("ledger", "boards flagged", fmt.Sprintf(subject+" stuck %s block %d of run %d", boards.Ranges(), edge, block, run))
+}
+
+// changeFlags changes the flags of each run that has some of a fill's blocks. change gets the run's own block numbers.
+func (bc *boardChecks) changeFlags(f *fill, blocks ids.Range, change func(model.BoardFlags, ids.Range) model.BoardFlags) {
+	for _, r := range f.runs {
+		if own := r.blocks().Clip(blocks); !own.Empty() {
+			r.Flags = change(r.Flags, ids.Range{First: own.First - r.First, End: own.End - r.First})
+			bc.fills.saveRun(r)
+		}
+	}
+}
+
+// flags returns a run's flags, with how far the check of its boards has got.
+func (r *run) flags() model.BoardFlags {
+	flags := r.Flags
+	if check := r.fill.BoardCheck; check != nil && !r.Late && (!r.ended() || check.Checked < r.blocks().End) {
+		flags.Checking, flags.Checked = true, check.Checked-min(check.Checked, r.First)
+	}
+	return flags
+}

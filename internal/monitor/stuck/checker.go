@@ -1,0 +1,169 @@
+package stuck
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	// patience is how long a block that has been built waits for its first sample, while the farm is heard.
+	patience = 10 * time.Second
+	// mostWaiting is how many blocks' samples may wait for an earlier block to be built. Beyond it that block is not waited for.
+	mostWaiting = 4096
+)
+
+// Checker turns the farm's samples into findings, for one term of control's leader. It is safe for concurrent use.
+type Checker struct {
+	lateAfter time.Duration
+
+	mu sync.Mutex
+	// began is the start of the present period in which the farm has been heard without a break.
+	began, lastHeard time.Time
+	nodes            map[string]*source
+	fills            map[ids.Fill]*fill
+}
+
+// source is a farm node's process.
+type source struct {
+	boot    uint64
+	records ids.Set // the numbers of those that have been heard
+	heard   time.Time
+	// current is when it last had no further records waiting.
+	current time.Time
+}
+
+// fill is the samples of a fill that have yet to be read.
+type fill struct {
+	blocks map[uint64]block
+	built  []built // oldest first
+	usual  []Board // nil until the first block is read
+}
+
+// built says that all blocks before one had been built at some time.
+type built struct {
+	before uint64
+	at     time.Time
+}
+
+// NewChecker returns a checker for a site whose nodes have missed heartbeats once they are unheard for lateAfter.
+func NewChecker(lateAfter time.Duration) *Checker {
+	return &Checker{lateAfter: lateAfter, nodes: map[string]*source{}, fills: map[ids.Fill]*fill{}}
+}
+
+func (c *Checker) fill(number ids.Fill) *fill {
+	if c.fills[number] == nil {
+		c.fills[number] = &fill{blocks: map[uint64]block{}}
+	}
+	return c.fills[number]
+}
+
+// Hear takes a heartbeat. Only those of farm nodes count.
+func (c *Checker) Hear(beat *nodeapi.Heartbeat, now time.Time) {
+	if beat.Node.Role != site.Farm {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.lastHeard) > c.lateAfter {
+		c.began = now
+	}
+	s := c.nodes[beat.Node.Name()]
+	if s == nil || s.boot != beat.Boot {
+		s = &source{boot: beat.Boot}
+		c.nodes[beat.Node.Name()] = s
+	}
+	if c.lastHeard, s.heard = now, now; !beat.Samples.More {
+		s.current = now
+	}
+	for i, r := range beat.Samples.Records {
+		if number := beat.Samples.First + uint64(i); !s.records.Has(number) {
+			s.records.Add(ids.One(number))
+			f := c.fill(r.Fill)
+			f.blocks[r.Block] = f.blocks[r.Block].with(r)
+		}
+	}
+}
+
+// Check reads the blocks whose samples have all arrived, and returns findings for the fills that have got further. The
+// caller must record those before the next call. usual is called once for each fill, and says how often each board's
+// payload usually changes. Calls must not overlap.
+func (c *Checker) Check(fills []model.FillToCheck, usual func() []Board, now time.Time) (findings []model.BoardFindings) {
+	for _, ready := range c.take(fills, now) {
+		if len(ready.blocks) > 0 && ready.of.usual == nil {
+			ready.of.usual = make([]Board, ready.Boards)
+			if known := usual(); len(known) == ready.Boards {
+				copy(ready.of.usual, known)
+			}
+		}
+		findings = append(findings, read(ready.FillToCheck, ready.of.usual, ready.blocks))
+	}
+	return findings
+}
+
+// portion is the blocks of a fill that are to be read next.
+type portion struct {
+	model.FillToCheck
+	of     *fill
+	blocks []block
+}
+
+func (c *Checker) take(fills []model.FillToCheck, now time.Time) (portions []portion) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.fills, func(number ids.Fill, _ *fill) bool {
+		return !slices.ContainsFunc(fills, func(f model.FillToCheck) bool { return f.Fill == number })
+	})
+	reported := c.reportedUntil(now)
+	for _, state := range fills {
+		f := c.fill(state.Fill)
+		maps.DeleteFunc(f.blocks, func(number uint64, _ block) bool { return number < state.Read })
+		if len(f.built) == 0 || f.built[len(f.built)-1].before < state.Built {
+			f.built = append(f.built, built{state.Built, now})
+		}
+		p := portion{FillToCheck: state, of: f}
+		for number := state.Read; number < state.Built || len(f.blocks) > mostWaiting; number++ {
+			f.built = slices.DeleteFunc(f.built, func(b built) bool { return b.before <= number })
+			if len(f.blocks) <= mostWaiting && !state.Barren.Has(number) && !c.hasAllSamples(f.blocks[number], f.built[0].at, reported) {
+				break
+			}
+			p.blocks = append(p.blocks, f.blocks[number])
+			if delete(f.blocks, number); len(p.blocks) == mostWaiting {
+				break
+			}
+		}
+		if len(p.blocks) > 0 || state.Last && state.Read >= state.Built {
+			portions = append(portions, p)
+		}
+	}
+	return portions
+}
+
+// reportedUntil returns a time by which every farm node that answers has reported all its samples. It is zero while the farm
+// is not heard, and for a while afterwards, since nodes come back one by one and only then learn that the leader is new.
+func (c *Checker) reportedUntil(now time.Time) time.Time {
+	if now.Sub(c.lastHeard) > c.lateAfter || now.Sub(c.began) < 2*c.lateAfter {
+		return time.Time{}
+	}
+	until := now
+	for _, s := range c.nodes {
+		if now.Sub(s.heard) <= c.lateAfter && s.current.Before(until) {
+			until = s.current
+		}
+	}
+	return until
+}
+
+// hasAllSamples reports whether a block is to wait no longer. Events are sampled before they count as built.
+func (c *Checker) hasAllSamples(b block, built, reported time.Time) bool {
+	if len(b) > 0 {
+		return reported.After(built)
+	}
+	return reported.After(built.Add(patience)) && reported.After(c.began.Add(patience))
+}

@@ -1,0 +1,301 @@
+package stuck_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/farm/tally"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/stuck"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+const (
+	tick      = 25 * time.Millisecond // each farm node builds one slice in it
+	beatEvery = 10                    // ticks
+	second    = time.Second
+)
+
+// rig is the real samplers of two farm nodes and the real checker, in made-up time, with a stand-in for the ledger.
+type rig struct {
+	*testing.T
+	random *rand.Rand
+	// occupancy is the share of events in which each board has a hit. In the others its payload is empty.
+	occupancy []float64
+	faulty    func(board int, at time.Duration) bool
+	masked    parcel.Set
+
+	beam    time.Duration
+	spilled []time.Duration // slices that wait to be built
+	spills  bool
+	farm    [2]farmNode
+	leader  *stuck.Checker // nil while control is down
+	term    uint64
+
+	state model.FillToCheck
+	flags model.BoardFlags
+	// everGood is the blocks that a reader could at any time have taken for good.
+	everGood ids.Set
+}
+
+type farmNode struct {
+	*tally.Contents
+	boot, seen uint64
+	failed     bool
+}
+
+func newRig(t *testing.T, block time.Duration, occupancy ...float64) *rig {
+	r := &rig{T: t, random: rand.New(rand.NewPCG(1, 2)), occupancy: occupancy, faulty: func(int, time.Duration) bool { return false }}
+	r.state, r.flags.Checking = model.FillToCheck{Fill: 1, Boards: len(occupancy), Block: block}, true
+	r.restartFarm()
+	r.elect()
+	return r
+}
+
+func (r *rig) restartFarm() {
+	for i := range r.farm {
+		r.farm[i] = farmNode{Contents: new(tally.Contents), boot: r.farm[i].boot + 1}
+	}
+}
+
+func (r *rig) elect() { r.leader, r.term = stuck.NewChecker(1750*time.Millisecond), r.term+1 }
+
+func (r *rig) sticks(board int, from, to time.Duration) {
+	r.faulty = func(b int, at time.Duration) bool { return b == board && at >= from && at < to }
+}
+
+func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.beam) }
+
+func (r *rig) build(node int, at time.Duration) {
+	var data []byte
+	var offsets []uint32
+	for range 2 {
+		for board, share := range r.occupancy {
+			var payload []byte
+			if r.random.Float64() < share && !r.faulty(board, at) {
+				payload = binary.LittleEndian.AppendUint64(nil, r.random.Uint64())
+			}
+			if r.masked.Has(board) {
+				offsets = append(offsets, event.Absent)
+				continue
+			}
+			start := len(data)
+			data = event.AppendFragment(data, uint16(board), 1, 0, int64(at), payload)
+			e, _ := event.Parse(data[start:], 1, 0, len(r.occupancy))
+			offsets = append(offsets, uint32(start)+e.Offsets[board])
+		}
+	}
+	sheet := parcel.Sheet{Fill: 1, Block: uint64(at / r.state.Block), Setting: parcel.Setting{Masked: r.masked}}
+	now := r.now()
+	if at != r.beam { // a spilled slice, between two live ones
+		now = now.Add(tick)
+	}
+	r.farm[node].Sample(nil, now, &sheet, data, offsets, len(r.occupancy))
+}
+
+// until takes beam up to a beam time. Spilled slices are built in turn with live ones.
+func (r *rig) until(end time.Duration) {
+	for ; r.beam < end; r.beam += tick {
+		for node := range r.farm {
+			switch {
+			case r.state.Last:
+			case r.spills:
+				r.spilled = append(r.spilled, r.beam)
+			case len(r.spilled) > 0 && r.beam/tick%2 == 0:
+				r.build(node, r.spilled[0])
+				r.spilled = r.spilled[1:]
+			case len(r.spilled) == 0 || r.beam/tick%4 == 3:
+				r.build(node, r.beam)
+			}
+		}
+		if r.beam/tick%beatEvery == 0 {
+			r.beat()
+		}
+	}
+}
+
+func (r *rig) beat() {
+	for i := range r.farm {
+		n := &r.farm[i]
+		beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: i}, Boot: n.boot, Seen: n.seen, AfterFailure: n.failed}
+		n.Amend(&beat, r.now())
+		if n.failed = r.leader == nil; !n.failed {
+			r.leader.Hear(&beat, r.now())
+			r.leader.Hear(&beat, r.now()) // a client may repeat a call
+			n.seen = r.term
+		}
+	}
+	if r.leader == nil || !r.flags.Checking {
+		return
+	}
+	if !r.state.Last {
+		r.state.Built = uint64(slices.Min(append([]time.Duration{r.beam}, r.spilled...)) / r.state.Block)
+	}
+	for _, found := range r.leader.Check([]model.FillToCheck{r.state}, r.usual, r.now()) {
+		for _, s := range found.Stuck {
+			r.flags = r.flags.With(model.BoardFlag{Boards: s.Boards, Blocks: ids.Of(s.Blocks), Cause: model.StuckBoard})
+		}
+		r.flags.Unwatched.AddSet(found.Unwatched)
+		r.state.BoardCheck, r.flags.Checked, r.flags.Checking = found.BoardCheck, found.Checked, !found.Finished
+	}
+	for block := range r.state.Built {
+		if !r.flags.Unchecked(block) && r.flags.BadIn(block).Empty() {
+			r.everGood.Add(ids.One(block))
+		}
+	}
+}
+
+// usual stands for what the monitor has learnt from the first 2,000 samples.
+func (r *rig) usual() []stuck.Board {
+	boards := make([]stuck.Board, len(r.occupancy))
+	for i, share := range r.occupancy {
+		if !r.faulty(i, 0) {
+			boards[i].Add(2000, int64(2000*share*(2-share)))
+		}
+	}
+	return boards
+}
+
+// ends the fill at a beam time, and demands that the check finishes.
+func (r *rig) ends(at time.Duration) {
+	r.Helper()
+	r.until(at)
+	r.state.Built, r.state.Last = uint64(at/r.state.Block), true
+	if r.until(at + 20*second); r.flags.Checking {
+		r.Fatalf("the check has not finished: %+v", r.state)
+	}
+}
+
+// wantBad demands that only one board is flagged, in the given blocks and at most slack more on either side, and that no
+// reader could ever have taken one of the given blocks for good.
+func (r *rig) wantBad(board int, blocks ids.Range, slack uint64) {
+	r.Helper()
+	bad := r.flags.Bad
+	if len(bad) != 1 || bad[0].Boards != parcel.SetOf(board) || !bad[0].Blocks.Covers(blocks) || len(r.flags.Unwatched) > 0 ||
+		len(bad[0].Blocks.Minus(ids.Of(ids.Range{First: blocks.First - min(blocks.First, slack), End: blocks.End + slack}))) > 0 {
+		r.Errorf("board %d was stuck in blocks %v, and the flags are %+v", board, blocks, r.flags)
+	}
+	if r.everGood.Overlaps(blocks) {
+		r.Errorf("board %d was stuck in blocks %v, and readers were shown %v as good", board, blocks, r.everGood)
+	}
+}
+
+func TestAStuckBoardIsFlaggedFromWhenItStuckWhateverHappensToControl(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig){
+		"nothing": func(*rig) {},
+		"a new leader just after it stuck": func(r *rig) {
+			r.until(11 * second)
+			r.elect()
+		},
+		"a new leader every four seconds": func(r *rig) {
+			for at := 4 * second; at < 40*second; at += 4 * second {
+				r.until(at)
+				r.elect()
+			}
+		},
+		"control is down from before it sticks until after it recovers": func(r *rig) {
+			r.until(5 * second)
+			r.leader = nil
+			r.until(70 * second)
+			r.elect()
+		},
+		"the farm cannot reach the leader for as long": func(r *rig) {
+			r.until(5 * second)
+			leader := r.leader
+			r.leader = nil
+			r.until(70 * second)
+			r.leader = leader
+		},
+		"the farm restarts": func(r *rig) {
+			r.until(10*second + 700*time.Millisecond)
+			r.restartFarm()
+		},
+		"its events are spilled, and built between later ones": func(r *rig) {
+			r.until(9 * second)
+			r.spills = true
+			r.until(22 * second)
+			r.spills = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, second, 1, 1, 1, 1)
+			r.sticks(2, 10500*time.Millisecond, 20500*time.Millisecond)
+			meanwhile(r)
+			r.ends(80 * second)
+			r.wantBad(2, ids.Range{First: 10, End: 21}, 0)
+		})
+	}
+}
+
+func TestAQuietBoardHoldsBackItsBlocksUntilItIsFoundStuck(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 0.03)
+	r.sticks(3, 20*second, 60*second)
+	r.until(24 * second)
+	if len(r.flags.Bad) > 0 {
+		t.Fatal("the board is not quiet enough for this test")
+	}
+	r.elect()
+	r.ends(80 * second)
+	r.wantBad(3, ids.Range{First: 20, End: 60}, 4)
+}
+
+func TestABoardThatIsDeadForAWholeFillIsFlaggedInAllOfIt(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.sticks(0, 0, time.Hour)
+	r.ends(10 * second)
+	r.wantBad(0, ids.Range{End: 10}, 0)
+}
+
+func TestAShortFaultFlagsALongBlock(t *testing.T) {
+	r := newRig(t, 23*second, 1, 1, 1, 1)
+	r.sticks(1, 30*second, 33*second)
+	r.ends(69 * second)
+	r.wantBad(1, ids.One(1), 0)
+}
+
+func TestAMaskEndsTheFlagAndABoardThatIsPutBackStuckGetsAnother(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.sticks(1, 5500*time.Millisecond, time.Hour)
+	r.until(10 * second)
+	r.masked = parcel.SetOf(1)
+	r.until(20 * second)
+	r.masked = ""
+	r.ends(25 * second)
+	if want := ids.Of(ids.Range{First: 5, End: 10}, ids.Range{First: 20, End: 25}); len(r.flags.Bad) != 1 || !slices.Equal(r.flags.Bad[0].Blocks, want) {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestBlocksWhoseSamplesAreLostAreNeverGood(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.until(10 * second)
+	r.leader = nil
+	r.until(20 * second)
+	r.restartFarm()
+	r.elect()
+	r.ends(40 * second)
+	lost := ids.Range{First: 10, End: 20}
+	if !r.flags.Unwatched.Covers(lost) || r.flags.Unwatched.Len() > lost.Len()+1 || r.everGood.Overlaps(lost) || len(r.flags.Bad) > 0 {
+		t.Errorf("the flags are %+v, and readers were shown %v as good", r.flags, r.everGood)
+	}
+}
+
+func TestASoundSparseDetectorIsNeverFlaggedAndItsBlocksAreSoonGood(t *testing.T) {
+	r := newRig(t, second, slices.Concat(slices.Repeat([]float64{0.05}, 40), slices.Repeat([]float64{0.001}, 10), []float64{0, 0})...)
+	for at := 35 * second; at < 300*second; at += 35 * second {
+		if r.until(at); !r.everGood.Covers(ids.Range{End: uint64(at/second) - 10}) {
+			t.Errorf("after %v the good blocks are %v", at, r.everGood)
+		}
+		r.elect()
+	}
+	if r.ends(300 * second); len(r.flags.Bad)+len(r.flags.Unwatched) > 0 {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}

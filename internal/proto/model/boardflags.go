@@ -1,0 +1,139 @@
+package model
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+)
+
+// FlagCause is why boards are flagged as bad.
+type FlagCause string
+
+// StuckBoard means that control found the boards' payloads standing still.
+const StuckBoard FlagCause = "stuck"
+
+// BoardFlag says that some boards gave bad data in some blocks of a run. It changes no decision and no block's state.
+type BoardFlag struct {
+	Boards parcel.Set `json:"boards"`
+	Blocks ids.Set    `json:"blocks"`
+	Cause  FlagCause  `json:"cause"`
+}
+
+// BoardFlags is what is known of the health of a run's boards. Block numbers are the run's own. The zero value is that of
+// a run which was taken before control checked the boards. Copies share their slices, which are therefore never changed.
+type BoardFlags struct {
+	// Bad has each board at most once for each cause.
+	Bad []BoardFlag `json:"bad,omitempty"`
+	// Unwatched is the blocks of whose events no sample reached control.
+	Unwatched ids.Set `json:"unwatched,omitempty"`
+	// Changes counts the changes of Bad and Unwatched.
+	Changes uint64 `json:"changes,omitempty"`
+	// Checking means that control has yet to finish with the blocks from Checked on.
+	Checking bool   `json:"checking,omitempty"`
+	Checked  uint64 `json:"checked,omitempty"`
+}
+
+// BadIn returns the boards that are flagged in a block.
+func (f BoardFlags) BadIn(block uint64) (boards parcel.Set) {
+	for _, flag := range f.Bad {
+		if flag.Blocks.Has(block) {
+			boards = boards.Union(flag.Boards)
+		}
+	}
+	return boards
+}
+
+// Unchecked reports whether nothing shows, so far, that the boards were live in a block.
+func (f BoardFlags) Unchecked(block uint64) bool {
+	return f.Checking && block >= f.Checked || f.Unwatched.Has(block)
+}
+
+// Edition differs between a finished run's flags and every outdated copy of them.
+func (f BoardFlags) Edition() uint64 {
+	if f.Checking {
+		return 2*f.Changes + 1
+	}
+	return 2 * f.Changes
+}
+
+// With returns the flags with one more. Boards that are then bad in the same blocks, for the same cause, share an entry.
+func (f BoardFlags) With(more BoardFlag) BoardFlags {
+	var parts []BoardFlag
+	fresh := more.Boards
+	for _, flag := range f.Bad {
+		if both := flag.Boards.Intersect(more.Boards); flag.Cause == more.Cause && !both.Empty() {
+			blocks := flag.Blocks.Clone()
+			blocks.AddSet(more.Blocks)
+			parts = append(parts, BoardFlag{both, blocks, flag.Cause})
+			flag.Boards, fresh = flag.Boards.Minus(both), fresh.Minus(both)
+		}
+		parts = append(parts, flag)
+	}
+	entries := map[string]BoardFlag{}
+	for _, flag := range append(parts, BoardFlag{fresh, more.Blocks, more.Cause}) {
+		if key := string(flag.Blocks.Append([]byte(flag.Cause))); !flag.Boards.Empty() && len(flag.Blocks) > 0 {
+			flag.Boards = flag.Boards.Union(entries[key].Boards)
+			entries[key] = flag
+		}
+	}
+	f.Bad = slices.SortedFunc(maps.Values(entries), func(a, b BoardFlag) int {
+		return cmp.Or(cmp.Compare(a.Blocks[0].First, b.Blocks[0].First), cmp.Compare(a.Boards, b.Boards), cmp.Compare(a.Cause, b.Cause))
+	})
+	f.Changes++
+	return f
+}
+
+// BoardCheck is how far control has got with a fill's boards. The ledger keeps it for the next leader, in the same
+// commits as the flags. Block numbers are the fill's.
+type BoardCheck struct {
+	// The samples of the blocks before Read have been read. The last Blind of those had none.
+	Read  uint64 `json:"read,omitempty"`
+	Blind uint64 `json:"blind,omitempty"`
+	// Checked is the first block in which a board may soon turn out to have been stuck.
+	Checked uint64 `json:"checked,omitempty"`
+	// Live is the block in which the boards were last known to be live, apart from those in Still.
+	Live  uint64       `json:"live,omitempty"`
+	Still []StillBoard `json:"still,omitempty"`
+}
+
+// StillBoard is a board whose payload did not change in the last samples.
+type StillBoard struct {
+	Board int `json:"board"`
+	// From is the first block that is to be flagged if the board is stuck.
+	From    uint64  `json:"from,omitempty"`
+	Samples float64 `json:"samples,omitempty"`
+	Stuck   bool    `json:"stuck,omitempty"`
+}
+
+// FillToCheck is what the ledger knows of a fill whose boards are being checked.
+type FillToCheck struct {
+	BoardCheck
+	Fill   ids.Fill
+	Boards int
+	Block  time.Duration
+	// The events of all blocks before Built have been built or given up. Those in Barren have none that was built.
+	Built  uint64
+	Barren ids.Set
+	// Last means that no block follows those.
+	Last bool
+}
+
+// BoardFindings is the outcome of a step in the check of a fill's boards.
+type BoardFindings struct {
+	BoardCheck
+	Fill      ids.Fill
+	Stuck     []StuckBlocks // in order
+	Unwatched ids.Set
+	Finished  bool
+}
+
+// StuckBlocks is a part of a period in which some boards were stuck. It may have no blocks, if it only ends the period.
+type StuckBlocks struct {
+	Boards       parcel.Set
+	Blocks       ids.Range
+	Begins, Ends bool
+}

@@ -1,0 +1,36 @@
+# Flags of bad boards
+
+## The problem
+
+A board sent empty payloads for 75 s. The banner said that data was being lost and the yield fell, yet `lumi --good` listed all 193 blocks. The monitor knew of the fault, but only as an alarm in wall-clock time, and nothing in the ledger spoke of it.
+
+## The options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Flag the blocks in which the alarm is raised | It is late by the time to notice, which is seconds for a quiet board. Spilled events are built long after their blocks. The alarm's tallies are dropped while control is down, and the beam goes on meanwhile |
+| The same, reaching back by the length of the silence | That mends only the first of those faults |
+| Put each board's changes in every sheet | It is exact, but changes the format that every event passes through, and a quiet board still needs statistics over many blocks |
+| One sum of samples for each block | A fault of 3 s vanishes in a block of 23 s, although the alarm is raised |
+| **Samples that say where in the beam they were, read in the beam's order** | Chosen |
+
+## The design
+
+- A farm node files each sample under its block and half second. It keeps those records until a heartbeat has delivered them, and sends the last 20 s again when the orders change, as they do under each new leader. Records are numbered, because a silence that is counted twice would flag quiet boards.
+- Control reads a block once the ledger has all its IDs and every answering farm node has reported since. The alarm and the flags share one statistical rule.
+- A change shows only that the board was live after the *earlier* of the two events compared, so that is where a flag begins. It can cost one sound block at each end.
+- The check's progress is in the fill's record and the flags are in the run's. They share a commit, so no election or recovery can keep one without the other.
+- Flags are no part of a block's record, which is filed, copied and final. They are in the run's, which every manifest has. A mover's record of a copy names the flags' edition, so a later flag brings the mover back to a freed run.
+- The record has a cause, so that an operator's flags can share it.
+
+**A reader that asks early** gets the flaw `unchecked`. We first meant to hold a block until every board had changed after it. One board with a hit an hour would then keep a whole fill from being good. So only a board that could be found stuck within 30 s holds blocks back. We also considered making `drained` wait for the check. That would let watching delay the freeing of blocks, so readers wait instead.
+
+**Other sick boards** need no flag. Silent, garbled and out-of-step fragments already make their events incomplete, exactly and in the block's own record.
+
+## The cost, and what is left
+
+Control commits the fill's record once more for each block, and at most four times a second. A farm node's heartbeat has one or two more small records. A sparse detector's lists of unchanged boards are sent twice, once for the alarm. None of that has been measured with thousands of farm nodes.
+
+Up to 2 s of beam without samples is vouched for by the samples on either side, so that the death of a farm node costs no block. A board that no sampled event has fetched, in a block built in two steps, is judged only by the blocks around it.
