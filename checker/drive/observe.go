@@ -77,7 +77,7 @@ func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
 	s.exportAndReplay(ctx, sc)
 	if phase == record.Settled {
 		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
-		s.poll(ctx, "good", sc, s.parts(sc), parseGood, func(p part) []string { return []string{"lumi", "--good", "--allow=incomplete", p.flag()} })
+		s.poll(ctx, "good", sc, s.parts(sc), parseGood, func(p part) []string { return []string{"lumi", "--good", "--allow=incomplete,unchecked", p.flag()} })
 		s.readAccounts(ctx, sc)
 		s.resumeExports(ctx, sc)
 	}

@@ -29,7 +29,8 @@ func (j *judge) checkTotals() {
 	}
 }
 
-// checkGoodBlocks wants `lumi --good --allow incomplete` to list exactly the blocks with events and no dead time or mask, outside late runs.
+// checkGoodBlocks wants `lumi --good --allow incomplete,unchecked` to list exactly the blocks with events and no dead time or
+// mask, outside late runs. Unchecked blocks are allowed because a power cut takes the farm's samples of the boards with it.
 func (j *judge) checkGoodBlocks() {
 	var want []int
 	for _, r := range j.Runs() {
