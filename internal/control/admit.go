@@ -61,8 +61,8 @@ func (l *leader) placeFarmNode(lg *ledger.Ledger, node site.Node, now time.Time)
 	}
 	if known && named.Standing == model.Present && !lg.Occupied(node) { // it may be that member, on another machine
 		last := l.roster.pulses([]ledger.Member{named})[0]
-		switch heard := cmp.Or(last.at, l.roster.began); {
-		case now.Sub(heard) >= l.roster.lateAfter, last.Heartbeat != nil && last.Node.SameAddress(node):
+		switch heard := cmp.Or(last.At, l.roster.Began); {
+		case now.Sub(heard) >= l.roster.LateAfter, last.Heartbeat != nil && last.Node.SameAddress(node):
 			return verdict{}
 		case last.Heartbeat == nil:
 			return verdict{refused: true, stranger: true, misfit: rpc.ErrNotReady.With("control has yet to hear whether %s still runs at %s", node.Name(), named.Node.DataAddr())}
@@ -82,7 +82,7 @@ func (l *leader) placeControlNode(lg *ledger.Ledger, beat *nodeapi.Heartbeat, no
 		return verdict{}
 	}
 	last := l.roster.pulses([]ledger.Member{named})[0]
-	if !last.alive(now) || !last.Ready || last.Node.SameAddress(beat.Node) {
+	if !last.Alive(now) || !last.Ready || last.Node.SameAddress(beat.Node) {
 		return verdict{}
 	}
 	return verdict{refused: true, stranger: true, misfit: rpc.ErrConflict.With("%s runs at %s, so the machine at %s takes no part under that name; "+

@@ -36,7 +36,7 @@ func TestNoRunStartsOnAReadoutWithOtherCabling(t *testing.T) {
 		t.Errorf("the alarms are %+v", alarms)
 	}
 	must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: c.site.Nodes[1], Ready: true, Layout: nodeapi.LayoutOf(c.site)}))
-	defer c.readoutsListen()()
+	defer c.nodesListen()()
 	must(c.operator.StartRun(ctx, request))
 }
 
@@ -97,7 +97,7 @@ func TestAReplacedMachineTakesItsPlaceBackOnlyByAnOperatorsDoing(t *testing.T) {
 		t.Error("the place can be given to a machine on which no readout runs")
 	}
 	to := must(d.checkMove(d.lg, userapi.MoveReadout{Node: "readout-0", To: old.Node.Host}, d.now))
-	if err := d.lg.MoveReadout("op", to, d.roster.began); err != nil { // a door's ledger has no stores, and soon refuses commands
+	if err := d.lg.MoveReadout("op", to, d.roster.Began); err != nil { // a door's ledger has no stores, and soon refuses commands
 		t.Fatal(err)
 	}
 	want("after the operator's command", old, old)

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -56,14 +57,14 @@ func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, q st
 	var rest []ledger.Member
 	var dead []nodeapi.DeadReadout
 	var boards parcel.Set
-	var farm []pulse
+	var farm []health.Pulse
 	for i, p := range l.roster.pulses(needed) {
-		node, silence := needed[i].Node, now.Sub(cmp.Or(p.at, l.roster.began))
+		node, silence := needed[i].Node, now.Sub(cmp.Or(p.At, l.roster.Began))
 		if node.Role == site.Readout && silence >= max(deadAtStartAfter, policy.After) {
 			dead, boards = append(dead, nodeapi.DeadReadout{Index: node.Index, For: silence}), boards.Union(model.BoardsOf(node).Minus(orders.Masked))
 			continue
 		}
-		if rest = append(rest, needed[i]); node.Role == site.Farm && p.alive(now) {
+		if rest = append(rest, needed[i]); node.Role == site.Farm && p.Alive(now) {
 			farm = append(farm, p)
 		}
 	}
@@ -72,7 +73,7 @@ func (l *leader) withoutMaskable(lg *ledger.Ledger, needed []ledger.Member, q st
 		return needed
 	}
 	dead = slices.DeleteFunc(dead, func(readout nodeapi.DeadReadout) bool {
-		return slices.ContainsFunc(farm, func(p pulse) bool { return !slices.Contains(p.Unreached, readout.Index) })
+		return slices.ContainsFunc(farm, func(p health.Pulse) bool { return !slices.Contains(p.Unreached, readout.Index) })
 	})
 	if q.toMask = dead; !acceptable || l.roster.checkReady(rest, q, now) != nil {
 		return rest

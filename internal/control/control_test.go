@@ -142,7 +142,7 @@ func (c *cluster) startRun() model.Run {
 		c.beat(role, telemetry.Snapshot{})
 	}
 	none := must(c.operator.PutMenu(c.Context(), "none", menu.None))
-	defer c.readoutsListen()()
+	defer c.nodesListen()()
 	return must(c.operator.StartRun(c.Context(), userapi.StartRun{Menu: none.Version}))
 }
 
@@ -209,12 +209,15 @@ func TestARunWaitsForItsNodesAndNamesThem(t *testing.T) {
 	request := userapi.StartRun{Token: "once", Menu: must(c.operator.PutMenu(ctx, "none", menu.None)).Version}
 	c.beat(site.Readout, telemetry.Snapshot{})
 	c.beat(site.Store, telemetry.Snapshot{})
-	defer c.readoutsListen()()
+	stop, _ := c.keepBeating(slices.Concat(c.site.Of(site.Readout), c.site.Of(site.Store))...)
+	defer stop()
 	_, err := c.operator.StartRun(ctx, request)
 	if c.want(err, rpc.ErrNotReady); err.Error() != "not ready: farm-0, farm-1" {
 		t.Fatalf("got %q", err)
 	}
 	c.beat(site.Farm, telemetry.Snapshot{})
+	stopFarm, _ := c.keepBeating(c.site.Of(site.Farm)...)
+	defer stopFarm()
 	run := must(c.operator.StartRun(ctx, request))
 	if again := must(c.operator.StartRun(ctx, request)); again.Number != 1 || !again.Start.Equal(run.Start) {
 		t.Fatalf("the repeat gave %+v, after %+v", again, run)

@@ -200,7 +200,7 @@ func (l *leader) askFarm(ctx context.Context, version string, hasAlgorithms bool
 				return rpc.ErrNotReady.With("no farm node has finished trying menu %s, as happens if its algorithms are slow to load; try again", version)
 			}
 		}
-		heard := len(unanswered) == 0 && time.Since(silentAt) >= patience && (!unheard || time.Since(l.roster.began) > l.roster.lateAfter)
+		heard := len(unanswered) == 0 && time.Since(silentAt) >= patience && (!unheard || time.Since(l.roster.Began) > l.roster.LateAfter)
 		if !heard && time.Since(asked) < userapi.MenuWait {
 			if !pace.Sleep(ctx, ledger.TickPeriod) {
 				return ctx.Err()

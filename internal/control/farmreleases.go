@@ -133,7 +133,7 @@ func (l *leader) awaitSetUp(ctx context.Context, version string, wait time.Durat
 		l.algorithms.farm.ask(version)
 		farm, unheard := l.farmAtWork()
 		p := l.algorithms.farm.progress(version, farm)
-		knowsFarm := !unheard || time.Since(l.roster.began) > l.roster.lateAfter // a new leader has yet to hear all nodes
+		knowsFarm := !unheard || time.Since(l.roster.Began) > l.roster.LateAfter // a new leader has yet to hear all nodes
 		p.Enough, p.Summary = p.Enough && knowsFarm, summarize(p)
 		switch over := time.Since(began) >= wait; {
 		case knowsFarm && p.Nodes == 0 && over:

@@ -1,41 +1,62 @@
 package control
 
+// A node that is retired or recorded as absent gets no more work, so during a fill the last ones that work are refused.
+
 import (
-	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
-// refuseLastFarmNode fails if a change of standing would take the only farm node that runs and is in use from the beam.
-func (r *roster) refuseLastFarmNode(members []ledger.Member, request userapi.SetStanding, now time.Time) error {
-	var working []string
-	for i, p := range r.pulses(members) {
-		if m := members[i]; m.Node.Role == site.Farm && m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) {
-			working = append(working, m.Node.Name())
+// doubtsSettleWithin is how long a change of standing waits for a node of which it is not known whether it works.
+const doubtsSettleWithin = 2 * time.Second
+
+// changeStanding makes its check and its change in one step, so two operators cannot each take one of two nodes.
+func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None, error) {
+	for giveUp := time.Now().Add(doubtsSettleWithin); ; {
+		var roll rollCall
+		if request.Standing != model.Present {
+			roll = l.callRoll(c.ctx)
+		}
+		mayPass := false
+		reply, err := obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+			q := newStopQuestion(roll, lg.Members(), request.Node)
+			if takesFromBeam(lg, request) {
+				q.checkLastNodes(lg.UsedUnheard)
+			}
+			if mayPass = len(q.obstacles) > 0 && q.obstacles[0].Passing; len(q.obstacles) > 0 {
+				return rpc.None{}, rpc.ErrConflict.With("without %s, %s", request.Node, q.obstacles[0].Reason)
+			}
+			return rpc.None{}, lg.SetStanding(c.who, request, now)
+		})
+		if !mayPass || time.Now().After(giveUp) || c.ctx.Err() != nil {
+			return reply, err
 		}
 	}
-	if request.Standing == model.Present || !slices.Equal(working, []string{request.Node}) {
-		return nil
-	}
-	return rpc.ErrConflict.With("without %s, no farm node would be left to take the beam; first bring another one back, or stop the run", request.Node)
 }
 
-// refuseLastRackInReach fails if retiring a store would leave some farm node with stores in only one rack that answer it.
-func (r *roster) refuseLastRackInReach(members []ledger.Member, request userapi.SetStanding, now time.Time) error {
-	q := stopQuestion{members: members, chosen: map[string]bool{request.Node: true}}
-	q.answered, _ = r.heardSince(now.Add(-model.SilentAfter), now)
-	stores := q.count(site.Store)
-	if request.Standing != model.Retired || len(stores.left) == len(stores.working) || racksOf(stores.left) < 2 { // the ledger refuses the last case
-		return nil
+// takesFromBeam reports whether a change would take a farm node or store out of an open fill. An operator who writes a
+// store off with --lose-data has said that its disk is gone.
+func takesFromBeam(lg *ledger.Ledger, request userapi.SetStanding) bool {
+	m, known := lg.Member(request.Node)
+	leaves := known && m.Standing == model.Present && request.Standing != model.Present && len(lg.Orders().Open) > 0
+	return leaves && (m.Node.Role == site.Farm || m.Node.Role == site.Store && (request.Standing != model.Absent || !request.LoseData))
+}
+
+// checkLastNodes is the part of ok-to-stop that asks whether the beam could be taken at all. A store that cannot work is no loss.
+func (q *stopQuestion) checkLastNodes(inUse func(name string) bool) {
+	if farm := q.count(site.Farm); farm.chosen > 0 {
+		q.checkSomeFarm(farm)
 	}
-	if cutOff := q.cutOffByStop(stores.left); len(cutOff) > 0 {
-		return rpc.ErrConflict.With("without %s, %s could not reach stores in two racks; look at the network between them", request.Node, view.SomeOf(cutOff))
+	for _, m := range q.members {
+		if m.Node.Role == site.Store && q.chosen[m.Node.Name()] && q.Works(m.Node.Name()).Excusing(health.Pausing) == 0 {
+			q.checkTwoRacks(q.count(site.Store))
+		}
 	}
-	return nil
+	q.checkUnheard(inUse)
 }

@@ -1,53 +1,90 @@
 package control
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
 
-func TestTheLastFarmNodeThatWorksIsNotRetired(t *testing.T) {
-	now := time.Unix(1000, 0)
-	r, members := newRoster(2, now), make([]ledger.Member, 2)
+func TestTheLastNodesThatWorkAreNotRetired(t *testing.T) {
+	members := []ledger.Member{{Node: site.Node{Role: site.Farm}}, {Node: site.Node{Role: site.Farm, Index: 1}}}
+	for rack := range 3 {
+		members = append(members, ledger.Member{Node: site.Node{Role: site.Store, Index: rack, Rack: rack}})
+	}
 	for i := range members {
-		members[i] = ledger.Member{Node: site.Node{Role: site.Farm, Index: i}, Standing: model.Present}
+		members[i].Standing = model.Present
 	}
-	refused := func(name string) bool {
-		return r.refuseLastFarmNode(members, userapi.SetStanding{Node: name, Standing: model.Retired}, now) != nil
+	flag := func(node string, gauges ...string) func(*stopQuestion) {
+		return func(q *stopQuestion) {
+			q.Pulses[node].Metrics.Gauges = map[string]float64{}
+			for _, name := range gauges {
+				q.Pulses[node].Metrics.Gauges[name] = 1
+			}
+		}
 	}
-	if r.hear(nodeapi.Heartbeat{Node: members[0].Node}, now); !refused("farm-0") || refused("farm-1") {
-		t.Error("the last running node can be retired, or a dead one cannot")
+	died := func(node string, ago time.Duration) func(*stopQuestion) {
+		return func(q *stopQuestion) { q.Pulses[node] = q.Pulses[node].Next(q.Pulses[node].Heartbeat, q.Now.Add(-ago)) }
 	}
-	if r.hear(nodeapi.Heartbeat{Node: members[1].Node}, now); refused("farm-0") {
-		t.Error("one of two running nodes cannot be retired")
-	}
-	now = now.Add(3 * time.Second)
-	r.hear(nodeapi.Heartbeat{Node: members[0].Node}, now)
-	openbug.Expect(t, !refused("farm-0"), "T6: a retirement counts on a node that has just died")
-	if members[1].Drain.Until = now.Add(time.Hour); !refused("farm-0") {
-		t.Error("a drained node counts as working")
+	unready := func(node string) func(*stopQuestion) { return func(q *stopQuestion) { q.Pulses[node].Ready = false } }
+	const unreached = model.StoreUnreached + "/store-"
+	for name, c := range map[string]struct {
+		fault         func(*stopQuestion)
+		refused, free string
+		want          string
+	}{
+		"no fault":                   {fault: func(*stopQuestion) {}, free: "farm-0"},
+		"a farm node is dead":        {died("farm-1", time.Minute), "farm-0", "farm-1", "farm-1 (silent)"},
+		"a farm node has just died":  {died("farm-1", time.Millisecond), "farm-0", "farm-1", "farm-1 (not heard just now)"},
+		"a farm node is drained":     {func(q *stopQuestion) { q.members[1].Drain.Until = q.Now }, "farm-0", "farm-1", "farm-1 (drained)"},
+		"a farm node is not ready":   {unready("farm-1"), "farm-0", "farm-1", "farm-1 (not ready"},
+		"a farm node is cut off":     {flag("farm-1", unreached+"0", unreached+"1"), "farm-0", "farm-1", "farm-1 (cut off"},
+		"a farm node lacks the menu": {flag("farm-1", model.MenuUnbuildable+"/a"), "farm-0", "farm-1", "farm-1 (cannot run the menu)"},
+		"a store has just died":      {died("store-0", time.Millisecond), "store-1", "store-0", "store-0 (not heard just now)"},
+		"a store takes no writes":    {unready("store-0"), "store-1", "store-0", "store-0 (not ready"},
+		"a farm node misses a store": {flag("farm-0", unreached+"0"), "store-1", "store-0", "farm-0 could not reach"},
+	} {
+		obstacles := func(node string) []ledger.Obstacle {
+			q := newStopQuestion(rollOf(members), slices.Clone(members), node)
+			c.fault(q)
+			q.checkLastNodes(func(string) bool { return false })
+			return q.obstacles
+		}
+		if got := fmt.Sprint(obstacles(c.refused)); !strings.Contains(got, c.want) {
+			t.Errorf("%s: retiring %s meets %s", name, c.refused, got)
+		}
+		if got := obstacles(c.free); len(got) > 0 {
+			t.Errorf("%s: retiring %s meets %v", name, c.free, got)
+		}
 	}
 }
 
-func TestAStoreIsNotRetiredIfTheFarmWouldReachOnlyOneRack(t *testing.T) {
-	now := time.Unix(1000, 0)
-	r, members := newRoster(4, now), []ledger.Member{{Node: site.Node{Role: site.Farm}, Standing: model.Present}}
-	beat := nodeapi.Heartbeat{Node: members[0].Node, Ready: true}
-	beat.Metrics.Gauges = map[string]float64{model.StoreUnreached + "/store-0": 1}
-	r.hear(beat, now)
-	for rack := range 3 {
-		members = append(members, ledger.Member{Node: site.Node{Role: site.Store, Index: rack, Rack: rack}, Standing: model.Present})
-		r.hear(nodeapi.Heartbeat{Node: members[rack+1].Node, Ready: true}, now)
+func TestARetirementDoesNotCountOnAHeartbeatFromBeforeIt(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	farm := c.site.Of(site.Farm)
+	stop, _ := c.keepBeating(farm[0])
+	defer stop()
+	for _, n := range farm[1:] {
+		must(c.node.Heartbeat(t.Context(), nodeapi.Heartbeat{Node: n, Ready: true}))
 	}
-	for name, refused := range map[string]bool{"store-0": false, "store-1": true} {
-		if err := r.refuseLastRackInReach(members, userapi.SetStanding{Node: name, Standing: model.Retired}, now); (err != nil) != refused {
-			t.Errorf("retiring %s gives %v", name, err)
-		}
+	retire := func() error {
+		return c.operator.SetStanding(t.Context(), "farm-0", model.Retired)
+	}
+	if err := retire(); !errors.Is(err, rpc.ErrConflict) || !strings.Contains(err.Error(), "no farm node would be left") {
+		t.Errorf("just after the others' death, the retirement gives %v", err)
+	}
+	stopSecond, _ := c.keepBeating(farm[1])
+	defer stopSecond()
+	if err := retire(); err != nil {
+		t.Errorf("with another node back, the retirement gives %v", err)
 	}
 }

@@ -75,7 +75,7 @@ func (l *leader) shutOut(c caller, request userapi.Revocation) ([]string, error)
 		var names []string
 		l.apply(func(lg *ledger.Ledger, now time.Time) {
 			list, _ := lg.Revocations()
-			names = l.lists.behind(list.RevokedAt, lg.Members(), l.roster.began, now)
+			names = l.lists.behind(list.RevokedAt, lg.Members(), l.roster.Began, now)
 		})
 		if len(names) == 0 {
 			break

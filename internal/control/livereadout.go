@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
@@ -36,16 +37,16 @@ func inUse(status model.Status, name string) bool {
 // takesEvents awaits a readout's next two heartbeats, and reports whether it took events between them. Its earlier ones
 // would not do, since it may have been stopped just before the command.
 func (r *roster) takesEvents(ctx context.Context, name string) bool {
-	latest := func() pulse {
+	latest := func() health.Pulse {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		return r.nodes[name]
 	}
-	beats := []pulse{latest()}
+	beats := []health.Pulse{latest()}
 	for len(beats) < 3 {
 		if p := latest(); p.Heartbeat != beats[len(beats)-1].Heartbeat {
 			beats = append(beats, p)
-		} else if time.Since(p.at) > r.lateAfter || !pace.Sleep(ctx, ledger.TickPeriod) {
+		} else if time.Since(p.At) > r.LateAfter || !pace.Sleep(ctx, ledger.TickPeriod) {
 			return false
 		}
 	}

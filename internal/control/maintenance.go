@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -16,9 +17,9 @@ import (
 // This file has the calls that take nodes out of use for maintenance. oktostop.go decides whether the site can spare them.
 
 func (l *leader) okToStop(c caller, nodes userapi.NodeSelection) (userapi.StopVerdict, error) {
-	question := stopQuestion{rollCall: l.callRoll(c.ctx), status: l.look()}
+	roll, status := l.callRoll(c.ctx), l.look()
 	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.StopVerdict, error) {
-		return question.answer(lg, nodes, now)
+		return mayStop(roll, status, lg, nodes, now)
 	})
 }
 
@@ -27,9 +28,9 @@ func (l *leader) drain(c caller, request userapi.DrainNodes) (userapi.StopVerdic
 	if request.For == 0 {
 		request.For = userapi.DefaultDrain
 	}
-	question := stopQuestion{rollCall: l.callRoll(c.ctx), status: l.look()}
+	roll, status := l.callRoll(c.ctx), l.look()
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.StopVerdict, error) {
-		verdict, err := question.answer(lg, request.NodeSelection, now)
+		verdict, err := mayStop(roll, status, lg, request.NodeSelection, now)
 		if prolongs := !verdict.DrainedUntil.IsZero(); err != nil || !verdict.OK && !request.Force && !prolongs {
 			return verdict, err
 		}
@@ -37,7 +38,7 @@ func (l *leader) drain(c caller, request userapi.DrainNodes) (userapi.StopVerdic
 		if err != nil {
 			return verdict, err
 		}
-		return question.answer(lg, request.NodeSelection, now)
+		return mayStop(roll, status, lg, request.NodeSelection, now)
 	})
 }
 
@@ -67,7 +68,7 @@ func (l *leader) resume(c caller, request userapi.ResumeNodes) (userapi.NodeName
 // checkNotExpired fails if some nodes are down and none is drained. A script must not take that for a finished reboot.
 func (c rollCall) checkNotExpired(chosen []ledger.Member) error {
 	down := namesWhere(chosen, func(m ledger.Member) bool {
-		return m.Standing == model.Present && c.answered[m.Node.Name()].Heartbeat == nil
+		return m.Standing == model.Present && !c.answered(m)
 	})
 	if len(down) == 0 || slices.ContainsFunc(chosen, func(m ledger.Member) bool { return m.Drain.InForce() }) {
 		return nil
@@ -79,8 +80,8 @@ func (c rollCall) checkNotExpired(chosen []ledger.Member) error {
 // store with a bad disk is as far back as it will get. A control node is back only once it has joined the quorum.
 // A node that has come back with the wrong site file is not, so that a rolling restart stops at the first such machine.
 func (c rollCall) awaited(m ledger.Member, restarted bool) bool {
-	p, answered := c.answered[m.Node.Name()]
-	back := answered && (p.Obstacle == nil || !p.Obstacle.Lasting) && (p.Ready || m.Node.Role != site.Control) && (!restarted || p.Boot != m.Drain.Boot)
+	p, answered := c.Heard(m.Node.Name())
+	back := answered && !c.Works(m.Node.Name()).Has(health.Refusing) && (p.Ready || m.Node.Role != site.Control) && (!restarted || p.Boot != m.Drain.Boot)
 	return !back && m.Drain.InForce() && !m.Drain.WasDown && m.Standing == model.Present
 }
 
@@ -91,7 +92,7 @@ func (l *leader) forget(c caller, nodes userapi.NodeSelection) (userapi.NodeName
 		if err != nil {
 			return reply, err
 		}
-		running := namesWhere(chosen, func(m ledger.Member) bool { return roll.answered[m.Node.Name()].Heartbeat != nil })
+		running := namesWhere(chosen, roll.answered)
 		if len(running) > 0 {
 			return reply, rpc.ErrConflict.With("still running: %s. Only a node that has left the site can be forgotten", view.SomeOf(running))
 		}
@@ -110,7 +111,7 @@ func (l *leader) tend(status model.Status) {
 func (l *leader) giveWayIfDrained(status model.Status) {
 	drained := slices.ContainsFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == l.name && n.Drain.InForce() })
 	heirs := slices.DeleteFunc(slices.Clone(status.Nodes), func(n model.NodeStatus) bool {
-		return n.Role != site.Control || !n.Ready || n.Drain.InForce() || n.SilentS > l.roster.lateAfter.Seconds()
+		return n.Role != site.Control || !n.Ready || n.Drain.InForce() || n.SilentS > l.roster.LateAfter.Seconds()
 	})
 	if !drained || len(heirs) == 0 {
 		return

@@ -24,7 +24,7 @@ func (r *roster) excessBytes(share float64, now time.Time) map[string]int64 {
 	excess := map[string]int64{}
 	for name, p := range r.nodes {
 		gauges := p.Metrics.Gauges
-		if over := (1-share)*gauges["disk_bytes"] - gauges["disk_free_bytes"]; over > 0 && p.Node.Role == site.Store && p.alive(now) {
+		if over := (1-share)*gauges["disk_bytes"] - gauges["disk_free_bytes"]; over > 0 && p.Node.Role == site.Store && p.Alive(now) {
 			excess[name] = int64(over)
 		}
 	}

@@ -13,7 +13,10 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 	l.heedStrays(&beat, time.Now())
 	var v verdict
 	l.applyInTurn(&l.heartbeatTurn, func(lg *ledger.Ledger, now time.Time) {
-		if v = l.admitProgram(lg, &beat, now); v.refused {
+		if v = l.admitProgram(lg, &beat, now); v.misfit != nil {
+			beat.Ready, beat.Obstacle = false, &model.Obstacle{Cause: v.misfit.Error(), Lasting: true}
+		}
+		if v.refused {
 			return
 		}
 		lg.Heard(&beat, now)
@@ -21,10 +24,7 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 		lg.NoteLoads(beat.Loads, now)
 		orders = l.withRevocations(lg, &beat, lg.OrdersFor(beat.Seen), now)
 	})
-	if l.roster.noteFit(&beat, v, time.Now()); v.misfit != nil {
-		beat.Ready, beat.Obstacle = false, &model.Obstacle{Cause: v.misfit.Error(), Lasting: true}
-	}
-	if !v.stranger {
+	if l.roster.noteFit(&beat, v, time.Now()); !v.stranger {
 		l.roster.hear(beat, time.Now())
 		l.monitor.Hear(beat, time.Now())
 	}

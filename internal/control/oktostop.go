@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // stopQuestion asks whether the site can spare some nodes. Nodes that are drained count as stopped already, since
@@ -25,23 +25,31 @@ type stopQuestion struct {
 	obstacles []ledger.Obstacle
 }
 
-func (q stopQuestion) answer(lg *ledger.Ledger, nodes userapi.NodeSelection, now time.Time) (v userapi.StopVerdict, _ error) {
-	q.members, q.chosen = lg.Members(), map[string]bool{}
-	chosen, err := q.choose(q.members, nodes)
+func newStopQuestion(roll rollCall, members []ledger.Member, chosen ...string) *stopQuestion {
+	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members)}, members: members, chosen: map[string]bool{}}
+	for _, name := range chosen {
+		q.chosen[name] = true
+	}
+	return q
+}
+
+// mayStop is the answer of ok-to-stop.
+func mayStop(roll rollCall, status model.Status, lg *ledger.Ledger, nodes userapi.NodeSelection, now time.Time) (v userapi.StopVerdict, _ error) {
+	members := lg.Members()
+	chosen, err := roll.choose(members, nodes)
 	if err != nil {
 		return v, err
 	}
-	for _, m := range chosen {
-		q.chosen[m.Node.Name()] = true
-	}
 	v.Nodes = namesOf(chosen)
+	q := newStopQuestion(roll, members, v.Nodes...)
+	q.status = status
 	v.DrainedUntil = slices.MinFunc(chosen, func(a, b ledger.Member) int { return a.Drain.Until.Compare(b.Drain.Until) }).Drain.Until
 	v.Duties = append(q.offices(chosen), lg.Duties(v.Nodes)...)
 	v.ReadoutsLeft = namesWhere(q.members, func(m ledger.Member) bool {
 		return m.Node.Role == site.Readout && nodes.Rack != nil && m.Node.Rack == *nodes.Rack && !q.chosen[m.Node.Name()]
 	})
 
-	q.obstacles = lg.StopObstacles(v.Nodes, q.asked, now)
+	q.obstacles = lg.StopObstacles(v.Nodes, q.Asked, now)
 	q.checkControl()
 	if orders := lg.Orders(); len(orders.Open) > 0 || lg.ReadoutsHoldEvents() {
 		q.checkReadouts(orders)
@@ -63,41 +71,54 @@ func (q *stopQuestion) object(passing bool, format string, args ...any) {
 // headcount is the nodes of one role.
 type headcount struct {
 	all, chosen int // chosen counts only the nodes that run
-	// working is those that are ready and not drained, and left is those of them that are not chosen.
+	// working is those that are in use and known to work, and left is those of them that are not chosen.
 	working, left []ledger.Member
-	// starting counts the nodes that would be left too, if they were ready.
-	starting int
+	// doubtful is those that would be left too, and may yet turn out to work.
+	doubtful []ledger.Member
+	// unfit says of each node that is present, and is neither chosen nor left, why it is not counted on.
+	unfit []string
 }
 
 func (q *stopQuestion) count(role site.Role) (h headcount) {
 	for _, m := range q.members {
 		if m.Node.Role != role {
 			continue
-		}
-		_, runs := q.answered[m.Node.Name()]
-		chosen := q.chosen[m.Node.Name()]
-		if h.all++; !runs || m.Standing != model.Present {
+		} else if h.all++; m.Standing != model.Present {
 			continue
-		} else if chosen {
+		}
+		chosen, verdict := q.chosen[m.Node.Name()], q.Works(m.Node.Name())
+		if chosen && q.answered(m) {
 			h.chosen++
 		}
-		switch {
-		case m.Drain.InForce():
-		case q.ready(m):
-			if h.working = append(h.working, m); !chosen {
-				h.left = append(h.left, m)
+		switch works := m.InUse() && verdict.Answer() == health.Yes; {
+		case works && chosen:
+			h.working = append(h.working, m)
+		case works:
+			h.working, h.left = append(h.working, m), append(h.left, m)
+		case chosen:
+		case !m.InUse():
+			h.unfit = append(h.unfit, m.Node.Name()+" (drained)")
+		default:
+			if h.unfit = append(h.unfit, fmt.Sprintf("%s (%v)", m.Node.Name(), verdict)); !verdict.Has(health.Silent | health.Refusing | health.BadDisk) {
+				h.doubtful = append(h.doubtful, m)
 			}
-		case !chosen:
-			h.starting++
 		}
 	}
 	return h
 }
 
+// advice ends a refusal with the nodes that are not counted on.
+func (h headcount) advice() string {
+	if len(h.unfit) == 0 {
+		return ""
+	}
+	return "; first look at " + view.SomeOf(h.unfit)
+}
+
 // offices names the chosen nodes that lead control or dispatch the beam.
 func (q *stopQuestion) offices(chosen []ledger.Member) (duties []string) {
 	for _, m := range chosen {
-		switch p, runs := q.answered[m.Node.Name()]; {
+		switch p, runs := q.Heard(m.Node.Name()); {
 		case m.Node.Name() == q.status.Leader:
 			duties = append(duties, m.Node.Name()+" leads control")
 		case runs && m.Node.Role == site.Farm && p.Metrics.Gauges["dispatching"] > 0:
@@ -110,20 +131,16 @@ func (q *stopQuestion) offices(chosen []ledger.Member) (duties []string) {
 func (q *stopQuestion) checkControl() {
 	h := q.count(site.Control)
 	if majority := h.all/2 + 1; h.chosen > 0 && len(h.left) < majority {
-		q.object(len(h.left)+h.starting >= majority, "control would have %d of its %d nodes, and it needs %d", len(h.left), h.all, majority)
-	} else if h.chosen > 0 && !slices.ContainsFunc(h.left, func(m ledger.Member) bool { return len(q.reachedBy(m, model.MemberUnreached, h.left)) >= majority }) {
+		q.object(len(h.left)+len(h.doubtful) >= majority, "control would have %d of its %d nodes, and it needs %d", len(h.left), h.all, majority)
+	} else if h.chosen > 0 && !slices.ContainsFunc(h.left, func(m ledger.Member) bool { return len(q.reachedBy(m, h.left)) >= majority }) {
 		q.object(true, "the control nodes that are left cannot reach each other; look at the network between %s", view.SomeOf(namesOf(h.left)))
 	}
 }
 
-// reachedBy leaves out the members that a node flags in a family of its gauges.
-func (q *stopQuestion) reachedBy(from ledger.Member, family string, members []ledger.Member) []ledger.Member {
-	for name, flag := range telemetry.Family(q.answered[from.Node.Name()].Metrics.Gauges, family) {
-		if flag > 0 {
-			members = slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return m.Node.Name() == name })
-		}
-	}
-	return members
+// reachedBy leaves out the members that do not answer a node.
+func (q *stopQuestion) reachedBy(from ledger.Member, members []ledger.Member) []ledger.Member {
+	p := q.Pulses[from.Node.Name()]
+	return slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return p.Misses(m.Node) })
 }
 
 func (q *stopQuestion) checkReadouts(orders *model.Orders) {
@@ -136,21 +153,24 @@ func (q *stopQuestion) checkReadouts(orders *model.Orders) {
 }
 
 func (q *stopQuestion) checkFarm() {
-	switch h := q.count(site.Farm); {
-	case h.chosen == 0:
-	case len(h.left) == 0:
-		q.object(h.starting > 0, "no farm node would be left to take the beam")
-	default:
+	if h := q.count(site.Farm); h.chosen > 0 && q.checkSomeFarm(h) {
 		q.checkLoad(model.FarmResource, "farm nodes", h)
 	}
+}
+
+// checkSomeFarm reports whether a farm node would be left, and objects if not.
+func (q *stopQuestion) checkSomeFarm(h headcount) bool {
+	if len(h.left) == 0 {
+		q.object(len(h.doubtful) > 0, "no farm node would be left to take the beam%s", h.advice())
+	}
+	return len(h.left) > 0
 }
 
 // checkUnheard covers the chosen nodes that have not answered. They may be cut off from control alone.
 func (q *stopQuestion) checkUnheard(inUse func(name string) bool) {
 	needed := map[site.Role]bool{site.Farm: len(q.count(site.Farm).left) == 0, site.Store: racksOf(q.count(site.Store).left) < 2}
 	unheard := namesWhere(q.members, func(m ledger.Member) bool {
-		_, answered := q.answered[m.Node.Name()]
-		return needed[m.Node.Role] && q.chosen[m.Node.Name()] && !answered && m.Standing == model.Present && inUse(m.Node.Name())
+		return needed[m.Node.Role] && q.chosen[m.Node.Name()] && !q.answered(m) && m.Standing == model.Present && inUse(m.Node.Name())
 	})
 	if len(unheard) > 0 {
 		q.object(true, "the beam may depend on %s, which control does not hear; look at the network between them", view.SomeOf(unheard))
@@ -162,11 +182,7 @@ func (q *stopQuestion) checkUnheard(inUse func(name string) bool) {
 func (q *stopQuestion) checkStores(then model.Buffer) {
 	mark := cmp.Or(q.status.Buffer.PrescalesAt, model.PrescalesBeginAtPercent/100.0)
 	switch h := q.count(site.Store); {
-	case h.chosen == 0:
-	case racksOf(h.left) < 2:
-		q.object(false, "the stores that are left could not take the beam on two racks")
-	case len(q.cutOffByStop(h.left)) > 0:
-		q.object(true, "%s could not reach the stores that are left in two racks; look at the network between them", view.SomeOf(q.cutOffByStop(h.left)))
+	case h.chosen == 0, !q.checkTwoRacks(h):
 	case then.Fill >= min(mark, model.WritersWaitAt):
 		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
 	default:
@@ -174,12 +190,21 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 	}
 }
 
-// cutOffByStop names the farm nodes that reach stores in two racks now, and would not with only those that are left.
-func (q *stopQuestion) cutOffByStop(left []ledger.Member) []string {
-	now := slices.DeleteFunc(slices.Clone(q.members), func(m ledger.Member) bool { return m.Node.Role != site.Store || !q.ready(m) })
-	return namesWhere(q.count(site.Farm).left, func(farm ledger.Member) bool {
-		return racksOf(q.reachedBy(farm, model.StoreUnreached, left)) < 2 && racksOf(q.reachedBy(farm, model.StoreUnreached, now)) >= 2
+// checkTwoRacks reports whether each farm node that works could write to the stores that are left, and objects if not.
+func (q *stopQuestion) checkTwoRacks(h headcount) bool {
+	if racksOf(h.left) < 2 {
+		q.object(racksOf(slices.Concat(h.left, h.doubtful)) >= 2, "the stores that are left could not take the beam on two racks%s", h.advice())
+		return false
+	}
+	left := nodesOf(h.left)
+	cutOff := namesWhere(q.count(site.Farm).left, func(farm ledger.Member) bool {
+		p := q.Pulses[farm.Node.Name()]
+		return !health.TwoRacks(left, func(store site.Node) bool { return !p.Misses(store) })
 	})
+	if len(cutOff) > 0 {
+		q.object(true, "%s could not reach the stores that are left in two racks; look at the network between them", view.SomeOf(cutOff))
+	}
+	return len(cutOff) == 0
 }
 
 // checkLoad shares the dispatcher's present estimate of a load among the nodes that would be left. That estimate jumps

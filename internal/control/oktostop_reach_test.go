@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 func TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack(t *testing.T) {
@@ -17,15 +16,12 @@ func TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack(t *testing.T) {
 		{[]string{"store-0", "store-3"}, true},
 		{[]string{"store-1", "store-4", "store-2", "store-5"}, true}, // the stop makes nothing worse
 	} {
-		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{"store-0": true, "store-3": true}}
-		for _, m := range q.members {
-			q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
-		}
+		q := newStopQuestion(rollOf(smallSite()), smallSite(), "store-0", "store-3")
 		gauges := map[string]float64{}
 		for _, name := range c.unreached {
 			gauges[model.StoreUnreached+"/"+name] = 1
 		}
-		q.answered["farm-2"].Metrics.Gauges = gauges
+		q.Pulses["farm-2"].Metrics.Gauges = gauges
 		if q.checkStores(model.Buffer{}); (len(q.obstacles) == 0) != c.ok {
 			t.Errorf("without %v, the obstacles are %v", c.unreached, q.obstacles)
 		}
@@ -34,12 +30,9 @@ func TestStoresMayNotStopIfAFarmNodeCouldThenReachOnlyOneRack(t *testing.T) {
 
 func TestAControlNodeMayNotStopIfTheOthersCannotMeet(t *testing.T) {
 	for stop, ok := range map[string]bool{"control-0": false, "control-1": true} {
-		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{stop: true}}
-		for _, m := range q.members {
-			q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
-		}
-		q.answered["control-1"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-2": 1}
-		q.answered["control-2"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-1": 1}
+		q := newStopQuestion(rollOf(smallSite()), smallSite(), stop)
+		q.Pulses["control-1"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-2": 1}
+		q.Pulses["control-2"].Metrics.Gauges = map[string]float64{model.MemberUnreached + "/control-1": 1}
 		if q.checkControl(); (len(q.obstacles) == 0) != ok {
 			t.Errorf("for %s, the obstacles are %v", stop, q.obstacles)
 		}
@@ -49,8 +42,7 @@ func TestAControlNodeMayNotStopIfTheOthersCannotMeet(t *testing.T) {
 func TestANodeThatOnlyControlMissesMayNotStopIfTheBeamNeedsIt(t *testing.T) {
 	for _, name := range []string{"farm-0", "store-1"} {
 		for _, inUse := range []bool{false, true} {
-			q := stopQuestion{members: smallSite(), chosen: map[string]bool{name: true}}
-			q.answered = map[string]pulse{"store-2": {Heartbeat: &nodeapi.Heartbeat{Ready: true}}}
+			q := newStopQuestion(rollOf(smallSite()[8:9]), smallSite(), name) // only store-2 answers
 			if q.checkUnheard(func(string) bool { return inUse }); (len(q.obstacles) > 0) != inUse {
 				t.Errorf("if %s is in use: %v, the obstacles are %v", name, inUse, q.obstacles)
 			}

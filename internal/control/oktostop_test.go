@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -22,6 +23,18 @@ func smallSite() (members []ledger.Member) {
 		}
 	}
 	return members
+}
+
+// rollOf returns a roll call that all members but those that are down have answered, as ready. Those have long been silent.
+func rollOf(members []ledger.Member, down ...string) rollCall {
+	now := time.Unix(1000, 0)
+	roll := rollCall{health.View{Listener: health.Listen(len(members), now.Add(-time.Hour)), Now: now, Asked: now, Pulses: map[string]health.Pulse{}}}
+	for _, m := range members {
+		if !slices.Contains(down, m.Node.Name()) {
+			roll.Pulses[m.Node.Name()] = health.Pulse{}.Next(&nodeapi.Heartbeat{Node: m.Node, Ready: true}, now)
+		}
+	}
+	return roll
 }
 
 func TestNodesAreChosenByNameHostOrRack(t *testing.T) {
@@ -61,15 +74,12 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 		{stop: "control-0", down: "control-1", want: "1 of its 3 nodes"},
 		{stop: "control-0", drained: "control-1", want: "1 of its 3 nodes"},
 	} {
-		q := stopQuestion{rollCall: rollCall{answered: map[string]pulse{}}, members: smallSite(), chosen: map[string]bool{}}
+		q := newStopQuestion(rollOf(smallSite(), must(site.Expand("node", c.down))...), smallSite())
 		q.status.Loads = []model.Load{{Resource: model.FarmResource, Load: 0.6}, {Resource: model.StoresResource, Load: 0.7}}
 		for i, m := range q.members {
 			among := func(pattern string) bool { return slices.Contains(must(site.Expand("node", pattern)), m.Node.Name()) }
 			if q.chosen[m.Node.Name()] = among(c.stop); among(c.drained) {
 				q.members[i].Drain.Until = time.Unix(1, 0)
-			}
-			if !among(c.down) {
-				q.answered[m.Node.Name()] = pulse{Heartbeat: &nodeapi.Heartbeat{Ready: true}}
 			}
 		}
 		q.checkControl()
@@ -82,11 +92,11 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 }
 
 func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {
-	chosen, roll := smallSite()[:1], rollCall{answered: map[string]pulse{}}
+	chosen, roll := smallSite()[:1], rollOf(smallSite(), "readout-0")
 	if roll.checkNotExpired(chosen) == nil {
 		t.Error("a node that is down, and not drained, counts as restarted")
 	}
-	roll.answered["readout-0"] = pulse{Heartbeat: &nodeapi.Heartbeat{Boot: 7}}
+	roll.Pulses["readout-0"] = health.Pulse{}.Next(&nodeapi.Heartbeat{Boot: 7}, roll.Now)
 	chosen[0].Drain = model.Drain{Until: time.Unix(1, 0), Boot: 7}
 	if roll.checkNotExpired(chosen) != nil || !roll.awaited(chosen[0], true) || roll.awaited(chosen[0], false) {
 		t.Error("a drained node that has not stopped yet is misjudged")
@@ -96,7 +106,8 @@ func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {
 func TestANodeThatReturnsMisconfiguredIsNotBack(t *testing.T) {
 	m := ledger.Member{Node: site.Node{Role: site.Farm}, Standing: model.Present, Drain: model.Drain{Until: time.Unix(1, 0)}}
 	beat := &nodeapi.Heartbeat{Boot: 2, Obstacle: &model.Obstacle{Cause: "another site file", Lasting: true}}
-	if roll := (rollCall{answered: map[string]pulse{"farm-0": {Heartbeat: beat}}}); !roll.awaited(m, true) {
+	roll := rollOf(nil)
+	if roll.Pulses["farm-0"] = (health.Pulse{}).Next(beat, roll.Now); !roll.awaited(m, true) {
 		t.Error("the node counts as back")
 	}
 }

@@ -31,11 +31,11 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	holder := l.roster.pulses([]ledger.Member{m})[0]
 	since, waiting := l.roster.misfitSince(beat)
-	heardSince := waiting && holder.at.After(since)
+	heardSince := waiting && holder.At.After(since)
 	claim := membership.Claim{
 		Node: beat.Node, Spare: beat.Spare, Fed: beat.Fed,
 		RanBesideHolder: beat.Refused || heardSince,
-		HolderSilent:    l.roster.late(holder, now),
+		HolderSilent:    l.roster.Late(holder, now),
 		HolderUnfed:     holder.Heartbeat != nil && !holder.Fed,
 		At:              now,
 	}
@@ -44,9 +44,12 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		claim.HolderSilent = l.holderIsGone(lg, m, holder, stoodBy, heardFor, now)
 	}
 	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
-		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.at) >= fragmentsDueWithin
+		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.At) >= fragmentsDueWithin
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
+	if err == nil {
+		err = l.checkBoards(lg, beat)
+	}
 	if err == nil && stoodBy {
 		err = checkNotResting(lg, m, claim)
 	}
@@ -64,6 +67,22 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	return v
 }
 
+// checkBoards keeps a place from a process that could not do its work. While a fill is open, it needs only that fill's
+// boards for its place, since it then saves the beam whatever else its site file says. Otherwise no fill would start with it.
+func (l *leader) checkBoards(lg *ledger.Ledger, beat *nodeapi.Heartbeat) error {
+	open, its := lg.Orders().Open, beat.Node
+	if len(open) == 0 || its.Index >= len(open[0].Detector.Cabling) {
+		return l.checkLayout(beat)
+	}
+	cabling := open[0].Detector.Cabling
+	needed := open[0].Detector.Cable(make([]site.Node, len(cabling)))[its.Index]
+	if its.FirstBoard == needed.FirstBoard && its.Boards == needed.Boards {
+		return nil
+	}
+	return rpc.ErrConflict.With("the site file of %s at %s gives it the boards %s, and the fill needs %s from it; give it the right file, and restart it",
+		its.Name(), its.DataAddr(), model.BoardsOf(its).Ranges(), model.BoardsOf(needed).Ranges())
+}
+
 // checkNotResting keeps a drained readout's place from a spare that has only stood by. The holder's silence is planned,
 // and costs nothing while no fill needs its boards.
 func checkNotResting(lg *ledger.Ledger, m ledger.Member, claim membership.Claim) error {
@@ -71,11 +90,6 @@ func checkNotResting(lg *ledger.Ledger, m ledger.Member, claim membership.Claim)
 		return nil
 	}
 	return rpc.ErrConflict.With("%s is drained, and keeps its place; if it will not be back, give `kestrel node move %[1]s --to %s`", m.Node.Name(), claim.Node.DataAddr())
-}
-
-// late reports whether a node has missed its heartbeats under this leader.
-func (r *roster) late(p pulse, now time.Time) bool {
-	return now.Sub(cmp.Or(p.at, r.began)) >= r.lateAfter
 }
 
 // beamBetween returns for how long, between two times, the readouts' latest stretch of beam has lasted.
@@ -122,7 +136,7 @@ func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now t
 		return at, rpc.ErrNotReady.With("%s is not running at %s; start it there first", request.Node, request.To)
 	case len(claimants) > 1 || named(at):
 		return at, rpc.ErrInvalid.With("%s has several addresses on %s; name one, such as %s", request.Node, request.To, claimants[0].DataAddr())
-	case !l.roster.late(holder, now) && (len(lg.Orders().Open) > 0 || holder.Heartbeat == nil || len(holder.Leftovers) > 0):
+	case !l.roster.Late(holder, now) && (len(lg.Orders().Open) > 0 || holder.Heartbeat == nil || len(holder.Leftovers) > 0):
 		return at, rpc.ErrNotReady.With("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", request.Node, at.DataAddr())
 	}
 	return claimants[0], nil
@@ -133,7 +147,7 @@ func (r *roster) claimants(want func(site.Node) bool, now time.Time) (found []si
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range r.misfits {
-		if want(m.node) && now.Sub(m.at) < r.lateAfter {
+		if want(m.node) && now.Sub(m.at) < r.LateAfter {
 			found = append(found, m.node)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -49,7 +48,7 @@ func TestAfterALongSilenceOnlyTheBeamTakesThePlaceFromASpare(t *testing.T) {
 			spare.Boot, spare.Metrics.Counters = spare.Boot+1, nil
 		}, true},
 		"that an operator has confirmed": {func(d *door, spare *nodeapi.Heartbeat) {
-			if err := d.lg.MoveReadout("op", spare.Node, d.roster.began); err != nil {
+			if err := d.lg.MoveReadout("op", spare.Node, d.roster.Began); err != nil {
 				t.Error(err)
 			}
 		}, true},
@@ -133,7 +132,7 @@ func TestASpareThatStandsByWaitsOutADrain(t *testing.T) {
 			d.knock(time.Second, old, spare)
 		}
 		if c.drained {
-			if err := d.lg.Drain("op", []string{"readout-0"}, time.Hour, d.roster.began); err != nil {
+			if err := d.lg.Drain("op", []string{"readout-0"}, time.Hour, d.roster.Began); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -144,11 +143,36 @@ func TestASpareThatStandsByWaitsOutADrain(t *testing.T) {
 	}
 }
 
-func TestOpenBugASpareWithOtherCablingTakesThePlace(t *testing.T) {
-	d := newDoor(t)
-	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Layout: d.layout}
-	spare.Node.Host = "spare"
-	spare.Layout.Cabling++
-	d.knock(time.Second, old, spare)
-	openbug.Expect(t, d.knock(time.Minute, spare) == "spare", "T7: a spare with other cabling takes a place, and then no fill starts")
+func TestASpareWithOtherCablingGetsNoPlaceBetweenFills(t *testing.T) {
+	for _, standsBy := range []bool{true, false} {
+		d := newDoor(t)
+		old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Layout: d.layout}
+		spare.Node.Host = "spare"
+		spare.Layout.Cabling++
+		if d.knock(time.Second, old); standsBy {
+			d.knock(time.Second, old, spare)
+		}
+		if d.knock(time.Minute, spare) == "spare" {
+			t.Errorf("a spare that stood by (%v) has the place, and no fill can start", standsBy)
+		}
+		if spare.Layout = d.layout; d.knock(time.Minute, spare) != "spare" {
+			t.Errorf("a spare that stood by (%v) gets no place with the right file either", standsBy)
+		}
+	}
+}
+
+func TestUnderBeamASpareNeedsOnlyItsPlacesBoards(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	l := c.servers[2].leader.Load()
+	for shift, fits := range []bool{true, false} {
+		spare := &nodeapi.Heartbeat{Node: c.site.Nodes[1], Spare: true, Layout: l.layout}
+		spare.Layout.Cabling++
+		spare.Node.FirstBoard += shift
+		l.apply(func(lg *ledger.Ledger, _ time.Time) {
+			if err := l.checkBoards(lg, spare); (err == nil) != fits {
+				t.Errorf("with its boards shifted by %d: %v", shift, err)
+			}
+		})
+	}
 }

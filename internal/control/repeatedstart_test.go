@@ -22,7 +22,7 @@ func TestARepeatedStartWithNoTokenIsKnownByItsHeader(t *testing.T) {
 	config := must(credentials.Load(c.site.Credentials, credentials.Operator)).ClientTLS()
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{}}}
 	defer client.CloseIdleConnections()
-	defer c.readoutsListen()()
+	defer c.nodesListen()()
 	for try := range 2 {
 		for _, role := range site.Roles {
 			c.beat(role, telemetry.Snapshot{})

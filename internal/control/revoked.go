@@ -20,7 +20,7 @@ import (
 // the ledger is known to be current, or nodes that would know have called and the others have had time to.
 func (l *leader) revocations(lg *ledger.Ledger, now time.Time) (_ model.Revocations, sure bool) {
 	list, checked := lg.Revocations()
-	return list, checked || now.Sub(l.roster.began) > l.roster.lateAfter && l.roster.keepers.wouldKnow(l.site, lg.Blank())
+	return list, checked || now.Sub(l.roster.Began) > l.roster.LateAfter && l.roster.keepers.wouldKnow(l.site, lg.Blank())
 }
 
 // keepers notes which of the nodes that keep the list have called, apart from control's own.
@@ -98,7 +98,7 @@ func (l *leader) checkUser(ctx context.Context, user string) error {
 			return rpc.ErrForbidden.With("the credentials of %s are revoked", user)
 		case sure:
 			return nil
-		case time.Since(l.roster.began) > model.SilentAfter+l.roster.lateAfter && time.Since(asked) > storesStartWithin:
+		case time.Since(l.roster.Began) > model.SilentAfter+l.roster.LateAfter && time.Since(asked) > storesStartWithin:
 			return rpc.ErrNotReady.With("control serves no user until it has heard from the stores who is revoked; start the stores, or look in their logs for why they do not call")
 		case !pace.Sleep(ctx, poll):
 			return ctx.Err()

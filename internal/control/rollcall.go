@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -16,43 +16,39 @@ import (
 
 const storesReportWithin = nodeapi.SyncPeriod * 3 / 2
 
-// rollCall has the nodes that have sent a heartbeat since a question was asked. A node counts as alive for seconds
-// after it has stopped, which is too long for a script that stops one machine and at once asks about the next.
-type rollCall struct {
-	asked    time.Time
-	answered map[string]pulse
-}
+// rollCall is a view that relies only on heartbeats which have come since a question was asked.
+type rollCall struct{ health.View }
 
 // callRoll waits until every node that seems alive has sent another heartbeat, or has missed its turn.
 func (l *leader) callRoll(ctx context.Context) rollCall {
 	const poll = 50 * time.Millisecond
-	call := rollCall{asked: time.Now()}
-	for complete := false; !complete && pace.Sleep(ctx, poll); {
-		call.answered, complete = l.roster.heardSince(call.asked, time.Now())
+	asked := time.Now()
+	for due := true; due && pace.Sleep(ctx, poll); {
+		// Stores report to the ledger apart from their heartbeats, and a new leader has yet to meet the nodes.
+		now := time.Now()
+		due = now.Sub(asked) <= storesReportWithin || now.Sub(l.roster.Began) <= l.roster.LateAfter || l.roster.someDue(asked, now)
 	}
+	call := rollCall{l.roster.view(time.Now())}
+	call.Asked = asked
 	return call
 }
 
-// heardSince returns the heartbeats that have come since a time. complete means that no further node is about to call.
-func (r *roster) heardSince(asked, now time.Time) (answered map[string]pulse, complete bool) {
+// someDue reports whether some node is about to send its first heartbeat since a time.
+func (r *roster) someDue(asked, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// Stores report to the ledger apart from their heartbeats, and a new leader has yet to meet the nodes.
-	answered, complete = map[string]pulse{}, now.Sub(asked) > storesReportWithin && now.Sub(r.began) > r.lateAfter
-	for name, p := range r.nodes {
-		if !p.at.Before(asked) {
-			answered[name] = p
-		} else if now.Sub(p.at) <= r.lateAfter {
-			complete = false
+	for _, p := range r.nodes {
+		if p.At.Before(asked) && !r.Late(p, now) {
+			return true
 		}
 	}
-	return answered, complete
+	return false
 }
 
-// ready reports whether a member has answered, and can work.
-func (c rollCall) ready(m ledger.Member) bool {
-	p, answered := c.answered[m.Node.Name()]
-	return answered && p.Ready && m.Standing == model.Present
+// answered reports whether a member has answered the roll call.
+func (c rollCall) answered(m ledger.Member) bool {
+	_, fresh := c.Heard(m.Node.Name())
+	return fresh
 }
 
 // choose returns the members that a selection names, in the order of the list.
@@ -77,9 +73,10 @@ func (c rollCall) choose(members []ledger.Member, s userapi.NodeSelection) (chos
 		return n.Host == s.Host && s.Host != "" || s.Rack != nil && n.Rack == *s.Rack && (n.Role != site.Readout || len(s.Roles) > 0)
 	}
 	for _, m := range members {
-		n, beat := m.Node, c.answered[m.Node.Name()].Heartbeat
+		n := m.Node
+		beat, answered := c.Heard(n.Name())
 		// A member keeps the address in the leader's site file, which may be from before the node moved.
-		movedThere := beat != nil && n.Role == site.Control && there(beat.Node)
+		movedThere := answered && n.Role == site.Control && there(beat.Node)
 		if (named[n.Name()] || there(n) || movedThere) && (len(s.Roles) == 0 || slices.Contains(s.Roles, n.Role)) {
 			chosen = append(chosen, m)
 		}
@@ -102,4 +99,12 @@ func namesWhere(members []ledger.Member, holds func(ledger.Member) bool) (names 
 
 func namesOf(members []ledger.Member) []string {
 	return namesWhere(members, func(ledger.Member) bool { return true })
+}
+
+func nodesOf(members []ledger.Member) []site.Node {
+	nodes := make([]site.Node, len(members))
+	for i, m := range members {
+		nodes[i] = m.Node
+	}
+	return nodes
 }

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/monitor"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -13,14 +15,12 @@ import (
 
 // roster is the last heartbeat of each node. It lives only in the leader's memory.
 type roster struct {
-	began time.Time
-	// lateAfter is how long a node may go unheard before it has missed heartbeats.
-	lateAfter time.Duration
+	health.Listener
 	// keepers is guarded by the leader's lock.
 	keepers keepers
 
 	mu    sync.Mutex
-	nodes map[string]pulse
+	nodes map[string]health.Pulse
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
 	// claims has the readouts that are calling although they lack their places, by address.
@@ -31,17 +31,8 @@ type roster struct {
 	beamSince, beamUntil time.Time
 }
 
-// pulse is a node's last heartbeat, and when it came. It is zero for a node that was never heard.
-type pulse struct {
-	*nodeapi.Heartbeat
-	at time.Time
-	// unreadySince is when the node was last ready, or else first heard. A restart does not renew it, or a node that
-	// keeps crashing would hold up every start.
-	unreadySince time.Time
-}
-
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{began: now, lateAfter: monitor.LateAfter(nodes), nodes: map[string]pulse{}, misfits: map[string]misfit{}, claims: map[string]callSeries{}}
+	return &roster{Listener: health.Listen(nodes, now), nodes: map[string]health.Pulse{}, misfits: map[string]misfit{}, claims: map[string]callSeries{}}
 }
 
 func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
@@ -49,7 +40,7 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	defer r.mu.Unlock()
 	if last := r.nodes[beat.Node.Name()]; last.Heartbeat != nil && last.Boot == beat.Boot && beat.Node.Role == site.Readout &&
 		beat.Metrics.Counters["bytes_in"] > last.Metrics.Counters["bytes_in"] {
-		if now.Sub(r.beamUntil) > r.lateAfter {
+		if now.Sub(r.beamUntil) > r.LateAfter {
 			r.beamSince = now
 		}
 		r.beamUntil = now
@@ -57,28 +48,27 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	if beat.Node.Role == site.Readout || beat.Node.Role == site.Farm {
 		r.siteCalls = r.extended(r.siteCalls, now)
 	}
-	p := pulse{Heartbeat: &beat, at: now, unreadySince: now}
-	if last := r.nodes[beat.Node.Name()]; last.Heartbeat != nil && !beat.Ready {
-		p.unreadySince = last.unreadySince
-	}
-	r.nodes[beat.Node.Name()] = p
+	r.nodes[beat.Node.Name()] = r.nodes[beat.Node.Name()].Next(&beat, now)
 }
 
-func (p pulse) alive(now time.Time) bool {
-	return p.Heartbeat != nil && now.Sub(p.at) < model.SilentAfter
+// view returns the evidence that the roster has now. It knows of no stores until viewOf has been given the members.
+func (r *roster) view(now time.Time) health.View {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return health.View{Listener: r.Listener, Now: now, Pulses: maps.Clone(r.nodes)}
 }
 
-// diskOutOfOrder reports whether a store says that its disk is missing, failing or hung. An alarm names such a disk.
-func (p pulse) diskOutOfOrder() bool {
-	gauges := p.Metrics.Gauges
-	return gauges["disk_missing"] > 0 || gauges["disk_refusing"] > 0 || gauges["disk_hung"] > 0
+// viewOf adds to a view the stores that are present.
+func viewOf(v health.View, members []ledger.Member) health.View {
+	v.Stores = nodesOf(slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return m.Node.Role != site.Store || m.Standing != model.Present }))
+	return v
 }
 
 // pulses returns the members' pulses, which are zero for those never heard.
-func (r *roster) pulses(members []ledger.Member) []pulse {
+func (r *roster) pulses(members []ledger.Member) []health.Pulse {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	list := make([]pulse, len(members))
+	list := make([]health.Pulse, len(members))
 	for i, m := range members {
 		list[i] = r.nodes[m.Node.Name()]
 	}
@@ -88,7 +78,7 @@ func (r *roster) pulses(members []ledger.Member) []pulse {
 // looksNew reports whether every readout has said that it knows of no run.
 func (r *roster) looksNew(members []ledger.Member, now time.Time) bool {
 	for i, p := range r.pulses(members) {
-		if members[i].Node.Role == site.Readout && (!p.alive(now) || p.Metrics.Gauges["knows_no_run"] == 0) {
+		if members[i].Node.Role == site.Readout && (!p.Alive(now) || p.Metrics.Gauges["knows_no_run"] == 0) {
 			return false
 		}
 	}
@@ -105,7 +95,7 @@ func (l *leader) farmAtWork() (beats []*nodeapi.Heartbeat, unheard bool) {
 		if members[i].Node.Role != site.Farm || members[i].Standing != model.Present {
 			continue
 		}
-		if unheard = unheard || p.Heartbeat == nil; p.alive(now) {
+		if unheard = unheard || p.Heartbeat == nil; p.Alive(now) {
 			beats = append(beats, p.Heartbeat)
 		}
 	}

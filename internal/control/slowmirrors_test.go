@@ -42,7 +42,7 @@ func TestAFillDoesNotBeginBeforeSlowMirrorsLetTheNodesHearOfIt(t *testing.T) {
 		}
 	}
 	beat()
-	defer c.readoutsListen()()
+	defer c.nodesListen()()
 	beating.Go(func() {
 		for {
 			select {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -18,13 +19,13 @@ import (
 // holderIsGone reports whether another process should replace a readout whose heartbeats are late. Their silence counts
 // only for as long as control has heard others, since control may have been away before that. A spare that has stood by
 // also waits out a restart. Any other process was started by somebody who knows that the holder will not return.
-func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder pulse, stoodBy bool, claimantHeardFor time.Duration, now time.Time) bool {
+func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder health.Pulse, stoodBy bool, claimantHeardFor time.Duration, now time.Time) bool {
 	r, orders := l.roster, lg.Orders()
-	listened, needed := max(claimantHeardFor, r.siteHeardFor(now)), r.lateAfter
+	listened, needed := max(claimantHeardFor, r.siteHeardFor(now)), r.LateAfter
 	if stoodBy {
 		listened, needed = claimantHeardFor, needed+max(l.site.ReadoutBuffer/2-time.Second, 0) // a restart may take half of the buffer's time
 	}
-	silence := min(now.Sub(cmp.Or(holder.at, r.began)), listened)
+	silence := min(now.Sub(cmp.Or(holder.At, r.Began)), listened)
 	if silence < needed {
 		return false
 	}
@@ -56,7 +57,7 @@ func (r *roster) wordOn(readout site.Node, now time.Time) (w hearsay) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.nodes {
-		if r.late(p, now) {
+		if r.Late(p, now) {
 			w.farmLate = w.farmLate || p.Node.Role == site.Farm
 			continue
 		}
@@ -77,7 +78,7 @@ type callSeries struct{ first, last time.Time }
 
 func (r *roster) broken(s callSeries, now time.Time) bool {
 	const margin = 400 * time.Millisecond // a break that makes the holder late may be a little shorter for others
-	return now.Sub(s.last) > r.lateAfter-margin
+	return now.Sub(s.last) > r.LateAfter-margin
 }
 
 // extended returns a series with one more heartbeat.

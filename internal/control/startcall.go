@@ -1,10 +1,9 @@
 package control
 
 // A node counts as alive for seconds after it has died, and hears of a fill only with its next heartbeat. So a start
-// listens to the readouts twice: before the fill is recorded, and again before the caller is told of it.
+// listens twice: to all nodes before the fill is recorded, and to the readouts before the caller is told of it.
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -23,8 +22,8 @@ func (l *leader) startHeard(c caller, request userapi.StartRun) (model.Run, erro
 	if request.Next { // which changes no orders
 		return l.startRun(c, request)
 	}
-	readouts, _ := l.readoutsInUse()
-	l.roster.awaitNextBeats(c.ctx, readouts)
+	for asked := time.Now(); l.roster.someDue(asked, time.Now()) && pace.Sleep(c.ctx, startPoll); {
+	}
 	run, err := l.startRun(c, request)
 	if err != nil || run.Ended {
 		return run, err
@@ -54,23 +53,12 @@ func (l *leader) readoutsInUse() (readouts []ledger.Member, version uint64) {
 	return readouts, version
 }
 
-// awaitNextBeats waits until each of the members has sent another heartbeat, or is late.
-func (r *roster) awaitNextBeats(ctx context.Context, members []ledger.Member) {
-	asked := time.Now()
-	due := func(p pulse) bool { return p.at.Before(asked) && !r.late(p, time.Now()) }
-	for slices.ContainsFunc(r.pulses(members), due) {
-		if !pace.Sleep(ctx, startPoll) {
-			return
-		}
-	}
-}
-
 // mostKnow reports whether most of the readouts that control hears have the orders of a run, from control or from a peer.
 // The dispatcher takes newer orders from any readout that it calls, and passes them on to all other nodes.
 func (r *roster) mostKnow(readouts []ledger.Member, run model.Run, version uint64, now time.Time) bool {
 	var heard, knowing int
 	for _, p := range r.pulses(readouts) {
-		if p.Heartbeat == nil || r.late(p, now) {
+		if p.Heartbeat == nil || r.Late(p, now) {
 			continue
 		}
 		if heard++; p.Seen == version || p.Knows.Fill.FirstRun() >= run.Number {

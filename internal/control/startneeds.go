@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
@@ -42,9 +42,17 @@ type startQuestion struct {
 	toMask []nodeapi.DeadReadout
 }
 
-// readied reports whether a node that is alive is ready, or will be once the masks are set.
-func (q startQuestion) readied(p pulse) bool {
-	return p.Ready || slices.ContainsFunc(q.toMask, func(r nodeapi.DeadReadout) bool { return slices.Contains(p.Unreached, r.Index) })
+// verdict is the view's, without the reasons that do not hold up this start. The farm is asked apart about the fill's menu.
+func (q startQuestion) verdict(v health.View, n site.Node) health.Verdict {
+	verdict := v.Works(n.Name()).Excusing(health.LacksMenu)
+	if q.request.Partial {
+		verdict = verdict.Excusing(health.CutOff)
+	}
+	p, heard := v.Heard(n.Name())
+	if heard && slices.ContainsFunc(q.toMask, func(r nodeapi.DeadReadout) bool { return slices.Contains(p.Unreached, r.Index) }) {
+		verdict = verdict.Excusing(health.Pausing | health.Unready)
+	}
+	return verdict
 }
 
 // muster is the nodes of one role, as a start finds them.
@@ -57,9 +65,9 @@ type muster struct {
 	explained error
 }
 
-func (m *muster) lack(name string, p pulse, now time.Time) {
+func (m *muster) lack(name string, p health.Pulse, now time.Time) {
 	m.missing = append(m.missing, name)
-	if p.alive(now) && p.Obstacle != nil && (m.explained == nil || p.Obstacle.Lasting) {
+	if p.Alive(now) && p.Obstacle != nil && (m.explained == nil || p.Obstacle.Lasting) {
 		m.explained = userapi.RefuseStart(p.Node.Name(), p.Obstacle)
 	}
 }
@@ -68,26 +76,30 @@ func (m *muster) lack(name string, p pulse, now time.Time) {
 func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.Time) error {
 	var farm, stores, readouts, awaited muster
 	byRole := map[site.Role]*muster{site.Farm: &farm, site.Store: &stores, site.Readout: &readouts}
-	unreached := map[string][]string{}
-	for i, p := range r.pulses(members) {
-		m, name := members[i], members[i].Node.Name()
-		role, ready := byRole[m.Node.Role], m.Standing == model.Present && !m.Drain.InForce() && p.alive(now) && q.readied(p)
-		ready = ready && (m.Node.Role != site.Readout || !r.late(p, now))
+	v := viewOf(r.view(now), members)
+	for _, m := range members {
+		role, name := byRole[m.Node.Role], m.Node.Name()
 		if role == nil {
 			continue
-		} else if ready {
-			role.ready, unreached[name] = append(role.ready, m), p.unreachedStores()
+		}
+		verdict := q.verdict(v, m.Node)
+		ready := m.InUse() && verdict.Answer() == health.Yes
+		if ready {
+			role.ready = append(role.ready, m)
 		}
 		if !m.Listed || m.Standing != model.Present && !m.WrittenOffAsDead {
 			continue
 		} else if role.expected++; ready {
 			continue
 		}
-		if m.Drain.InForce() {
+		p := v.Pulses[name]
+		switch {
+		case m.Drain.InForce():
 			name += " (drained)"
+		case verdict.Has(health.CutOff):
+			name += fmt.Sprintf(" (%v)", verdict)
 		}
-		role.lack(name, p, now)
-		if m.Node.Role == site.Readout || r.worthAwaiting(m, p, q, now) {
+		if role.lack(name, p, now); m.Node.Role == site.Readout || q.worthAwaiting(v, m, verdict) {
 			awaited.lack(name, p, now)
 		}
 	}
@@ -97,62 +109,21 @@ func (r *roster) checkReady(members []ledger.Member, q startQuestion, now time.T
 	case len(awaited.missing) > 0:
 		return rpc.ErrNotReady.With("not ready: %s", view.SomeOf(awaited.missing))
 	}
-	if !q.request.Partial {
-		dropCutOff(&farm, &stores, unreached)
-	}
 	return q.checkEnough(farm, stores)
 }
 
-// unreachedStores names the stores that do not answer a farm node.
-func (p pulse) unreachedStores() (names []string) {
-	for name, flag := range telemetry.Family(p.Metrics.Gauges, model.StoreUnreached) {
-		if flag > 0 {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// dropCutOff stops counting the stores that no farm node reaches, and then the farm nodes that could not write to two
-// racks. unreached has, by farm node, the stores that do not answer it.
-func dropCutOff(farm, stores *muster, unreached map[string][]string) {
-	reaches := func(from, to ledger.Member) bool {
-		lacking := unreached[from.Node.Name()]
-		return len(lacking) == 0 || !slices.Contains(lacking, to.Node.Name())
-	}
-	stores.drop("cut off from the farm", func(store ledger.Member) bool {
-		return len(farm.ready) > 0 && !slices.ContainsFunc(farm.ready, func(node ledger.Member) bool { return reaches(node, store) })
-	})
-	if racksOf(stores.ready) < 2 {
-		return
-	}
-	farm.drop("cut off from the stores", func(node ledger.Member) bool {
-		return len(unreached[node.Node.Name()]) > 0 &&
-			racksOf(slices.DeleteFunc(slices.Clone(stores.ready), func(store ledger.Member) bool { return !reaches(node, store) })) < 2
-	})
-}
-
-func (m *muster) drop(why string, unfit func(ledger.Member) bool) {
-	m.ready = slices.DeleteFunc(m.ready, func(member ledger.Member) bool {
-		dropped := unfit(member)
-		if dropped {
-			m.missing = append(m.missing, fmt.Sprintf("%s (%s)", member.Node.Name(), why))
-		}
-		return dropped
-	})
-}
-
 // worthAwaiting reports whether a start waits for a farm node or store that is not ready, even if the others are enough.
-func (r *roster) worthAwaiting(m ledger.Member, p pulse, q startQuestion, now time.Time) bool {
-	switch {
-	case q.request.Partial || m.Standing != model.Present || m.Drain.InForce() || p.alive(now) && p.diskOutOfOrder():
+func (q startQuestion) worthAwaiting(v health.View, m ledger.Member, verdict health.Verdict) bool {
+	switch p := v.Pulses[m.Node.Name()]; {
+	case q.request.Partial || !m.InUse() || verdict.Has(health.BadDisk):
 		return false
 	case q.request.All:
 		return true
 	case p.Heartbeat == nil:
-		return q.first && now.Sub(r.began) < comingUpFor
+		return q.first && v.Now.Sub(v.Began) < comingUpFor
+	default:
+		return verdict.Excusing(health.Pausing|health.Unready) == 0 && v.Now.Sub(p.UnreadySince) < comingUpFor
 	}
-	return p.alive(now) && now.Sub(p.unreadySince) < comingUpFor && (p.Obstacle == nil || !p.Obstacle.Lasting)
 }
 
 func (q startQuestion) checkEnough(farm, stores muster) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -110,7 +111,7 @@ func (s *strays) hear(beat *nodeapi.Heartbeat, now time.Time) (names []string) {
 
 // needed reports whether some sorted names include a readout, a store or half of the farm nodes that are alive.
 // Any store may be the last of a second rack, or have a result that a block waits for.
-func needed(names []string, members []ledger.Member, pulses []pulse, now time.Time) bool {
+func needed(names []string, members []ledger.Member, pulses []health.Pulse, now time.Time) bool {
 	alive, named := map[site.Role]int{}, map[site.Role]int{}
 	for i, m := range members {
 		if m.Standing != model.Present {
@@ -120,7 +121,7 @@ func needed(names []string, members []ledger.Member, pulses []pulse, now time.Ti
 		if found {
 			named[m.Node.Role]++
 		}
-		if found || pulses[i].alive(now) {
+		if found || pulses[i].Alive(now) {
 			alive[m.Node.Role]++
 		}
 	}

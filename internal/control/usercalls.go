@@ -129,14 +129,7 @@ func (l *leader) setStanding(c caller, request userapi.SetStanding) (rpc.None, e
 			return rpc.None{}, err
 		}
 	}
-	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-		members := lg.Members()
-		err := cmp.Or(l.roster.refuseLastFarmNode(members, request, now), l.roster.refuseLastRackInReach(members, request, now))
-		if err != nil && len(lg.Orders().Open) > 0 {
-			return rpc.None{}, err
-		}
-		return rpc.None{}, lg.SetStanding(c.who, request, now)
-	})
+	return l.changeStanding(c, request)
 }
 
 // checkWriteOff refuses to record a store as absent while that could destroy data

@@ -71,7 +71,7 @@ var Steps = []Step{
 			"proto/model": "A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check.",
-			"proto/nodeapi":    "A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
+			"proto/nodeapi":    "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
 			"proto/userapi":    "A move may list the menus on which it has been tried.",
 			"proto/wire":       "A readout's status may end with the IDs that it lacked when it gave up on its feeders.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",

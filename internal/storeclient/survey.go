@@ -57,3 +57,12 @@ func (w *Writer) AskUnanswered() {
 		}
 	})
 }
+
+// AskGroup asks the stores that the next parcels would go to, so that control hears of a cut before there is beam.
+func (w *Writer) AskGroup() {
+	w.report(func(time.Duration) {
+		for _, index := range w.machine.Group() {
+			w.askRoom(index)
+		}
+	})
+}

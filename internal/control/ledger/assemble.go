@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/siteversion"
 )
@@ -21,6 +22,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.commits = commitlog.New(now)
 	l.fills = &fills{txn: l.txn, commits: l.commits}
 	l.members = &members{txn: l.txn, fills: l.fills, byName: map[string]*member{}, table: membership.Table{}}
+	l.members.listener, l.members.pulses = health.Listen(len(config.Nodes), now), map[string]health.Pulse{}
 	l.staleCheck = &staleCheck{txn: l.txn, commits: l.commits, members: l.members, reports: map[int]storeReport{}}
 	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}

@@ -65,14 +65,6 @@ func (ms *members) named(names []string) (found []*member, _ error) {
 	return found, nil
 }
 
-// silent reports whether a member has gone unheard for too long.
-func (ms *members) silent(m *member) bool {
-	if m.store != nil {
-		return !m.store.live
-	}
-	return ms.now.Sub(m.beatAt) > SilentAfter
-}
-
 // Drain takes nodes out of use for a time, which counts from now even if they are drained already. It does not ask
 // whether the site can spare them; see StopObstacles.
 func (up *upkeep) Drain(who string, names []string, lasts time.Duration, now time.Time) error {
@@ -88,14 +80,15 @@ func (up *upkeep) Drain(who string, names []string, lasts time.Duration, now tim
 	someRun := slices.ContainsFunc(chosen, func(m *member) bool { return !up.members.silent(m) })
 	// Once all the nodes are back, a further drain is for a further restart. Until then it only gives them more time.
 	allBack := !slices.ContainsFunc(chosen, func(m *member) bool {
-		return m.Drain.InForce() && !m.Drain.WasDown && m.Standing == model.Present && (m.beatBoot == 0 || m.beatBoot == m.Drain.Boot)
+		boot := up.members.bootOf(m)
+		return m.Drain.InForce() && !m.Drain.WasDown && m.Standing == model.Present && (boot == 0 || boot == m.Drain.Boot)
 	})
 	for _, m := range chosen {
 		drain := m.Drain
 		if !drain.InForce() {
-			drain.Boot, drain.WasDown = m.beatBoot, someRun && up.members.silent(m)
+			drain.Boot, drain.WasDown = up.members.bootOf(m), someRun && up.members.silent(m)
 		} else if allBack {
-			drain.Boot = m.beatBoot
+			drain.Boot = up.members.bootOf(m)
 		}
 		drain.By, drain.For, drain.Until = who, lasts, now.Add(lasts).UTC()
 		up.setDrain(m, drain)
@@ -196,16 +189,15 @@ func (up *upkeep) takeBackLeases() {
 	}
 }
 
-// recallFarm gives the drained farm nodes work again for as long as they are the only ones that run.
+// recallFarm gives the drained farm nodes work again for as long as no other can work.
 func (up *upkeep) recallFarm() {
 	ms := up.members
-	runs := func(m *member) bool {
-		return m.Node.Role == site.Farm && m.Standing == model.Present && !ms.silent(m)
-	}
-	recalled := slices.ContainsFunc(ms.drained, runs)
+	inFarm := func(m *member) bool { return m.Node.Role == site.Farm && m.Standing == model.Present }
+	recalled := slices.ContainsFunc(ms.drained, func(m *member) bool { return inFarm(m) && !ms.silent(m) })
 	if recalled {
+		view := ms.view()
 		for _, m := range ms.byName {
-			if runs(m) && !m.Drain.InForce() && !ms.lostToDispatcher(m) {
+			if inFarm(m) && !m.Drain.InForce() && ms.mayBuild(view, m) {
 				recalled = false
 				break
 			}
@@ -214,16 +206,10 @@ func (up *upkeep) recallFarm() {
 	if recalled = recalled && len(up.fills.open()) > 0; recalled == ms.farmRecalled {
 		return
 	} else if recalled {
-		up.history.record("ledger", "drain suspended", "no other farm node runs, so the drained ones take the beam")
+		up.history.record("ledger", "drain suspended", "no other farm node works, so the drained ones take the beam")
 	}
 	ms.farmRecalled = recalled
 	up.orders.revise()
-}
-
-// lostToDispatcher reports whether a farm node has missed heartbeats, and the dispatcher lacks it too. That shows its
-// death seconds before its silence alone does.
-func (ms *members) lostToDispatcher(m *member) bool {
-	return ms.buildersAt.Sub(m.beatAt) > ms.notice() && !ms.builders.Has(uint64(m.Node.Index))
 }
 
 // getsWork reports whether a farm node is to be given slices and leases, and may host the dispatcher.

@@ -214,7 +214,7 @@ func (r *rig) withFarm(d time.Duration, running ...int) {
 	for range d / TickPeriod {
 		r.pass(TickPeriod)
 		for i, index := range running {
-			beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: index}}
+			beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: index}, Ready: true}
 			for j := 0; i == 0 && j < len(running); j++ {
 				beat.Builders.Add(ids.One(uint64(running[j])))
 			}
@@ -252,6 +252,53 @@ func TestDrainedFarmNodesTakeTheBeamWhileNoOthersRun(t *testing.T) {
 	}
 	if r.withFarm(time.Second, 0, 1); len(r.Orders().Retired) == 0 {
 		t.Error("with farm-1 back, farm-0 still gets work")
+	}
+}
+
+func TestDrainedFarmNodesTakeTheBeamWhileTheOthersRunAndCannotWork(t *testing.T) {
+	inTwoRacks := map[string]float64{"store_unreached/store-0": 1, "store_unreached/store-1": 1, "store_unreached/store-3": 1, "store_unreached/store-4": 1}
+	for name, c := range map[string]struct {
+		ready    bool
+		gauges   map[string]float64
+		lasts    time.Duration
+		recalled bool
+	}{
+		"unready for a moment":   {lasts: 500 * time.Millisecond},
+		"unready for long":       {lasts: 2 * time.Second, recalled: true},
+		"cut off from one store": {ready: true, gauges: map[string]float64{"store_unreached/store-0": 1}, lasts: 2 * time.Second},
+		"cut off from two racks": {ready: true, gauges: inTwoRacks, lasts: 2 * TickPeriod, recalled: true},
+		"without the menu":       {ready: true, gauges: map[string]float64{"menu_unbuildable/a": 1}, lasts: 2 * TickPeriod, recalled: true},
+	} {
+		r := newRig(t, 2)
+		r.withFarm(time.Second, 0, 1)
+		r.drainNodes("farm-0", time.Hour)
+		other := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: 1}, Ready: c.ready}
+		other.Metrics.Gauges = c.gauges
+		for range c.lasts / TickPeriod {
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Farm}}, r.clock)
+			for _, d := range r.disks {
+				r.Heard(&nodeapi.Heartbeat{Node: d.node, Ready: true}, r.clock)
+			}
+			r.Heard(&other, r.clock)
+			r.pass(TickPeriod)
+		}
+		if recalled := len(r.Orders().Retired) == 0; recalled != c.recalled {
+			t.Errorf("with farm-1 %s, farm-0 gets work: %v", name, recalled)
+		}
+	}
+}
+
+func TestAFarmThatTheDispatcherHasLostIsKnownToBeDead(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.withFarm(time.Second, 0, 1)
+		for range 12 {
+			r.pass(time.Second)
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: told}, r.clock)
+		}
+		if r.UsedUnheard("farm-0") == told || r.members.farmUnheard() == told {
+			t.Errorf("if the dispatcher says that it has no builders (%v), the farm may still be at work: %v", told, r.UsedUnheard("farm-0"))
+		}
 	}
 }
 

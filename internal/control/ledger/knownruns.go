@@ -27,9 +27,7 @@ func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	if beat.Node.Role == site.Readout {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
-	if m := l.members.byName[beat.Node.Name()]; m != nil {
-		m.beatAt, m.beatBoot = now, beat.Boot
-	}
+	l.members.hear(*beat, now)
 	l.orders.Heard(beat, now)
 	l.allClear.noteWrites(beat.WroteTo)
 }

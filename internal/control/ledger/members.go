@@ -19,10 +19,7 @@ const maxMembers = 50_000
 // member is a node that is in the site file, or has joined.
 type member struct {
 	memberRecord
-	store *store // nil for other roles
-	// beatAt is when this leader last had a heartbeat from it, or first knew of it.
-	beatAt   time.Time
-	beatBoot uint64 // the process that sent that heartbeat
+	store    *store // nil for other roles
 	handover handover
 }
 
@@ -76,6 +73,9 @@ type Member struct {
 	WrittenOffAsDead bool
 }
 
+// InUse reports whether an operator lets the node work.
+func (m Member) InUse() bool { return m.Standing == model.Present && !m.Drain.InForce() }
+
 // members is the table of nodes, with what is known of each store.
 type members struct {
 	*txn
@@ -89,14 +89,12 @@ type members struct {
 	strangers map[string]*refusal
 
 	drained      []*member // by role, then index
-	farmRecalled bool      // the drained farm nodes get work, since no others run
-	// builders is the farm nodes that the dispatcher last named as its own, and buildersAt is when it did.
-	builders   ids.Set
-	buildersAt time.Time
+	farmRecalled bool      // the drained farm nodes get work, since no others can work
+	evidence
 }
 
 func (ms *members) add(record memberRecord) *member {
-	m := &member{memberRecord: record, beatAt: ms.now}
+	m := &member{memberRecord: record}
 	ms.byName[m.Node.Name()], ms.table[m.Node.Name()] = m, &m.Member
 	if m.Node.Role == site.Store {
 		m.store = newStore(m, ms.now)
@@ -112,6 +110,7 @@ func (ms *members) remove(m *member) {
 	ms.drained = slices.DeleteFunc(ms.drained, func(other *member) bool { return other == m })
 	delete(ms.byName, m.Node.Name())
 	delete(ms.table, m.Node.Name())
+	delete(ms.pulses, m.Node.Name())
 	ms.dirty[memberPrefix+m.Node.Name()] = nil
 }
 
@@ -214,18 +213,6 @@ func (ms *members) unused(st *store) bool {
 // to a retired store for the rest of the fill in which it was retired.
 func (ms *members) mayHold(st *store, fill ids.Fill) bool {
 	return !ms.unused(st) && st.onListOf(fill) && (st.Standing == model.Present || st.Standing == model.Retired && !st.Emptied && st.Unsettled >= fill)
-}
-
-// farmUnheard reports whether a farm node that is present has fallen silent, and may be building still. One that
-// the dispatcher does not hear either gets no slices.
-func (ms *members) farmUnheard() bool {
-	dispatcherHeard := ms.now.Sub(ms.buildersAt) <= SilentAfter
-	for _, m := range ms.byName {
-		if m.Node.Role == site.Farm && m.Standing == model.Present && ms.silent(m) && (!dispatcherHeard || ms.builders.Has(uint64(m.Node.Index))) {
-			return true
-		}
-	}
-	return false
 }
 
 // allInventoried reports whether every live store has said what it holds.

@@ -195,12 +195,3 @@ func (up *upkeep) BufferWithout(names []string) model.Buffer {
 func (up *upkeep) ReadoutsHoldEvents() bool {
 	return slices.ContainsFunc(up.fills.list, func(f *fill) bool { return !f.final() || !f.claimed.Covers(f.span()) })
 }
-
-// UsedUnheard reports whether a farm node or store that control does not hear may be working for the beam all the same.
-func (up *upkeep) UsedUnheard(name string) bool {
-	m, ms := up.members.byName[name], up.members
-	if m.store != nil {
-		return up.allClear.unheard(m.store)
-	}
-	return up.now.Sub(ms.buildersAt) > SilentAfter || ms.builders.Has(uint64(m.Node.Index))
-}

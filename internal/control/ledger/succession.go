@@ -44,9 +44,7 @@ type farmBeat struct {
 
 // Heard records a heartbeat from a node that has joined. It may change the orders.
 func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
-	if od.now = now; len(beat.Builders) > 0 {
-		od.members.builders, od.members.buildersAt = beat.Builders, now
-	}
+	od.now = now
 	for _, number := range beat.Leftovers {
 		if f := od.fills.get(number); f != nil && number != beat.Awaited {
 			f.heldAt = now

@@ -12,9 +12,10 @@ import (
 
 // Builders returns the indexes of the farm nodes that have lately spoken to this node, if it is the dispatcher that the
 // readouts follow. Control learns from that whether a farm node that it cannot hear is dead, or only cut off from it.
-func (n *Node) Builders(now time.Time) (farm ids.Set) {
+// none means that it is that dispatcher, and no farm node has spoken.
+func (n *Node) Builders(now time.Time) (farm ids.Set, none bool) {
 	if n.lead == nil || !n.turn.Leading(now) || !n.lead.hearsMost(now) {
-		return nil
+		return nil, false
 	}
 	s := n.lead.session
 	for b, spoke := range s.spoke {
@@ -23,5 +24,5 @@ func (n *Node) Builders(now time.Time) (farm ids.Set) {
 			farm.Add(ids.One(index))
 		}
 	}
-	return farm
+	return farm, len(farm) == 0
 }

@@ -58,7 +58,8 @@ func (s *Server) Adopt(orders model.Orders) {
 // Amend adds the dispatcher's estimate of each resource's load to a heartbeat, its builders, and the epoch of the node's orders.
 func (s *Server) Amend(beat *nodeapi.Heartbeat) {
 	s.act(func(n *Node, now time.Time) {
-		beat.Loads, beat.Builders, beat.Knows = n.Loads(), n.Builders(now), n.Epoch()
+		beat.Loads, beat.Knows = n.Loads(), n.Epoch()
+		beat.Builders, beat.NoBuilders = n.Builders(now)
 	})
 }
 

@@ -132,6 +132,9 @@ func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
 	beat.Unreached = b.fetcher.Unreached()
 	beat.WroteTo = b.writer.WroteTo()
 	b.writer.AskUnanswered()
+	if orders := b.orders.Load(); orders != nil && len(orders.Open) == 0 {
+		b.writer.AskGroup()
+	}
 }
 
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.

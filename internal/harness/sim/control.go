@@ -199,7 +199,7 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 
 // heartbeat passes on each new version of control's orders.
 func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
-	beat := nodeapi.Heartbeat{Node: p.node}
+	beat := nodeapi.Heartbeat{Node: p.node, Ready: true}
 	if p.readout != nil {
 		state := p.readout.state.Load()
 		beat.Leftovers, beat.Awaited, beat.FillsEnded = state.Leftovers(), state.Awaited(), state.Orders.Epoch().Ended
@@ -209,7 +209,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 		beat.WroteTo = p.builder.writer.WroteTo()
 	}
 	if p.host != nil && p.writeOffAfter > 0 {
-		beat.Builders = p.host.duty.Builders(p.wallClock())
+		beat.Builders, beat.NoBuilders = p.host.duty.Builders(p.wallClock())
 	}
 	ask(p, func(l *ledger.Ledger, now time.Time) (*model.Orders, error) {
 		l.Heard(&beat, now)

@@ -73,6 +73,8 @@ type Heartbeat struct {
 	Loads []model.Load `json:"loads,omitempty"`
 	// Builders is the farm nodes, by index, that have lately spoken to the dispatcher. Other nodes leave it empty.
 	Builders ids.Set `json:"builders,omitempty"`
+	// NoBuilders means that the node dispatches, hears most readouts, and has no such farm node.
+	NoBuilders bool `json:"no_builders,omitempty"`
 	// TurnedAway names the nodes whose heartbeats came to this control node since its last one, although it does not lead.
 	TurnedAway []string `json:"turned_away,omitempty"`
 }

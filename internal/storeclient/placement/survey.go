@@ -85,6 +85,14 @@ func (m *Machine) askGroup(now time.Duration) {
 	}
 }
 
+// Group returns the indexes of the stores from which the next pair will come.
+func (m *Machine) Group() (stores []int) {
+	for _, state := range m.survey.group {
+		stores = append(stores, state.Index)
+	}
+	return stores
+}
+
 // resurvey asks the group again if its answers are out of date, as they are after a pause in the beam.
 func (m *Machine) resurvey(now time.Duration) {
 	age := now - m.survey.askedAt
