@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/failures"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/monitor/view"
@@ -35,8 +36,8 @@ func TestAlarmsOfJudgingNameThePartyAtFault(t *testing.T) {
 		{unrunnableAlarm, model.Backlog{}, telemetry.Snapshot{Gauges: map[string]float64{telemetry.Labelled(model.MenuUnbuildable, "old"): 1}}, "menu_unrunnable", node},
 	} {
 		observe := func(backlog model.Backlog, metrics telemetry.Snapshot) []model.Alarm {
-			p := pulse{base: heard{Heartbeat: &nodeapi.Heartbeat{}}, last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: metrics}}, measured: true}
-			p.last.at = p.base.at.Add(1e9)
+			p := pulse{base: health.Pulse{Heartbeat: &nodeapi.Heartbeat{}}, last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: metrics}}, measured: true}
+			p.last.At = p.base.At.Add(1e9)
 			o := &observation{pulses: []pulse{p}, logbook: new(logbook.Logbook), Status: &model.Status{
 				Backlog: backlog, Nodes: []model.NodeStatus{{Name: "farm-0", Role: site.Farm, Standing: model.Present, Alive: true}},
 			}}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -18,7 +19,7 @@ func TestSickBoardsAreNamedWithTheirRateAndStrayFragmentsAreNot(t *testing.T) {
 		counted[telemetry.Labelled(model.BoardSilent, board)] = 500
 	}
 	start := time.Unix(1e9, 0)
-	beat := pulse{base: heard{&nodeapi.Heartbeat{}, start}, last: heard{&nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Counters: counted}}, start.Add(time.Second)}, measured: true}
+	beat := pulse{base: health.Pulse{Heartbeat: &nodeapi.Heartbeat{}, At: start}, last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Counters: counted}}, At: start.Add(time.Second)}, measured: true}
 	farm := model.NodeStatus{Role: site.Farm, Alive: true}
 	o := &observation{Status: &model.Status{Nodes: []model.NodeStatus{farm, farm}, Rates: model.Rates{Built: 1000}}, pulses: []pulse{beat, beat}}
 	boardAlarms(o)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -17,7 +18,7 @@ func TestAStalledFeederIsNamedByItsReadout(t *testing.T) {
 	o := &observation{Status: &model.Status{Run: &model.RunInfo{}}}
 	for i, gauges := range []map[string]float64{{"unmarked_s": 0.4, "beam_rate": 700}, {"unmarked_s": 2.5}, {"unfed_boards": 12}} {
 		o.Nodes = append(o.Nodes, model.NodeStatus{Name: site.Node{Role: site.Readout, Index: i}.Name(), Role: site.Readout, Alive: true, Standing: model.Present})
-		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+		o.pulses = append(o.pulses, pulse{last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
 	}
 	feederAlarms(o)
 	if len(o.raised) != 1 || !reflect.DeepEqual(o.raised[0].Parties, model.Parties(model.PartyFeeder, "readout-1", "readout-2")) ||
@@ -31,7 +32,7 @@ func TestWhatIsWrongWithAFeederIsNamed(t *testing.T) {
 	counted := telemetry.Snapshot{Counters: map[string]int64{"oversize_events": 1, "feeder_mistakes": 1}}
 	o := &observation{Status: &model.Status{}}
 	o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present, Obstacle: &model.Obstacle{Cause: "no card", Lasting: true}}}
-	o.pulses = []pulse{{measured: true, base: heard{Heartbeat: &nodeapi.Heartbeat{}, at: now}, last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: counted}, at: now.Add(time.Second)}}}
+	o.pulses = []pulse{{measured: true, base: health.Pulse{Heartbeat: &nodeapi.Heartbeat{}, At: now}, last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: counted}, At: now.Add(time.Second)}}}
 	feedingAlarms(o)
 	for i, want := range []string{"8 MiB", "readout-0 cannot take a run: no card", "come to readout-0"} {
 		if len(o.raised) != 3 || !strings.Contains(o.raised[i].Message, want) {
@@ -45,7 +46,7 @@ func TestAStalledFeederSaysHowToEndAStopThatWaitsForIt(t *testing.T) {
 		o := &observation{Status: &model.Status{Run: &model.RunInfo{}}}
 		o.Run.Stop = stopping
 		o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present}}
-		o.pulses = []pulse{{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
+		o.pulses = []pulse{{last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
 		feederAlarms(o)
 		if len(o.raised) != 1 {
 			t.Fatalf("%+v", o.raised)
@@ -61,7 +62,7 @@ func TestAFeederWhoseBoardsAreAllMaskedRaisesNoAlarm(t *testing.T) {
 	for masked, want := range map[parcel.Set]int{parcel.SetOf(4): 1, parcel.SetOf(4, 5): 0} {
 		o := &observation{Status: &model.Status{Run: &model.RunInfo{}, Masked: masked}}
 		o.Nodes = []model.NodeStatus{{Name: "readout-0", Role: site.Readout, Alive: true, Standing: model.Present, FirstBoard: 4, Boards: 2}}
-		o.pulses = []pulse{{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
+		o.pulses = []pulse{{last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{"unmarked_s": 9}}}}}}
 		if feederAlarms(o); len(o.raised) != want {
 			t.Errorf("with the boards %s masked: %+v", masked.Ranges(), o.raised)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -17,7 +18,7 @@ func observeMachines(role site.Role, nodes ...levels) *observation {
 	o := &observation{Status: &model.Status{}}
 	for i, gauges := range nodes {
 		o.Nodes = append(o.Nodes, model.NodeStatus{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Rack: i, Standing: model.Present, Alive: true})
-		o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
+		o.pulses = append(o.pulses, pulse{last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: gauges}}}})
 	}
 	return o
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -39,7 +40,7 @@ func TestAReadoutsTroubleIsNamedInOneAlarm(t *testing.T) {
 		o := &observation{Status: &model.Status{Run: &model.RunInfo{}}}
 		for i, g := range c.readouts {
 			o.Nodes = append(o.Nodes, model.NodeStatus{Name: site.Node{Role: site.Readout, Index: i}.Name(), Role: site.Readout, Alive: true, Standing: model.Present})
-			o.pulses = append(o.pulses, pulse{last: heard{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: g}}}})
+			o.pulses = append(o.pulses, pulse{last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: g}}}})
 		}
 		heldUpAlarms(o)
 		successionAlarms(o)

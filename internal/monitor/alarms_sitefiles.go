@@ -25,7 +25,7 @@ func outdatedFileAlarm(o *observation) {
 		}
 	}
 	right := nodeapi.SumOfReadouts(running)
-	if !slices.ContainsFunc(o.pulses, func(p pulse) bool { return p.alive(o.Time) && p.last.ReadoutsSum == right }) {
+	if !slices.ContainsFunc(o.pulses, func(p pulse) bool { return p.last.Alive(o.Time) && p.last.ReadoutsSum == right }) {
 		right = nodeapi.SumOfReadouts(listed)
 	}
 	var names []string

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -41,7 +42,7 @@ func TestCountersThatStandStillAreNamedEvenIfTheyAreTheMajority(t *testing.T) {
 	o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, telemetry.Labelled("readout_out_of_step", "readout-1"): 1}
 	for readout, events := range []int64{0, 500} {
 		p := &o.pulses[readout]
-		p.measured, p.base = true, heard{&nodeapi.Heartbeat{}, o.Time.Add(-time.Second)}
+		p.measured, p.base = true, health.Pulse{Heartbeat: &nodeapi.Heartbeat{}, At: o.Time.Add(-time.Second)}
 		p.last.Metrics.Counters = map[string]int64{"events_in": events}
 	}
 	if heldUpAlarms(o); len(o.raised) != 1 || fmt.Sprint(o.raised[0].Parties) != "[the feeder of readout-0]" {

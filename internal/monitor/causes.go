@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -26,7 +27,9 @@ const (
 
 // late reports whether a node has missed heartbeats. This is sooner than silent, because symptoms appear before the
 // alarm for a silent node does, and must not be blamed on another party meanwhile.
-func (o *observation) late(n model.NodeStatus) bool { return n.SilentS > o.lateAfter.Seconds() }
+func (o *observation) late(n model.NodeStatus) bool {
+	return n.SilentS > o.listener.LateAfter.Seconds()
+}
 
 func nodeParties(names []string) []model.Party { return model.Parties(model.PartyNode, names...) }
 
@@ -59,7 +62,7 @@ func (o *observation) faultySources() []model.Party {
 
 // faultyStores names the stores that take no writes, but only if the working stores do not span two racks.
 func (o *observation) faultyStores() []model.Party {
-	works := func(n model.NodeStatus) bool { return !o.late(n) && (n.Ready || !n.Alive) } // a store that a new leader has yet to hear counts as working
+	works := func(n model.NodeStatus) bool { return !o.late(n) && o.works(n).Excusing(health.Unheard) == 0 } // a store that a new leader has yet to hear counts as working
 	if o.racks(works) >= 2 {
 		return nil
 	}

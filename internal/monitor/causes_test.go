@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/proto/model"
@@ -15,15 +16,15 @@ import (
 
 // spillingSite has two healthy nodes of each role, in two racks, whose readouts spill.
 func spillingSite(c *causes, second int) *observation {
-	o := &observation{causes: c, logbook: logbook.New(time.Time{}), account: &account.Account{}, lateAfter: time.Second, Status: &model.Status{
+	o := &observation{causes: c, logbook: logbook.New(time.Time{}), account: &account.Account{}, listener: health.Listener{LateAfter: time.Second}, Status: &model.Status{
 		Time: time.Unix(int64(1000+second), 0), Run: &model.RunInfo{}, Rates: model.Rates{Spilled: 10},
 		Metrics: telemetry.Snapshot{Gauges: map[string]float64{}},
 	}}
 	for _, role := range []site.Role{site.Readout, site.Farm, site.Store} {
 		for i := range 2 {
 			o.Nodes = append(o.Nodes, model.NodeStatus{Name: fmt.Sprint(role, "-", i), Role: role, Rack: i, Standing: model.Present, Alive: true, Ready: true})
-			beat := &nodeapi.Heartbeat{Metrics: telemetry.Snapshot{Gauges: map[string]float64{}}}
-			o.pulses = append(o.pulses, pulse{last: heard{beat, o.Time}})
+			beat := &nodeapi.Heartbeat{Ready: true, Metrics: telemetry.Snapshot{Gauges: map[string]float64{}}}
+			o.pulses = append(o.pulses, pulse{last: health.Pulse{Heartbeat: beat, At: o.Time}})
 		}
 	}
 	return o
@@ -55,8 +56,8 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 		{3, load(model.FarmResource, 1), "[the farm nodes]"},
 		{10, load(model.StoresResource, 1), "[the store nodes]"},
 		{20, func(o *observation) { o.Nodes[farm0].SilentS = 2 }, "[farm-0]"},
-		{30, func(o *observation) { o.Nodes[farm0].SilentS, o.Nodes[store1].Ready = 2, false }, "[store-1]"},
-		{40, func(o *observation) { o.Nodes[readout1].SilentS, o.Nodes[store1].Ready = 2, false }, "[readout-1]"},
+		{30, func(o *observation) { o.Nodes[farm0].SilentS, o.pulses[store1].last.Ready = 2, false }, "[store-1]"},
+		{40, func(o *observation) { o.Nodes[readout1].SilentS, o.pulses[store1].last.Ready = 2, false }, "[readout-1]"},
 		{50, load(model.FarmResource, 0.5), "[readout-1]"}, // catching up
 		{75, load(model.FarmResource, 1), "[the farm nodes]"},
 		{90, func(o *observation) { o.Backlog.Held, o.Buffer.Fill = true, 0.9 }, "[the hold on stage two]"},

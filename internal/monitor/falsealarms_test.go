@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -36,7 +37,7 @@ func TestTwoProcessesUnderOneNameAreNotANodeThatKeepsRestarting(t *testing.T) {
 // There the heartbeats are 2 s apart, so a cut of 3.5 s can swallow two of them.
 func TestAShortCutRaisesNoAlarmOnALargeSite(t *testing.T) {
 	r := newRig(t)
-	r.roster.lateAfter = LateAfter(2000)
+	r.roster.LateAfter = health.Listen(2000, time.Now()).LateAfter
 	r.nodes["readout-1"].down = true
 	r.pass(6, nil)
 	r.shows(takingData, view.Good)
@@ -48,8 +49,8 @@ func TestAShortCutRaisesNoAlarmOnALargeSite(t *testing.T) {
 func TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt(t *testing.T) {
 	var c causes
 	blamed := func(after time.Duration, fill float64) string {
-		o := spillingSite(&c, 0)
-		o.Time, o.Buffer.Fill, o.Loads = o.Time.Add(after), fill, []model.Load{{Resource: model.StoresResource, Load: 1}}
+		o := spillingSite(&c, int(after.Seconds()))
+		o.Buffer.Fill, o.Loads = fill, []model.Load{{Resource: model.StoresResource, Load: 1}}
 		c.stageTwo.blame([]model.Party{theHold}, o.Time, aftermath)
 		building, _ := c.find(o)
 		return building[0].Name

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -18,13 +19,13 @@ func TestTheInputRateIsRightThoughHeartbeatsArriveUnevenly(t *testing.T) {
 		random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
 		o := &observation{Status: &model.Status{}}
 		for i := range 480 {
-			after := func(seconds int64) heard {
+			after := func(seconds int64) health.Pulse {
 				delay, events := time.Duration(random.Int64N(int64(500*time.Millisecond))), seconds*perS
 				if i < stopped {
 					events = 0
 				}
 				metrics := telemetry.Snapshot{Counters: map[string]int64{"events_in": events}}
-				return heard{&nodeapi.Heartbeat{Metrics: metrics}, start.Add(time.Duration(seconds)*time.Second + delay)}
+				return health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: metrics}, At: start.Add(time.Duration(seconds)*time.Second + delay)}
 			}
 			o.pulses = append(o.pulses, pulse{base: after(0), last: after(2), measured: true})
 			o.Nodes = append(o.Nodes, model.NodeStatus{Role: site.Readout, Alive: true})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -12,18 +13,20 @@ import (
 const loadWindow = 4 * time.Second
 
 // recentLoads holds the recent heartbeats that brought the dispatcher's estimate of the loads, oldest first.
-type recentLoads []heard
+type recentLoads []health.Pulse
 
 // describe puts each resource's median load in the status. It shows none while events wait for a readout that is down,
 // because nothing then gets through, and the estimate says nothing about the site's capacity.
 func (r *recentLoads) describe(o *observation) {
 	// Under beam the farm's load is exactly 0 only until the dispatcher has first measured it.
 	unmeasured := func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load == 0 && o.Rates.Input > 0 }
-	*r = slices.DeleteFunc(*r, func(h heard) bool { return o.Time.Sub(h.at) > loadWindow || slices.ContainsFunc(h.Loads, unmeasured) })
+	*r = slices.DeleteFunc(*r, func(h health.Pulse) bool {
+		return o.Time.Sub(h.At) > loadWindow || slices.ContainsFunc(h.Loads, unmeasured)
+	})
 	if awaited, _ := o.dispatcherSays("readout_awaited"); len(awaited)+len(o.lateReadouts()) > 0 || !o.running() {
 		*r = nil
 	}
-	if len(*r) == 0 || o.Time.Sub((*r)[0].at) < loadWindow/2 {
+	if len(*r) == 0 || o.Time.Sub((*r)[0].At) < loadWindow/2 {
 		return
 	}
 	var samples []model.Load

@@ -17,6 +17,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/costs"
 	"valmont.example/kestrel/internal/monitor/linerates"
@@ -63,7 +64,7 @@ type Monitor struct {
 	causes      causes
 
 	mu      sync.Mutex
-	inbox   []heard // since the last look
+	inbox   []health.Pulse // since the last look
 	unsaved map[string][]byte
 }
 
@@ -86,7 +87,7 @@ func (m *Monitor) Hear(beat nodeapi.Heartbeat, now time.Time) {
 	m.boards.Hear(&beat, now)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.inbox = append(m.inbox, heard{&beat, now})
+	m.inbox = append(m.inbox, health.Pulse{Heartbeat: &beat, At: now})
 }
 
 // Look makes a status from a new snapshot, and records it in the logbook. The snapshot must include the runs that it is
@@ -145,7 +146,7 @@ func (m *Monitor) readInbox() (reports []account.Report) {
 	m.inbox = nil
 	m.mu.Unlock()
 	for _, h := range inbox {
-		before, fresh := m.roster.hear(*h.Heartbeat, h.at)
+		before, fresh := m.roster.hear(*h.Heartbeat, h.At)
 		if !fresh {
 			continue
 		}
@@ -171,7 +172,7 @@ func (m *Monitor) noticeAbsence(now time.Time) {
 			Name: "control_away", Severity: model.Warning, Since: m.looked, Parties: model.Parties(model.PartyRole, site.Control),
 			Message: "The control nodes were away for " + view.Span(away.Round(time.Second).Seconds()) + ", so stage two waited and no alarm was raised",
 		}})
-		m.roster.began, m.waking, m.stageTwo = now, now.Add(2*m.roster.lateAfter), progress{}
+		m.roster.Began, m.waking, m.stageTwo = now, now.Add(2*m.roster.LateAfter), progress{}
 	}
 }
 

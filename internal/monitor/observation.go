@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/account"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/proto/model"
@@ -60,7 +61,8 @@ type observation struct {
 	justDropped          bool          // prescales have cost events since the last look
 	stageTwoIdle         time.Duration // how long stage two has had work and done none
 	outOfTasks           bool          // stage two has had no work for a while
-	lateAfter            time.Duration // a node unheard for so long may be about to be called silent
+	listener             health.Listener
+	health               *health.View // made when works is first asked
 	// waking means that control has just come back from an absence, so even healthy nodes may not have been heard yet.
 	waking bool
 }
@@ -142,13 +144,27 @@ func (o *observation) nodes(role site.Role, want func(model.NodeStatus) bool) (n
 
 func anyNode(model.NodeStatus) bool { return true }
 
+// works says whether a node can work. An alarm may name it as a culprit only if the answer is no.
+func (o *observation) works(n model.NodeStatus) health.Verdict {
+	if o.health == nil {
+		o.health = &health.View{Listener: o.listener, Now: o.Time, Pulses: map[string]health.Pulse{}}
+		for i, p := range o.pulses {
+			if p.last.Heartbeat != nil {
+				o.health.Pulses[o.Nodes[i].Name] = p.last
+			}
+		}
+		for _, m := range o.ledger.Members {
+			if m.Node.Role == site.Store && m.Standing == model.Present {
+				o.health.Stores = append(o.health.Stores, m.Node)
+			}
+		}
+	}
+	return o.health.Works(n.Name)
+}
+
 // silent reports whether a node has gone unheard for too long. It is false for a node that a new leader has not had
 // time to hear.
-func (o *observation) silent(n model.NodeStatus) bool {
-	// A cut in the network adds to the wait for the next heartbeat, which is longer on a large site.
-	const shortCut = 3500 * time.Millisecond
-	return !n.Alive && n.SilentS >= max(aliveFor, o.lateAfter+shortCut).Seconds()
-}
+func (o *observation) silent(n model.NodeStatus) bool { return o.works(n).Has(health.Silent) }
 
 // racks counts the racks with a present store that want accepts.
 func (o *observation) racks(want func(model.NodeStatus) bool) int {
@@ -201,10 +217,10 @@ func (p pulse) flags(family string) (labels []string) {
 func (o *observation) dispatcher() (best pulse, found bool) {
 	missed := func(p pulse) int { return len(p.flags("readout_awaited")) + len(p.flags("readout_skipped")) }
 	for i, p := range o.pulses {
-		if !o.Nodes[i].Alive || p.gauge("dispatching") == 0 || o.Time.Sub(p.last.at) > staleAfter {
+		if !o.Nodes[i].Alive || p.gauge("dispatching") == 0 || o.Time.Sub(p.last.At) > staleAfter {
 			continue
 		}
-		if !found || cmp.Or(missed(p)-missed(best), best.last.at.Compare(p.last.at)) < 0 {
+		if !found || cmp.Or(missed(p)-missed(best), best.last.At.Compare(p.last.At)) < 0 {
 			best, found = p, true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -23,16 +24,16 @@ var shownMetrics = map[site.Role]struct{ gauges, counters []string }{
 func (m *Monitor) describe(o *observation) {
 	o.Leader = m.config.Leader
 	o.Residence.Limit = float64(m.config.Site.ReadoutBuffer.Milliseconds())
-	o.lateAfter = m.roster.lateAfter
+	o.listener = m.roster.Listener
 	for i, p := range o.pulses {
-		o.Nodes = append(o.Nodes, describeNode(o.ledger.Members[i], p, o.Time, m.roster.began))
+		o.Nodes = append(o.Nodes, describeNode(o.ledger.Members[i], p, o.Time, o.listener))
 	}
 	o.mergeMetrics()
 	o.Residence.Max, o.DimuonMeV = float64(m.run.WorstResidenceUs)/usPerMs, m.run.DimuonMeV
 	o.spoilers = o.findSpoilers()
 	o.addRates(o.ledger.InForce.Streams)
 	// A new leader's first sums lack the nodes that it has yet to hear.
-	if o.Time.Sub(m.roster.began) > 2*o.lateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }) {
+	if o.Time.Sub(m.roster.Began) > 2*o.listener.LateAfter || !slices.ContainsFunc(o.pulses, func(p pulse) bool { return !p.measured }) {
 		o.addSpace()
 	} else {
 		o.Rates.Known = false
@@ -45,15 +46,14 @@ func (m *Monitor) describe(o *observation) {
 	m.loads.describe(o)
 }
 
-func describeNode(m Member, p pulse, now, began time.Time) model.NodeStatus {
+func describeNode(m Member, p pulse, now time.Time, listener health.Listener) model.NodeStatus {
 	node := model.NodeStatus{
 		Name: m.Node.Name(), Role: m.Node.Role, Host: m.Node.Host, Rack: m.Node.Rack, Standing: m.Standing,
-		Alive: p.alive(now), SilentS: now.Sub(began).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
+		Alive: p.last.Alive(now), SilentS: listener.Silence(p.last, now).Seconds(), Segments: m.Segments, FirstBoard: m.Node.FirstBoard, Boards: m.Node.Boards,
 		Spares: m.Spares, Drain: m.Drain,
 	}
 	if p.last.Heartbeat != nil {
-		node.SilentS, node.Version = max(min(now.Sub(p.last.at).Seconds(), node.SilentS), 0), p.last.Program
-		node.Dir = p.last.Dir
+		node.Version, node.Dir = p.last.Program, p.last.Dir
 	}
 	if !node.Alive {
 		return node
@@ -83,7 +83,7 @@ func (o *observation) mergeMetrics() {
 				recent[name] = sum.Plus(d.Since(p.base.Metrics.Histograms[name]))
 			}
 		}
-		if !p.alive(o.Time) {
+		if !p.last.Alive(o.Time) {
 			metrics.Gauges = nil // a silent node's counters are still true, but its gauges are not
 		}
 		o.Metrics.Merge(metrics)
