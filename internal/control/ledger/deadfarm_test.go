@@ -4,11 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
 )
 
-func TestOpenBugNoNodeOfADeadFarmMayStop(t *testing.T) {
-	r := newRig(t, 1)
-	r.Status(r.clock.Add(time.Hour)) // no dispatcher has reported since
-	openbug.Expect(t, r.UsedUnheard("farm-0"), "H9: once the whole farm is dead, its nodes can be drained only by force")
+func TestAFarmThatTheDispatcherHasLostIsKnownToBeDead(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.withFarm(time.Second, 0, 1)
+		for range 12 {
+			r.pass(time.Second)
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: told}, r.clock)
+		}
+		if r.UsedUnheard("farm-0") == told || r.members.farmUnheard() == told {
+			t.Errorf("if the dispatcher says that it has no builders (%v), the farm may still be at work: %v", told, r.UsedUnheard("farm-0"))
+		}
+	}
 }

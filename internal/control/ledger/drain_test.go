@@ -288,20 +288,6 @@ func TestDrainedFarmNodesTakeTheBeamWhileTheOthersRunAndCannotWork(t *testing.T)
 	}
 }
 
-func TestAFarmThatTheDispatcherHasLostIsKnownToBeDead(t *testing.T) {
-	for _, told := range []bool{false, true} {
-		r := newRig(t, 2)
-		r.withFarm(time.Second, 0, 1)
-		for range 12 {
-			r.pass(time.Second)
-			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: told}, r.clock)
-		}
-		if r.UsedUnheard("farm-0") == told || r.members.farmUnheard() == told {
-			t.Errorf("if the dispatcher says that it has no builders (%v), the farm may still be at work: %v", told, r.UsedUnheard("farm-0"))
-		}
-	}
-}
-
 func TestOnlyNodesThatHaveLeftAreForgotten(t *testing.T) {
 	r := finishedOnHosts(t)
 	joined := site.Node{Role: site.Farm, Index: 7, Host: "joined", Port: 1}
