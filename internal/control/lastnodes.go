@@ -3,6 +3,7 @@ package control
 // A node that is retired or recorded as absent gets no more work, so during a fill the last ones that work are refused.
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -13,31 +14,32 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// doubtsSettleWithin is how long a change of standing waits for a node of which it is not known whether it works.
-const doubtsSettleWithin = 2 * time.Second
-
 // changeStanding makes its check and its change in one step, so two operators cannot each take one of two nodes.
 func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None, error) {
-	for giveUp := time.Now().Add(doubtsSettleWithin); ; {
-		var roll rollCall
-		if request.Standing != model.Present {
-			roll = l.callRoll(c.ctx)
-		}
-		mayPass := false
-		reply, err := obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-			q := newStopQuestion(roll, lg.Members(), request.Node)
-			if takesFromBeam(lg, request) {
-				q.checkLastNodes(lg.UsedUnheard)
-			}
-			if mayPass = len(q.obstacles) > 0 && q.obstacles[0].Passing; len(q.obstacles) > 0 {
-				return rpc.None{}, rpc.ErrConflict.With("without %s, %s", request.Node, q.obstacles[0].Reason)
-			}
-			return rpc.None{}, lg.SetStanding(c.who, request, now)
-		})
-		if !mayPass || time.Now().After(giveUp) || c.ctx.Err() != nil {
-			return reply, err
-		}
+	var roll rollCall
+	if request.Standing != model.Present {
+		roll = l.callRoll(c.ctx)
 	}
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+		q := newStopQuestion(roll, lg.Members(), request.Node)
+		if takesFromBeam(lg, request) {
+			q.checkLastNodes(lg.UsedUnheard)
+		}
+		if len(q.obstacles) == 0 {
+			return rpc.None{}, lg.SetStanding(c.who, request, now)
+		}
+		refusal, leaving := rpc.ErrConflict, q.members[slices.IndexFunc(q.members, q.isChosen)]
+		if slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.isUnknown) {
+			refusal = rpc.ErrNotReady // which the caller tries again, since seconds will tell
+		}
+		return rpc.None{}, refusal.With("without %s, %s", request.Node, q.obstacles[0].Reason)
+	})
+}
+
+func (q *stopQuestion) isChosen(m ledger.Member) bool { return q.chosen[m.Node.Name()] }
+
+func (q *stopQuestion) isUnknown(m ledger.Member) bool {
+	return q.Works(m.Node.Name()).Answer() == health.Unknown
 }
 
 // takesFromBeam reports whether a change would take a farm node or store out of an open fill. An operator who writes a
@@ -54,7 +56,7 @@ func (q *stopQuestion) checkLastNodes(inUse func(name string) bool) {
 		q.checkSomeFarm(farm)
 	}
 	for _, m := range q.members {
-		if m.Node.Role == site.Store && q.chosen[m.Node.Name()] && q.Works(m.Node.Name()).Excusing(health.Pausing) == 0 {
+		if m.Node.Role == site.Store && q.isChosen(m) && q.Works(m.Node.Name()).Excusing(health.Pausing) == 0 {
 			q.checkTwoRacks(q.count(site.Store))
 		}
 	}

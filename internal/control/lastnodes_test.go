@@ -79,7 +79,7 @@ func TestARetirementDoesNotCountOnAHeartbeatFromBeforeIt(t *testing.T) {
 	retire := func() error {
 		return c.operator.SetStanding(t.Context(), "farm-0", model.Retired)
 	}
-	if err := retire(); !errors.Is(err, rpc.ErrConflict) || !strings.Contains(err.Error(), "no farm node would be left") {
+	if err := retire(); !errors.Is(err, rpc.ErrConflict) && !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "no farm node would be left") {
 		t.Errorf("just after the others' death, the retirement gives %v", err)
 	}
 	stopSecond, _ := c.keepBeating(farm[1])

@@ -106,7 +106,7 @@ func (c *Client) SetStanding(ctx context.Context, node string, standing model.St
 
 // ChangeStanding is SetStanding for a caller that may accept a loss.
 func (c *Client) ChangeStanding(ctx context.Context, request SetStanding) error {
-	_, err := rpc.Command(ctx, c.conn, CallSetStanding, request, 0)
+	_, err := rpc.Command(ctx, c.conn, CallSetStanding, request, RollCallWait)
 	return err
 }
 
