@@ -136,7 +136,12 @@ func TestASpareWithNoCablesGivesThePlaceBackUnderBeam(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m.Write("uncabled.yaml", string(file)+"board_program: []")
+	// Without the synthetic detector the default cabling is another, so the spare's file states the site's.
+	readouts := "readout:\n"
+	for i, boards := range m.Runs()[0].Detector.Cabling {
+		readouts += fmt.Sprintf("  - {hosts: %s%d, boards: %d, dispatcher: %v}\n", m.Net, i+1, boards, i == 1)
+	}
+	m.Write("uncabled.yaml", regexp.MustCompile(`readout: .*\n`).ReplaceAllString(string(file), readouts)+"board_program: []")
 	m.Programs["spare"] = m.Start("readout --site uncabled.yaml --index 1 --dir spare --host " + m.Net + "9")
 	m.Eventually("the spare refused", func() bool { return strings.Contains(m.Programs["spare"].String(), "not in use") })
 	m.AwaitBlocks(1, 2)
