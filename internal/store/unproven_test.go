@@ -68,5 +68,5 @@ func TestAStoreThatRestartsWhileControlIsDownTakesData(t *testing.T) {
 func TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown(t *testing.T) {
 	t.Parallel()
 	takes := onProbation(t, time.Nanosecond, new(fakeLedger), nil)
-	openbug.Expect(t, takes(), "L4: with no note outside the disk, an old copy takes data until control answers")
+	openbug.Expect(t, takes(), "L4: after a move that left no note outside the disk, an old copy takes data until control answers")
 }

@@ -19,3 +19,5 @@
 **A bug of that fix.** At first the wait had no limit. The tester of the operator's tools restarted such a store while control was down, and got 100% dead time with two racks. The one-node systemd unit also lacked `KESTREL_NOTES`. The wait is now bounded, which `TestAStoreThatRestartsWhileControlIsDownTakesData` checks, and both units have the variable. Sparing only the stores that never lay under another mount is not possible, because an old copy has just the same notes.
 
 **What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). If no second note lies outside the disk, the machine is wholly as it was before the disk came. Only control can then tell, so the old folder is served while control is down (`TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown`). The mount tables of systemd and of a container are modelled in the test, and neither was run.
+
+**Refusing at the move.** A review proposed to refuse every store that cannot write its second note. That would stop every container with read-only credentials, and miss credentials that were copied along. But there is one moment at which the machine can tell: at the first start on the disk, the copied note names another mount and device for the same path. The store now refuses to start then, unless it can keep a note outside the disk, or the operator removes the note. `TestASiteFolderThatWasCopiedToADiskNeedsANoteOutsideIt` has the sound cases too. A site that moved under an earlier program has no such note any more, and keeps only control's guard.

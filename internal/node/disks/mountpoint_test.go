@@ -2,6 +2,7 @@ package disks
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -148,5 +149,44 @@ func TestAnUnmountedEntryAboveAMountedDiskDoesNotCount(t *testing.T) {
 		os.WriteFile(fileSystemTable, []byte("LABEL=stick "+dir+"/mnt vfat noauto,user 0 0"), 0o600))
 	if must(t, checkMounted(dir+"/mnt/disk0/store")); checkMounted(dir+"/mnt/disk1/store") == nil {
 		t.Error("a place with no disk of its own is served under the bare mount point")
+	}
+}
+
+func TestASiteFolderThatWasCopiedToADiskNeedsANoteOutsideIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		wasOnDisk, movedAway, readOnly, notes, served bool
+	}{
+		"the credentials were copied along": {},
+		"the credentials are read-only":     {readOnly: true},
+		"there is a folder for notes":       {readOnly: true, notes: true, served: true},
+		"it has always been on that disk":   {wasOnDisk: true, readOnly: true, served: true},
+		"it has moved to another path":      {movedAway: true, served: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1)
+			if s.Credentials = t.TempDir(); c.readOnly {
+				s.Credentials = os.DevNull
+			}
+			if c.notes {
+				t.Setenv("KESTREL_NOTES", otherFileSystem(t))
+			}
+			p, disk := PlaceOf(s, s.Nodes[0]), &mountinfo.Info{Major: 8, Minor: 16, Root: "/", Mountpoint: s.Dir}
+			if setMounts(t); c.wasOnDisk {
+				setMounts(t, disk)
+			}
+			label := use(t, p)
+			before, _ := readNote(p.note)
+			if before.Device++; c.movedAway {
+				before.Place = "/elsewhere"
+			}
+			text, err := json.Marshal(before)
+			must(t, err, os.WriteFile(p.note, text, 0o600))
+			setMounts(t, disk)
+			if err := p.Check(label); (err == nil) != c.served {
+				t.Errorf("the start gives %v", err)
+			}
+			must(t, os.Remove(p.note))
+			must(t, p.Check(label)) // which is the operator's word that the old folder is gone
+		})
 	}
 }

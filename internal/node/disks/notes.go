@@ -143,7 +143,24 @@ func (p Place) Check(found Label) error {
 			return fmt.Errorf("disk %s is not mounted at %s, which has the files of another store, or an old copy of that disk's. To serve those, remove %s", last.Disk, p.Folder, path)
 		}
 	}
-	return checkMounted(p.Folder)
+	return cmp.Or(checkMounted(p.Folder), p.checkMoved())
+}
+
+// checkMoved refuses a place that has been copied, with its note, to a disk that is mounted over the old folder, unless a
+// second note can be kept outside that disk. If the disk were ever late, the machine would be just as it was before the
+// copy, and would serve the old folder. Now is the only time at which it can tell.
+func (p Place) checkMoved() error {
+	last, _ := readNote(p.note)
+	under := mountPointOf(p.realFolder())
+	if last.Under == nil || under == nil || last.Place != p.Folder || last.Device == mountOf(p.Folder).device {
+		return nil
+	}
+	covers := within(p.Folder, under.Path) && model.MountPoint(*under).MissingFrom(model.MountPoint(*last.Under))
+	if !covers || !sameMount(p.Folder, p.note) || p.KeepsSecondNote() && !sameMount(p.Folder, p.secondNote) {
+		return nil
+	}
+	return fmt.Errorf("%s has moved to the disk at %s, and no note of that can be kept outside the disk, so the old folder would be served if the disk were late. "+
+		"Set KESTREL_NOTES to a writable folder on another file system, or delete the old folder under the mount point and then remove %s", p.Folder, under.Path, p.note)
 }
 
 // mountMissing reports whether the mount that a note's place lay under is gone. Without that mount's name, or without the
