@@ -97,6 +97,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [a-slow-disk.md](a-slow-disk.md): When the disk is slow for a moment.
 - [automatic-masks.md](automatic-masks.md): Masking sick boards by a policy.
 - [draining-nodes.md](draining-nodes.md): Draining nodes for maintenance.
+- [one-view-of-the-nodes.md](one-view-of-the-nodes.md): One view of whether a node can work.
 - [going-on-with-dead-hardware.md](going-on-with-dead-hardware.md): Going on with dead hardware.
 
 ## The synthetic detector

@@ -158,8 +158,9 @@ func (v View) missesStores(p Pulse) bool {
 	if !p.flagsAny(model.StoreUnreached) {
 		return false
 	}
-	working := func(store site.Node) bool { return v.byItself(store.Name()).Answer() != No }
-	return !TwoRacks(v.Stores, func(store site.Node) bool { return !p.Misses(store) && working(store) }) && TwoRacks(v.Stores, working)
+	works := func(store site.Node) Answer { return v.byItself(store.Name()).Answer() }
+	return !TwoRacks(v.Stores, func(store site.Node) bool { return !p.Misses(store) && works(store) != No }) &&
+		TwoRacks(v.Stores, func(store site.Node) bool { return works(store) == Yes })
 }
 
 // TwoRacks reports whether the wanted stores span the two racks that every write needs.

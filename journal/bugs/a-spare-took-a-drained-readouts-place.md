@@ -13,3 +13,5 @@ A readout's machine was drained and rebooted between fills, while a spare withou
 **Cost.** If a drained machine never returns, a spare that stood by needs `node move`, `node resume` or the end of the drain.
 
 **What failed.** We also refused any spare whose cabling differs. But `TestASpareWithNoCablesGivesThePlaceBackUnderBeam` then failed in CI, because a site file that only switches off `board_program` already has another cabling. We undid that part. Such a spare still takes the place of a holder that is silent and not drained, as the expected failure `TestOpenBugASpareWithOtherCablingTakesThePlace` shows. The alarm `node_mismatch` names it beforehand.
+
+**Since then,** [one view of the nodes](../one-view-of-the-nodes.md) has closed that gap.

@@ -11,3 +11,5 @@ A store was cut off from control alone, and the beam depended on it. `ok-to-stop
 **Test.** `TestANodeThatOnlyControlMissesMayNotStopIfTheBeamNeedsIt`.
 
 **Cost.** A last store that has just died is refused for some seconds. The tester of this fix found that a wholly dead farm is refused for as long as events wait and no dispatcher reports. Control cannot tell it from a farm that is cut off, so the operator needs `drain --force`.
+
+**Since then,** [one view of the nodes](../one-view-of-the-nodes.md) has closed that gap.

@@ -21,3 +21,15 @@ func TestAFarmThatTheDispatcherHasLostIsKnownToBeDead(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadFarmDoesNotKeepADeadStoreFromBeingWrittenOff(t *testing.T) {
+	r := diesInTurn(t, func(r *rig, d time.Duration) {
+		for range d / TickPeriod {
+			r.pass(TickPeriod)
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: true}, r.clock)
+		}
+	})
+	if len(r.members.indexes(site.Store, false)) == 0 {
+		t.Errorf("no store is written off, and %v are awaited", r.Status(r.clock).Backlog.Awaited)
+	}
+}
