@@ -48,7 +48,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	err := m.Place.CheckClaim(claim, m.Node)
 	if err == nil {
-		err = l.checkBoards(lg, beat)
+		err = l.checkSpare(lg, beat)
 	}
 	if err == nil && stoodBy {
 		err = checkNotResting(lg, m, claim)
@@ -67,9 +67,9 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	return v
 }
 
-// checkBoards keeps a place from a process that could not do its work. While a fill is open, it needs only that fill's
+// checkSpare keeps a place from a process that could not do its work. While a fill is open, it needs only that fill's
 // boards for its place, since it then saves the beam whatever else its site file says. Otherwise no fill would start with it.
-func (l *leader) checkBoards(lg *ledger.Ledger, beat *nodeapi.Heartbeat) error {
+func (l *leader) checkSpare(lg *ledger.Ledger, beat *nodeapi.Heartbeat) error {
 	open, its := lg.Orders().Open, beat.Node
 	if len(open) == 0 || its.Index >= len(open[0].Detector.Cabling) {
 		return l.checkLayout(beat)

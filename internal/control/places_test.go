@@ -170,7 +170,7 @@ func TestUnderBeamASpareNeedsOnlyItsPlacesBoards(t *testing.T) {
 		spare.Layout.Cabling++
 		spare.Node.FirstBoard += shift
 		l.apply(func(lg *ledger.Ledger, _ time.Time) {
-			if err := l.checkBoards(lg, spare); (err == nil) != fits {
+			if err := l.checkSpare(lg, spare); (err == nil) != fits {
 				t.Errorf("with its boards shifted by %d: %v", shift, err)
 			}
 		})

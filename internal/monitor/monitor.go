@@ -71,7 +71,7 @@ type Monitor struct {
 // Open resumes from the records that earlier leaders committed. get returns nil for a key with no record. If the
 // records are unreadable the monitor starts afresh, since losing trends is better than having no leader.
 func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Monitor, err error) {
-	m := &Monitor{config: c, boards: stuck.NewChecker(LateAfter(len(c.Site.Nodes))), roster: newRoster(len(c.Site.Nodes), now), unsaved: map[string][]byte{}}
+	m := &Monitor{config: c, boards: stuck.NewChecker(health.Listen(len(c.Site.Nodes), now).LateAfter), roster: newRoster(len(c.Site.Nodes), now), unsaved: map[string][]byte{}}
 	if m.logbook, err = logbook.Open(get, now); err == nil {
 		err = m.recall(get)
 	}
