@@ -96,7 +96,7 @@ func blockDetail(s archive.Summary) string {
 		set.Add(ids.Range{First: r.First, End: r.Last + 1})
 	}
 	var d details
-	d.add(s.LacksResults, "DESTROYED results")
+	d.add(s.LacksResults, "LACKS results")
 	d.add(len(set) > 0, "IDs "+archive.RangesText(set))
 	if len(s.Shares) == 0 {
 		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))

@@ -123,7 +123,7 @@ var explanations = map[string]string{
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
 	parcel.Suspect.String():    "it killed or hung a process, or made an algorithm panic, and is waiting to be judged again",
 	archive.ReasonInFlight:     "no result for it has been committed yet",
-	archive.ReasonUnknown:      "no result for it can be read, and its block has lost results, which may have decided it",
+	archive.ReasonUnknown:      "no result for it can be read, and its block may have lost the one that decided it",
 	archive.ReasonDestroyed:    "its record was destroyed with all its copies",
 }
 

@@ -29,7 +29,7 @@ func TestEveryReaderTellsOfAnOpenBlocksDestroyedResults(t *testing.T) {
 		t.Errorf("events lists %d bytes, and ends with %v", out.Len(), err)
 	}
 	cmd, out, notices := capturedCommand(t)
-	if err := listDecisions(cmd, o, r, wholeRun, true); err != nil || !strings.Contains(notices.String(), "DESTROYED: blocks 2 ") || strings.Contains(out.String(), "in_flight") {
+	if err := listDecisions(cmd, o, r, wholeRun, true); err != nil || !strings.Contains(notices.String(), "LACKING: blocks 2 ") || strings.Contains(out.String(), "in_flight") {
 		t.Errorf("decisions says %q, and ends with %v", notices, err)
 	}
 	if d, err := r.Lookup(ctx, 0, b.First); err != nil || d.Reason != archive.ReasonUnknown || explanation(d) == "" {
@@ -37,7 +37,7 @@ func TestEveryReaderTellsOfAnOpenBlocksDestroyedResults(t *testing.T) {
 	}
 	cmd, out, notices = capturedCommand(t)
 	if err := listBlocks(cmd, o, r, archive.Query{Run: b.Run, Blocks: archive.AllBlocks}, model.BoardFlags{}, false); err != nil ||
-		!strings.Contains(notices.String(), "DESTROYED: blocks 2 ") || strings.Count(out.String(), "lacks_results") != 1 {
+		!strings.Contains(notices.String(), "LACKING: blocks 2 ") || strings.Count(out.String(), "lacks_results") != 1 {
 		t.Errorf("blocks says %q, and ends with %v", notices, err)
 	}
 	if got, err := lumi.Read(ctx, r, model.RunInfo{}, b, nil); err != nil || !slices.Contains(got.Flaws, lumi.Destroyed) {

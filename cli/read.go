@@ -149,7 +149,7 @@ func notice(cmd *cobra.Command, format string, args ...any) {
 // noticeLacking names the blocks that a command has described although they lack results.
 func noticeLacking(cmd *cobra.Command, blocks ids.Set) {
 	if len(blocks) > 0 {
-		notice(cmd, "DESTROYED: blocks %s have lost every copy of some results, with any saved events among them.", archive.RangesText(blocks))
+		notice(cmd, "LACKING: blocks %s lack results, with any saved events among them. Every copy is destroyed, or a recovery may have lost their record.", archive.RangesText(blocks))
 	}
 }
 

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func init() { commands = append(commands, newRecoverCommand, newBlockCommand) }
@@ -21,35 +25,66 @@ func newRecoverCommand(o *options) *cobra.Command {
 		Short: "Rebuild control's ledger from the stores",
 		Long: `Rebuild the ledger from its mirrors on the stores, after control's disks were lost or
 restored from a backup. Start every node first; the stores of one rack may be missing.
-It returns when runs can be read and started again, and does nothing on a healthy site.`,
+It returns when runs can be read and started again, and does nothing on a healthy site.
+
+If stores in two racks have lost their disks, or --lose-data goes on without some, then
+confirmed commands and decisions may be lost. The command says so, and the open blocks
+from before it wait for ` + "`kestrel stage2 resume --recovered`.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			before, err := c.Control.Recover(cmd.Context(), userapi.Recover{LookOnly: true})
+			control, err := recoveringClient(c, request)
 			if err != nil {
 				return err
 			}
+			defer control.Close()
+			ctx := rpc.AsOneCommand(cmd.Context())
 			var state userapi.Recovery
 			var awaited []string
-			err = pollUntil(cmd.Context(), func() (_ bool, err error) {
-				if state, err = c.Control.Recover(cmd.Context(), request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
+			err = pollUntil(ctx, func() (_ bool, err error) {
+				if state, err = control.Recover(ctx, request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
 					awaited = state.Awaited
 					cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n", strings.Join(awaited, ", "))
 				}
-				before.Stale = before.Stale || state.Stale // a new leader needs a moment to find that out
 				return state.Done, err
 			})
 			if err != nil {
 				return err
 			}
-			return o.say(cmd, state, "%s", describeRecovery(before, state))
+			defer noticeLostCommits(cmd, state)
+			return o.say(cmd, state, "%s", describeRecovery(state))
 		}),
 	}
 	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist")
 	return cmd
 }
 
-// describeRecovery says what a `recover` command has done, given how the ledger stood before it and after it.
-func describeRecovery(before, after userapi.Recovery) string {
+// recoveringClient connects as a node for --lose-data, if this user holds a node's credentials. Control demands those
+// while it cannot tell who is revoked.
+func recoveringClient(c *connection, request userapi.Recover) (*userapi.Client, error) {
+	creds := c.Credentials
+	if request.LoseData {
+		node, err := credentials.Load(c.Site.Credentials, credentials.Node)
+		if err == nil {
+			creds = node
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
+	}
+	return userapi.NewClient(c.Site.Site, creds), nil
+}
+
+func noticeLostCommits(cmd *cobra.Command, state userapi.Recovery) {
+	if state.Recovered && state.MayHaveLost {
+		notice(cmd, "WARNING: confirmed commands and decisions may be lost, since the stores' disks do not rule out later commits. "+
+			"Check the menu, masks, holds, moves and payloads against `kestrel history`.")
+	}
+	if len(state.Held) > 0 {
+		notice(cmd, "In runs %v, the open blocks from before the recovery are not decided, and take no payload, until `kestrel stage2 resume --recovered`.", state.Held)
+	}
+}
+
+// describeRecovery says what a `recover` command has done.
+func describeRecovery(after userapi.Recovery) string {
 	runs := fmt.Sprintf("%d runs", after.Runs)
 	if len(after.Lost) > 0 {
 		runs += fmt.Sprintf(", of which these are LOST: %v", after.Lost)
@@ -58,7 +93,7 @@ func describeRecovery(before, after userapi.Recovery) string {
 		runs += fmt.Sprintf("; the next run will be number %d", after.NextRun)
 	}
 	switch {
-	case after.ChangedSince(before):
+	case after.Recovered:
 		return "the ledger is recovered, with " + runs
 	case after.Last.Seq > 0:
 		return fmt.Sprintf("Nothing to do: the ledger is current, with %s; %s recovered it at %s", runs, after.Last.Who, after.Last.Time.Local().Format(time.DateTime))

@@ -18,10 +18,11 @@ func newStageTwoHoldCommand(o *options, held bool) *cobra.Command {
 		Use:   "resume",
 		Short: "Let stage two run again, on all runs or on one",
 		Long: "End the hold on all of stage two. A run that was held with --run stays on hold.\n" +
-			"With --run, let stage two take that run, even while the rest of it is on hold.",
+			"With --run, let stage two take that run, even while the rest of it is on hold.\n" +
+			"With --recovered, end the hold of a recovery that may have lost commits, and no other.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
-			if err := c.Control.HoldRun(cmd.Context(), hold.Run, held); err != nil {
+			if err := c.Control.Hold(cmd.Context(), hold); err != nil {
 				return err
 			}
 			if !held {
@@ -34,11 +35,17 @@ func newStageTwoHoldCommand(o *options, held bool) *cobra.Command {
 		cmd.Use, cmd.Short, cmd.Long = "hold", "Have stage two decide no more events, or none of one run", ""
 	}
 	cmd.Flags().Uint32Var((*uint32)(&hold.Run), "run", 0, "the `number` of a run, which need not have begun (default: all of stage two)")
+	if !held {
+		cmd.Flags().BoolVar(&hold.Recovered, "recovered", false, "let the blocks from before a recovery be decided, perhaps for the second time")
+		cmd.MarkFlagsMutuallyExclusive("run", "recovered")
+	}
 	return cmd
 }
 
 func holdText(hold userapi.Hold) string {
 	switch {
+	case hold.Recovered:
+		return "no block is held by a recovery"
 	case hold.Run != 0 && hold.Held:
 		return fmt.Sprintf("run %d is held; its events stay in the buffer until `kestrel stage2 resume --run %[1]d`", hold.Run)
 	case hold.Run != 0:
@@ -75,6 +82,14 @@ func noticeWhatStillWaits(cmd *cobra.Command, c *connection, run ids.Run) {
 	status, _ := c.Control.Status(cmd.Context()) // the command has had its effect, whatever this call does
 	if b := status.Backlog; b.Held && run != 0 && !slices.Contains(b.ResumedRuns, run) {
 		notice(cmd, "All of stage two is on hold. `kestrel stage2 resume --run %d` lets this run go on.", run)
+	}
+	if status.Backlog.Held && run == 0 {
+		notice(cmd, "All of stage two stays on hold until `kestrel stage2 resume`.")
+	}
+	for _, held := range status.Backlog.HeldByRecovery {
+		if run == 0 || run == held {
+			notice(cmd, "The blocks of run %d from before the recovery stay on hold until `kestrel stage2 resume --recovered`.", held)
+		}
 	}
 	for _, held := range status.Backlog.HeldRuns {
 		if run == 0 || run == held {

@@ -39,6 +39,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [waiting-for-the-last-rack.md](waiting-for-the-last-rack.md): Why no timer may end the wait for a silent rack.
 - [a-block-with-two-menus.md](a-block-with-two-menus.md): How a block completes after the plan is lost.
 - [control-rejoin.md](control-rejoin.md): How a control member rejoins with a wiped or old disk.
+- [a-recovery-holds.md](a-recovery-holds.md): What a recovery does when it may have lost commits, and typed facts in the history.
 - [mirroring-the-ledger.md](mirroring-the-ledger.md): How the ledger outlives control's disks.
 - [freeing-a-run.md](freeing-a-run.md): How a run leaves the stores.
 - [one-answer-before-freeing.md](one-answer-before-freeing.md): One check before freeing, whether a bucket is meant to keep a file, and real movers in the simulation.

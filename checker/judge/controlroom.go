@@ -62,6 +62,9 @@ func (j *judge) checkSettings(b record.Banner) {
 	if o, sure := j.inForce("stage2 hold", "stage2 resume", from, b.Until); sure && b.Backlog.Held != (o.Verb == "stage2 hold") {
 		j.broke(InForce, "the status at %v contradicts %+v", at, o)
 	}
+	if held := b.Backlog.HeldByRecovery; len(held) > 0 {
+		j.broke(InForce, "at %v a recovery holds runs %v, although no drill goes beyond the promised faults", at, held)
+	}
 	if o, sure := j.inForce("board mask", "board unmask", from, b.Until); sure {
 		for _, told := range j.Masks {
 			if told.Given.Equal(o.Attempts[0].From) && !slices.Equal(told.Masked, b.Masked) {

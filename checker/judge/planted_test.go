@@ -142,6 +142,7 @@ func TestViolationsInTheControlRoom(t *testing.T) {
 			confirmLater(r, "stage2 resume")
 			calmBanner(r).Backlog.Held = true
 		}},
+		{"a recovery needs a person", InForce, "a recovery holds", func(r *record.Record) { calmBanner(r).Backlog.HeldByRecovery = []int{1} }},
 		{"an unmasked board is masked", InForce, "has the mask", func(r *record.Record) {
 			r.Masks = append(r.Masks, record.Mask{Given: confirmLater(r, "board unmask")})
 			calmBanner(r).Masked = []int{3}

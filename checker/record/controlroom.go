@@ -19,8 +19,9 @@ type Banner struct {
 	Menu       string
 	Masked     []int `json:"masked_boards"`
 	Backlog    struct {
-		Held        bool    `json:"stage2_held"`
-		OldestOpenS float64 `json:"oldest_open_s"`
+		Held           bool    `json:"stage2_held"`
+		HeldByRecovery []int   `json:"held_by_recovery,omitempty"`
+		OldestOpenS    float64 `json:"oldest_open_s"`
 	}
 	Nodes []NodeState
 }

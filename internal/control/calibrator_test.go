@@ -27,7 +27,7 @@ func TestACalibratorCanChangeNothingButPayloads(t *testing.T) {
 	c.want(credentials.Issue(c.site.Credentials, job, time.Hour, kit), nil)
 	calibrator := nodeapi.NewClient(c.site, must(credentials.LoadUser(kit)), site.Node{})
 	defer calibrator.Close()
-	c.want(calibrator.HoldRun(ctx, 1, true), rpc.ErrForbidden)
+	c.want(calibrator.Hold(ctx, userapi.Hold{Run: 1, Held: true}), rpc.ErrForbidden)
 	c.want(errOf(c.reader.GivePayload(ctx, userapi.GivePayload{})), rpc.ErrForbidden)
 	code := newRelease(t, "week1", "a")
 	c.want(errOf(calibrator.PutRelease(ctx, code)), rpc.ErrForbidden)

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/pace"
@@ -64,11 +65,25 @@ func (k *keepers) racksUnheard(s *site.Site) int {
 	return len(unheard)
 }
 
+// unproved reports whether the list may lack a revocation that only silent stores have.
+func (l *leader) unproved(lg *ledger.Ledger) bool {
+	_, checked := lg.Revocations()
+	return !checked && l.roster.keepers.racksUnheard(l.site) >= 2
+}
+
+// checkMayRecover keeps a user who may be revoked from giving up the only stores that know of it.
+func (l *leader) checkMayRecover(c caller, lg *ledger.Ledger, request userapi.Recover) error {
+	if request.LoseData && !c.isNode && l.unproved(lg) {
+		return rpc.ErrForbidden.With("while the stores of two racks are silent, control cannot tell whose credentials are revoked, " +
+			"so `recover --lose-data` needs a node's; give it on a control machine, as the user who runs the node")
+	}
+	return nil
+}
+
 func (l *leader) revoked(c caller, _ rpc.None) (*nodeapi.RevokedList, error) {
 	return onceCommitted(l, c, func(lg *ledger.Ledger, now time.Time) (*nodeapi.RevokedList, error) {
 		if list, sure := l.revocations(lg, now); sure {
-			_, checked := lg.Revocations()
-			return &nodeapi.RevokedList{Revocations: list, Unproved: !checked && l.roster.keepers.racksUnheard(l.site) >= 2}, nil
+			return &nodeapi.RevokedList{Revocations: list, Unproved: l.unproved(lg)}, nil
 		}
 		return nil, nil
 	})

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"errors"
 	"testing"
 
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -15,6 +17,24 @@ func TestAControlNodesPageCannotActForARevokedUser(t *testing.T) {
 	must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: c.site.Nodes[0], Revocations: &model.Revocations{Revoked: []string{"ada"}, RevokedAt: 5}}))
 	c.want(c.node.Acknowledge(rpc.OnBehalfOf(ctx, "ada"), "none"), rpc.ErrForbidden)
 	c.want(c.node.Acknowledge(rpc.OnBehalfOf(ctx, "bob"), "none"), rpc.ErrNotFound)
+}
+
+func TestOnlyANodeMayGiveUpTheStoresThatCouldKnowOfARevocation(t *testing.T) {
+	d, lose := newDoor(t), userapi.Recover{LoseData: true}
+	if err := d.checkMayRecover(caller{}, d.lg, lose); !errors.Is(err, rpc.ErrForbidden) {
+		t.Errorf("with no store heard, a user gets %v", err)
+	}
+	if err := errors.Join(d.checkMayRecover(caller{isNode: true}, d.lg, lose), d.checkMayRecover(caller{}, d.lg, userapi.Recover{})); err != nil {
+		t.Errorf("a node, or a plain recovery, gets %v", err)
+	}
+	for _, store := range d.site.Of(site.Store) {
+		if store.Rack != 0 {
+			d.withRevocations(d.lg, &nodeapi.Heartbeat{Node: store}, nil, d.now)
+		}
+	}
+	if err := d.checkMayRecover(caller{}, d.lg, lose); err != nil {
+		t.Errorf("with only one rack unheard, a user gets %v", err)
+	}
 }
 
 func TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard(t *testing.T) {

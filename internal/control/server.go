@@ -54,6 +54,8 @@ type server struct {
 type caller struct {
 	ctx context.Context
 	who string
+	// isNode means that the caller holds a node's credentials, which no revocation can end.
+	isNode bool
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
 	// idle is set if the ledger knows that no try of the command has had anything to do.
@@ -178,7 +180,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{ctx: r.Context(), who: describe(peer, r), changed: new(atomic.Bool), idle: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
+		c := caller{ctx: r.Context(), who: describe(peer, r), isNode: peer.Role == credentials.Node, changed: new(atomic.Bool), idle: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {

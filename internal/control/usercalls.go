@@ -114,7 +114,12 @@ func (l *leader) stopRun(c caller, request userapi.StopRun) (model.Run, error) {
 
 func (l *leader) holdStageTwo(c caller, hold userapi.Hold) (rpc.None, error) {
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-		if hold.Run != 0 {
+		switch {
+		case hold.Recovered && (hold.Held || hold.Run != 0):
+			return rpc.None{}, rpc.ErrInvalid.With("a recovery's hold can only be ended, and only for all runs at once")
+		case hold.Recovered:
+			return rpc.None{}, lg.EndRecoveryHold(c.who, now)
+		case hold.Run != 0:
 			return rpc.None{}, lg.HoldRun(c.who, hold.Run, hold.Held, now)
 		}
 		lg.HoldStageTwo(c.who, hold.Held, now)
@@ -176,7 +181,10 @@ func (l *leader) recover(c caller, request userapi.Recover) (userapi.Recovery, e
 		if request.NewSite && !l.roster.looksNew(lg.Members(), now) {
 			return userapi.Recovery{}, nil
 		}
-		return lg.Recover(c.who, request, now)
+		if err := l.checkMayRecover(c, lg, request); err != nil {
+			return userapi.Recovery{}, err
+		}
+		return lg.RecoverOnce(c.command, c.who, request, now)
 	})
 }
 

@@ -86,6 +86,8 @@ func (o *observation) howToResume() string {
 		return "Resume stage two with `kestrel stage2 resume`."
 	} else if len(o.Backlog.HeldRuns) > 0 {
 		return fmt.Sprintf("Resume stage two with `kestrel stage2 resume --run %d`.", o.Backlog.HeldRuns[0])
+	} else if len(o.Backlog.HeldByRecovery) > 0 {
+		return endRecoveryHold
 	}
 	return ""
 }

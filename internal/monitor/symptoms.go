@@ -108,6 +108,7 @@ func backlogAlarms(o *observation) {
 		o.raise(model.Alarm{Name: "buffer_filling", Severity: model.Warning, Size: o.Buffer.Fill, Message: fill, Action: relief, Parties: cause})
 	}
 	holdAlarm(o)
+	recoveryHoldAlarm(o)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
 		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)

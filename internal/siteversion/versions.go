@@ -66,13 +66,16 @@ var Steps = []Step{
 		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
-			"control/ledger":  "A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders.",
+			"control/ledger": "A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
+				"An entry of the history that the ledger goes by has its subject in fields.",
 			"offline/archive": "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
 			"proto/model": "A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
-				"A destination's status has the age of its last full check.",
-			"proto/nodeapi":    "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
-			"proto/userapi":    "A move may list the menus on which it has been tried.",
+				"A destination's status has the age of its last full check. " +
+				"A block and the status say whether a recovery holds stage two.",
+			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
+			"proto/userapi": "A move may list the menus on which it has been tried. " +
+				"A recovery says what it has done, and an operator can end its hold.",
 			"proto/wire":       "A readout's status may end with the IDs that it lacked when it gave up on its feeders.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",

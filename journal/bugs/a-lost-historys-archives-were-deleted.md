@@ -14,6 +14,8 @@ One rack was off while stage two judged a run. The other two and control then go
 
 ## What is left
 
+Since this was written, [such a recovery holds stage two](../a-recovery-holds.md), and the test below passes.
+
 The events are still decided again, and can be decided differently (`TestARecoveryOnTwoEmptyRacksDecidesNothingAgain`, which is expected to fail). The disks that are left are the same whether or not stage two had run. So the only rule that never changes a decision is one that never judges the backlog after such a loss, which throws those events away. `recover` could at least demand `--lose-data` here. That would change no decision, and the simulation demands that a plain `recover` succeeds when there is no store to wait for, so it was not done.
 
 The same tester showed the same after `recover --lose-data` with no disk lost. There, stage two also goes on judging the backlog after the stores are back, because a returned archive wins only the IDs that have no segment left to judge. Letting the archive go first would close blocks that still have parked segments, which the rest of the ledger does not expect. That has not been tried. A block that has verdicts of both histories can have two payloads, which `audit` reports.

@@ -31,7 +31,7 @@ Control could start on empty or old disks while no node with the list ran, and t
 
 **Found by** the reviewer of the proof. Beside an old ledger, a store that had missed the revocation was enough for the leader, which then let that store serve the user.
 
-**Fix.** While the ledger is not known to be current and stores in two racks are unheard, the leader marks its list as unproved, and no store serves users by such a list. Readers lose nothing, since control lists no blocks in that state. So a revoked user reads no event in that state. But `recover --lose-data` ends the state, and a revoked operator can give it.
+**Fix.** While the ledger is not known to be current and stores in two racks are unheard, the leader marks its list as unproved, and no store serves users by such a list. Readers lose nothing, since control lists no blocks in that state. So a revoked user reads no event in that state. `recover --lose-data` ends the state, so it [needs a node's credentials](../a-recovery-holds.md#a-revoked-user-and---lose-data) then.
 
 **Tests.** `TestAStoreServesNoUserByAListThatIsUnproved` and `TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard`.
 

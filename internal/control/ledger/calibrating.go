@@ -111,6 +111,9 @@ func (ca *calibrating) place(request userapi.GivePayload, barred ids.Set) (p giv
 	}
 	p.PayloadGiven = userapi.PayloadGiven{Name: request.Name, Run: number, Hash: request.Hash, Blocks: valid.Span(), TooLate: tooLate.Len()}
 	p.run, p.blocks, p.tooLate = r, valid.Minus(have), tooLate
+	if err := refuseHeldPayload(r, p.blocks); err != nil {
+		return p, err
+	}
 	p.Unread = len(ca.readers(p)) == 0
 	if names := ca.conditionsAt(p.first()); p.Unread && len(names) > 0 && !request.Force {
 		return p, rpc.ErrNotFound.With("no stored menu reads a condition %q, and the menu of run %d reads: %s. If a coming menu will read it, add --force",

@@ -98,6 +98,29 @@ func (l *Ledger) StopOnce(token, who string, request userapi.StopRun, now time.T
 	return r.describe(), nil
 }
 
+// RecoverOnce is Recover for a command that repeats its call under one token. The commit that completes a recovery ends
+// the leader's term, so only the recovered ledger can tell the command that it has done something.
+func (l *Ledger) RecoverOnce(token, who string, request userapi.Recover, now time.Time) (userapi.Recovery, error) {
+	r, before := l.recovery, l.HistoryLen()
+	if l.Stale() != "" && token != "" && !request.LookOnly && !request.NewSite && !slices.Contains(r.askedBy, token) {
+		r.askedBy = append(r.askedBy[max(len(r.askedBy)+1-keptOfEachKind, 0):], token)
+	}
+	state, err := l.Recover(who, request, now)
+	if token != "" && state.Last.Seq > before {
+		l.history.rememberRecovery(token)
+	}
+	token, _, _ = strings.Cut(token, " ")
+	state.Recovered = slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token })
+	return state, err
+}
+
+// rememberRecovery notes that the command with this token has had the ledger rebuilt, or go on without some stores.
+func (hi *history) rememberRecovery(token string) {
+	token, call, _ := strings.Cut(token, " ")
+	hi.commands = withoutOldCommands(append(hi.commands, obeyed{Token: token, Reply: mustJSON(rpc.None{}), Call: call}))
+	hi.dirty[commandsKey] = &hi.commands
+}
+
 var errStillFreeing = errors.New("the blocks still take up room")
 
 // FreeOnce is Free, which counts as obeyed once no block waits. A repeat must not undo a later move of the blocks.

@@ -65,6 +65,7 @@ type fill struct {
 	start    time.Time // on the monotonic clock
 	front    front
 	evidence beamEvidence
+	recoveryHold
 	waitClock
 	// claimed is every ID that some segment has won, or that is dead time. It is kept forever, since a parcel can turn up
 	// at any time. It includes the dead time so that it is one range once the fill has drained; see deadIn for which IDs those are.

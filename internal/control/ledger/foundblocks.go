@@ -18,22 +18,14 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// The history's entry is the record of what is admitted.
-const (
-	admitAction = "blocks taken back"
-	admitDetail = "the lost archives of the fill of run %d count again, from its block %d up to block %d"
-)
+// The facts with this action are the record of what is admitted.
+const admitAction = "blocks taken back"
 
 // admitted returns the blocks of a fill whose lost archives may win IDs.
 func (hi *history) admitted(fill ids.Fill) (blocks ids.Set) {
-	for _, c := range hi.entries {
-		if c.Action != admitAction {
-			continue
-		}
-		var number ids.Fill
-		var r ids.Range
-		if _, err := fmt.Sscanf(c.Detail, admitDetail, &number, &r.First, &r.End); err == nil && number == fill {
-			blocks.Add(r)
+	for _, fact := range hi.facts {
+		if fact.action == admitAction && fact.Run == fill.FirstRun() {
+			blocks.Add(fact.Blocks)
 		}
 	}
 	return blocks
@@ -80,18 +72,20 @@ func (f *fill) archivedIDs() (all ids.Set) {
 
 // admit records that some blocks' lost archives and some lost results count, and the payloads with which those were decided.
 func (l *Ledger) admit(found *Ledger, other *fill, blocks ids.Set, results []lostResult) {
+	about := subject{Run: other.Number.FirstRun()}
 	for _, r := range blocks {
-		l.history.record("ledger", admitAction, fmt.Sprintf(admitDetail, other.Number, r.First, r.End))
+		l.history.recordFact("ledger", admitAction, subject{Run: about.Run, Blocks: r},
+			fmt.Sprintf("the lost archives of the fill of run %d count again, from its block %d up to block %d", other.Number, r.First, r.End))
 	}
 	own := l.fills.get(other.Number)
 	if len(results) > 0 {
-		l.history.record("ledger", admitAction, fmt.Sprintf("%d lost results of the fill of run %d count again", len(results), other.Number))
+		l.history.recordFact("ledger", admitAction, about, fmt.Sprintf("%d lost results of the fill of run %d count again", len(results), other.Number))
 		own.LostResults = append(own.LostResults, results...)
 		l.fills.save(own)
 	}
 	for _, run := range other.runs {
 		if same := l.fills.run(run.Number); same == nil || same.fill != own {
-			l.history.recordOnce(admitAction, fmt.Sprintf("the lost number %d stood for the IDs %v of the fill of run %d, which stay in the runs that have them now", run.Number, run.span(), own.Number))
+			l.history.recordFactOnce(admitAction, about, fmt.Sprintf("the lost number %d stood for the IDs %v of the fill of run %d, which stay in the runs that have them now", run.Number, run.span(), own.Number))
 		}
 	}
 	for _, name := range found.payloads.table.Names() {

@@ -175,22 +175,3 @@ func TestALostHistorysArchiveIsKeptIfItsEventsWereDecidedAgain(t *testing.T) {
 		}
 	}
 }
-
-func TestARecoveryOnTwoEmptyRacksDecidesNothingAgain(t *testing.T) {
-	r := newRig(t, 2)
-	r.cut(1, true)
-	r.park(span(0, blockIDs), 0, 1)
-	r.pass(5 * time.Second)
-	r.silence(0, 3)
-	r.drain(1, 2)
-	r.wantStates(model.Complete)
-	for _, d := range r.disks {
-		if d.restart(); d.node.Rack != 0 {
-			d.wipe()
-		}
-	}
-	r.restore(nil)
-	r.recover()
-	r.pass(5 * time.Second)
-	openbug.Expect(t, r.Lease("farm-0", r.clock) != nil, "L9: parked events are decided again if every record of their decisions is lost")
-}

@@ -37,13 +37,13 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	for _, f := range taken {
 		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))
 		for _, run := range f.runs {
-			detail := takenBack(run.Number) + store
+			detail := fmt.Sprintf("run %d is in the mirror that has returned on %s", run.Number, store)
 			if order := merged.gates.order; !run.drained() && found.gates.held(run.Number) {
 				setHold(&order, run.Number, true, false)
 				merged.gates.saveOrder(order)
 				detail += fmt.Sprintf("; it was on hold, and stays so until `kestrel stage2 resume --run %d`", run.Number)
 			}
-			merged.history.record("ledger", runFoundAction, detail)
+			merged.history.recordFact("ledger", runFoundAction, subject{Run: run.Number}, detail)
 		}
 	}
 	merged.recovery.goOnAfter(merged.commits.At, true, false, 0)
@@ -52,16 +52,9 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	return records, nil
 }
 
-// takenBack begins the history's entry for a run that was taken back.
-func takenBack(number ids.Run) string {
-	return fmt.Sprintf("run %d is in the mirror that has returned on ", number)
-}
-
 // wasTakenBack reports whether a fill was lost, and has returned.
 func (hi *history) wasTakenBack(number ids.Fill) bool {
-	return slices.ContainsFunc(hi.entries, func(c model.Change) bool {
-		return c.Action == runFoundAction && strings.HasPrefix(c.Detail, takenBack(number.FirstRun()))
-	})
+	return slices.ContainsFunc(hi.facts, func(f fact) bool { return f.action == runFoundAction && f.Run == number.FirstRun() })
 }
 
 // endWhereItWasLost ends a fill that was lost under beam. The readouts have left it, so the stores show how far it went.

@@ -254,7 +254,8 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	}
 	if len(waiting) > 0 && waits() {
 		m.waits = waits
-		r.history.recordOnce(runAwaitedAction, fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
+		r.history.recordFactOnce(runAwaitedAction, subject{Run: waiting[0].Number.FirstRun()},
+			fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
 	} else if len(taken) > 0 {
 		r.records, err = r.withFills(m.reader.Records, found, taken, store)
 	}

@@ -103,6 +103,7 @@ func (r *rig) goOnFrom(rollBack func()) {
 	rollBack()
 	r.restore(nil)
 	r.needsLoseData("readout-0 has taken a run 2", func() { r.Heard(&beat, r.clock) })
+	r.must(r.EndRecoveryHold("op", r.clock))
 }
 
 // wantComplete lets stage two finish, and checks that a run then has so many blocks, which are all complete.
@@ -199,8 +200,7 @@ func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
 		if othersReturn {
 			putBack()
 		} else {
-			before, _ := r.Recover("op", userapi.Recover{LookOnly: true}, r.clock)
-			if after, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.ChangedSince(before) {
+			if after, err := r.RecoverOnce("token", "op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.Recovered {
 				t.Errorf("giving up the other disks gives %+v and %v", after, err)
 			} else if after.Done && len(after.Lost) > 0 {
 				t.Errorf("the command ends with %v still lost, although it has them taken back", after.Lost)

@@ -183,7 +183,7 @@ func (fr *freeing) recordFreed(who string, f *fill, b *block, freed model.Freed)
 	}
 	detail := fmt.Sprintf("run %d to %s", r.Number, freed.URL)
 	if !fr.history.has(who, freeAction, detail) {
-		fr.history.record(who, freeAction, detail)
+		fr.history.recordFact(who, freeAction, subject{Run: r.Number}, detail)
 	}
 	sealed := fmt.Sprintf("run %d: the dead time of its freed blocks is final, and any result that turns up for it is only kept", r.Number)
 	if len(b.Dead.Set) > 0 && !fr.history.has(who, sealAction, sealed) {

@@ -1,7 +1,7 @@
 package ledger
 
 // Stage two may judge a block only if the block's *gate* is open. A gate is shut while an operator holds the block's run,
-// and while the block waits for a payload.
+// while a recovery holds the block, and while the block waits for a payload.
 //
 // A lease's *terms* name the payloads of its open blocks (blockpayloads.go). A grant records nothing about the blocks. A
 // commit is accepted only if the same terms would still be granted, and it then records the ranges that it has used.
@@ -41,6 +41,8 @@ type gates struct {
 	payloads *payloads
 
 	order model.RunOrder
+	// recoveryHolds means that some fill has a hold from a recovery (recoveryhold.go).
+	recoveryHolds bool
 	// toFree and pressedTo belong to pressure.go.
 	toFree    int64
 	pressedTo blockKey
@@ -54,7 +56,7 @@ type gates struct {
 
 // inUse reports whether any gate could be shut, or any run could have priority.
 func (gs *gates) inUse() bool {
-	return len(gs.menus.rules)+len(gs.order.HeldRuns)+len(gs.order.ResumedRuns) > 0 || gs.order.FirstRun != 0
+	return len(gs.menus.rules)+len(gs.order.HeldRuns)+len(gs.order.ResumedRuns) > 0 || gs.order.FirstRun != 0 || gs.recoveryHolds
 }
 
 func (gs *gates) changed() { gs.epoch++ }
@@ -164,7 +166,7 @@ func (gs *gates) include(g *gate, f *fill, number uint64, unforeseen []string) {
 	if number >= f.count() { // the block may yet turn out to have another menu, or to be in a tail
 		lookAgainAt(gs.now.Add(time.Second))
 	}
-	if gs.held(at.number) && (!gs.allHeld() || slices.Contains(gs.order.HeldRuns, at.number)) {
+	if f.heldByRecovery(number) || gs.held(at.number) && (!gs.allHeld() || slices.Contains(gs.order.HeldRuns, at.number)) {
 		g.held = true
 		return
 	}

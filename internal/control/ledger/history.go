@@ -15,6 +15,7 @@ type history struct {
 	gates   *gates
 
 	entries  []model.Change
+	facts    []fact   // those of the entries that the ledger goes by
 	commands []obeyed // the latest, oldest first
 }
 

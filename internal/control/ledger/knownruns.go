@@ -85,7 +85,8 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 			return
 		}
 		if named := known.firstNamed(number, upTo); named > number { // callers may leave gaps between their numbers
-			r.history.record("ledger", runLostAction, fmt.Sprintf(numbersLostDetail, number, named-1))
+			r.history.recordFact("ledger", runLostAction, subject{Numbers: ids.Range{First: uint64(number), End: uint64(named)}},
+				fmt.Sprintf("if any run had a number from %d to %d, it is lost too", number, named-1))
 			r.history.skipTo(named, "a ledger that is lost had gone so far")
 			continue
 		}
@@ -97,7 +98,7 @@ func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 		if other := known[readout].Fill; other.FirstRun() < number && number > upTo { // it obeys only a later fill
 			r.history.record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
 		} else {
-			r.history.record("ledger", runLostAction, fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+			r.history.recordFact("ledger", runLostAction, subject{Run: number}, fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
 		}
 	}
 }

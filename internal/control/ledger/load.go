@@ -63,7 +63,7 @@ func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 		{setPrefix, loads(l.menus.loadSet)},
 		{validPrefix, loads(l.payloads.load)},
 		{runOrderKey, loads(func(_ string, order *model.RunOrder) error { l.gates.order = *order; return nil })},
-		{changePrefix, loads(func(_ string, c *model.Change) error { l.history.entries = append(l.history.entries, *c); return nil })},
+		{changePrefix, loads(l.history.load)},
 		{commandsKey, loads(func(_ string, list *[]obeyed) error { l.history.commands = *list; return nil })},
 		{fillPrefix, loads(l.fills.load)},
 		{runPrefix, loads(l.fills.loadRun)},
@@ -136,7 +136,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		return err
 	}
 	l.claims.inherit(stored)
-	l.transfers.noteUncounted(l.history.entries)
+	l.transfers.noteUncounted(l.history.facts)
 	l.transfers.lastUnmarked = lastRunOfVersionOne(l.history.entries)
 	for _, f := range l.fills.list {
 		l.claims.upgradeDeadTime(f)
@@ -145,7 +145,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 		}
 	}
 	l.deletions.resumeKeeping()
-	l.gates.changed()
+	l.gates.followHolds()
 	return nil
 }
 

@@ -5,7 +5,6 @@ package ledger
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -34,40 +33,34 @@ func (fs *fills) lostRuns() (lost []ids.Run) {
 // noteLostFiles records, once for each lost fill, that the stores have parked events of it.
 func (dl *deletions) noteLostFiles(fill ids.Fill) {
 	detail := fmt.Sprintf("the stores have events of the lost run %d, which are kept but cannot be decided", fill)
-	dl.history.recordOnce(lostFilesAction, detail)
+	dl.history.recordFactOnce(lostFilesAction, subject{Run: fill.FirstRun()}, detail)
 }
 
-// runInDetail finds the run that one of those entries of the history is about.
-var runInDetail = regexp.MustCompile(`run \d+`)
-
-// numbersLostDetail is the history's entry for numbers that lost runs may have had.
-const numbersLostDetail = "if any run had a number from %d to %d, it is lost too"
-
-// areBack reports whether an entry is such a one, and the fills that were taken back account for all its numbers.
-func (fs *fills) areBack(detail string) bool {
-	var next, last ids.Run
-	if _, err := fmt.Sscanf(detail, numbersLostDetail, &next, &last); err != nil {
-		return false
-	}
+// areBack reports whether the fills that were taken back account for all of some numbers.
+func (fs *fills) areBack(numbers ids.Range) bool {
+	next := ids.Run(numbers.First)
 	for _, r := range fs.runs {
 		if !r.fill.lost() && r.Number-r.Unused <= next {
 			next = max(next, r.Number+1)
 		}
 	}
-	return next > last
+	return uint64(next) >= numbers.End
 }
 
 // LostRunNews returns what the history has lately said of runs that are still lost, oldest first.
 func (hi *history) LostRunNews(now time.Time) (news []string) {
-	found := map[string]bool{}
-	for _, change := range slices.Backward(hi.entries) {
-		if now.Sub(change.Time) >= lostNews {
+	found := map[ids.Run]bool{}
+	for _, fact := range slices.Backward(hi.facts) {
+		if now.Sub(fact.at) >= lostNews {
 			break
 		}
-		if run := runInDetail.FindString(change.Detail); change.Action == runFoundAction || change.Action == admitAction {
-			found[run] = true
-		} else if slices.Contains([]string{runLostAction, lostFilesAction, runAwaitedAction}, change.Action) && !found[run] && !hi.fills.areBack(change.Detail) {
-			news = append(news, change.Detail)
+		switch fact.action {
+		case runFoundAction, admitAction:
+			found[fact.Run] = true
+		case runLostAction, lostFilesAction, runAwaitedAction:
+			if !found[fact.Run] && (fact.Numbers.Empty() || !hi.fills.areBack(fact.Numbers)) {
+				news = append(news, hi.entries[fact.seq-1].Detail)
+			}
 		}
 	}
 	slices.Reverse(news)

@@ -158,6 +158,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 	out.KeptEvents = keptIDs.Len()
 	out.KeptDestroyed = slices.ContainsFunc(qu.segments.keptResults[keyOf(f.Number, number)], (*seg).destroyed)
 	out.SourcesDestroyed = !b.closed() && f.hasLostSources(number, b.Range())
+	out.HeldByRecovery = !b.closed() && f.heldByRecovery(number)
 	if withSources {
 		out.Kept = kept
 	}

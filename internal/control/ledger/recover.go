@@ -34,11 +34,13 @@ type recovery struct {
 	orders     *orders
 	mirrors    *mirrors
 	segments   *segments
+	gates      *gates
 
 	config   Config
 	known    knownRuns
 	who      string
 	loseData bool
+	askedBy  []string                    // the tokens of the commands that wait for this recovery
 	readFrom map[*store]storeReport      // what each store reported when the reading of its mirror began
 	readable map[int]mirrorwire.Position // how far mirrors could really be read, by store
 	lacking  map[*store][]string         // the stores that know of commits which a mirror lacks
@@ -76,6 +78,9 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 			if len(unheard) > 0 {
 				r.history.skipUnknownRuns()
 			}
+			if len(unheard) > 0 && request.LoseData {
+				r.gates.holdAfterLoss()
+			}
 		}
 		if request.LoseData {
 			r.vouchForReturned(who)
@@ -102,7 +107,7 @@ func (r *recovery) describe() userapi.Recovery {
 	if r.commits.Stale != "" {
 		return userapi.Recovery{Stale: true}
 	}
-	state := userapi.Recovery{Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns()}
+	state := userapi.Recovery{Awaited: r.staleCheck.unchecked(), Runs: len(r.fills.runs), Lost: r.fills.lostRuns(), Held: r.fills.runsHeldByRecovery()}
 	tooFewRacks := r.members.racks((*store).takesWrites) < r.members.mirrorRacks() // then there is no more to wait for
 	state.Done = (r.commits.Established() || r.commits.Current() && tooFewRacks) && !r.takingBack()
 	if next := r.fills.nextNumber(); next > lastNumber(r.fills.runs)+1 {
@@ -113,6 +118,7 @@ func (r *recovery) describe() userapi.Recovery {
 			state.Last = change
 			break
 		}
+		state.MayHaveLost = state.MayHaveLost || change.Action == lostCommitsAction
 	}
 	return state
 }
@@ -314,7 +320,13 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 			found.recovery.goOnWithout(st.Node.Name())
 		}
 	}
-	found.recovery.goOnAfter(newest, tied, len(later)+len(missing) > 0 || back != nil, forgotten)
+	lossy := len(later)+len(missing) > 0 || back != nil
+	if found.recovery.goOnAfter(newest, tied, lossy, forgotten); lossy || len(blank) > 0 {
+		found.gates.holdAfterLoss()
+	}
+	for _, token := range r.askedBy {
+		found.history.rememberRecovery(token)
+	}
 	// Blank stores give nothing up, so their real disks make the ledger stale again if they return with later commits.
 	if len(missing) > 0 {
 		found.history.skipUnknownRuns()

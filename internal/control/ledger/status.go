@@ -66,7 +66,7 @@ func (ms *members) bufferOf(counts func(*store) bool) (b model.Buffer) {
 
 func (qu *queries) backlog(now time.Time) model.Backlog {
 	b := model.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged + qu.pages.count, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
-	b.Pages = len(qu.pages.list)
+	b.Pages, b.HeldByRecovery = len(qu.pages.list), qu.fills.runsHeldByRecovery()
 	qu.leases.describe(&b)
 	for _, r := range qu.fills.runs {
 		b.OpenBlocks += r.openBlocks()

@@ -67,14 +67,10 @@ func (tr *transfers) load(_ string, record *transferRecord) error {
 }
 
 // noteUncounted finds in the history the runs that were freed before the ledger counted freed blocks.
-func (tr *transfers) noteUncounted(history []model.Change) {
-	for _, change := range history {
-		if change.Action != freeAction {
-			continue
-		}
-		var number ids.Run
-		if _, err := fmt.Sscanf(change.Detail, "run %d", &number); err == nil && tr.byRun[number] == nil {
-			tr.byRun[number] = &transferRecord{Run: number, Uncounted: true}
+func (tr *transfers) noteUncounted(facts []fact) {
+	for _, fact := range facts {
+		if fact.action == freeAction && tr.byRun[fact.Run] == nil {
+			tr.byRun[fact.Run] = &transferRecord{Run: fact.Run, Uncounted: true}
 		}
 	}
 }

@@ -29,7 +29,10 @@ func (f *fill) waitStart() time.Time {
 func (f *fill) waitingSince(number uint64) time.Time {
 	since := f.waitStart().Add(time.Duration(f.marked(number)+1) * f.Block)
 	if !f.seenEnded.IsZero() && f.seenEnded.Before(since) {
-		return f.seenEnded
+		since = f.seenEnded
+	}
+	if number < f.doubtedBefore && f.holdEnded.After(since) { // it could take no payload until then
+		return f.holdEnded
 	}
 	return since
 }

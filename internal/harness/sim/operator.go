@@ -183,6 +183,8 @@ func (o *operator) next() {
 		switch gone := o.destroyedAmong(g.Backlog.Awaited); {
 		case g.stale:
 			o.recover()
+		case len(g.Backlog.HeldByRecovery) > 0:
+			o.endRecoveryHold()
 		case gone != nil:
 			o.seen["store written off"]++
 			o.give(standingCommand(gone, model.Absent), func() {})
@@ -256,6 +258,16 @@ func (o *operator) recover() {
 			o.repeating, o.givenUp = true, len(state.Awaited) > 0 && !slices.ContainsFunc(o.stores, func(m *machine) bool { return !m.destroyed && slices.Contains(state.Awaited, m.node.Name()) })
 			o.next()
 		})
+	})
+}
+
+// endRecoveryHold answers the alarm about blocks that a recovery holds, after a while.
+func (o *operator) endRecoveryHold() {
+	if o.seen["recovery hold"]++; !o.harmed.two() {
+		o.failf("a recovery holds stage two, although the stores of at most one rack have lost anything")
+	}
+	o.after(o.between(0, time.Second), func() {
+		o.give(func(l *ledger.Ledger, now time.Time) error { return l.EndRecoveryHold("sim", now) }, func() {})
 	})
 }
 

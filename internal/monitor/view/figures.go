@@ -102,7 +102,7 @@ func health(s model.Status) []Figure {
 			Detail: fmt.Sprintf("of %s, %s", bytes(float64(s.Buffer.Bytes)), BufferOutlook(s.Buffer)),
 		}.showing(s.Buffer.Fill, func(fill float64) string { return fmt.Sprintf("%.1f%%", 100*fill) }, s.Buffer.Bytes > 0),
 		Figure{
-			Key: "backlog", Label: "Oldest open block", Tone: toneOf(s, "block_stalled", "stage2_held", "stage2_stalled", "task_failing"),
+			Key: "backlog", Label: "Oldest open block", Tone: toneOf(s, "block_stalled", "recovery_hold", "stage2_held", "stage2_stalled", "task_failing"),
 			Detail: fmt.Sprintf("%s open, %s to judge", Count(s.Backlog.OpenBlocks), Counted(s.Backlog.Segments, "segment", "segments")),
 		}.showing(s.Backlog.OldestOpenS, Span, true),
 		Figure{

@@ -83,7 +83,7 @@ type Listing struct {
 	Destroyed ids.Set
 }
 
-// Destroyed returns the set of just the block's number if results of it have no copy left, and else an empty set.
+// Destroyed returns the set of just the block's number if it lacks results, and else an empty set.
 func Destroyed(b model.Block) ids.Set {
 	if b.Lacks() == model.LacksNothing {
 		return nil
@@ -96,7 +96,7 @@ func DestroyedError(blocks ids.Set) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	return fmt.Errorf("results of blocks %s are left out, with any saved events among them: %w", RangesText(blocks), ErrDestroyed)
+	return fmt.Errorf("results of blocks %s are left out, with any saved events among them: %w, or a recovery may have lost their record", RangesText(blocks), ErrDestroyed)
 }
 
 // Events reads every copy of the events in a stream; see Stream. It fails if

@@ -40,8 +40,8 @@ type Summary struct {
 	Revision uint32 `json:"revision"`
 	// KeptEvents counts the IDs that have a kept result (kept.go) besides the verdict that counts.
 	KeptEvents uint64 `json:"kept_events,omitempty"`
-	// LacksResults means that every copy of some of the block's results is destroyed. In an open block, their events
-	// count as undecided.
+	// LacksResults means that every copy of some of the block's results is destroyed, or that a recovery may have lost
+	// their record. In an open block, their events count as undecided.
 	LacksResults bool `json:"lacks_results,omitempty"`
 	// IDsUnknown says why the shares of a freed block lack their IDs.
 	IDsUnknown string `json:"ids_unknown,omitempty"`

@@ -75,7 +75,7 @@ func (b *blockAudit) check(ctx context.Context) error {
 	switch gone := b.block.Gone; b.block.Lacks() {
 	case model.LacksNothing:
 	case model.LacksUnknown:
-		b.violate("every copy of some of its results was destroyed")
+		b.violate("every copy of some of its results was destroyed, or a recovery may have lost their record")
 	case model.LacksSome, model.LacksAll:
 		b.violate("the verdicts on %d events from %d on were destroyed", gone.Len(), gone[0].First)
 	}

@@ -41,6 +41,9 @@ type Block struct {
 	// SourcesDestroyed means that an open block has lost a segment, because every copy of that segment, or of the page
 	// that lists it, has been destroyed. Which IDs that costs is known only when the block closes.
 	SourcesDestroyed bool `json:"sources_destroyed,omitempty"`
+	// HeldByRecovery means that the block is open, and that a recovery may have lost the record of some of its results.
+	// Stage two leaves it alone until an operator ends that hold.
+	HeldByRecovery bool `json:"held_by_recovery,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
 	// Revision counts the times that the block has opened again after it had closed, nearly always because a late result

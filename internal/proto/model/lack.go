@@ -6,7 +6,7 @@ type Lack int
 // These are the amounts that a block can lack.
 const (
 	LacksNothing Lack = iota
-	// LacksUnknown means that the block is open and has lost results. Which IDs they had is known only when it closes.
+	// LacksUnknown means that the block is open, and has lost results, or may have in a recovery. Their IDs are not known.
 	LacksUnknown
 	LacksSome // the IDs in Block.Gone
 	LacksAll
@@ -19,7 +19,7 @@ func (b Block) Lacks() Lack {
 		return LacksAll
 	case len(b.Gone) > 0:
 		return LacksSome
-	case b.SourcesDestroyed:
+	case b.SourcesDestroyed || b.HeldByRecovery:
 		return LacksUnknown
 	}
 	return LacksNothing

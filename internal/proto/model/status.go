@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -169,6 +170,8 @@ type Backlog struct {
 	// Waiting counts those of Segments that stage two may not take yet, because they lack a payload or their run is on hold.
 	Waiting int `json:"waiting_segments,omitempty"`
 	RunOrder
+	// HeldByRecovery lists the runs with blocks that wait for an operator, since a recovery may have lost commits.
+	HeldByRecovery []ids.Run `json:"held_by_recovery,omitempty"`
 	// Awaited names silent or stalled stores that may have the only result on events which a readout
 	// no longer has. Their blocks stay open until these return, or are recorded absent.
 	Awaited []string `json:"awaited_stores,omitempty"`

@@ -95,9 +95,9 @@ func (c *Client) GivePayload(ctx context.Context, request GivePayload) (PayloadG
 	return rpc.Command(ctx, c.conn, CallGivePayload, request, MenuWait)
 }
 
-// HoldRun stops, or resumes, stage two's work on one run. The run need not have begun.
-func (c *Client) HoldRun(ctx context.Context, run ids.Run, held bool) error {
-	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, Hold{Held: held, Run: run}, 0)
+// Hold begins or ends a hold on stage two. A run that it names need not have begun.
+func (c *Client) Hold(ctx context.Context, hold Hold) error {
+	_, err := rpc.Command(ctx, c.conn, CallHoldStageTwo, hold, 0)
 	return err
 }
 

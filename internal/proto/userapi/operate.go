@@ -82,6 +82,8 @@ type Hold struct {
 	Held bool `json:"held"`
 	// Run limits the command to one run. If it is 0, the command is for all of stage two.
 	Run ids.Run `json:"run,omitempty"`
+	// Recovered, given alone, ends the hold of a recovery that may have lost commits, and no other.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 // HoldStageTwo stops, or resumes, the leasing of judge tasks. Archive tasks and

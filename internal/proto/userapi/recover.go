@@ -17,9 +17,7 @@ type Recover struct {
 	// ledger begin on two racks, without the stores that do not answer, once every readout has said that it knows of no
 	// run.
 	NewSite bool `json:"new_site,omitempty"`
-	// LookOnly asks how things stand, and changes nothing. The call that completes a recovery also ends the leader's term,
-	// so its reply is lost, and a repeat finds a current ledger. To learn whether its calls did anything, a client looks
-	// first, and compares that reply with the last one (see Recovery.ChangedSince).
+	// LookOnly asks how things stand, and changes nothing.
 	LookOnly bool `json:"look_only,omitempty"`
 }
 
@@ -37,11 +35,13 @@ type Recovery struct {
 	NextRun ids.Run `json:"next_run,omitempty"`
 	// Last is the history's newest entry about a recovery, if there is one.
 	Last model.Change `json:"last,omitzero"`
-}
-
-// ChangedSince reports whether the ledger has been rebuilt, or has gone on without some stores, since an earlier reply.
-func (r Recovery) ChangedSince(earlier Recovery) bool {
-	return earlier.Stale || r.Last.Seq != earlier.Last.Seq || !r.Last.Time.Equal(earlier.Last.Time)
+	// Recovered means that this command has had the ledger rebuilt, or go on without some stores. Control can tell only if
+	// all the command's calls have the same Kestrel-Command header.
+	Recovered bool `json:"recovered,omitempty"`
+	// MayHaveLost means that the last recovery may lack commands and decisions that had been confirmed.
+	MayHaveLost bool `json:"may_have_lost,omitempty"`
+	// Held lists the runs with blocks that wait for an operator because of such a recovery.
+	Held []ids.Run `json:"held,omitempty"`
 }
 
 // LostRunError is the answer to any attempt to read a lost run.

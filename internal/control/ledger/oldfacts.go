@@ -1,0 +1,49 @@
+package ledger
+
+// Up to site version 2, a fact's subject was stored only in its sentence. This file converts such entries as they are
+// loaded, and is the only code that reads a sentence. Its patterns describe stored data, so they never change.
+//
+// A site at version 2 may go back to a program that knows nothing else. So for as long as this program speaks that
+// version, the sentences that it writes must fit these patterns too.
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+var (
+	runPattern     = regexp.MustCompile(`run (\d+)`)
+	blocksPattern  = regexp.MustCompile(`from its block (\d+) up to block (\d+)$`)
+	numbersPattern = regexp.MustCompile(`^if any run had a number from (\d+) to (\d+),`)
+)
+
+// oldSubject returns the subject of an entry that was stored without one, or zero if the entry is no fact.
+func oldSubject(c model.Change) (about subject) {
+	numbers := func(pattern *regexp.Regexp) (first, second uint64) {
+		var found [2]uint64
+		if match := pattern.FindStringSubmatch(c.Detail); match != nil {
+			for i, digits := range match[1:] {
+				found[i], _ = strconv.ParseUint(digits, 10, 64) // the ledger printed it from such a number
+			}
+		}
+		return found[0], found[1]
+	}
+	switch c.Action {
+	case admitAction, runFoundAction, runLostAction, lostFilesAction, runAwaitedAction, freeAction, holdAction, holdEndAction:
+	default:
+		return subject{}
+	}
+	run, _ := numbers(runPattern)
+	about.Run = ids.Run(run)
+	if about.Blocks.First, about.Blocks.End = numbers(blocksPattern); c.Action == holdAction && about.Blocks.Empty() {
+		about.Blocks.End = math.MaxUint64
+	}
+	if first, last := numbers(numbersPattern); last > 0 {
+		about.Numbers = ids.Range{First: first, End: last + 1}
+	}
+	return about
+}

@@ -1,0 +1,51 @@
+# A recovery that may have lost commits holds the backlog
+
+## The problem
+
+One rack was down while an operator held stage two, switched the menu, masked a board and gave a payload. The other two racks and control then lost their disks. `recover` printed "the ledger is recovered", and all four commands were gone. Stage two went on at once, without the hold and without the payload. In an earlier test it had decided events a second time in this way, and 92 of 346 saved events were no longer saved.
+
+The loss itself is beyond the promised faults. The fault was that the site acted on it without anyone's word.
+
+## The rule
+
+A recovery may have lost commits if it needed `--lose-data`, or if stores in two racks answered with empty disks. It then says so, and *holds* each undrained fill's blocks up to the present beam time. Stage two leaves those blocks parked, they take no payload, readers report that they may lack results, and the alarm `recovery_hold` gives the buffer's remaining time. `stage2 resume --recovered` ends the hold.
+
+## The options
+
+These were weighed by reading, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Demand `--lose-data` for two empty racks | It changes no decision, and the operator has no other choice anyway. |
+| Use an ordinary hold on each undrained run | `stage2 resume --run N` lets the run go even while all else is held. So an operator could never give a lost payload again: it is refused before that command, and may be too late after it. A calibration job's routine resume would also end the hold. And a fill under beam would park all its new events. |
+| A hold of its own, by fill and block | Chosen. A fill's tail and late runs need no code to inherit it. |
+
+**A trap.** A block's wait for its payload counted from its beam time. After a hold of more than `fallback_after`, every block would have fallen back at the very moment at which payloads were accepted again. The wait now begins anew when the hold ends.
+
+**Cost.** Two destroyed stores in different racks, together with control's disks, now need a second command. Those two may have had the only mirrors of a confirmed commit. The hold's end under beam is worked out from control's clock, and never lies before the last block that the ledger knows. `e605018` ignores the hold.
+
+## Facts in place of sentences
+
+Four functions parsed the history's English to decide which lost archives count, which runs were taken back, which numbers are still lost, and which runs an old version had freed. Rewording a message would have changed their answers. Such entries now have a typed subject (`ledger/facts.go`), and the hold is stored in the same way.
+
+A separate record for this state was the first idea. It would have needed a second source of truth at site version 2, where nothing new may be stored, and a step at `upgrade finish`. With the subject in the entry, an old entry is simply converted as it is loaded (`ledger/oldfacts.go`). The tests of `e605018` were made to write out 104 ledgers that had such facts, with that program's answers. The new code gives the same answers for all of them, and five are kept in `testdata`.
+
+The command `recover` used to compare two readings to guess whether it had done anything, since the leader's term ends before it can reply. The recovered ledger now remembers the command's token.
+
+## A revoked user and `--lose-data`
+
+While two racks are unheard, control cannot tell whether its list of revoked users is whole. `recover --lose-data` would end that doubt in the caller's favour. In that state it now needs a node's credentials, which the command uses if it can read them. Whoever has those can read the stores' disks anyway.
+
+## What no rule can do
+
+Nobody but their author has checked these arguments yet.
+
+**Events can be decided again after the hold.** Take two histories that are the same until rack C falls silent, with an event parked on C. In the first, nothing more happens. In the second, an operator gives a payload and stage two decides the event, and all records and results of that lie on racks A and B and on control. Now A, B and control lose their disks. The disks that are left are the same in both histories, so any rule does the same in both. If it ever decides the event, it does so in the second history without the payload, and may contradict a decision that was shown. If it never does, it throws the event away in the first history. Only a person can know which history it was, so the choice is theirs.
+
+**A lost run cannot always get its number back.** `run next` is only a commit, and no node hears of it. So take two histories that differ only in that the second began run 8 at block b of run 7's fill, with every copy of that commit on disks that are away. What the recovery sees is the same in both. In the first history it must list b in run 7 and complete it at some time, even if the disks never return. So it does that in the second too. If the disks return afterwards, b has been shown as complete both in run 7 and in run 8. A block is in one run, so one of those answers must be withdrawn, and giving run 8 back would only choose the other one. This argument covers only blocks that were completed before the disks returned. For earlier returns the number is not given back either, and that is no limit.
+
+**A segment whose rival is destroyed may stay dead time (L13).** Let segments S and T have different verdicts on the same IDs. Take two histories that differ only in which of them won, and in both destroy T, the page, the stores' lists, and whatever else depends on the winner. The disks are then the same. Using S changes a decision that may have been shown in the history where T won, so no rule that keeps decisions final may use it. For any scheme, the last step is the loss of a finite number of further copies. This argument does not cover today's prints, which live in the ledger and so survive: a print for each segment would settle every case in which the ledger does, at eight times the prints' memory. So the case of many destroyed segments in one page is a bug that stays open.
+
+## What is left
+
+A new leader whose ledger comes from a backup is not stale if the one rack that has kept its disks knows no later commit. It then holds nothing, although two empty racks may have had such commits. That looks just like an election after two stores were replaced, which must need nobody.
