@@ -207,7 +207,7 @@ struct kestrel_worker_ {
     const uint8_t *arena;
     struct kestrel_exchange_ *exchange;
     size_t values; /* how many the exchange has room for, which tight resource limits can make fewer than all */
-    int orders, replies;
+    int orders, replies, scoped;
     uint64_t wall, cpu; /* as of the stopwatch's last lap */
     kestrel_event events[KESTREL_EVENTS_];
     char answer[KESTREL_MESSAGE_];
@@ -537,6 +537,17 @@ static inline void kestrel_do_rounds_(struct kestrel_worker_ *w) {
 
 /* Commands. */
 
+/* Kestrel sets this variable if it keeps signals inside the program with Landlock, and so needs each fork to do the same. */
+#define KESTREL_SCOPED_ "KESTREL_SCOPED_SIGNALS"
+
+/* kestrel_scope_signals_ lets this process signal only itself and its descendants. Older system headers lack these numbers. */
+static inline int kestrel_scope_signals_(void) {
+    const long create_ruleset = 444, restrict_self = 446;
+    const uint64_t only_signals[] = {0, 0, 2};
+    long rules = syscall(create_ruleset, only_signals, sizeof only_signals, 0L);
+    return rules >= 0 && syscall(restrict_self, rules, 0L) == 0 && close((int)rules) == 0;
+}
+
 static inline void kestrel_fork_(struct kestrel_worker_ *w, int socket) {
     while (waitpid(-1, NULL, WNOHANG) > 0) continue; /* the workers that have died since the last fork */
     fflush(NULL);
@@ -544,6 +555,7 @@ static inline void kestrel_fork_(struct kestrel_worker_ *w, int socket) {
     if (child < 0) snprintf(w->answer, KESTREL_MESSAGE_, "-%s", strerror(errno));
     if (child == 0) {
         kestrel_require_(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && dup2(socket, KESTREL_SOCKET_) >= 0, "cannot start a worker");
+        kestrel_require_(!w->scoped || kestrel_scope_signals_(), "cannot confine a worker's signals");
         strcpy(w->answer, "kestrel 1");
     }
     close(socket);
@@ -630,7 +642,8 @@ static inline int kestrel_main(const kestrel_algorithm *algorithms, size_t count
     setvbuf(stdout, NULL, _IOLBF, 0);
     w->algorithms = algorithms;
     w->algorithm_count = count;
-    strcpy(w->answer, "kestrel 1");
+    w->scoped = getenv(KESTREL_SCOPED_) != NULL;
+    strcpy(w->answer, w->scoped ? "kestrel 1 scoped" : "kestrel 1");
     while (write(KESTREL_SOCKET_, w->answer, strlen(w->answer)) > 0 && !w->exchange && kestrel_obey_or_refuse_(w)) continue;
     if (w->exchange) kestrel_do_rounds_(w);
     return 0;

@@ -33,6 +33,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 
 ## Decisions
 
+- [decisions-that-depended-on-the-worker.md](decisions-that-depended-on-the-worker.md): Signals, storms of failures, clocks, faulty disks and changed code.
 - [one-decision-wins.md](one-decision-wins.md): How one of several durable verdicts comes to count.
 - [decision-records.md](decision-records.md): How a trillion decisions are stored and looked up.
 - [fills-and-runs.md](fills-and-runs.md): Why a run is only a label, and what becomes of IDs that turn up late.

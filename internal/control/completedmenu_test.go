@@ -27,7 +27,7 @@ func TestTheFingerprintsThatAStoredMenuLackedAreStoredWithIt(t *testing.T) {
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		lg.PutMenu("op", toStore(must(m.WithFingerprints("earlier", some))), now)
 	})
-	_, _ = l.runnable(caller{ctx: t.Context(), who: "op"}, m.Version, forBacklog(0)) // no farm node answers, which comes afterwards
+	c.want(l.completeMenu(caller{ctx: t.Context(), who: "op"}, must(l.parseStored(m.Version))), nil)
 	stored := must(c.operator.Menu(t.Context(), m.Version))
 	if got := must(menu.ParseStored(m.Version, stored.Text)).Fingerprints; len(some) == len(all) || !maps.Equal(got, must(m.WithFingerprints("this", all)).Fingerprints) {
 		t.Errorf("it has the fingerprints %v, and not %v", got, all)

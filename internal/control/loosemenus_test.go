@@ -34,3 +34,21 @@ func TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestALooseMenuGetsNoMoveAndItsBacklogHoldsUpTheUpgrade(t *testing.T) {
+	c, loose := newCluster(t), menutest.Parse(t, menutest.Text)
+	c.startRun()
+	l, op := c.servers[len(c.servers)-1].leader.Load(), caller{ctx: t.Context(), who: "op"}
+	l.apply(func(lg *ledger.Ledger, now time.Time) { lg.PutMenu("op", toStore(loose), now) })
+	_, moved := l.moveBacklog(op, userapi.MoveBacklog{Menu: loose.Version, Force: true})
+	l.apply(func(lg *ledger.Ledger, now time.Time) {
+		run, from, _ := lg.BacklogMenus(0)
+		lg.MoveBacklog("an earlier program", run, from, loose.Version, now)
+	})
+	_, finished := l.finishUpgrade(op, userapi.FinishUpgrade{To: siteversion.Spoken().Newest})
+	for _, err := range []error{moved, finished} {
+		if !strings.Contains(fmt.Sprint(err), "in no release") {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -37,10 +37,8 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if !u.backlog {
-		if err := l.refuseLoose(version); err != nil {
-			return "", err
-		}
+	if err := l.refuseLoose(version); err != nil {
+		return "", err
 	}
 	if m.Rules == 1 {
 		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text, Release: menu.BuiltIn}, func(*menu.Menu) error { return nil })
@@ -49,14 +47,7 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 		}
 		return l.runnable(c, renewed.Version, u)
 	}
-	completed, err := l.readmitMenu(c.ctx, m)
-	if completed != nil {
-		_, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-			return rpc.None{}, lg.CompleteMenu(c.who, m.Version, completed, now)
-		})
-		l.algorithms.farm.askAfresh(m.Version)
-	}
-	if err != nil {
+	if err := l.completeMenu(c, m); err != nil {
 		return "", err
 	}
 	if version = m.Version; len(m.Releases()) > 0 {
@@ -69,6 +60,18 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 		return version, err
 	}
 	return version, l.checkStageTwo(c.ctx, version, u)
+}
+
+// completeMenu checks a stored menu's algorithms on control, and stores any fingerprints that it lacked.
+func (l *leader) completeMenu(c caller, m *menu.Menu) error {
+	completed, err := l.readmitMenu(c.ctx, m)
+	if completed != nil {
+		_, err = durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+			return rpc.None{}, lg.CompleteMenu(c.who, m.Version, completed, now)
+		})
+		l.algorithms.farm.askAfresh(m.Version)
+	}
+	return err
 }
 
 // versionFor returns a stored menu's version with the payloads that stage one has in that use.

@@ -108,8 +108,12 @@ func menusInUse(lg *ledger.Ledger) []string {
 }
 
 func (l *leader) finishUpgrade(c caller, request userapi.FinishUpgrade) (siteversion.Version, error) {
-	if err := l.refuseLoose(""); err != nil {
-		return 0, err
+	var inUse []string
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { inUse = menusInUse(lg) })
+	for _, version := range inUse {
+		if err := l.refuseLoose(version); err != nil {
+			return 0, err
+		}
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (siteversion.Version, error) {
 		return lg.FinishUpgrade(c.who, request, now)

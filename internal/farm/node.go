@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/engine"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/strain"
@@ -51,8 +52,10 @@ func Run(ctx context.Context, env node.Env) error {
 	if err != nil {
 		return err
 	}
+	b.Rechecker = judge.NewRechecker(engines, workers, env.Metrics)
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { b.Rechecker.Run(ctx); return nil })
 	dispatcher := host.NewServer(env, nil)
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error {
@@ -68,7 +71,7 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error {
 		return stagetwo.Run(ctx, stagetwo.Config{
 			Node: env.Node, Control: afterOrders{env.Control, ordered.Done()}, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
-			Boards: env.Site.Boards(), Engines: engines, StageOne: b,
+			Boards: env.Site.Boards(), Engines: engines, StageOne: b, BufferShort: beamFirst.bufferShort, Rechecker: b.Rechecker,
 		})
 	})
 	group.Go(func() error {

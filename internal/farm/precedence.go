@@ -14,6 +14,8 @@ const (
 	crowdedShare = 0.5
 	// mostDeferredFill is the buffer's fill up to which stage two may be put off. The rest is kept for outages and for parking.
 	mostDeferredFill = 0.25
+	// shortFill is the fill from which suspects may share a worker. Soon after it, the dispatcher would begin to shed events.
+	shortFill = 0.5
 	// leaseEvery is how often a node takes a lease however late its slices are, so that stage two never stops.
 	leaseEvery = 5 * time.Second
 	lookEvery  = 100 * time.Millisecond
@@ -37,3 +39,5 @@ func (p *precedence) await(ctx context.Context) {
 	for p.late() && p.busy() > crowdedShare && p.bufferFill() < mostDeferredFill && !p.floor.Allow() && pace.Sleep(ctx, lookEvery) {
 	}
 }
+
+func (p *precedence) bufferShort() bool { return p.bufferFill() >= shortFill }

@@ -44,3 +44,28 @@ func disputeAlarm(o *observation) {
 			"beginning with " + nodes[0] + ". `kestrel stage2 hold` keeps the backlog undecided meanwhile, and `kestrel replay --stream debug` shows which answer a program gives.",
 	})
 }
+
+// unrepeatableAlarm names the releases that gave two answers for one event on the same node.
+func unrepeatableAlarm(o *observation) {
+	var total int64
+	var releases, nodes []string
+	for n, p := range o.live(site.Farm) {
+		for _, release := range p.flags(model.LastUnrepeatable) {
+			if last := time.Unix(int64(p.gauge(telemetry.Labelled(model.LastUnrepeatable, release))), 0); o.Time.Sub(last) <= disputeShownFor {
+				total += p.last.Metrics.Counters[telemetry.Labelled(model.UnrepeatableEvents, release)]
+				releases, nodes = append(releases, release), append(nodes, n.Name)
+			}
+		}
+	}
+	if len(releases) == 0 {
+		return
+	}
+	slices.Sort(releases)
+	o.raise(model.Alarm{
+		Name: "release_unrepeatable", Severity: model.Critical, Size: float64(total),
+		Message: fmt.Sprintf("Release %s gave another answer on %d events of a small sample that was judged again, on %s",
+			someOf(slices.Compact(releases)), total, someOf(slices.Compact(nodes))),
+		Action: "It may be rejecting events that it should keep. Those nodes' logs name the lines. Look for code that reads a clock, random numbers " +
+			"or other events, and switch to a release that does not. If only one node is ever named, test its memory. `kestrel stage2 hold` keeps the backlog undecided meanwhile.",
+	})
+}

@@ -24,3 +24,17 @@ func TestADisputeNamesBothNodesAndTheCommonOneFirst(t *testing.T) {
 	r.pass(int(disputeShownFor.Seconds()), nil)
 	r.shows(takingData, view.Good)
 }
+
+func TestAReleaseThatDoesNotRepeatItselfIsNamed(t *testing.T) {
+	r := newRig(t)
+	for _, node := range []string{"farm-0", "farm-1"} {
+		r.nodes[node].Counter(telemetry.Labelled(model.UnrepeatableEvents, "abc")).Add(2)
+		r.nodes[node].Gauge(telemetry.Labelled(model.LastUnrepeatable, "abc")).Set(float64(r.now.Unix()))
+	}
+	r.pass(60, nil)
+	if alarms := r.last.Alarms; len(alarms) != 1 || !strings.HasPrefix(alarms[0].Message, "Release abc gave another answer on 4 events") {
+		t.Errorf("the alarms are %+v", alarms)
+	}
+	r.pass(int(disputeShownFor.Seconds()), nil)
+	r.shows(takingData, view.Good)
+}

@@ -18,7 +18,7 @@ import (
 // Alarms of equal severity are shown in this order.
 var rules = []func(*observation){
 	storageAlarms, silenceAlarms, taskAlarms,
-	disputeAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm, workerAlarms,
+	disputeAlarm, unrepeatableAlarm, failingAlarm, exhaustedAlarm, linesOffAlarm, unrunnableAlarm, stalledLeaseAlarm, workerAlarms,
 	boardAlarms, spoilerAlarm,
 	releaseAlarms,
 	transferAlarms,

@@ -49,6 +49,8 @@ type Builder struct {
 	last     LastSlice
 
 	spotChecker *judge.SpotChecker
+	// Rechecker, if it is set before Run, gets a sample of the rejected events.
+	Rechecker *judge.Rechecker
 
 	// menus is those of the last setup, on any connection: to read a wide one can take so long that the connection ends.
 	menus    atomic.Pointer[map[string]*knownMenu]

@@ -124,6 +124,7 @@ func (w *work) write(ctx context.Context) error {
 		w.Result.ProtectedBytes = protectedBytes(w.menu, w.Parcel.Events, w.Range.First, w.Outcomes)
 	}
 	w.offerSpotChecks()
+	w.offerRecheck()
 	durable := w.writer.Write(w.Parcel)
 	w.Copied(w.now())
 	w.freeSlot()

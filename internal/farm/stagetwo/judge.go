@@ -37,6 +37,7 @@ type judging struct {
 	verdicts map[nodeapi.EventRef]judge.Judged
 	crashes  crashesError
 	alone    byFill       // the suspects that have killed or held up a process
+	recheck  *judge.Case  // an event for the Rechecker, until it has its verdict
 	left     map[int]bool // the sheets that the task's terms leave undecided, or whose menus this node cannot run
 }
 
@@ -137,7 +138,12 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 		if j.boards[fill] == 0 {
 			j.boards[fill] = j.sheets[i].Boards(e)
 		}
-		return add(judge.Case{Stored: j.sheets[i].AsBuilt(e), Fill: fill, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[fill], Suspect: j.alone[fill].Has(e.ID)})
+		c := judge.Case{Stored: j.sheets[i].AsBuilt(e), Fill: fill, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[fill], Suspect: j.alone[fill].Has(e.ID)}
+		if j.recheck == nil && !j.task.Suspects && j.Rechecker.Wants(2, c.Menu) {
+			j.recheck = new(c)
+			j.recheck.Data = slices.Clone(c.Data)
+		}
+		return add(c)
 	})
 }
 
@@ -146,6 +152,10 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 func (j *judging) consume(judged judge.Judged) {
 	event := nodeapi.EventRef{Fill: judged.Fill, ID: judged.First}
 	j.judged.Add(1)
+	if c := j.recheck; c != nil && c.Fill == event.Fill && c.ID == event.ID {
+		j.Rechecker.Offer(2, *c, judged.Outcome)
+		j.recheck = nil
+	}
 	if judged.Panicked && !j.task.Suspects {
 		judged.Outcome = parcel.Outcome{Reason: parcel.Suspect, Failed: judged.Failed}
 	} else if judged.Panicked || judged.Fatal {

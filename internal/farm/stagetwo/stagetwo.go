@@ -77,6 +77,10 @@ type Config struct {
 	Metrics  *telemetry.Set
 	// AwaitTurn, if set, is called before each request for an ordinary lease.
 	AwaitTurn func(context.Context)
+	// BufferShort is as in [judge.PoolConfig].
+	BufferShort func() bool
+	// Rechecker, if set, gets a sample of the decided events.
+	Rechecker *judge.Rechecker
 }
 
 // Menus gives a node the menus that it can run, and lists those that it cannot.
@@ -107,7 +111,9 @@ type Runner struct {
 // cannot get the memory for its events.
 func Run(ctx context.Context, config Config) error {
 	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, tasksAtOnce), 1)
-	pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: config.Engines, Workers: config.Workers, Idle: true, Metrics: config.Metrics}, chunks...)
+	pipelines, err := judge.NewPipelines(judge.PoolConfig{
+		Host: config.Engines, Workers: config.Workers, Idle: true, Metrics: config.Metrics, BufferShort: config.BufferShort,
+	}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)
 	}

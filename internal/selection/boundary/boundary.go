@@ -26,6 +26,10 @@ const (
 // Hello is a process's first message.
 const Hello = "kestrel 1"
 
+// ScopedVariable is set in the environment of a program whose signals Landlock confines. The program may then begin with
+// ScopedHello, which promises that each copy that Fork makes of it will enter a scope of its own.
+const ScopedVariable, ScopedHello = "KESTREL_SCOPED_SIGNALS", Hello + " scoped"
+
 // Command is the first byte of a message from Kestrel. A number of 4 bytes follows it, and descriptors may come with it.
 type Command byte
 

@@ -7,8 +7,10 @@ package engine
 
 import (
 	"context"
+	"debug/buildinfo"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,9 +50,10 @@ type Engine struct {
 	running   sync.WaitGroup
 	processes sync.RWMutex // is shared by each process that is alive
 
-	loaded     chan struct{} // closed once the next four are set
+	loaded     chan struct{} // closed once the next five are set
 	copy       *release.Copy // nil for the running program
 	limits     release.Limits
+	inGo       bool
 	calls      []call     // by instance
 	setUpFiles []*os.File // by instance, for those that read conditions
 
@@ -59,6 +62,8 @@ type Engine struct {
 	separate  bool          // the program has threads, so each worker is set up by itself
 	started   atomic.Bool   // a worker has been set up
 	reproduce func() error
+
+	referSignals atomic.Bool // the program can be forked, but does not give its forks scopes
 }
 
 // Get returns an engine that has at least the given instances, for a detector with that many boards. It does not wait
@@ -141,10 +146,12 @@ func (e *Engine) Sound() error {
 
 // keepLoaded fetches the release and the payloads, and returns when the engine ends or the release's files change.
 func (e *Engine) keepLoaded() (err error) {
-	if e.limits = release.DefaultLimits; e.release != "" {
+	if e.limits, e.inGo = release.DefaultLimits, true; e.release != "" {
 		if e.copy, err = e.fetch(e.release); err != nil {
 			return err
 		}
+		_, notGo := buildinfo.ReadFile(filepath.Join(e.copy.Folder, e.copy.Manifest.Program))
+		e.inGo = notGo == nil
 		if e.limits = e.copy.Manifest.Limits; e.copy.Done != nil {
 			defer e.copy.Done()
 		}

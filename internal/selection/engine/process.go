@@ -48,6 +48,8 @@ type process struct {
 	exit     error         // how it ended, if that is known; set before exited is closed
 	killedAs atomic.Uint32 // the Death for which Kestrel has killed it, if Kestrel has
 	watch    watch
+	// scoped means that Landlock confines its signals, and scopesForks that its forks will have scopes of their own.
+	scoped, scopesForks bool
 }
 
 func (p *process) kill(as Death) {
@@ -109,11 +111,11 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	if !childMainCalled.Load() {
 		return nil, errors.New("the program must call cli.Main or judge.ChildMain before it can judge events")
 	}
-	cmd, err := e.command()
+	p := &process{began: time.Now(), exited: make(chan struct{}), scoped: e.copy != nil && sandbox.CanScope() && !e.referSignals.Load()}
+	cmd, err := e.command(p.scoped)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{began: time.Now(), exited: make(chan struct{})}
 	if p.socket, cmd.ExtraFiles[0], err = newSocket(); err != nil {
 		return nil, err
 	}
@@ -134,7 +136,7 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	hello, err := p.await(ctx, e.limits.SetUp)
 	if err != nil {
 		err = fmt.Errorf("the program did not call kestrel_main or cli.Main: %w", e.explain(err))
-	} else if hello != boundary.Hello {
+	} else if p.scopesForks = hello == boundary.ScopedHello; !p.scopesForks && hello != boundary.Hello {
 		err = fmt.Errorf("the program speaks %.40q, and this version of Kestrel speaks %q", hello, boundary.Hello)
 	} else if limit := uint64(e.limits.Memory); limit > 0 {
 		err = unix.Prlimit(p.Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil)
@@ -150,12 +152,16 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 }
 
 // command prepares the engine's program. The program stays in the node's process group.
-func (e *Engine) command() (*exec.Cmd, error) {
+func (e *Engine) command(scoped bool) (*exec.Cmd, error) {
 	const title = "(judging)"
 	// A Go worker has one goroutine, so there is nothing to preempt it for.
 	const oneThread, noPreemption = "GOMAXPROCS=1", "asyncpreemptoff=1"
 	if e.copy != nil {
-		return e.copy.Command(e.life, []string{boundary.Variable + "=release", oneThread, "GODEBUG=" + noPreemption}, title)
+		environment := []string{boundary.Variable + "=release", oneThread, "GODEBUG=" + noPreemption}
+		if scoped {
+			environment = append(environment, boundary.ScopedVariable+"=1")
+		}
+		return e.copy.Command(e.life, scoped, environment, title)
 	}
 	cmd := exec.CommandContext(e.life, "/proc/self/exe") // the very file that this process runs, even if it has been replaced
 	cmd.Args, cmd.ExtraFiles = []string{os.Args[0], title}, make([]*os.File, 2)

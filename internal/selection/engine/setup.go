@@ -104,10 +104,16 @@ func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 	}
 	unlockIf(e.separate)
 	p, err := e.launch(ctx)
+	if err == nil && locked && p.scoped && !p.scopesForks && len(threadsOf(p.Pid)) == 1 { // it was built with an earlier kestrel.h
+		p.close()
+		e.referSignals.Store(true)
+		p, err = e.launch(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	unlockIf(len(threadsOf(p.Pid)) != 1 || !sandbox.CoversForks(p.Pid))
+	coversForks := p.scopesForks || !p.scoped && sandbox.CoversForks(p.Pid)
+	unlockIf(len(threadsOf(p.Pid)) != 1 || !coversForks)
 	if err := e.setUp(ctx, p); err != nil {
 		p.close()
 		return nil, err

@@ -33,9 +33,12 @@ type trials struct {
 	strain  strain
 }
 
-// A broken algorithm can report a failure on most events, and a set-up for each would keep its run from draining. So once fresh
-// workers have repeated stormRepeats failures without exception, and further repeats have then strained the trials, a worker that
-// cannot be forked counts as fresh for its first youngEvents events.
+// A broken algorithm can report a failure on most events. If its program cannot be forked, a set-up for each can take far longer
+// than the events did to arrive. They wait for that all the same, until the buffer is short. Then, if fresh workers have repeated
+// stormRepeats failures without exception, a worker counts as fresh for its first youngEvents events.
+//
+// A Go worker sets its algorithm up afresh after each panic, so only a global variable can spoil it. For Go it is therefore
+// enough that further repeats have strained the trials.
 const stormRepeats, youngEvents = 8, 32
 
 const strainLimit = 5 * time.Second
@@ -89,9 +92,11 @@ func (t *trials) noteRepeat(version string, repeated bool, took time.Duration) {
 // isYoung reports whether a failure that a pool's workers report next would count.
 func (t *trials) isYoung(pool *Pool, version string) bool {
 	separate := pool.hasWorker(func(w *engine.Worker) bool { return !w.Forked() })
+	renews := pool.hasWorker((*engine.Worker).RenewsAfterFailure)
+	short := pool.config.BufferShort != nil && pool.config.BufferShort()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && t.strain.high
+	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && (short || renews && t.strain.high)
 }
 
 // trial is what became of an event that had a worker to itself.

@@ -48,8 +48,10 @@ type PoolConfig struct {
 	// Idle makes the workers yield nearly all of a core to other work.
 	Idle bool
 	// Quiet leaves the failures of algorithms out of the log.
-	Quiet   bool
-	Metrics *telemetry.Set
+	Quiet bool
+	// BufferShort, unless it is nil, reports whether suspects can no longer wait for a fresh worker each.
+	BufferShort func() bool
+	Metrics     *telemetry.Set
 }
 
 // Pool judges batches with a fixed number of workers. It is safe for concurrent use.

@@ -2,6 +2,9 @@ package release
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"os"
 	"regexp"
 	"testing"
@@ -57,5 +60,51 @@ func TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted(t *testing.T) {
 	must(t, err)
 	if &c.Contents[0] == &s.Contents[0] {
 		t.Error("the copy's watch would read a list that sealing sorts")
+	}
+}
+
+// unlockable returns a copy with a model of that size, which is held although no memory may be locked.
+func unlockable(t testing.TB, bytes int) *Copy {
+	if lockableBytes(memlimit.FromCgroup) < int64(bytes) {
+		t.Skip("this process has no room for the model")
+	}
+	lockPages = func([]byte) error { return unix.ENOMEM }
+	t.Cleanup(func() { lockPages = unix.Mlock })
+	model := make([]byte, bytes)
+	folder, sum := t.TempDir(), sha256.Sum256(model)
+	if err := os.WriteFile(folder+"/model", model, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c, err := NewCopy(folder, Contents{{Path: "model", Bytes: int64(bytes), Hash: Hash(hex.EncodeToString(sum[:]))}}, &Manifest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.lockFiles(t.Context()))
+	return c
+}
+
+func TestNoResultCountsAfterAnUnlockedPageHasComeBackChanged(t *testing.T) {
+	c := unlockable(t, 1<<20)
+	dropPage := func() { must(t, unix.Madvise(c.watch.loose[0].mapping[1<<16:][:1<<16], unix.MADV_DONTNEED)) }
+	if dropPage(); c.StillUntouched() != nil {
+		t.Fatal("a page that came back intact counts as damage")
+	}
+	file, err := os.OpenFile(c.Folder+"/model", os.O_WRONLY, 0)
+	must(t, err)
+	_, err = file.WriteAt([]byte{1}, 1<<16)
+	must(t, errors.Join(err, file.Close()))
+	c.watch.stamps, err = stampsOf(c.Folder) // a faulty disk changes no time
+	must(t, err)
+	if dropPage(); !errors.Is(c.StillUntouched(), ErrDamaged) {
+		t.Error("the damage went unnoticed")
+	}
+}
+
+func BenchmarkALookAt64MiBThatAreNotLocked(b *testing.B) {
+	c := unlockable(b, 64<<20)
+	for b.Loop() {
+		if err := c.StillUntouched(); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

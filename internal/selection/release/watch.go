@@ -33,6 +33,9 @@ type watch struct {
 	stamps  map[string]stamp // by path
 	notices *os.File         // unless nil, inotify reports every change there
 	damage  error
+	// loose lists the files that are mapped but not locked, and pagesSeen is when the last look at their pages began.
+	loose     []heldFile
+	pagesSeen time.Time
 }
 
 func stampOf(folder, name string) (stamp, error) {
@@ -59,11 +62,19 @@ func (c *Copy) Untouched() error {
 	return c.look()
 }
 
-// StillUntouched is Untouched for use after every batch. While a large copy is being watched, it costs one system call.
+// StillUntouched is Untouched for use after every batch. While a large copy is being watched, and its files are locked, it costs one system call.
 func (c *Copy) StillUntouched() error {
-	w := &c.watch
+	w, asked := &c.watch, time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.pagesSeen.Before(asked) { // one look serves all the batches that have waited for it
+		w.pagesSeen = time.Now()
+		for _, f := range w.loose {
+			if err := c.checkPages(f); err != nil {
+				w.noteDamage(filepath.Join(c.Folder, f.Path), err)
+			}
+		}
+	}
 	if w.notices == nil {
 		return c.look()
 	}

@@ -21,7 +21,7 @@ func silentlyDamaged(t *testing.T) *Copy {
 	return c
 }
 
-func TestNoResultCountsAfterDamageThatChangesNoTime(t *testing.T) {
+func TestOpenBugDamageToAFileThatIsTooLargeToHoldGoesUnnoticedForAWhile(t *testing.T) {
 	openbug.Expect(t, silentlyDamaged(t).StillUntouched() == nil, "W6: such a copy decides until it is next hashed")
 }
 

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -64,6 +65,15 @@ func takeMark() error {
 func (m Mark) isOn(pid int) bool {
 	var limit unix.Rlimit
 	return unix.Prlimit(pid, m.resource, nil, &limit) == nil && limit.Cur == m.value
+}
+
+// haveOneMark reports whether two processes or threads belong to the same marked family.
+func haveOneMark(first, second int) bool {
+	return slices.ContainsFunc(markResources, func(resource int) bool {
+		var limit unix.Rlimit
+		isMark := unix.Prlimit(second, resource, nil, &limit) == nil && limit.Cur>>62 == 1
+		return isMark && first > 0 && Mark{resource, limit.Cur}.isOn(first)
+	})
 }
 
 // KillAll kills the marked processes, and any that those start meanwhile.

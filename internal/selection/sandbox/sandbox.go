@@ -47,6 +47,9 @@ type Access struct {
 	Environment []string
 	// MayRunUnconfined lets the program run with no confinement on a kernel that cannot confine it.
 	MayRunUnconfined bool
+	// Scoped has the kernel alone confine the program's signals, which needs [CanScope]. They then reach all of the program's
+	// processes, except that a process can enter a narrower scope for itself and its descendants.
+	Scoped bool
 }
 
 // Command is like exec.CommandContext, for a program that is confined to the given access. The caller must not
@@ -71,6 +74,13 @@ func Command(ctx context.Context, access Access, program string, arguments ...st
 func supported() bool {
 	version, err := landlockcall.LandlockGetABIVersion()
 	return err == nil && version >= landlockVersion
+}
+
+// CanScope reports whether the kernel can confine signals by itself, as Linux 6.12 and later can.
+func CanScope() bool {
+	const scopesVersion = 6
+	version, err := landlockcall.LandlockGetABIVersion()
+	return err == nil && version >= scopesVersion
 }
 
 // Main must be called first in main, and in TestMain, by any program that uses Command. It returns at once, unless
@@ -99,7 +109,10 @@ func confineAndRun(accessText string, command []string) error {
 	}
 	if supported() || !access.MayRunUnconfined {
 		err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
-		if err = errors.Join(err, unix.CloseRange(keptDescriptors, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), limitSystemCalls(len(access.Devices) > 0)); err != nil {
+		if access.Scoped {
+			err = errors.Join(err, landlock.MustConfig(landlock.ScopedSet(landlockcall.ScopeSignal)).RestrictScoped())
+		}
+		if err = errors.Join(err, unix.CloseRange(keptDescriptors, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), limitSystemCalls(access)); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,8 @@
 package sandbox
 
-// A confined process may signal itself and nothing else. A seccomp filter cannot say that by itself, since it does not know
-// its caller, and a fork inherits it. So the kernel refers each attempt to the process that called Command.
+// A worker may signal itself and the processes that it has started. A seccomp filter cannot say that by itself, since it does
+// not know its caller, and a fork inherits it. Landlock's scopes can. Without those, the kernel refers each attempt to the
+// process that called Command. That is second best, since another signal can interrupt the wait for the answer.
 
 import (
 	"encoding/binary"
@@ -13,10 +14,26 @@ import (
 	"sync"
 	"unsafe"
 
+	seccomp "github.com/elastic/go-seccomp-bpf"
 	"golang.org/x/sys/unix"
 )
 
-var signalCalls = []string{"kill", "tgkill", "tkill"}
+// signalRules returns the main filter's rules for the calls that send signals.
+func signalRules(scoped bool) (rules []seccomp.NameWithConditions, err error) {
+	// A target of 0 or less would be a whole group of processes.
+	target := seccomp.ArgumentConditions{{Operation: seccomp.NotEqual, Value: 0}, {Operation: seccomp.BitsNotSet, Value: 1 << 31}}
+	if !scoped {
+		if err := referSignals(); errors.Is(err, unix.EBUSY) { // see CoversForks
+			target = seccomp.ArgumentConditions{{Operation: seccomp.Equal, Value: uint64(os.Getpid())}}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range []string{"kill", "tgkill", "tkill"} {
+		rules = append(rules, seccomp.NameWithConditions{Name: name, Conditions: target})
+	}
+	return rules, nil
+}
 
 // referrals returns the socket on which each new sandbox sends its seccomp listener to this process.
 var referrals = sync.OnceValues(func() (*os.File, error) {
@@ -89,7 +106,7 @@ func answerSignals(listener uint32) {
 			continue
 		}
 		a := answer{id: r.id, errno: -int32(unix.EPERM)}
-		if r.isForItself() {
+		if r.staysInItsWorker() {
 			a = answer{id: r.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 		}
 		ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&a))
@@ -105,18 +122,20 @@ func ioctl(listener uint32, request uintptr, argument unsafe.Pointer) (done bool
 	}
 }
 
-// isForItself reads only the call's registers, which the caller cannot change while it waits.
-func (r *referral) isForItself() bool {
+// staysInItsWorker reads only the call's registers, which the caller cannot change while it waits.
+func (r *referral) staysInItsWorker() bool {
 	process, thread := int32(r.arguments[0]), r.thread
-	if r.call == unix.SYS_TKILL {
+	if haveOneMark(int(process), int(thread)) {
+		return true
+	} else if r.call == unix.SYS_TKILL {
 		process, thread = thread, process
 	}
 	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", process, thread))
 	return err == nil
 }
 
-// CoversForks reports whether a confined process's forks would meet the same rules as it does. They do not inside a container
-// that refers system calls itself, since Linux gives a process only one listener.
+// CoversForks reports whether the forks of a process whose signals are referred would meet the same rules as it does. They do not
+// inside a container that refers system calls itself, since Linux gives a process only one listener.
 func CoversForks(pid int) bool { return filtersOf(pid) != filtersOf(os.Getpid())+1 }
 
 func filtersOf(pid int) (count int) {

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"strings"
 
@@ -28,13 +26,15 @@ var allowedCalls = slices.Concat(
 	strings.Fields("pause epoll_create epoll_pwait2 futex_waitv timerfd_create timerfd_settime timerfd_gettime"),
 	// Signals and timers, which runtimes and profilers use.
 	strings.Fields("rt_sigaction rt_sigprocmask rt_sigreturn rt_sigsuspend rt_sigtimedwait sigaltstack setitimer timer_create timer_settime timer_delete"),
+	// A forked worker narrows its own confinement.
+	strings.Fields("landlock_create_ruleset landlock_restrict_self"),
 	// Questions that libraries ask when they start.
 	strings.Fields("getpid getppid gettid getuid geteuid getgid getegid getcpu getrlimit getrusage times sysinfo uname getrandom"),
 	strings.Fields("sched_getaffinity sched_getparam sched_getscheduler sched_get_priority_min sched_get_priority_max getpriority clock_gettime clock_getres gettimeofday time"),
 )
 
 // limitSystemCalls installs the filter on all the process's threads.
-func limitSystemCalls(withDevices bool) error {
+func limitSystemCalls(access Access) error {
 	processor, err := arch.GetInfo("")
 	if err != nil {
 		return err
@@ -43,16 +43,11 @@ func limitSystemCalls(withDevices bool) error {
 		_, exists := processor.SyscallNames[name]
 		return !exists
 	})
-	if withDevices {
+	if len(access.Devices) > 0 {
 		names = append(names, "ioctl")
 	}
-	var signals []seccomp.NameWithConditions
-	switch err, self := referSignals(), uint64(os.Getpid()); {
-	case err == nil:
-		names = append(names, signalCalls...)
-	case errors.Is(err, unix.EBUSY): // see CoversForks
-		signals = slices.Concat(withArgument("kill", 0, self), withArgument("tgkill", 0, self), withArgument("tkill", 0, self))
-	default:
+	signals, err := signalRules(access.Scoped)
+	if err != nil {
 		return err
 	}
 	onItselfOnly := slices.Concat(

@@ -3,26 +3,30 @@ package sealing
 // These tests show that a decision depends on the event, and not on the worker that made it.
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/release"
+	"valmont.example/kestrel/internal/selection/sandbox"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 // rare is the momentum of a particle that is saved, and that the sample lacks.
@@ -35,6 +39,10 @@ func (r *rig) onRare(statements string, flags ...string) *menu.Menu {
 	return r.menu(menutest.Text + "release: c")
 }
 
+func rareCase(m *menu.Menu, id uint64) judge.Case {
+	return judge.Case{Stored: parcel.Stored{ID: id, Data: toy{Pt: []float64{rare}}.Bytes(1, id)}, Fill: 1, Menu: m, Boards: menutest.Boards}
+}
+
 // replayRare replays that many events with a rare particle, in one worker.
 func (r *rig) replayRare(m *menu.Menu, events int) ([]parcel.Verdict, error) {
 	replayer, err := judge.NewReplayer(engine.NewHost(r), 1)
@@ -42,7 +50,7 @@ func (r *rig) replayRare(m *menu.Menu, events int) ([]parcel.Verdict, error) {
 	defer func() { must(r.t, replayer.Close()) }()
 	var cases []judge.Case
 	for id := range uint64(events) {
-		cases = append(cases, judge.Case{Stored: parcel.Stored{ID: id, Data: toy{Pt: []float64{rare}}.Bytes(1, id)}, Fill: 1, Menu: m, Boards: menutest.Boards})
+		cases = append(cases, rareCase(m, id))
 	}
 	return replayer.Replay(r.t.Context(), cases)
 }
@@ -77,13 +85,45 @@ func inOwnProcess(t *testing.T) bool {
 	return false
 }
 
-func TestEveryWorkerMaySignalItselfAndNothingElse(t *testing.T) {
-	for name, setUp := range map[string]string{"forked": "", "separate": `open("toy", O_RDONLY)`} {
-		for statements, want := range map[string]parcel.Reason{"raise(SIGABRT); 0": parcel.Suspect, "kill(getppid(), 0) && kill(0, 0) ? 0 : -pt": parcel.Saved} {
+// earlierHeader makes a program behave as if its kestrel.h knew nothing of Landlock's scopes.
+const earlierHeader = "-DBEFORE_MAIN=unsetenv(KESTREL_SCOPED_)"
+
+func TestEveryWorkerMaySignalItselfAndItsChildrenAndNothingElse(t *testing.T) {
+	for name, flag := range map[string]string{"forked": "-DON_SET_UP=", "separate": `-DON_SET_UP=open("toy", O_RDONLY)`, "earlier": earlierHeader} {
+		for statements, want := range map[string]parcel.Reason{
+			"raise(SIGABRT); 0": parcel.Suspect,
+			"kill(getppid(), 0) && kill(0, 0) && kill(-1, 0) ? 0 : -pt":                 parcel.Saved,
+			"pid_t child = fork(); if (!child) pause(); kill(child, SIGKILL) ? -pt : 0": parcel.Saved,
+		} {
 			r := newRig(t)
-			if got := r.decide(r.onRare(statements, "-DON_SET_UP="+setUp), rare); got != want {
+			if got := r.decide(r.onRare(statements, flag), rare); got != want {
 				t.Errorf("in a %s worker, %q gave %v, want %v", name, statements, got, want)
 			}
+		}
+	}
+}
+
+func TestAProgramWithAnEarlierHeaderIsStillForked(t *testing.T) {
+	r := newRig(t)
+	if got := r.decide(r.onRare(fmt.Sprintf("getppid() == %d ? -pt : 0", os.Getpid()), earlierHeader), rare); got != parcel.Saved {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestATimerNeverInterruptsAWorkersSignalToItself(t *testing.T) {
+	if !sandbox.CanScope() {
+		t.Skip("this needs Linux 6.12")
+	}
+	const signalsItself = `int failed = 0;
+		sigaction(SIGALRM, &(struct sigaction){.sa_handler = (void (*)(int))(void (*)(void))getpid}, NULL);
+		setitimer(ITIMER_REAL, &(struct itimerval){{0, 200}, {0, 200}}, NULL);
+		for (int i = 0; i < 2000; i++) failed |= kill(getpid(), 0) | raise(SIGALRM);
+		setitimer(ITIMER_REAL, &(struct itimerval){{0, 0}, {0, 0}}, NULL); failed ? -pt : 0`
+	for name, setUp := range map[string]string{"forked": "", "separate": `open("toy", O_RDONLY)`} {
+		r := newRig(t)
+		statements := strings.ReplaceAll(signalsItself, "\n", " ")
+		if got := r.decide(r.onRare(statements, "-include", "sys/time.h", "-DON_SET_UP="+setUp), rare); got != parcel.Saved {
+			t.Errorf("a %s worker gave %v", name, got)
 		}
 	}
 }
@@ -139,9 +179,31 @@ func TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent(t *testing.T)
 	}
 }
 
-func TestOpenBugAStormThatOutrunsTheSetUpsSendsASoundEventToDebug(t *testing.T) {
+func TestAStormThatOutrunsTheSetUpsCostsNoOtherEvent(t *testing.T) {
 	t.Parallel()
-	openbug.Expect(t, soundAfterFailures(t, "sleep(2)") != parcel.Saved, "W5: in a long storm of failures, a spoiled worker sends a sound event to debug")
+	if got := soundAfterFailures(t, "sleep(2)"); got != parcel.Saved {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestSuspectsShareAWorkerOnlyOnceTheBufferIsShort(t *testing.T) {
+	r := newRig(t)
+	m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY)`)
+	for short, want := range map[bool]parcel.Reason{false: parcel.Saved, true: parcel.Debug} {
+		pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: engine.NewHost(r), Workers: 1, Quiet: true, BufferShort: func() bool { return short }}, 1)
+		must(t, err)
+		var last parcel.Reason
+		pipelines.All[0].Isolate = true
+		must(t, pipelines.All[0].Judge(t.Context(), func(add func(judge.Case) error) (err error) {
+			for id := range uint64(13) {
+				err = errors.Join(err, add(rareCase(m, id)))
+			}
+			return err
+		}, func(j judge.Judged) { last = j.Reason }))
+		if must(t, pipelines.Close()); last != want {
+			t.Errorf("with a short buffer (%v), the sound event is %v", short, last)
+		}
+	}
 }
 
 func TestAWorkerThatKeepsFailingIsReplaced(t *testing.T) {
@@ -276,4 +338,28 @@ func overwriteKeepingTimes(t *testing.T, name string, data []byte) {
 	must(t, err)
 	_, err = file.Write(data)
 	must(t, errors.Join(err, file.Close(), os.Chtimes(name, time.Time{}, before.ModTime())))
+}
+
+func TestJudgingAgainShowsAReleaseThatReadsTheClock(t *testing.T) {
+	const byClock = "struct timespec now; clock_gettime(CLOCK_MONOTONIC, &now); now.tv_nsec / 1000 % 2 ? -pt : 0"
+	for statements, unrepeatable := range map[string]bool{byClock: true, "0": false} {
+		r := newRig(t)
+		m := r.onRare(statements)
+		first, err := r.replayRare(m, 40)
+		must(t, err)
+		checker := judge.NewRechecker(engine.NewHost(r), 1000, r.metrics)
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { checker.Run(ctx) })
+		for _, v := range first {
+			eventually(t, "the checker wanted an event", func() bool { return checker.Wants(2, m) })
+			checker.Offer(2, rareCase(m, v.First), v.Outcome)
+		}
+		eventually(t, "it judged them", func() bool { return r.metrics.Snapshot().Counters[model.RecheckedEvents] == int64(len(first)) })
+		stop()
+		running.Wait()
+		if got := maps.Collect(telemetry.Family(r.metrics.Snapshot().Counters, model.UnrepeatableEvents)); (len(got) > 0) != unrepeatable {
+			t.Errorf("%q gave %v", statements, got)
+		}
+	}
 }

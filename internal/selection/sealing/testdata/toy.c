@@ -12,6 +12,9 @@
 #ifndef ON_SET_UP
 #define ON_SET_UP
 #endif
+#ifndef BEFORE_MAIN
+#define BEFORE_MAIN
+#endif
 
 enum { PANIC = 1, EXIT, SPIN, SLEEP, SCRIBBLE, SPOIL, EXHAUST };
 
@@ -87,5 +90,6 @@ int main(void) {
         {.name = "toy_particles", .stage = 1, .doc = "A \"particle\"\n\\ in µm: #1", .columns = "pt", .constants = constants, .start_boards = "0-1", .batch = 16, .set_up = set_up, .run = particles},
         {.name = "toy_sum", .stage = 2, .columns = "sum, highest", .needs = "toy_particles", .run = sum},
     };
+    BEFORE_MAIN;
     return kestrel_main(all, 2);
 }
