@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/program"
 )
 
@@ -56,6 +57,11 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 		return model.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
+		if parsed.Respelled != "" {
+			if err := lg.Needs(siteversion.Third, "the spelling "+parsed.Respelled+" in a menu"); err != nil {
+				return model.Menu{}, err
+			}
+		}
 		return lg.PutMenu(c.who, toStore(parsed), now), nil
 	})
 }

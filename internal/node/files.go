@@ -16,7 +16,6 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
-	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 const (
@@ -37,6 +36,7 @@ func (e Env) startMetricsFile() (stop func() error) {
 	running, quit := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() {
+		_ = foldMetrics(e.Dir) // if that fails, the files stay as they are
 		var written []byte
 		var noted siteversion.Notice
 		for ticks := 0; pace.Unhurried.Wait(running, MetricsPeriod(e.Node.Role, len(e.Site.Nodes)), nil); ticks++ {
@@ -88,29 +88,4 @@ func swapIn(path string, text []byte) error {
 		return nil
 	}
 	return os.Rename(spare.Name(), path) // there is no first file yet, or the file system cannot exchange
-}
-
-// ReadMetrics merges the last snapshots of every process that has run in a node's
-// folder. A killed process loses at most its last half second, or 2 s on a large site. The files are not
-// synced, so one that a power cut emptied is passed over.
-func ReadMetrics(dir string) (telemetry.Snapshot, error) {
-	var total telemetry.Snapshot
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return total, err
-	}
-	for _, entry := range entries {
-		if match, _ := filepath.Match("metrics-*.json", entry.Name()); !match {
-			continue
-		}
-		text, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
-			return total, err
-		}
-		var one telemetry.Snapshot
-		if json.Unmarshal(text, &one) == nil {
-			total.Merge(one)
-		}
-	}
-	return total, nil
 }

@@ -88,3 +88,26 @@ func TestARunningNodeGivesAProfile(t *testing.T) {
 		t.Error("a node that has stopped gave a profile")
 	}
 }
+
+func TestRestartsLeaveNoTrailOfSnapshots(t *testing.T) {
+	s := sitefile.Local(scenario.Default(), t.TempDir())
+	n := s.Of(site.Farm)[0]
+	if err := credentials.Create(s.Credentials); err != nil {
+		t.Fatal(err)
+	}
+	const lives = 10
+	for range lives {
+		e, err := Start(s.Site, n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.Metrics.Counter("events_in").Add(1)
+		if err := e.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	files, _ := filepath.Glob(filepath.Join(s.NodeDir(n), "metrics-*"))
+	if got, err := ReadMetrics(s.NodeDir(n)); err != nil || got.Counters["events_in"] != lives || len(files) > 4 {
+		t.Errorf("the files %v give %+v and %v", files, got.Counters, err)
+	}
+}

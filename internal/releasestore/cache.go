@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -211,8 +210,8 @@ func (c *Cache) newDraftFolder() (_ string, err error) {
 	if c.Folder == "" {
 		c.Folder, err = os.MkdirTemp("", "kestrel-releases-")
 		c.temporary = err == nil
-	} else if err = os.Mkdir(c.Folder, 0o750); errors.Is(err, fs.ErrExist) {
-		err = nil
+	} else {
+		err = os.MkdirAll(c.Folder, 0o750) // a clean-up may have taken the node's whole folder
 	}
 	if err != nil {
 		return "", err

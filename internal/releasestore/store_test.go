@@ -168,6 +168,12 @@ func cacheOf(folder string, fetches *atomic.Int64, locals ...releasestore.Local)
 	}})
 }
 
+func TestACacheMakesItsNodesFolderAgain(t *testing.T) {
+	local := releasetest.Seal(t, t.TempDir(), weekly(1))
+	cache := cacheOf(filepath.Join(t.TempDir(), "deleted", "releases"), new(atomic.Int64), local)
+	wantFiles(t, must(cache.Fetch(t.Context(), local.Hash())), weekly(1))
+}
+
 func TestCopiesThatNothingUsesLeaveTheDisk(t *testing.T) {
 	var locals []releasestore.Local
 	for week := range 50 {

@@ -68,6 +68,7 @@ var Steps = []Step{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
 				"An entry of the history that the ledger goes by has its subject in fields.",
+			"node":            "A file of metrics may include those of earlier processes.",
 			"offline/archive": "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
 			"proto/model": "A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +

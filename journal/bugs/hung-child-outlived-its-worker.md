@@ -24,8 +24,14 @@ Nine fitters that an algorithm had forked still spun 80 s after their release's 
 
 **Cost.** A release's `setrlimit` fails for `RLIMIT_LOCKS`, `RLIMIT_RSS` and `RLIMIT_RTTIME`. A node with a hard limit on all three starts no worker, and says why. Code that a site lets run unconfined can still shed the mark, as it can do anything else.
 
-## What remains: the node itself is killed
+## The node itself is killed
 
-**Found by** the tester of the clients. Only the node knows the marks, so after a SIGKILL its workers die, but what they have started lives on. The same holds for a killed `export` or `replay`. Under `kestrel up` or systemd, the supervisor should end the whole group. `TestOpenBugWhatAWorkerHasStartedOutlivesAKilledNode` shows it.
+**Found by** the tester of the clients. Only the node knew the marks, so after a SIGKILL its workers died, but what they had started lived on. The same held for a killed `export` or `replay`.
 
-Two cures were considered, and neither has been tried. A mark could name its node's process, so that the next node ends what a dead one has left, though a mistake there would kill another node's workers. Or each node could keep a second process that does nothing but wait for its death.
+**Fix.** The marks of one process share their upper 36 bits. A process that runs a release starts a second one, the sweeper, which waits for a pipe to close and then kills all that have those bits.
+
+**Test.** `TestWhatAWorkerHasStartedEndsWithAKilledNode`.
+
+**Cost.** One idle process beside each node or command that runs a release.
+
+**What was dropped.** The kernel can send SIGKILL to a process group when a pipe closes, with no process to wait for that. But workers must stay in their node's group, by which rehearsals pause a node and count its processor time. Having the next node end what a dead one has left does nothing for commands.

@@ -19,7 +19,10 @@ const muonPDG = 13
 
 // csvHeader finds the header by its first particle's momentum, and with that
 // the delimiter. Titles and notes may come before it.
-var csvHeader = regexp.MustCompile(`(?im)^(?:.*[,;\t|])?[` + commentMarks + ` "]*p[xt]1?[ "]*([,;\t|]).*`)
+// If that column is the last, the pattern's second group has the delimiter before it.
+var csvHeader = regexp.MustCompile(`(?im)^(?:(?:.*[,;\t|])?` + momentumCell + `([,;\t|]).*|.*([,;\t|])` + momentumCell + `\r?$)`)
+
+const momentumCell = `[` + commentMarks + ` "]*p[xt]1?[ "]*`
 
 // commentMarks begin a note. They may also begin the header, as they do in files from numpy.savetxt.
 const commentMarks = "#%"
@@ -34,16 +37,22 @@ func findHeader(text []byte) (offset int, delimiter rune, err error) {
 		if at == nil {
 			return 0, 0, err
 		}
-		delimiter = rune(rest[at[2]])
+		delimiter = rune(rest[max(at[2], at[4])])
 		row := tidy(strings.Split(string(rest[at[0]:at[1]]), string(delimiter)))
-		if _, err = newTable(row); err == nil || !isNote(row) {
+		mayBeTitle := at[4] >= 0 // such as "Muons, pt"
+		if _, err = newTable(row); err == nil || !isNote(row) && !mayBeTitle {
 			return offset + at[0], delimiter, nil
 		}
 		offset += at[1]
 	}
 }
 
-func isNote(row []string) bool { return strings.IndexAny(row[0], commentMarks) == 0 }
+// cellError matches what spreadsheets write for a formula that has failed, in any language: #NUM!, #¡VALOR!, #NAME?, #N/A or #NV.
+var cellError = regexp.MustCompile(`^#(?:\S+[!?]|\pL[/.]\pL\.?|nv|saknas|yok|##+)$`)
+
+func isNote(row []string) bool {
+	return strings.IndexAny(row[0], commentMarks) == 0 && (len(row) == 1 || !cellError.MatchString(row[0]))
+}
 
 // tidy puts a row's cells in lower case, and drops spaces around them and empty cells at the end.
 func tidy(row []string) []string {

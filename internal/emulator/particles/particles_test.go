@@ -296,3 +296,24 @@ func TestAnLHEFileDeclaresItsNewParticles(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatBeginsWithASpreadsheetsErrorIsNoNote(t *testing.T) {
+	for _, cell := range []string{"#NUM!", "#DIV/0!", "#N/A", "#NAME?", "#NV", "#¡VALOR!", "#####"} {
+		if _, err := readAll("pt,eta,phi,Q\n10,0,0,1\n" + cell + ",0,0,1\n"); err == nil || !strings.Contains(err.Error(), "line 3: pt is") {
+			t.Errorf("%s in a column that is read gave %v", cell, err)
+		}
+		if got, err := readAll("run,pt,eta,phi,Q\n" + cell + ",10,0,0,1\n#7,10,0,0,1\n# Look!,here\n#####\n"); err != nil || len(got) != 1 {
+			t.Errorf("%s in another column gave %d collisions and %v", cell, len(got), err)
+		}
+	}
+}
+
+func TestTheMomentumMayBeTheLastColumn(t *testing.T) {
+	for _, text := range []string{
+		"Q,eta,phi,pt\n1,0,0,10\n", "Q;eta;phi;\"pt\"\r\n1;0;0;10\r\n", "Muons, pt\nQ1\tpz1\tpy1\tpx1\n1\t0\t0\t10",
+	} {
+		if got, err := readAll(text); err != nil || len(got) != 1 || got[0].Px != 10 {
+			t.Errorf("%q gave %v and %v", text, got, err)
+		}
+	}
+}

@@ -116,22 +116,22 @@ func newPairing(menus Menus) *pairing {
 	return p
 }
 
-// compare adds some events, given the tried menu's findings. If the other menu cannot be run, the trial goes on without it.
-func (p *pairing) compare(events []Event, tried []finding, examine func(*menu.Menu) ([]finding, error)) {
+// examine fills in the other menu's findings on some events. If that menu cannot be run, the trial goes on without it.
+func (p *pairing) examine(others []finding, examine func(*menu.Menu) ([]finding, error)) {
 	p.mu.Lock()
 	givenUp := p.err != nil
 	p.mu.Unlock()
 	if givenUp {
 		return
 	}
-	others, err := examine(p.menus[otherSide])
+	found, err := examine(p.menus[otherSide])
+	copy(others, found)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, e := range events {
-		p.add(e.weighed(), [2]finding{otherSide: others[i], triedSide: tried[i]})
-		if others[i].Fatal {
+	for _, f := range others {
+		if f.Fatal {
 			if p.fatal++; p.fatal == maxFatal {
-				err = errors.New(others[i].Failure)
+				err = errors.New(f.Failure)
 			}
 		}
 	}

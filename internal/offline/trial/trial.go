@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -115,6 +117,7 @@ type Trial struct {
 
 	mu      sync.Mutex
 	waiting []waitingEvent // too few for a batch so far
+	judged  []outcome
 	totals  totals
 	sums    Report // weights, not yet shares
 	err     error
@@ -183,11 +186,12 @@ func (t *Trial) judge(batch []waitingEvent) {
 			events[i] = waiting.build()
 		}
 		found, err := t.examine(ctx, t.menu, events)
+		others := make([]finding, len(events))
 		if t.pairing != nil && err == nil {
-			t.pairing.compare(events, found, func(other *menu.Menu) ([]finding, error) { return t.examine(ctx, other, events) })
+			t.pairing.examine(others, func(other *menu.Menu) ([]finding, error) { return t.examine(ctx, other, events) })
 		}
 		for i, waiting := range batch {
-			if t.count(events[i], found[i], err); found[i].Fatal {
+			if t.keep(events[i], found[i], others[i], err); found[i].Fatal {
 				t.fatal.Add(1)
 			}
 			t.idle <- waiting.buffer
@@ -278,29 +282,48 @@ func chance(m *menu.Menu, lines ...int) float64 {
 	return 1 - none
 }
 
-func (t *Trial) count(e Event, f finding, err error) {
+// outcome is what the sums need of a judged event.
+type outcome struct {
+	weighed
+	fill    ids.Fill
+	id      uint64
+	classes []string
+	found   [2]finding // by side, and without costs or sizes
+}
+
+// keep puts an event's outcome aside, since the order in which workers finish must not change how the sums are rounded.
+func (t *Trial) keep(e Event, tried, other finding, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.err = cmp.Or(t.err, err); err != nil {
 		return
 	}
-	t.countCosts(e.Weight, f)
-	t.countBytes(e.Weight, f.BoardBytes)
+	t.countCosts(e.Weight, tried)
+	t.countBytes(e.Weight, tried.BoardBytes)
+	tried.Costs, tried.BoardBytes, other.Costs, other.BoardBytes = nil, nil, nil, nil
+	t.judged = append(t.judged, outcome{e.weighed(), e.Fill, e.ID, e.Classes, [2]finding{otherSide: other, triedSide: tried}})
+}
+
+func (t *Trial) count(e outcome) {
+	f := e.found[triedSide]
 	passed, fired := f.lines(t.menu)
 	t.sums.Events++
-	t.totals.add(e.weighed())
+	t.totals.add(e.weighed)
 	if f.Failure != "" {
 		if t.sums.Panics++; t.sums.Panics == 1 {
 			t.sums.FirstPanic = f.Failure
 		}
 	}
-	t.countLines(e.weighed(), passed, fired)
+	t.countLines(e.weighed, passed, fired)
 	for s, lines := range byStream(t.menu, fired) {
-		t.sums.Streams[s].sums.add(e.weighed(), chance(t.menu, lines...))
+		t.sums.Streams[s].sums.add(e.weighed, chance(t.menu, lines...))
 	}
-	t.countLevels(e.Weight, passed)
-	for _, name := range e.Classes {
-		t.countClass(t.class(name), e.Weight, passed, fired)
+	t.countLevels(e.weight, passed)
+	for _, name := range e.classes {
+		t.countClass(t.class(name), e.weight, passed, fired)
+	}
+	if t.pairing != nil {
+		t.pairing.add(e.weighed, e.found)
 	}
 }
 
@@ -355,8 +378,8 @@ func (t *Trial) countLevels(weight float64, passed []int) {
 		return l.Sample > 1 && len(l.Streams) > 1
 	}))
 	dropped := slices.Repeat([]float64{1}, len(t.sums.ParkedByLevel))
-	for s, lines := range feeding {
-		seen := chance(t.menu, lines...)
+	for _, s := range slices.Sorted(maps.Keys(feeding)) {
+		seen := chance(t.menu, feeding[s]...)
 		for level := range dropped {
 			dropped[level] *= 1 - seen/float64(t.menu.Prescale(s, level))
 		}
@@ -391,6 +414,10 @@ func (t *Trial) countClass(c *Class, weight float64, passed, fired []int) {
 func (t *Trial) Finish() (Report, error) {
 	t.judge(t.waiting)
 	t.running.Wait()
+	slices.SortFunc(t.judged, func(a, b outcome) int { return cmp.Or(cmp.Compare(a.fill, b.fill), cmp.Compare(a.id, b.id)) })
+	for _, e := range t.judged {
+		t.count(e)
+	}
 	r, m, weight := t.sums, t.menu, t.totals.weights.sum
 	every := slices.Collect(m.AllLines().All())
 	finish := func(l *Line, lines ...int) {

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -145,5 +146,28 @@ func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	}
 	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
 		t.Errorf("got %v and\n%s", err, r)
+	}
+}
+
+func TestATrialGivesTheSameBitsEachTime(t *testing.T) {
+	const events = 200
+	figures := func(order []int) [4]float64 {
+		trial, err := New(nil, Menus{Tried: menutest.Parse(t, withBlindLine), Against: menutest.Parse(t, menutest.Text)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, i := range order {
+			c, e := toyCase(menutest.Event{}), menutest.Event{Pt: []float64{float64(i % 50)}}
+			c.ID, c.Data = uint64(i), e.Bytes(1, uint64(i))
+			trial.Add(t.Context(), Event{Case: c, Weight: 1 / float64(i+3)})
+		}
+		r, err := trial.Finish()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return [4]float64{r.Total.Saved, r.Total.SavedError, r.Total.BytesError, r.Changes.Total.Net.SavedError}
+	}
+	if first, second := figures(rand.Perm(events)), figures(rand.Perm(events)); first != second {
+		t.Errorf("got %v, and then %v", first, second)
 	}
 }

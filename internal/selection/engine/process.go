@@ -125,7 +125,7 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 		passed = cmd.ExtraFiles
 	}
 	if err == nil {
-		err = p.start(cmd)
+		err = p.start(cmd, e.copy != nil)
 	}
 	if closeFiles(passed...); err != nil {
 		p.profiler.Close()
@@ -171,8 +171,11 @@ func (e *Engine) command(scoped bool) (*exec.Cmd, error) {
 }
 
 // start runs cmd. The parent-death signal is tied to the thread that forks, so that thread is held for the process's life.
-func (p *process) start(cmd *exec.Cmd) error {
+func (p *process) start(cmd *exec.Cmd, isRelease bool) error {
 	descendants, err := sandbox.NewMark()
+	if err == nil && isRelease { // the built-in algorithms start no process
+		err = descendants.KillAllAtExit()
+	}
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type Menu struct {
 	// Doubts says where a stored menu may not mean what its author wrote. A new menu
 	// is refused for any of them, but a stored one judges as it always has.
 	Doubts []string
+	// Respelled is the first value, such as TRUE, that the programs of site version 2 could not read.
+	Respelled string
 	// Streams is sorted by name. An index is that stream's bit.
 	Streams []Stream
 	// Lines is in the order written. An index is that line's bit.

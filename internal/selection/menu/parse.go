@@ -118,7 +118,7 @@ func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 	if p.document(root); p.err != nil {
 		return nil, p.err
 	}
-	if !p.stored {
+	if p.menu.Respelled = p.respelled; !p.stored {
 		p.menu.catalogs = p.catalogs
 	}
 	if !p.outline {
@@ -228,7 +228,7 @@ func (p *parser) flag(n *yaml.Node, what string, unset bool) bool {
 	if n == nil {
 		return unset
 	}
-	text := p.text(n, what)
+	text := p.plain(n, what)
 	if text != "true" && text != "false" {
 		p.failf(n, "%s is `true` or `false`, not %q", what, text)
 	}

@@ -19,6 +19,8 @@ import (
 type reader struct {
 	err   error
 	files map[*yaml.Node]string // where each node is from, in a menu of several files
+	// respelled is the first value that was written in one of YAML's other spellings.
+	respelled string
 }
 
 func (r *reader) place(n *yaml.Node) string {
@@ -128,6 +130,16 @@ func (r *reader) text(n *yaml.Node, what string) string {
 	return ""
 }
 
+// plain is text for a truth value or a number.
+func (r *reader) plain(n *yaml.Node, what string) string {
+	text := r.text(n, what)
+	plain := yamlfile.Plain(text)
+	if plain != text && r.respelled == "" {
+		r.respelled = text
+	}
+	return plain
+}
+
 var namePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_.-]{0,63}$`)
 
 func (r *reader) name(n *yaml.Node, what string) string {
@@ -139,7 +151,7 @@ func (r *reader) name(n *yaml.Node, what string) string {
 }
 
 func (r *reader) number(n *yaml.Node, what string) float64 {
-	f, err := parseNumber(r.text(n, what))
+	f, err := parseNumber(r.plain(n, what))
 	if err != nil {
 		r.failf(n, "%s: %v", what, err)
 	}

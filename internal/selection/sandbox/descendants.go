@@ -2,7 +2,7 @@ package sandbox
 
 // All that a worker has started ends with it. Once the worker is dead, no link leads from it to those processes. A process
 // group would not do, since a forked worker is in its parent's, and control groups and namespaces need privileges. So each
-// worker gets a random mark that its descendants inherit. The mark is a soft resource limit that is too high to matter.
+// worker gets a mark of its own that its descendants inherit. The mark is a soft resource limit that is too high to matter.
 
 import (
 	"errors"
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,14 +28,24 @@ var markResources = []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RSS, unix.RLIMIT_RTTIME
 type Mark struct {
 	resource int
 	value    uint64
+	// ignored has the bits of the value that do not matter.
+	ignored uint64
 }
+
+// serialBits are the bits in which the marks that one process makes differ.
+const serialBits = 1<<26 - 1
+
+var (
+	family    = (1<<62 | rand.Uint64()>>2) &^ serialBits
+	marksMade atomic.Uint64
+)
 
 // NewMark returns a mark that no process has.
 func NewMark() (Mark, error) {
 	for _, resource := range markResources {
 		var limit unix.Rlimit
 		if unix.Getrlimit(resource, &limit) == nil && limit.Max == unix.RLIM_INFINITY {
-			return Mark{resource, 1<<62 | rand.Uint64()>>2}, nil
+			return Mark{resource: resource, value: family | marksMade.Add(1)&serialBits}, nil
 		}
 	}
 	return Mark{}, errors.New("to find the processes that algorithms start, Kestrel needs one of `ulimit -Hx`, `ulimit -Hm` and `ulimit -HR` to be unlimited")
@@ -64,7 +75,7 @@ func takeMark() error {
 
 func (m Mark) isOn(pid int) bool {
 	var limit unix.Rlimit
-	return unix.Prlimit(pid, m.resource, nil, &limit) == nil && limit.Cur == m.value
+	return unix.Prlimit(pid, m.resource, nil, &limit) == nil && (limit.Cur^m.value)&^m.ignored == 0
 }
 
 // haveOneMark reports whether two processes or threads belong to the same marked family.
@@ -72,7 +83,7 @@ func haveOneMark(first, second int) bool {
 	return slices.ContainsFunc(markResources, func(resource int) bool {
 		var limit unix.Rlimit
 		isMark := unix.Prlimit(second, resource, nil, &limit) == nil && limit.Cur>>62 == 1
-		return isMark && first > 0 && Mark{resource, limit.Cur}.isOn(first)
+		return isMark && first > 0 && Mark{resource: resource, value: limit.Cur}.isOn(first)
 	})
 }
 

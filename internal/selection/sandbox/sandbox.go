@@ -84,8 +84,9 @@ func CanScope() bool {
 }
 
 // Main must be called first in main, and in TestMain, by any program that uses Command. It returns at once, unless
-// Command started this process.
+// this package started this process.
 func Main() {
+	sweep()
 	text, started := os.LookupEnv(accessVariable)
 	if !started {
 		return

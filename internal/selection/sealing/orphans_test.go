@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
-func TestOpenBugWhatAWorkerHasStartedOutlivesAKilledNode(t *testing.T) {
+func TestWhatAWorkerHasStartedEndsWithAKilledNode(t *testing.T) {
 	const variable = "KESTREL_TEST_ORPHAN"
 	if name := os.Getenv(variable); name != "" {
 		r := newRig(t)
@@ -35,15 +35,18 @@ func TestOpenBugWhatAWorkerHasStartedOutlivesAKilledNode(t *testing.T) {
 		}
 		return os.Chmod(path, 0o700) // so that the node's copies can be removed
 	}))
-	left := false
 	all, _ := filepath.Glob("/proc/[0-9]*/stat")
 	for _, file := range all {
-		var pid int
-		var command, state string
-		stat, _ := os.ReadFile(file)
-		if _, err := fmt.Sscan(string(stat), &pid, &command, &state); err == nil && command == "("+name+")" && state != "Z" {
-			left = unix.Kill(pid, unix.SIGKILL) == nil || left
+		lives := func() bool {
+			var command, state string
+			stat, _ := os.ReadFile(file)
+			_, err := fmt.Sscan(string(stat), new(int), &command, &state)
+			return err == nil && command == "("+name+")" && state != "Z"
+		}
+		for began := time.Now(); lives(); time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second { // it ends by itself after a minute
+				t.Fatal("a process that a worker has started outlives its node")
+			}
 		}
 	}
-	openbug.Expect(t, left, "H4: a process that a worker has started outlives a node that is killed")
 }

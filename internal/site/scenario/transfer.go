@@ -56,6 +56,7 @@ type Freeing struct {
 
 // SetShort takes `never` or `false`, `true`, or an age.
 func (f *Freeing) SetShort(text string) error {
+	text = yamlfile.Plain(text)
 	switch after, err := time.ParseDuration(text); {
 	case text == "never" || text == "false":
 	case text == "true" || err == nil:

@@ -194,7 +194,7 @@ func decodeScalar(node *yaml.Node, target any) (err error) {
 			return fmt.Errorf("%q is not a time such as 500ms, 30s or 2m", text)
 		}
 	case *float64:
-		if *target, err = strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64); err != nil {
+		if *target, err = strconv.ParseFloat(strings.ReplaceAll(Plain(text), "_", ""), 64); err != nil {
 			return fmt.Errorf("%q is not a number such as 20000 or 0.05", text)
 		}
 	case *int:
@@ -214,9 +214,9 @@ func decodeScalar(node *yaml.Node, target any) (err error) {
 	return nil
 }
 
-// wholeNumber also accepts forms such as 1.2e5 and 120_000.
+// wholeNumber also accepts forms such as 1.2e5, 120_000 and 0xff.
 func wholeNumber(text string, bits int) (uint64, error) {
-	if f, _, err := big.ParseFloat(strings.ReplaceAll(text, "_", ""), 10, 128, big.ToZero); err == nil && f.IsInt() && f.Sign() >= 0 {
+	if f, _, err := big.ParseFloat(strings.ReplaceAll(Plain(text), "_", ""), 10, 128, big.ToZero); err == nil && f.IsInt() && f.Sign() >= 0 {
 		if f.MantExp(nil) > bits {
 			return 0, fmt.Errorf("%s is too large", text)
 		}
