@@ -19,6 +19,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -27,6 +28,8 @@ import (
 const (
 	// refusalTime is how long a node refuses a menu before it tries again. A failed fetch or set-up may not recur.
 	refusalTime = 30 * time.Second
+	// changedCopyTime takes its place if only the node's copy of a release has been changed, since the node replaces that.
+	changedCopyTime = time.Second
 	// answerWait is how long a node waits for a set-up before it calls control again, with no answer yet.
 	answerWait = time.Second
 )
@@ -170,7 +173,11 @@ func (ms *menus) Refuse(err judge.CannotRunError) {
 	defer ms.mu.Unlock()
 	slog.Error("this node cannot run a menu", "menu", err.Menu, "error", err)
 	ms.metrics.Gauge(telemetry.Labelled(model.MenuRefused, err.Menu)).Set(1)
-	ms.refusals[err.Menu] = refusal{err, time.Now().Add(refusalTime)}
+	lasts := refusalTime
+	if errors.Is(err, release.ErrChanged) {
+		lasts = changedCopyTime
+	}
+	ms.refusals[err.Menu] = refusal{err, time.Now().Add(lasts)}
 }
 
 // reasons says why this node refuses each menu that it does.

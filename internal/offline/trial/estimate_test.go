@@ -101,7 +101,7 @@ func TestATrialGoesOnIfTheOtherMenuCannotBeRun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	trial.pairing.compare(nil, nil, func(*menu.Menu) ([]finding, error) { return nil, errors.New("its release is lost") })
+	trial.pairing.examine(nil, func(*menu.Menu) ([]finding, error) { return nil, errors.New("its release is lost") })
 	trial.Add(t.Context(), Event{Case: toyCase(menutest.Event{Pt: []float64{30}}), Weight: 1})
 	if r, err := trial.Finish(); err != nil || r.Total.Saved != 1 || r.Changes != nil || !strings.Contains(r.String(), "its release is lost") {
 		t.Errorf("got %v and\n%s", err, r)

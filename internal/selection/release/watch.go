@@ -23,6 +23,9 @@ import (
 // fewEntries is the most files and folders that are worth looking at after every batch.
 const fewEntries = 64
 
+// ErrChanged is the ErrDamaged of a copy that was sound when it was opened, so that fetching it again will probably help.
+var ErrChanged = fmt.Errorf("has been changed: %w", ErrDamaged)
+
 // stamp shows that a file or folder has changed. Linux sets both times before a write's bytes can be seen, and no program can
 // set the second back.
 type stamp struct{ modified, changed unix.Timespec }
@@ -114,7 +117,7 @@ func (c *Copy) verifyEntry(name string) error {
 
 func (w *watch) noteDamage(place string, err error) {
 	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		w.damage = fmt.Errorf("%s has been changed: %w", place, ErrDamaged)
+		w.damage = fmt.Errorf("%s %w", place, ErrChanged)
 	} else if err != nil {
 		w.damage = fmt.Errorf("cannot check %s: %w", place, err)
 	}
