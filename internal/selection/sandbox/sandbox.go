@@ -111,7 +111,7 @@ func confineAndRun(accessText string, command []string) error {
 	if supported() || !access.MayRunUnconfined {
 		err := landlock.V3.RestrictPaths(landlock.RODirs(access.Folders...), landlock.RWFiles(append(access.Devices, os.DevNull)...))
 		if access.Scoped {
-			err = errors.Join(err, landlock.MustConfig(landlock.ScopedSet(landlockcall.ScopeSignal)).RestrictScoped())
+			err = errors.Join(err, landlock.Config{Scoped: landlockcall.ScopeSignal}.RestrictScoped())
 		}
 		if err = errors.Join(err, unix.CloseRange(keptDescriptors, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC), limitSystemCalls(access)); err != nil {
 			return err
