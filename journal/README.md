@@ -202,6 +202,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
+- [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
+- [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
 - [an-unrelated-mount-stopped-the-stores.md](bugs/an-unrelated-mount-stopped-the-stores.md): An unrelated line in the table of mounts or in `/etc/fstab` made stores refuse their disks.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.
 - [a-full-store-cannot-be-freed.md](bugs/a-full-store-cannot-be-freed.md): A full store was written to its last byte, and could then not be freed.
@@ -359,6 +361,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [new-entries-oust-joined-stores.md](bugs/new-entries-oust-joined-stores.md): New entries of the site file ousted stores that had joined.
 - [no-board-is-left.md](bugs/no-board-is-left.md): A mask and an absence together left no board.
 - [no-sweep-after-the-last-fill.md](bugs/no-sweep-after-the-last-fill.md): Once every fill had finished, the all-clear ignored results past the end.
+- [noise-became-the-usual-rate.md](bugs/noise-became-the-usual-rate.md): Noise became a rare line's usual rate, and left a false "Data is being lost".
 - [old-disks-in-two-racks.md](bugs/old-disks-in-two-racks.md): Old disks in two racks hid released results.
 - [older-copy-withdraws-export.md](bugs/older-copy-withdraws-export.md): An unfinished copy withdraws an export's files.
 - [one-bad-control-disk-spreads.md](bugs/one-bad-control-disk-spreads.md): One flipped bit on one control disk spread to the others.

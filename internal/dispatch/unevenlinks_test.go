@@ -3,9 +3,6 @@ package dispatch
 import (
 	"testing"
 	"time"
-
-	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestARecoveredReadoutIsNotHeldToTheWaitsOfAQuieterNetwork(t *testing.T) {
@@ -27,15 +24,4 @@ func TestARecoveredReadoutIsNotHeldToTheWaitsOfAQuieterNetwork(t *testing.T) {
 	if unevenly(10 * s); len(r.FetchedLast()) > 0 || r.dropped+r.lost() > 0 {
 		t.Errorf("10 s after its recovery: %v", r)
 	}
-}
-
-func TestOpenBugTheFarmIsNamedWhenEveryReadoutsLinkIsFull(t *testing.T) {
-	t.Parallel()
-	r := newRig(large(1).with(portBound))
-	r.hidden, r.spillCost = 0.9, 0
-	r.setPorts(1.6)
-	r.run(3 * s)
-	r.setPorts(0.7)
-	r.run(6 * s)
-	openbug.Expect(t, r.Loads()[0].Resource == model.FarmResource, "U5: the farm is named although the readouts' links are short")
 }

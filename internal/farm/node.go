@@ -75,8 +75,13 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		size := func(beat *nodeapi.Heartbeat) { beat.Workers = workers }
-		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, size)
+		processors := func(beat *nodeapi.Heartbeat) {
+			share, heldUp := meter.Read()
+			if beat.Workers, beat.Metrics.Gauges[model.ProcessorsBusy] = workers, share; heldUp {
+				beat.Metrics.Gauges[model.HeldUp] = 1
+			}
+		}
+		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, processors)
 	})
 	return group.Wait()
 }

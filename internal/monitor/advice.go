@@ -27,6 +27,8 @@ func (o *observation) relief(parties []model.Party) string {
 		return checkTheJob
 	case len(down) > 0:
 		return "Bring back " + someOf(down) + "."
+	case len(parties) == 0:
+		return "The cause is unknown. If this lasts, look at the network's links and at the machines' load, or lower the rate."
 	case is(model.PartyFeeder):
 		return "Restart the feeder or driver."
 	case is(model.PartyAlgorithm):

@@ -96,7 +96,7 @@ func linesOffAlarm(o *observation) {
 
 func unrunnableAlarm(o *observation) {
 	var nodes []string
-	needed, refused, able := append(o.Backlog.RefusedMenus, o.ledger.InForce.Version), map[string]bool{}, 0
+	needed, refused, able := append(o.Backlog.RefusedMenus, o.ledger.InForce.Version), map[string]int{}, 0
 	for n, p := range o.live(site.Farm) {
 		if n.Standing != model.Present {
 			continue
@@ -108,11 +108,9 @@ func unrunnableAlarm(o *observation) {
 			}
 		}
 		cannot := func(version string) bool { return p.gauge(telemetry.Labelled(model.MenuRefused, version)) > 0 }
-		if at := slices.IndexFunc(needed, cannot); at >= 0 {
-			lacking = append(lacking, needed[at])
-		}
-		for _, version := range lacking {
-			refused[version] = true
+		lacking = append(lacking, slices.DeleteFunc(slices.Clone(needed), func(version string) bool { return !cannot(version) })...)
+		for _, version := range slices.Compact(slices.Sorted(slices.Values(lacking))) {
+			refused[version]++
 		}
 		if len(lacking) > 0 {
 			nodes = append(nodes, n.Name)
@@ -125,11 +123,14 @@ func unrunnableAlarm(o *observation) {
 	}
 	alarm := model.Alarm{
 		Name: "menu_unrunnable", Severity: model.Warning, Parties: model.Parties(model.PartyNode, nodes...),
-		Message: fmt.Sprintf("The program of %s cannot run menu %s, which events are waiting for", someOf(nodes), someOf(slices.Sorted(maps.Keys(refused)))),
+		Message: fmt.Sprintf("The program of %s cannot run menu %s", someOf(nodes), someOf(slices.Sorted(maps.Keys(refused)))),
 		Action:  "They get no such work. Their logs name the algorithm that they lack, or that has changed without a new version. Restart them with the right program and model files.",
 	}
-	if able == 0 { // the events only wait, and dead_time tells if the spill runs out
-		alarm.Severity = model.Critical
+	// If no node can run a menu, its events only wait, and dead_time tells if the spill runs out.
+	if slices.Contains(slices.Collect(maps.Values(refused)), len(nodes)+able) {
+		alarm.Severity, alarm.Message = model.Critical, alarm.Message+", and its events must wait, since no other farm node can either"
+	} else {
+		alarm.Message += ", so other farm nodes take its events"
 	}
 	o.raise(alarm)
 }
@@ -153,7 +154,10 @@ func stalledLeaseAlarm(o *observation) {
 	}
 	if len(starved) > 0 {
 		// A farm node with no time to spare is slow to read and write too, however sound the stores are.
-		guilty := first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), o.shortFarm(), model.Parties(model.PartyRole, site.Store))
+		guilty := first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), o.shortFarm())
+		if at := o.scarcest(); at < 0 || !o.Loads[at].Unexplained {
+			guilty = first(guilty, model.Parties(model.PartyRole, site.Store))
+		}
 		o.raise(model.Alarm{
 			Name: "lease_stalled", Severity: model.Warning, Parties: guilty,
 			Message: "Stage two's tasks took too long to read or write, and were taken back from " + someOf(starved),

@@ -63,6 +63,7 @@ func TestAFarmThatIsShortIsBlamedOnAnAlgorithmThatKillsItsProcesses(t *testing.T
 	} {
 		r := newRig(t)
 		r.ledger.Failing = []Failing{{Failing: failing}}
+		r.setOnFarm(model.ProcessorsBusy, 1)
 		r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 1}}
 		r.pass(10, nil)
 		at := slices.IndexFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "headroom_low" })
@@ -113,6 +114,7 @@ func TestAStalledLeaseStaysWithTheStoreThatHasJustReturned(t *testing.T) {
 func TestAStalledLeaseIsBlamedOnTheFarmOnlyIfItIsShort(t *testing.T) {
 	for load, want := range map[float64]string{0.5: "store", 3: "farm"} {
 		r := newRig(t)
+		r.setOnFarm(model.ProcessorsBusy, 1)
 		r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: load}}
 		r.ledger.Status.Backlog.Stalled = map[string]model.Step{"farm-2": model.Reading}
 		r.pass(4, nil)
@@ -121,4 +123,16 @@ func TestAStalledLeaseIsBlamedOnTheFarmOnlyIfItIsShort(t *testing.T) {
 			t.Errorf("at a load of %v the alarms are %+v", load, r.last.Alarms)
 		}
 	}
+}
+
+func TestEventsAreSaidToWaitOnlyIfNoNodeCanRunTheirMenu(t *testing.T) {
+	r, refused := newRig(t), telemetry.Labelled(model.MenuRefused, "v")
+	r.nodes["farm-1"].Gauge(refused).Set(1)
+	r.pass(1, nil)
+	r.shows(takingData, view.Warning, "menu_unrunnable")
+	r.says(r.last.Alarms[0].Message, "farm-1 cannot run menu v, so other farm nodes take its events")
+	r.setOnFarm(refused, 1)
+	r.pass(1, nil)
+	r.shows("Data is at risk at farm-0, farm-1, farm-2", view.Critical, "menu_unrunnable")
+	r.says(r.last.Alarms[0].Message, "its events must wait")
 }

@@ -16,7 +16,7 @@ const unmarkedAfterS = 2
 // feederSilentS is how long a readout's feeder is known to have sent no mark. A readout that is kept from running cannot
 // know, since the marks may be waiting for it to take them.
 func (p pulse) feederSilentS() float64 {
-	if p.gauge("held_up") > 0 {
+	if p.gauge(model.HeldUp) > 0 {
 		return 0
 	}
 	return p.gauge("unmarked_s")
@@ -58,6 +58,11 @@ func feederAlarms(o *observation) {
 	o.raise(alarm)
 }
 
+const (
+	eventTooLarge   = "event_too_large"
+	findLargeEvents = "Look for a noisy board. The logs of the readouts and the farm name the events."
+)
+
 // feedingAlarms names the readouts whose boards cannot take a run, or send what cannot be taken.
 func feedingAlarms(o *observation) {
 	var refusing, oversize, mistaken []string
@@ -76,9 +81,9 @@ func feedingAlarms(o *observation) {
 	}
 	if len(oversize) > 0 || o.sum(site.Farm, "oversize_events") > 0 {
 		o.raise(model.Alarm{
-			Name: "event_too_large", Severity: model.Warning, Losing: true, Parties: model.Parties(model.PartyFeeder, oversize...),
+			Name: eventTooLarge, Severity: model.Warning, Losing: true, Parties: model.Parties(model.PartyFeeder, oversize...),
 			Message: fmt.Sprintf("Events are dead time for their size: the limit is %d MiB, or half of buffer_bytes if that is less", event.MaxEventBytes>>20),
-			Action:  "Look for a noisy board. The logs of the readouts and the farm name the events.",
+			Action:  findLargeEvents,
 		})
 	}
 	raise := func(name string, readouts []string, format, action string, more ...any) {

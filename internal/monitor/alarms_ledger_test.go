@@ -9,6 +9,7 @@ import (
 
 func TestAShortFarmNamesItsDearestAlgorithm(t *testing.T) {
 	r := newRig(t)
+	r.setOnFarm(model.ProcessorsBusy, 1)
 	r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 1.3}}
 	r.pass(7, func() {
 		for name, ns := range map[string]int64{

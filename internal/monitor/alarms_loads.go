@@ -12,6 +12,9 @@ import (
 // shortAbove is the load at which under a tenth of a resource is left.
 const shortAbove = 0.9
 
+// hover is how much lower that limit is while the alarm is raised, so that a load near it gives one alarm and not many.
+const hover = 0.05
+
 var roleOf = map[model.Resource]site.Role{model.FarmResource: site.Farm, model.ReadoutResource: site.Readout, model.StoresResource: site.Store}
 
 // scarcest returns the index of the scarcest resource's load, or -1 if the dispatcher finds none short. A spill or a
@@ -28,17 +31,25 @@ func (o *observation) shortFarm() []model.Party {
 	return o.shortOf()
 }
 
-// shortOf names the machines of the scarcest resource, if the dispatcher finds that resource short.
+// shortOf names the machines of the scarcest resource, if the dispatcher finds that resource short and nothing casts doubt on that.
 func (o *observation) shortOf() []model.Party {
 	at := o.scarcest()
 	if at < 0 {
 		return nil
 	}
-	var algorithms []model.Party
-	if o.Loads[at].Resource == model.FarmResource {
-		algorithms = o.crashingAlgorithms()
+	load := o.Loads[at]
+	machines := first(nodeParties(load.Nodes), model.Parties(model.PartyRole, roleOf[load.Resource]))
+	switch {
+	case load.Unexplained:
+		return o.crashingAlgorithms()
+	case load.Resource == model.FarmResource:
+		return first(o.crashingAlgorithms(), machines)
+	case o.lately(o.causes.farm.heldUp):
+		// Builders measure the other resources, and cannot while they are kept from running. A readout's own word still counts.
+		starved, _ := o.flagged(model.HeldUp, site.Readout)
+		return nodeParties(slices.DeleteFunc(starved, func(name string) bool { return !slices.Contains(load.Nodes, name) }))
 	}
-	return first(algorithms, nodeParties(o.Loads[at].Nodes), model.Parties(model.PartyRole, roleOf[o.Loads[at].Resource]))
+	return machines
 }
 
 // crashingAlgorithms names the algorithms that keep killing or hanging their processes. The farm then spends its time
@@ -64,17 +75,21 @@ func headroomAlarms(o *observation) {
 		})
 	}
 	if perS := o.Rates.Unjudged; perS > 0 {
-		o.raise(model.Alarm{
+		alarm := model.Alarm{
 			Name: "parking_unjudged", Severity: model.Warning, Size: perS, Parties: o.holdingUpBuilding,
-			Message: fmt.Sprintf("Stage one does not keep up, and %s of events are parked unjudged, at %s", view.Percent(share(perS, o.Rates.Built)), view.Rate(perS)) + view.Dearest(o.Costs),
-			Action:  "Nothing is lost yet, but they fill the buffer far sooner than judged events. Add farm nodes, switch to a cheaper menu, or lower the rate.",
-		})
+			Message: fmt.Sprintf("Stage one does not keep up, and %s of events are parked unjudged, at %s", view.Percent(share(perS, o.Rates.Built)), view.Rate(perS)),
+			Action:  "Nothing is lost yet, but they fill the buffer far sooner than judged events. ",
+		}
+		if at := o.scarcest(); at >= 0 && (o.Loads[at].Unexplained || o.Loads[at].Resource != model.FarmResource) { // the events reach it too late
+			alarm.Action += o.relief(alarm.Parties)
+		} else {
+			alarm.Message, alarm.Action = alarm.Message+view.Dearest(o.Costs), alarm.Action+"Add farm nodes, switch to a cheaper menu, or lower the rate."
+		}
+		o.raise(alarm)
 	}
 }
 
 func headroomAlarm(o *observation) {
-	// The limit is lower while the alarm is raised, so that a load near it gives one alarm and not many.
-	const hover = 0.05
 	b, limit := o.Bottleneck, shortAbove
 	if raised, _ := o.logbook.Raised("headroom_low"); raised {
 		limit -= hover
@@ -87,7 +102,7 @@ func headroomAlarm(o *observation) {
 		parties = o.holdingUpStageTwo
 	}
 	message := view.Need(*b)
-	if b.Resource == model.FarmResource {
+	if b.Resource == model.FarmResource && !b.Unexplained {
 		message += view.Dearest(o.Costs)
 	}
 	o.raise(model.Alarm{

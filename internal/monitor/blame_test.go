@@ -58,3 +58,23 @@ func TestAFillWithPartlyBuiltEventsHasOnlyAnUpperBoundOnItsShare(t *testing.T) {
 		t.Errorf("the row is %+v", row)
 	}
 }
+
+func TestAnEventThatIsTooLargeBringsNoAdviceToAddNodes(t *testing.T) {
+	r := newRig(t)
+	r.setOnFarm(model.ProcessorsBusy, 1)
+	r.dispatcher().loads = []model.Load{{Resource: model.FarmResource, Load: 0.95}}
+	deadTime := func() model.Alarm { return r.last.Alarms[0] }
+	r.pass(5, nil)
+	r.nodes["readout-1"].Counter("oversize_events").Add(1)
+	r.pass(1, nil)
+	for r.lose(1); r.block() < 21; {
+		r.pass(1, nil)
+		r.blames("[the feeder of readout-1]", "dead_time")
+		r.says(deadTime().Message+deadTime().Action, "because events are too large", "Look for a noisy board")
+	}
+	r.pass(2, func() { // a true overload is not hidden by one such event a second
+		r.nodes["readout-1"].Counter("oversize_events").Add(1)
+		r.lose(200)
+	})
+	r.blames("[the farm nodes]", "dead_time")
+}

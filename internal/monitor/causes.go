@@ -33,17 +33,26 @@ func (o *observation) late(n model.NodeStatus) bool {
 
 func nodeParties(names []string) []model.Party { return model.Parties(model.PartyNode, names...) }
 
-// named returns the parties of a kind in the alarms raised so far.
+// named returns the parties of a kind in the alarms raised so far. A feeder that sends an event which is too large holds up
+// no other event, so that alarm is passed over.
 func (o *observation) named(kind model.PartyKind) (parties []model.Party) {
 	seen := map[model.Party]bool{}
 	for _, alarm := range o.raised {
 		for _, party := range alarm.Parties {
-			if party.Kind == kind && !seen[party] {
+			if party.Kind == kind && !seen[party] && alarm.Name != eventTooLarge {
 				parties, seen[party] = append(parties, party), true
 			}
 		}
 	}
 	return parties
+}
+
+// partiesOf returns the parties of an alarm that has been raised so far.
+func (o *observation) partiesOf(alarm string) []model.Party {
+	if at := slices.IndexFunc(o.raised, func(a model.Alarm) bool { return a.Name == alarm }); at >= 0 {
+		return o.raised[at].Parties
+	}
+	return nil
 }
 
 // lateReadouts names the readouts that have missed heartbeats and have a board that is not masked.
@@ -53,11 +62,7 @@ func (o *observation) lateReadouts() []string {
 
 // faultySources is the readouts and feeders that deliver no data.
 func (o *observation) faultySources() []model.Party {
-	var awaited []model.Party
-	if at := slices.IndexFunc(o.raised, func(a model.Alarm) bool { return a.Name == "readout_awaited" }); at >= 0 {
-		awaited = o.raised[at].Parties
-	}
-	return first(nodeParties(o.lateReadouts()), awaited, o.named(model.PartyFeeder))
+	return first(nodeParties(o.lateReadouts()), o.partiesOf("readout_awaited"), o.named(model.PartyFeeder))
 }
 
 // faultyStores names the stores that take no writes, but only if the working stores do not span two racks.
@@ -88,7 +93,7 @@ func (o *observation) stallingStageTwo() []model.Party {
 	if o.Storage.Unreachable > 0 || len(o.Backlog.Awaited) > 0 {
 		holders = first(nodeParties(o.Backlog.Awaited), nodeParties(o.nodes(site.Store, o.late)))
 	}
-	return first(o.faultyStores(), holders, o.faultyFarm(), model.Parties(model.PartyRole, site.Farm))
+	return first(o.faultyStores(), holders, o.faultyFarm(), o.busyFarm())
 }
 
 // causes remembers which parties have lately held events up.
@@ -96,6 +101,9 @@ type causes struct {
 	building, stageTwo suspects  // for each of the two places where events wait
 	unwritableAt       time.Time // when writes last waited for faulty stores or a full buffer
 	spillFill          peak
+	oversize           peak // the events a second that are too large
+	oversizeFrom       suspects
+	farm               farmStrain
 	slow               map[string]stretch // by farm node
 }
 
@@ -128,7 +136,7 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 		hold = model.Parties(model.PartyOperator, "the hold on stage two")
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
-	stageTwo = first(c.stageTwo.blame(first(hold, o.awaitedJob(), stores, farm), o.Time, aftermath), model.Parties(model.PartyRole, site.Farm))
+	stageTwo = first(c.stageTwo.blame(first(hold, o.awaitedJob(), stores, farm), o.Time, aftermath), o.busyFarm())
 	if o.Buffer.Fill > o.bufferMark(bufferCritical) {
 		buffer = stageTwo
 	}

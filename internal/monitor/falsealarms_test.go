@@ -67,6 +67,7 @@ func TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt(t *testing.T) {
 func TestASurgeIntoTheBufferIsNotLaidOnAFarmThatKeepsUp(t *testing.T) {
 	for oldestOpenS, parties := range map[float64]int{2: 0, 10: 1} {
 		o := spillingSite(&causes{}, 0)
+		o.causes.farm.stageTwo = o.Time
 		o.Buffer, o.Backlog.OldestOpenS = model.Buffer{Fill: 0.11, PrescalesInS: 10}, oldestOpenS
 		_, o.holdingUpStageTwo = o.causes.find(o)
 		if backlogAlarms(o); o.raised[0].Name != "buffer_filling" || len(o.raised[0].Parties) != parties {

@@ -35,8 +35,9 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 	}
 	closedUntil := o.Time.Add(-time.Duration(o.Backlog.OldestOpenS*float64(time.Second)) - o.Run.Block)
 	followed := m.account.Followed()
+	noted := m.account.Noted()
 	changes := m.account.Update(o.Time, closedUntil, o.ledger.Runs, reports)
-	if len(changes) > 0 || !slices.Equal(followed, m.account.Followed()) {
+	if len(changes) > 0 || !slices.Equal(followed, m.account.Followed()) || noted != m.account.Noted() {
 		m.logbook.Keep(accountRecord, m.account)
 	}
 	for cause, c := range changes {
@@ -67,13 +68,18 @@ func (m *Monitor) countLosses(o *observation, reports []account.Report) (costs [
 		fill := &o.Fills[0]
 		o.overflows, o.OverflowEvents = m.overflows.follow(o, m.config.Site, fill.Unrecorded(), m.run.InputPerS)
 		uncounted = max(o.OverflowEvents+lost.Unrecorded(), o.underMask(unmarked)) - lost.Unrecorded()
+		fill.UncountedMasked = uncounted - o.OverflowEvents
 		fill.Extend(unmarked, uncounted)
 	}
 	o.LiveTime.Now = (1 - share(o.Rates.DeadTime, o.Rates.Input)) * (1 - o.incompleteShare())
 	if len(o.overflows) > 0 {
 		o.LiveTime.Now = 0
 	}
-	o.LiveTime.Run = 1 - share(float64(lost.Unrecorded()+uncounted), float64(o.Run.IDs.Len()+unmarked))
+	// The run's live time is its recorded share, worked out as the fill's is, so that the two cannot disagree.
+	o.UnheardEvents = model.UnheardEvents(o.ledger.FillRuns, *o.Run)
+	run := model.FillRecord{Losses: lost}
+	run.Extend(o.Run.IDs.Len()+unmarked+o.UnheardEvents, uncounted+o.UnheardEvents)
+	o.LiveTime.Run = run.Recorded
 	return costs
 }
 
@@ -129,13 +135,23 @@ func lossAlarms(o *observation) {
 }
 
 func deadTimeAlarm(o *observation) {
-	if perS := o.Rates.DeadTime; perS > 0 {
-		o.raise(model.Alarm{
-			Name: string(account.DeadTime), Severity: model.Critical, Losing: true, EventsPerS: perS, Parties: o.holdingUpBuilding,
-			Message: fmt.Sprintf("Dead time takes %s of events, at %s", view.Percent(share(perS, o.Rates.Input)), view.Rate(perS)),
-			Action:  o.relief(o.holdingUpBuilding) + " `kestrel blocks` shows the damaged blocks.",
-		})
+	// The two rates are taken over different windows, and a node counts such an event before it is named as dead time.
+	const margin = 3
+	oversize := o.causes.oversize.hold(o.sum(site.Readout, "oversize_events")+o.sum(site.Farm, "oversize_events"), o.Time)
+	senders := o.causes.oversizeFrom.blame(o.partiesOf(eventTooLarge), o.Time, 2*justBefore)
+	perS := o.Rates.DeadTime
+	if perS == 0 {
+		return
 	}
+	parties, action := o.holdingUpBuilding, o.relief(o.holdingUpBuilding)
+	message := fmt.Sprintf("Dead time takes %s of events, at %s", view.Percent(share(perS, o.Rates.Input)), view.Rate(perS))
+	if perS <= margin*oversize {
+		parties, message, action = senders, message+", because events are too large", findLargeEvents
+	}
+	o.raise(model.Alarm{
+		Name: string(account.DeadTime), Severity: model.Critical, Losing: true, EventsPerS: perS, Parties: parties,
+		Message: message, Action: action + " `kestrel blocks` shows the damaged blocks.",
+	})
 }
 
 func incompleteAlarm(o *observation) {
@@ -197,13 +213,16 @@ func lostNotice(o *observation) {
 	var runs []string
 	for i, r := range slices.Backward(o.account.Runs) {
 		lost, newest := r.Losses(), i == len(o.account.Runs)-1
-		if !lost.Any() || r.Noted && !newest {
+		if !r.HasLost() || r.Noted && !newest {
 			continue
 		}
 		if !r.Noted {
 			o.logbook.Unacknowledge(eventsLost)
 		}
 		text := fmt.Sprintf("Run %d has lost events: %s", r.Number, view.Losses(lost))
+		if at := slices.IndexFunc(o.ledger.Runs, func(run model.RunInfo) bool { return run.Number == r.Number }); at >= 0 {
+			text += view.CutShort(o.ledger.FillRuns, o.ledger.Runs[at])
+		}
 		if board := mostLacked(o.lacked); newest && board != "" && lost.Incomplete > 0 {
 			text += ". Most of the incomplete ones lack board " + board
 		}

@@ -125,9 +125,10 @@ func (m *Monitor) look(s Snapshot) {
 		m.unmasked = o.Time
 	}
 	lacking := o.incompleteShare() >= incompleteCritical || o.Time.Sub(m.unmasked) < unmaskLag
-	m.lines.Tick(o.Time, linerates.Conditions{Lacking: lacking})
+	o.stuckBoards = m.contents.stuck(o.Masked)
+	m.lines.Tick(o.Time, linerates.Conditions{Lacking: lacking, Impaired: len(o.stuckBoards) > 0 || !o.Masked.Empty()})
 	m.rates = m.lines.Rates(o.Rates.Built, o.Rates.Saved)
-	o.lines, o.stuckBoards = m.rates, m.contents.stuck(o.Masked)
+	o.lines = m.rates
 	o.Costs = m.judging.Look(o.Time)
 	o.barrenOne, o.barrenTwo = m.lines.Barren()
 
@@ -291,7 +292,7 @@ func (m *Monitor) Acknowledge(command, name, who string, held bool, now time.Tim
 	}
 	if name == eventsLost {
 		for _, r := range m.account.Runs {
-			r.Noted = r.Losses().Any()
+			r.Noted = r.HasLost()
 		}
 		m.logbook.Keep(accountRecord, m.account)
 	}

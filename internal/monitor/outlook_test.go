@@ -33,6 +33,7 @@ func TestAHoldIsAnnouncedFromItsFirstSecondsUntilParkingStops(t *testing.T) {
 
 func TestAnOverloadSaysHowMuchIsNeeded(t *testing.T) {
 	r := newRig(t)
+	r.setOnFarm(model.ProcessorsBusy, 1)
 	r.dispatcher().loads = []model.Load{{Resource: model.BufferResource, Load: 1}, {Resource: model.FarmResource, Load: 1, Overload: 4}}
 	r.pass(5, nil)
 	r.recorded("headroom_low", "needs 500% of the farm's time")

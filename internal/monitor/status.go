@@ -44,6 +44,7 @@ func (m *Monitor) describe(o *observation) {
 	o.FetchedLast, _ = o.dispatcherSays("readout_fetched_last")
 	m.prescalesAt.describe(o)
 	m.loads.describe(o)
+	m.causes.farm.follow(o)
 }
 
 func describeNode(m Member, p pulse, now time.Time, listener health.Listener) model.NodeStatus {

@@ -70,7 +70,7 @@ var Steps = []Step{
 				"An entry of the history that the ledger goes by has its subject in fields.",
 			"node":            "A file of metrics may include those of earlier processes.",
 			"offline/archive": "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
-			"proto/model": "A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
+			"proto/model": "The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
 				"A block and the status say whether a recovery holds stage two.",

@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -109,7 +110,9 @@ func (w *work) judge(ctx context.Context) error {
 	for i := range batch.IDs {
 		batch.IDs[i] = w.Range.First + uint64(i)
 	}
+	began := w.now()
 	cpu, err := w.pool.Judge(inTime, batch, w.Outcomes)
+	w.Metrics.Counter(model.StageOneWaitedUs).Add((w.now() - began).Microseconds())
 	w.Result.JudgingCPU += cpu
 	return cmp.Or(err, ctx.Err())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
@@ -41,6 +42,21 @@ type judging struct {
 	left     map[int]bool // the sheets that the task's terms leave undecided, or whose menus this node cannot run
 }
 
+// judgeAll reads the events and has them judged. It counts the time in which the reading waits for the workers.
+func (j *judging) judgeAll(ctx context.Context, undecided byFill) error {
+	waited, since := j.Metrics.Counter(model.StageTwoWaitedUs), time.Now()
+	count := func() { waited.Add(time.Since(since).Microseconds()) }
+	defer count() // for the last events
+	return j.Judge(ctx, func(add func(judge.Case) error) error {
+		defer func() { since = time.Now() }()
+		return j.produce(ctx, undecided, func(c judge.Case) error {
+			since = time.Now()
+			defer count()
+			return add(c)
+		})
+	}, j.consume)
+}
+
 func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
 	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[nodeapi.EventRef]judge.Judged{}}
 	undecided, err := j.open(ctx)
@@ -51,7 +67,7 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 		r.events.Add(set.Len())
 	}
 	r.enter(model.Judging)
-	if err := r.Judge(ctx, func(add func(judge.Case) error) error { return j.produce(ctx, undecided, add) }, j.consume); err != nil {
+	if err := j.judgeAll(ctx, undecided); err != nil {
 		return nodeapi.Commit{}, err
 	}
 	if !task.ConfirmsAll(j.crashes, r.Node.Name()) {

@@ -70,6 +70,8 @@ type Run struct {
 	Noted bool `json:"noted,omitempty"`
 
 	dead ids.Set // reported since the count was last complete
+	// cutShort means that the run lacks the events of some time before its stop. It is nil until the first update.
+	cutShort *bool
 }
 
 // counts is events by cause, and then by stream. Causes that cost all streams are under the stream "".
@@ -113,6 +115,9 @@ func (r *Run) Losses() model.Losses {
 	}
 }
 
+// HasLost reports whether the run has a loss that the crew is asked to acknowledge.
+func (r *Run) HasLost() bool { return r.Losses().Any() || r.cutShort != nil && *r.cutShort }
+
 // lost adds up the losses that the crew is asked to acknowledge.
 func (r *Run) lost() uint64 {
 	return r.Shown.total(DeadTime) + r.Shown.total(Incomplete) + r.Shown.total(Prescaled) + r.Shown.total(Unexamined)
@@ -138,6 +143,16 @@ type Change struct {
 func (a *Account) Followed() (runs []ids.Run) {
 	for _, r := range a.Runs {
 		runs = append(runs, r.Number)
+	}
+	return runs
+}
+
+// Noted counts the runs whose losses the crew has acknowledged.
+func (a *Account) Noted() (runs int) {
+	for _, r := range a.Runs {
+		if r.Noted {
+			runs++
+		}
 	}
 	return runs
 }
@@ -173,7 +188,7 @@ func (a *Account) Update(now, closedUntil time.Time, runs []model.RunInfo, repor
 			r = before[at]
 		}
 		r.update(info, closedUntil, byRun[i], changes)
-		if i == len(runs)-1 || !info.Drained || !r.Noted && r.Losses().Any() {
+		if i == len(runs)-1 || !info.Drained || !r.Noted && r.HasLost() {
 			a.Runs = append(a.Runs, r)
 		}
 	}
@@ -218,9 +233,10 @@ func (r *Run) update(info model.RunInfo, closedUntil time.Time, reports []nodeap
 		}
 	}
 	before := r.lost()
-	if r.Shown = shown; r.lost() > before+max(before/10, trickle) {
+	if r.Shown = shown; r.lost() > before+max(before/10, trickle) || info.CutShortNs > 0 && r.cutShort != nil && !*r.cutShort {
 		r.Noted = false
 	}
+	r.cutShort = new(info.CutShortNs > 0)
 }
 
 // take enters a report on the block with the given beam time. If the ledger has counted that block already, the report

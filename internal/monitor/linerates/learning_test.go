@@ -1,6 +1,10 @@
 package linerates
 
-import "testing"
+import (
+	"testing"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
 
 func TestALinesUsualRateIsUnknownUntilItHasBeenLearnt(t *testing.T) {
 	f := newFarm()
@@ -9,5 +13,51 @@ func TestALinesUsualRateIsUnknownUntilItHasBeenLearnt(t *testing.T) {
 	}
 	if f.run(10, Conditions{}); f.Rates(eventsPerS, 0)[0].Learning {
 		t.Error("the usual rate is still unknown")
+	}
+}
+
+// newSearch has one line that never passes, beside one that passes the given share of events.
+func newSearch(other float64) *farm {
+	f := newFarm()
+	f.menu.Lines, f.shares = f.menu.Lines[:2], []float64{0, other}
+	f.Meter = Meter{}
+	f.Follow(&f.menu)
+	return f
+}
+
+func TestNoiseInALineThatHasNeverPassedDoesNotBecomeItsUsualRate(t *testing.T) {
+	for name, c := range map[string]struct {
+		other, noise float64
+		quietS       int
+		switches     bool
+	}{
+		"the menu is switched meanwhile":    {1e-5, 0.01, 20, true},
+		"the line had been called dead":     {1e-3, 0.01, 30, false},
+		"it passes a fifth from the outset": {1e-5, 0.2, 0, false},
+	} {
+		f := newSearch(c.other)
+		f.run(c.quietS, Conditions{})
+		f.shares[0] = c.noise
+		if f.run(20, Conditions{}); c.switches {
+			f.menu.Version = "v2"
+			f.Follow(&f.menu)
+		}
+		if f.run(20, Conditions{}); f.Rates(eventsPerS, 0)[0].State != model.LineHot {
+			t.Errorf("%s: during the noise the line is %+v", name, f.Rates(eventsPerS, 0)[0])
+		}
+		f.shares[0] = 0
+		f.run(30, Conditions{})
+		if rate := f.Rates(eventsPerS, 0)[0]; rate.Usual > 0 || rate.State == model.LineDead && !rate.NeverPassed {
+			t.Errorf("%s: after the noise the line is %+v", name, rate)
+		}
+	}
+}
+
+func TestALineThatAMaskHadKeptSilentIsNotHotOnceItPasses(t *testing.T) {
+	f := newSearch(1e-3)
+	f.run(30, Conditions{Impaired: true})
+	f.shares[0] = 1e-3
+	if f.run(30, Conditions{}); f.Rates(eventsPerS, 0)[0].State != "" {
+		t.Errorf("the line is %+v", f.Rates(eventsPerS, 0)[0])
 	}
 }

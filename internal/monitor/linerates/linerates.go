@@ -70,16 +70,24 @@ type line struct {
 	// unseen is the events since its last pass, prompt or late, that came while its silence could not be held against it.
 	unseen float64
 	hot    bool
+	// heated is above 0 for a half in which the line was hot. Such a half is not learnt from, or noise would become usual.
+	heated counts
+	// excused means that a sick or masked board, or being off, may be why the line has never passed.
+	excused bool
 	lateGap
 }
 
 // Follow switches to another menu. Reports on other menus are ignored from then on.
 func (m *Meter) Follow(followed *menu.Menu) {
-	before, changed := m.Usual, m.version != ""
+	before, changed, wasHot := m.Usual, m.version != "", map[string]bool{}
+	for _, l := range m.lines {
+		wasHot[l.Name] = l.hot
+	}
 	*m = Meter{version: followed.Version, Usual: map[string]*Usual{}}
 	for _, l := range followed.Lines {
 		usual, protected := before[l.Name], false
-		if usual == nil || changed && usual.Stages[0].Hits == 0 { // a line that has never passed gets a fresh chance
+		// A line that has never passed gets a fresh chance. One that is hot has passed, though it has learnt nothing from that.
+		if usual == nil || changed && usual.Stages[0].Hits == 0 && !wasHot[l.Name] {
 			usual = &Usual{}
 		}
 		for _, stream := range l.Streams {
@@ -124,6 +132,8 @@ func (m *Meter) Hear(tallies map[string]telemetry.Tally) {
 type Conditions struct {
 	// Lacking means that many events lack boards that are not masked, so the fault is not the menu's.
 	Lacking bool
+	// Impaired means that some boards are masked or stuck.
+	Impaired bool
 }
 
 // Tick judges each line, and advances the window. The counts that leave the window are added to the line's usual
@@ -149,11 +159,14 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 		} else if skewed || l.unfair.sum() > 0 {
 			l.unseen += beam
 		}
-		risen := m.judge(l, skewed)
+		l.excused = l.excused || c.Lacking || c.Impaired || l.Off
+		if m.judge(l, skewed); l.hot {
+			l.heated[1]++
+		}
 		if !turn {
 			continue
 		}
-		if l.unfair.sum() == 0 && !risen {
+		if l.unfair.sum() == 0 && l.heated.sum() == 0 {
 			if !skewed {
 				l.Stages[0].Add(l.examined(m.judged[0]), l.passed[0])
 			} else if l.passed[0] > 0 {
@@ -161,7 +174,7 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 			}
 			l.Stages[1].Add(l.reached[0], l.fired[0])
 		}
-		for _, c := range []*counts{&l.passed, &l.late, &l.reached, &l.fired, &l.unfair} {
+		for _, c := range []*counts{&l.passed, &l.late, &l.reached, &l.fired, &l.unfair, &l.heated} {
 			c.turn()
 		}
 	}
@@ -181,22 +194,26 @@ func (m *Meter) skewed() bool {
 
 func (l *line) examined(judged float64) float64 { return judged / float64(max(l.Sample, 1)) }
 
-// judge finds whether the line is hot or dead, and reports whether it passes far more than it used to.
-func (m *Meter) judge(l *line, skewed bool) (risen bool) {
+// judge finds whether the line is hot or dead.
+func (m *Meter) judge(l *line, skewed bool) {
 	judged, passed := m.judged.sum(), l.passed.sum()
 	if passed > 0 || l.unfair.sum() > 0 {
 		l.lateEvents = 0
 	}
 	if l.DeadAt == 1 && (passed > 0 || l.lateRevived) || l.DeadAt == 2 && l.fired.sum() > 0 {
-		l.Stages[l.DeadAt-1].Resume()
+		// A line that a sound detector has never fired has not been repaired. Its silence is its usual rate.
+		if stage := &l.Stages[l.DeadAt-1]; stage.Hits > 0 || l.excused {
+			stage.Resume()
+		}
 		l.DeadAt, l.unfair, l.lateGap = 0, counts{1, 1}, lateGap{} // the window still has part of the gap
 	}
 	if l.unfair.sum() > 0 {
-		return l.hot
+		return
 	}
 	one, examined := l.Stages[0], l.examined(judged)
 	averagePasses := (one.Since + examined) * m.anyPass.Share() / float64(len(m.lines))
-	switch risen = one.Risen(examined, passed, hotFactor); {
+	risen := one.Risen(examined, passed, hotFactor)
+	switch {
 	case passed == 0 && !skewed && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
 		l.DeadAt = 1
 	case skewed && l.DeadAt != 1 && l.lateEvents > 0 && one.Overdue(l.examined(l.lateEvents)):
@@ -205,14 +222,13 @@ func (m *Meter) judge(l *line, skewed bool) (risen bool) {
 		l.DeadAt = 2
 	}
 	l.hot = risen || !l.Blind && !l.Meant && gaps.Exceeds(passed, judged-passed, hotShare)
-	return risen
 }
 
 // Relearn takes the present rates of the hot lines as their usual ones from now on.
 func (m *Meter) Relearn() {
 	for i := range m.lines {
 		if l := &m.lines[i]; l.hot {
-			*l.Usual = Usual{Meant: true}
+			*l.Usual, l.heated = Usual{Meant: true}, counts{}
 		}
 	}
 }

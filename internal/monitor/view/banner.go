@@ -2,10 +2,12 @@ package view
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -31,6 +33,7 @@ func BannerOf(s model.Status) Banner {
 		if s.LiveTime.Now < 1 && s.Run != nil {
 			b.Headline += ": live time " + Percent(s.LiveTime.Now)
 		}
+		b.Headline += awaitedPayloads(s)
 		return b
 	}
 	b, unseen := calm(s), alarms(func(a model.Alarm) bool { return a.AcknowledgedBy == "" })
@@ -40,7 +43,7 @@ func BannerOf(s model.Status) Banner {
 			b.Headline = "Data is at risk" + at(critical)
 		}
 	case s.Storage.Gone > 0 && !slices.ContainsFunc(s.Alarms, func(a model.Alarm) bool { return a.Name == destroyed && a.AcknowledgedBy != "" }):
-		return Banner{"Data has been lost", s.Storage.Loss(), Critical}
+		return Banner{"Data has been lost" + awaitedPayloads(s), s.Storage.Loss(), Critical}
 	case len(unseen) > 0:
 		b.Detail, b.Tone = Message(unseen[0]), Warning
 	}
@@ -48,24 +51,38 @@ func BannerOf(s model.Status) Banner {
 	return b
 }
 
-// awaitedPayloads names the conditions for which the oldest waiting run has no payload yet.
-func awaitedPayloads(s model.Status) string {
-	awaited := s.Conditions.Awaited
-	if len(awaited) == 0 {
-		return ""
-	}
-	var names []string
-	for _, waiting := range awaited {
-		if waiting.Run == awaited[0].Run {
-			names = append(names, waiting.Name)
+// awaitedPayloads names the runs that wait for payloads, and the conditions that they lack. Runs that lack the same ones
+// are named together.
+func awaitedPayloads(s model.Status) (text string) {
+	lacks := map[ids.Run][]string{}
+	for _, waiting := range s.Conditions.Awaited {
+		if !slices.Contains(lacks[waiting.Run], waiting.Name) {
+			lacks[waiting.Run] = append(lacks[waiting.Run], waiting.Name)
 		}
 	}
-	return fmt.Sprintf("; run %d waits for %s", awaited[0].Run, SomeOf(names))
+	var order []string
+	runs := map[string][]int{}
+	for _, run := range slices.Sorted(maps.Keys(lacks)) {
+		names := SomeOf(slices.Sorted(slices.Values(lacks[run])))
+		if runs[names] = append(runs[names], int(run)); len(runs[names]) == 1 {
+			order = append(order, names)
+		}
+	}
+	for _, names := range order {
+		format := "; runs %s wait for %s"
+		if len(runs[names]) == 1 {
+			format = "; run %s waits for %s"
+		}
+		text += fmt.Sprintf(format, SomeOf(ranges(runs[names])), names)
+	}
+	return text
 }
 
 // lasting is what stays in the headline after its alarm has been acknowledged.
 func lasting(s model.Status) (text string) {
-	if lost := s.DeadTimeEvents + s.IncompleteEvents; lost > 0 {
+	if lost := s.DeadTimeEvents + s.IncompleteEvents; s.UnheardEvents > 0 {
+		text += fmt.Sprintf("; run %d was cut short, and has lost about %s", s.Run.Number, Counted(lost+s.UnheardEvents, "event", "events"))
+	} else if lost > 0 {
 		text += fmt.Sprintf("; run %d has lost %s", s.Run.Number, Counted(lost, "event", "events"))
 	}
 	if s.MaskedEvents > 0 && s.Masked.Empty() {

@@ -81,16 +81,30 @@ func toneOf(s model.Status, alarms ...string) Tone {
 	return Good
 }
 
-func health(s model.Status) []Figure {
-	lost := fmt.Sprintf("%s%s in this run: %s", aboutUnless(s.Run == nil || s.Run.Drained), Percent(s.LiveTime.Run), unrecorded(s.Losses()))
-	if s.OverflowEvents > 0 {
-		lost += ", and about " + Count(s.OverflowEvents) + " not yet counted"
+// runsLiveTime gives the newest run's live time with its losses, if that run has had any event.
+func runsLiveTime(s model.Status) string {
+	switch {
+	case s.Run == nil:
+		return "no run yet"
+	case s.Run.IDs.Empty() && s.LiveTime.Run == 1:
+		return "no events in this run's blocks so far"
 	}
+	text := fmt.Sprintf("%s%s in this run: %s", aboutUnless(s.Run.Drained && s.UnheardEvents == 0), Percent(s.LiveTime.Run), unrecorded(s.Losses()))
+	if s.OverflowEvents > 0 {
+		text += ", and about " + Count(s.OverflowEvents) + " not yet counted"
+	}
+	if s.UnheardEvents > 0 {
+		text += ", and about " + Count(s.UnheardEvents) + " never sent"
+	}
+	return text
+}
+
+func health(s model.Status) []Figure {
 	res, taking := s.Residence, s.Rates.Known && s.Rates.Input+s.Rates.Built+s.Rates.DeadTime > 0
 	return []Figure{
 		Figure{
 			Key: "live", Label: "Live time", Limit: 1, Tone: toneOf(s, "dead_time", "incomplete", "readout_overflowing"),
-			Detail: lost,
+			Detail: runsLiveTime(s),
 		}.showing(s.LiveTime.Now, Percent, taking || s.LiveTime.Now < 1 && s.Run != nil),
 		headroom(s),
 		Figure{

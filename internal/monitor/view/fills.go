@@ -48,14 +48,20 @@ func FillOf(f model.FillRecord) Fill {
 		Dead: lost(f.DeadTime), Incomplete: lost(f.Incomplete), Masked: lost(f.Masked), Prescaled: byStream(f.Prescaled),
 		Unexamined: byStream(f.Plus(model.Losses{Unexamined: f.LinesOff}).Unexamined), Basis: "exact", Tone: Good,
 	}
+	if f.Events == 0 {
+		row.Recorded = noFigure
+	}
 	if len(f.Runs) > 1 {
 		row.Name += fmt.Sprintf(" (runs %d to %d)", f.Runs[0], f.Runs[len(f.Runs)-1])
 	}
 	if !f.Exact {
 		row.Basis = "estimated"
 	}
-	if f.Uncounted > 0 {
-		row.Basis += ", with " + Count(f.Uncounted) + " more lost and not yet counted"
+	if lost := f.Uncounted - f.UncountedMasked; lost > 0 {
+		row.Basis += ", with " + Count(lost) + " more lost and not yet counted"
+	}
+	if f.UncountedMasked > 0 {
+		row.Basis += ", with " + Count(f.UncountedMasked) + " more masked and not yet counted"
 	}
 	if f.PartlyBuilt > 0 {
 		row.Recorded = "at most " + row.Recorded

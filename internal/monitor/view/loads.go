@@ -23,7 +23,9 @@ var resourceWords = map[model.Resource]string{
 // Resource names what a load is of, with its machines.
 func Resource(l model.Load) string {
 	words := cmp.Or(resourceWords[l.Resource], string(l.Resource))
-	if len(l.Nodes) > 0 {
+	if l.Unexplained {
+		words = "the time for fetching events (cause unknown: the farm's processors are not busy)"
+	} else if len(l.Nodes) > 0 {
 		words += " (" + SomeOf(l.Nodes) + ")"
 	}
 	return words
@@ -47,6 +49,9 @@ func loads(s model.Status) (rows []Load) {
 		row := Load{Label: string(l.Resource), Text: wholePercent(l.Need()), Nodes: SomeOf(l.Nodes), Share: l.Load, Tone: Good}
 		if l.Need() >= model.MostNeed {
 			row.Text = "none left"
+		}
+		if l.Unexplained {
+			row.Label, row.Nodes = "fetching", "cause unknown"
 		}
 		if i == 0 {
 			row.Tone = toneOf(s, "headroom_low")

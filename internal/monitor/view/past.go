@@ -97,7 +97,7 @@ func logOf(p model.Past) []Entry {
 		if !followed {
 			lost = r.Totals.Losses()
 		}
-		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost))
+		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost)) + CutShort(p.Runs, r)
 		log = append(log, e)
 	}
 	for _, c := range p.Changes {

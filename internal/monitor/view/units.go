@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -42,7 +43,8 @@ func scaled(x float64, unit string) string {
 
 // Percent writes a share to three digits, or more if that would round a loss away.
 func Percent(share float64) string {
-	if gap := 100 * (1 - share); gap > 0 && gap < 0.1 {
+	const leastGap = 1e-10 // in percent; a smaller one is an error of rounding
+	if gap := 100 * (1 - share); gap >= leastGap && gap < 0.1 {
 		return strconv.FormatFloat(100*share, 'f', min(int(1-math.Log10(gap)), 10), 64) + "%"
 	}
 	return threeDigits(100*share) + "%"
@@ -126,6 +128,15 @@ func Losses(l model.Losses) string {
 		text += "; lines that were off left unexamined " + ByStream(l.LinesOff, Count)
 	}
 	return text
+}
+
+// CutShort is a clause that says what a run lacks because it ended without its feeders, or nothing. runs are as for
+// model.UnheardEvents.
+func CutShort(runs []model.RunInfo, r model.RunInfo) string {
+	if r.CutShortNs == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; no feeder sent the last %s before its stop, which is about %s", Span(time.Duration(r.CutShortNs).Seconds()), Counted(model.UnheardEvents(runs, r), "event", "events"))
 }
 
 // Boards names sorted boards, with neighbours as ranges.

@@ -85,6 +85,9 @@ func Of(s model.Status) View {
 	if r := s.Run; r != nil {
 		v.Run = fmt.Sprintf("Run %d: %s events, %s of %s blocks complete",
 			r.Number, Count(r.IDs.Len()), Count(r.Complete), Count(r.Blocks))
+		if s.UnheardEvents > 0 {
+			v.Run += ", cut short"
+		}
 		if !r.Ended {
 			v.Running = r.Number
 		}

@@ -77,3 +77,9 @@ func TestText(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorOfRoundingIsNotShownAsALoss(t *testing.T) {
+	if whole, nearly := Percent(1-1e-16), Percent(1-1e-9); whole != "100%" || !strings.HasPrefix(nearly, "99.99") {
+		t.Errorf("the shares are %s and %s", whole, nearly)
+	}
+}

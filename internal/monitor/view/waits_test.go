@@ -17,3 +17,11 @@ func TestTheBannerTellsOfAWaitForAPayload(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryWaitingRunIsNamedEvenWhileDataIsBeingLost(t *testing.T) {
+	s := model.Status{Run: &model.RunInfo{}, LiveTime: model.LiveTime{Now: 1}, Alarms: []model.Alarm{{Name: "board_stuck", Severity: model.Warning, Losing: true}}}
+	s.Conditions.Awaited = []model.PayloadRange{{Name: "gains", Run: 7}, {Name: "gains", Run: 7}, {Name: "gains", Run: 8}, {Name: "pedestals", Run: 9}}
+	if got := BannerOf(s).Headline; got != "Data is being lost; runs 7-8 wait for gains; run 9 waits for pedestals" {
+		t.Errorf("the banner is %q", got)
+	}
+}

@@ -25,6 +25,11 @@ func (t *transfer) copyUntilCurrent(ctx context.Context) error {
 			return err
 		})
 		if err != nil || run.Revisions == t.run.Revisions && run.Flags.Edition() == t.run.Flags.Edition() {
+			if err == nil && run.Flags.Checking {
+				t.tell(func() {
+					t.Notice("warning: control has yet to check the boards from block %d on, so this copy does not call those blocks good. Transfer the run again later.", run.Flags.Checked)
+				})
+			}
 			return err
 		}
 	}

@@ -32,7 +32,21 @@ type Load struct {
 	// Overload is how much more of the resource the beam needs, beyond a Load of 1. It is 4 for a farm that would have
 	// to be five times as large.
 	Overload float64 `json:"overload,omitempty"`
+	// Unexplained means that the farm seems short although its processors are not busy. The dispatcher cannot tell the
+	// builders' own time from a wait that all readouts cause alike, so the cause is unknown.
+	Unexplained bool `json:"unexplained,omitempty"`
 }
+
+// A farm node says with these metrics whether its processors are what events wait for.
+const (
+	// ProcessorsBusy is a gauge of the share of their time in which its machine's processors are in use, apart from stage two.
+	ProcessorsBusy = "processors_busy"
+	// HeldUp is a gauge that is 1 while the node's process is kept from running. Readouts have it too.
+	HeldUp = "held_up"
+	// These count the microseconds for which each stage has waited for its workers. Waits at the same time add up.
+	StageOneWaitedUs = "stage1_waited_us"
+	StageTwoWaitedUs = "stage2_waited_us"
+)
 
 // MostNeed is the Need of a resource that delivers nothing at all, such as a farm with no usable node.
 const MostNeed = 100

@@ -26,6 +26,8 @@ type FillRecord struct {
 	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet. It
 	// includes the collisions before the stop that no feeder has reported, and those under a mask that are still to be built.
 	Uncounted uint64 `json:"uncounted,omitempty"`
+	// UncountedMasked is the last of those parts. Such events are not lost, but they do not count as recorded.
+	UncountedMasked uint64 `json:"uncounted_masked,omitempty"`
 	// Exact means that every figure was counted from the recorded decisions. Otherwise they are estimates.
 	Exact bool `json:"exact"`
 }
@@ -49,15 +51,28 @@ func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillR
 		f.PartlyBuilt += r.Totals.PartlyBuilt
 		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
 		f.Extend(r.IDs.Len(), 0)
-		if r.CutShortNs > 0 { // the beam is taken to have gone on at its mean rate
-			heardNs := max(r.OffsetNs+int64(r.Blocks)*int64(r.Block), 1)
-			unheard := max(uint64(float64(f.Events)*float64(r.CutShortNs)/float64(heardNs)), 1)
+		if unheard := UnheardEvents(runs, r); unheard > 0 {
 			f.Exact = false
 			f.Extend(unheard, unheard)
 		}
 	}
 	slices.Reverse(fills)
 	return fills
+}
+
+// UnheardEvents estimates the collisions before a run's stop that no feeder has sent, and which are therefore in no run.
+// The beam is taken to have gone on at its mean rate, over those of the runs that are of the same fill.
+func UnheardEvents(runs []RunInfo, r RunInfo) uint64 {
+	if r.CutShortNs == 0 {
+		return 0
+	}
+	events, heard := r.IDs.Len(), time.Duration(r.Blocks)*r.Block
+	for _, earlier := range runs {
+		if earlier.Fill == r.Fill && earlier.Number < r.Number {
+			events, heard = events+earlier.IDs.Len(), heard+time.Duration(earlier.Blocks)*earlier.Block
+		}
+	}
+	return max(uint64(float64(events)*float64(r.CutShortNs)/float64(max(heard, 1))), 1)
 }
 
 // Extend adds further events and uncounted losses to the fill, and works out its recorded share anew.

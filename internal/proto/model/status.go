@@ -42,6 +42,8 @@ type Status struct {
 
 	// OverflowEvents estimates the further events that a silent readout's full ring has cost, until it returns and they are counted.
 	OverflowEvents uint64 `json:"overflow_events,omitempty"`
+	// UnheardEvents estimates the collisions before the run's stop that no feeder has sent. They count against its live time.
+	UnheardEvents uint64 `json:"unheard_events,omitempty"`
 	// Fills says how much of each of the last few fills was recorded, with the newest first.
 	Fills []FillRecord `json:"fills,omitempty"`
 
