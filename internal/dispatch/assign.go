@@ -66,7 +66,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if r := firstFrom(again, inMemory); !r.Empty() {
 		return fromAgain, r
 	}
-	if !d.roomInFlight(b) {
+	if d.catchUpWaits(now) || !d.roomInFlight(b) {
 		return fromFresh, ids.Range{}
 	}
 	if r := firstFrom(fresh, d.feasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
@@ -192,7 +192,9 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
 		assign.Setting.FetchedLast = a.last
 		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.parking == parkBusy || a.step.early && a.step.parking == parkAll
-		size = d.sliceEvents(b, a.each)
+		if size = d.sliceEvents(b, a.each); d.catchUp.on() && !a.backlog {
+			size = d.catchUpSlice(b, a.each, size)
+		}
 	}
 	// A retry is quicker in two halves, but those cost the readouts twice the messages.
 	if a.halved = from == fromAgain && d.sharedBusy < 1; a.halved && float64(size)*d.sizer.eventBytes >= splitBytes {
@@ -206,10 +208,9 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 }
 
 func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Order {
-	d.numbered++
-	a.number, a.seen.Attempt = d.numbered, d.numbered
-	d.attempts[a.number] = a
-	d.order = append(d.order, a)
+	assign.Attempt, assign.Release = d.numbered+1, d.riding(now)
+	d.open(now, a, assign)
+	d.paceCatchUp(now, a.slice.Len())
 	if !a.takenBack {
 		d.count(a, 1)
 	}
@@ -222,15 +223,23 @@ func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Ord
 		d.Retried += a.slice.Len()
 	}
 	b := a.builder
-	if b.open == 0 {
-		b.heard = now
-	}
-	b.open++
 	b.given, d.flow.given = now, now
 	d.builders.reorder(b)
-	assign.Attempt, assign.Release = a.number, d.riding(now)
-	d.losses.Begin(assign)
 	return Order{To: b, Assign: assign}
+}
+
+// open numbers an attempt, and records that its builder has it.
+func (d *Dispatcher) open(now time.Duration, a *attempt, assign wire.Assign) {
+	d.numbered++
+	a.number, a.seen.Attempt = d.numbered, assign.Attempt
+	d.attempts[a.number] = a
+	d.order = append(d.order, a)
+	if a.builder.open == 0 {
+		a.builder.heard = now
+	}
+	a.builder.open++
+	assign.Attempt = a.number
+	d.losses.Begin(assign)
 }
 
 func (d *Dispatcher) dequeue(r ids.Range) {

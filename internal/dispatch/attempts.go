@@ -14,6 +14,7 @@ type attempt struct {
 	number    uint64
 	slice     ids.Range
 	builder   *Builder
+	kept      *wire.Kept // nil unless an earlier dispatcher gave it
 	from      queue
 	step      step
 	last      parcel.Set // the boards that it fetches last
@@ -26,13 +27,14 @@ type attempt struct {
 
 	collided time.Duration // when its first event came
 	given    time.Duration
-	seen     wire.Progress
+	seen     wire.Progress // under the builder's number for it
 	advanced time.Duration // when it was last seen to move
 	excused  time.Duration // the part of its age that does not make it late
 
 	silenced  bool // its builder stopped meanwhile, so it tells nothing of that builder's pace
 	takenBack bool // its IDs no longer depend on it; its result still counts
 	cancelled bool
+	disowned  bool // its result releases nothing
 	ended     bool
 }
 
@@ -66,7 +68,7 @@ func (d *Dispatcher) count(a *attempt, sign int) {
 func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 	var moving [wire.Stages]bool // an attempt moves too while one that it queues behind does
 	for _, p := range r.Progress {
-		if a := d.attempts[p.Attempt]; a != nil && a.builder == b {
+		if a := d.attemptOf(b, p.Attempt); a != nil {
 			if moving[p.Stage] = moving[p.Stage] || p != a.seen; moving[p.Stage] {
 				d.advance(now, a, p)
 			}
@@ -83,7 +85,7 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 	}
 	fillIsFresh := r.BufferFill == 1 || r.Recent != Rung{} // a recent slice was written for the last dispatcher
 	for _, result := range r.Results {
-		if a := d.attempts[result.Attempt]; a != nil && a.builder == b {
+		if a := d.attemptOf(b, result.Attempt); a != nil {
 			d.buffer.protected.learn(a.slice.Len(), result)
 			d.finish(now, a, result)
 			fillIsFresh = fillIsFresh || result.Ending == wire.Durable
@@ -106,6 +108,10 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.Release(now, r.Released)
 	d.giveUp(now, r.GivenUp)
+	if r.Attempt = a.number; a.disowned {
+		d.end(a)
+		return
+	}
 	d.losses.Finish(r, d.released)
 	if r.Ending == wire.Durable {
 		d.Release(now, ids.Set{a.slice})
@@ -114,7 +120,7 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	if refused := len(r.Released)+len(r.GivenUp) > 0; r.Ending == wire.Dropped && !a.takenBack && !refused {
 		d.builders.suspend(b, now+d.timing.Patience)
 		d.builders.doubt(b, now)
-	} else if a.each.events > 0 { // recording dead time tells nothing of the site
+	} else if a.each.events > 0 && a.kept == nil { // dead time tells nothing of the site, and a kept attempt is another's plan
 		d.measure(now, a, r)
 	}
 	d.end(a)
@@ -179,6 +185,7 @@ func (d *Dispatcher) end(a *attempt) {
 	a.ended = true
 	a.builder.open--
 	delete(d.attempts, a.number)
+	delete(a.builder.kept, a.seen.Attempt)
 }
 
 // takeBack queues what is left of an attempt's slice.
@@ -188,7 +195,8 @@ func (d *Dispatcher) takeBack(a *attempt) {
 	}
 	d.count(a, -1)
 	a.takenBack = true
-	for _, r := range d.released.Missing(a.slice) {
+	d.keptAhead.Remove(a.slice)
+	for _, r := range d.released.Missing(a.slice.Clip(d.beam.all())) {
 		d.again.AddSet(d.givenUp.Missing(r))
 		d.dead.AddSet(d.givenUp.Within(r))
 	}
@@ -208,5 +216,5 @@ func (d *Dispatcher) Recall(orders []Order) []Order {
 func (d *Dispatcher) cancel(a *attempt) Order {
 	a.cancelled = true
 	d.takeBack(a)
-	return Order{To: a.builder, Assign: wire.Assign{Attempt: a.number}, Cancel: true}
+	return Order{To: a.builder, Assign: wire.Assign{Attempt: a.seen.Attempt}, Cancel: true}
 }

@@ -111,10 +111,11 @@ func (d *Dispatcher) Mark(at time.Duration, nextID uint64, boundaries []uint64, 
 		b.heard = max(at, d.ticked)
 	}
 	if nextID > b.head() {
-		for _, r := range d.released.Missing(ids.Range{First: b.head(), End: nextID}) {
+		for _, r := range d.released.Missing(ids.Range{First: b.head(), End: nextID}).Minus(d.keptAhead) {
 			d.fresh.AddSet(d.givenUp.Missing(r))
 			d.dead.AddSet(d.givenUp.Within(r))
 		}
+		d.keptAhead.Remove(ids.Range{End: nextID})
 		b.marks = append(b.marks, mark{nextID, at})
 	} else if nextID == b.head() {
 		// A pause keeps its first mark, by which the earlier events had come, and its latest.

@@ -41,6 +41,7 @@ type Builder struct {
 	quiet       bool          // it is idle, and has stopped pinging
 	suspensions int
 	gone        bool
+	kept        map[uint64]*attempt // those that it has handed over, by its own numbers
 
 	refused    []string // the menus that it cannot run
 	behindBeam bool     // the live beam has one of them

@@ -9,6 +9,7 @@
 //   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time. delay.go says how much of that time is no queue.
 //   - hedge.go pays for copies of slices from what the beam leaves of the shared resources.
 //   - ladder.go and buffer.go compute the lowest step at which the backlog stays within its room, and spill.go whether the spill can be counted on first.
+//   - kept.go takes over the attempts of an earlier dispatcher, and catchup.go paces the backlog that it left.
 //   - last.go chooses the slow readouts that one of those steps fetches last.
 //
 // It is a state machine with no I/O and no clock: times are passed in, counted
@@ -111,6 +112,9 @@ type Dispatcher struct {
 	givenUp  ids.Set // named as dead time, and not yet released
 	// The queues: IDs that were never given out, those that were, and dead time that is still to be recorded.
 	fresh, again, dead ids.Set
+	// keptAhead has the IDs that adopted attempts hold beyond the marks. They join no queue when they are marked.
+	keptAhead ids.Set
+	catchUp   catchUp
 
 	attempts map[uint64]*attempt
 	order    []*attempt // by number, with ended ones until the next Tick
@@ -197,6 +201,7 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	t, c := d.timing, &d.capacity
 	d.rate = d.beam.rate(now, t.Park)
 	b := d.backlog(now)
+	d.followCatchUp(now, b)
 	pressed := d.pressed(elapsed, b)
 	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
 	d.sweeping *= faded(t, elapsed)

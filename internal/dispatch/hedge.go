@@ -37,7 +37,7 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 		b := a.builder
 		switch a.silenced = a.silenced || now-b.heard > d.timing.Patience; {
 		case a.cancelled:
-		case d.released.Covers(a.slice) && (a.from != fromTrial || d.late(now, a)):
+		case d.released.Covers(a.slice) && (a.from != fromTrial || d.late(now, a)), d.waitsPastTheMarks(now, a):
 			orders = append(orders, d.cancel(a))
 		case now-b.heard > d.timing.Patience:
 			if !b.silent {
@@ -55,7 +55,7 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 
 // usual is how long an attempt can be expected to take.
 func (d *Dispatcher) usual(a *attempt) time.Duration {
-	usual := max(leastLate/2, d.flow.typical)
+	usual := max(leastLate/2, d.flow.typical, d.catchUp.usual())
 	switch {
 	case a.seen.Stage == wire.Writing: // the builder moves a slow write to other stores by itself, which fetches nothing again
 		return max(usual, d.timing.Park/2)

@@ -59,7 +59,9 @@ func Run(ctx context.Context, env node.Env) error {
 	dispatcher := host.NewServer(env, nil)
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error {
-		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{wire.ForSlices: dispatcher.ServeBuilder, wire.ForSummons: b.ServeSummons}, env.AdmitPeer)
+		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
+			wire.ForSlices: dispatcher.ServeBuilder, wire.ForStandby: dispatcher.ServeStandby, wire.ForSummons: b.ServeSummons,
+		}, env.AdmitPeer)
 		return nil
 	})
 	group.Go(func() error { fetcher.Run(ctx); return nil })

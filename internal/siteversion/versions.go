@@ -77,7 +77,8 @@ var Steps = []Step{
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
 				"A recovery says what it has done, and an operator can end its hold.",
-			"proto/wire":       "A readout's status may end with the IDs that it lacked when it gave up on its feeders.",
+			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +
+				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",
 		},

@@ -137,6 +137,12 @@ func (s *Server) hearBuilder(ctx context.Context, builder *dispatch.Builder, out
 			s.tell(ctx, func(n *Node, now time.Time) { n.Report(now, builder, report) })
 		}
 		return err
+	case wire.KindHandover:
+		handover, err := wire.DecodeHandover(body)
+		if err == nil {
+			s.tell(ctx, func(n *Node, now time.Time) { n.TakeOver(now, builder, handover) })
+		}
+		return err
 	case wire.KindObstacles:
 		return tellJSON(ctx, s, body, func(n *Node, _ time.Time, obstacles wire.Obstacles) { n.Hinder(builder, obstacles) })
 	case wire.KindEpoch:

@@ -110,7 +110,9 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 	}
 	c.epoch, c.answered = status.Epoch, true
 	n.noteAnswer(readout, true)
-	n.turn.Hear(now, readout, status, now.Sub(c.called))
+	if n.turn.Hear(now, readout, status, now.Sub(c.called)) {
+		n.out.CallAll = true
+	}
 	if n.followTurn(now); n.lead != nil {
 		n.lead.hear(now, readout, status)
 	}

@@ -258,7 +258,9 @@ func (l *lead) step(now time.Time) {
 func (l *lead) judge(now time.Time) {
 	n := l.node
 	l.judged = now
-	n.turn.SetMeans(succession.Means{Readouts: l.hearsMost(now), Builders: l.session.staffed(now), ShortStaffed: l.session.shortStaffed(now)})
+	n.turn.SetMeans(succession.Means{
+		Readouts: l.hearsMost(now), Builders: l.session.staffed(now), ShortStaffed: l.session.shortStaffed(now), Pressed: l.session.pressed(),
+	})
 	if standing := n.turn.Claim(now).Standing; standing != l.standing {
 		l.standing, n.out.CallAll = standing, true
 	}

@@ -13,6 +13,7 @@ type missedChange struct {
 	placed bool
 	late   bool        // begins is later than the orders have said
 	order  changeOrder // that was placed
+	kept   bool        // a slice that a builder has kept shows that it has begun by then
 }
 
 // changeOrder is what stays the same in a change when control records it as late. It tells a change from another that has
@@ -26,12 +27,12 @@ type changeOrder struct {
 // The stamps before the position fixed no longer change.
 func (all missedChanges) place(change int, order changeOrder, earliest, fixed uint64) uint64 {
 	c := all[change]
-	if c.placed && c.order == order && c.begins < fixed { // to move it now would lift it from the events in between
+	if c.placed && c.order == order && (c.begins < fixed || c.kept) { // to move it now would lift it from the events in between
 		return min(max(earliest, c.until), c.begins)
 	}
 	late := c.late || max(c.until, fixed) > earliest
 	earliest = max(earliest, c.until)
-	all[change] = missedChange{c.until, max(earliest, fixed), true, late, order}
+	all[change] = missedChange{until: c.until, begins: max(earliest, fixed), placed: true, late: late, order: order}
 	return earliest
 }
 

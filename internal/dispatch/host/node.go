@@ -59,6 +59,7 @@ type Node struct {
 	lostReadouts int
 	lacksControl bool
 	obeyed       bool // control has given this process orders
+	keeps        bool // as in wire.Setup
 
 	lead     *lead // nil unless this node dispatches
 	sessions uint64

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -27,6 +28,7 @@ type Server struct {
 	node       *Node
 	callDue    []*time.Timer // by readout; nil while no goroutine calls it
 	outboxes   map[*dispatch.Builder]*wire.Outbox
+	standing   map[string]*link.Socket // the connections of the builders that wait for a summons, by name
 	setup      *wire.Setup
 	setupFrame []byte
 }
@@ -36,7 +38,7 @@ func NewServer(env node.Env, local func(*wire.Call) wire.Status) *Server {
 	readouts := env.Site.Of(site.Readout)
 	return &Server{
 		Env: env, local: local, stepDue: pace.NewWakeUp(), callDue: make([]*time.Timer, len(readouts)), outboxes: map[*dispatch.Builder]*wire.Outbox{},
-		heard: make(chan word, heardQueue),
+		heard: make(chan word, heardQueue), standing: map[string]*link.Socket{},
 		node: New(time.Now(), Config{
 			Self: env.Node, Readouts: readouts, Farm: env.Site.Of(site.Farm), Boot: env.Boot,
 			Dispatch: dispatch.ConfigFor(env.Site),
@@ -100,6 +102,7 @@ func (s *Server) Run(ctx context.Context) {
 	for next := time.Duration(0); pace.System.Wait(ctx, next, s.stepDue); {
 		out := s.act(func(n *Node, now time.Time) {
 			n.ControlSilent(s.Control.Silence())
+			n.SetSiteVersion(s.SiteVersion())
 			if next = n.Step(now); n.Dispatching() {
 				s.reporting.Do(func() {
 					running.Go(func() { s.reportBlocks(ctx) })
@@ -107,6 +110,9 @@ func (s *Server) Run(ctx context.Context) {
 				})
 			}
 			gauges.update(s.Env, n, now)
+			if n.turn.Place() < 0 {
+				s.dismissStanding()
+			}
 			for readout, end := n.Callees(now); readout < end; readout++ {
 				if s.callDue[readout] == nil {
 					due := time.NewTimer(0)
@@ -116,7 +122,7 @@ func (s *Server) Run(ctx context.Context) {
 			}
 		})
 		if len(out.Summon) > 0 {
-			running.Go(func() { s.summonAll(ctx, out.Summon) })
+			running.Go(func() { s.summonAll(ctx, s.summonStanding(out.Summon)) })
 		}
 	}
 }

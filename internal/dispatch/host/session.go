@@ -13,8 +13,8 @@ import (
 )
 
 // session runs a dispatch.Dispatcher for one fill. It begins before the fill, so that
-// builders are connected in time. Its connections end with it, so no result can be
-// taken for an attempt of another session.
+// builders are connected in time. Its connections end with it, so a result of
+// another session's attempt counts only by way of a handover.
 type session struct {
 	lead       *lead
 	number     uint64
@@ -39,6 +39,10 @@ type session struct {
 	boards  boardwatch.Watch
 	// unheardServed has the readouts that do not answer this dispatcher, each with the time when a slice was last built with it.
 	unheardServed map[int]time.Time
+
+	roll       rollCall
+	keptUntil  uint64      // the end of the adopted attempts' IDs, which the marks may not have reached
+	keptStamps []wire.Kept // the slices that have been handed over, until the stamps have been fitted to them
 }
 
 func newSession(l *lead) *session {
@@ -115,8 +119,9 @@ func (s *session) dateOldest(at time.Duration) {
 
 // assign sends every order that has become due.
 func (s *session) assign(now time.Time) {
-	if s.fill != nil && s.lead.mayStamp(now, s.fill) {
+	if s.fill != nil && !s.callsRoll(now) && s.lead.mayStamp(now, s.fill) {
 		s.lead.postponeUnmasks(now, s.fill)
+		s.fixKeptStamps()
 		s.orders = s.dispatcher.Assign(s.beamTime(now), s.orders)
 	}
 	for _, o := range s.orders {
@@ -152,6 +157,9 @@ func (s *session) revise() {
 	if s.fill != nil {
 		setup.Fill, setup.Menus, setup.Cabling = s.fill.id.Number, s.neededMenus(), s.fill.ordered.Detector.Cabling
 	}
+	if setup.Keeps = s.lead.node.keeps; setup.Keeps && s.fill != nil {
+		setup.StartNs = s.fill.id.StartNs
+	}
 	for i := range s.unasked {
 		if s.lead.skipped(i) || s.notNeeded(i) {
 			setup.Skipped = append(setup.Skipped, i)
@@ -160,7 +168,7 @@ func (s *session) revise() {
 	setup.Watched = s.lead.watched(s.fill)
 	old := s.setup
 	sameKey := func(_, _ []byte) bool { return true }
-	if setup.Session == old.Session && setup.Fill == old.Fill && setup.Watched == old.Watched && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
+	if setup.Session == old.Session && setup.Fill == old.Fill && setup.Keeps == old.Keeps && setup.Watched == old.Watched && maps.EqualFunc(setup.Menus, old.Menus, sameKey) &&
 		setup.Ledger == old.Ledger && slices.Equal(setup.Stores, old.Stores) && slices.Equal(setup.Moved, old.Moved) && slices.Equal(setup.Skipped, old.Skipped) {
 		return
 	}
@@ -168,4 +176,15 @@ func (s *session) revise() {
 	for _, b := range s.builders {
 		s.send(Message{Order: dispatch.Order{To: b}, Setup: s.setup})
 	}
+}
+
+// pressed reports whether the oldest events in most readouts' memories have used up a quarter of their time.
+func (s *session) pressed() bool {
+	old := 0
+	for i := 0; s.fill != nil && i < len(s.fill.readouts); i++ {
+		if s.fill.readouts[i].Load.Age > s.lead.node.Dispatch.Timing.Park {
+			old++
+		}
+	}
+	return 2*old > len(s.unasked)
 }

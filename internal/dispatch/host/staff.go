@@ -18,7 +18,8 @@ const (
 	// dispatching.
 	spareOwnFrom = 32
 	// ownWaitsFor is how long a new dispatcher of such a farm turns its own builder away while few others have come. That
-	// builder would be the first to arrive, and would get the oldest slices just when its node is busiest.
+	// builder would be the first to arrive, and would get the oldest slices just when its node is busiest. From site
+	// version 3 on, that builder has attempts to hand over, and the roll call keeps it from being first.
 	ownWaitsFor = time.Second
 )
 
@@ -67,7 +68,7 @@ func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builde
 		return nil
 	}
 	s := n.lead.session
-	if name == n.Self.Name() && len(n.Farm) > spareOwnFrom && len(s.builders) < spareOwnFrom && now.Sub(n.lead.began) < ownWaitsFor {
+	if name == n.Self.Name() && !n.keeps && len(n.Farm) > spareOwnFrom && len(s.builders) < spareOwnFrom && now.Sub(n.lead.began) < ownWaitsFor {
 		return nil
 	}
 	if len(s.builders) == 0 {
@@ -79,6 +80,9 @@ func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builde
 	s.joined[name]++
 	if s.names[b] = name; name == n.Self.Name() {
 		s.own = b
+	}
+	if s.own != nil && len(s.builders) == spareOwnFrom { // it may have offered credit while the others were coming
+		s.dispatcher.Report(s.beamTime(now), s.own, wire.Report{})
 	}
 	s.heard(now, b)
 	s.send(Message{Order: dispatch.Order{To: b}, Setup: s.setup})

@@ -144,7 +144,7 @@ func (s *session) noteUnasked() {
 		case l.skipped(i) || f.Ended:
 			unasked = f.NextID
 		}
-		recall = recall || unasked < min(s.unasked[i], s.fill.vote.NextID)
+		recall = recall || unasked < min(s.unasked[i], max(s.fill.vote.NextID, s.keptUntil))
 		s.unasked[i] = unasked
 	}
 	if recall {

@@ -43,27 +43,36 @@ func (r *rig) limp(i int) {
 	r.machines[i].frozen = func() bool { return r.now.UnixMilli()%100 >= 20 }
 }
 
+// lastingSlowness is how long a dispatcher may be slow while no event grows old.
+const lastingSlowness = 2 * time.Second
+
 func TestTheSecondHostReplacesTheFirstQuicklyAndOnceWithControlDown(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault  func(*rig)
 		within time.Duration
+		slow   bool // it is replaced only after lastingSlowness
 	}{
-		"killed":                {func(r *rig) { r.kill(firstHost) }, 120 * ms},
-		"paused":                {func(r *rig) { r.machines[firstHost].frozen = func() bool { return true } }, 350 * ms},
-		"cut off":               {func(r *rig) { r.part(firstHost, 0, 1, 2, 3, 4); r.builder.unlinked = []int{firstHost} }, 350 * ms},
-		"cut from the readouts": {func(r *rig) { r.part(firstHost, 0, 1, 2, 3, 4) }, 350 * ms},
-		"cut from the farm":     {func(r *rig) { r.builder.unlinked = []int{firstHost} }, 900 * ms},
-		"short of processor":    {func(r *rig) { r.limp(firstHost) }, 200 * ms},
+		"killed":                {func(r *rig) { r.kill(firstHost) }, 120 * ms, false},
+		"paused":                {func(r *rig) { r.machines[firstHost].frozen = func() bool { return true } }, 350 * ms, false},
+		"cut off":               {func(r *rig) { r.part(firstHost, 0, 1, 2, 3, 4); r.builder.unlinked = []int{firstHost} }, 350 * ms, false},
+		"cut from the readouts": {func(r *rig) { r.part(firstHost, 0, 1, 2, 3, 4) }, 350 * ms, false},
+		"cut from the farm":     {func(r *rig) { r.builder.unlinked = []int{firstHost} }, 900 * ms, false},
+		"short of processor":    {func(r *rig) { r.limp(firstHost) }, 200 * ms, true},
 		"swamped by reports": {func(r *rig) {
 			first := r.machines[firstHost]
 			first.frozen = func() bool { first.Queued(100 * ms); return false }
-		}, 100 * ms},
-		"on a slow link": {func(r *rig) { r.machines[firstHost].delay = 100 * ms }, 300 * ms},
+		}, 100 * ms, true},
+		"on a slow link": {func(r *rig) { r.machines[firstHost].delay = 100 * ms }, 300 * ms, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newHostedRig(t)
 			r.down = true
-			c.fault(r)
+			if c.fault(r); c.slow {
+				r.run(lastingSlowness)
+				if r.handovers() > 0 {
+					t.Fatal("it was replaced for a short slowness")
+				}
+			}
 			r.run(time.Second)
 			if last := r.built[len(r.built)-1]; last.by != secondHost || last.Range.End < firstID+1950 {
 				t.Fatalf("after a second, the last slice is %+v", last)
@@ -83,6 +92,15 @@ func TestTheSecondHostReplacesTheFirstQuicklyAndOnceWithControlDown(t *testing.T
 			r.finish(1)
 			r.wantAllWhole(1)
 		})
+	}
+}
+
+func TestASlowHostIsReplacedSoonerWhileEventsGrowOld(t *testing.T) {
+	r := newHostedRig(t)
+	r.builder.held = true
+	r.limp(firstHost)
+	if r.run(1300 * ms); r.builder.at != secondHost {
+		t.Errorf("the builder is at machine %d", r.builder.at)
 	}
 }
 

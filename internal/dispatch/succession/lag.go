@@ -13,6 +13,9 @@ const (
 	// A node is behind when it loses more than behindAbove of its time. It may replace such a node when it loses less
 	// than ampleBelow.
 	behindAbove, ampleBelow = 0.35, 0.1
+	// Every machine is late now and then. So a dispatcher counts as behind only once it has been slow for lastingSlowness,
+	// or for pressingSlowness while events grow old.
+	lastingSlowness, pressingSlowness = 2 * time.Second, 500 * time.Millisecond
 )
 
 // lag measures whether a node keeps up, in the same way whether it dispatches or watches. A slow process shows in steps
@@ -21,6 +24,8 @@ const (
 type lag struct {
 	stepped, due time.Time
 	lostShare    float64
+	// slowFor is how long the node has been running slowly. A single pause counts for little of that, however long it is.
+	slowFor time.Duration
 	// backlogged means that some builder's message has waited for longer than stepSlack since the last step.
 	backlogged bool
 
@@ -41,6 +46,9 @@ func newLag(now time.Time, readouts int, patience time.Duration) lag {
 // step returns the time that was lost since the last step.
 func (l *lag) step(now time.Time, next time.Duration) time.Duration {
 	lost := l.lost(now)
+	if l.slowFor += min(now.Sub(l.stepped), pressingSlowness/2); !l.slow(now) {
+		l.slowFor = 0
+	}
 	l.lostShare, l.stepped, l.due, l.backlogged = l.share(now), now, now.Add(next), false
 	return lost
 }
@@ -53,7 +61,7 @@ func (l *lag) lost(now time.Time) time.Duration {
 }
 
 // share is the part of its recent time that the process has lost. It includes a step that is overdue,
-// so that a process that has just been woken does not claim to be sound.
+// so that a process that has just been woken does not take itself for quick.
 func (l *lag) share(now time.Time) float64 {
 	kept := func(d time.Duration) float64 { return math.Exp(-d.Seconds() / lagMemory.Seconds()) }
 	lost := l.lost(now)
@@ -73,8 +81,13 @@ func (l *lag) hear(readout int, took time.Duration) {
 	l.lateShare += (float64(min(is, 1)) - l.lateShare) / 8
 }
 
-// behind reports whether the node is too slow to dispatch.
-func (l *lag) behind(now time.Time) bool {
+// behind reports whether the node is too slow to dispatch. pressed is as in Means.
+func (l *lag) behind(pressed bool) bool {
+	return l.slowFor >= lastingSlowness || pressed && l.slowFor >= pressingSlowness
+}
+
+// slow reports whether the node has lately failed to keep up.
+func (l *lag) slow(now time.Time) bool {
 	return 2*l.lateReadouts > len(l.lateAnswers) || l.share(now) > behindAbove
 }
 

@@ -9,7 +9,7 @@
 //     that it hears, and names that dispatcher in its answers.
 //   - A node in line that does not dispatch watches those answers. It takes over when they have
 //     named no dispatcher that satisfies it for a while. The later its place, the longer it waits.
-//   - A dispatcher yields when the answers name a better one.
+//   - A dispatcher yields when the answers name a better one. While it has builders, they must do so for a while.
 //
 // A dispatcher that works is not replaced by one that is merely earlier in line, since every handover costs
 // residence. The exceptions are that a host takes the duty back from a readout that has the farm, and that a watcher takes
@@ -46,6 +46,8 @@ type Means struct {
 	Builders bool
 	// ShortStaffed is as wire.Lacks.Farm.
 	ShortStaffed bool
+	// Pressed means that events have waited for so long that beam may soon be lost.
+	Pressed bool
 }
 
 // Turn is one node's part in the succession. It is not safe for concurrent use.
@@ -64,6 +66,15 @@ type Turn struct {
 	rivalAt time.Time
 	// satisfiedAt is the last sign of a dispatcher that this node need not replace.
 	satisfiedAt time.Time
+	// Calls that the rival made before gone are no sign that it lives. Some readouts still name it for a moment.
+	gone time.Time
+	// hungUpOn is the readout that first said that the rival has hung up, and hungUpAt is when.
+	hungUpOn int
+	hungUpAt time.Time
+	// unrivalled is when this node last dispatched with no better claim in sight.
+	unrivalled time.Time
+	// backAt is when it last woke from a pause that was long enough for it to be replaced.
+	backAt time.Time
 
 	// A challenge is a takeover from a dispatcher that has readouts and builders.
 	challengedAt time.Time
@@ -122,7 +133,7 @@ func (t *Turn) Claim(now time.Time) wire.Claim {
 		claim.Standing = wire.Stranded
 	case !t.means.Builders:
 		claim.Standing = wire.Unstaffed
-	case t.lag.behind(now):
+	case t.lag.behind(t.means.Pressed), t.justBack(now):
 		claim.Standing = wire.Behind
 	default:
 		claim.Standing = wire.Sound
@@ -134,12 +145,23 @@ func (t *Turn) Claim(now time.Time) wire.Claim {
 	return claim
 }
 
+// justBack reports whether the node has only now woken from such a pause. The readouts must not prefer it to a successor
+// before it has heard of one.
+func (t *Turn) justBack(now time.Time) bool {
+	return t.lag.lost(now) >= t.calls.Silence || now.Sub(t.backAt) < t.calls.Every
+}
+
 // Step must be called when it is due, with the time until the next call. If the process was held up for long enough to
 // make the other nodes seem silent, Step returns for how long. Otherwise it returns 0.
 func (t *Turn) Step(now time.Time, next time.Duration) (heldUp time.Duration) {
 	if lost := t.lag.step(now, next); lost > t.calls.Silence-t.calls.Every {
 		t.satisfiedAt = t.satisfiedAt.Add(min(lost, now.Sub(t.satisfiedAt)))
-		heldUp = lost
+		if heldUp = lost; lost >= t.calls.Silence {
+			t.backAt = now
+		}
+		if !t.summonedAt.IsZero() { // its builders may have gone to a successor, of which it has yet to hear
+			t.summonedAt = now
+		}
 	}
 	t.decide(now)
 	return heldUp
@@ -153,32 +175,52 @@ func (t *Turn) Queued(waited time.Duration) {
 // SetMeans records what the node has to work with while it dispatches.
 func (t *Turn) SetMeans(means Means) { t.means = means }
 
-// Hear records a readout's answer to a call, and how long the answer took.
-func (t *Turn) Hear(now time.Time, readout int, status *wire.Status, took time.Duration) {
+// Hear records a readout's answer to a call, and how long the answer took. It reports whether the other readouts should
+// be asked at once.
+func (t *Turn) Hear(now time.Time, readout int, status *wire.Status, took time.Duration) (ask bool) {
 	t.lag.hear(readout, took)
-	switch claim := status.Following; {
+	switch claim, calledAt := status.Following, now.Add(-status.Quiet); {
 	case claim.Standing == wire.Watching:
 	case claim.Candidate == t.self:
 		t.followed = t.followed || !status.Left
-	default:
-		t.hearOf(now, claim, now.Add(-status.Quiet), status.Left)
+	case status.Left:
+		ask = t.isRival(claim) && t.hearHangUp(now, readout, calledAt)
+	case !t.isRival(claim) || calledAt.Add(-took).After(t.gone):
+		t.hearOf(now, claim, calledAt)
 	}
 	t.decide(now)
+	return ask
+}
+
+func (t *Turn) isRival(claim wire.Claim) bool {
+	return t.rival.Standing != wire.Watching && claim.Candidate == t.rival.Candidate
+}
+
+// hearHangUp records a readout's report that the rival has hung up, and reports whether a second is needed.
+//
+// A dispatcher whose process has died hangs up on all readouts at once, so there is no need to wait for its silence. It also
+// hangs up on a readout that was away. So the readout's last call must be as recent as any, and another must say the same.
+func (t *Turn) hearHangUp(now time.Time, readout int, calledAt time.Time) (ask bool) {
+	switch first := now.Sub(t.hungUpAt) > t.calls.Silence; {
+	case !t.Watches() || !t.rivalLives(now) || t.rivalAt.Sub(calledAt) > t.calls.Every:
+	case len(t.lag.lateAnswers) == 1 || !first && readout != t.hungUpOn:
+		silent := now.Add(-t.calls.Silence)
+		t.rivalAt, t.satisfiedAt, t.gone = silent, silent, now
+	case first:
+		t.hungUpOn, t.hungUpAt = readout, now
+		return true
+	}
+	return false
 }
 
 // hearOf records a readout's report of another dispatcher, which last called that readout at calledAt.
-func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time, left bool) {
-	same := t.rival.Standing != wire.Watching && claim.Candidate == t.rival.Candidate
-	switch {
-	case left:
-		// A dispatcher whose process has died hangs up on all readouts at once, so there is no need to wait for its silence.
-		// It also hangs up on a readout that was away, which is why the readout's last call must be as recent as any.
-		if gone := now.Add(-t.calls.Silence); same && t.Watches() && t.rivalLives(now) && t.rivalAt.Sub(calledAt) <= t.calls.Every {
-			t.rivalAt, t.satisfiedAt = gone, gone
-		}
+func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time) {
+	same := t.isRival(claim)
+	if now.Sub(calledAt) >= t.calls.Silence || same && calledAt.Before(t.rivalAt) || !same && t.rivalLives(now) && !claim.Outranks(t.rival) {
 		return
-	case now.Sub(calledAt) >= t.calls.Silence, same && calledAt.Before(t.rivalAt), !same && t.rivalLives(now) && !claim.Outranks(t.rival):
-		return
+	}
+	if !same {
+		t.gone = time.Time{}
 	}
 	t.rival, t.rivalAt = claim, calledAt
 	// A dispatcher that is new and earlier in line gets one more wait in which to find its builders.
@@ -208,7 +250,9 @@ func (t *Turn) satisfied(now time.Time) bool {
 	// While part of the farm is away a readout outranks a host, which would only lose the duty again. Builders that are merely
 	// cut off from the readout cannot work until it is masked or absent. Another readout then watches, and they ask that one.
 	outranks := t.self.Farm && !t.rival.Farm && !t.rival.Lacks.Farm
-	replaceable := t.rival.Standing == wire.Behind || outranks || t.reach.wider(now)
+	// A readout that seems quicker than a slow host only has less to do, and would slow the beam's own path if it took over.
+	slow := t.rival.Standing == wire.Behind && (t.self.Farm || !t.rival.Farm)
+	replaceable := slow || outranks || t.reach.wider(now)
 	return !replaceable || !t.mayChallenge(now)
 }
 
@@ -231,6 +275,12 @@ func (t *Turn) patience(now time.Time) time.Duration {
 
 func (t *Turn) onTrial(now time.Time) bool { return now.Sub(t.challengedAt) < trial }
 
+// holdsOn reports whether a dispatcher should wait before it yields to a better claim. A host that returns from a pause
+// or a cut makes its old claim, until it finds that its builders have gone.
+func (t *Turn) holdsOn(now time.Time) bool {
+	return t.means.Readouts && t.means.Builders && now.Sub(t.unrivalled) < t.calls.Silence+t.calls.Every
+}
+
 // decide begins or ends dispatching.
 func (t *Turn) decide(now time.Time) {
 	var lacks wire.Lacks
@@ -242,11 +292,16 @@ func (t *Turn) decide(now time.Time) {
 	case t.place < 0:
 		t.dispatching = false
 	case t.dispatching:
-		if t.outranked(now) && (t.rivalWorks(now) || !t.Watches()) && !t.onTrial(now) {
+		if !t.outranked(now) {
+			t.unrivalled = now
+		} else if (t.rivalWorks(now) || !t.Watches()) && !t.onTrial(now) && !t.holdsOn(now) {
 			t.dispatching, t.satisfiedAt = false, t.rivalAt
 		}
 	case now.Sub(t.satisfiedAt) < t.patience(now):
 	case !t.rivalWorks(now):
+		if last := t.rivalAt.Add(t.calls.Every); !t.rivalLives(now) && last.After(t.gone) { // a watcher does not see every call
+			t.gone = last
+		}
 		t.begin()
 	case !t.satisfied(now):
 		t.challenge(now)

@@ -65,6 +65,8 @@ type Attempt struct {
 	Judged atomic.Uint64
 	Parcel *parcel.Parcel
 	Result wire.Result
+	// The Session calls Cancel to have the attempt end, unless it is writing. It calls Abandon when it wants no more of it.
+	Cancel, Abandon func()
 
 	limits   *Limits
 	heading  parcel.Sheet

@@ -64,7 +64,12 @@ type Builder struct {
 	locating sync.Mutex
 	located  model.Epoch // of the orders that last said where the stores and readouts are
 
-	// current is the connection that is being served, or nil. Earlier ones may still be ending their attempts.
+	mu      sync.Mutex // guards the session, and the state of every connection
+	session *Session
+	// life ends when the builder stops. Attempts depend on it, and not on their connections.
+	life context.Context
+
+	// current is the connection that is being served, or nil.
 	current   atomic.Pointer[connection]
 	orders    atomic.Pointer[model.Orders]
 	summonses chan *summons
@@ -88,6 +93,7 @@ func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher
 	}
 	b.limits.Timing = timing.For(len(b.readouts), env.Site.ReadoutBuffer)
 	b.limits.SliceBytes, b.limits.MostBytes = min(timing.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
+	b.session = &Session{timing: b.limits.Timing}
 	var err error
 	if b.slots, err = newSlots(b.limits.SliceBytes, UsualSliceBytes(env.Site, workers), workers); err != nil {
 		return nil, err
@@ -171,7 +177,9 @@ func MayTake(orders *model.Orders, farmNode int, fill ids.Fill) bool {
 // Run builds until ctx ends, and then stops the builder's processes.
 func (b *Builder) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
+	b.life = ctx
 	attempts.Go(func() { b.spotChecker.Run(ctx) })
+	attempts.Go(func() { b.standBy(ctx) })
 	b.findWork(ctx, &attempts)
 	b.preparer.stopped.Store(true)
 	b.writer.Close()

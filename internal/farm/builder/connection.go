@@ -26,12 +26,10 @@ type connection struct {
 	offering atomic.Bool // whether its last report offered credit
 	prober   prober
 
-	mu      sync.Mutex
-	session *Session
+	ended   bool
 	setup   *setup        // nil until there is one
 	refused []string      // those of its menus that this node cannot run
 	waiting []wire.Assign // for their menus to be read
-	cancels map[uint64]context.CancelFunc
 }
 
 func (b *Builder) hello() wire.Hello {
@@ -59,20 +57,23 @@ func (b *Builder) workFor(ctx context.Context, host site.Node, attempts *sync.Wa
 func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *wire.Reader, attempts *sync.WaitGroup) site.Node {
 	following := b.after(host)
 	next, silent := following, new(atomic.Bool)
-	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn), cancels: map[uint64]context.CancelFunc{}}
-	c.session = NewSession(b.now(), b.limits.Timing, Link{
+	c := &connection{Builder: b, out: wire.NewOutbox(ctx, conn)}
+	link := Link{
 		Able: c.able, BufferFill: b.writer.Fill, BufferBytes: b.writer.BufferBytes, Last: &b.last, Builders: b.builders, Laggards: b.fetcher.Laggards,
 		Close: func() { silent.Store(true); c.out.Close() },
 		Obstacles: func() wire.Obstacles {
 			return wire.Obstacles{Menus: c.lackingMenus(), Unreached: b.fetcher.Unreached()}
 		},
-		Hinder: func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
-		Ping:   func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
+		Hinder:   func(o wire.Obstacles) { c.out.Post(wire.JSON(wire.KindObstacles, o)) },
+		Ping:     func() { c.out.Post(wire.JSON(wire.KindPing, 0)) },
+		HandOver: func(h wire.Handover) { c.out.Post(h.Append(nil)) },
 		Send: func(r wire.Report) {
 			c.offering.Store(r.Credit > 0)
 			c.out.Post(r.Append(nil))
 		},
-	})
+	}
+	c.locked(func(now time.Duration) { c.session.Connect(now, link) })
+	defer c.disconnect()
 	b.current.Store(c)
 	defer b.current.Store(nil)
 	attempts.Go(func() { c.keepTime(ctx) })
@@ -96,16 +97,25 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 	}
 }
 
+// disconnect leaves the attempts running, for the next dispatcher to take over.
+func (c *connection) disconnect() {
+	c.locked(func(now time.Duration) {
+		c.ended = true
+		c.session.Disconnect(now)
+	})
+	time.AfterFunc(c.limits.Timing.KeptFor(), func() { c.locked(c.session.Tick) })
+}
+
 func (c *connection) able() bool {
 	lacking := len(c.lackingMenus())
 	return c.setup != nil && (lacking == 0 || lacking < len(c.setup.Menus)) &&
 		MayTake(c.orders.Load(), c.Node.Index, c.setup.Fill) && c.fetcher.Connected(c.setup.Skipped)
 }
 
-func (c *connection) locked(do func(now time.Duration)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	do(c.now())
+func (b *Builder) locked(do func(now time.Duration)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	do(b.now())
 }
 
 func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, attempts *sync.WaitGroup) error {
@@ -121,11 +131,7 @@ func (c *connection) receive(ctx context.Context, kind wire.Kind, body []byte, a
 	case wire.KindCancel:
 		var number uint64
 		err := json.Unmarshal(body, &number)
-		c.locked(func(time.Duration) {
-			if cancel := c.cancels[number]; cancel != nil {
-				cancel()
-			}
-		})
+		c.locked(func(time.Duration) { c.session.Cancel(number) })
 		return err
 	case wire.KindAssign:
 		assign, err := wire.DecodeAssign(body)
@@ -150,20 +156,22 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 	w := &work{Builder: c.Builder, Attempt: c.limits.NewAttempt(now, assign, &c.setup.Setup, c.setup.readouts), menuText: c.setup.Menus[assign.Setting.Menu]}
 	w.prober, w.probe = &c.prober, c.probeBeside(ctx, &w.Job)
 	c.noteAge(assign.Age)
-	building, cancel := context.WithCancel(ctx)
-	c.cancels[assign.Attempt] = cancel
+	wanted, abandon := context.WithCancel(c.life)
+	building, cancel := context.WithCancel(wanted)
+	w.Cancel, w.Abandon = cancel, abandon
 	c.session.Open(now, w.Attempt)
 	attempts.Go(func() {
-		defer cancel()
-		err := w.run(ctx, building, func(stage wire.Stage) {
+		defer abandon()
+		err := w.run(wanted, building, func(stage wire.Stage) {
 			c.locked(func(now time.Duration) { c.session.Enter(now, w.Attempt, stage) })
 		})
-		c.locked(func(time.Duration) { delete(c.cancels, assign.Attempt) })
 		if w.record(err); errors.Is(err, fetch.ErrDeposed) {
 			c.out.Close()
 		} else if errors.As(err, new(judge.CannotRunError)) { // the next connection sets the menus up again
 			c.menus.Store(nil)
-			c.out.Close()
+			if current := c.current.Load(); current != nil {
+				current.out.Close()
+			}
 		}
 	})
 }

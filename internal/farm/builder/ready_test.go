@@ -33,6 +33,7 @@ func TestAnOldConnectionThatEndsLateLeavesTheBuilderReady(t *testing.T) {
 	}
 	b := &Builder{Env: env, readouts: env.Site.Nodes, fetcher: fetch.New(env), start: time.Now()}
 	b.limits.Timing = timing.For(1, 2*time.Second)
+	b.session = &Session{timing: b.limits.Timing}
 	b.writer = storeclient.New(storeclient.Config{Metrics: env.Metrics}).NewWriter(time.Second)
 	defer b.writer.Close()
 

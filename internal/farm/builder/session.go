@@ -15,18 +15,28 @@ const (
 	maxWriting = 256
 )
 
-// Session is what a builder tells one dispatcher, and when. It is a state machine with no I/O and no clock.
+// Session is a builder's attempts, and what it tells one dispatcher after another of them. It is a state machine with no
+// I/O and no clock.
 type Session struct {
-	timing timing.Timing
-	link   Link
+	timing  timing.Timing
+	open    []openAttempt    // oldest first
+	durable []durableAttempt // likewise
+	charged time.Duration    // when the busy time was last shared out
+	// These are as in the last setup, on any connection.
+	fill  wire.FillID
+	keeps bool
+	exchange
+}
 
-	open                 []openAttempt   // oldest first
-	offered              int             // the last credit sent
-	told                 *wire.Obstacles // the last sent
-	toldAt               time.Duration
-	spoke, heard, pinged time.Duration
-	charged              time.Duration // when the busy time was last shared out
-	busy                 time.Duration // since the last report
+// exchange is the part of a Session that begins anew with each connection.
+type exchange struct {
+	link                  Link
+	connected, handedOver bool
+	offered               int             // the last credit sent
+	told                  *wire.Obstacles // the last sent
+	toldAt                time.Duration
+	spoke, heard, pinged  time.Duration
+	busy                  time.Duration // since the last report
 }
 
 // Link is a session's view of its node and its connection.
@@ -39,26 +49,40 @@ type Link struct {
 	Laggards    func() []wire.Laggard // may be nil
 	Hinder      func(wire.Obstacles)
 	Send        func(wire.Report)
+	HandOver    func(wire.Handover)
 	Ping        func()
 	Close       func()
 	// Builders is the size of the farm.
 	Builders int
-	// Last is shared by all of the node's sessions.
+	// Last is the same for all of the node's connections.
 	Last *LastSlice
 }
 
 type openAttempt struct {
 	*Attempt
-	stage wire.Stage
-	since time.Duration
-	busy  time.Duration
-	// inSteps means that it is built in several steps. It is a copy, because a running attempt may change its setting.
-	inSteps bool
+	// given is a copy of its assignment, because a running attempt may change its setting.
+	given  wire.Assign
+	fill   wire.FillID
+	opened time.Duration
+	stage  wire.Stage
+	since  time.Duration
+	busy   time.Duration
+	// An orphan is an attempt that no dispatcher has known of since the time orphaned.
+	orphan   bool
+	orphaned time.Duration
 }
 
-// NewSession starts a session. Tick must be called three times in each Timing.NoteEvery.
+// NewSession starts a session on its first connection. Tick must be called three times in each Timing.NoteEvery.
 func NewSession(now time.Duration, timing timing.Timing, link Link) *Session {
-	return &Session{timing: timing, link: link, heard: now}
+	s := &Session{timing: timing}
+	s.Connect(now, link)
+	return s
+}
+
+// Connect begins a connection. Disconnect must have ended the last.
+func (s *Session) Connect(now time.Duration, link Link) {
+	s.charge(now)
+	s.exchange = exchange{link: link, connected: true, heard: now}
 }
 
 // Heard records a word from the dispatcher.
@@ -71,20 +95,37 @@ func (s *Session) Open(now time.Duration, a *Attempt) {
 	}
 	s.charge(now)
 	s.link.Last.note(now, a)
-	s.open = append(s.open, openAttempt{Attempt: a, since: now, inSteps: a.Setting.AllowsPartly()})
+	s.forgetDurable(now - s.timing.Park/2) // this dispatcher lives, and has had the time to release them
+	o := openAttempt{Attempt: a, given: a.Assign, fill: s.fill, opened: now, since: now}
+	o.given.Release = wire.Release{}
+	s.open = append(s.open, o)
+}
+
+// Cancel stops the attempt that the dispatcher calls by a number, if that is still open.
+func (s *Session) Cancel(number uint64) {
+	if i := slices.IndexFunc(s.open, func(o openAttempt) bool { return !o.orphan && o.given.Attempt == number }); i >= 0 {
+		s.open[i].Cancel()
+	}
 }
 
 // Enter records an attempt's next stage. The dispatcher is told if that is the end, or frees credit that it is short of.
 func (s *Session) Enter(now time.Duration, a *Attempt, stage wire.Stage) {
 	i := slices.IndexFunc(s.open, func(o openAttempt) bool { return o.Attempt == a })
+	if i < 0 { // it has been abandoned
+		return
+	}
 	s.charge(now)
 	s.open[i].stage, s.open[i].since = stage, now
-	switch {
+	switch o := s.open[i]; {
 	case stage == Ended:
-		a.Result.Busy = s.open[i].busy
+		a.Result.Attempt, a.Result.Busy = o.given.Attempt, o.busy
 		s.link.Last.noteResult(a.Result)
-		s.open = slices.Delete(s.open, i, i+1)
-		s.Report(now, a.Result)
+		if s.open = slices.Delete(s.open, i, i+1); !o.orphan {
+			s.Report(now, a.Result)
+		}
+		if o.Attempt = nil; a.Result.Ending == wire.Durable { // without its memory
+			s.durable = append(s.durable, durableAttempt{o, now})
+		}
 	case stage == wire.Writing && len(s.open) >= s.offered:
 		s.Report(now)
 	}
@@ -117,7 +158,7 @@ func (s *Session) credit(now time.Duration) int {
 	}
 	waiting, second := 0, 0
 	for _, o := range s.open {
-		if o.inSteps { // it waits for the readouts more than once, and one more slice fills the gaps
+		if o.given.Setting.AllowsPartly() { // it waits for the readouts more than once, and one more slice fills the gaps
 			second = 1
 		}
 		if o.stage == wire.Writing {
@@ -142,6 +183,9 @@ func (s *Session) Describe(now time.Duration, menus []wire.MenuCosts) {
 }
 
 func (s *Session) send(now time.Duration, r wire.Report) {
+	if !s.connected {
+		return
+	}
 	s.charge(now)
 	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
 	if s.link.BufferBytes != nil && len(r.Results) > 0 {
@@ -151,7 +195,9 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 		r.Laggards = s.link.Laggards()
 	}
 	for _, o := range s.open {
-		r.Progress = append(r.Progress, wire.Progress{Attempt: o.Assign.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
+		if !o.orphan {
+			r.Progress = append(r.Progress, wire.Progress{Attempt: o.given.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
+		}
 	}
 	s.offered, s.spoke = r.Credit, now
 	s.link.Send(r)
@@ -160,6 +206,10 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 // Tick speaks when silence would be taken for a hang, or when the builder
 // becomes able or unable to work, and leaves a dispatcher that is gone.
 func (s *Session) Tick(now time.Duration) {
+	s.dropOrphans(now, func(o *openAttempt) bool { return now-o.orphaned >= s.timing.KeptFor() })
+	if !s.connected {
+		return
+	}
 	if o := s.link.Obstacles(); s.mustTell(now, o) {
 		s.told, s.toldAt = new(o), now
 		s.link.Hinder(o)

@@ -36,14 +36,6 @@ func cabled(readouts []site.Node, cabling []int) ([]site.Node, error) {
 	return model.Detector{Cabling: cabling}.Cable(readouts), nil
 }
 
-// prepare reads a setup and its menus, and lists those that this node cannot run.
-func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refused []string, err error) {
-	if s, err = c.decode(body); err != nil {
-		return nil, nil, err
-	}
-	return c.readMenus(ctx, s)
-}
-
 // decode gives a setup that has only the menus which this node has read already.
 func (c *connection) decode(body []byte) (s *setup, err error) {
 	s = &setup{menus: map[string]*knownMenu{}}
@@ -116,16 +108,20 @@ func (c *connection) readMenus(ctx context.Context, partial *setup) (s *setup, r
 // takeSetup follows a setup. A wide menu takes longer to read than a builder may be silent, so one that is at work
 // reads it on the side, and goes on with the slices of its other menus.
 func (c *connection) takeSetup(ctx context.Context, body []byte, attempts *sync.WaitGroup) error {
+	partial, err := c.decode(body)
+	if err != nil {
+		return err
+	}
 	var first bool
-	if c.locked(func(time.Duration) { first = c.setup == nil }); first {
-		s, refused, err := c.prepare(ctx, body)
+	c.locked(func(now time.Duration) {
+		first = c.setup == nil
+		c.session.Follow(now, &partial.Setup)
+	})
+	if first {
+		s, refused, err := c.readMenus(ctx, partial)
 		if err == nil {
 			c.follow(ctx, nil, s, refused, attempts)
 		}
-		return err
-	}
-	partial, err := c.decode(body)
-	if err != nil {
 		return err
 	}
 	if c.follow(ctx, nil, partial, nil, attempts); partial.unread {
@@ -144,7 +140,7 @@ func (c *connection) takeSetup(ctx context.Context, body []byte, attempts *sync.
 func (c *connection) follow(ctx context.Context, completes, s *setup, refused []string, attempts *sync.WaitGroup) {
 	costs := s.costs()
 	c.locked(func(now time.Duration) {
-		if completes != nil && completes != c.setup {
+		if c.ended || completes != nil && completes != c.setup {
 			return
 		}
 		if s.unread { // what was refused stays so until it has been tried again

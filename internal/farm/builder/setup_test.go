@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -37,4 +38,12 @@ func TestANewConnectionDoesNotReadItsMenusAgain(t *testing.T) {
 	if first := setups[0].menus[m.Version]; first == nil || first != setups[1].menus[m.Version] {
 		t.Error("the menu was read twice")
 	}
+}
+
+// prepare reads a setup and its menus, and lists those that this node cannot run.
+func (c *connection) prepare(ctx context.Context, body []byte) (s *setup, refused []string, err error) {
+	if s, err = c.decode(body); err != nil {
+		return nil, nil, err
+	}
+	return c.readMenus(ctx, s)
 }

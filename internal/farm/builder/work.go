@@ -32,8 +32,8 @@ type work struct {
 }
 
 // run takes the attempt to its end, and tells of each stage. Cancelling building stops it
-// until its parcel is handed to the writer; after that only the end of the connection does.
-func (w *work) run(connected, building context.Context, entered func(wire.Stage)) (err error) {
+// until its parcel is handed to the writer; after that only cancelling wanted does.
+func (w *work) run(wanted, building context.Context, entered func(wire.Stage)) (err error) {
 	defer w.freeSlot()
 	defer w.probe.learnTimes(&w.Job, false)
 	var room Room
@@ -41,7 +41,7 @@ func (w *work) run(connected, building context.Context, entered func(wire.Stage)
 		w.menu = w.parsed.get(w.Setting.Menu)
 	} else {
 		// The attempt may be cancelled for the delay, but the next will need the menu too.
-		if w.menu, err = w.loadMenu(connected, w.Setting.Menu, w.menuText); err == nil {
+		if w.menu, err = w.loadMenu(wanted, w.Setting.Menu, w.menuText); err == nil {
 			w.slot, err = w.slots.take(building)
 		}
 		if err != nil {
@@ -59,7 +59,7 @@ func (w *work) run(connected, building context.Context, entered func(wire.Stage)
 			err = w.judge(building)
 		case wire.Writing:
 			w.prober.addTo(&w.Result.Findings)
-			err = w.write(connected)
+			err = w.write(wanted)
 		default:
 			return err
 		}

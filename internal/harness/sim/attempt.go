@@ -19,12 +19,15 @@ type work struct {
 	stage wire.Stage
 	turn  int                   // counts stages, so that what is left of an earlier one does nothing
 	asked map[int]time.Duration // when each readout that has yet to send was first asked
+	// inVain counts the builder's ticks for which it has waited for a readout that the dispatcher skips.
+	inVain int
 }
 
 func (c *connection) begin(assign wire.Assign) {
 	c.pervert(&assign)
 	assign.Setting.FetchedLast = c.fetchedLast(assign)
 	w := &work{connection: c, asked: map[int]time.Duration{}, Attempt: c.limits.NewAttempt(c.now, assign, c.setup, nodesOf(c.readouts))}
+	w.Cancel, w.Abandon = w.cancel, w.abandon
 	c.works = append(c.works, w)
 	c.session.Open(c.now, w.Attempt)
 	data := make([]byte, int(assign.Range.Len())*len(c.readouts)*256)
@@ -53,7 +56,7 @@ func (w *work) enter(stage wire.Stage) {
 func (w *work) later(wait time.Duration, do func()) {
 	turn := w.turn
 	w.after(wait, func() {
-		if w.turn == turn && !w.socket.closed {
+		if w.turn == turn {
 			do()
 		}
 	})
@@ -63,6 +66,11 @@ func (w *work) cancel() {
 	if w.stage != wire.Writing {
 		w.next(context.Canceled)
 	}
+}
+
+func (w *work) abandon() {
+	w.turn++
+	w.forget(w)
 }
 
 // fetch grants the job's requests, or ends the stage if its step is over.
@@ -99,7 +107,7 @@ func (w *work) grant(r fetch.Request) {
 			w.reconnect(r.Readout)
 		}
 		switch {
-		case w.turn != turn || w.socket.closed:
+		case w.turn != turn:
 		case !ok:
 			w.next(fetch.ErrSourceLost)
 		case answer.Answer == wire.NotYet:

@@ -23,6 +23,8 @@ type farmNode struct {
 	limits  *builder.Limits
 	lost    []bool // by readout: it has no connection to it
 	current *connection
+	session *builder.Session
+	works   []*work
 	last    builder.LastSlice
 	orders  *model.Orders
 
@@ -31,15 +33,13 @@ type farmNode struct {
 	slowCost                           time.Duration
 }
 
-// connection puts the product's builder.Session on a socket.
+// connection puts the node's builder.Session on a socket.
 type connection struct {
 	*farmNode
 	at, next *machine // the one that it works for, and the one to try afterwards
 	socket   *socket
 	link     *builderLink // the other end, to which messages are addressed
-	session  *builder.Session
 	setup    *wire.Setup
-	works    []*work
 }
 
 func startFarm(p *process) {
@@ -57,7 +57,8 @@ func startFarm(p *process) {
 		f.current.passOn()
 	})
 	f.every(30*time.Millisecond, func() bool {
-		f.current.session.Tick(f.now)
+		f.session.Tick(f.now)
+		f.current.checkRecalls()
 		return true
 	})
 	f.every(time.Second, func() bool {
@@ -96,9 +97,8 @@ func (f *farmNode) stageOneCost(begins time.Duration, fill ids.Fill, id uint64, 
 
 // summoned leaves the present dispatcher for another.
 func (f *farmNode) summoned(to *machine) {
-	old := f.current
+	f.current.socket.close()
 	f.workFor(to)
-	old.socket.close()
 }
 
 func (f *farmNode) workFor(at *machine) {
@@ -110,20 +110,27 @@ func (f *farmNode) workFor(at *machine) {
 	f.current = c
 	c.socket = f.connect(at, func(far *socket) { far.owner.host.accept(far, c) })
 	c.socket.onClosed = func() {
+		f.session.Disconnect(f.now)
 		f.after(f.between(f.timing.Gather, 100*time.Millisecond), func() {
 			if f.current == c {
 				f.workFor(c.next)
 			}
 		})
 	}
-	c.session = builder.NewSession(f.now, f.timing, builder.Link{
+	link := builder.Link{
 		Able: c.able, BufferFill: f.bufferFill, Last: &f.last, Laggards: c.laggards,
 		Close:     func() { c.next = following; c.socket.close() },
 		Send:      func(r wire.Report) { c.socket.send(func() { c.link.report(c.garbled(r)) }) },
 		Obstacles: c.obstacles,
 		Hinder:    func(o wire.Obstacles) { c.socket.send(func() { c.link.hinder(o) }) },
 		Ping:      func() { c.socket.send(func() { c.link.ping() }) },
-	})
+		HandOver:  func(h wire.Handover) { c.socket.send(func() { c.link.takeOver(h) }) },
+	}
+	if f.session == nil {
+		f.session = builder.NewSession(f.now, f.timing, link)
+	} else {
+		f.session.Connect(f.now, link)
+	}
 	c.passOn()
 }
 
@@ -166,6 +173,7 @@ func (c *connection) adopt(setup *wire.Setup) {
 		c.stores.SetStores(setup.Stores)
 	}
 	c.session.Heard(c.now)
+	c.session.Follow(c.now, setup)
 	var costs []wire.MenuCosts
 	for _, m := range menus {
 		costs = append(costs, levelCosts(m))
@@ -191,8 +199,8 @@ func (c *connection) obey(assign wire.Assign, cancel bool) {
 	c.session.Heard(c.now)
 	if !cancel {
 		c.begin(assign)
-	} else if i := slices.IndexFunc(c.works, func(w *work) bool { return w.Assign.Attempt == assign.Attempt }); i >= 0 {
-		c.works[i].cancel()
+	} else {
+		c.session.Cancel(assign.Attempt)
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *checker) followed(fill model.RunInfo) {
 	var spells []stamp
 	for id := fill.IDs.First; id < fill.IDs.End; id++ {
 		e := c.event(fill.Fill, id)
-		if !e.decided || e.lost == allLost {
+		if c.checkReported(fill.Fill, id, e); !e.decided || e.lost == allLost {
 			continue
 		}
 		c.maskOnRecord(fill, id, e.setting.Masked)

@@ -110,12 +110,13 @@ type history struct {
 	offeredAt time.Duration
 	// worst is the greatest loss among the attempts that were built before the event's release. No later attempt may
 	// have a greater one.
-	worst       loss
-	decided     bool
-	transferred bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
-	outcome     parcel.Outcome // that a reader was given
-	setting     parcel.Setting // likewise
-	lost        loss           // likewise
+	worst        loss
+	decided      bool
+	reportedDead bool           // by a dispatcher, to the crew
+	transferred  bool           // it is at the destination of a `transfer --free`, so the stores need keep only its verdict
+	outcome      parcel.Outcome // that a reader was given
+	setting      parcel.Setting // likewise
+	lost         loss           // likewise
 	// lacksAbsent means that it was built without a readout while the operator had one recorded as absent. That
 	// order waits behind the operator's others, so the shifter's commands can bring it forward.
 	lacksAbsent bool

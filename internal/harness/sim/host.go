@@ -49,6 +49,7 @@ func startHost(p *process) {
 		Self: p.node, Readouts: nodesOf(p.readouts), Farm: nodesOf(p.farm), Boot: p.id,
 		Dispatch: dispatch.Config{Timing: p.timing, Readouts: n, EventBytes: fragmentBytes * n, SpillBytes: int64(p.spillEvents) * fragmentBytes * int64(n), BufferBytes: p.bufferBytes * int64(len(p.stores)) / 2},
 	})
+	h.duty.SetSiteVersion(p.siteVersion())
 	p.host = h
 	h.every(leastPeriod, func() bool { h.step(); return true })
 }
@@ -104,6 +105,7 @@ func (h *hostNode) act(change func(*host.Node, time.Time)) host.Output {
 	if out.Retried > 0 {
 		h.seen["retry"]++
 	}
+	h.checker.reportedLost(out.Fill, out.Losses)
 	if out.StepNow {
 		h.stepAt = 0
 	}
@@ -210,6 +212,13 @@ func (h *hostNode) accept(far *socket, c *connection) {
 
 func (l *builderLink) report(report wire.Report) {
 	l.host.act(func(n *host.Node, now time.Time) { n.Report(now, l.builder, report) })
+}
+
+func (l *builderLink) takeOver(h wire.Handover) {
+	if len(h.Open) > 0 {
+		l.host.seen["attempt handed over"]++
+	}
+	l.host.act(func(n *host.Node, now time.Time) { n.TakeOver(now, l.builder, h) })
 }
 
 func (l *builderLink) hinder(o wire.Obstacles) { l.host.duty.Hinder(l.builder, o) }

@@ -25,6 +25,8 @@ import (
 //	3s cut readout-0 from farm control for 2s         the one verb with two lists of nodes
 //	lossless                                          no event may be incomplete or dead time
 //	punctual                                          every mask must begin at the ID that its command gave
+//	prompt                                            no attempt may go on waiting for a readout that its dispatcher skips
+//	exact                                             every event that a dispatcher reports as dead time must end as that
 //	expect recovery                                   a path that some seed must take
 //	seeds 200                                         play at least so many, if few seeds hit the bug's moment
 //
@@ -130,6 +132,10 @@ func (s *script) add(words []string) (err error) {
 		s.lossless = true
 	case len(words) == 1 && words[0] == "punctual":
 		s.punctual = true
+	case len(words) == 1 && words[0] == "prompt":
+		s.prompt = true
+	case len(words) == 1 && words[0] == "exact":
+		s.exact = true
 	case len(words) == 1:
 		return fmt.Errorf("%q is no step", words[0])
 	case words[0] == "expect":

@@ -165,10 +165,10 @@ type shape struct {
 }
 
 // demands is what a script requires beyond the promises, because its faults are mild.
-type demands struct{ lossless, punctual bool }
+type demands struct{ lossless, punctual, prompt, exact bool }
 
 // mild reports whether syncs and commits are spared their rare chance troubles.
-func (d demands) mild() bool { return d.lossless || d.punctual }
+func (d demands) mild() bool { return d != demands{} }
 
 // world is everything in one schedule.
 type world struct {

@@ -44,6 +44,7 @@ func (c *connection) begin(assign wire.Assign) {
 	}
 	a.Job.Fill, a.Job.Term, a.Job.Release = c.setup.Fill, c.setup.Session, assign.Release
 	c.attempts, c.givenAt = append(c.attempts, a), c.now
+	a.Cancel, a.Abandon = a.cancel, a.cancel
 	c.session.Open(c.now, a.Attempt)
 	if c.outcome.given(a); a.Dead {
 		a.write()

@@ -35,11 +35,10 @@ func TestABuilderFails(t *testing.T) {
 }
 
 func TestTheDispatcherFails(t *testing.T) {
-	const bug = "a change of dispatcher cancels the work in flight, and floods the site"
 	killed, hung := Fault{4 * s, Kill(Dispatcher, ForGood)}, Fault{4 * s, Pause(Dispatcher, 2*s)}
 	judge(t, []trial{
-		{name: "killed", Fill: fill(ports(45_000), 8*s, killed), seeds: 3, want: []limit{dead(0)}, target: []limit{residence(450 * ms), nothingShed}, bug: bug},
-		{name: "hung", Fill: fill(ports(45_000), 9*s, hung), seeds: 3, want: []limit{dead(0)}, target: []limit{residence(650 * ms), nothingShed}, bug: bug},
+		{name: "killed", Fill: fill(ports(45_000), 8*s, killed), seeds: 3, want: []limit{dead(0), residence(450 * ms), nothingShed, takeovers(1)}},
+		{name: "hung", Fill: fill(ports(45_000), 9*s, hung), seeds: 3, want: []limit{dead(0), residence(650 * ms), nothingShed, takeovers(1)}},
 		{name: "killed in production", Fill: briefFill(Fault{s, Kill(Dispatcher, ForGood)}), seeds: 1, want: []limit{residence(500 * ms), nothingShed}},
 		{name: "hung in production", Fill: briefFill(Fault{s, Pause(Dispatcher, ForGood)}), seeds: 1, want: []limit{residence(650 * ms), nothingShed}},
 	})

@@ -23,7 +23,6 @@ type connection struct {
 	next     site.Node // the node to try afterwards
 	up, down stream
 	record   *dispatch.Builder // the host's, once it has accepted the builder
-	session  *builder.Session
 	setup    *wire.Setup
 }
 
@@ -45,7 +44,7 @@ func (f *farmNode) workFor(h *hostNode) {
 	}
 	c := &connection{farmNode: f, at: h, next: following, up: stream{to: h.process, last: f.now + handshake}, down: stream{to: f.process}}
 	f.current = c
-	c.session = builder.NewSession(f.now, f.config.Timing, builder.Link{
+	link := builder.Link{
 		Able: func() bool { return c.setup != nil }, BufferFill: func() float64 { return 0 }, Obstacles: func() wire.Obstacles { return wire.Obstacles{} },
 		Laggards: f.laggards, Last: &f.last, Builders: f.Builders,
 		Close:  func() { c.next = following; c.leave() },
@@ -57,7 +56,13 @@ func (f *farmNode) workFor(h *hostNode) {
 				c.answer(func() {})
 			})
 		},
-	})
+		HandOver: func(work wire.Handover) { c.tell(func(now time.Time) { h.duty.TakeOver(now, c.record, work) }) },
+	}
+	if f.session == nil {
+		f.session = builder.NewSession(f.now, f.config.Timing, link)
+	} else {
+		f.session.Connect(f.now, link)
+	}
 	if h.dead {
 		c.down.send(c.leave)
 	}
@@ -111,27 +116,24 @@ func (c *connection) post(m host.Message) {
 			c.leave()
 		case m.Setup != nil:
 			c.setup, c.next = m.Setup, c.at.node
+			c.session.Follow(c.now, m.Setup)
 			c.session.Describe(c.now, []wire.MenuCosts{c.costs})
 		case m.Cancel:
-			if i := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.connection == c && a.Assign.Attempt == m.Attempt }); i >= 0 {
-				c.attempts[i].cancel()
-			}
+			c.session.Cancel(m.Attempt)
 		default:
 			c.begin(m.Assign)
 		}
 	})
 }
 
-// hangUp ends the connection, and with it the builder's attempts.
+// hangUp ends the connection. The builder's attempts go on.
 func (c *connection) hangUp() {
 	c.tell(func(now time.Time) {
 		c.at.duty.Leave(now, c.record)
 		delete(c.at.links, c.record)
 	})
 	c.current = nil
-	for _, a := range slices.Clone(c.attempts) {
-		a.cancel()
-	}
+	c.session.Disconnect(c.now)
 }
 
 // leave hangs up, and soon tries the next node. A builder of a large farm that has been idle waits for longer.
@@ -162,6 +164,13 @@ type summonses struct {
 func (h *hostNode) summon(farm []site.Node) {
 	const atOnce, longest = 16, 20 * time.Millisecond
 	s := &h.summonses
+	if h.node.Role == site.Farm { // the builders stand by for a host
+		for i, node := range farm {
+			f := h.farm[node.Index]
+			h.after(time.Duration(i)*messageCost, func() { (&stream{to: f.process}).send(func() { f.workFor(h) }) })
+		}
+		return
+	}
 	if len(farm) > 0 {
 		s.waiting = slices.Clone(farm)
 		h.random.Shuffle(len(farm), func(i, j int) { s.waiting[i], s.waiting[j] = s.waiting[j], s.waiting[i] })

@@ -1,6 +1,7 @@
 package sitemodel
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/builder"
@@ -11,6 +12,7 @@ type farmNode struct {
 	*process
 	wire     *resource
 	current  *connection // nil between two
+	session  *builder.Session
 	last     builder.LastSlice
 	givenAt  time.Duration // when it last got a slice
 	attempts []*attempt    // oldest first
@@ -33,8 +35,8 @@ func (w *world) startFarmNode(index int) {
 	f.startHost(nil)
 	f.seekWork(w.upTo(50*time.Millisecond), w.readoutNodes[index%w.Readouts])
 	f.every(w.config.Timing.NoteEvery()/3, func() {
-		if f.current != nil {
-			f.current.session.Tick(f.now)
+		if f.session != nil {
+			f.session.Tick(f.now)
 		}
 	})
 }
@@ -43,6 +45,9 @@ func (w *world) startFarmNode(index int) {
 func (f *farmNode) kill() {
 	if f.current != nil {
 		f.current.hangUp()
+	}
+	for _, a := range slices.Clone(f.attempts) {
+		a.cancel()
 	}
 	f.dead = true
 	for _, c := range f.host.callers {

@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/dispatch/host"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // messageCost is the time that a host takes for one message. It handles them one at a time, which limits it to the
@@ -32,6 +33,7 @@ type hostNode struct {
 func (p *process) startHost(local *follower.Follower) {
 	h := &hostNode{process: p, local: local, links: map[*dispatch.Builder]*connection{}, stepAt: never}
 	h.duty = host.New(p.wallClock(), host.Config{Self: p.node, Readouts: p.readoutNodes, Farm: p.farmNodes, Boot: p.random.Uint64(), Dispatch: p.config})
+	h.duty.SetSiteVersion(siteversion.Third)
 	p.host = h
 	h.stepIn(h.upTo(dispatch.TickEvery))
 }

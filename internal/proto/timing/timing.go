@@ -51,6 +51,9 @@ func (t Timing) SlowWrite() time.Duration { return 2 * t.Patience }
 // time, be waited for, and have the slice built again, and its events still stay within half of the readouts' memory.
 func (t Timing) SliceTime() time.Duration { return t.Park / 3 }
 
+// KeptFor is how long a builder goes on with an attempt that no dispatcher knows of. A successor comes within that time.
+func (t Timing) KeptFor() time.Duration { return t.Buffer / 2 }
+
 // NoteEvery is how often a builder with work speaks, even with nothing to say.
 func (t Timing) NoteEvery() time.Duration { return t.Patience * 2 / 5 }
 

@@ -55,6 +55,7 @@ const (
 	KindSummons                   // a new dispatcher gives a farm node its site.Node
 	KindMenu                      // a farm node names a version, and a readout answers with its text, or with none
 	KindGreeting                  // the answer to a hello: the site.Node that has been reached
+	KindHandover                  // builder to a dispatcher that has asked for it
 )
 
 // Purpose says what a connection is for.
@@ -67,6 +68,7 @@ const (
 	ForCalls   Purpose = "calls"
 	ForSummons Purpose = "summons"
 	ForMenus   Purpose = "menus"
+	ForStandby Purpose = "standby"
 )
 
 // Hello opens a connection.

@@ -36,7 +36,7 @@ const (
 	TooLarge               // its events did not fit the builder's buffer
 )
 
-// Result ends an attempt. Every attempt gets exactly one, unless the connection breaks.
+// Result ends an attempt. Every attempt gets exactly one, unless the connection breaks and no Handover lists it.
 type Result struct {
 	Attempt uint64
 	Ending  Ending

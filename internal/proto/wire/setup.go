@@ -26,7 +26,13 @@ type Setup struct {
 	Skipped []int `json:"skipped,omitempty"`
 	// Watched is the masked boards that builders are to probe, so that the site's auto_mask can put them back.
 	Watched parcel.Set `json:"watched,omitempty"`
+	// Keeps means that attempts outlive the connection, and asks for a Handover. StartNs comes with it, and is the fill's.
+	Keeps   bool  `json:"keeps,omitempty"`
+	StartNs int64 `json:"start_ns,omitempty"`
 }
+
+// FillID names the fill of a setup that has Keeps.
+func (s *Setup) FillID() FillID { return FillID{s.Fill, s.StartNs} }
 
 // Obstacles is what keeps a builder from working. It is sent at first, and when it changes.
 type Obstacles struct {

@@ -35,17 +35,17 @@ type Assign struct {
 const MaxDeadEvents = 1 << 24
 
 // Append frames the assignment onto dst.
-func (a *Assign) Append(dst []byte) []byte {
-	return appendFrame(dst, KindAssign, func(b []byte) []byte {
-		b = appendNumbers(b, a.Attempt, a.Range.First, a.Range.Len(), a.Block, bit(a.Dead), uint64(a.Age), uint64(a.ParkAfter), bit(a.ParkBusy), bit(a.HoldSpill))
-		b = appendNumbers(appendText(b, a.Setting.Menu), uint64(a.Setting.Level), bit(a.Setting.Early))
-		b = appendText(b, string(a.Setting.FetchedLast))
-		b = appendNumbers(appendText(appendText(b, string(a.Setting.Masked)), string(a.Cover)), uint64(len(a.Skip)))
-		for _, readout := range a.Skip {
-			b = appendNumbers(b, uint64(readout))
-		}
-		return a.Release.append(b)
-	})
+func (a *Assign) Append(dst []byte) []byte { return appendFrame(dst, KindAssign, a.appendBody) }
+
+func (a *Assign) appendBody(b []byte) []byte {
+	b = appendNumbers(b, a.Attempt, a.Range.First, a.Range.Len(), a.Block, bit(a.Dead), uint64(a.Age), uint64(a.ParkAfter), bit(a.ParkBusy), bit(a.HoldSpill))
+	b = appendNumbers(appendText(b, a.Setting.Menu), uint64(a.Setting.Level), bit(a.Setting.Early))
+	b = appendText(b, string(a.Setting.FetchedLast))
+	b = appendNumbers(appendText(appendText(b, string(a.Setting.Masked)), string(a.Cover)), uint64(len(a.Skip)))
+	for _, readout := range a.Skip {
+		b = appendNumbers(b, uint64(readout))
+	}
+	return a.Release.append(b)
 }
 
 // DecodeAssign reads an assignment's body, and shares no memory with it.

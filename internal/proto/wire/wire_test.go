@@ -21,6 +21,8 @@ var (
 	report  = Report{Credit: 3, BufferFill: 0.25, BufferBytes: 1 << 55, Busy: 12, Recent: Rung{5, true, parcel.SetOf(20, 21)}, RecentLastShare: 0.5, Menus: []MenuCosts{{"a", []LevelCost{{1, 1}, {0.5, 0.75}}, parcel.SetOf(3, 90)}, {Menu: "none"}}, Progress: []Progress{{Attempt: 4, Stage: Judging, Bytes: 8, Judged: 9}}, Laggards: []Laggard{{7, 80, 2.5}}, Results: []Result{result}}
 )
 
+var handover = Handover{Open: []Kept{{assign, 5}, {assign, 6}}, Durable: []Kept{{assign, time.Second}}}
+
 func decodePiece(body []byte) (p Piece, err error) { return p, p.Decode(body) }
 
 func roundTrip[T any](t *testing.T, want T, frame []byte, kind Kind, decode func([]byte) (T, error)) {
@@ -46,10 +48,11 @@ func TestMessagesArriveIntactOrNotAtAll(t *testing.T) {
 	roundTrip(t, piece, piece.Append(nil), KindPiece, decodePiece)
 	roundTrip(t, assign, assign.Append(nil), KindAssign, DecodeAssign)
 	roundTrip(t, report, report.Append(nil), KindReport, DecodeReport)
+	roundTrip(t, handover, handover.Append(nil), KindHandover, DecodeHandover)
 }
 
 func FuzzBodies(f *testing.F) {
-	for _, frame := range [][]byte{grant.Append(nil), piece.Append(nil), assign.Append(nil), report.Append(nil)} {
+	for _, frame := range [][]byte{grant.Append(nil), piece.Append(nil), assign.Append(nil), report.Append(nil), handover.Append(nil)} {
 		f.Add(frame)
 		f.Add(frame[headBytes : len(frame)-sumBytes])
 	}
@@ -65,6 +68,9 @@ func FuzzBodies(f *testing.F) {
 		}
 		if p, err := decodePiece(data); err == nil && (len(p.Index) > MaxSliceEvents || p.Bytes < 0) {
 			t.Errorf("a piece passes its limits: %+v", p)
+		}
+		if h, err := DecodeHandover(data); err == nil && len(h.Open)+len(h.Durable) > len(data) {
+			t.Errorf("a handover passes its limits: %+v", h)
 		}
 		if r, err := DecodeReport(data); err == nil && (r.Credit < 0 || len(r.Progress) > len(data)) {
 			t.Errorf("a report passes its limits: %+v", r)

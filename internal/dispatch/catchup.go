@@ -1,0 +1,99 @@
+package dispatch
+
+// A successor has measured nothing, and finds a backlog. If it gave that out at once, in the largest slices, they would
+// share the ports and all be late. So until it has caught up, it works as the builders say that its predecessor did.
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// catchUpPace is how fast a successor gives out its backlog, as a multiple of the beam's rate.
+	catchUpPace = 1.5
+	// catchUpWindow is the most work that it keeps in flight, as a multiple of what the beam alone would need. A site that
+	// cannot keep that pace stretches a slice's time by no more than this.
+	catchUpWindow = 2
+)
+
+// catchUp is what a successor knows of the slices that earlier dispatchers gave out.
+type catchUp struct {
+	// So many results had so many events, and took so long, in all.
+	results, events uint64
+	took            time.Duration
+	oldest, newest  mark // the first events of two of the slices
+	// began is when this dispatcher gave out its first slice, if begun.
+	began       time.Duration
+	begun, over bool
+	next        time.Duration // when the next slice is due
+}
+
+// note takes a kept slice.
+func (c *catchUp) note(now time.Duration, k wire.Kept, durable bool) {
+	first := mark{k.Range.First, now - k.Age}
+	if c.newest == (mark{}) || first.nextID < c.oldest.nextID {
+		c.oldest = first
+	}
+	if first.nextID >= c.newest.nextID {
+		c.newest = first
+	}
+	if durable {
+		c.results, c.events, c.took = c.results+1, c.events+k.Range.Len(), c.took+k.Took
+	}
+}
+
+// paceCatchUp is called for each slice that this dispatcher gives out.
+func (d *Dispatcher) paceCatchUp(now time.Duration, events uint64) {
+	c := &d.catchUp
+	if !c.begun {
+		c.begun, c.began, c.next, c.over = true, now, now, c.results == 0
+	}
+	if c.on() {
+		c.next = max(c.next, now-TickEvery) + time.Duration(ratio(float64(events), catchUpPace*d.catchUpRate())*float64(time.Second))
+	}
+}
+
+func (c *catchUp) on() bool { return c.results > 0 && !c.over }
+
+// usual is how long a slice took before the handover, or 0 once the dispatcher has caught up.
+func (c *catchUp) usual() time.Duration {
+	if !c.on() {
+		return 0
+	}
+	return c.took / time.Duration(c.results)
+}
+
+// catchUpRate is the beam's rate. A successor's own marks are too few to show it at first.
+func (d *Dispatcher) catchUpRate() float64 {
+	c := &d.catchUp
+	return max(d.rate, float64(c.newest.nextID-c.oldest.nextID)/max(c.newest.at-c.oldest.at, d.timing.Gather).Seconds())
+}
+
+// catchUpSlice is the size of a slice of the live beam, given the size that this dispatcher would choose by itself. That
+// is only a guess until a result has shown the builders' pace.
+func (d *Dispatcher) catchUpSlice(b *Builder, each work, own uint64) uint64 {
+	if d.flow.pace == 0 && !d.measuringLaggard {
+		own = max(own, SliceEvents(int(float64(b.sliceBytes)*enlarged(each.fetched)), d.sizer.eventBytes, 0))
+	}
+	return min(own, max(d.catchUp.events/d.catchUp.results, leastInherited))
+}
+
+// usualInFlight is the events that the beam alone would keep in flight.
+func (d *Dispatcher) usualInFlight() float64 { return d.catchUpRate() * d.catchUp.usual().Seconds() }
+
+// catchUpWaits reports whether a successor has given out all that it may for now. It fills its window at an even pace. Slices
+// that begin together would also end together, and leave the ports and the processors idle in turns.
+func (d *Dispatcher) catchUpWaits(now time.Duration) bool {
+	c := &d.catchUp
+	return c.on() && d.flying >= leastInFlight && (c.begun && now < c.next || d.inFlight.events >= catchUpWindow*d.usualInFlight())
+}
+
+// followCatchUp ends the catching up when no slice waits any more, be it here or at the builders. If that does not come,
+// the site is no longer as the predecessor knew it, and the dispatcher's own measurements take over.
+func (d *Dispatcher) followCatchUp(now time.Duration, b backlog) {
+	if c := &d.catchUp; c.begun && !c.over {
+		caughtUp := d.flow.typical > 0 && b.unfinished <= apart*d.usualInFlight()+2*float64(c.events/c.results)
+		c.over = caughtUp || d.ladder.overloaded || now-c.began > d.timing.Buffer
+	}
+}

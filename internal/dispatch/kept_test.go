@@ -1,0 +1,91 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func keptSlice(number, first, end uint64) wire.Kept {
+	return wire.Kept{Assign: wire.Assign{Attempt: wire.FirstKept + number, Range: ids.Range{First: first, End: end}}}
+}
+
+func (b *bench) givenIDs() (given ids.Set) {
+	for _, o := range b.given {
+		given.Add(o.Range)
+	}
+	return given
+}
+
+func TestAnAdoptedSliceIsGivenOutAgainOnlyIfItFails(t *testing.T) {
+	for _, marked := range []uint64{0, 30, 60} {
+		for _, ending := range []wire.Ending{wire.Durable, wire.Dropped} {
+			b, k := newBench(2), keptSlice(0, 20, 50)
+			b.Mark(0, marked, []uint64{0}, false)
+			b.now = 60 * ms
+			b.Adopt(b.now, b.all[0], k)
+			if b.run(50 * ms); b.givenIDs().Overlaps(k.Range) || !b.givenIDs().Has(50) {
+				t.Fatalf("with %d marked, it gave out %v", marked, b.givenIDs())
+			}
+			b.Report(b.now, b.all[0], wire.Report{Results: []wire.Result{{Attempt: k.Attempt, Ending: ending}}})
+			if b.run(50 * ms); b.givenIDs().Overlaps(k.Range) != (ending == wire.Dropped) || b.lag() > 20*ms {
+				t.Errorf("with %d marked and the ending %d, it gave out %v and released %v", marked, ending, b.givenIDs(), b.released)
+			}
+		}
+	}
+}
+
+func TestTheLossOfOneOfTwoKeptCopiesCostsNoThird(t *testing.T) {
+	b := newBench(3)
+	b.Adopt(0, b.all[0], keptSlice(0, 0, 50))
+	b.Adopt(0, b.all[1], keptSlice(0, 0, 50))
+	b.Leave(b.all[1])
+	if b.run(100 * ms); b.givenIDs().Span().First != 50 {
+		t.Errorf("it gave out %v", b.givenIDs())
+	}
+}
+
+func TestAKeptAttemptAtIDsThatNeverComeIsCancelled(t *testing.T) {
+	b, k := newBench(1), keptSlice(3, 5000, 5010)
+	b.Adopt(0, b.all[0], k)
+	var orders []Order
+	for b.now < 200*ms {
+		b.now += TickEvery
+		b.Report(b.now, b.all[0], wire.Report{})
+		orders = b.Tick(b.now, orders)
+	}
+	if len(orders) != 1 || !orders[0].Cancel || orders[0].Attempt != k.Attempt || len(b.again) > 0 {
+		t.Errorf("the orders are %+v, and %v are queued", orders, b.again)
+	}
+}
+
+// The predecessor's slices had 100 events, and took 50 ms. So the beam needed five in flight, and 40 wait.
+func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t *testing.T) {
+	b := newBench(40)
+	b.now, b.beam = time.Second, false
+	b.Mark(600*ms, 6000, []uint64{0}, false)
+	b.Mark(time.Second, 10_000, nil, false)
+	for first := uint64(5000); first < 6000; first += 100 {
+		k := keptSlice(0, first, first+100)
+		k.Age, k.Took = b.now-time.Duration(first)*ms/10, 50*ms
+		b.AdoptDurable(b.now, k)
+	}
+	b.Release(b.now, ids.Of(ids.Range{End: 5000}))
+	for _, builder := range b.all {
+		b.takes[builder] = 150 * ms
+	}
+	if b.run(30 * ms); len(b.given) != leastInFlight {
+		t.Errorf("it began with %d slices", len(b.given))
+	}
+	b.run(100 * ms)
+	larger := slices.ContainsFunc(b.given, func(o Order) bool { return o.Range.Len() != 100 })
+	if given := b.givenIDs(); larger || len(given) != 1 || given[0].First != 6000 || given.Len() < 1000 || given.Len() > 1100 {
+		t.Errorf("it gave out %v in %d slices", given, len(b.given))
+	}
+	if b.run(time.Second); !b.released.Covers(ids.Range{End: 10_000}) || b.catchUp.on() {
+		t.Errorf("it has released %v, and is catching up: %v", b.released, b.catchUp.on())
+	}
+}
