@@ -22,6 +22,8 @@ These were weighed by reading, and only the last was built.
 
 **A trap.** A block's wait for its payload counted from its beam time. After a hold of more than `fallback_after`, every block would have fallen back at the very moment at which payloads were accepted again. The wait now begins anew when the hold ends.
 
+**In the simulation**, the operator ends the hold, and a hold after a loss in only one rack is a failure. Drawn schedules never lose control together with two racks, so a script does. Its seed 29 first failed: the stand-in for the algorithms set an event aside in a task for suspects, which the real pipeline never does. It had recognised the rest of a split task by its terms, and after this hold there are none. A first form of the script destroyed the two racks for good. It was dropped, because the checker calls a result garbage that the ledger keeps on purpose after `--lose-data`. So no schedule covers that command's hold, and package tests do.
+
 **Cost.** Two destroyed stores in different racks, together with control's disks, now need a second command. Those two may have had the only mirrors of a confirmed commit. The hold's end under beam is worked out from control's clock, and never lies before the last block that the ledger knows. `e605018` ignores the hold.
 
 ## Facts in place of sentences

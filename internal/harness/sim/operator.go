@@ -263,8 +263,16 @@ func (o *operator) recover() {
 
 // endRecoveryHold answers the alarm about blocks that a recovery holds, after a while.
 func (o *operator) endRecoveryHold() {
-	if o.seen["recovery hold"]++; !o.harmed.two() {
+	lost := o.harmed
+	for _, m := range o.stores {
+		if m.destroyed {
+			lost |= 1 << m.node.Rack
+		}
+	}
+	if o.seen["recovery hold"]++; !lost.two() {
 		o.failf("a recovery holds stage two, although the stores of at most one rack have lost anything")
+	} else if o.now > o.calmAt+healWithin {
+		o.failf("no progress: %v after the last fault, a recovery still holds stage two", healWithin)
 	}
 	o.after(o.between(0, time.Second), func() {
 		o.give(func(l *ledger.Ledger, now time.Time) error { return l.EndRecoveryHold("sim", now) }, func() {})

@@ -138,6 +138,8 @@ var plantedBugs = []plantedBug{
 	{"a site that has only menus is taken for a new one", "control/commitlog/stale.go", "(l.At.Era != 0 || l.New)", "l.At.Era != 0"},
 	{"a written-off rack counts as heard", "control/commitlog/stale.go", "w.WrittenOff && !w.RecordedSilent:", "false:"},
 	{"a backup excuses stores that have returned", "control/commitlog/stale.go", "case !w.RecordedSilent || w.Live ||", "case !w.RecordedSilent ||"},
+	{"the hold of a recovery never ends", "control/ledger/recoveryhold.go", "f.holdEnded = fact.at", "_ = f"},
+	{"every recovery holds stage two", "control/ledger/recover.go", "lossy || len(blank) > 0 {", "true {"},
 	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},
 	{"all provisional verdicts rank alike", "format/parcel/rank.go", "return Rank{ProvisionalIncomplete,", "return Rank{ProvisionalDead,"},
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= fillNumber", "st.Node.Rack != last && false"},
