@@ -18,8 +18,10 @@ type job struct {
 	command      []string
 	env          []string
 	cores        int      // how many it has to itself, or 0 if it shares them all
+	yields       bool     // whether it gets only the time for which no other job has a use
 	inMemory     bool     // whether its temporary folder is in memory
-	wholePackage bool     // whether it runs a package's tests, as opposed to one site
+	site         bool     // whether it starts a site
+	wholePackage bool     // whether it runs a package's tests
 	tests        []string // each of these must report a verdict
 }
 

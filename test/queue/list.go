@@ -17,6 +17,9 @@ const (
 	programsVariable = "KESTREL_TEST_PROGRAMS"
 )
 
+// sharesOfAPackage is into how many jobs a package of the background is divided, since its tests run one after another.
+const sharesOfAPackage = 8
+
 var listedTest = regexp.MustCompile(`(?m)^(?:Test|Fuzz|Example)\S*$`)
 
 // list asks a test binary which tests it has, and returns the jobs that run those of the step.
@@ -39,8 +42,12 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 		return nil
 	}
 	whole = whole.with("-test.timeout=" + testTimeout.String())
-	all := whole.with("-test.run=^(" + strings.Join(tests, "|") + ")$")
-	all.tests = tests
+	some := func(tests []string) job {
+		j := whole.with("-test.run=^(" + strings.Join(tests, "|") + ")$")
+		j.tests = tests
+		return j
+	}
+	all := some(tests)
 	only := func(test string) job {
 		j := whole.with("-test.run=" + exactly(test))
 		j.name, j.tests = p.dir+" "+test, []string{test}
@@ -48,8 +55,16 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 	}
 	switch st.packages {
 	case unit:
-		all.wholePackage = true
-		return []job{all}
+		if !slices.Contains(clockFree, p.dir) {
+			all.wholePackage = true
+			return []job{all}
+		}
+		for share := range slices.Chunk(tests, len(tests)/sharesOfAPackage+1) {
+			j := some(share)
+			j.name, j.cores = p.dir+" from "+share[0], 0
+			jobs = append(jobs, j)
+		}
+		return jobs
 	case simulated: // some of its tests take minutes on one goroutine, so they must not wait for each other
 		for _, test := range tests {
 			jobs = append(jobs, only(test))
@@ -63,7 +78,7 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 			continue
 		}
 		j := only(part.test).with("-test.parallel=1")
-		j.cores = max(st.cores, part.cores)
+		j.cores, j.site = max(st.cores, part.cores), true
 		// A local site has as many workers as the machine has cores. It stays that large on its share of them.
 		j.env = []string{fmt.Sprint("GOMAXPROCS=", len(s.cores))}
 		jobs = append(jobs, j)

@@ -28,6 +28,10 @@ const roomInMemory = 8 << 30
 // namespace would otherwise keep them alive after they were unmounted.
 var ownNetwork = []string{"unshare", "--net", "--mount", "sh", "-ec", `ip link set lo up; exec "$@"`, "sh"}
 
+// idlePriority runs the command that follows it so that any other process takes its core at once. With nice, /proc/stat
+// also counts its time apart, and both this queue and Kestrel take that time for spare.
+var idlePriority = []string{"nice", "-n", "19", "chrt", "--idle", "0"}
+
 // A machine executes jobs.
 type machine struct {
 	cores    []int // those that this process may use
@@ -113,7 +117,7 @@ func (m *machine) start(ctx context.Context, j job, cores []int) (string, error)
 
 	ctx, cancel := context.WithTimeout(ctx, 2*testTimeout)
 	defer cancel()
-	command := slices.Concat(m.confinement(cores), j.command)
+	command := slices.Concat(m.confinement(j, cores), j.command)
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.dir, log, log
 	cmd.Env = slices.Concat(cmd.Environ(), []string{"TMPDIR=" + temporary, programsVariable + "=" + m.programs()}, j.env)
@@ -124,8 +128,12 @@ func (m *machine) start(ctx context.Context, j job, cores []int) (string, error)
 	return string(text), errors.Join(ran, err, log.Close())
 }
 
-// confinement returns the words that go before a command to give it these cores and a network of its own.
-func (m *machine) confinement(cores []int) []string {
+// confinement returns the words that go before a command to give it these cores and a network of its own, or to
+// make it yield.
+func (m *machine) confinement(j job, cores []int) []string {
+	if j.yields {
+		return idlePriority
+	}
 	if len(cores) == 0 {
 		return nil
 	}
@@ -149,7 +157,7 @@ func coreTimes(cores []int) (total struct{ idle, stolen float64 }) {
 	stat, _ := proc.Stat()
 	for _, core := range cores {
 		times := stat.CPU[int64(core)]
-		total.idle += times.Idle + times.Iowait
+		total.idle += times.Idle + times.Iowait + times.Nice
 		total.stolen += times.Steal
 	}
 	return total

@@ -1,13 +1,13 @@
 // Queue runs all of Kestrel's checks on one machine, as fast as its cores allow. The script .ci/run starts it from
 // the repository's root, and docs/testing.md describes it.
 //
-// It works in two phases. First, everything that does not depend on the clock shares all the cores: the builds, the
-// linters and the simulation. Then the other tests run from one queue, each on cores of its own and, if the user is
-// root, in a network namespace of its own. Nothing is retried, and a failure does not stop the rest.
+// It first builds everything. The tests that read the real clock then run from one queue, each on cores of its own and,
+// if the user is root, in a network namespace of its own. The linters, the simulation and the other tests run meanwhile,
+// on the time that those leave idle. Nothing is retried, and a failure does not stop the rest.
 //
 // Usage:
 //
-//	queue [-run REGEXP] [-logs FOLDER] [STEP...]
+//	queue [-run REGEXP] [-logs FOLDER] [-costs FILE] [STEP...]
 package main
 
 import (
@@ -24,8 +24,9 @@ import (
 func main() {
 	only := flag.String("run", "", "run only the jobs whose names match this `regexp`")
 	logs := flag.String("logs", "", "keep the output of every job in this `folder`")
+	costsFile := flag.String("costs", "", "write what each job took to this `file`, in the form of test/queue/costs.tsv")
 	flag.Parse()
-	if err := run(flag.Args(), *only, *logs); err != nil {
+	if err := run(flag.Args(), *only, *logs, *costsFile); err != nil {
 		if !errors.Is(err, errFailed) {
 			fmt.Fprintln(os.Stderr, "queue:", err)
 		}
@@ -36,12 +37,16 @@ func main() {
 // errFailed means that the report has already said what failed.
 var errFailed = errors.New("some checks failed")
 
-func run(names []string, only, logs string) error {
+func run(names []string, only, logs, costsFile string) error {
 	chosen, err := chooseSteps(names)
 	if err != nil {
 		return err
 	}
 	wanted, err := regexp.Compile(only)
+	if err != nil {
+		return err
+	}
+	known, err := parseCosts(recordedCosts)
 	if err != nil {
 		return err
 	}
@@ -53,12 +58,18 @@ func run(names []string, only, logs string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 
-	s := &session{machine: m, wanted: wanted, report: newReport(os.Stdout)}
+	s := &session{machine: m, wanted: wanted, costs: known, report: newReport(os.Stdout)}
 	if err := s.prepare(ctx, chosen); err != nil {
 		return err
 	}
 	s.runQueue(ctx, chosen)
-	if passed := s.report.close(); ctx.Err() != nil {
+	passed := s.report.close()
+	if costsFile != "" {
+		if err := os.WriteFile(costsFile, []byte(s.report.costs.String()), 0o644); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
 		return errors.New("interrupted")
 	} else if !passed {
 		return errFailed

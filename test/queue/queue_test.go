@@ -71,6 +71,23 @@ func TestPackagesGetAQuarterOfTheCoresUntilNoSiteWaits(t *testing.T) {
 	})
 }
 
+func TestCostsAreReadAsWrittenAndWidenOnlyABusySite(t *testing.T) {
+	written := costs{"system: a TestBusy/one (more)": {30 * time.Second, 1.5}, "system: a TestCalm": {time.Minute, 1.3}, "packages: a": {time.Second, 2}}
+	read, err := parseCosts(written.String())
+	if err != nil || !reflect.DeepEqual(read, written) {
+		t.Fatalf("the costs are read as %v (%v)", read, err)
+	}
+	for key, want := range map[string]int{"system: a TestBusy/one (more)": 3, "system: a TestCalm": 2, "packages: a": 2} {
+		step, name, _ := strings.Cut(key, ": ")
+		if got := read.size(job{step: step, name: name, cores: 2, site: step == "system"}).cores; got != want {
+			t.Errorf("%s gets %d cores, want %d", key, got, want)
+		}
+	}
+	if _, err := parseCosts(recordedCosts); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestPartsCoverEveryTest(t *testing.T) {
 	const listing = `
     queue.go:1: TestSplit needs 8 cores
@@ -114,6 +131,13 @@ import "testing"
 func TestBad(t *testing.T) { t.Error("the evidence") }
 func TestGood(t *testing.T) {}
 func TestSkipped(t *testing.T) { t.Skip() }`,
+	"internal/mirror/a_test.go": `package a
+import ("syscall"; "testing")
+func TestYields(t *testing.T) {
+	const idle = 5
+	if policy, _, _ := syscall.RawSyscall(syscall.SYS_SCHED_GETSCHEDULER, 0, 0, 0); policy != idle { t.Error("does not yield") }
+}
+func TestInTheBackground(t *testing.T) { t.Error("more evidence") }`,
 	"test/system/a_test.go": `package a
 import ("os"; "runtime"; "testing")
 func TestSites(t *testing.T) {
@@ -153,7 +177,7 @@ func TestOneRunShowsEveryFailure(t *testing.T) {
 	}
 	for _, want := range []string{
 		"FAIL build: broken", "the evidence\n--- FAIL: TestBad", "these tests gave no verdict: TestNeverRun", "FAIL checker: ",
-		"skipped in every step: unit TestSkipped", "system: test/system TestSites/one_(more) (", "\n3 passed, 4 failed\n",
+		"skipped in every step: unit TestSkipped", "system: test/system TestSites/one_(more) (", "more evidence", "\n4 passed, 5 failed\n",
 	} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &out)

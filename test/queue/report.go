@@ -20,6 +20,7 @@ type report struct {
 	steps      []*tally
 	failures   []string
 	complaints []string
+	costs      costs           // of the jobs that had cores of their own
 	ran        map[string]bool // by package and test; false if every step has skipped the test
 }
 
@@ -32,7 +33,7 @@ type tally struct {
 }
 
 func newReport(out io.Writer) *report {
-	return &report{out: out, began: time.Now(), ran: map[string]bool{}}
+	return &report{out: out, began: time.Now(), ran: map[string]bool{}, costs: costs{}}
 }
 
 func (p *report) printf(format string, args ...any) {
@@ -86,6 +87,7 @@ func (p *report) add(r result) {
 		word = "FAIL"
 	}
 	if r.held > 0 {
+		p.costs[r.key()] = cost{r.took, r.busy * float64(r.held)}
 		cores = fmt.Sprintf(", %.0f%% of %d cores", 100*r.busy, r.held)
 	}
 	if r.stolen >= 0.05 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -14,13 +15,17 @@ import (
 type session struct {
 	*machine
 	wanted *regexp.Regexp // the names of the jobs to run
+	costs  costs
 	report *report
+
+	background sync.WaitGroup // the jobs that yield
 
 	mu   sync.Mutex
 	jobs map[string][]job // by step
 }
 
-// prepare is the first phase. It builds everything, finds every step's jobs, and runs those that share the cores.
+// prepare is the first phase. It builds everything, finds every step's jobs, and starts those that need no cores of
+// their own.
 func (s *session) prepare(ctx context.Context, chosen []step) error {
 	packages, err := findPackages(ctx)
 	if err != nil {
@@ -63,16 +68,14 @@ func (s *session) prepare(ctx context.Context, chosen []step) error {
 	return nil
 }
 
-// submit runs the jobs that share the cores side by side, and leaves the others for the queue.
+// submit starts the jobs that need no cores of their own in the background, and leaves the others for the queue.
 func (s *session) submit(ctx context.Context, jobs ...job) {
-	var running sync.WaitGroup
-	defer running.Wait()
 	for _, j := range jobs {
 		s.mu.Lock()
 		s.jobs[j.step] = append(s.jobs[j.step], j)
 		s.mu.Unlock()
-		if j.cores == 0 && s.wanted.MatchString(j.name) {
-			running.Go(func() { s.runShared(ctx, j) })
+		if j.yields = j.cores == 0; j.yields && s.wanted.MatchString(j.name) {
+			s.background.Go(func() { s.runShared(ctx, j) })
 		}
 	}
 }
@@ -83,13 +86,18 @@ func (s *session) runShared(ctx context.Context, j job) result {
 	return r
 }
 
-// runQueue is the second phase. It runs the jobs that need cores of their own.
+// runQueue is the second phase. It runs the jobs that need cores of their own, and waits for those in the background.
 func (s *session) runQueue(ctx context.Context, chosen []step) {
+	defer s.background.Wait()
 	var queue []job
 	for _, st := range chosen {
 		jobs := slices.DeleteFunc(s.jobs[st.name], func(j job) bool { return j.cores == 0 || !s.wanted.MatchString(j.name) })
-		slices.SortFunc(jobs, func(a, b job) int { return strings.Compare(a.name, b.name) })
-		queue = append(queue, jobs...)
+		slices.SortFunc(jobs, func(a, b job) int {
+			return cmp.Or(cmp.Compare(s.costs.expected(b), s.costs.expected(a)), strings.Compare(a.name, b.name))
+		})
+		for _, j := range jobs {
+			queue = append(queue, s.costs.size(j))
+		}
 	}
 	if len(queue) == 0 {
 		return

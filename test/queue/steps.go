@@ -9,8 +9,8 @@ import (
 // A step is one kind of check. It is either a script, or the tests of some packages.
 type step struct {
 	name string
-	// cores is how many cores each of the step's jobs has to itself. If it is 0, the step does not depend on the
-	// clock, and its jobs share all cores in the first phase.
+	// cores is how many cores each of the step's jobs has to itself, at least. If it is 0, the step does not depend
+	// on the clock, and its jobs run in the background.
 	cores int
 
 	script  []string
@@ -24,22 +24,23 @@ type step struct {
 	onDisk    bool     // the step runs the tests that ask for a real disk, and keeps their sites there
 }
 
-// steps is the whole of CI, in the order of the queue. The steps with the longest jobs come first, so that no long job
-// is left to run alone at the end. journal/ci-queue.md has the measurements behind the numbers of cores.
+// steps is the whole of CI, in the order of the queue. The steps with limits on time come last, when the
+// background has ended. journal/ci-queue.md has the measurements behind the numbers of cores.
 var steps = []step{
 	{name: "static", script: []string{".ci/static"}},
 	{name: "simulation", packages: simulated, skip: "^TestPlantedBugsAreCaught$"},
 	{name: "planted", packages: simulated, run: "^TestPlantedBugsAreCaught$", flags: []string{"-plant"}},
 	{name: "race-simulation", packages: simulated, variant: race},
 
-	{name: "same-bits", cores: 6, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
-	{name: "checker", cores: 6, packages: checker},
 	{name: "race-packages", cores: 2, packages: unit, variant: race},
 	{name: "packages", cores: 2, packages: unit},
-	{name: "race-system", cores: 4, packages: system, variant: race},
-	{name: "system", cores: 3, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
-	{name: "disk", cores: 3, packages: system, onDisk: true},
-	{name: "crew", cores: 4, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
+
+	{name: "same-bits", cores: 4, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
+	{name: "race-system", cores: 3, packages: system, variant: race},
+	{name: "system", cores: 2, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
+	{name: "disk", cores: 2, packages: system, onDisk: true},
+	{name: "checker", cores: 4, packages: checker},
+	{name: "crew", cores: 3, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
 }
 
 // chooseSteps returns the named steps, or all steps if there are no names.
@@ -80,6 +81,22 @@ func kindOf(dir string) kind {
 }
 
 func (k kind) startsSites() bool { return k == system || k == checker }
+
+// clockFree lists the costly packages whose tests pass the time in as an argument, or need none. They run in the
+// background, where a test can stand still for seconds.
+var clockFree = []string{
+	"checker/judge",
+	"internal/control/ledger",
+	"internal/dispatch",
+	"internal/dispatch/host",
+	"internal/emulator/collision",
+	"internal/format/packed",
+	"internal/harness/sitemodel",
+	"internal/mirror",
+	"internal/monitor/linerates",
+	"internal/monitor/logbook",
+	"internal/selection/reco",
+}
 
 // A variant is a way to build and run test binaries. The zero value is that of a plain `go test`.
 type variant struct{ buildFlags, testFlags string }
