@@ -6,7 +6,8 @@ package destination
 // writer takes over once it has waited a whole lease for an answer, which needs no agreement between clocks. The holder
 // also reads the file before each of its writes, and so stops if it was cut off or suspended for long enough to be replaced.
 //
-// A holder that nobody asks writes nothing, because a bucket with Object Lock keeps every version of the file.
+// A holder that nobody asks writes only once an hour, because a bucket with Object Lock keeps every version of the file.
+// That is enough to keep a lifecycle rule from deleting it, since no rule takes a file that is less than a day old.
 //
 // A lifecycle rule may move the file to tape. Its size and version can still be had. The size shows whether anybody holds
 // the lock, and the holder knows it by its version. It counts as asked, so a holder that lives writes it again.
@@ -32,6 +33,9 @@ import (
 
 // leasePeriod is how long a holder may be silent. It looks at the lock beatsInLease times as often.
 const leasePeriod, beatsInLease = 30 * time.Second, 6
+
+// leasesInRenewal is after how many leases a holder writes the lock again unasked.
+const leasesInRenewal = 120
 
 type bucketWriter struct {
 	*bucket
@@ -67,9 +71,10 @@ func (b *bucket) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
 	renewals, stop := context.WithCancel(context.WithoutCancel(ctx))
 	w.stop = stop
 	w.renewing.Go(func() {
-		for renewed := w.self; pace.Sleep(renewals, b.lease/beatsInLease); {
-			if h, etag, err := w.ownLock(renewals); err == nil && h.Asked {
+		for renewed, signed := w.self, time.Now(); pace.Sleep(renewals, b.lease/beatsInLease); {
+			if h, etag, err := w.ownLock(renewals); err == nil && (h.Asked || time.Since(signed) > leasesInRenewal*b.lease) {
 				renewed.Beat++
+				signed = time.Now()
 				_ = w.sign(renewals, renewed, etag) // if the lease is lost, the next write says so
 			}
 		}

@@ -39,3 +39,18 @@ func TestALockOnTapeStillHasOneHolder(t *testing.T) {
 	must(t, err)
 	third.Unlock()
 }
+
+func TestAHolderWritesItsLockAgainBeforeARuleCanDeleteIt(t *testing.T) {
+	b := newBucket(t)
+	b.lease = time.Millisecond
+	w, err := b.Lock(t.Context())
+	must(t, err)
+	defer w.Unlock()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if h, _, _ := b.readLock(t.Context()); h.Beat > 0 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("the lock is as old as its holder")
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package transfer_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -11,6 +14,9 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/releasestore/releasetest"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 const (
@@ -114,4 +120,40 @@ func TestACommandFreesNothingIntoASitesDestinationThatHasLostAnotherRun(t *testi
 	if got, err := transfer.Run(r.Context(), c); err == nil || got.Freed > 0 || len(r.notes()) != 1 {
 		t.Errorf("%+v, %v, with the notes %v", got, err, r.notes())
 	}
+}
+
+func TestAReleaseThatHasGoneIsJudgedByItsSize(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	local := releasetest.Seal(t, t.TempDir(), map[string][]byte{"program": make([]byte, 200_000)})
+	r.Reader.Releases = releasestore.NewCache(releasestore.CacheConfig{Folder: t.TempDir(), Origin: func(ctx context.Context, _ release.Hash, into *releasestore.Draft) error {
+		return local.CopyTo(ctx, into)
+	}})
+	c := r.config(false).Config
+	c.To = b.url
+	folder, err := verify.Open(r.Context(), c)
+	r.must(err)
+	for above, expired := range map[int]bool{131_072: true, 1 << 20: false} {
+		b.remove("", fmt.Sprintf("<ObjectSizeGreaterThan>%d</ObjectSizeGreaterThan>", above))
+		err := new(verify.Releases).ReadBack(r.Context(), folder, local.Hash(), true)
+		if errors.Is(err, verify.ErrExpired) != expired || len(verify.Losses(err)) > 0 == expired {
+			t.Errorf("under a rule for files of over %d bytes it gives %v", above, err)
+		}
+	}
+}
+
+func TestARunThatIsBeingCopiedAgainAfterItExpiredHoldsUpNoFreeing(t *testing.T) {
+	r, b := newRig(t), newBucket(t)
+	scratch := r.config(false)
+	scratch.To = b.url
+	r.run(r.config(false))
+	r.run(scratch)
+	begun, err := manifest.New(r.manifest().Run, false).Encode()
+	r.must(err)
+	b.remove("run-1/", "")
+	b.Lock()
+	b.files["run-1/manifest.json"] = begun
+	b.Unlock()
+	freer, err := r.newFreer([]transfer.Config{r.config(true), scratch})
+	r.must(err)
+	r.must(freer.Free(r.Context(), []model.Block{r.Block(1)}))
 }

@@ -170,6 +170,11 @@ func (p *place) checkHoldsBlock(ctx context.Context, b model.Block, e manifest.E
 			return err
 		}
 	}
+	if e.File == "" && !p.isHome { // a command may be copying an expired run again
+		if expired, err := p.ExpiredWithManifest(ctx, lost.Blocks); expired || err != nil {
+			return err
+		}
+	}
 	if e.File == "" || otherFile && e.State == model.Complete && e.Revision == b.Revision {
 		return lost
 	}
@@ -192,9 +197,9 @@ func (p *place) checkHoldsBlock(ctx context.Context, b model.Block, e manifest.E
 
 // checkHoldsReleases fails unless the folder has all that is needed to replay some blocks.
 func (p *place) checkHoldsReleases(ctx context.Context, m manifest.Manifest, blocks []model.Block) (err error) {
-	for _, b := range blocks {
+	for i, b := range blocks {
 		for _, share := range b.EveryShare() {
-			if _, has := m.Menus.Get(share.Menu); !has && share.Menu != "" {
+			if _, has := m.Menus.Get(share.Menu); !has && share.Menu != "" && p.batch[i].File != "" { // or else it has expired
 				return fmt.Errorf("the manifest in %s lacks menu %s, which block %d has used", p.URL(), share.Menu, b.Block)
 			}
 		}

@@ -68,6 +68,9 @@ func Losses(err error) (losses []*LossError) {
 // anyManifest describes a manifest that has gone. Its checksum and the record of its run are alone longer than this.
 var anyManifest = destination.File{Name: destination.ManifestName, Bytes: 256, OrMore: true}
 
+// leastEntryBytes is less than any block takes up in a manifest.
+const leastEntryBytes = 64
+
 func filesOf(entries ...manifest.Entry) (files []destination.File) {
 	for _, e := range entries {
 		files = append(files, destination.File{Name: e.File, Bytes: e.Bytes})
@@ -178,7 +181,11 @@ func (f *Folder) ExpiredWithManifest(ctx context.Context, blocks ids.Set) (bool,
 	if all, err := f.expires(ctx, filesOf(archives...)...); all || err != nil { // the manifest had nothing left to list
 		return all, err
 	}
-	if alone, err := f.expires(ctx, anyManifest); alone || err != nil || f.like == nil {
+	listing := anyManifest
+	if len(archives) > 0 { // their files are accounted for, so only the manifest's own fate is in question
+		listing.Bytes += leastEntryBytes * int64(blocks.Len())
+	}
+	if alone, err := f.expires(ctx, listing); alone || err != nil || f.like == nil {
 		return alone, err
 	}
 	// A rule that goes by size may have taken the manifest alone. That of the run beside it shows whether it would.

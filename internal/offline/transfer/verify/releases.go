@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/releasestore"
@@ -73,7 +74,7 @@ func (r *Releases) ReadBack(ctx context.Context, f *Folder, hash release.Hash, l
 	case !listed && (bad || Cold(err)):
 		return ErrNotCopied
 	case gone:
-		if expired, err := f.expires(ctx, destination.File{Name: name, Bytes: leastTarBytes, OrMore: true}); err != nil {
+		if expired, err := f.releaseExpires(ctx, hash); err != nil {
 			return err
 		} else if expired {
 			return ErrExpired
@@ -92,6 +93,23 @@ func (r *Releases) ReadBack(ctx context.Context, f *Folder, hash release.Hash, l
 		r.verified[hash] = size
 	}
 	return err
+}
+
+// releaseExpires reports whether the storage is known to be set to delete a release's file. No manifest has that file's
+// size, so if the answer depends on it, the site's own copy is measured.
+func (f *Folder) releaseExpires(ctx context.Context, hash release.Hash) (bool, error) {
+	name := releasestore.TarName(hash)
+	verdicts, err := f.retention(ctx, []destination.File{{Name: name, Bytes: leastTarBytes, OrMore: true}})
+	if err != nil || verdicts[0].Retention != destination.RetentionUnknown {
+		return err == nil && verdicts[0].Retention == destination.Expires, err
+	}
+	var size byteCount
+	if err := f.Reader.Releases.WriteTar(ctx, hash, &size); archive.Away(err) {
+		return false, err
+	} else if err != nil {
+		return false, ctx.Err()
+	}
+	return f.expires(ctx, destination.File{Name: name, Bytes: int64(size)})
 }
 
 // Doubt has the files read back again before a batch is freed, as often as their size allows.

@@ -175,7 +175,9 @@ func (f *Folder) settledFiles(ctx context.Context, run model.RunInfo) ([]manifes
 		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
 	}
 	if blocks := Forgotten(m, run); err == nil && len(blocks) > 0 {
-		return nil, f.Loss("", blocks)
+		if expired, err := f.ExpiredWithManifest(ctx, blocks); !expired { // a command may be copying an expired run again
+			return nil, cmp.Or[error](err, f.Loss("", blocks))
+		}
 	}
 	return m.SettledFiles(), nil
 }
