@@ -34,5 +34,7 @@ func (f *Follower) StopOf(now time.Time, number ids.Fill) (stopBlock uint64, may
 	if fill == nil {
 		return 0, false
 	}
-	return fill.StopBlock, f.absence.over(now)
+	orders := &f.state.Orders
+	unplaced := f.absence.turnedAway && orders.Finished(number) // control has yet to say whether the fill needs anything of this readout
+	return fill.StopBlock, f.absence.over(now) && !unplaced
 }

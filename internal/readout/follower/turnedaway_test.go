@@ -44,3 +44,20 @@ func TestAReadoutThatControlTurnsAwayOffersNoFillFromItsDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt(t *testing.T) {
+	fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
+	saved, now := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}, fill.Start
+	f := New(now, Config{Buffer: 2 * time.Second, Buffers: unreleased{}}, State{Orders: saved, Fills: []Fill{{Fill: fill}}})
+	f.TurnedAway()
+	for i, late := range [][]model.LateFill{nil, {{OpenFill: saved.Open[0], End: 50, Released: 50}}} {
+		f.Obey(model.Orders{Version: uint64(2 + i), Fill: &fill, Late: late})
+		for range 100 {
+			now = now.Add(StepEvery)
+			f.Step(now)
+		}
+		if _, offers := f.StopOf(now, 1); offers != (late != nil) {
+			t.Errorf("with the late fills %+v, the readout offers the fill: %v", late, offers)
+		}
+	}
+}
