@@ -41,6 +41,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 	_, listed := e.Site.At(e.Node)
 	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
 	var seen uint64
+	var keeper model.Timekeeper
 	var failed error
 	var otherRelease, refused bool
 	for {
@@ -53,7 +54,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 			beat.PutOffLosses(e.Metrics)
 		}
 		sent := time.Now()
-		beat.ClockNs = sent.UnixNano()
+		beat.ClockNs, beat.KeptTime = sent.UnixNano(), keeper.Tell(sent)
 		for _, add := range amend {
 			add(&beat)
 		}
@@ -77,6 +78,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		} else if err == nil && orders != nil {
 			if revoked.own = e.followRevoked(revoked.own, orders.Revocations); orders.Version != 0 {
 				e.peers.learn(orders.ReadoutAddrs)
+				keeper.Note(orders, time.Now())
 				if seen = orders.Version; onOrders != nil {
 					onOrders(*orders)
 				}

@@ -73,8 +73,10 @@ var Steps = []Step{
 			"proto/model": "The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
-				"A block and the status say whether a recovery holds stage two.",
-			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination.",
+				"A block and the status say whether a recovery holds stage two. " +
+				"A node keeps the time of a fill that it saw ordered.",
+			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
+				"A heartbeat may give the beam time.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
 				"A recovery says what it has done, and an operator can end its hold.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +

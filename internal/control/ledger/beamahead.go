@@ -56,7 +56,7 @@ func (f *front) advance(to model.Front, now time.Time) {
 // givenAt is the fill's beam time at a command that is given now.
 func (sd *schedules) givenAt(f *fill) time.Duration {
 	if f.evidence.clockIsSound {
-		return sd.now.Sub(f.start)
+		return f.evidence.atLeastKept(sd.now.Sub(f.start), sd.now)
 	}
 	return sd.fills.latest(f)
 }

@@ -123,6 +123,7 @@ func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
 		for ; r.AwaitClock(r.clock) != nil; reports++ {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
+			r.keeperSays("store-0", time.Duration(clock))
 			r.report(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
 		}
 		if !f.start.Equal(start) || reports > 5 || step == 0 && reports != 2 {

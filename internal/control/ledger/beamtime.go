@@ -3,13 +3,15 @@ package ledger
 // This file decides what beam time it is in a fill, for the commands that must not act in the past.
 //
 // A new leader can date a fill only by its wall clock, which may have been set since the fill began. So it places no
-// command until it has evidence of where the beam is. There are two kinds:
+// command until it has evidence of where the beam is. There are three kinds:
 //
 //   - A monotonic clock that has run since the fill began. The readouts keep one, and the dispatcher reports its reading.
+//   - The word of any process that saw the fill ordered. See timekeepers.go.
 //   - The feeders' marks. The beam is at least as far as they are, and marks that keep pace with time have no backlog behind them.
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -40,6 +42,8 @@ type beamEvidence struct {
 	// clockIsSound means that the fill's start on the monotonic clock comes from a wall clock that was read as the fill
 	// began, by this leader or by a node whose time the dispatcher has handed on. No later step can have moved it.
 	clockIsSound bool
+	datedHere    bool // this leader began the fill
+	keepers      []timekeeper
 	// corrected means that a report has changed this leader's clock. agreeing counts the latest reports whose clocks
 	// agreed with the report before.
 	corrected bool
@@ -54,6 +58,8 @@ type beamEvidence struct {
 	pace              pace
 	// Reports of the readouts' present marks have come without a break from watchedFrom to watchedUntil.
 	watchedFrom, watchedUntil time.Time
+	// readings has the clocks of the last few reports, by which one that is sent again is known.
+	readings []time.Duration
 }
 
 // hearFront takes in the dispatcher's report of where the beam is. The fill was ordered lead before its start.
@@ -69,12 +75,12 @@ func (f *fill) hearFront(report model.Front, now time.Time, lead time.Duration) 
 	}
 	e.corrected = e.corrected || !f.start.Equal(was)
 	checked := e.clock.Checked && (!e.corrected || e.agreeing >= leastAgreeing)
-	if e.dispatcherIsSound && checked && f.start.Sub(start) <= model.ClockTolerance {
+	if e.dispatcherIsSound && checked && f.start.Sub(start) <= model.ClockTolerance && e.askedKeepers(now) {
 		e.clockIsSound = true
 	} else if !f.start.Equal(was) {
 		e.clockIsSound = false
 	}
-	if !report.Stale && e.agreeing > 0 {
+	if e.isNews(reading.Beam) && !report.Stale && e.agreeing > 0 {
 		e.watch(now)
 	}
 	e.dispatchersStart = start
@@ -94,6 +100,16 @@ func (e *beamEvidence) allowStart(start time.Time) {
 	if e.earliestStart.IsZero() || start.Before(e.earliestStart) {
 		e.earliestStart = start
 	}
+}
+
+// isNews reports whether a report's clock is heard for the first time. The old reports of two dispatchers can agree.
+func (e *beamEvidence) isNews(reading time.Duration) bool {
+	const kept = 16
+	if slices.Contains(e.readings, reading) {
+		return false
+	}
+	e.readings = append(e.readings[max(len(e.readings)+1-kept, 0):], reading)
+	return true
 }
 
 func (e *beamEvidence) watch(now time.Time) {
@@ -123,7 +139,7 @@ func (f *fill) marksReached() time.Duration {
 // the boards go on while reports stand still, and a feeder may run ahead of the clock. It is negative before the beam
 // starts.
 func (fs *fills) reached(f *fill) time.Duration {
-	reached := fs.now.Sub(f.start)
+	reached := f.evidence.atLeastKept(fs.now.Sub(f.start), fs.now)
 	if f.front.BeamNs > 0 {
 		reached = max(reached, time.Duration(f.front.BeamNs)+min(fs.now.Sub(f.front.heard), frontIsFresh))
 	}
@@ -151,13 +167,14 @@ func (fs *fills) latest(f *fill) time.Duration {
 	if !e.earliestStart.IsZero() {
 		byClock = max(byClock, fs.now.Sub(e.earliestStart))
 	}
+	kept, proved := e.keepersStart()
 	switch byPace, known := fs.byPace(f); {
 	case known && e.dispatcherIsSound: // two witnesses agree, and the leader's own clock is about to be corrected
-		return max(byPace, fs.now.Sub(e.dispatchersStart))
-	case known && !e.keptStart.IsZero() && fs.now.Sub(e.keptStart)+time.Second >= byPace: // a suspended machine's clock falls behind the marks
-		return max(byPace, fs.now.Sub(e.keptStart))
+		return e.atLeastKept(max(byPace, fs.now.Sub(e.dispatchersStart)), fs.now)
+	case known && proved && fs.now.Sub(kept)+time.Second >= byPace: // a suspended machine's clock falls behind the marks
+		return e.atLeastKept(byPace, fs.now)
 	case known:
-		return min(max(byPace, byClock), byPace+longestHiddenLag)
+		return e.atLeastKept(min(max(byPace, byClock), byPace+longestHiddenLag), fs.now)
 	}
 	return max(byClock, time.Duration(f.BoardsStopAt)*f.Block)
 }

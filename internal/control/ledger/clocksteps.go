@@ -45,13 +45,12 @@ func (c *ClockSteps) Note(wall time.Time, uptime time.Duration) {
 // NoteOrders is called with each version of the orders, just after Note. If a new fill's start is just ahead by a clock
 // that has not been set lately, the clock agrees with the one that dated the fill. This member then keeps the fill's time.
 func (c *ClockSteps) NoteOrders(orders *model.Orders) {
-	const longestLead, longestDelay = model.StartLead + time.Second + model.ClockTolerance, time.Second
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if f := orders.Fill; f != nil && !f.Start.Equal(c.newestStart) {
 		present := c.spells[len(c.spells)-1]
 		c.newestStart, c.originAtStart = f.Start, time.Time{}
-		if lead := f.Start.Sub(present.until); c.steady && lead <= longestLead && lead >= -longestDelay {
+		if c.steady && f.JustOrdered(present.until) {
 			c.originAtStart = present.origin
 		}
 	}

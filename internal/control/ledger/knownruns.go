@@ -29,6 +29,7 @@ func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	}
 	l.members.hear(*beat, now)
 	l.orders.Heard(beat, now)
+	l.HearKeptTime(beat.Node.Name(), beat.KeptTime, now)
 	l.allClear.noteWrites(beat.WroteTo)
 }
 

@@ -108,7 +108,7 @@ func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady er
 		BoardCheck: rc.boardChecks.first(),
 	})
 	rc.members.beginList(f.Number)
-	f.evidence.clockIsSound = true // this leader has dated it
+	f.evidence.clockIsSound, f.evidence.datedHere = true, true
 	rc.fills.save(f)
 	rc.history.record(who, "run start", fmt.Sprintf("run %d with menu %s", f.Number, menu.Version))
 	rc.orders.revise()

@@ -130,6 +130,7 @@ func (rc *runControl) placeStop(f *fill) bool {
 		if reached, known = rc.fills.byPace(f); !known {
 			return false
 		}
+		reached = f.evidence.atLeastKept(reached, rc.now)
 		f.StopNs = min(f.StopNs, int64(reached))
 	}
 	notice := rc.members.notice() - 2*nodeapi.SyncPeriod // a stop does not wait for the mirrors

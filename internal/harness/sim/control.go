@@ -199,7 +199,7 @@ func askLeader[Reply any](from *process, wait term.Wait, request func(*ledger.Le
 
 // heartbeat passes on each new version of control's orders.
 func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
-	beat := nodeapi.Heartbeat{Node: p.node, Ready: true}
+	beat := nodeapi.Heartbeat{Node: p.node, Ready: true, KeptTime: p.keeper.Tell(p.wallClock())}
 	if p.readout != nil {
 		state := p.readout.state.Load()
 		beat.Leftovers, beat.Awaited, beat.FillsEnded = state.Leftovers(), state.Awaited(), state.Orders.Epoch().Ended
@@ -217,6 +217,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	}, func(orders *model.Orders, _ error) {
 		if orders != nil {
 			seen = orders.Version
+			p.keeper.Note(orders, p.wallClock())
 			obey(orders)
 		}
 		p.after(p.between(190*time.Millisecond, 250*time.Millisecond), func() { p.heartbeat(seen, obey) })

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
@@ -66,6 +67,7 @@ type process struct {
 	leaderGuess int
 	began       time.Time // by the true clock
 	clockSteps  ledger.ClockSteps
+	keeper      model.Timekeeper
 	// heardOrders means that this control member has had orders. keptStart is the start of a fill that it then saw ordered.
 	heardOrders bool
 	keptStart   time.Time

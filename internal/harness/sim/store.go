@@ -54,7 +54,11 @@ func (n *storeNode) Wait(ctx context.Context, d time.Duration, wake <-chan struc
 
 func (n *storeNode) StoreSync(_ context.Context, sent nodeapi.StoreSync) (nodeapi.StoreOrders, error) {
 	n.caller = n.current
-	orders, err := request(n.process, func(l *ledger.Ledger, now time.Time) (nodeapi.StoreOrders, error) { return l.StoreSync(sent, now) })
+	kept := n.keeper.Tell(n.wallClock())
+	orders, err := request(n.process, func(l *ledger.Ledger, now time.Time) (nodeapi.StoreOrders, error) {
+		n.beatWithSync(l, kept, now)
+		return l.StoreSync(sent, now)
+	})
 	if err != nil && !errors.Is(err, rpc.ErrConflict) && !n.dead {
 		n.failf("the ledger refuses %s: %v", n.node.Name(), err)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 	"unsafe"
 
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/follower"
 )
 
@@ -89,23 +91,39 @@ func (l *leader) tellMembers() {
 	}
 }
 
+// beatWithSync stands in for the heartbeats in which a store gets the orders and tells the beam time.
+func (p *process) beatWithSync(l *ledger.Ledger, kept model.KeptTime, now time.Time) {
+	l.HearKeptTime(p.node.Name(), kept, now)
+	if orders := l.OrdersFor(0); orders != nil {
+		p.keeper.Note(orders, p.wallClock())
+	}
+}
+
+// hearsTimekeeper reports whether some node's process saw the fill ordered, and has been sound since the leader's election.
+func (w *world) hearsTimekeeper(l *leader) bool {
+	f := l.Ledger.Orders().Fill
+	return f != nil && slices.ContainsFunc(slices.Concat(w.readouts, w.farm, w.stores), func(m *machine) bool {
+		return m.running != nil && m.running.keeper.Tell(m.wallClock()).StartNs == f.Start.UnixNano() && !m.troubledSince(epoch.Add(l.elected))
+	})
+}
+
 // beamTimeMayBeLost reports whether a clock has been set, every readout's machine has lost power since the fill was
-// ordered, and the leader's process did not see that order. The boards may then stop early or late.
+// ordered, and no process that the leader hears saw that order. The boards may then stop early or late.
 func (w *world) beamTimeMayBeLost(l *leader) bool {
-	if f := l.Ledger.Orders().Fill; f != nil && f.Start.Equal(l.keptStart) {
+	if f := l.Ledger.Orders().Fill; f != nil && f.Start.Equal(l.keptStart) || w.hearsTimekeeper(l) {
 		return false
 	}
 	return w.seen["clock stepped"] > 0 && !slices.ContainsFunc(w.readouts, func(m *machine) bool { return m.darkUntil == 0 })
 }
 
 // stepLooksLikeLag reports whether no node that control hears can know that the beam is past a given time. That needs a
-// leader that started during the fill and whose clock had been set,
+// leader that started during the fill and whose clock had been set, no sound process that saw the fill ordered,
 // no sound readout that has run since the fill began, and a rebooted readout whose
 // feeders have not marked that time. Such a site is just like one with true clocks and a younger fill.
 func (w *world) stepLooksLikeLag(at time.Time) bool {
 	return slices.ContainsFunc(w.voters(), func(p *process) bool {
 		l := p.leader
-		if l == nil || !l.clockWasSet || l.Ledger.Orders().Fill == nil || l.began.Before(l.Ledger.Orders().Fill.Start) {
+		if l == nil || !l.clockWasSet || l.Ledger.Orders().Fill == nil || l.began.Before(l.Ledger.Orders().Fill.Start) || w.hearsTimekeeper(l) {
 			return false
 		}
 		keptTime := func(m *machine) bool { return m.darkUntil == 0 && !m.troubledSince(epoch.Add(l.elected)) }

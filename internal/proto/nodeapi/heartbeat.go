@@ -26,6 +26,8 @@ type Heartbeat struct {
 	Obstacle *model.Obstacle `json:"obstacle,omitempty"`
 	// ClockNs is the node's clock, since 1970.
 	ClockNs int64 `json:"clock_ns,omitempty"`
+	// KeptTime is the beam time, if this process saw the newest fill ordered.
+	KeptTime model.KeptTime `json:"kept_time,omitzero"`
 	// Leftovers is the fills that have ended, and that a readout holds until it knows that all of its IDs have results.
 	Leftovers []ids.Fill `json:"leftovers,omitempty"`
 	// Awaited is one of the Leftovers, or 0. The readout has nothing more of that fill, and holds it only in case its feeders come back.

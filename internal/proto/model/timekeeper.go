@@ -1,0 +1,47 @@
+package model
+
+import "time"
+
+// Timekeeper is a process's memory of when the newest fill began. A process that saw the fill ordered has its start on the
+// monotonic clock, which no later step of the wall clock moves. Every node keeps one, and tells control in its heartbeats.
+// The zero value has seen no orders.
+type Timekeeper struct {
+	heard time.Time // when orders last came
+	start time.Time // of their newest fill, as they give it
+	began time.Time // the same on the monotonic clock, or zero if the process did not see that fill ordered
+}
+
+// KeptTime is a Timekeeper's word on the present beam time. The zero value says nothing.
+type KeptTime struct {
+	// StartNs names the fill by its start, since 1970.
+	StartNs int64         `json:"start_ns"`
+	Beam    time.Duration `json:"beam_ns"`
+}
+
+// Note is called with each version of the orders.
+func (k *Timekeeper) Note(orders *Orders, now time.Time) {
+	if f := orders.Fill; f != nil && !f.Start.Equal(k.start) {
+		k.start, k.began = f.Start, time.Time{}
+		step := now.Round(0).Sub(k.heard.Round(0)) - now.Sub(k.heard)
+		if !k.heard.IsZero() && step.Abs() <= ClockTolerance && f.JustOrdered(now) {
+			k.began = f.StartOn(now)
+		}
+	}
+	k.heard = now
+}
+
+// Tell returns what the process knows of the beam time.
+func (k *Timekeeper) Tell(now time.Time) KeptTime {
+	if k.began.IsZero() {
+		return KeptTime{}
+	}
+	return KeptTime{k.start.UnixNano(), now.Sub(k.began)}
+}
+
+// JustOrdered reports whether the start is where a fill's is when its orders arrive. The clock then agrees with the one that
+// dated the fill.
+func (p Period) JustOrdered(now time.Time) bool {
+	const longestLead, longestDelay = StartLead + time.Second + ClockTolerance, time.Second
+	lead := p.Start.Sub(now.Round(0))
+	return lead <= longestLead && lead >= -longestDelay
+}
