@@ -57,6 +57,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [a-stop-is-a-label.md](a-stop-is-a-label.md): Why control fixes a stop's boundary, and what the fill's tail is.
 - [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
 - [commands-wait-for-evidence.md](commands-wait-for-evidence.md): Commands wait for evidence of where the beam is.
+- [every-node-keeps-the-time.md](every-node-keeps-the-time.md): A new leader asks the other nodes for the beam time.
+- [unknown-is-not-unfed.md](unknown-is-not-unfed.md): When a fill may end without its feeders, and what they are asked for afterwards.
 - [what-marks-cannot-tell.md](what-marks-cannot-tell.md): What marks cannot tell.
 
 ## Selection

@@ -21,7 +21,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | F5 | The rig took a program that had just started for one that had ended. `cd715463` had already mended this likely cause | Fixed | `TestAProgramWhoseEnvironmentCannotBeReadIsStillAwaited` |
 | F6 | [The simulation excused every flip under a second dispatcher](bugs/the-simulation-excused-every-flip.md) | Fixed in part | `TestOnlyALateChangeExcusesAFlipOfItsKind` |
 | F6 | [Checks had been widened or deleted after they failed](review-of-changed-checks.md) | Each was reviewed, and the bugs that they hid have lines of their own | None |
-| F6 | A readout that could not save an unmask brings the mask back | **Open** | [`TestOpenBugUnsavedOrdersBringALiftedMaskBack`](../internal/dispatch/host/latemask_test.go) |
+| F6 | A readout that could not save an unmask brings the mask back | Fixed | `TestUnsavedOrdersDoNotBringALiftedMaskBack` |
 | L1 | [A fill without `--dir` sent its made-up run to the site's destinations](bugs/a-fill-without-dir-used-the-sites-destinations.md) | Fixed in part | `TestMadeUpRunsAndRealOnesShareNoPolicy` |
 | L1 | [A rehearsal freed the site's real runs into its scratch folder](bugs/a-rehearsal-freed-real-runs.md) | Fixed | `TestAFillIsRefusedOnASiteWithARealRun` |
 | L1 | [A rehearsal with `--dir` used the site's disks, destination and hook](bugs/a-rehearsal-used-real-disks-and-destinations.md) | Fixed | `TestARehearsalsFolderKeepsItFromTheSitesDisksAndDestinations` |
@@ -123,8 +123,8 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T7 | [Over TCP, package `feeder` dropped 0.1 s of beam when a spilling readout restarted](bugs/the-tcp-library-dropped-events-after-a-restart.md) | Fixed | `TestAFullRingHasRoomUntilARestartedReadoutsFirstStatus` |
 | T7 | A spare with other cabling takes a place, and then no fill starts | **Open** | [`TestOpenBugASpareWithOtherCablingTakesThePlace`](../internal/control/places_test.go) |
 | T7 | A readout that hears of a stop late adds incomplete events to the tail | **Open** | [`TestTheTailOfALateStopIsWhole`](../internal/dispatch/host/latestop_test.go) |
-| T7 | With no spill, a new dispatcher gives up at once on the other feeders | **Open** | [`TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders`](../internal/dispatch/host/unfed_test.go) |
-| T7 | A feeder that returns after an unfed end is not asked for all the events that it holds | **Open** | [`TestOpenBugAnUnfedEndSkipsTheEventsThatWereMarkedAndNotBuilt`](../internal/readout/buffer/eventindex/unfedend_test.go) |
+| T7 | With no spill, a new dispatcher gives up at once on the other feeders | Fixed | `TestWithNoSpillASuccessorWaitsForTheOtherFeedersToo` |
+| T7 | A feeder that returns after an unfed end is not asked for all the events that it holds | Fixed | `TestAfterAnUnfedEndFeedersAreAskedForTheEventsThatWereMarkedAndNotBuilt` |
 | T7 | A feeder that lags by more than its neighbour's ring can bear loses its fragments | **Open** | [`TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`](../internal/readout/feed/openbugs_test.go) |
 | T8 | [Parking overfilled a small buffer](bugs/parking-overfilled-a-small-buffer.md) | Fixed | `TestAllThatMayBeParkedFitsInTheBuffer` |
 | T9 | [A pause or a new dispatcher tipped a short site into dead time (T9)](bugs/a-pause-on-a-short-site.md) | Fixed in part | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` |
@@ -209,7 +209,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H9 | [A cut of 3.5 s became a silence of 6 s](bugs/a-short-cut-becomes-a-long-silence.md) | Fixed | `TestANodeIsHeardSoonAfterAShortCut` |
 | H9 | [A switch counted unequal farm nodes equally (H9)](bugs/a-switch-counted-unequal-nodes-equally.md) | Fixed | `TestASwitchWeighsFarmNodesByTheirWorkers` |
 | H9 | [Residence passed a second among hung and limping farm nodes (open)](bugs/stragglers-pass-a-second.md) | **Open** | `TestOpenBugLimpingNodesTakeResidencePastASecond` |
-| H9 | [A repaired readout welcomes its feeder to a finished fill for a moment](bugs/a-repaired-readout-restarted-a-finished-fill.md) | **Open** | None |
+| H9 | [A repaired readout welcomes its feeder to a finished fill for a moment](bugs/a-repaired-readout-restarted-a-finished-fill.md) | Fixed | `TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt` |
 | H9 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
 | H9 | Once the whole farm is dead, its nodes can be drained only by force | **Open** | [`TestOpenBugNoNodeOfADeadFarmMayStop`](../internal/control/ledger/deadfarm_test.go) |
 | H9 | Residence passes 1 s among limping farm nodes | **Open** | [`TestOpenBugLimpingNodesTakeResidencePastASecond`](../internal/dispatch/openbugs_test.go) |

@@ -14,4 +14,6 @@ A spare replaced a readout in fill 1, and the fill ended. The repaired machine w
 
 **Cost.** None.
 
-**What remains.** Once it has the orders, the readout holds the old fill until control has said where that ended, like any readout that missed a stop. For about 0.3 s a feeder can be welcomed to it, and is then stopped at the next boundary. That happened in 4 of those runs, and the script counts it as a failure.
+**What remained.** Once it has the orders, the readout holds the old fill until control has said where that ended, like any readout that missed a stop. For about 0.3 s a feeder can be welcomed to it, and is then stopped at the next boundary. That happened in 4 of those runs, and the script counts it as a failure.
+
+Such a process now offers a finished fill only once control has listed it as late. `TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt` failed before. This second fix was not tried on real processes.

@@ -20,4 +20,4 @@ We then played the family `clocks` for the seeds from 4,001 to 34,000, and four 
 | 16737 and 30657 | A command begins 0.7 s and 3.1 s in the past. The clocks had been set back and all of control had restarted. Both belong to W11 | Yes |
 | 4827 | The check `early mask` fails for a mask that control had advanced. That was right, but the checker had not heard of the new ID. It now does (`noteAdvances`) | Yes |
 
-By reading, the first is a fault of `recallTold`. A restarted readout takes its saved releases to have been built under its saved orders, which is false if only the state file could not be written. The journal of releases would have to say which changes were known. That is a change of format, and has not been tried. `TestOpenBugUnsavedOrdersBringALiftedMaskBack` is an expected failure.
+By reading, the first is a fault of `recallTold`. A restarted readout takes its saved releases to have been built under its saved orders, which is false if only the state file could not be written. [The journal of releases now says which changes were known](unsaved-orders-brought-a-mask-back.md), and [a leader asks the other nodes for the time](../every-node-keeps-the-time.md).

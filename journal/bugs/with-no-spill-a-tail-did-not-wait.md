@@ -12,6 +12,4 @@ A stopped run was cut short, on a site with no spill. One feeder returned, and t
 
 **Cost.** None.
 
-**What remains.** A tail does not wait for a readout whose boards have since been masked, so its events are then `incomplete`. The tester saw that once. The rule is meant for a readout that will not return, and we have not changed it.
-
-A dispatcher that takes over during the wait does not know when the events arrived, and gives up at once. The tester of the fix found that, and `TestOpenBugWithNoSpillASuccessorDoesNotWaitForTheOtherFeeders` is an expected failure. A successor could start the 30 s again, which has not been tried.
+**What remained.** A tail did not wait for a readout whose boards had since been masked, and a dispatcher that took over during the wait gave up at once. [Both are now fixed](../unknown-is-not-unfed.md).
