@@ -117,6 +117,8 @@ var plantedBugs = []plantedBug{
 	{"a stopped run takes blocks that only one readout has", "control/ledger/stop.go", "f.TailFrom == 0 || cut.Block != f.TailFrom", "true"},
 	{"a stop gives up on a feeder that is away", "readout/feed/merge/stop.go", "case f.stop.forced, f.stop.abandoned,", "case f.stop.asked, f.stop.abandoned,"},
 	{"a stop trusts a clock that was set forward", "control/ledger/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(rc.fills.latest(f))"},
+	{"a stop ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},
+	{"a command ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},
 	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.evidence.clockIsSound", "false"},
 	{"a late menu ignores kept slices", "dispatch/host/keptstamps.go", "if k.Block >= st.fixedBlock {", "if false {"},
 	{"a late mask ignores kept slices", "dispatch/host/keptstamps.go", "if k.Range.First >= st.fixedID {", "if false {"},
