@@ -33,10 +33,6 @@ fills its dead time, and raises its revision.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {
-				run, err := r.Checked(cmd.Context(), run)
-				if err != nil {
-					return err
-				}
 				q.Sources = countOpen || programs
 				return listBlocks(cmd, o, r, q, run.Flags, programs)
 			})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -159,6 +161,11 @@ func newRunStopCommand(o *options) *cobra.Command {
 			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
+			if drain && info.Flags.Checking { // the farm's samples would be lost if the site were stopped now
+				if info, err = awaitBoardCheck(cmd, c, info); err != nil {
+					return err
+				}
+			}
 			if info.CutShortNs > 0 {
 				notice(cmd, "no feeder has sent the last %v before the stop, so the run lacks those events", time.Duration(info.CutShortNs).Round(100*time.Millisecond))
 			}
@@ -166,9 +173,24 @@ func newRunStopCommand(o *options) *cobra.Command {
 				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged, tail)
 		}),
 	}
-	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open")
+	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open, and its boards are checked")
 	cmd.Flags().BoolVar(&force, "force", false, "do not wait for feeders that are gone or too slow; the events that they still hold are lost")
 	return cmd
+}
+
+// awaitBoardCheck describes a drained run once control has checked its boards, or warns that it has not.
+func awaitBoardCheck(cmd *cobra.Command, c *connection, run model.RunInfo) (model.RunInfo, error) {
+	run, err := archive.OnceChecked(cmd.Context(), func(ctx context.Context) (model.RunInfo, error) {
+		runs, _ := c.Control.Runs(ctx) // the run has stopped and drained, even if control is away now
+		if at := slices.IndexFunc(runs, func(r model.RunInfo) bool { return r.Number == run.Number }); at >= 0 {
+			run = runs[at]
+		}
+		return run, nil
+	})
+	if err == nil && run.Flags.Checking {
+		notice(cmd, "warning: control has yet to check the boards of run %d from block %d on, for which it needs the farm's samples", run.Number, run.Flags.Checked)
+	}
+	return run, err
 }
 
 // describeTail returns the words that follow the report of a run's end, if one of the later runs is its fill's tail.
@@ -194,6 +216,9 @@ func newRunListCommand(o *options) *cobra.Command {
 			runs, err := c.Control.Runs(cmd.Context())
 			if err != nil {
 				return err
+			}
+			for i := range runs { // a finished run's row changes only if there is news of it, and `lumi` shows how far the check has got
+				runs[i].Flags.Checking, runs[i].Flags.Checked = false, 0
 			}
 			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tCOPIED\tFREED\tSTARTED BY", func(r model.RunInfo) []any {
 				if r.Lost {
