@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
+	"valmont.example/kestrel/internal/transport/link"
 )
 
 func init() { commands = append(commands, newSiteCommand) }
@@ -73,7 +74,7 @@ func newSiteCheckCommand(o *options) *cobra.Command {
 	var nodes bool
 	cmd := &cobra.Command{
 		Use:   "check [FILE]",
-		Short: "Check a site file and this machine's credentials, and show the layout",
+		Short: "Check a site file and this machine's credentials and kernel, and show the layout",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := o.siteIn(args)
@@ -89,6 +90,9 @@ func newSiteCheckCommand(o *options) *cobra.Command {
 			}
 			if err != nil {
 				return err
+			}
+			if err := link.CheckRetransmission(); err != nil {
+				cmd.PrintErrln("warning:", err)
 			}
 			return checkCredentials(s.Credentials)
 		},

@@ -18,12 +18,14 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [builder-assignment.md](builder-assignment.md): Who builds which events, and how a lost builder is noticed.
 - [succession.md](succession.md): Who dispatches, without consensus.
 - [dispatch-hosts.md](dispatch-hosts.md): Dispatch on farm nodes, the cost of the readouts' loads, and one way to stop a fill.
+- [the-calendar.md](the-calendar.md): Why builders do not take turns by a calendar, with the figures of its prototype.
 - [one-model.md](one-model.md): Scheduling from measured capacity, what each part gains, and old against new on many machines.
 - [hidden-waits.md](hidden-waits.md): Why the model blamed the farm for a slow readout, larger slices in two steps, and a takeover under overload.
 - [the-ladder.md](the-ladder.md): Keeping the physics with part of the farm.
 - [sick-boards.md](sick-boards.md): Keeping the physics when a board fails.
 - [flags-of-bad-boards.md](flags-of-bad-boards.md): Keeping the blocks of a stuck board out of the good list.
 - [traffic-shaping.md](traffic-shaping.md): Grants, against a calendar and unscheduled push.
+- [a-lost-packet.md](a-lost-packet.md): How soon a data link sends a lost packet again.
 - [where-the-buffer-lives.md](where-the-buffer-lives.md): Where parked events wait for stage two.
 - [packing-parked-events.md](packing-parked-events.md): Writing fewer bytes for each parked event.
 - [sharing-a-store.md](sharing-a-store.md): What stage two, repair and readers get of a store under beam, and how full the buffer is.

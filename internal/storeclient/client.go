@@ -52,7 +52,7 @@ type Config struct {
 // ForNode is the Config of a node of the cluster, which uses data links.
 func ForNode(env node.Env) Config {
 	dial := func(ctx context.Context, store site.Node) (net.Conn, error) {
-		conn, err := link.DialForBursts(ctx, env.Node, store.DataAddr(), env.Credentials.DataKey)
+		conn, err := link.Dial(ctx, env.Node, store.DataAddr(), env.Credentials.DataKey)
 		if err != nil {
 			return nil, err
 		}

@@ -57,6 +57,8 @@ func TestTheFaultsOfTheFanInScenario(t *testing.T) {
 
 func TestASiteWithRoomShedsNothing(t *testing.T) {
 	within := []limit{residence(800 * ms), nothingShed}
+	olderKernel := ports(30_000)
+	olderKernel.LeastTimeout = 200 * ms
 	pauses := []Fault{{4 * s, Every(4*s, PauseReadout(20, 250*ms))}, {6 * s, Every(4*s, PauseReadout(20, 300*ms))}}
 	judge(t, []trial{
 		{
@@ -64,8 +66,9 @@ func TestASiteWithRoomShedsNothing(t *testing.T) {
 			target: within, bug: "a readout's short pauses are taken for a slow readout, and events are only partly built",
 		},
 		{name: "a thousandth of the packets lost", Fill: fill(ports(30_000), 12*s, Fault{0, LosePackets(0.001)}), seeds: 3, want: within},
+		{name: "a hundredth of the packets lost", Fill: fill(ports(30_000), 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: within},
 		{
-			name: "a hundredth of the packets lost", Fill: fill(ports(30_000), 15*s, Fault{0, LosePackets(0.01)}), seeds: 3, want: []limit{dead(0)},
+			name: "a hundredth lost, before Linux 6.15", Fill: fill(olderKernel, 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: []limit{dead(0)},
 			target: within, bug: "with a retransmission timeout of 200 ms, losing 1% of the packets brings prescales",
 		},
 	})

@@ -16,7 +16,7 @@ type farmNode struct {
 	last     builder.LastSlice
 	givenAt  time.Duration // when it last got a slice
 	attempts []*attempt    // oldest first
-	links    []link        // by port
+	links    []source      // by port
 	granted  int           // the grants under way
 	turn     int           // the port that is granted first in the next step
 	judging  int           // the workers that are busy
@@ -29,7 +29,7 @@ type farmNode struct {
 func (w *world) startFarmNode(index int) {
 	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), wire: w.newResource(w.BuilderPort, 1), turn: w.random.IntN(w.Ports), slowness: 1}
 	for _, p := range w.ports {
-		f.links = append(f.links, link{farmNode: f, port: p, grants: stream{to: p.process}, pieces: stream{to: f.process}})
+		f.links = append(f.links, source{farmNode: f, port: p, grants: stream{to: p.process}, pieces: stream{to: f.process}})
 	}
 	w.farm[index] = f
 	f.startHost(nil)

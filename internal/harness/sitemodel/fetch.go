@@ -11,8 +11,8 @@ import (
 // This file models package fetch and the readouts' senders. A piece takes the readout's processor, then both nodes'
 // ports at once, and then the builder's processor.
 
-// link is a builder's connection to a readout, which answers its grants in order.
-type link struct {
+// source is a builder's connection to a readout, which answers its grants in order.
+type source struct {
 	*farmNode
 	port           *port
 	grants, pieces stream
@@ -30,7 +30,7 @@ type piece struct {
 	events    float64
 	grantedAt time.Duration // by process.ran
 	sending   job           // at the readout's port
-	counted   float64       // the events that link.records has had
+	counted   float64       // the events that source.records has had
 }
 
 // fetch begins a round.
@@ -62,14 +62,14 @@ func (f *farmNode) fillWindow() {
 	}
 }
 
-func (l *link) takeGrant(p *piece) {
+func (l *source) takeGrant(p *piece) {
 	must(0, l.port.releases.Take(&wire.Grant{Fill: p.Job.Fill, Term: p.Job.Term, Release: p.Job.Release}, l.port.Free))
 	if l.unsent = append(l.unsent, p); len(l.unsent) == 1 {
 		l.sendNext()
 	}
 }
 
-func (l *link) sendNext() {
+func (l *source) sendNext() {
 	p, from := l.unsent[0], l.port
 	next := func() {
 		if l.unsent = l.unsent[1:]; len(l.unsent) > 0 && !l.dead {
@@ -112,12 +112,12 @@ func (l *link) sendNext() {
 }
 
 // countArrived adds the events of a piece that have come since the last call.
-func (l *link) countArrived(p *piece) {
+func (l *source) countArrived(p *piece) {
 	arrived := p.events * p.sending.done()
 	l.records, p.counted = l.records+arrived-p.counted, arrived
 }
 
-func (l *link) land(p *piece, bytes float64) {
+func (l *source) land(p *piece, bytes float64) {
 	waited := l.ran() - p.grantedAt
 	l.unanswered = slices.DeleteFunc(l.unanswered, func(other *piece) bool { return other == p })
 	l.granted, l.longest = l.granted-1, max(l.longest, waited)

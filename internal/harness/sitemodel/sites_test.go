@@ -1,6 +1,10 @@
 package sitemodel
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/transport/link"
+)
 
 const (
 	us = time.Microsecond
@@ -16,7 +20,7 @@ const (
 func ports(rate float64) Site {
 	return Site{
 		Readouts: 60, Builders: 34, Rate: rate, EventBytes: 15_000, SliceBytes: 16 << 20, Window: 16,
-		ReadoutPort: 148 * megabit, BuilderPort: 790 * megabit, StorePorts: 20 * gigabit, LeastTimeout: 200 * ms,
+		ReadoutPort: 148 * megabit, BuilderPort: 790 * megabit, StorePorts: 20 * gigabit, LeastTimeout: link.LeastRetransmit,
 		SharedCores: 8, Workers: 4, Costs: Costs{Message: 30 * us, Send: 8 * us, Receive: 14 * us, Judge: 8 * us, Beam: 14 * us},
 	}
 }
@@ -25,7 +29,7 @@ func ports(rate float64) Site {
 func cores(rate float64) Site {
 	return Site{
 		Readouts: 120, Hot: 6, Builders: 10, Rate: rate, EventBytes: 30_000, SliceBytes: 64 << 20, Window: 40,
-		ReadoutPort: 40 * gigabit, BuilderPort: 40 * gigabit, StorePorts: 40 * gigabit, LeastTimeout: 200 * ms,
+		ReadoutPort: 40 * gigabit, BuilderPort: 40 * gigabit, StorePorts: 40 * gigabit, LeastTimeout: link.LeastRetransmit,
 		SharedCores: 6, Workers: 4, Costs: Costs{Message: 30 * us, Send: 14 * us, Receive: 22 * us, Judge: 29 * us, Beam: 30 * us, Pick: 50 * us},
 	}
 }
@@ -34,7 +38,7 @@ func cores(rate float64) Site {
 func fanIn(rate float64) Site {
 	return Site{
 		Readouts: 480, Hot: 24, Builders: 30, Rate: rate, EventBytes: 120_000, SliceBytes: 240 << 20, Window: 32,
-		ReadoutPort: 40 * gigabit, BuilderPort: 40 * gigabit, StorePorts: 100 * gigabit, LeastTimeout: 200 * ms,
+		ReadoutPort: 40 * gigabit, BuilderPort: 40 * gigabit, StorePorts: 100 * gigabit, LeastTimeout: link.LeastRetransmit,
 		SharedCores: 32, Workers: 2, Costs: Costs{Message: 40 * us, Send: 80 * us, Receive: 120 * us, Judge: 70 * us, Beam: 130 * us, Pick: 210 * us},
 	}
 }
@@ -43,7 +47,7 @@ func fanIn(rate float64) Site {
 func production() Site {
 	return Site{
 		Readouts: 480, Ports: 1, Builders: 2000, Rate: 30e6, EventBytes: 120_000, SliceBytes: 80e6, Window: 32,
-		ReadoutPort: 100 * gigabit, BuilderPort: 50 * gigabit, StorePorts: 8000 * gigabit, LeastTimeout: 200 * ms,
+		ReadoutPort: 100 * gigabit, BuilderPort: 50 * gigabit, StorePorts: 8000 * gigabit, LeastTimeout: link.LeastRetransmit,
 		Workers: 1, Costs: Costs{Message: 2 * us, Send: 20 * us, Receive: 8 * us, Judge: 24 * us},
 	}
 }

@@ -29,13 +29,7 @@ func Dial(ctx context.Context, from site.Node, addr string, key []byte) (*net.TC
 	return dial(ctx, from, addr, key, tune)
 }
 
-// DialForBursts is Dial for a connection that sends in bursts which nobody has granted, so that their last
-// packets can be lost. TCP would wait 200 ms to send those again, and before Linux 6.15 it still does.
-func DialForBursts(ctx context.Context, from site.Node, addr string, key []byte) (*net.TCPConn, error) {
-	return dial(ctx, from, addr, key, tuneForBursts)
-}
-
-// tuner sets a socket up before it connects.
+// tuner sets a socket up before it connects or listens.
 type tuner = func(network, address string, raw syscall.RawConn) error
 
 func dial(ctx context.Context, from site.Node, addr string, key []byte, setUp tuner) (*net.TCPConn, error) {
@@ -44,7 +38,7 @@ func dial(ctx context.Context, from site.Node, addr string, key []byte, setUp tu
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := dialTCP(ctx, from, addr, net.Dialer{Control: setUp})
+	conn, err := dialTCP(ctx, from, addr, net.Dialer{Control: forData(setUp)})
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -47,15 +48,37 @@ func useUnpacedController(fd uintptr) {
 	}
 }
 
-// leastRetransmit is just over the 40 ms for which a peer may delay an acknowledgement.
-const leastRetransmit = 50 * time.Millisecond
+// LeastRetransmit is the least retransmission timeout of a data link, where TCP's own is 200 ms. Only a timeout reveals the
+// loss of a message's last packet, and a slice waits for hundreds of messages. The value is just over the 40 ms for which a
+// peer may delay an acknowledgement. A shorter one sends many packets twice (journal/a-lost-packet.md).
+const LeastRetransmit = 50 * time.Millisecond
 
-// tuneForBursts lowers the minimum retransmission timeout. It must do so before the handshake, whose round trip sets
-// the first timeout. If the minimum is lowered later, the timeout takes a dozen round trips to follow.
-func tuneForBursts(network, address string, raw syscall.RawConn) error {
-	return errors.Join(tune(network, address, raw), raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRetransmit.Microseconds()))
-	}))
+// forData adds a data link's least timeout to a tuner. It must be set before the handshake, whose round trip sets the first
+// timeout. If it is lowered later, the timeout takes a dozen round trips to follow.
+func forData(setUp tuner) tuner {
+	return func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(setUp(network, address, raw), raw.Control(func(fd uintptr) { _ = shortenTimeout(int(fd)) }))
+	}
+}
+
+func shortenTimeout(fd int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(LeastRetransmit.Microseconds()))
+}
+
+// ErrSlowRetransmission says what an older kernel costs.
+var ErrSlowRetransmission = errors.New("this machine's kernel cannot shorten TCP's retransmission timeout, as Linux 6.15 can, so a lost packet can hold up a slice for 200 ms instead of 50")
+
+// CheckRetransmission returns ErrSlowRetransmission if data links on this machine cannot have LeastRetransmit.
+func CheckRetransmission() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	if shortenTimeout(fd) != nil {
+		return ErrSlowRetransmission
+	}
+	return nil
 }
 
 // kernelSupport is what a new connection shows of the kernel. Distributions
@@ -97,6 +120,9 @@ func checkKernel(conn *net.TCPConn) {
 	kernelChecked.Do(func() {
 		for _, lack := range probeKernel(conn).lacks() {
 			slog.Warn(lack)
+		}
+		if err := CheckRetransmission(); err != nil {
+			slog.Warn(err.Error())
 		}
 	})
 }

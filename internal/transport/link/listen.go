@@ -30,14 +30,14 @@ func Listen(addr string, key []byte) (net.Listener, error) {
 	if len(key) == 0 {
 		return nil, errNoKey
 	}
-	return listen(addr, func(conn net.Conn) (net.Conn, error) { return conn, answer(conn, key, newHello()) })
+	return listen(addr, forData(tune), func(conn net.Conn) (net.Conn, error) { return conn, answer(conn, key, newHello()) })
 }
 
 // ListenTLS takes TLS connections on addr. Accept yields a *tls.Conn whose
 // handshake is complete, and fails only once the listener is closed.
 func ListenTLS(addr string, config *tls.Config) (net.Listener, error) {
 	users := newGuests()
-	return listen(addr, func(conn net.Conn) (net.Conn, error) {
+	return listen(addr, tune, func(conn net.Conn) (net.Conn, error) {
 		secured := tls.Server(conn, config)
 		err := secured.Handshake()
 		if err == nil && credentials.Peer(new(secured.ConnectionState())).Role != credentials.Node {
@@ -49,12 +49,14 @@ func ListenTLS(addr string, config *tls.Config) (net.Listener, error) {
 
 // ListenTCP takes bare connections on addr. A restarted node can call it at once:
 // lingering connections do not hold the address.
-func ListenTCP(addr string) (net.Listener, error) {
+func ListenTCP(addr string) (net.Listener, error) { return listenTCP(addr, tune) }
+
+func listenTCP(addr string, setUp tuner) (net.Listener, error) {
 	addr, err := resolveAddr(context.Background(), addr)
 	if err != nil {
 		return nil, err
 	}
-	config := net.ListenConfig{Control: tune}
+	config := net.ListenConfig{Control: setUp}
 	config.SetMultipathTCP(false)
 	for deadline := time.Now().Add(bindPatience); ; time.Sleep(retryPause) {
 		l, err := config.Listen(context.Background(), "tcp", addr)
@@ -75,8 +77,8 @@ type gate struct {
 	loggedAt  atomic.Int64 // Unix second of the last warning
 }
 
-func listen(addr string, handshake func(net.Conn) (net.Conn, error)) (net.Listener, error) {
-	inner, err := ListenTCP(addr)
+func listen(addr string, setUp tuner, handshake func(net.Conn) (net.Conn, error)) (net.Listener, error) {
+	inner, err := listenTCP(addr, setUp)
 	if err != nil {
 		return nil, err
 	}
