@@ -27,7 +27,7 @@ var idleFlagRules = []idleFlags{
 	{[]string{"up", "readout", "farm", "store", "control", "mover", "detector"}, []string{"json"}, nil, "it prints no results"},
 	{[]string{"scenario show", "scenario random"}, []string{"json"}, nil, "it prints a scenario file, which is YAML"},
 	{[]string{"detector"}, []string{"spare"}, unset("tcp"), "a ring cannot move to a spare; add --tcp"},
-	{[]string{"lumi"}, []string{"allow", "cms"}, unset("good"), "it applies to the list of good blocks; add --good"},
+	{[]string{"lumi"}, []string{"allow", "cms", "needs"}, unset("good"), "it applies to the list of good blocks; add --good"},
 	{[]string{"blocks", "decisions", "events", "export", "lumi", "replay"}, []string{"dir", "site"}, readsACopy, "--from uses no site"},
 	{[]string{"export"}, []string{"follow", "parked"}, readsACopy, "--from reads only what has been transferred"},
 	{[]string{"audit"}, []string{"sample", "readout-lost"}, hasNoSeed, "it applies to events that are made again, and --no-seed makes none"},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
 )
 
 func init() { commands = append(commands, newLumiCommand) }
@@ -20,7 +22,7 @@ func init() { commands = append(commands, newLumiCommand) }
 func newLumiCommand(o *options) *cobra.Command {
 	var chosen selection
 	var good, cms, allRuns bool
-	var allow, lines []string
+	var allow, lines, needs []string
 	var exported string
 	cmd := &cobra.Command{
 		Use:   "lumi",
@@ -31,7 +33,7 @@ func newLumiCommand(o *options) *cobra.Command {
 bad board, once control has checked that their boards were live. It prints them
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
 leaves out the blocks in which that line was off at any time, or failed on an event.
-For CMS's tools add --cms.
+With --needs, only those boards must be neither masked nor bad. For CMS's tools add --cms.
 
 A late result can change a block that has dead time, and raises its revision. With --exported,
 the command fails unless that folder has a file of each closed block, of the revision that it describes.`,
@@ -58,7 +60,14 @@ the command fails unless that folder has a file of each closed block, of the rev
 				if err != nil {
 					return err
 				}
-				each := func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) }
+				each := exposures(func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) })
+				if cmd.Flags().Changed("needs") {
+					boards, err := neededBoards(cmd.Context(), r, runs, needs)
+					if err != nil {
+						return fmt.Errorf("--needs: %w", err)
+					}
+					each = each.needingOnly(boards)
+				}
 				if good {
 					return printGoodList(cmd, each, allowed, cms, len(lines) == 0)
 				}
@@ -74,6 +83,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
 	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback, bad_boards, unchecked")
+	flags.StringSliceVar(&needs, "needs", nil, "the `boards` that must be sound in a good block, such as 0-423,440 (default: all)")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
@@ -92,6 +102,41 @@ func withoutLostRuns(cmd *cobra.Command, runs []model.RunInfo) []model.RunInfo {
 
 // exposures calls emit for each chosen block.
 type exposures func(emit func(lumi.Block) error) error
+
+// needingOnly passes over the masks and flags of all other boards.
+func (each exposures) needingOnly(boards parcel.Set) exposures {
+	return func(emit func(lumi.Block) error) error {
+		return each(func(b lumi.Block) error {
+			b.NeedOnly(boards)
+			return emit(b)
+		})
+	}
+}
+
+// neededBoards reads numbers and ranges of boards. It fails if the detector of one of the runs lacks such a board.
+func neededBoards(ctx context.Context, r *archive.Reader, runs []model.RunInfo, names []string) (boards parcel.Set, _ error) {
+	highest := 0
+	for _, name := range names {
+		first, last, ok := site.BoardRange(name)
+		if !ok {
+			return "", fmt.Errorf("%q is not a board, such as 200, or a range, such as 120-179", name)
+		}
+		boards, highest = boards.Union(parcel.SetBelow(last+1).Minus(parcel.SetBelow(first))), max(highest, last)
+	}
+	if boards.Empty() {
+		return "", errors.New("it names no board")
+	}
+	for _, run := range runs {
+		if run.Blocks == 0 {
+			continue
+		} else if detector, err := r.Detector(ctx, run.Number); err != nil {
+			return "", err
+		} else if highest >= detector.Boards {
+			return "", fmt.Errorf("run %d has no board %d: it has %d boards, numbered from 0", run.Number, highest, detector.Boards)
+		}
+	}
+	return boards, nil
+}
 
 // eachExposure fails at the end if one of the lines is in no menu of those blocks.
 func eachExposure(ctx context.Context, r *archive.Reader, runs []model.RunInfo, q archive.Query, lines []string, emit func(lumi.Block) error) error {
@@ -155,7 +200,7 @@ func printGoodList(cmd *cobra.Command, each exposures, allowed []lumi.Flaw, cms,
 	}
 	notice(cmd, "%d good blocks have %d collisions, of which %d were live; %d blocks are left out.", blocks, events, live, left)
 	if flagged > 0 {
-		notice(cmd, "In %d of those left out, boards are flagged as bad: %s.", flagged, archive.BoardSetText(bad))
+		notice(cmd, "In %d of those left out, boards are flagged as bad: %s. If you can do without those, name the others with --needs.", flagged, archive.BoardSetText(bad))
 	}
 	if unchecked > 0 {
 		notice(cmd, "For %d of those left out, nothing shows that the boards were live. The newest blocks are checked within seconds.", unchecked)

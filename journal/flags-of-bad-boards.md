@@ -29,6 +29,8 @@ Only the last was built. The others were rejected on paper.
 
 **Other sick boards** need no flag. Silent, garbled and out-of-step fragments already make their events incomplete, exactly and in the block's own record.
 
+**What the tests found.** The checker's beam has four boards that never send a hit. They were flagged in every block, so its good list was empty. A real detector can have such boards too, and allowing every bad board would hide the true faults, so `lumi --good` got `--needs`. A drill that cuts all power while control is down loses the samples, and its blocks rightly stay `unchecked`. Three system tests compare a finished run's row before and after a fault, so `run stop --drain` waits for the check, and `run list` leaves out its progress.
+
 ## The cost, and what is left
 
 Control commits the fill's record once more for each block, and at most four times a second. A farm node's heartbeat has one or two more small records. A sparse detector's lists of unchanged boards are sent twice, once for the alarm. None of that has been measured with thousands of farm nodes.

@@ -33,9 +33,10 @@ func (j *judge) checkTotals() {
 // mask, outside late runs. Unchecked blocks are allowed because a power cut takes the farm's samples of the boards with it.
 func (j *judge) checkGoodBlocks() {
 	var want []int
+	needed := func(board int) bool { return board <= j.Beam.SignalBoard() } // as --needs says
 	for _, r := range j.Runs() {
 		for _, b := range j.blocksOf(r.Run) {
-			masked := len(b.Masked) > 0 || slices.ContainsFunc(b.Shares, func(s record.Share) bool { return len(s.Masked) > 0 })
+			masked := slices.ContainsFunc(b.Masked, needed) || slices.ContainsFunc(b.Shares, func(s record.Share) bool { return slices.ContainsFunc(s.Masked, needed) })
 			if !r.Late && b.State == "complete" && !masked && b.Events > 0 {
 				want = append(want, b.Block)
 			}

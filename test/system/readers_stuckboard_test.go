@@ -49,6 +49,10 @@ func TestTheBlocksOfAStuckBoardAreNotGood(t *testing.T) {
 	if all := good(" --allow bad_boards"); !all.Covers(ids.Range{End: run.Blocks - 1}) {
 		t.Errorf("with bad boards allowed, the good blocks are %v", all)
 	}
+	if others, itself := good(" --needs 0,2-23"), good(" --needs 1"); !others.Covers(ids.Range{End: run.Blocks - 1}) || !slices.Equal(itself, onSite) {
+		t.Errorf("the good blocks are %v for the other boards, and %v for board 1", others, itself)
+	}
+	s.Run("lumi --good --needs 24 --dir data", 1)
 	for _, b := range rig.JSONRows[archive.Summary](s.Scratch, "blocks --run 1") {
 		if flagged := b.BadBoards == parcel.SetOf(1); b.Events > 0 && flagged == onSite.Has(b.Block) {
 			t.Errorf("block %d has the bad boards %v, and the good blocks are %v", b.Block, b.BadBoards, onSite)

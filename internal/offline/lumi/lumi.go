@@ -80,7 +80,8 @@ type Block struct {
 	Debug  uint64            `json:"debug_events,omitempty"`
 	Failed map[string]uint64 `json:"failed_events,omitempty"`
 
-	linesOn []string // the others
+	linesOn []string   // the others
+	masked  parcel.Set // in any of its settings
 }
 
 // Of computes a block's exposure from its summary.
@@ -90,10 +91,10 @@ func Of(s archive.Summary) Block {
 	if len(shares) == 0 {
 		shares = []archive.Summary{s}
 	}
-	seen, masked := map[string]float64{}, false
+	seen := map[string]float64{}
 	for _, share := range shares {
 		live := share.Rejected + share.Saved - share.Incomplete
-		b.Live, masked = b.Live+live, masked || !share.Masked.Empty()
+		b.Live, b.masked = b.Live+live, b.masked.Union(share.Masked)
 		for line, prescale := range share.LinePrescales {
 			if live > 0 && prescale > 0 {
 				seen[line] += float64(live) / prescale
@@ -120,7 +121,7 @@ func Of(s archive.Summary) Block {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
 	for flaw, has := range map[Flaw]bool{
-		Open: s.State == model.Open, Destroyed: s.LacksResults, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: masked, Empty: s.Events == 0,
+		Open: s.State == model.Open, Destroyed: s.LacksResults, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: !b.masked.Empty(), Empty: s.Events == 0,
 		Fallback: len(s.FellBack) > 0, Outage: s.Outage,
 	} {
 		if has {
@@ -142,6 +143,12 @@ func (b *Block) addRunsFlaws(run model.RunInfo) {
 	if b.Live > 0 && run.Flags.Unchecked(b.Block) {
 		b.Flaws = append(b.Flaws, Unchecked)
 	}
+}
+
+// NeedOnly takes away the flaws Masked and BadBoards, unless they concern some of those boards.
+func (b *Block) NeedOnly(boards parcel.Set) {
+	b.masked, b.BadBoards = b.masked.Intersect(boards), b.BadBoards.Intersect(boards)
+	b.Flaws = slices.DeleteFunc(b.Flaws, func(f Flaw) bool { return f == Masked && b.masked.Empty() || f == BadBoards && b.BadBoards.Empty() })
 }
 
 // Require gives the block the flaw LineOff unless all those lines were on throughout it.

@@ -104,3 +104,14 @@ func TestABlockIsGoodOnlyOnceItsBoardsAreKnownToHaveBeenLive(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheNeededBoardsMustBeSound(t *testing.T) {
+	run := model.RunInfo{Flags: model.BoardFlags{}.With(model.BoardFlag{Boards: parcel.SetOf(5), Blocks: ids.Of(ids.One(0)), Cause: model.StuckBoard})}
+	for needed, want := range map[parcel.Set][]Flaw{parcel.SetOf(1, 2): {Incomplete}, parcel.SetOf(1, 5): {Incomplete, BadBoards}, parcel.SetOf(9): {Incomplete, Masked}} {
+		b := Of(archive.Summary{State: model.Complete, Events: 9, Incomplete: 1, Shares: []archive.Summary{{Rejected: 4}, {Rejected: 5, Masked: parcel.SetOf(9)}}})
+		b.addRunsFlaws(run)
+		if b.NeedOnly(needed); !slices.Equal(b.Flaws, want) {
+			t.Errorf("for the boards %v, the flaws are %v, want %v", needed, b.Flaws, want)
+		}
+	}
+}
