@@ -77,7 +77,7 @@ func (s *session) readAll(ctx context.Context, r *run, phase record.Phase) {
 	s.exportAndReplay(ctx, sc)
 	if phase == record.Settled {
 		s.lookUp(ctx, sc, rand.New(rand.NewPCG(s.Seed, 3)))
-		needs := fmt.Sprint("--needs=0-", sc.run.Beam.SignalBoard()) // the later boards never have a hit, and so count as stuck
+		needs := fmt.Sprint("--needs=0-", r.Beam.SignalBoard()) // the later boards never have a hit, and so count as stuck
 		s.poll(ctx, "good", sc, s.parts(sc), parseGood, func(p part) []string {
 			return []string{"lumi", "--good", "--allow=incomplete,unchecked", needs, p.flag()}
 		})
