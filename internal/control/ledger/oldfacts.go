@@ -7,6 +7,7 @@ package ledger
 // version, the sentences that it writes must fit these patterns too.
 
 import (
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
@@ -46,4 +47,18 @@ func oldSubject(c model.Change) (about subject) {
 		about.Numbers = ids.Range{First: first, End: last + 1}
 	}
 	return about
+}
+
+// lastRunOfVersionOne returns the newest run that a site had when it left site version 1, or 0 if it never had that version.
+// Only released programs wrote that entry, so its words cannot change.
+func lastRunOfVersionOne(history []model.Change) ids.Run {
+	for _, change := range history {
+		var version int
+		if change.Action != "upgrade finish" {
+			continue
+		} else if _, err := fmt.Sscanf(change.Detail, "site version %d", &version); err == nil && version == 2 {
+			return change.Run
+		}
+	}
+	return 0
 }

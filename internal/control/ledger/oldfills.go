@@ -9,23 +9,8 @@ import (
 	"fmt"
 	"strings"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
-
-// lastRunOfVersionOne returns the newest run that a site had when it left site version 1, or 0 if it never had that version.
-// Only released programs wrote that entry, so its words cannot change.
-func lastRunOfVersionOne(history []model.Change) ids.Run {
-	for _, change := range history {
-		var version int
-		if change.Action != "upgrade finish" {
-			continue
-		} else if _, err := fmt.Sscanf(change.Detail, "site version %d", &version); err == nil && version == 2 {
-			return change.Run
-		}
-	}
-	return 0
-}
 
 func (f *fill) isRehearsal() bool { return strings.HasPrefix(f.Token, model.RehearsalToken) }
 

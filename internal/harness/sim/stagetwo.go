@@ -69,7 +69,7 @@ func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeap
 	if r.storesFailed = false; task != nil {
 		r.logf("leases %+v", *task)
 		r.split = task.Suspects && (len(task.Terms) > 0 || r.seen["recovery hold"] > 0) // once that hold has ended, tasks have no terms
-		if task.Kind == nodeapi.Compare { // its first input has lost, and may have only one copy
+		if task.Kind == nodeapi.Compare {                                               // its first input has lost, and may have only one copy
 			r.checker.counted(task.Inputs[1:])
 		} else if !task.Kept {
 			r.checker.counted(task.Inputs)
