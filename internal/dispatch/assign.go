@@ -192,9 +192,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
 		assign.Setting.FetchedLast = a.last
 		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.parking == parkBusy || a.step.early && a.step.parking == parkAll
-		if size = d.sliceEvents(b, a.each); d.catchUp.on() && !a.backlog {
-			size = d.catchUpSlice(b, a.each, size)
-		}
+		size = d.sliceEvents(b, a.each)
 	}
 	// A retry is quicker in two halves, but those cost the readouts twice the messages.
 	if a.halved = from == fromAgain && d.sharedBusy < 1; a.halved && float64(size)*d.sizer.eventBytes >= splitBytes {

@@ -158,7 +158,7 @@ func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 		d.learnWait(a, r.Waited)
 		d.noteProbe(a, r)
 	}
-	if a.silenced && a.from != fromTrial {
+	if a.silenced && a.from != fromTrial || d.catchUp.isSliver(a) {
 		return
 	}
 	own, cost := f.own(took, r), d.capacity.prices.farm(asked)

@@ -70,14 +70,12 @@ func (d *Dispatcher) catchUpRate() float64 {
 	return max(d.rate, float64(c.newest.nextID-c.oldest.nextID)/max(c.newest.at-c.oldest.at, d.timing.Gather).Seconds())
 }
 
-// catchUpSlice is the size of a slice of the live beam, given the size that this dispatcher would choose by itself. That
-// is only a guess until a result has shown the builders' pace.
-func (d *Dispatcher) catchUpSlice(b *Builder, each work, own uint64) uint64 {
-	if d.flow.pace == 0 && !d.measuringLaggard {
-		own = max(own, SliceEvents(int(float64(b.sliceBytes)*enlarged(each.fetched)), d.sizer.eventBytes, 0))
-	}
-	return min(own, max(d.catchUp.events/d.catchUp.results, leastInherited))
-}
+// sliceEvents is the size of the predecessor's slices.
+func (c *catchUp) sliceEvents() float64 { return max(float64(c.events/c.results), leastInherited) }
+
+// isSliver reports whether a slice is only what was left beside a kept one. Its time says nothing of the builders' pace, and
+// a first result counts for much.
+func (c *catchUp) isSliver(a *attempt) bool { return c.on() && a.slice.Len() < c.events/c.results/4 }
 
 // usualInFlight is the events that the beam alone would keep in flight.
 func (d *Dispatcher) usualInFlight() float64 { return d.catchUpRate() * d.catchUp.usual().Seconds() }
@@ -93,7 +91,7 @@ func (d *Dispatcher) catchUpWaits(now time.Duration) bool {
 // the site is no longer as the predecessor knew it, and the dispatcher's own measurements take over.
 func (d *Dispatcher) followCatchUp(now time.Duration, b backlog) {
 	if c := &d.catchUp; c.begun && !c.over {
-		caughtUp := d.flow.typical > 0 && b.unfinished <= apart*d.usualInFlight()+2*float64(c.events/c.results)
+		caughtUp := d.flow.typical > 0 && b.unfinished <= apart*d.usualInFlight()+2*c.sliceEvents()
 		c.over = caughtUp || d.ladder.overloaded || now-c.began > d.timing.Buffer
 	}
 }

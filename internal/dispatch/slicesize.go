@@ -49,6 +49,9 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	if l := &d.ladder; !d.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
 		events = min(events, max(d.beam.rate(d.ticked, d.timing.Park)*max(d.timing.Park/leastInFlight, d.timing.Gather).Seconds(), leastInherited))
 	}
+	if d.catchUp.on() {
+		return uint64(max(min(events, d.catchUp.sliceEvents(), d.cautiousEvents()/timing.Depth), 1))
+	}
 	// The builder gets more than a modest slice only once it is known to have the time.
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
 	within := func(t time.Duration, pace float64) float64 { return float64(t) / max(pace*prices.farm(each), 1) }

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/dispatch"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -65,7 +66,21 @@ func (n *Node) CallFor(now time.Time, readout int) (call wire.Call, next time.Du
 	default:
 		next = askOrdersEvery
 	}
+	if n.sentinel(readout) >= 0 && (n.lead != nil || n.watchesSentinels()) {
+		next = min(next, n.untilBeat(now, timing.SentinelEvery, 0))
+	}
 	return call, next, true
+}
+
+// sentinel returns a readout's number among the sentinels, or -1.
+func (n *Node) sentinel(readout int) int {
+	return slices.Index(n.readouts[:min(len(n.readouts), timing.Sentinels)], readout)
+}
+
+// watchesSentinels reports whether this node is a host that may go by the sentinels' word. Before site version 3 a
+// dispatcher may call them seldom, and a needless takeover costs all the work in flight.
+func (n *Node) watchesSentinels() bool {
+	return n.keeps && n.Self.Role == site.Farm && n.turn.Watches()
 }
 
 // call adds a dispatcher's part to a call, and returns the time to the next.
@@ -112,6 +127,9 @@ func (n *Node) Hear(now time.Time, readout int, status *wire.Status) {
 	n.noteAnswer(readout, true)
 	if n.turn.Hear(now, readout, status, now.Sub(c.called)) {
 		n.out.CallAll = true
+	}
+	if i := n.sentinel(readout); i >= 0 && n.watchesSentinels() {
+		n.turn.HearSentinel(now, i, c.called)
 	}
 	if n.followTurn(now); n.lead != nil {
 		n.lead.hear(now, readout, status)

@@ -115,3 +115,19 @@ func TestALateHandoverIsCancelledIfItHasMissedARecallOrHasAnotherStamp(t *testin
 		}
 	}
 }
+
+func TestFromSiteVersion3AHungHostIsReplacedSoonerAndAnIdleOneNever(t *testing.T) {
+	r := newSite(t, 5, 2)
+	for _, m := range r.machines {
+		m.SetSiteVersion(siteversion.Third)
+	}
+	r.run(time.Second)
+	for range 500 {
+		r.run(dispatch.TickEvery)
+		r.wantDispatchers(firstHost)
+	}
+	r.startRun()
+	r.machines[firstHost].frozen = func() bool { return true }
+	r.run(180 * ms)
+	r.wantDispatchers(secondHost)
+}

@@ -52,11 +52,12 @@ type Means struct {
 
 // Turn is one node's part in the succession. It is not safe for concurrent use.
 type Turn struct {
-	calls timing.Calls
-	self  wire.Candidate
-	place int // -1 if the node is not in line
-	lag   lag
-	reach reach
+	calls    timing.Calls
+	readouts int
+	self     wire.Candidate
+	place    int // -1 if the node is not in line
+	lag      lag
+	reach    reach
 
 	dispatching bool
 	followed    bool // some readout has said so since the node began to dispatch
@@ -66,11 +67,7 @@ type Turn struct {
 	rivalAt time.Time
 	// satisfiedAt is the last sign of a dispatcher that this node need not replace.
 	satisfiedAt time.Time
-	// Calls that the rival made before gone are no sign that it lives. Some readouts still name it for a moment.
-	gone time.Time
-	// hungUpOn is the readout that first said that the rival has hung up, and hungUpAt is when.
-	hungUpOn int
-	hungUpAt time.Time
+	signs       signs
 	// unrivalled is when this node last dispatched with no better claim in sight.
 	unrivalled time.Time
 	// backAt is when it last woke from a pause that was long enough for it to be replaced.
@@ -85,7 +82,7 @@ type Turn struct {
 // New returns the Turn of a node that is not yet in line, on a site with the given number of readouts.
 func New(now time.Time, self wire.Candidate, readouts int, calls timing.Calls, patience time.Duration) *Turn {
 	return &Turn{
-		calls: calls, self: self, place: -1, satisfiedAt: now, lag: newLag(now, readouts, patience),
+		calls: calls, readouts: readouts, self: self, place: -1, satisfiedAt: now, lag: newLag(now, readouts, patience),
 		reach: reach{readoutsLevel: now, controlLevel: now, asked: map[string]time.Time{}},
 	}
 }
@@ -185,7 +182,7 @@ func (t *Turn) Hear(now time.Time, readout int, status *wire.Status, took time.D
 		t.followed = t.followed || !status.Left
 	case status.Left:
 		ask = t.isRival(claim) && t.hearHangUp(now, readout, calledAt)
-	case !t.isRival(claim) || calledAt.Add(-took).After(t.gone):
+	case !t.isRival(claim) || calledAt.Add(-took).After(t.signs.staleUntil):
 		t.hearOf(now, claim, calledAt)
 	}
 	t.decide(now)
@@ -196,23 +193,6 @@ func (t *Turn) isRival(claim wire.Claim) bool {
 	return t.rival.Standing != wire.Watching && claim.Candidate == t.rival.Candidate
 }
 
-// hearHangUp records a readout's report that the rival has hung up, and reports whether a second is needed.
-//
-// A dispatcher whose process has died hangs up on all readouts at once, so there is no need to wait for its silence. It also
-// hangs up on a readout that was away. So the readout's last call must be as recent as any, and another must say the same.
-func (t *Turn) hearHangUp(now time.Time, readout int, calledAt time.Time) (ask bool) {
-	switch first := now.Sub(t.hungUpAt) > t.calls.Silence; {
-	case !t.Watches() || !t.rivalLives(now) || t.rivalAt.Sub(calledAt) > t.calls.Every:
-	case len(t.lag.lateAnswers) == 1 || !first && readout != t.hungUpOn:
-		silent := now.Add(-t.calls.Silence)
-		t.rivalAt, t.satisfiedAt, t.gone = silent, silent, now
-	case first:
-		t.hungUpOn, t.hungUpAt = readout, now
-		return true
-	}
-	return false
-}
-
 // hearOf records a readout's report of another dispatcher, which last called that readout at calledAt.
 func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time) {
 	same := t.isRival(claim)
@@ -220,7 +200,7 @@ func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time) {
 		return
 	}
 	if !same {
-		t.gone = time.Time{}
+		t.signs.staleUntil = time.Time{}
 	}
 	t.rival, t.rivalAt = claim, calledAt
 	// A dispatcher that is new and earlier in line gets one more wait in which to find its builders.
@@ -299,8 +279,8 @@ func (t *Turn) decide(now time.Time) {
 		}
 	case now.Sub(t.satisfiedAt) < t.patience(now):
 	case !t.rivalWorks(now):
-		if last := t.rivalAt.Add(t.calls.Every); !t.rivalLives(now) && last.After(t.gone) { // a watcher does not see every call
-			t.gone = last
+		if last := t.rivalAt.Add(t.calls.Every); !t.rivalLives(now) && last.After(t.signs.staleUntil) { // a watcher does not see every call
+			t.signs.staleUntil = last
 		}
 		t.begin()
 	case !t.satisfied(now):

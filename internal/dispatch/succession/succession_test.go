@@ -177,3 +177,35 @@ func TestASlowHostIsReplacedByAHostAndNotByAReadout(t *testing.T) {
 		}
 	}
 }
+
+// watchSentinels passes on their answers for a time, while the rival's last call stays where it is.
+func (n *node) watchSentinels(d time.Duration, sentinels ...int) {
+	for end := n.now.Add(d); n.now.Before(end); {
+		n.run(10*ms, wire.Status{Following: firstHost, Quiet: time.Second})
+		for _, i := range sentinels {
+			n.HearSentinel(n.now, i, n.now)
+		}
+	}
+}
+
+func TestTheSentinelsShowAHangSoonerOnlyIfBothAgreeAndTheWatcherWasOnTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		watch func(*node)
+		takes bool
+	}{
+		"both":           {func(n *node) { n.watchSentinels(150*ms, 0, 1) }, true},
+		"a shorter time": {func(n *node) { n.watchSentinels(140*ms, 0, 1) }, false},
+		"one":            {func(n *node) { n.watchSentinels(240*ms, 0) }, false},
+		"a shared stall": {func(n *node) { n.now = n.now.Add(140 * ms); n.watchSentinels(100*ms, 0, 1) }, false},
+		"twice in a row": {func(n *node) {
+			n.watchSentinels(150*ms, 0, 1)
+			n.run(time.Second, wire.Status{Following: firstHost})
+			n.watchSentinels(240*ms, 0, 1)
+		}, false},
+	} {
+		n := watcher()
+		if c.watch(n); n.Dispatching() != c.takes {
+			t.Errorf("%s: it took office: %v", name, !c.takes)
+		}
+	}
+}

@@ -50,8 +50,7 @@ func TestTheFaultsOfTheFanInScenario(t *testing.T) {
 		{10 * s, Kill(Builders(3), 3*s)}, {14 * s, Pause(Dispatcher, 3*s)},
 	}
 	judge(t, []trial{{
-		name: "25,000", Fill: fill(fanIn(25_000), 18*s, faults...), seeds: 2, want: []limit{dead(0)},
-		target: []limit{residence(650 * ms), nothingShed}, bug: "with 480 readouts, faults take residence near to a second",
+		name: "25,000", Fill: fill(fanIn(25_000), 18*s, faults...), seeds: 2, want: []limit{dead(0), residence(650 * ms), nothingShed, takeovers(2)},
 	}})
 }
 

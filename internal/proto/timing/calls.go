@@ -2,6 +2,13 @@ package timing
 
 import "time"
 
+// The first readouts in the order of succession are the sentinels. The dispatcher and the hosts that watch it call them
+// at least each SentinelEvery, so a host can replace a dispatcher that has called none for SentinelSilence.
+const (
+	Sentinels                      = 2
+	SentinelEvery, SentinelSilence = 20 * time.Millisecond, 150 * time.Millisecond
+)
+
 // Calls is the timing of the dispatcher's calls to the readouts. Takeovers depend on it.
 type Calls struct {
 	// Every is the time between two calls to a readout. Each answer brings the readout's load.
