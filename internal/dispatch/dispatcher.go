@@ -189,6 +189,9 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 	d.survey(now)
 	d.giveUpOldest(now)
 	d.Losses = d.losses.Take(d.Losses, d.givenUp.Within(d.beam.all()), d.released, func(id uint64) (uint64, ids.Range) {
+		if !d.beam.all().Has(id) { // a kept attempt can end before any mark has come
+			return 0, ids.Range{}
+		}
 		block, span, _ := d.beam.blockOf(id)
 		return block, span
 	})

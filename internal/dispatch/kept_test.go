@@ -89,3 +89,12 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 		t.Errorf("it has released %v, and is catching up: %v", b.released, b.catchUp.on())
 	}
 }
+
+func TestAKeptAttemptMayRecordDeadTimeBeforeAnyMarkHasCome(t *testing.T) {
+	b, k := newBench(1), keptSlice(0, 20, 50)
+	b.Adopt(0, b.all[0], k)
+	b.Report(0, b.all[0], wire.Report{Results: []wire.Result{{Attempt: k.Attempt, DeadTime: ids.Of(ids.One(30))}}})
+	if len(b.Tick(0, nil)) > 0 || !b.released.Covers(k.Range) {
+		t.Errorf("it has released %v", b.released)
+	}
+}
