@@ -90,7 +90,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | W6 | [A changed copy of a model went on deciding](bugs/changed-model-went-on-deciding.md) | Fixed in part | `TestAChangedModelDecidesNothing` |
 | W6 | Such a copy decides until it is next hashed | **Open** | [`TestNoResultCountsAfterDamageThatChangesNoTime`](../internal/selection/release/watch_test.go) |
 | W7 | [In two steps, events were rejected on one slipped readout's word](bugs/events-were-rejected-on-one-slipped-readouts-word.md) | Fixed in part | `TestNoEventIsRejectedOnTheWordOfOneReadoutThatHasSlipped` |
-| W7 | An event is rejected on another collision's fragments | **Open** | [`TestOpenBugASlipWithinOneSliceIsNotSeen`](../internal/farm/builder/slipends_test.go) |
+| W7 | An event is rejected on another collision's fragments | **Open** | [`TestASlipWithinOneSliceIsNotSeen`](../internal/farm/builder/slipends_test.go) |
 | W8 | [A masked readout's last events were in no run](bugs/a-masked-readouts-last-events-were-in-no-run.md) | Fixed | `TestAMaskedReadoutsLastIDsAreDecidedUnlessItsCounterHasJumped` |
 | W8 | [Feeders that returned just as a run ended got no tail](bugs/feeders-that-returned-as-a-run-ended-got-no-tail.md) | Fixed | `TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain` |
 | W9 | [A mask began minutes late after the rate had fallen](bugs/a-mask-began-minutes-late.md) | Fixed | `TestAMaskBeginsWithinSecondsWheneverTheRateFalls` |

@@ -30,4 +30,4 @@ The tester of that fix slipped a third board, which was the witness in a quarter
 
 **What the tester of the fix found.** At first only the last event was made whole, which missed the slice in which a slip ends: `TestNoEventIsRejectedInTheSliceInWhichASlipEnds`. And that event was reported only if it lacked a board, so a board that spoiled few events looked sick in every slice: `TestABoardThatSpoilsFewEventsIsNotSickInTwoSteps`.
 
-**What remains.** A slip of the start boards and the witness that begins and ends between two whole events leaves no trace in any fetched fragment. Only fetching more could show it: `TestOpenBugASlipWithinOneSliceIsNotSeen`.
+**What remains.** A slip of the start boards and the witness that begins and ends between two whole events leaves no trace in any fetched fragment. Only fetching more could show it: `TestASlipWithinOneSliceIsNotSeen`.

@@ -16,5 +16,5 @@ func TestTheTailOfALateStopIsWhole(t *testing.T) {
 	r.run(4 * time.Second)
 	r.isolate(2, false)
 	r.run(4 * time.Second)
-	openbug.Expect(t, len(r.ids(1, without(0))) > 0, "T7: a readout that hears of a stop late adds incomplete events to the tail")
+	openbug.Limit(t, len(r.ids(1, without(0))) > 0, "a readout that hears of a stop late adds incomplete events to the tail")
 }

@@ -21,12 +21,12 @@ func TestNoEventIsRejectedInTheSliceInWhichASlipEnds(t *testing.T) {
 	}
 }
 
-func TestOpenBugASlipWithinOneSliceIsNotSeen(t *testing.T) {
+func TestASlipWithinOneSliceIsNotSeen(t *testing.T) {
 	d := (&driver{spoil: func(id uint64, board int, fragment []byte) []byte {
 		if id == 6 && (board == 0 || board == 7) {
 			return event.AppendFragment(nil, uint16(board), 1, id, 8, []byte("the hits"))
 		}
 		return fragment
 	}}).run(early)
-	openbug.Expect(t, !d.Result.Incomplete.Has(6), "W7: an event is rejected on another collision's fragments")
+	openbug.Limit(t, !d.Result.Incomplete.Has(6), "an event is rejected on another collision's fragments")
 }

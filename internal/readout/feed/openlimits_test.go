@@ -25,7 +25,7 @@ func TestAnEventOverEightMiBIsKeptIfTheReadoutHasRoom(t *testing.T) {
 	if givenUp(8 << 20) {
 		t.Fatal("the readout has no room for an event of 8 MiB")
 	}
-	openbug.Expect(t, givenUp(8<<20+8), "T10: an event over 8 MiB is dead time")
+	openbug.Limit(t, givenUp(8<<20+8), "an event over 8 MiB is dead time")
 }
 
 func TestALoneReadoutTakesEventsAgainOnceItsCounterIsCorrected(t *testing.T) {
@@ -39,5 +39,5 @@ func TestALoneReadoutTakesEventsAgainOnceItsCounterIsCorrected(t *testing.T) {
 		p.runFor(2 * merge.DoubtPeriod)
 		refused = p.metrics.Counter("feeder_errors").Value() > before
 	})
-	openbug.Expect(t, refused, "T10: a lone readout's corrected counter is refused")
+	openbug.Limit(t, refused, "a lone readout's corrected counter is refused")
 }
