@@ -122,6 +122,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [review-of-dependencies.md](review-of-dependencies.md): The code read against etcd, Linux and the physics formats.
 - [simulating-the-hard-faults.md](simulating-the-hard-faults.md): Losses in two racks, steps of the clocks and the ledger's invariants, with the bugs that they found.
 - [ci-queue.md](ci-queue.md): How CI gives each site cores of its own.
+- [ci-on-idle-time.md](ci-on-idle-time.md): Running the linters, the simulation and tests with fake time on what the sites leave idle.
 - [one-checker.md](one-checker.md): The rules that moved from the Python checkers into the Go checker.
 - [retiring-the-fault-scripts.md](retiring-the-fault-scripts.md): Which Go test guards each bug whose script was deleted.
 - [review-of-tests-after-the-redesign.md](review-of-tests-after-the-redesign.md): A second model's verdicts on the changed tests, and the scripts that no longer apply.

@@ -125,7 +125,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T7 | A readout that hears of a stop late adds incomplete events to the tail | **Open** | [`TestTheTailOfALateStopIsWhole`](../internal/dispatch/host/latestop_test.go) |
 | T7 | With no spill, a new dispatcher gives up at once on the other feeders | Fixed | `TestWithNoSpillASuccessorWaitsForTheOtherFeedersToo` |
 | T7 | A feeder that returns after an unfed end is not asked for all the events that it holds | Fixed | `TestAfterAnUnfedEndFeedersAreAskedForTheEventsThatWereMarkedAndNotBuilt` |
-| T7 | A feeder that lags by more than its neighbour's ring can bear loses its fragments | **Open** | [`TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`](../internal/readout/feed/openbugs_test.go) |
+| T7 | A feeder that lags by more than its neighbour's ring can bear loses its fragments | **Open** | [`TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`](../internal/readout/feed/laglimit_test.go) |
 | T8 | [Parking overfilled a small buffer](bugs/parking-overfilled-a-small-buffer.md) | Fixed | `TestAllThatMayBeParkedFitsInTheBuffer` |
 | T9 | [A pause or a new dispatcher tipped a short site into dead time (T9)](bugs/a-pause-on-a-short-site.md) | Fixed in part | `TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents` |
 | T9 | [A readout or disk that suddenly slowed cost dead time that a level would have avoided](bugs/a-sudden-shortage-outlasts-the-buffer.md) | Fixed in part | `TestOnlyTheDispatcherThatIsFollowedHoldsTheSpill` |

@@ -49,11 +49,11 @@ func (c costs) String() string {
 }
 
 // busiest is the largest share of its cores that a site should keep busy. The rest is for its bursts.
-const busiest = 0.7
+const busiest = 0.75
 
-// size gives a site one more core than it asks for, if it kept those too busy.
+// size gives a site one more core than it asks for, if it kept those too busy or has never been measured.
 func (c costs) size(j job) job {
-	if j.site && c[j.key()].cores > busiest*float64(j.cores) {
+	if known, measured := c[j.key()]; j.site && (!measured || known.cores > busiest*float64(j.cores)) {
 		j.cores++
 	}
 	return j

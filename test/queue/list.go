@@ -47,7 +47,6 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 		j.tests = tests
 		return j
 	}
-	all := some(tests)
 	only := func(test string) job {
 		j := whole.with("-test.run=" + exactly(test))
 		j.name, j.tests = p.dir+" "+test, []string{test}
@@ -55,11 +54,20 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 	}
 	switch st.packages {
 	case unit:
-		if !slices.Contains(clockFree, p.dir) {
-			all.wholePackage = true
-			return []job{all}
+		var timed, untimed []string
+		for _, test := range tests {
+			if slices.Contains(clockFree, p.dir) || slices.Contains(clockFree, p.dir+" "+test) {
+				untimed = append(untimed, test)
+			} else {
+				timed = append(timed, test)
+			}
 		}
-		for share := range slices.Chunk(tests, len(tests)/sharesOfAPackage+1) {
+		if len(timed) > 0 {
+			j := some(timed)
+			j.wholePackage = true
+			jobs = append(jobs, j)
+		}
+		for share := range slices.Chunk(untimed, len(untimed)/sharesOfAPackage+1) {
 			j := some(share)
 			j.name, j.cores = p.dir+" from "+share[0], 0
 			jobs = append(jobs, j)
@@ -72,6 +80,7 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 		return jobs
 	}
 
+	all := some(tests)
 	all.env = []string{listVariable + "=1"}
 	for _, part := range divide(tests, ask(all).output) {
 		if st.onDisk && !part.onDisk {

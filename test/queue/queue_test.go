@@ -72,12 +72,12 @@ func TestPackagesGetAQuarterOfTheCoresUntilNoSiteWaits(t *testing.T) {
 }
 
 func TestCostsAreReadAsWrittenAndWidenOnlyABusySite(t *testing.T) {
-	written := costs{"system: a TestBusy/one (more)": {30 * time.Second, 1.5}, "system: a TestCalm": {time.Minute, 1.3}, "packages: a": {time.Second, 2}}
+	written := costs{"system: a TestBusy/one (more)": {30 * time.Second, 1.6}, "system: a TestCalm": {time.Minute, 1.3}, "packages: a": {time.Second, 2}}
 	read, err := parseCosts(written.String())
 	if err != nil || !reflect.DeepEqual(read, written) {
 		t.Fatalf("the costs are read as %v (%v)", read, err)
 	}
-	for key, want := range map[string]int{"system: a TestBusy/one (more)": 3, "system: a TestCalm": 2, "packages: a": 2} {
+	for key, want := range map[string]int{"system: a TestBusy/one (more)": 3, "system: a TestCalm": 2, "system: a TestNew": 3, "packages: a": 2} {
 		step, name, _ := strings.Cut(key, ": ")
 		if got := read.size(job{step: step, name: name, cores: 2, site: step == "system"}).cores; got != want {
 			t.Errorf("%s gets %d cores, want %d", key, got, want)
@@ -166,7 +166,8 @@ func TestOneRunShowsEveryFailure(t *testing.T) {
 	}
 	defer m.close()
 	var out bytes.Buffer
-	s := &session{machine: m, wanted: regexp.MustCompile(""), report: newReport(&out)}
+	calm := costs{"system: test/system TestSites/one": {}, "system: test/system TestSites/one_(more)": {}}
+	s := &session{machine: m, wanted: regexp.MustCompile(""), costs: calm, report: newReport(&out)}
 	chosen := []step{{name: "packages", cores: 1, packages: unit}, {name: "system", cores: 1, packages: system}, {name: "checker", cores: 1, packages: checker}}
 	if err := s.prepare(t.Context(), chosen); err != nil {
 		t.Fatal(err)

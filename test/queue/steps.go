@@ -24,8 +24,9 @@ type step struct {
 	onDisk    bool     // the step runs the tests that ask for a real disk, and keeps their sites there
 }
 
-// steps is the whole of CI, in the order of the queue. The steps with limits on time come last, when the
-// background has ended. journal/ci-queue.md has the measurements behind the numbers of cores.
+// steps is the whole of CI, in the order of the queue. The sites that leave the most time idle come first,
+// beside the background, and those with limits on time come last, when it has ended. journal/ci-on-idle-time.md has
+// the measurements behind the numbers of cores.
 var steps = []step{
 	{name: "static", script: []string{".ci/static"}},
 	{name: "simulation", packages: simulated, skip: "^TestPlantedBugsAreCaught$"},
@@ -36,10 +37,10 @@ var steps = []step{
 	{name: "packages", cores: 2, packages: unit},
 
 	{name: "same-bits", cores: 4, script: []string{".ci/same-bits"}, prepare: []string{".ci/same-bits", "--build"}},
-	{name: "race-system", cores: 3, packages: system, variant: race},
 	{name: "system", cores: 2, packages: system, skip: "^TestTheCrew", flags: []string{"-crew"}},
 	{name: "disk", cores: 2, packages: system, onDisk: true},
-	{name: "checker", cores: 4, packages: checker},
+	{name: "race-system", cores: 3, packages: system, variant: race},
+	{name: "checker", cores: 3, packages: checker},
 	{name: "crew", cores: 3, packages: system, run: "^TestTheCrew", flags: []string{"-crew"}},
 }
 
@@ -82,7 +83,7 @@ func kindOf(dir string) kind {
 
 func (k kind) startsSites() bool { return k == system || k == checker }
 
-// clockFree lists the costly packages whose tests pass the time in as an argument, or need none. They run in the
+// clockFree lists the costly packages, and single tests, that pass the time in as an argument, or need none. They run in the
 // background, where a test can stand still for seconds.
 var clockFree = []string{
 	"checker/judge",
@@ -91,11 +92,16 @@ var clockFree = []string{
 	"internal/dispatch/host",
 	"internal/emulator/collision",
 	"internal/format/packed",
+	"internal/harness/production TestControlKeepsNextToNothingOfPastFills",
 	"internal/harness/sitemodel",
 	"internal/mirror",
 	"internal/monitor/linerates",
 	"internal/monitor/logbook",
+	"internal/monitor/stuck",
+	"internal/monitor/web TestMetricsFollowPrometheusConventions",
 	"internal/selection/reco",
+	"internal/store/segfiles",
+	"internal/storeclient/placement",
 }
 
 // A variant is a way to build and run test binaries. The zero value is that of a plain `go test`.
