@@ -29,7 +29,7 @@ func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None
 			return rpc.None{}, lg.SetStanding(c.who, request, now)
 		}
 		refusal, leaving := rpc.ErrConflict, q.members[slices.IndexFunc(q.members, q.isChosen)]
-		if slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.isUnknown) {
+		if slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.maySoonWork) {
 			refusal = rpc.ErrNotReady // which the caller tries again, since seconds will tell
 		}
 		return rpc.None{}, refusal.With("without %s, %s", request.Node, q.obstacles[0].Reason)
@@ -38,8 +38,10 @@ func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None
 
 func (q *stopQuestion) isChosen(m ledger.Member) bool { return q.chosen[m.Node.Name()] }
 
-func (q *stopQuestion) isUnknown(m ledger.Member) bool {
-	return q.Works(m.Node.Name()).Answer() == health.Unknown
+// maySoonWork reports whether no cause is known that would keep a node from working. A farm node that has just been
+// resumed, taken back or started has been unready for a long time, and yet is about to be ready.
+func (q *stopQuestion) maySoonWork(m ledger.Member) bool {
+	return q.Works(m.Node.Name()).Excusing(health.Unheard|health.Pausing|health.Unready) == 0
 }
 
 // takesFromBeam reports whether a change would take a farm node or store out of an open fill. An operator who writes a

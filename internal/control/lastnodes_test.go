@@ -51,6 +51,12 @@ func TestTheLastNodesThatWorkAreNotRetired(t *testing.T) {
 		"a store has just died":      {died("store-0", time.Millisecond), "store-1", "store-0", "store-0 (not heard just now)"},
 		"a store takes no writes":    {unready("store-0"), "store-1", "store-0", "store-0 (not ready"},
 		"a farm node misses a store": {flag("farm-0", unreached+"0"), "store-1", "store-0", "farm-0 could not reach"},
+		"a farm that waits for a readout misses a store": {func(q *stopQuestion) {
+			for _, node := range []string{"farm-0", "farm-1"} {
+				flag(node, unreached+"0")(q)
+				unready(node)(q)
+			}
+		}, "store-1", "store-0", "farm-0, farm-1 could not reach"},
 	} {
 		obstacles := func(node string) []ledger.Obstacle {
 			q := newStopQuestion(rollOf(members), slices.Clone(members), node)
@@ -86,5 +92,24 @@ func TestARetirementDoesNotCountOnAHeartbeatFromBeforeIt(t *testing.T) {
 	defer stopSecond()
 	if err := retire(); err != nil {
 		t.Errorf("with another node back, the retirement gives %v", err)
+	}
+}
+
+func TestARetirementWaitsForANodeThatHasJustBeenPutBack(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	farm, l := c.site.Of(site.Farm), c.servers[2].leader.Load()
+	stop, _ := c.keepBeating(farm[0])
+	defer stop()
+	l.roster.hear(nodeapi.Heartbeat{Node: farm[1], Ready: true}, time.Now().Add(-time.Minute)) // before it was drained
+	stopUnready, _ := c.keepSaying(nodeapi.Heartbeat{}, farm[1])
+	retired := make(chan error)
+	go func() { retired <- c.operator.SetStanding(t.Context(), "farm-0", model.Retired) }()
+	time.Sleep(2 * time.Second)
+	stopUnready()
+	stopReady, _ := c.keepBeating(farm[1])
+	defer stopReady()
+	if err := <-retired; err != nil {
+		t.Errorf("the retirement gives %v", err)
 	}
 }

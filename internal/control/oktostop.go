@@ -190,16 +190,17 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 	}
 }
 
-// checkTwoRacks reports whether each farm node that works could write to the stores that are left, and objects if not.
+// checkTwoRacks reports whether the farm could write to the stores that are left, and objects if not. Farm nodes that are
+// not ready count too, since all are so while a readout restarts. One that is cut off already has nothing to lose.
 func (q *stopQuestion) checkTwoRacks(h headcount) bool {
 	if racksOf(h.left) < 2 {
 		q.object(racksOf(slices.Concat(h.left, h.doubtful)) >= 2, "the stores that are left could not take the beam on two racks%s", h.advice())
 		return false
 	}
-	left := nodesOf(h.left)
-	cutOff := namesWhere(q.count(site.Farm).left, func(farm ledger.Member) bool {
-		p := q.Pulses[farm.Node.Name()]
-		return !health.TwoRacks(left, func(store site.Node) bool { return !p.Misses(store) })
+	left, farm := nodesOf(h.left), q.count(site.Farm)
+	cutOff := namesWhere(slices.Concat(farm.left, farm.doubtful), func(m ledger.Member) bool {
+		name := m.Node.Name()
+		return !health.TwoRacks(left, func(store site.Node) bool { return !q.Pulses[name].Misses(store) }) && !q.Works(name).Has(health.CutOff)
 	})
 	if len(cutOff) > 0 {
 		q.object(true, "%s could not reach the stores that are left in two racks; look at the network between them", view.SomeOf(cutOff))
