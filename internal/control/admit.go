@@ -21,6 +21,7 @@ type verdict struct {
 	refused  bool  // it gets no orders
 	stranger bool  // it is not the member of its name, and says nothing of that one's health
 	standby  bool  // it is a spare that waits for its readout to fail, which is no fault
+	unfit    error // why it could not do the work of the readout whose place it wants
 	renumber *int  // the number under which it is to start again
 }
 
@@ -106,6 +107,7 @@ type misfit struct {
 	boot      uint64
 	passing   bool          // it is about to move
 	standby   bool          // it is a spare that stands by
+	unfit     error         // as in its verdict
 	stays     time.Duration // how long it is named after its last heartbeat
 	since, at time.Time     // when this process was first and last found so
 }
@@ -126,7 +128,7 @@ func (r *roster) noteFit(beat *nodeapi.Heartbeat, v verdict, now time.Time) {
 		}
 	}
 	m.Misfit, m.at = monitor.Misfit{Name: beat.Node.Name(), Cause: cause.Error()}, now
-	m.passing, m.standby = errors.Is(cause, rpc.ErrNotReady), v.standby
+	m.passing, m.standby, m.unfit = errors.Is(cause, rpc.ErrNotReady), v.standby, v.unfit
 	m.stays = model.SilentAfter
 	if errors.Is(cause, rpc.ErrSiteVersion) {
 		m.stays = time.Minute // such a node ends at once

@@ -46,10 +46,8 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
 		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.At) >= fragmentsDueWithin
 	}
-	err := m.Place.CheckClaim(claim, m.Node)
-	if err == nil {
-		err = l.checkSpare(lg, beat)
-	}
+	unfit := l.checkSpare(lg, beat)
+	err := cmp.Or(m.Place.CheckClaim(claim, m.Node), unfit)
 	if err == nil && stoodBy {
 		err = checkNotResting(lg, m, claim)
 	}
@@ -59,10 +57,10 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		}
 		return verdict{}
 	}
-	v := verdict{misfit: err, refused: true, stranger: true}
+	v := verdict{misfit: err, refused: true, stranger: true, unfit: unfit}
 	if errors.Is(err, rpc.ErrConflict) && m.Place.StandsBy(claim) {
-		unfit := l.checkLayout(beat) // the crew should hear of that before the spare is needed
-		v.misfit, v.standby = cmp.Or(unfit, err), unfit == nil
+		otherFile := l.checkLayout(beat) // the crew should hear of that before the spare is needed
+		v.misfit, v.standby = cmp.Or(otherFile, err), otherFile == nil
 	}
 	return v
 }
@@ -130,25 +128,27 @@ func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now t
 	switch {
 	case named(at) && len(claimants) == 0:
 		return at, nil
-	case named(at) && claimants[0].SameAddress(at): // its first heartbeat as the holder has yet to come
+	case named(at) && claimants[0].node.SameAddress(at): // its first heartbeat as the holder has yet to come
 		return at, nil
 	case len(claimants) == 0:
 		return at, rpc.ErrNotReady.With("%s is not running at %s; start it there first", request.Node, request.To)
 	case len(claimants) > 1 || named(at):
-		return at, rpc.ErrInvalid.With("%s has several addresses on %s; name one, such as %s", request.Node, request.To, claimants[0].DataAddr())
+		return at, rpc.ErrInvalid.With("%s has several addresses on %s; name one, such as %s", request.Node, request.To, claimants[0].node.DataAddr())
+	case claimants[0].unfit != nil:
+		return at, claimants[0].unfit
 	case !l.roster.Late(holder, now) && (len(lg.Orders().Open) > 0 || holder.Heartbeat == nil || len(holder.Leftovers) > 0):
 		return at, rpc.ErrNotReady.With("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", request.Node, at.DataAddr())
 	}
-	return claimants[0], nil
+	return claimants[0].node, nil
 }
 
 // claimants lists the wanted processes that are calling, and that control has turned down.
-func (r *roster) claimants(want func(site.Node) bool, now time.Time) (found []site.Node) {
+func (r *roster) claimants(want func(site.Node) bool, now time.Time) (found []misfit) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range r.misfits {
 		if want(m.node) && now.Sub(m.at) < r.LateAfter {
-			found = append(found, m.node)
+			found = append(found, m)
 		}
 	}
 	return found

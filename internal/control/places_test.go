@@ -1,12 +1,15 @@
 package control
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -154,6 +157,9 @@ func TestASpareWithOtherCablingGetsNoPlaceBetweenFills(t *testing.T) {
 		}
 		if d.knock(time.Minute, spare) == "spare" {
 			t.Errorf("a spare that stood by (%v) has the place, and no fill can start", standsBy)
+		}
+		if _, err := d.checkMove(d.lg, userapi.MoveReadout{Node: "readout-0", To: "spare"}, d.now); !errors.Is(err, rpc.ErrConflict) {
+			t.Errorf("moving the place to a spare that stood by (%v) gives %v", standsBy, err)
 		}
 		if spare.Layout = d.layout; d.knock(time.Minute, spare) != "spare" {
 			t.Errorf("a spare that stood by (%v) gets no place with the right file either", standsBy)
