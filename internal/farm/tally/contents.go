@@ -59,13 +59,14 @@ func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.S
 	drawn := rand.N(events)
 	beamTime := time.Duration(row(drawn).BeamTime())
 	at := nodeapi.BoardSamples{Fill: sheet.Fill, Block: sheet.Block, Step: int64(beamTime / sampleStep), Since: sheet.Block, Masked: sheet.Masked}
+	at.SinceStep = at.Step
 	switch jump := beamTime - c.beamTime - now.Sub(c.sampled); {
 	case len(c.last) != boards || at.Fill != c.at.Fill:
 		c.last = make([]payload, boards)
 	case jump.Abs() > longestJump && events > 1: // a change since the last sample would say nothing of this block
 		c.compare(row(drawn + 1))
 	default:
-		at.Since = min(c.at.Block, at.Block)
+		at.Since, at.SinceStep = min(c.at.Block, at.Block), min(c.at.Step, at.Step)
 	}
 	c.sampled, c.beamTime, c.at = now, beamTime, at
 	unchanged, unseen := c.compare(row(drawn))

@@ -46,7 +46,8 @@ func (e *evidence) add(at nodeapi.BoardSamples, unchanged, unseen map[int]int64)
 		e.close()
 		e.open, e.unchanged, e.unseen = at, map[int]int64{}, map[int]int64{}
 	}
-	e.open.Samples, e.open.Since = e.open.Samples+1, min(e.open.Since, at.Since)
+	e.open.Samples++
+	e.open.Since, e.open.SinceStep = min(e.open.Since, at.Since), min(e.open.SinceStep, at.SinceStep)
 	for board := range unchanged {
 		e.unchanged[board]++
 	}

@@ -49,6 +49,7 @@ type farmNode struct {
 	*tally.Contents
 	boot, seen uint64
 	failed     bool
+	idle       bool // it is drained or paused, and builds nothing
 }
 
 func newRig(t *testing.T, block time.Duration, occupancy ...float64) *rig {
@@ -105,7 +106,7 @@ func (r *rig) until(end time.Duration) {
 	for ; r.beam < end; r.beam += tick {
 		for node := range r.farm {
 			switch {
-			case r.state.Last:
+			case r.state.Last || r.farm[node].idle:
 			case r.spills:
 				r.spilled = append(r.spilled, r.beam)
 			case len(r.spilled) > 0 && r.beam/tick%2 == 0:
@@ -234,6 +235,31 @@ func TestAStuckBoardIsFlaggedFromWhenItStuckWhateverHappensToControl(t *testing.
 	}
 }
 
+// The node compares its first event with one from before the board stuck, and so sees a change.
+func TestAFarmNodeThatComesBackDoesNotMakeAStuckBoardSeemLive(t *testing.T) {
+	for block, want := range map[time.Duration]ids.Range{second: {First: 10, End: 21}, 19 * second: {End: 2}} {
+		r := newRig(t, block, 1, 1, 1, 1)
+		r.sticks(2, 10500*time.Millisecond, 20500*time.Millisecond)
+		r.until(10 * second)
+		r.farm[1].idle = true
+		r.until(15 * second)
+		r.elect()
+		r.until(18 * second)
+		r.farm[1].idle = false
+		r.ends(57 * second)
+		r.wantBad(2, want, 0)
+	}
+}
+
+func TestAStuckBoardThatChangesForAMomentIsSoonFoundAgain(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.faulty = func(board int, at time.Duration) bool {
+		return board == 2 && at >= 10500*time.Millisecond && at < 19500*time.Millisecond && at != 15*second+8*tick
+	}
+	r.ends(40 * second)
+	r.wantBad(2, ids.Range{First: 10, End: 20}, 0)
+}
+
 func TestAQuietBoardHoldsBackItsBlocksUntilItIsFoundStuck(t *testing.T) {
 	r := newRig(t, second, 1, 1, 1, 0.03)
 	r.sticks(3, 20*second, 60*second)
@@ -269,6 +295,19 @@ func TestAMaskEndsTheFlagAndABoardThatIsPutBackStuckGetsAnother(t *testing.T) {
 	r.masked = ""
 	r.ends(25 * second)
 	if want := ids.Of(ids.Range{First: 5, End: 10}, ids.Range{First: 20, End: 25}); len(r.flags.Bad) != 1 || !slices.Equal(r.flags.Bad[0].Blocks, want) {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+// Readers may allow masks, and would then take that block for good.
+func TestABoardThatIsPutBackStuckIsFlaggedInTheRestOfThatBlock(t *testing.T) {
+	r := newRig(t, 23*second, 1, 1, 1, 1)
+	r.sticks(1, 5*second, 46*second)
+	r.masked = parcel.SetOf(1)
+	r.until(25 * second)
+	r.masked = ""
+	r.ends(69 * second)
+	if bad := r.flags.BadIn; !bad(0).Empty() || bad(1) != parcel.SetOf(1) {
 		t.Errorf("the flags are %+v", r.flags)
 	}
 }

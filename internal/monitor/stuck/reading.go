@@ -2,6 +2,7 @@ package stuck
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,9 @@ type reading struct {
 	model.BoardFindings
 	block  time.Duration
 	boards []Board
-	from   []uint64 // as in model.StillBoard
+	// These two are as in model.StillBoard.
+	from  []uint64
+	found []int64
 }
 
 // read takes the check of a fill through its next blocks. boards has their usual rates of change, which it updates.
@@ -56,12 +59,13 @@ func read(state model.FillToCheck, boards []Board, blocks []block) model.BoardFi
 }
 
 func (r *reading) restore() {
-	r.from = slices.Repeat([]uint64{r.Live}, len(r.boards))
+	r.from, r.found = slices.Repeat([]uint64{r.Live}, len(r.boards)), make([]int64, len(r.boards))
 	for i := range r.boards {
 		r.boards[i].Since, r.boards[i].Stuck = 0, false
 	}
 	for _, s := range r.Still {
-		r.from[s.Board], r.boards[s.Board].Since, r.boards[s.Board].Stuck = s.From, s.Samples, s.Stuck
+		r.from[s.Board], r.found[s.Board] = s.From, s.Found
+		r.boards[s.Board].Since, r.boards[s.Board].Stuck = s.Samples, s.Stuck
 	}
 }
 
@@ -74,7 +78,7 @@ func (r *reading) store() {
 	}
 	for board, b := range r.boards {
 		if b.Since > 0 || b.Stuck || r.from[board] != r.Live {
-			r.Still = append(r.Still, model.StillBoard{Board: board, From: r.from[board], Samples: b.Since, Stuck: b.Stuck})
+			r.Still = append(r.Still, model.StillBoard{Board: board, From: r.from[board], Samples: b.Since, Stuck: b.Stuck, Found: r.found[board]})
 		}
 	}
 }
@@ -98,7 +102,9 @@ func (r *reading) readBlock(b block) {
 		for board := range r.boards {
 			if state := &r.boards[board]; state.Stuck || rule.Stuck(*state, 0) {
 				r.flag(board, r.Read+1, !state.Stuck, false)
-				state.Stuck = true
+				if !state.Stuck {
+					state.Stuck, r.found[board] = true, at
+				}
 			}
 		}
 	}
@@ -118,10 +124,17 @@ func (r *reading) readStep(s *step, board int) int64 {
 		if state.Stuck {
 			r.flag(board, r.Read, false, true)
 		}
-		state.Since, state.Stuck, r.from[board] = 0, false, r.Read+1 // the mask already spoils this block
+		state.Since, state.Stuck, r.from[board] = 0, false, r.Read+1
 		return 0
 	}
-	samples, changes, live := s.of(board)
+	// A node that was drained or paused compares with an event from before the board stuck, and so sees a change.
+	earliest := int64(math.MinInt64)
+	if state.Stuck {
+		earliest = r.found[board]
+	} else {
+		r.from[board] = min(r.from[board], r.Read) // its mask may have been lifted within this block
+	}
+	samples, changes, live := s.of(board, earliest)
 	if changes > 0 && state.Stuck {
 		r.flag(board, r.Read+1, false, true)
 		r.from[board] = r.Read

@@ -24,7 +24,7 @@ type Board struct {
 func (b *Board) Add(samples, changes int64) {
 	if b.Stuck && changes > 0 {
 		b.Resume()
-		b.Stuck = false
+		b.Stuck, samples = false, changes // the other samples are part of the gap, and would make a dead board pass for a quiet one
 	}
 	b.Series.Add(float64(samples), float64(changes)/2) // one hit in a quiet board causes two changes, which are not independent
 }

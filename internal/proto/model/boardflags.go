@@ -107,6 +107,8 @@ type StillBoard struct {
 	From    uint64  `json:"from,omitempty"`
 	Samples float64 `json:"samples,omitempty"`
 	Stuck   bool    `json:"stuck,omitempty"`
+	// Found is the step of beam time in which it was found stuck.
+	Found int64 `json:"found,omitempty"`
 }
 
 // FillToCheck is what the ledger knows of a fill whose boards are being checked.

@@ -21,9 +21,10 @@ type BoardSamples struct {
 	Block uint64   `json:"block"`
 	// Step is the samples' beam time in half seconds. It keeps a short fault from being lost in a long block.
 	Step int64 `json:"step"`
-	// Since is the earliest block of the events that were compared.
-	Since   uint64 `json:"since"`
-	Samples int64  `json:"samples"`
+	// Since and SinceStep are the earliest block and step of the events that were compared.
+	Since     uint64 `json:"since"`
+	SinceStep int64  `json:"since_step"`
+	Samples   int64  `json:"samples"`
 	// By board, Unchanged counts the samples whose payload was the same as before, and Unseen those with nothing to compare.
 	Unchanged telemetry.Tally `json:"unchanged,omitempty"`
 	Unseen    telemetry.Tally `json:"unseen,omitempty"`
