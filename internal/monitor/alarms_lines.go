@@ -22,6 +22,10 @@ func lineAlarms(o *observation) {
 		switch l.State {
 		case model.LineHot:
 			hot.Parties, hot.Size = append(hot.Parties, party), hot.Size+l.Passed
+			if l.Passed == 0 { // nothing is being judged
+				hotRates = append(hotRates, l.Name)
+				continue
+			}
 			why := "usually " + view.Rate(l.Usual)
 			if l.Usual == 0 || l.Passed < 2*l.Usual {
 				why = view.Percent(share(l.Passed, o.Rates.Built)) + " of all events"

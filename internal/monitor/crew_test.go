@@ -114,6 +114,13 @@ func TestADeadOrHotLineRaisesAnAlarmThatOutlivesTheLeader(t *testing.T) {
 	r.shows(takingData, view.Good)
 }
 
+func TestAHotLineIsGivenNoRateWhileNothingIsJudged(t *testing.T) {
+	o := &observation{Status: &model.Status{Run: &model.RunInfo{}}, lines: []model.LineRate{{Name: "d0", State: model.LineHot}}}
+	if lineAlarms(o); len(o.raised) != 1 || o.raised[0].Message != "Hot lines pass too many events: d0" {
+		t.Errorf("the alarms are %+v", o.raised)
+	}
+}
+
 func TestAMaskStaysInTheBannerWithTheLinesThatItKills(t *testing.T) {
 	r := newRig(t)
 	r.pass(30, r.selecting(20, 10))

@@ -102,3 +102,16 @@ func TestABacklogIsLaidOnTheFarmOnlyIfStageTwoWaitsForItsWorkers(t *testing.T) {
 		r.blames(want, "buffer_high")
 	}
 }
+
+func TestAnAlarmThatNamesADeadFarmDoesNotCallTheCauseUnknown(t *testing.T) {
+	r := newRig(t)
+	r.nodes["readout-0"].loads = []model.Load{{Resource: model.FarmResource, Load: 1}}
+	for i := range 3 {
+		r.nodes[fmt.Sprint("farm-", i)].down = true
+	}
+	r.pass(8, nil)
+	r.blames("[farm-0 farm-1 farm-2]", "headroom_low")
+	if text := view.AtItsWorst(r.recorded("headroom_low")); strings.Contains(text, "unknown") {
+		t.Errorf("the alarm says: %s", text)
+	}
+}

@@ -24,7 +24,7 @@ var resourceWords = map[model.Resource]string{
 func Resource(l model.Load) string {
 	words := cmp.Or(resourceWords[l.Resource], string(l.Resource))
 	if l.Unexplained {
-		words = "the time for fetching events (cause unknown: the farm's processors are not busy)"
+		words = "the time for fetching events (the farm's processors are not busy)"
 	} else if len(l.Nodes) > 0 {
 		words += " (" + SomeOf(l.Nodes) + ")"
 	}
