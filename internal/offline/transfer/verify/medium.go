@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,8 +20,8 @@ import (
 // maxLayers ends the search where mounts hide what they are made of, and so seem to lie on each other.
 const maxLayers = 16
 
-// blockDevices has a folder for each block device, by its number.
-const blockDevices = "/sys/dev/block/"
+// madeUpDevice matches the names of the block devices that are kept in memory, in a file or on other devices.
+var madeUpDevice = regexp.MustCompile(`^(ram|zram|nullb|loop|dm-|md)`)
 
 // medium is what a folder is kept on. The zero value stands for any storage that lasts.
 type medium struct {
@@ -64,10 +65,29 @@ func mediumOf(path string, layers int) medium {
 	case system.Type == unix.FUSE_SUPER_MAGIC || system.Type == unix.BTRFS_SUPER_MAGIC:
 		return mediumOfMount(path, file.Dev, system, layers)
 	}
-	if _, err := os.Stat(blockDevices); err != nil && unix.Major(file.Dev) != 0 { // a server's file system has no device
+	return mediumOfDevice("/", file.Dev, layers)
+}
+
+// mediumOfDevice looks a device's number up under a root. A server's file system has a number that names no device.
+// A container may hide the folder of the numbers in /sys, and the device is then found by its name.
+func mediumOfDevice(root string, number uint64, layers int) medium {
+	byNumber := filepath.Join(root, "sys/dev/block")
+	devices, _ := os.ReadDir(byNumber) // one that cannot be read counts as hidden
+	if slices.ContainsFunc(devices, func(d fs.DirEntry) bool { return d.Name() == deviceName(number) }) {
+		return mediumOfBlockDevice(filepath.Join(byNumber, deviceName(number)), layers)
+	} else if len(devices) > 0 || unix.Major(number) == 0 {
+		return medium{}
+	}
+	partitions, err := os.ReadFile(filepath.Join(root, "proc/partitions"))
+	if err != nil {
 		return medium{unknown: err.Error()}
 	}
-	return mediumOfBlockDevice(blockDevices+deviceName(file.Dev), layers)
+	for line := range strings.Lines(string(partitions)) {
+		if f := strings.Fields(line); len(f) == 4 && f[0]+":"+f[1] == deviceName(number) && madeUpDevice.MatchString(f[3]) {
+			return mediumOfBlockDevice(filepath.Join(root, "sys/class/block", f[3]), layers)
+		}
+	}
+	return medium{}
 }
 
 func deviceName(number uint64) string {
@@ -110,7 +130,9 @@ func mediumOfBlockDevice(folder string, layers int) medium {
 	const virtual = "/devices/virtual/block/"
 	folder, err := filepath.EvalSymlinks(folder)
 	sys, name, found := strings.Cut(folder, virtual)
-	if err != nil || !found {
+	if err != nil {
+		return medium{unknown: err.Error()}
+	} else if !found {
 		return medium{}
 	}
 	name, _, _ = strings.Cut(name, "/") // a partition's name may follow
@@ -119,7 +141,9 @@ func mediumOfBlockDevice(folder string, layers int) medium {
 		return medium{inMemory: true}
 	}
 	image, err := os.ReadFile(disk + "/loop/backing_file")
-	if err != nil {
+	if err != nil && strings.HasPrefix(name, "loop") {
+		return medium{unknown: err.Error()}
+	} else if err != nil {
 		parts, _ := filepath.Glob(disk + "/slaves/*") // the pattern is valid
 		return frailest(parts, layers, mediumOfBlockDevice)
 	}
