@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,12 +37,16 @@ type File struct {
 	Bytes int64
 	// OrMore means that Bytes is only the least that the file can have had.
 	OrMore bool
+	// WrittenSince, if set, is a time before which the file did not exist.
+	WrittenSince time.Time
 }
 
 // Verdict is the retention of one file.
 type Verdict struct {
 	Retention
 	Why string // empty if the file is kept
+	// NotYet means that the file expires, but that its WrittenSince shows it to be too young for that.
+	NotYet bool
 }
 
 // Retention is as in Destination. A file system deletes nothing by itself.
@@ -74,9 +79,10 @@ func (b *bucket) Retention(ctx context.Context, files ...File) ([]Verdict, error
 			case err != nil:
 				return err
 			case !info.Expiration.IsZero():
-				verdicts[i] = Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it on %s", info.ExpirationRuleID, info.Expiration.Format(time.DateOnly))}
+				why := fmt.Sprintf("the bucket's lifecycle rule %q will delete it on %s", info.ExpirationRuleID, info.Expiration.Format(time.DateOnly))
+				verdicts[i] = Verdict{Expires, why, file.tooYoungFor(info.Expiration)}
 			default:
-				verdicts[i] = rules.judge(b.key(file.Name), File{Bytes: info.Size}, true)
+				verdicts[i] = rules.judge(b.key(file.Name), File{Bytes: info.Size, WrittenSince: file.WrittenSince}, true)
 			}
 			return nil
 		})
@@ -152,8 +158,11 @@ func (r rules) judge(key string, file File, exists bool) Verdict {
 		switch {
 		case !deletesUnder(rule, key) || most < from || least > to:
 		case max(least, 1) >= from && most <= to:
-			return Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it", rule.ID)}
-		default:
+			verdict = Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it", rule.ID), file.tooYoungFor(earliestDeletion(rule, file.WrittenSince))}
+			if !verdict.NotYet {
+				return verdict
+			}
+		case verdict.Retention != Expires:
 			verdict = Verdict{Why: fmt.Sprintf("the bucket's lifecycle rule %q deletes files of some sizes, and this one's is not known", rule.ID)}
 		}
 	}
@@ -165,4 +174,27 @@ func deletesUnder(rule lifecycle.Rule, key string) bool {
 	filter, and := rule.RuleFilter, rule.RuleFilter.And
 	expires := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull()
 	return rule.Status == "Enabled" && expires && strings.HasPrefix(key, cmp.Or(rule.Prefix, filter.Prefix, and.Prefix)) && filter.Tag.IsEmpty() && len(and.Tags) == 0
+}
+
+// clockSlack allows for the clocks of the server, of control and of this machine.
+const clockSlack = time.Hour
+
+func (f File) tooYoungFor(deletion time.Time) bool {
+	return !f.WrittenSince.IsZero() && time.Until(deletion) > clockSlack
+}
+
+// earliestDeletion is when a rule that deletes a file can first do so.
+func earliestDeletion(rule lifecycle.Rule, written time.Time) time.Time {
+	afterDays := func(days int) time.Time { return written.UTC().AddDate(0, 0, days) }
+	var times []time.Time
+	if !rule.Expiration.IsDaysNull() {
+		times = append(times, afterDays(int(rule.Expiration.Days)))
+	}
+	if !rule.Expiration.IsDateNull() {
+		times = append(times, rule.Expiration.Date.Time)
+	}
+	if !rule.AllVersionsExpiration.IsNull() {
+		times = append(times, afterDays(rule.AllVersionsExpiration.Days))
+	}
+	return slices.MinFunc(times, time.Time.Compare)
 }

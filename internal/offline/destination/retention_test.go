@@ -52,7 +52,7 @@ func TestWhatEachAnswerAboutTheRulesMeans(t *testing.T) {
 			ctx := t.Context()
 			b := bucketOn(t, withRules{&server{files: map[string][]byte{"there": []byte(markText)}}, c.status, c.text})
 			size := int64(len(markText))
-			got, err := b.Retention(ctx, File{Name: "there"}, File{"gone", size, false}, File{"gone", size, true})
+			got, err := b.Retention(ctx, File{Name: "there"}, File{Name: "gone", Bytes: size}, File{Name: "gone", Bytes: size, OrMore: true})
 			if must(t, err); got[0].Retention != c.there || got[1].Retention != c.gone || got[2].Retention != c.unsized {
 				t.Errorf("the verdicts are %+v", got)
 			}

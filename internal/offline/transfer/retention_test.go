@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
@@ -63,20 +64,41 @@ func TestACommandNotesAFileAsLostUnlessARuleIsKnownToDeleteIt(t *testing.T) {
 	})
 }
 
+// age moves the run's start back. The bucket's rule deletes files after one day.
+func (r rig) age(by time.Duration) {
+	r.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Start = run.Start.Add(-by)
+		return blocks
+	})
+}
+
+// freeWithoutSecondCopy copies the run to a folder and a bucket, and frees a block once files have vanished from the bucket.
+func freeWithoutSecondCopy(r rig, b *bucket, vanish func(), isLoss bool) {
+	scratch := r.config(false)
+	scratch.To = b.url
+	r.run(r.config(false))
+	r.run(scratch)
+	vanish()
+	freer, err := r.newFreer([]transfer.Config{r.config(true), scratch})
+	r.must(err)
+	err = freer.Free(r.Context(), []model.Block{r.Block(1)})
+	if len(verify.Losses(err)) > 0 != isLoss || r.Block(1).Freed == nil != isLoss {
+		r.Errorf("freeing gives %v", err)
+	}
+}
+
 // A policy may free blocks later than its second destination expires them.
 func TestABlockIsFreedOnceItsSecondCopyHasExpiredButNotOnceItIsLost(t *testing.T) {
 	eachRule(t, func(r rig, b *bucket, vanish func(), isLoss bool) {
-		scratch := r.config(false)
-		scratch.To = b.url
-		r.run(r.config(false))
-		r.run(scratch)
-		vanish()
-		freer, err := r.newFreer([]transfer.Config{r.config(true), scratch})
-		r.must(err)
-		err = freer.Free(r.Context(), []model.Block{r.Block(1)})
-		if len(verify.Losses(err)) > 0 != isLoss || r.Block(1).Freed == nil != isLoss {
-			r.Errorf("freeing gives %v", err)
-		}
+		r.age(24 * time.Hour)
+		freeWithoutSecondCopy(r, b, vanish, isLoss)
+	})
+}
+
+func TestNoRuleExcusesASecondCopyThatHasGoneBeforeItsTime(t *testing.T) {
+	eachRule(t, func(r rig, b *bucket, vanish func(), _ bool) {
+		r.age(22 * time.Hour)
+		freeWithoutSecondCopy(r, b, vanish, true)
 	})
 }
 
@@ -143,6 +165,7 @@ func TestAReleaseThatHasGoneIsJudgedByItsSize(t *testing.T) {
 
 func TestARunThatIsBeingCopiedAgainAfterItExpiredHoldsUpNoFreeing(t *testing.T) {
 	r, b := newRig(t), newBucket(t)
+	r.age(24 * time.Hour)
 	scratch := r.config(false)
 	scratch.To = b.url
 	r.run(r.config(false))

@@ -59,6 +59,9 @@ func New(ctx context.Context, control Control, home *verify.Folder, others ...*v
 	if f.run, err = home.Reader.Run(ctx, home.Run); err != nil {
 		return nil, err
 	}
+	for _, other := range others { // a rule of ten years must not excuse a copy that is lost on its first day
+		other.WrittenSince = f.run.Start
+	}
 	return f, home.CheckOtherRuns(ctx)
 }
 

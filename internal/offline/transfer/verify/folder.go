@@ -54,6 +54,8 @@ type Config struct {
 type Folder struct {
 	Config
 	At destination.Destination
+	// WrittenSince, if set before the first check, applies to all the folder's files. See destination.File.
+	WrittenSince time.Time
 
 	stores []site.Node // set only if At is in this machine's file system
 	origin model.Block // the run's first, for its Fill and FillBlock

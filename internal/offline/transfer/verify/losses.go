@@ -83,6 +83,10 @@ func (f *Folder) retention(ctx context.Context, files []destination.File) (verdi
 		return nil, nil
 	}
 	defer f.Checked()
+	files = slices.Clone(files)
+	for i := range files {
+		files[i].WrittenSince = f.WrittenSince
+	}
 	err = Retry(ctx, func() (err error) {
 		verdicts, err = f.At.Retention(ctx, files...)
 		return err
@@ -90,11 +94,13 @@ func (f *Folder) retention(ctx context.Context, files []destination.File) (verdi
 	return verdicts, err
 }
 
-// expires reports whether there are some files, and the storage is known to be set to delete them all.
+// mustBeThere reports whether it would be a loss if a file had gone.
+func mustBeThere(v destination.Verdict) bool { return v.Retention != destination.Expires || v.NotYet }
+
+// expires reports whether there are some files, and the storage's rules would account for it if they had all gone.
 func (f *Folder) expires(ctx context.Context, files ...destination.File) (bool, error) {
 	verdicts, err := f.retention(ctx, files)
-	mayStay := func(v destination.Verdict) bool { return v.Retention != destination.Expires }
-	return err == nil && len(files) > 0 && !slices.ContainsFunc(verdicts, mayStay), err
+	return err == nil && len(files) > 0 && !slices.ContainsFunc(verdicts, mustBeThere), err
 }
 
 // Expired takes the error with which a file failed its check. It reports whether the file has gone, and was meant to.
@@ -149,7 +155,7 @@ func (f *Folder) unexcused(ctx context.Context, gone []manifest.Entry, lost ids.
 		return nil, err
 	}
 	for i, verdict := range verdicts {
-		if verdict.Retention != destination.Expires {
+		if mustBeThere(verdict) {
 			lost.Add(ids.One(gone[i].Block))
 		}
 	}

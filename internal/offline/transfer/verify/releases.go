@@ -101,7 +101,7 @@ func (f *Folder) releaseExpires(ctx context.Context, hash release.Hash) (bool, e
 	name := releasestore.TarName(hash)
 	verdicts, err := f.retention(ctx, []destination.File{{Name: name, Bytes: leastTarBytes, OrMore: true}})
 	if err != nil || verdicts[0].Retention != destination.RetentionUnknown {
-		return err == nil && verdicts[0].Retention == destination.Expires, err
+		return err == nil && !mustBeThere(verdicts[0]), err
 	}
 	var size byteCount
 	if err := f.Reader.Releases.WriteTar(ctx, hash, &size); archive.Away(err) {

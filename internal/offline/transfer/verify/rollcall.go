@@ -62,7 +62,8 @@ func (r *Roll) Call(ctx context.Context, f *Folder, batch []manifest.Entry, insp
 	if len(batch) == 0 {
 		sample = append(sample, anyManifest)
 	}
-	if expires, err := f.expires(ctx, sample...); expires || err != nil {
+	mayStay := func(v destination.Verdict) bool { return v.Retention != destination.Expires }
+	if verdicts, err := f.retention(ctx, sample); err != nil || !slices.ContainsFunc(verdicts, mayStay) {
 		return err
 	}
 	runs, err := f.runsBeside(ctx)
