@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/program"
@@ -146,4 +147,28 @@ func TestTheSameExecutableWithAnotherModelIsRefused(t *testing.T) {
 	if err := Check(t.Context(), m); !errors.As(err, new(menu.ChangedError)) {
 		t.Errorf("the check gave %v", err)
 	}
+}
+
+// The model changes this algorithm's rows only in the toy detector, which no fixed event is from.
+func init() {
+	trigger.Register(trigger.Spec{Name: "seldom_modelled", Version: 1, Stage: 1, Columns: []string{"x"}, New: func(trigger.Setup) trigger.Algorithm {
+		model, _ := os.ReadFile(os.Getenv(modelVariable))
+		return trigger.Func(func(in *trigger.Input, out *trigger.Table) {
+			if len(model) == 0 || len(in.Event.Offsets) != menutest.Boards {
+				out.Add(1)
+			}
+		})
+	}})
+}
+
+// A site at version 2 can still have a backlog under such a menu.
+func TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed(t *testing.T) {
+	write := newModel(t)
+	m := stored(t, "{algorithm: seldom_modelled}")
+	write("retrained")
+	r := newRig(t, PoolConfig{Workers: 1})
+	r.menu = m
+	r.prepare(t)
+	got, err := r.stageOneOf(m)
+	openbug.Expect(t, got == parcel.Stage1 && err == nil, "W11: changed code decides under a menu with no release")
 }
