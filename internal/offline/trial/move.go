@@ -127,11 +127,15 @@ func (t *menuTrial) isOwn(was *menu.Menu) bool {
 
 // takeSample takes the best events that there are, until it has enough.
 func (t *menuTrial) takeSample(ctx context.Context) error {
-	err := t.try(ctx, t.run.Number, archive.ParkedSample, &sample{from: t.block, left: moveEvents, suits: t.isOwn})
+	err := t.try(ctx, t.run.Number, archive.ParkedSample, &sample{blocks: ids.Range{First: t.block}, left: moveEvents, suits: t.isOwn})
+	lacking := func() uint64 { return uint64(max(moveEvents-t.shift.Events, 0)) }
+	if err == nil && t.block > 0 { // an earlier move may have ended there
+		err = t.try(ctx, t.run.Number, archive.ParkedSample, &sample{blocks: ids.Range{End: t.block}, left: lacking(), suits: t.isOwn})
+	}
 	if err == nil {
 		// The other menus have the same stage one, so their parked events are like those that this one parks.
 		others := func(was *menu.Menu) bool { return !t.isOwn(was) && t.canTake(was) }
-		err = t.try(ctx, t.run.Number, archive.ParkedSample, &sample{left: uint64(max(moveEvents-t.shift.Events, 0)), suits: others})
+		err = t.try(ctx, t.run.Number, archive.ParkedSample, &sample{left: lacking(), suits: others})
 	}
 	if err == nil && t.shift.Events < fewParked {
 		err = t.trySaved(ctx, t.run.Number)

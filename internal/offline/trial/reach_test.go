@@ -96,3 +96,16 @@ func TestAMenuIsTriedAgainWhereAnEarlierMoveHasEnded(t *testing.T) {
 		t.Errorf("the move gives %+v and %v", shifts, err)
 	}
 }
+
+func TestAMenuWhoseMoveHasJustEndedIsTriedOnWhatItParkedBefore(t *testing.T) {
+	tight, loose := keeping(t, 4), keeping(t, 10)
+	c := switchedRun(t, 2, loose, loose, loose, tight, loose)
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Moves = []model.Move{{Fill: archivetest.Number, From: loose.Version, To: tight.Version, Blocks: ids.Range{End: 2}}}
+		return blocks
+	})
+	shifts, err := shiftsOf(t, keeping(t, 9), c.Reader, archivetest.Number)
+	if err != nil || len(shifts) != 2 || shifts[1].From != loose.Version || shifts[1].Blind() || shifts[1].Events != shifts[0].Events {
+		t.Errorf("the move gives %+v and %v", shifts, err)
+	}
+}

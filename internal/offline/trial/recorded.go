@@ -26,8 +26,8 @@ var errEnough = errors.New("the sample is large enough")
 
 // sample reads the first saved or parked events of a run or of raw files.
 type sample struct {
-	from uint64 // the first of a run's blocks that it reads
-	left uint64 // events that it may yet take
+	blocks ids.Range // of a run; an End of 0 means all from First on
+	left   uint64    // events that it may yet take
 	// take is called with each event and its verdict, from several goroutines. The case's Menu is the outline of the
 	// recorded menu, and its Data is valid only during the call.
 	take func(judge.Case, parcel.Verdict) error
@@ -90,7 +90,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Ru
 	}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(archive.BlocksAtOnce())
-	err = archive.Map(ctx, reader, archive.Query{Run: run, Blocks: ids.Range{First: s.from, End: archive.AllBlocks.End}, Sources: true}, archive.BlocksAtOnce(),
+	err = archive.Map(ctx, reader, archive.Query{Run: run, Blocks: ids.Range{First: s.blocks.First, End: cmp.Or(s.blocks.End, archive.AllBlocks.End)}, Sources: true}, archive.BlocksAtOnce(),
 		func(ctx context.Context, b model.Block) (*archive.Contents, error) {
 			return reader.Read(ctx, b, choice)
 		},
