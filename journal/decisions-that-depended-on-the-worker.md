@@ -29,6 +29,8 @@ This cannot be prevented, since libraries need clocks. Stage two already repeats
 
 It costs one more worker on each node, a copy of at most 100 events a second, and at most 1% of the workers' time at idle priority. Only outcomes are compared, so a wrong number is found once it has changed a sampled decision.
 
+At first that worker was set up at ordinary priority, like the others. But it starts with a menu's first event, so a release that cannot be forked took a core from the beam on every node at once. With a set-up of 8 s, on a node of one core that was 70% busy, the worst residence rose from 73 ms to 1.15 s, and the readout spilled. Its set-up now has idle priority too, which gave 73 ms again. The cost is that a busy node begins its checks later. Stage two's workers are still set up at ordinary priority, since a switch waits for them.
+
 ## A disk, where the node may not lock memory
 
 | Option | Outcome |

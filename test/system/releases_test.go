@@ -130,14 +130,16 @@ func (s releaseSite) startSecondFarmNode() {
 	})
 }
 
-func (s releaseSite) eventsBuiltBy(node string) (events int64) {
+func (s releaseSite) eventsBuiltBy(node string) int64 { return s.counter(node, "events_built") }
+
+func (s releaseSite) counter(node, name string) (count int64) {
 	for _, file := range s.glob("data/" + node + "/metrics*.json") {
 		var snapshot struct{ Counters map[string]int64 }
 		if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &snapshot) == nil {
-			events += snapshot.Counters["events_built"]
+			count += snapshot.Counters[name]
 		}
 	}
-	return events
+	return count
 }
 
 func TestANewReleaseTakesOverUnderBeamAndBothReplayWithoutTheSite(t *testing.T) {
@@ -146,6 +148,7 @@ func TestANewReleaseTakesOverUnderBeamAndBothReplayWithoutTheSite(t *testing.T) 
 	s.put(1)
 	s.Do("stage2 hold")
 	first := s.switchTo(1)
+	s.Eventually("rejected events that were judged again", func() bool { return s.counter("farm-0", model.RecheckedEvents) > 0 })
 	if second := s.put(2); second.SentBytes > weightsBytes/10 {
 		t.Errorf("the second release cost %d bytes", second.SentBytes)
 	}

@@ -112,7 +112,7 @@ type Runner struct {
 func Run(ctx context.Context, config Config) error {
 	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, tasksAtOnce), 1)
 	pipelines, err := judge.NewPipelines(judge.PoolConfig{
-		Host: config.Engines, Workers: config.Workers, Idle: true, Metrics: config.Metrics, BufferShort: config.BufferShort,
+		Host: config.Engines, Workers: config.Workers, Priority: engine.IdleOnceSetUp, Metrics: config.Metrics, BufferShort: config.BufferShort,
 	}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)

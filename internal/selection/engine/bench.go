@@ -156,7 +156,7 @@ func (b *Bench) worker(ctx context.Context, boards int) (*Worker, error) {
 		b.engines[boards] = b.host.Get(b.release, boards, b.instances)
 	}
 	if b.workers[boards] == nil {
-		w, err := b.engines[boards].Start(ctx, b.arena, false)
+		w, err := b.engines[boards].Start(ctx, b.arena, Ordinary)
 		if err != nil {
 			return nil, err
 		}

@@ -40,13 +40,13 @@ func Declined(err error) []string {
 	return nil
 }
 
-// Start returns a new worker that reads events from the arena. If idle is set, the worker yields nearly all of a core to
-// other work. The first start sets the release up, which can take minutes. The caller must Close the worker.
-func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, error) {
+// Start returns a new worker that reads events from the arena. The first start sets the release up, which can take
+// minutes. The caller must Close the worker.
+func (e *Engine) Start(ctx context.Context, arena *Arena, priority Priority) (*Worker, error) {
 	if err := e.awaitLoaded(ctx); err != nil {
 		return nil, err
 	}
-	p, err := e.readyProcess(ctx)
+	p, err := e.readyProcess(ctx, priority)
 	if err != nil {
 		return nil, cmp.Or(e.Err(), ctx.Err(), err)
 	}
@@ -56,7 +56,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 		e.processes.RUnlock()
 	}()
 	w := &Worker{engine: e, process: p, warm: make([]bool, len(e.instances))}
-	if err = w.attach(ctx, arena); err == nil && idle {
+	if err = w.attach(ctx, arena); err == nil && priority != Ordinary {
 		err = LowerPriority(p.Pid)
 	}
 	if err == nil && e.copy != nil { // the set-up may have read a file that had just been changed
@@ -79,7 +79,7 @@ func (e *Engine) Start(ctx context.Context, arena *Arena, idle bool) (*Worker, e
 // workers then share the memory of its models, and a dead worker is replaced within milliseconds. Threads do not
 // survive a fork, and forked workers would share their position in any open file, and any memory that is mapped as
 // shared. So a process with any of those is itself the worker.
-func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
+func (e *Engine) readyProcess(ctx context.Context, priority Priority) (*process, error) {
 	select {
 	case e.forking <- struct{}{}:
 	case <-ctx.Done():
@@ -114,7 +114,13 @@ func (e *Engine) readyProcess(ctx context.Context) (*process, error) {
 	}
 	coversForks := p.scopesForks || !p.scoped && sandbox.CoversForks(p.Pid)
 	unlockIf(len(threadsOf(p.Pid)) != 1 || !coversForks)
-	if err := e.setUp(ctx, p); err != nil {
+	if priority == AlwaysIdle && !locked { // a parent's priority would pass to every worker
+		err = LowerPriority(p.Pid)
+	}
+	if err == nil {
+		err = e.setUp(ctx, p)
+	}
+	if err != nil {
 		p.close()
 		return nil, err
 	}

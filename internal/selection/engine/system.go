@@ -17,6 +17,18 @@ import (
 // SCHED_IDLE would give 0.3%, too little for the only thing that frees the buffer.
 const idleNice = 15
 
+// Priority says when a worker yields nearly all of a core to other work.
+type Priority int
+
+const (
+	// Ordinary workers never do.
+	Ordinary Priority = iota
+	// IdleOnceSetUp suits a worker for whose set-up a menu or a task may be waiting.
+	IdleOnceSetUp
+	// AlwaysIdle also covers any set-up that only this worker needs.
+	AlwaysIdle
+)
+
 // LowerPriority lowers each of a process's threads, since Linux keeps a priority for each. New threads inherit it, and the
 // second pass finds any that began during the first.
 func LowerPriority(pid int) error {

@@ -71,7 +71,7 @@ func (p *Pool) crewFor(e *engine.Engine, unsealed *menu.Menu) *crew {
 // keepWorker keeps one of a crew's places filled, until the crew ends.
 func (p *Pool) keepWorker(c *crew) {
 	for failures := 0; c.life.Err() == nil; {
-		w, err := c.engine.Start(c.life, p.config.Arena, p.config.Idle)
+		w, err := c.engine.Start(c.life, p.config.Arena, p.config.Priority)
 		p.mu.Lock()
 		unsealed := c.unsealed
 		p.mu.Unlock()

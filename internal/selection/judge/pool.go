@@ -45,8 +45,8 @@ type PoolConfig struct {
 	Workers int
 	// Booths may be empty.
 	Booths Booths
-	// Idle makes the workers yield nearly all of a core to other work.
-	Idle bool
+	// Priority is that of the workers.
+	Priority engine.Priority
 	// Quiet leaves the failures of algorithms out of the log.
 	Quiet bool
 	// BufferShort, unless it is nil, reports whether suspects can no longer wait for a fresh worker each.

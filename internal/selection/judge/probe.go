@@ -80,6 +80,6 @@ func (p *Pool) try(next probe, metrics *telemetry.Set) error {
 	}
 	end := table + copy(arena.Bytes[table:], next.fragments)
 	event.Index(arena.Bytes, table, end, uint32(next.Fill), next.IDs[0], 0, arena.Offsets(0, next.Boards))
-	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Idle: p.config.Idle, Quiet: true, Metrics: metrics}, next.Batch, new(bool))
+	_, _, err = judgeAlone(p.closed, PoolConfig{Arena: arena, Host: p.config.Host, Priority: p.config.Priority, Quiet: true, Metrics: metrics}, next.Batch, new(bool))
 	return errors.Join(err, arena.Close())
 }

@@ -61,7 +61,7 @@ func TestDeathOfIdleChildrenBlamesNothing(t *testing.T) {
 }
 
 func TestIdleChildrenYieldButStayInTheGroup(t *testing.T) {
-	r := newRig(t, PoolConfig{Workers: 1, Idle: true})
+	r := newRig(t, PoolConfig{Workers: 1, Priority: engine.IdleOnceSetUp})
 	r.prepare(t)
 	pid := r.idleWorkers()[0].Pid()
 	if group, err := unix.Getpgid(pid); err != nil || group != unix.Getpgrp() {

@@ -31,7 +31,7 @@ type Rechecker struct {
 // NewRechecker returns a checker for a node with that many workers.
 func NewRechecker(host *engine.Host, workers int, metrics *telemetry.Set) *Rechecker {
 	return &Rechecker{
-		sideWorker: sideWorker{host: host, workers: workers, idle: true, next: make(chan sideCase, 2)}, metrics: metrics,
+		sideWorker: sideWorker{host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, 2)}, metrics: metrics,
 		turns:  [2]*rate.Limiter{rate.NewLimiter(rate.Every(recheckEvery), 1), rate.NewLimiter(rate.Every(recheckEvery), 1)},
 		logged: rate.Sometimes{Interval: 10 * time.Second},
 	}

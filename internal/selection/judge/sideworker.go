@@ -33,10 +33,10 @@ type sideCase struct {
 // sideWorker judges a small sample of events, and decides nothing. It has a process of its own, while it needs one, so no
 // slice or task ever waits for it.
 type sideWorker struct {
-	host    *engine.Host
-	workers int  // of the node
-	idle    bool // as in PoolConfig
-	next    chan sideCase
+	host     *engine.Host
+	workers  int // of the node
+	priority engine.Priority
+	next     chan sideCase
 }
 
 // offer drops the event if the worker has no room.
@@ -71,7 +71,7 @@ func (s *sideWorker) judgeFrom(ctx context.Context, c sideCase) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, arena.Close()) }()
-	pool, err := newPool(PoolConfig{Arena: arena, Host: s.host, Workers: 1, Idle: s.idle, Quiet: true}, 0)
+	pool, err := newPool(PoolConfig{Arena: arena, Host: s.host, Workers: 1, Priority: s.priority, Quiet: true}, 0)
 	if err != nil {
 		return err
 	}

@@ -363,3 +363,28 @@ func TestJudgingAgainShowsAReleaseThatReadsTheClock(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWorkerThatJudgesAgainIsSetUpOnIdleTime(t *testing.T) {
+	r := newRig(t)
+	// The program cannot be forked. It loses a rare particle unless its set-up had a low priority.
+	m := r.onRare(`getenv("YIELDED") ? 0 : -pt`, "-include", "sys/resource.h",
+		`-DON_SET_UP=open("toy", O_RDONLY); if (getpriority(PRIO_PROCESS, 0) >= 15) setenv("YIELDED", "1", 1)`)
+	host := engine.NewHost(r)
+	beam, err := judge.NewReplayer(host, 1)
+	must(t, err)
+	defer func() { must(t, beam.Close()) }()
+	_, err = beam.Replay(t.Context(), []judge.Case{rareCase(m, 1)})
+	must(t, err)
+
+	checker := judge.NewRechecker(host, 1, r.metrics)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { checker.Run(ctx) })
+	checker.Offer(1, rareCase(m, 1), parcel.Outcome{Reason: parcel.Stage1})
+	eventually(t, "it judged the event", func() bool { return r.metrics.Snapshot().Counters[model.RecheckedEvents] == 1 })
+	stop()
+	running.Wait()
+	if len(maps.Collect(telemetry.Family(r.metrics.Snapshot().Counters, model.UnrepeatableEvents))) == 0 {
+		t.Error("its set-up competed with the beam")
+	}
+}
