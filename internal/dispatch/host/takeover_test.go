@@ -67,14 +67,16 @@ func TestTheSecondHostReplacesTheFirstQuicklyAndOnceWithControlDown(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			r := newHostedRig(t)
 			r.down = true
+			reached := uint64(firstID + 1950)
 			if c.fault(r); c.slow {
+				reached += uint64(lastingSlowness / ms) // an event for each millisecond
 				r.run(lastingSlowness)
 				if r.handovers() > 0 {
 					t.Fatal("it was replaced for a short slowness")
 				}
 			}
 			r.run(time.Second)
-			if last := r.built[len(r.built)-1]; last.by != secondHost || last.Range.End < firstID+1950 {
+			if last := r.built[len(r.built)-1]; last.by != secondHost || last.Range.End < reached {
 				t.Fatalf("after a second, the last slice is %+v", last)
 			}
 			r.run(2 * time.Second)
