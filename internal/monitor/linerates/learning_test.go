@@ -3,6 +3,7 @@ package linerates
 import (
 	"testing"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -60,4 +61,13 @@ func TestALineThatAMaskHadKeptSilentIsNotHotOnceItPasses(t *testing.T) {
 	if f.run(30, Conditions{}); f.Rates(eventsPerS, 0)[0].State != "" {
 		t.Errorf("the line is %+v", f.Rates(eventsPerS, 0)[0])
 	}
+}
+
+func TestOpenBugALineThatHasOnlyEverBeenHotIsSaidNeverToHavePassed(t *testing.T) {
+	f := newSearch(0.01)
+	f.shares[0] = 0.2
+	f.run(60, Conditions{})
+	f.shares[0] = 0
+	f.run(60, Conditions{})
+	openbug.Expect(t, f.Rates(eventsPerS, 0)[0].NeverPassed, "a line that passed a fifth of all events is said never to have passed any")
 }
