@@ -147,6 +147,7 @@ var plantedBugs = []plantedBug{
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= fillNumber", "st.Node.Rack != last && false"},
 	{"a reopened block keeps its revision", "control/ledger/blocks.go", "Revision: b.Revision + 1", "Revision: b.Revision"},
 	{"a closed block takes no late attempt", "control/ledger/claims.go", "|| f.isFreed(p.Block):", "|| !f.takes(p.Block):"},
+	{"a released result stays dead time", "control/ledger/claims.go", "|| f.isFreed(p.Block):", "|| !f.takes(p.Block):"},
 	{"a settled loss casts doubt", "control/ledger/doubt.go", "lackOf(ac.head.Lacking, partner); lacks", "(lack{Store: partner.Node.Index, Until: own.Until}), partner.Changed > 0; lacks"},
 	{"deferred verdicts never count", "control/ledger/ledger.go", "l.claims.resumeDeferred()", ""},
 	{"the last rack is given up on after 10 s", "control/ledger/provisional.go", "return s.Order < offered[fill]", "return s.Order < offered[fill] || cl.now.Sub(s.offer.since).Seconds() >= 10 && s.Order < cl.rounds.offeredUpTo(1<<31)"},

@@ -14,9 +14,8 @@ import (
 )
 
 func TestBothEndsOfADataLinkRetransmitSoonFromTheirFirstPacket(t *testing.T) {
-	if err := CheckRetransmission(); err != nil {
-		t.Skip(err)
-	}
+	skipOnAnOlderKernel(t)
+	must(t, CheckRetransmission())
 	listener, err := Listen("127.0.0.1:0", key)
 	must(t, err)
 	defer func() { _ = listener.Close() }()
@@ -35,6 +34,16 @@ func TestBothEndsOfADataLinkRetransmitSoonFromTheirFirstPacket(t *testing.T) {
 		if margin := time.Duration(info.Rto-info.Rtt) * time.Microsecond; margin > max(2*LeastRetransmit, 5*time.Duration(info.Rttvar)*time.Microsecond) {
 			t.Errorf("the %s end's timeout is %d µs, for a round trip of %d", end, info.Rto, info.Rtt)
 		}
+	}
+}
+
+// skipOnAnOlderKernel asks the kernel itself, so that a bug in CheckRetransmission cannot switch a test off.
+func skipOnAnOlderKernel(t *testing.T) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	defer func() { _ = unix.Close(fd) }()
+	if _, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US); err != nil {
+		t.Skip("a kernel before 6.15:", err)
 	}
 }
 
