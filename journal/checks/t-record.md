@@ -2,6 +2,7 @@
 
 An outside checker recorded all that feeders, readers and operators sent and got back, and worked out every decision again from the event's bytes.
 It took 20 sites in 29 minutes, with 611,579 events, 292 faults, 877 confirmed commands and 7,572 answers to readers. The last four ran `ddc5ed5b` or later, and the others `0664e7a6` or `693ccd9a`.
+Two more sites, seeds 8040 and 8041, ran `10e34601` with stops, recoveries and faults of the farm and of racks. Every rule held on their 32,878 events.
 
 | Seeds | Faults |
 |---|---|
