@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,16 +38,7 @@ from before it wait for ` + "`kestrel stage2 resume --recovered`.",
 				return err
 			}
 			defer control.Close()
-			ctx := rpc.AsOneCommand(cmd.Context())
-			var state userapi.Recovery
-			var awaited []string
-			err = pollUntil(ctx, func() (_ bool, err error) {
-				if state, err = control.Recover(ctx, request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
-					awaited = state.Awaited
-					cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n", strings.Join(awaited, ", "))
-				}
-				return state.Done, err
-			})
+			state, err := awaitRecovery(cmd, request, control.Recover)
 			if err != nil {
 				return err
 			}
@@ -56,6 +48,23 @@ from before it wait for ` + "`kestrel stage2 resume --recovered`.",
 	}
 	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist")
 	return cmd
+}
+
+// awaitRecovery repeats the call until the ledger is current.
+func awaitRecovery(cmd *cobra.Command, request userapi.Recover, call func(context.Context, userapi.Recover) (userapi.Recovery, error)) (state userapi.Recovery, err error) {
+	ctx := rpc.AsOneCommand(cmd.Context())
+	var awaited []string
+	var wasStale bool
+	err = pollUntil(ctx, func() (_ bool, err error) {
+		if state, err = call(ctx, request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
+			awaited = state.Awaited
+			cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n", strings.Join(awaited, ", "))
+		}
+		wasStale = wasStale || state.Stale
+		return state.Done, err
+	})
+	state.Recovered = state.Recovered || wasStale // a leader that speaks only site version 2 does not say so
+	return state, err
 }
 
 // recoveringClient connects as a node for --lose-data, if this user holds a node's credentials. Control demands those
