@@ -71,10 +71,11 @@ func (l *leader) unproved(lg *ledger.Ledger) bool {
 	return !checked && l.roster.keepers.racksUnheard(l.site) >= 2
 }
 
-// checkMayRecover keeps a user who may be revoked from giving up the only stores that know of it.
+// checkMayRecover keeps a user who may be revoked from giving up the only stores that know of it. One silent rack is
+// enough for that, since the other rack that knew may have answered with empty or old disks.
 func (l *leader) checkMayRecover(c caller, lg *ledger.Ledger, request userapi.Recover) error {
-	if request.LoseData && !c.isNode && l.unproved(lg) {
-		return rpc.ErrForbidden.With("while the stores of two racks are silent, control cannot tell whose credentials are revoked, " +
+	if _, checked := lg.Revocations(); request.LoseData && !c.isNode && !checked && l.roster.keepers.racksUnheard(l.site) > 0 {
+		return rpc.ErrForbidden.With("while a rack of stores is silent, control cannot tell whose credentials are revoked, " +
 			"so `recover --lose-data` needs a node's; give it on a control machine, as the user who runs the node")
 	}
 	return nil

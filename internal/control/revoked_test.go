@@ -27,13 +27,20 @@ func TestOnlyANodeMayGiveUpTheStoresThatCouldKnowOfARevocation(t *testing.T) {
 	if err := errors.Join(d.checkMayRecover(caller{isNode: true}, d.lg, lose), d.checkMayRecover(caller{}, d.lg, userapi.Recover{})); err != nil {
 		t.Errorf("a node, or a plain recovery, gets %v", err)
 	}
-	for _, store := range d.site.Of(site.Store) {
-		if store.Rack != 0 {
-			d.withRevocations(d.lg, &nodeapi.Heartbeat{Node: store}, nil, d.now)
+	hear := func(rackZero bool) {
+		for _, store := range d.site.Of(site.Store) {
+			if (store.Rack == 0) == rackZero {
+				d.withRevocations(d.lg, &nodeapi.Heartbeat{Node: store}, nil, d.now)
+			}
 		}
 	}
+	hear(false)
+	if err := d.checkMayRecover(caller{}, d.lg, lose); !errors.Is(err, rpc.ErrForbidden) {
+		t.Errorf("with one rack unheard and the others empty, a user gets %v", err)
+	}
+	hear(true)
 	if err := d.checkMayRecover(caller{}, d.lg, lose); err != nil {
-		t.Errorf("with only one rack unheard, a user gets %v", err)
+		t.Errorf("with every rack heard, a user gets %v", err)
 	}
 }
 
