@@ -29,7 +29,7 @@ func newDecisionsCommand(o *options) *cobra.Command {
 
 IDs that are undecided or dead time are neither rejected nor saved. They are
 summed up on standard error, and asking for one of them fails, unless --all
-lists them too.`,
+lists them too. Without --all, the listing also fails if a block has lost results.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
@@ -82,6 +82,9 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 	}
 	if len(dead) > 0 {
 		notice(cmd, "DEAD TIME: %d events were lost and have no decision (IDs %s); --all lists them.", dead.Len(), archive.RangesText(dead))
+	}
+	if !all {
+		return cmp.Or(err, archive.DestroyedError(lacking))
 	}
 	noticeLacking(cmd, lacking)
 	return err

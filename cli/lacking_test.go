@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
@@ -53,6 +54,39 @@ func TestEveryReaderTellsOfAnOpenBlocksDestroyedResults(t *testing.T) {
 	if got, err := audit.Run(ctx, audit.Config{Reader: r, Run: b.Run, Live: true}); err != nil || !strings.Contains(strings.Join(got.Violations, ""), "destroyed") {
 		t.Errorf("an audit under beam gives %+v, %v", got, err)
 	}
+}
+
+func TestAListingOfDecisionsThatLeavesOutResultsFails(t *testing.T) {
+	for name, harm := range map[string]func(*model.Block){
+		"whole": func(*model.Block) {},
+		"destroyed": func(b *model.Block) {
+			b.State, b.Gone, b.Archive = model.Damaged, ids.Of(b.Range()), &model.Source{Segment: b.Archive.Segment}
+		},
+		"held": func(b *model.Block) { b.State, b.Archive, b.HeldByRecovery = model.Open, nil, true },
+	} {
+		c := archivetest.Example(t).Serve(t)
+		b := c.Block(1)
+		harm(&b)
+		c.Set(b)
+		want := archive.ErrDestroyed
+		if name == "whole" {
+			want = nil
+		}
+		cmd, out, _ := capturedCommand(t)
+		if err := listDecisions(cmd, &options{json: true}, c.Reader, wholeRun, false); !errors.Is(err, want) || !strings.Contains(out.String(), `"block":2`) {
+			t.Errorf("with block 1 %s, decisions ends with %v after %d bytes", name, err, out.Len())
+		}
+	}
+}
+
+func TestAnExportThatLeavesOutADestroyedBlockFails(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	b := c.Block(1)
+	b.State, b.Gone, b.Archive = model.Damaged, ids.Of(b.Range()), &model.Source{Segment: b.Archive.Segment}
+	c.Set(b)
+	cmd, _, _ := capturedCommand(t)
+	err := runExport(cmd, &options{}, export.Config{Reader: c.Reader, Blocks: archive.AllBlocks, Format: export.Raw, Dir: t.TempDir()})
+	openbug.Expect(t, err == nil, "G6: export leaves out destroyed results, and exits with 0")
 }
 
 func TestDestroyedKeptResultsAreNotLeftOutSilently(t *testing.T) {
