@@ -36,11 +36,16 @@ The command `recover` used to compare two readings to guess whether it had done 
 
 ## A revoked user and `--lose-data`
 
-While two racks are unheard, control cannot tell whether its list of revoked users is whole. `recover --lose-data` would end that doubt in the caller's favour. In that state it now needs a node's credentials, which the command uses if it can read them. Whoever has those can read the stores' disks anyway.
+While a rack is unheard and the ledger is unchecked, control cannot tell whether its list of revoked users is whole, since another rack may have empty disks. `recover --lose-data` would end that doubt in the caller's favour. In that state it now needs a node's credentials, which the command uses if it can read them. Whoever has those can read the stores' disks anyway.
 
 ## What no rule can do
 
-Nobody but their author has checked these arguments yet.
+A second reader has checked these arguments.
+
+- The first holds exactly, as long as the lost disks are away, and is now a limit in the promises. It does not cover disks that return before the hold ends. Events are decided again then too, which stays a known issue.
+- The second holds only for blocks that were completed before the disks returned, as it says. The hold makes an earlier return the usual case, so the issue stays.
+- The third needs the ledger's prints to be lost as well. Every case that L13 lists has the ledger, so the README's "some such case must remain" claimed too much.
+- The [argument for L14's older backup](bugs/revocations-lost-with-the-ledger.md#control-from-an-older-backup) claims too much. It says that some user must be served, but a node's credentials cannot be revoked and could give those commands. Serving users is a choice, so the issue stays.
 
 **Events can be decided again after the hold.** Take two histories that are the same until rack C falls silent, with an event parked on C. In the first, nothing more happens. In the second, an operator gives a payload and stage two decides the event, and all records and results of that lie on racks A and B and on control. Now A, B and control lose their disks. The disks that are left are the same in both histories, so any rule does the same in both. If it ever decides the event, it does so in the second history without the payload, and may contradict a decision that was shown. If it never does, it throws the event away in the first history. Only a person can know which history it was, so the choice is theirs.
 

@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/conditions"
@@ -35,7 +36,8 @@ func conditionsAlarms(o *observation) {
 func latePayloadAlarm(o *observation) {
 	for _, waiting := range o.Conditions.Awaited {
 		waited, left := o.Time.Sub(waiting.Since), waiting.FallbackAt.Sub(o.Time)
-		if !o.waitFillsBuffer() && (waiting.FallbackAt.IsZero() || waited < left) {
+		refused := slices.Contains(o.Backlog.HeldByRecovery, waiting.Run) // the job is not at fault then
+		if refused || !o.waitFillsBuffer() && (waiting.FallbackAt.IsZero() || waited < left) {
 			continue
 		}
 		message := fmt.Sprintf("Stage two has waited %s for the %s of %s", view.Span(waited.Seconds()), waiting.Name, waiting.Place())

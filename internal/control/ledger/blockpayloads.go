@@ -47,7 +47,7 @@ func (gs *gates) rangeFor(at spot, rule conditions.Rule) (_ model.PayloadRange, 
 		own.Hash = inherited
 		return own, false
 	case !rule.Wait:
-	case at.run != nil && rule.FallbackAfter > 0 && !gs.now.Before(at.run.fill.waitingRange(at.inFill(), rule).FallbackAt):
+	case at.run != nil && rule.FallbackAfter > 0 && !gs.now.Before(gs.waitingRange(at.run.fill, at.inFill(), rule).FallbackAt):
 		own.State, own.Cause = model.FellBack, fmt.Sprint("no payload came within ", rule.FallbackAfter)
 	default:
 		own.State, own.Cause, waits = model.FellBack, causeFullBuffer, true

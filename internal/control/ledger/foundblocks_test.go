@@ -175,3 +175,29 @@ func TestALostHistorysArchiveIsKeptIfItsEventsWereDecidedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisionsThatReturnDuringAHoldAreNotMadeAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, blockIDs), 0, 2)
+	r.pass(5 * time.Second)
+	r.silence(2, 5)
+	r.drain(0, 1)
+	r.wantStates(model.Complete)
+	for _, d := range r.disks {
+		d.restart()
+		d.silent = d.node.Rack != 2
+	}
+	r.restore(nil)
+	_, err := r.tryRecover(userapi.Recover{LoseData: true})
+	r.must(err)
+	for _, d := range r.disks {
+		d.restart()
+	}
+	r.passTakingBack(20 * time.Second)
+	r.wantInHistory(admitAction, "count again")
+	r.must(r.EndRecoveryHold("op", r.clock))
+	r.pass(time.Second)
+	task := r.Lease("farm-0", r.clock)
+	openbug.Expect(t, task != nil && task.Inputs[0].Segment.Kind == segment.Buffer, "L9: parked events are decided again although their lost decisions have returned")
+}

@@ -16,7 +16,8 @@ import (
 )
 
 // withFills returns the ledger's records together with some fills of the ledger that was found in a store's mirror.
-func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []*fill, store string) (map[string][]byte, error) {
+// last means that no other disk can have later commits of that ledger.
+func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []*fill, store string, last bool) (map[string][]byte, error) {
 	_, records, err := r.reopenOwn()
 	if err != nil {
 		return nil, err
@@ -34,8 +35,12 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	for _, f := range shared {
 		merged.admit(found, f, r.toAdmit(found, f), r.resultsToAdmit(f))
 	}
+	var doubted []*fill
 	for _, f := range taken {
 		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))
+		if !f.drained() && (!last || f.heldByRecovery(f.firstOpen)) {
+			doubted = append(doubted, merged.fills.get(f.Number))
+		}
 		for _, run := range f.runs {
 			detail := fmt.Sprintf("run %d is in the mirror that has returned on %s", run.Number, store)
 			if order := merged.gates.order; !run.drained() && found.gates.held(run.Number) {
@@ -45,6 +50,9 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 			}
 			merged.history.recordFact("ledger", runFoundAction, subject{Run: run.Number}, detail)
 		}
+	}
+	if len(doubted) > 0 {
+		merged.gates.holdAfterLoss(doubted)
 	}
 	merged.recovery.goOnAfter(merged.commits.At, true, false, 0)
 	puts, deletes := merged.Changes()

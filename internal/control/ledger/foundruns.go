@@ -6,6 +6,7 @@ package ledger
 //
 // A fill that had drained can come from any mirror. One that had not is taken only from the last mirror of its history,
 // since a later one may have decisions that users have seen. Until that is certain, the returned mirrors stay as they are.
+// If the wait is given up, the fill comes back on hold (recoveryhold.go).
 
 import (
 	"cmp"
@@ -137,7 +138,7 @@ func (r *recovery) needsReturnedStores() bool {
 	return !r.disksAreReturning() && others < r.members.mirrorRacks() && r.members.racks((*store).takesWrites) >= r.members.mirrorRacks()
 }
 
-// isLast reports whether no later mirror of a history is to be waited for. Each of its safe commits was in two racks, so
+// isLast reports whether the disks show that a history has no later mirror. Each of its safe commits was in two racks, so
 // one rack of its stores may stay away. A store that runs on the disk with which the recovery went on counts as back if
 // the mirror has that disk as silent, which explains why it lacks those commits. Otherwise it may be an old disk, and
 // counts only if strict is not set.
@@ -151,7 +152,7 @@ func (r *recovery) isLast(m *returnedMirror, found *members, strict bool) bool {
 	behind := slices.ContainsFunc(r.members.stores, func(st *store) bool {
 		return st.CameBackWith.Compare(m.at) > 0 || r.returned[st] != nil && r.returned[st].mark.Compare(m.at) > 0
 	})
-	return away < 2 && !behind || m.vouched || r.needsReturnedStores()
+	return away < 2 && !behind
 }
 
 func (r *recovery) hasReturned(st *store) bool {
@@ -170,6 +171,7 @@ func (r *recovery) vouchForReturned(who string) {
 	}
 	if r.dueMirror() != before {
 		r.history.record(who, recoverAction, "takes lost runs back without waiting for further disks")
+		r.history.recordLostCommits()
 	}
 }
 
@@ -233,7 +235,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 		switch whole := r.fills.hasPlaceFor(f); {
 		case f.Number > r.fills.newestNumber() && len(r.fills.open()) > 0: // the readouts would end the open fill for a later one
 			return "the present fill has ended"
-		case (!whole || !f.drained()) && !r.isLast(m, found.members, whole):
+		case (!whole || !f.drained()) && !r.isLast(m, found.members, whole) && !m.vouched && !r.needsReturnedStores():
 			return "no other disk can have later records of it; if all disks are back, or no more will return, give `kestrel recover --lose-data` again"
 		}
 		return ""
@@ -257,7 +259,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 		r.history.recordFactOnce(runAwaitedAction, subject{Run: waiting[0].Number.FirstRun()},
 			fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
 	} else if len(taken) > 0 {
-		r.records, err = r.withFills(m.reader.Records, found, taken, store)
+		r.records, err = r.withFills(m.reader.Records, found, taken, store, r.isLast(m, found.members, true))
 	}
 	return err
 }

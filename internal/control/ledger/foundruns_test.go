@@ -200,13 +200,18 @@ func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
 		if othersReturn {
 			putBack()
 		} else {
-			if after, err := r.RecoverOnce("token", "op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.Recovered {
+			if after, err := r.RecoverOnce("token", "op", userapi.Recover{LoseData: true}, r.clock); err != nil || !after.Recovered || !after.MayHaveLost {
 				t.Errorf("giving up the other disks gives %+v and %v", after, err)
 			} else if after.Done && len(after.Lost) > 0 {
 				t.Errorf("the command ends with %v still lost, although it has them taken back", after.Lost)
 			}
 		}
-		r.passTakingBack(5 * time.Second)
+		if r.passTakingBack(5 * time.Second); !othersReturn { // the disks that were given up may have had its decisions
+			if r.wantHeldByRecovery(2); r.Lease("farm-0", r.clock) != nil {
+				t.Fatal("the backlog is judged again before an operator has ended the hold")
+			}
+			r.must(r.EndRecoveryHold("op", r.clock))
+		}
 		r.wantComplete(2, 1)
 		if state, err := r.Recover("op", userapi.Recover{LoseData: true}, r.clock); !state.Done {
 			t.Errorf("the command does not end: %+v, %v", state, err)

@@ -119,9 +119,9 @@ func (gs *gates) menusIn(f *fill, number uint64, unforeseen []string) []string {
 }
 
 // waitingRange describes a block's wait for a payload.
-func (f *fill) waitingRange(number uint64, rule conditions.Rule) model.PayloadRange {
+func (gs *gates) waitingRange(f *fill, number uint64, rule conditions.Rule) model.PayloadRange {
 	run, block := f.place(number)
-	waiting := model.PayloadRange{Name: rule.Name, Run: run, Blocks: ids.One(block), State: model.Waiting, Since: f.waitingSince(number)}
+	waiting := model.PayloadRange{Name: rule.Name, Run: run, Blocks: ids.One(block), State: model.Waiting, Since: f.waitingSince(number, gs.now)}
 	if rule.FallbackAfter > 0 {
 		waiting.FallbackAt = waiting.Since.Add(rule.FallbackAfter)
 	}
@@ -175,7 +175,7 @@ func (gs *gates) include(g *gate, f *fill, number uint64, unforeseen []string) {
 		for rule := range gs.menus.stageTwoRules(menu) {
 			if _, waits := gs.rangeFor(at, rule); waits {
 				ready = false
-				lookAgainAt(f.waitingRange(number, rule).FallbackAt)
+				lookAgainAt(gs.waitingRange(f, number, rule).FallbackAt)
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func (r *recovery) Recover(who string, request userapi.Recover, now time.Time) (
 				r.history.skipUnknownRuns()
 			}
 			if len(unheard) > 0 && request.LoseData {
-				r.gates.holdAfterLoss()
+				r.gates.holdAfterLoss(r.fills.list)
 			}
 		}
 		if request.LoseData {
@@ -322,7 +322,7 @@ func (r *recovery) conclude(reports map[int]storeReport) {
 	}
 	lossy := len(later)+len(missing) > 0 || back != nil
 	if found.recovery.goOnAfter(newest, tied, lossy, forgotten); lossy || len(blank) > 0 {
-		found.gates.holdAfterLoss()
+		found.gates.holdAfterLoss(found.fills.list)
 	}
 	for _, token := range r.askedBy {
 		found.history.rememberRecovery(token)

@@ -34,10 +34,14 @@ func (f *fill) heldByRecovery(number uint64) bool {
 	return number < f.doubtedBefore && f.holdEnded.IsZero()
 }
 
-// holdAfterLoss is called as the ledger goes on without commits that may have been confirmed.
-func (gs *gates) holdAfterLoss() {
-	gs.history.record("ledger", lostCommitsAction, "commands and decisions that were confirmed before this recovery may be missing")
-	for _, f := range gs.fills.list {
+func (hi *history) recordLostCommits() {
+	hi.record("ledger", lostCommitsAction, "commands and decisions that were confirmed before this recovery may be missing")
+}
+
+// holdAfterLoss is called as the ledger goes on without commits that may have been confirmed, and may concern these fills.
+func (gs *gates) holdAfterLoss(fills []*fill) {
+	gs.history.recordLostCommits()
+	for _, f := range fills {
 		if f.drained() {
 			continue
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -112,6 +113,32 @@ func TestLostPayloadsCanBeGivenAgainBeforeAnythingFallsBack(t *testing.T) {
 	r.give("a", 1, ids.One(0))
 	if r.work(3 * time.Second); r.used[0] != "a" {
 		t.Errorf("the blocks were decided with %v", r.used)
+	}
+}
+
+func TestAHoldThatRefusesARunsPayloadLetsNoneOfItsBlocksFallBack(t *testing.T) {
+	for _, given := range []string{"a", ""} {
+		r := newGateRig(t, waitFor(time.Minute))
+		r.parkBlocks(1, 1, false)
+		r.pass(time.Second)
+		r.loseDisks(1, 2)
+		later := r.fills.get(1).doubtedBefore
+		r.park(span(later*blockIDs, (later+1)*blockIDs), 0, 1)
+		r.cut(later+1, false)
+		if _, err := r.offer("a", 1, ids.Range{}); !errors.Is(err, rpc.ErrConflict) {
+			t.Fatalf("the run's payload gives %v", err)
+		}
+		r.work(2 * time.Minute)
+		r.must(r.EndRecoveryHold("op", r.clock))
+		if r.work(30 * time.Second); len(r.used) > 0 {
+			t.Fatalf("blocks have fallen back while the run's payload was refused, or just after: %v", r.used)
+		}
+		if given != "" {
+			r.give(given, 1, ids.Range{})
+		}
+		if r.work(35 * time.Second); r.used[later] != cmp.Or(given, "-!") {
+			t.Errorf("with the payload %q, the blocks were decided with %v", given, r.used)
+		}
 	}
 }
 

@@ -25,13 +25,17 @@ func (f *fill) waitStart() time.Time {
 	return f.start
 }
 
-// waitingSince is when a block's wait began.
-func (f *fill) waitingSince(number uint64) time.Time {
+// waitingSince is when a block's wait began. While a recovery holds any blocks of its run, a payload for the whole run is
+// refused, so the wait has yet to begin.
+func (f *fill) waitingSince(number uint64, now time.Time) time.Time {
 	since := f.waitStart().Add(time.Duration(f.marked(number)+1) * f.Block)
 	if !f.seenEnded.IsZero() && f.seenEnded.Before(since) {
 		since = f.seenEnded
 	}
-	if number < f.doubtedBefore && f.holdEnded.After(since) { // it could take no payload until then
+	switch r := f.runOfBlock(number); {
+	case !r.heldBlocks().Empty() && now.After(since):
+		return now
+	case r.First < f.doubtedBefore && f.holdEnded.After(since):
 		return f.holdEnded
 	}
 	return since

@@ -51,7 +51,7 @@ func (qu *queries) ungiven(r *run, name string) iter.Seq[model.PayloadRange] {
 				rule, _ := conditions.RuleFor(qu.gates.rulesFor(f.spot(number), []string{f.decidingMenu(number)}), name)
 				own, _ := qu.gates.rangeFor(f.spot(number), rule)
 				if own.State == model.FellBack && !fixed(own) {
-					own = f.waitingRange(number, rule)
+					own = qu.gates.waitingRange(f, number, rule)
 				}
 				if own.Blocks = ids.One(number - r.First); rule.ReadIn[1] && !yield(own) {
 					return
