@@ -1,7 +1,8 @@
 package feeder
 
 // The ring ends with the program, and what a readout has only taken dies with the readout's process. So Serve stays until
-// the readout says that the events are released.
+// the readout says that the events are released. But a program that leaves in the middle of a run stays only until they
+// are taken, because its boards' beam is lost until its successor can start.
 
 import (
 	"context"
@@ -17,7 +18,7 @@ import (
 // would. Serve then waits for the events' results for as long as its context lasts, and returns nil.
 var ErrLastRun = errors.New("feeder: this was the last run")
 
-// ErrUndelivered means that Serve has returned before all events had their results, or before a run's end was sent.
+// ErrUndelivered means that Serve has returned before the readout had confirmed all events, or before a run's end was sent.
 var ErrUndelivered = errors.New("feeder: the run is not delivered")
 
 // deliveryPatience is how long Serve stays for a readout that makes no progress.
@@ -25,15 +26,22 @@ const deliveryPatience = 5 * time.Second
 
 // remainder is what the readout has yet to confirm of one run.
 type remainder struct {
-	run        *Run
-	unreleased ids.Range
-	takenID    uint64
+	run         *Run
+	unconfirmed ids.Range
+	takenID     uint64
 	// unended means that the run's end has not been confirmed. It never is while other feeders of the readout go on.
 	unended, endSent bool
 }
 
+// leavesRun reports whether a run goes on without this program.
+func (f *feeder) leavesRun() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.runs, func(r *Run) bool { return !r.written && r.status.Ended == 0 })
+}
+
 // remainders lists the runs that are not wholly confirmed. The channel closes at the next change.
-func (f *feeder) remainders() (left []remainder, changed <-chan struct{}) {
+func (f *feeder) remainders(takenIsEnough bool) (left []remainder, changed <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, r := range f.runs {
@@ -44,9 +52,12 @@ func (f *feeder) remainders() (left []remainder, changed <-chan struct{}) {
 		rest := remainder{run: r, takenID: min(r.status.TakenID, end), unended: r.written && !ended, endSent: r.endSent}
 		if len(r.boundaries) > 0 && r.eventNs >= 0 {
 			first := max(r.status.ReleasedBelow, r.boundaries[0])
-			rest.unreleased = ids.Range{First: min(first, end), End: end}
+			if takenIsEnough {
+				first = max(first, r.status.TakenID)
+			}
+			rest.unconfirmed = ids.Range{First: min(first, end), End: end}
 		}
-		if !rest.unreleased.Empty() || rest.unended {
+		if !rest.unconfirmed.Empty() || rest.unended {
 			left = append(left, rest)
 		}
 	}
@@ -56,8 +67,8 @@ func (f *feeder) remainders() (left []remainder, changed <-chan struct{}) {
 // awaitResults returns when every event is released, or ctx ends.
 func (f *feeder) awaitResults(ctx context.Context) {
 	for ctx.Err() == nil {
-		left, changed := f.remainders()
-		if !slices.ContainsFunc(left, func(rest remainder) bool { return !rest.unreleased.Empty() }) {
+		left, changed := f.remainders(false)
+		if !slices.ContainsFunc(left, func(rest remainder) bool { return !rest.unconfirmed.Empty() }) {
 			return
 		}
 		select {
@@ -69,10 +80,11 @@ func (f *feeder) awaitResults(ctx context.Context) {
 
 // deliver waits for the readout to confirm all that has been written, for as long as it makes progress and ctx lasts.
 func (f *feeder) deliver(ctx context.Context) error {
+	leavesRun := f.leavesRun()
 	patience := time.NewTimer(deliveryPatience)
 	defer patience.Stop()
 	for before := []remainder(nil); ; {
-		left, changed := f.remainders()
+		left, changed := f.remainders(leavesRun)
 		if len(left) == 0 {
 			return nil
 		} else if !slices.Equal(left, before) {
@@ -91,8 +103,8 @@ func (f *feeder) deliver(ctx context.Context) error {
 
 func undelivered(left []remainder) (err error) {
 	for _, rest := range left {
-		if events := rest.unreleased; !events.Empty() {
-			err = errors.Join(err, fmt.Errorf("%w: events %d to %d of run %d have no result yet, and the readout has taken those below %d",
+		if events := rest.unconfirmed; !events.Empty() {
+			err = errors.Join(err, fmt.Errorf("%w: events %d to %d of run %d are not confirmed, and the readout has taken those below %d",
 				ErrUndelivered, events.First, events.End-1, rest.run.Number, rest.takenID))
 		} else if !rest.endSent {
 			err = errors.Join(err, fmt.Errorf("%w: the readout has not been told that run %d has ended", ErrUndelivered, rest.run.Number))

@@ -3,6 +3,7 @@ package feeder
 import (
 	"context"
 	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,9 @@ type player struct {
 	served chan error
 }
 
-func withPlayer(t *testing.T, finish func(cancel func()) error, test func(p *player)) {
+type finish func(run *Run, cancel func()) error
+
+func withPlayer(t *testing.T, finish finish, test func(p *player)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &player{&boardtest.Readout{TB: t}, make(chan error, 1)}
 		ctx, cancel := context.WithCancel(t.Context())
@@ -31,7 +34,7 @@ func withPlayer(t *testing.T, finish func(cancel func()) error, test func(p *pla
 				if err != nil {
 					t.Error(err)
 				}
-				return finish(cancel)
+				return finish(run, cancel)
 			})
 		}()
 		p.Welcome(model.Fill{Number: 3, Period: model.Period{Start: time.Now(), Block: time.Second}}, board.Status{})
@@ -47,49 +50,98 @@ func (p *player) wantServing() {
 	}
 }
 
-func cancelSoonAfter(cancel func()) error {
+func cancelSoonAfter(_ *Run, cancel func()) error {
 	time.AfterFunc(time.Nanosecond, cancel)
 	return nil
 }
 
+func (p *player) wantGot(end uint64, ends int) {
+	p.Helper()
+	got := p.Got()
+	if marks := append(got.Marks, got.Ends...); len(got.Packets) == 0 || got.Packets[len(got.Packets)-1].End != end || marks[len(marks)-1].NextID != end || len(got.Ends) != ends {
+		p.Fatalf("the readout has got %+v", got)
+	}
+}
+
+func (p *player) wantServedAtOnce(want error) {
+	p.Helper()
+	told := time.Now()
+	if err := <-p.served; !errors.Is(err, want) || errors.Is(err, ErrUndelivered) || time.Since(told) > 0 {
+		p.Errorf("Serve returns %v after %v", err, time.Since(told))
+	}
+}
+
 func TestServeStaysUntilTheLastEventsAreReleased(t *testing.T) {
-	for name, c := range map[string]struct {
-		finish func(cancel func()) error
-		ends   int
-	}{
-		"the context ends after the run":   {cancelSoonAfter, 1},
-		"the context ends in the run":      {func(cancel func()) error { cancel(); return nil }, 0},
-		"it was the last run":              {func(func()) error { return ErrLastRun }, 1},
-		"so it was, and the context ended": {func(cancel func()) error { cancel(); return ErrLastRun }, 1},
+	for name, finish := range map[string]finish{
+		"the context ends after the run":   cancelSoonAfter,
+		"it was the last run":              func(*Run, func()) error { return ErrLastRun },
+		"so it was, and the context ended": func(_ *Run, cancel func()) error { cancel(); return ErrLastRun },
 	} {
 		t.Run(name, func(t *testing.T) {
-			withPlayer(t, c.finish, func(p *player) {
-				if got := p.Got(); len(got.Packets) == 0 || got.Packets[len(got.Packets)-1].End != 108 || len(got.Ends) != c.ends {
-					t.Fatalf("the readout has got %+v", got)
-				}
+			withPlayer(t, finish, func(p *player) {
+				p.wantGot(108, 1)
 				for released := uint64(100); released <= 108; released += 2 {
 					time.Sleep(deliveryPatience / 2)
 					p.wantServing()
-					p.Tell(3, board.Status{NextBlock: 1, TakenNs: 7*ms + 1, TakenID: 108, ReleasedBelow: released, Ended: uint64(c.ends)})
+					p.Tell(3, board.Status{NextBlock: 1, TakenNs: 7*ms + 1, TakenID: 108, ReleasedBelow: released, Ended: 1})
 				}
-				if told := time.Now(); <-p.served != nil || time.Since(told) > 0 {
-					t.Error("Serve did not return nil at once")
-				}
+				p.wantServedAtOnce(nil)
 			})
 		})
 	}
 }
 
-func TestServeSaysThatEventsAreUndelivered(t *testing.T) {
-	withPlayer(t, cancelSoonAfter, func(p *player) {
-		if err := <-p.served; !errors.Is(err, ErrUndelivered) {
-			t.Errorf("Serve returns %v", err)
+// The beam is lost until another process starts, which then goes on from the last mark.
+func TestAProgramThatLeavesARunStaysUntilItsSoundEventsAreTaken(t *testing.T) {
+	for name, last := range map[string]struct {
+		write func(run *Run) error
+		end   uint64
+	}{
+		"an event":            {func(*Run) error { return nil }, 108},
+		"an ID that jumps":    {func(run *Run) error { return run.Event(1<<30, 8*ms, []byte{1}) }, 108},
+		"a mark that is late": {func(run *Run) error { return run.Mark(int64(time.Hour)+1, 108) }, 108},
+		"room that is empty": {func(run *Run) error {
+			err := errors.Join(run.Event(108, 8*ms, []byte{1}), run.Mark(8*ms+1, 109))
+			run.Reserve(Events{First: 109, Count: 1, FirstNs: 9 * ms, LastNs: 9 * ms}, 64)
+			return err
+		}, 109},
+	} {
+		for cause, failure := range map[string]error{"its context ends": nil, "take fails": io.EOF} {
+			t.Run(cause+" after "+name, func(t *testing.T) {
+				withPlayer(t, func(run *Run, cancel func()) error {
+					if failure == nil {
+						cancel()
+					}
+					return errors.Join(last.write(run), failure)
+				}, func(p *player) {
+					p.wantGot(last.end, 0)
+					if marks := p.Got().Marks; marks[len(marks)-1].BeamNs > 9*ms {
+						p.Errorf("the last mark is %+v", marks[len(marks)-1])
+					}
+					for taken := last.end - 4; taken <= last.end; taken++ {
+						time.Sleep(deliveryPatience / 2)
+						p.wantServing()
+						p.Tell(3, board.Status{NextBlock: 1, TakenNs: int64(taken-100) * ms, TakenID: taken})
+					}
+					p.wantServedAtOnce(failure)
+				})
+			})
 		}
-	})
+	}
+}
+
+func TestServeSaysThatEventsAreUndelivered(t *testing.T) {
+	for _, finish := range []finish{cancelSoonAfter, func(_ *Run, cancel func()) error { cancel(); return nil }} {
+		withPlayer(t, finish, func(p *player) {
+			if err := <-p.served; !errors.Is(err, ErrUndelivered) {
+				t.Errorf("Serve returns %v", err)
+			}
+		})
+	}
 }
 
 func TestALastRunIsSentAgainToAReadoutThatWasLongAway(t *testing.T) {
-	withPlayer(t, func(func()) error { return ErrLastRun }, func(p *player) {
+	withPlayer(t, func(*Run, func()) error { return ErrLastRun }, func(p *player) {
 		start := time.Now().Add(-time.Second)
 		p.HangUp()
 		time.Sleep(time.Minute)

@@ -146,7 +146,8 @@ var errReadoutGone = errors.New("the readout is gone")
 //
 // Serve returns when ctx ends, when GiveUp says so, or when take returns an error. The run then goes on without these
 // boards, unless the error is [ErrLastRun]. Serve first goes on sending until the events that were written have their
-// results on two stores, or the readout has made no progress with them for 5 s. If some are left, its error wraps [ErrUndelivered].
+// results on two stores, or, if the run goes on, until the readout has taken them. If the readout makes no progress with
+// them for 5 s, the error wraps [ErrUndelivered].
 func Serve(ctx context.Context, c Config, take func(context.Context, *Run) error) (err error) {
 	if err := c.check(); err != nil {
 		return err

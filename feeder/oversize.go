@@ -18,7 +18,7 @@ func fragmentBytes(payload []byte) int {
 // use it if masked boards are to blame. It takes at most half of a large ring, so the largest fragments may get only stubs.
 func (r *Run) tooLarge(id uint64, beamNs, statedNs int64, payloads [][]byte, bytes int) {
 	room := min(bytes, max(int(r.feeder.ring.Size()/2)&^7, event.MaxEventBytes+8))
-	p, fits := r.Reserve(Events{First: id, Count: 1, FirstNs: beamNs, LastNs: beamNs}, room)
+	p, fits := r.reserveNext(Events{First: id, Count: 1, FirstNs: beamNs, LastNs: beamNs}, room)
 	if !fits {
 		return
 	}

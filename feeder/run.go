@@ -48,6 +48,7 @@ type Run struct {
 	// These are the writer's own.
 	position uint64   // after the newest packet
 	unmarked []packet // since the last mark
+	reserved bool     // the program has called Reserve since then
 	nextID   uint64   // after the newest event or mark
 	takenID  uint64   // the ID at TakenNs
 	eventNs  int64    // of the newest event
@@ -138,20 +139,30 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	r.position = r.feeder.ring.Head()
 	err := take(r.live, r)
 	last, leaving := errors.Is(err, ErrLastRun), serving.Err() != nil
-	if err != nil && !last && !leaving && (r.live.Err() == nil || !errors.Is(err, context.Canceled)) {
-		return err
-	}
-	if leaving && !last { // another process may go on with the run, so it gets no end
-		if r.feeder.Synthetic || r.eventNs < 0 && !r.doubted.steady {
-			return nil
-		}
-		return r.markAll()
+	switch {
+	case last:
+	case leaving:
+		return r.leave()
+	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
+		return errors.Join(err, r.leave())
 	}
 	failed := r.markAll()
 	if r.feeder.update(func() { r.written = true }); failed == nil && last {
 		return ErrLastRun
 	}
 	return failed
+}
+
+// leave marks what has been written, for a program that does not end the run. Another process may go on from that mark, so
+// it covers no ID or time that has jumped, and no reserved room that may still be empty.
+func (r *Run) leave() error {
+	if r.held = nil; !r.doubted.steady {
+		r.settle(0, 0)
+	}
+	if r.feeder.Synthetic || r.reserved || r.eventNs < 0 && !r.doubted.steady {
+		return nil
+	}
+	return r.markAll()
 }
 
 // markAll writes the events that were held back, and marks them.
@@ -268,6 +279,13 @@ func (r *Run) flush() {
 // that writes whole fragments in place, from several goroutines if need be, and has done so before its next Mark.
 // Such a program must itself mark each block's boundary.
 func (r *Run) Reserve(events Events, dataBytes int) (_ Packet, fits bool) {
+	p, fits := r.reserveNext(events, dataBytes)
+	r.reserved = true
+	return p, fits
+}
+
+// reserveNext takes room after all that has been written or held back.
+func (r *Run) reserveNext(events Events, dataBytes int) (_ Packet, fits bool) {
 	r.release(events.FirstNs)
 	r.retract(events.First)
 	r.settle(events.First, events.FirstNs)
@@ -363,5 +381,5 @@ func (r *Run) mark(beamNs int64, nextID uint64) {
 		f.free()
 		r.stopIfLongEnough()
 	})
-	r.unmarked = r.unmarked[:0]
+	r.unmarked, r.reserved = r.unmarked[:0], false
 }

@@ -456,28 +456,31 @@ static inline bool kestrel_wait(struct kestrel_feeder *f, int milliseconds) {
   return kestrel_clock(CLOCK_MONOTONIC) - f->seen < patience_s * INT64_C(1000000000);
 }
 
-// kestrel_unreleased counts the run's marked events that have no result yet. Those past its end are no part of it.
-static inline uint64_t kestrel_unreleased(const struct kestrel_run *r) {
+// kestrel_unconfirmed counts the run's marked events that have no result yet, or that are not even taken. Those past its end are no part of it.
+static inline uint64_t kestrel_unconfirmed(const struct kestrel_run *r, bool taken_is_enough) {
   if (r->event_ns < 0 || r->blocks == 0 || r->ended == KESTREL_OVER) return 0;
   uint64_t first = r->released_below > r->boundaries[0] ? r->released_below : r->boundaries[0], end = r->ended && r->head_id < r->marked_id ? r->head_id : r->marked_id;
+  if (taken_is_enough && r->head_id > first) first = r->head_id;
   return end > first ? end - first : 0;
 }
 
 // kestrel_finish marks all that is written, and waits until those events have their results on two stores, since the ring ends with
-// the program. If end_run is set, the run ends there. Otherwise the readout waits for another process to go on with it.
+// the program. If end_run is set, the run ends there. Otherwise another process is to go on with it, so this one waits only until the
+// readout has taken the events.
 // It returns false, and says why on standard error, if events are left with which the readout has made no progress for patience_s.
 static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
   struct kestrel_run *on = kestrel_run(f);
   if (on) {
-    kestrel_release(f, on, INT64_MAX);
-    kestrel_settle(f, on, UINT64_MAX, INT64_MAX);
+    bool trusted = end_run || kestrel_steady(f, on); // the next process could not go back behind an ID or time that has jumped
+    kestrel_release(f, on, end_run ? INT64_MAX : -1);
+    kestrel_settle(f, on, trusted ? UINT64_MAX : 0, trusted ? INT64_MAX : 0);
     kestrel_mark_written(f, on);
     on->ends = end_run && on->marked_ns >= 0;
   }
   uint64_t least = UINT64_MAX;
   for (int64_t moved = 0;; kestrel_wait(f, 4)) {
     uint64_t left = 0;
-    for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) left += kestrel_unreleased(r) + (r->ends && !r->end_sent && !r->ended);
+    for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) left += kestrel_unconfirmed(r, on && !end_run) + (r->ends && !r->end_sent && !r->ended);
     if (left == 0) return true;
     if (left < least) least = left, moved = kestrel_clock(CLOCK_MONOTONIC);
     if (kestrel_clock(CLOCK_MONOTONIC) - moved >= f->patience_s * INT64_C(1000000000)) return fputs("the readout has not confirmed the last events\n", stderr), false;

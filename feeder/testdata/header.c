@@ -98,6 +98,14 @@ int main(int argc, char **argv) {
     while (recv(ends[0], &mark, sizeof mark, MSG_DONTWAIT) > 0) {}
     return mark.header.kind != KESTREL_END || mark.id != 8 || write(ends[0], &released, sizeof released) < 0 || !kestrel_finish(f, true);
   }
+  if (argc > 1 && strcmp(argv[1], "leave") == 0) { // the last event's ID has jumped, and the one before is taken and has no result
+    struct { struct kestrel_header header; struct kestrel_status status; uint64_t run; } taken = {{KESTREL_STATUS, 56}, {1, 2, 8, 0, 0, 0}, 1};
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || write(ends[0], &taken, sizeof taken) < 0) return 1;
+    f->link = ends[1], f->patience_s = 1, r->welcomed = true;
+    if (!kestrel_mark(f, r, 0, 7) || !kestrel_event(f, r, 7, 1, &(struct iovec){"payload", 8}) || !kestrel_event(f, r, 1 << 30, 2, &(struct iovec){"payload", 8})) return 1;
+    return !kestrel_finish(f, false) || r->marked_id != 8 || r->head_id != 8;
+  }
   f->boards = 2;
   bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
