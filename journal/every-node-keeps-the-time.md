@@ -27,3 +27,13 @@ A command begins no earlier than the middle one of up to nine such clocks says. 
 If no process is older than the fill, as after a rolling upgrade, a new leader listens for 2 s before it believes the dispatcher. That took two reports before.
 
 The earlier limit remains only if every process has restarted, and no readout's machine has kept the time. The simulation's excuses are narrowed to that case.
+
+## A second reader's check of what remains
+
+The proof is in [Commands wait for evidence](commands-wait-for-evidence.md#what-no-rule-can-cure). It needs two histories that give every node the same disk, messages and clock readings.
+
+**If every machine that control hears has booted since the fill began, the proof holds.** A monotonic clock begins at the boot, so none can measure the time for which its machine was off. A saved reading of the wall clock can expose a step only if the step was longer than the outage. The marks are a lower bound, and look the same under a step back and an equal lag. A feeder's own clock could tell, but feeders that run an earlier library do not report it.
+
+**A refusal is no cure there.** Control can tell that it has no witness, but that is also its state after any plain power cut. It would have to refuse the mask for a board that did not come back, and a stop cannot be refused at all. This part is a limit, and is in `docs/promises.md`.
+
+**If only the processes have restarted, the proof does not hold.** A store, farm or control machine that has stayed up has a clock that spans the fill. It could save the fill's start against its boot ID, as a readout does, and tell the time as before. That is not built, so this part stays in the README as W11. It takes a step of the clocks, a reboot of every readout and a restart of every other node, all in one fill.

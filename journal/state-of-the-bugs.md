@@ -210,7 +210,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H9 | [A switch counted unequal farm nodes equally (H9)](bugs/a-switch-counted-unequal-nodes-equally.md) | Fixed | `TestASwitchWeighsFarmNodesByTheirWorkers` |
 | H9 | [Residence passed a second among hung and limping farm nodes (open)](bugs/stragglers-pass-a-second.md) | **Open** | `TestOpenBugLimpingNodesTakeResidencePastASecond` |
 | H9 | [A repaired readout welcomes its feeder to a finished fill for a moment](bugs/a-repaired-readout-restarted-a-finished-fill.md) | Fixed | `TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt` |
-| H9 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
+| W11 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
 | H9 | Once the whole farm is dead, its nodes can be drained only by force | **Open** | [`TestOpenBugNoNodeOfADeadFarmMayStop`](../internal/control/ledger/deadfarm_test.go) |
 | H9 | Residence passes 1 s among limping farm nodes | **Open** | [`TestOpenBugLimpingNodesTakeResidencePastASecond`](../internal/dispatch/openbugs_test.go) |
 | Later | [A calibrated block's first raw file was empty](bugs/a-calibrated-blocks-first-raw-file-was-empty.md) | Fixed | `TestABlockWithAPayloadInStageTwoHasOneRawFile` |

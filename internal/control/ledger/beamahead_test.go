@@ -111,6 +111,12 @@ func TestAJumpOfTheCounterDoesNotPutOffAMask(t *testing.T) {
 }
 
 func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
+	t.Run("a store has kept the time", func(t *testing.T) { bearOutClock(t, true, 2, 5) })
+	t.Run("only the readouts' machines have", func(t *testing.T) { bearOutClock(t, false, 7, 8) })
+}
+
+// bearOutClock demands that a new leader needs so many reports, or at the most so many if its clock has been set.
+func bearOutClock(t *testing.T, withKeeper bool, usual, most int) {
 	for _, step := range []time.Duration{0, 1500 * time.Millisecond, 10 * time.Minute, -10 * time.Minute} {
 		r := newRig(t, 2)
 		r.must(r.AwaitClock(r.clock))
@@ -123,10 +129,12 @@ func TestANewLeaderPlacesNoCommandUntilItsClockIsBorneOut(t *testing.T) {
 		for ; r.AwaitClock(r.clock) != nil; reports++ {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
-			r.keeperSays("store-0", time.Duration(clock))
+			if withKeeper {
+				r.keeperSays("store-0", time.Duration(clock))
+			}
 			r.report(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
 		}
-		if !f.start.Equal(start) || reports > 5 || step == 0 && reports != 2 {
+		if !f.start.Equal(start) || reports > most || step == 0 && reports != usual {
 			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.start))
 		}
 	}

@@ -104,5 +104,5 @@ func TestALeaderThatHasKeptTheTimeStopsTheBoardsWithTheRun(t *testing.T) {
 }
 
 func TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop(t *testing.T) {
-	openbug.Expect(t, boardsOutlastStop(t, false), "H9: after a step of the clocks and a reboot of every readout, the boards go on after a stop")
+	openbug.Expect(t, boardsOutlastStop(t, false), "W11: after a step of the clocks and a reboot of every readout, the boards go on after a stop")
 }
