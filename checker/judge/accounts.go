@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel-checker/beam"
 	"valmont.example/kestrel-checker/record"
@@ -13,6 +14,7 @@ import (
 func (j *judge) checkAccounts() {
 	j.checkCounts()
 	j.checkLiveTime()
+	j.checkUnchecked()
 	j.checkLottery()
 	for _, p := range j.polls("audit") {
 		if j.faultBetween(j.Start, p.Until, destroysCopies) && p.Phase == record.During {
@@ -78,6 +80,23 @@ func (j *judge) checkLiveTime() {
 			j.Tested["live_times"]++
 			if line.Events != b.Events || line.Live != b.Events-b.DeadTime-b.Incomplete {
 				j.broke(Lumi, "%s has %+v for %+v", j.name(p), line, b)
+			}
+		}
+	}
+}
+
+// checkUnchecked wants a cause for each settled block whose boards were never checked, since the good list allows those.
+// The samples of a block can be lost only with the farm or control, but for as long as its events wait to be built.
+func (j *judge) checkUnchecked() {
+	for _, p := range j.polls("lumi") {
+		for _, line := range p.Lumi {
+			if p.Phase != record.Settled || !slices.Contains(line.Flaws, "unchecked") {
+				continue
+			}
+			j.Tested["unchecked_blocks"]++
+			began := j.Start.Add(time.Duration(line.Block) * j.Beam.Block)
+			if !j.faultBetween(began.Add(-recovery), p.Until, hits("farm", "control")) {
+				j.broke(Lumi, "%s has %+v, although no fault can have cost its samples", j.name(p), line)
 			}
 		}
 	}

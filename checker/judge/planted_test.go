@@ -196,6 +196,9 @@ func TestViolationsOfTheAccounts(t *testing.T) {
 			}
 		}},
 		{"live time is wrong", Lumi, " for {Block:1 ", func(r *record.Record) { poll(r, "lumi", settled).Lumi[1].Live++ }},
+		{"a block is unchecked on a sound site", Lumi, "can have cost its samples", func(r *record.Record) {
+			r.Faults, poll(r, "lumi", settled).Lumi[1].Flaws = nil, []string{"unchecked"}
+		}},
 		{"a copy's live time is wrong", Lumi, "from_copy", func(r *record.Record) { poll(r, "lumi", record.FromCopy).Lumi[0].Live++ }},
 		{"an audit under beam finds a violation", Audit, "a lost copy", func(r *record.Record) {
 			r.Polls = append(r.Polls, record.Poll{Command: "audit", Phase: during, Until: r.Start, Violations: []string{"a lost copy"}})
