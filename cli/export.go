@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +34,9 @@ Parquet files have reconstructed objects, lines fired, menu version and weights.
 bytes, and can be replayed.
 
 A file appears only when it is whole. Run the command again to resume: it keeps the files that
-are current, and replaces those that are damaged or that a late result has outdated.`,
+are current, and replaces those that are damaged or that a late result has outdated.
+
+If a block has lost results, the command writes all that is left, and then fails.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if c.Blocks, err = archive.ParseBlocks(chosen.blocks); err != nil {
@@ -120,21 +123,22 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	if len(result.Damaged) > 0 {
 		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
 	}
-	noticeLacking(cmd, result.Lacking)
 	if len(result.Destroyed) > 0 {
 		notice(cmd, "DESTROYED: blocks %s. No store has a copy, so they get no new file.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Open) > 0 {
 		notice(cmd, "Still open, and so not exported: blocks %s.", archive.RangesText(result.Open))
 	}
+	result.Lacking.AddSet(result.Destroyed)
+	lacks := archive.DestroyedError(result.Lacking)
 	if len(result.Open) == 0 && !result.Live {
-		return nil
+		return lacks
 	}
 	if done == 0 {
-		return errors.New("none of the chosen blocks has closed yet: try later, or add --follow")
+		return cmp.Or(lacks, errors.New("none of the chosen blocks has closed yet: try later, or add --follow"))
 	}
 	notice(cmd, "The run is not finished. Export again later for the rest, or add --follow.")
-	return nil
+	return lacks
 }
 
 func exportKept(cmd *cobra.Command, o *options, c export.Config) error {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/audit"
@@ -86,7 +85,9 @@ func TestAnExportThatLeavesOutADestroyedBlockFails(t *testing.T) {
 	c.Set(b)
 	cmd, _, _ := capturedCommand(t)
 	err := runExport(cmd, &options{}, export.Config{Reader: c.Reader, Blocks: archive.AllBlocks, Format: export.Raw, Dir: t.TempDir()})
-	openbug.Expect(t, err == nil, "G6: export leaves out destroyed results, and exits with 0")
+	if !errors.Is(err, archive.ErrDestroyed) {
+		t.Errorf("the export ends with %v", err)
+	}
 }
 
 func TestDestroyedKeptResultsAreNotLeftOutSilently(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+	"strings"
 
 	"valmont.example/kestrel-checker/record"
 )
@@ -32,7 +33,13 @@ func (s *session) hideResults(ctx context.Context, st step) error {
 	r := s.newestRun()
 	s.readAll(ctx, r, record.During)
 	for _, p := range s.parts(scope{r, record.During, 0, math.MaxInt32}) {
-		s.insist(ctx, "export", "--format=raw", p.flag(), "--out", filepath.Join(s.Dir, earlyExport))
+		s.await(ctx, func() error {
+			_, messages, err := s.kestrel(ctx, "export", "--format=raw", p.flag(), "--out", filepath.Join(s.Dir, earlyExport))
+			if strings.Contains(messages, "kestrel: results of blocks") { // it has written the rest, and fails for the hidden ones
+				return nil
+			}
+			return err
+		})
 	}
 
 	putBack := func(n record.Node) error {
