@@ -38,7 +38,7 @@ Reading the code showed that the three ways to free also differed:
 - **Letting the command skip the second reading** of files that it had just verified. That would have kept a second path, and "just" can be hours when a long run resumes. The cost is that `transfer --free` reads each byte twice from the destination, as a mover always has. For 600 MB on three busy cores, that took the command from 2.3 s to 2.8 s into a folder, and from 7.5 s to 9.0 s into SeaweedFS.
 - **Taking hidden rules for "unknown" for a file that is there.** S3 gives such a file's expiry date to any reader, so that would have refused sound sites whose keys have just the documented rights.
 - **Judging a file that has gone by the expiry date of the lock beside it,** when the rules are hidden. A rule for small files would again hide a loss. So such a site gets an alarm, and the manual says to let the keys read the rules.
-- **Comparing a rule's days with a file's age.** Control does not record when a file was copied. So a file that a bucket loses early passes for expired, if a rule would have deleted it anyway. For the run that is being freed, that proved to be a regression, and [its start is now compared with the rule](checks/t-transfer.md).
+- **Comparing a rule's days with a file's age.** Control does not record when a file was copied. So a file that a bucket loses early passes for expired, if a rule would have deleted it anyway. For the run that is being freed, that proved to be a regression, and [its start is now compared with the rule](checks/freeing.md).
 
 My first version of `Retention` took a release's file, whose size no manifest has, for "unknown" under the common rule for files of over 128 KB. That would have brought the fourth fault back. The site's own copy is now measured.
 
