@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,12 +22,23 @@ const (
 // sharesOfAPackage is into how many jobs a package of the background is divided, since its tests run one after another.
 const sharesOfAPackage = 8
 
+// suppressionsFile is where a package may name races inside its libraries, which the race detector then passes over.
+const suppressionsFile = "testdata/race-suppressions.txt"
+
+func exists(file string) bool {
+	_, err := os.Stat(file)
+	return err == nil
+}
+
 var listedTest = regexp.MustCompile(`(?m)^(?:Test|Fuzz|Example)\S*$`)
 
 // list asks a test binary which tests it has, and returns the jobs that run those of the step.
 func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs []job) {
 	whole := job{step: st.name, name: p.dir, dir: p.dir, cores: st.cores, inMemory: st.packages.startsSites() && !st.onDisk}
 	whole.command = slices.Concat([]string{binary, "-test.v", "-test.paniconexit0"}, strings.Fields(st.variant.testFlags), st.flags)
+	if file, err := filepath.Abs(filepath.Join(p.dir, suppressionsFile)); err == nil && exists(file) {
+		whole.env = []string{`GORACE=suppressions="` + file + `"`}
+	}
 	ask := func(j job) result {
 		j.name, j.cores = "listing the tests of "+p.dir, 0
 		r := s.execute(ctx, j, nil)
