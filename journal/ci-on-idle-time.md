@@ -31,6 +31,10 @@ We have no run with only one of the changes, so their gains are computed. The pa
 
 Idle priority is not free. Two sites under the race detector, which are bound by the processor, took a fifth longer than on pinned cores with no background on them. So the plain system tests, which mostly wait, now come first and share the machine with the background.
 
+The second run (`218e7d63`) had that order, the table of costs, and three cores for the checker. It took **16 min 15 s**, and failed only on [a race inside etcd](bugs/a-race-in-etcd.md). The checker saved 13 core-minutes and the packages 13. We had expected 20 more from the new order, but `race-system` reserved 180 as before, since its busy sites now got a fourth core.
+
+**The aim of 15 minutes is missed.** The jobs reserve 467 core-minutes, and 15 minutes have room for about 435. The first two ideas below could close that gap.
+
 ## What we did not do
 
 | Idea | What it would gain | Why not |

@@ -4,6 +4,6 @@
 
 **Cause.** A leader that finds its database damaged stops, possibly while it sends that database. etcd's sender then returns without waiting for the HTTP transport, and closes the body. `Close` reads the count of bytes to which `Read` is still adding.
 
-**Harm.** None. The count can only turn a sending that has succeeded into a failed one, which raft repeats, and here the sending has failed already.
+**Harm.** None. Raft has been told the outcome before the body is closed, and the count changes only the error of `Close`.
 
-**What we did.** This is an excuse in the test, and no fix. The only fix is a fork of etcd, and a `replace` line in `go.mod` would break `go install`. So CI tells the race detector to pass over races in which that one function makes an access itself, and only in the tests of package `quorum`. A small program showed that this race is then passed over, while one in the reader beneath it, and one in other code, are still reported. A plain `go test -race` can still report it.
+**What we did.** This is an excuse in the test, and no fix. Until etcd mends it, the only fix is a fork, and a `replace` line in `go.mod` would break `go install`. So CI tells the race detector to pass over races in which that one function makes an access itself, and only in the tests of package `quorum`. A small program showed that this race is then passed over, while one in the reader beneath it, and one in other code, are still reported. A plain `go test -race` can still report it. A second reader checked that the excuse hides nothing in Kestrel.
