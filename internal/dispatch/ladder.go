@@ -182,7 +182,7 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
 	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
-		l.inherited, l.overloaded = Rung{}, true
+		l.inherited, l.overloaded, l.retry.inherited = Rung{}, true, true
 	}
 	d.judgeProbe(now)
 	d.dropRecoveredReadouts()

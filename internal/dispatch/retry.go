@@ -21,6 +21,8 @@ type retry struct {
 	// carried is the events a second for each builder that the lowest step carried before the site became short, and
 	// measured is the same for the moment before the ladder was climbed.
 	carried, measured float64
+	// inherited means that the overload was taken over from the last dispatcher, so neither of those is known.
+	inherited bool
 	// The next retry is due at next, which is wait after the last.
 	next, wait time.Duration
 	// While a retry is on, the backlog must stay below mostUnfinished events.
@@ -37,12 +39,12 @@ func (d *Dispatcher) retrying(now, elapsed time.Duration, b backlog, lowest floa
 		if !l.short && c.measured {
 			r.carried += (d.rate/c.builders - r.carried) * min(ratio(elapsed.Seconds(), t.Park.Seconds()), 1)
 		}
-		r.next, r.wait, r.on = now+t.Buffer/2, t.Buffer/2, false
+		r.next, r.wait, r.on, r.inherited = now+t.Buffer/2, t.Buffer/2, false, false
 		return false
 	}
 	// Fewer builders or more beam explain a shortage, and so does a readout whose speed is known.
-	explained := r.carried*c.builders < d.rate*(1-2*tolerance) || c.machines.onLinks()
-	doubted := lowest < doubtedBelow*r.measured*c.builders
+	explained := !r.inherited && r.carried*c.builders < d.rate*(1-2*tolerance) || c.machines.onLinks()
+	doubted := r.inherited || lowest < doubtedBelow*r.measured*c.builders
 	if !r.on && now >= r.next && doubted && !explained && b.reach < sureBacklog*b.room {
 		r.wait = min(retryBackoff*r.wait, longestRetryWait)
 		r.next, r.on, r.mostUnfinished = now+r.wait, true, b.unfinished+failedRetry*b.room

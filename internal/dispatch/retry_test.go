@@ -33,3 +33,23 @@ func TestAStallShedsNothingWhileASpillStandsBehindTheMemory(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+func TestASuccessorThatHasInheritedPrescalesTriesWholeEvents(t *testing.T) {
+	forSeeds(t, "the farm has 3% to spare", func(sh *shape) {
+		seed := sh.seed
+		*sh = small(12, len(charmPrescales), 1.03, 0)
+		sh.seed, sh.nominal, sh.lowLine, sh.earlyCost = seed, 138_000, 1-startShare, 1.03
+	}, func(t *testing.T, r *rig) {
+		r.setPorts(100)
+		r.run(2 * s)
+		r.farm = 0.5
+		if r.run(1100 * ms); !r.Ladder().Early {
+			t.Fatal("the stall did not start the prescales")
+		}
+		r.farm = 1.03
+		r.takeOver()
+		if r.run(20 * s); r.measure(10*s).early > 0 {
+			t.Error("events are still being shed")
+		}
+	})
+}
