@@ -85,7 +85,7 @@ func scenarioOf(s *site.Site, run model.RunInfo, path string) (_ *scenario.Scena
 	var sc scenario.Scenario
 	switch kept := fill.KeptScenario(s, run.Fill); {
 	case path != "":
-		sc, err = scenario.Load(path)
+		sc, err = scenario.LoadFor(path, s.Parts)
 	case run.Scenario != "":
 		sc, err = scenario.Parse(fmt.Sprintf("the scenario of run %d", run.Number), []byte(run.Scenario))
 	default:

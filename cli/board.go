@@ -17,7 +17,7 @@ func newBoardCommand(o *options) *cobra.Command {
 			Use:     verb + " BOARD...",
 			Short:   short,
 			Long:    short + ".\n\n" + long,
-			Example: fmt.Sprintf("  kestrel board %[1]s 200\n  kestrel board %[1]s 120-179\n  kestrel board %[1]s readout-2", verb),
+			Example: fmt.Sprintf("  kestrel board %[1]s 200\n  kestrel board %[1]s 120-179\n  kestrel board %[1]s readout-2\n  kestrel board %[1]s ecal", verb),
 			Args:    cobra.MinimumNArgs(1),
 			RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
 				boards, err := userapi.BoardsNamed(cmd.Context(), c.Control.Status, args...)

@@ -14,7 +14,6 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -45,12 +44,16 @@ If a block has lost results, the command writes all that is left, and then fails
 			if c.Workers < 1 || c.Workers > maxWorkers {
 				return fmt.Errorf("--workers must be from 1 to %d", maxWorkers)
 			}
-			if c.Payloads, err = boardList(payloads); err != nil {
-				return fmt.Errorf("--payloads: %w", err)
-			}
 			c.Notice = func(text string) { notice(cmd, "warning: %s", text) }
 			return o.withSource(cmd, &chosen, func(r *archive.Reader) error {
 				c.Reader, c.Run, c.Stream = r, chosen.run, chosen.stream
+				if len(payloads) > 0 {
+					boards, err := r.Boards(cmd.Context(), c.Run, payloads...)
+					if err != nil {
+						return fmt.Errorf("--payloads: %w", err)
+					}
+					c.Payloads = slices.Collect(boards.All())
+				}
 				if kept {
 					return exportKept(cmd, o, c)
 				}
@@ -79,7 +82,7 @@ If a block has lost results, the command writes all that is left, and then fails
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
 	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
-	flags.StringSliceVar(&payloads, "payloads", nil, "add the bytes of these `boards`, such as 7 or 0-11,40, as the columns payload_N")
+	flags.StringSliceVar(&payloads, "payloads", nil, "add the bytes of these `boards`, such as 7, 0-11,40 or ecal, as the columns payload_N")
 	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")
 	cmd.MarkFlagsMutuallyExclusive("kept", "parked")
 	cmd.MarkFlagsMutuallyExclusive("kept", "from") // kept results stay on the stores
@@ -159,19 +162,4 @@ func reportFailures(cmd *cobra.Command, failures export.Failures) {
 		f := failures[algorithm]
 		notice(cmd, "FAILED: %s on %s, which the column failed_%[1]s marks. On event %[3]d, %s.", algorithm, english.Plural(int(f.Events), "event", ""), f.First, f.Cause)
 	}
-}
-
-// boardList reads boards and ranges of them, and returns each board once, in order.
-func boardList(texts []string) (boards []int, _ error) {
-	for _, text := range texts {
-		first, last, ok := site.BoardRange(strings.TrimSpace(text))
-		if !ok {
-			return nil, fmt.Errorf("%q is not a board, such as 7, or a range, such as 0-11", text)
-		}
-		for board := first; board <= last; board++ {
-			boards = append(boards, board)
-		}
-	}
-	slices.Sort(boards)
-	return slices.Compact(boards), nil
 }

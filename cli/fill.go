@@ -46,7 +46,7 @@ Add --dir there, since a fill is refused where a run exists that no fill began.`
 				fallback = config.Site.Scenario
 				fallback.Transfer = nil // which names the site's own destinations
 			}
-			if config.Scenario, err = readScenario(cmd, args, fallback); err != nil {
+			if config.Scenario, err = o.readScenario(cmd, args, fallback); err != nil {
 				return err
 			}
 			if _, err := os.Stat(filepath.Dir(reportFile)); err != nil && filepath.Clean(filepath.Dir(reportFile)) != filepath.Clean(config.Dir) {
@@ -102,9 +102,9 @@ func (o *options) rehearsalPlace(place launch.Place, sc scenario.Scenario) (_ la
 }
 
 // readScenario reads the file in args, if any, and applies --rate and --seed.
-func readScenario(cmd *cobra.Command, args []string, sc scenario.Scenario) (_ scenario.Scenario, err error) {
+func (o *options) readScenario(cmd *cobra.Command, args []string, sc scenario.Scenario) (_ scenario.Scenario, err error) {
 	if len(args) > 0 {
-		if sc, err = scenario.Load(args[0]); err != nil {
+		if sc, err = o.loadScenario(args[0]); err != nil {
 			return sc, err
 		}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func TestGoldenClusterFolderOpens(t *testing.T) {
 		t.Errorf("the nodes are %+v", s.Nodes)
 	}
 	run, err := scenario.Load("testdata/v1/run-1.yaml")
-	if err != nil || run.Rate != 2000 || run.Detector != s.Scenario.Detector {
+	if err != nil || run.Rate != 2000 || !reflect.DeepEqual(run.Detector, s.Scenario.Detector) {
 		t.Errorf("the run's scenario is %+v: %v", run, err)
 	}
 }

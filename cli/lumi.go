@@ -2,19 +2,18 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/site"
 )
 
 func init() { commands = append(commands, newLumiCommand) }
@@ -62,11 +61,11 @@ the command fails unless that folder has a file of each closed block, of the rev
 				}
 				each := exposures(func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) })
 				if cmd.Flags().Changed("needs") {
-					boards, err := neededBoards(cmd.Context(), r, runs, needs)
+					needed, err := neededBoards(cmd.Context(), r, runs, needs)
 					if err != nil {
 						return fmt.Errorf("--needs: %w", err)
 					}
-					each = each.needingOnly(boards)
+					each = each.needingOnly(needed)
 				}
 				if good {
 					return printGoodList(cmd, each, allowed, cms, len(lines) == 0)
@@ -83,7 +82,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.BoolVar(&cms, "cms", false, "count the good blocks from 1, as CMS's tools and the column luminosityBlock do")
 	flags.BoolVar(&good, "good", false, "print the list of good blocks")
 	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback, bad_boards, unchecked")
-	flags.StringSliceVar(&needs, "needs", nil, "the `boards` that must be sound in a good block, such as 0-423,440 (default: all)")
+	flags.StringSliceVar(&needs, "needs", nil, "the `boards` that must be sound in a good block, such as tracker,ecal or 0-423,440 (default: all)")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
@@ -104,38 +103,26 @@ func withoutLostRuns(cmd *cobra.Command, runs []model.RunInfo) []model.RunInfo {
 type exposures func(emit func(lumi.Block) error) error
 
 // needingOnly passes over the masks and flags of all other boards.
-func (each exposures) needingOnly(boards parcel.Set) exposures {
+func (each exposures) needingOnly(needed map[ids.Run]parcel.Set) exposures {
 	return func(emit func(lumi.Block) error) error {
 		return each(func(b lumi.Block) error {
-			b.NeedOnly(boards)
+			b.NeedOnly(needed[b.Run])
 			return emit(b)
 		})
 	}
 }
 
-// neededBoards reads numbers and ranges of boards. It fails if the detector of one of the runs lacks such a board.
-func neededBoards(ctx context.Context, r *archive.Reader, runs []model.RunInfo, names []string) (boards parcel.Set, _ error) {
-	highest := 0
-	for _, name := range names {
-		first, last, ok := site.BoardRange(name)
-		if !ok {
-			return "", fmt.Errorf("%q is not a board, such as 200, or a range, such as 120-179", name)
-		}
-		boards, highest = boards.Union(parcel.SetBelow(last+1).Minus(parcel.SetBelow(first))), max(highest, last)
-	}
-	if boards.Empty() {
-		return "", errors.New("it names no board")
-	}
+// neededBoards reads lists of boards for each run, since a part may have had other boards in another.
+func neededBoards(ctx context.Context, r *archive.Reader, runs []model.RunInfo, lists []string) (_ map[ids.Run]parcel.Set, err error) {
+	needed := map[ids.Run]parcel.Set{}
 	for _, run := range runs {
-		if run.Blocks == 0 {
+		if run.Blocks == 0 && run.Ended {
 			continue
-		} else if detector, err := r.Detector(ctx, run.Number); err != nil {
-			return "", err
-		} else if highest >= detector.Boards {
-			return "", fmt.Errorf("run %d has no board %d: it has %d boards, numbered from 0", run.Number, highest, detector.Boards)
+		} else if needed[run.Number], err = r.Boards(ctx, run.Number, lists...); err != nil {
+			return nil, err
 		}
 	}
-	return boards, nil
+	return needed, nil
 }
 
 // eachExposure fails at the end if one of the lines is in no menu of those blocks.

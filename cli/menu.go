@@ -26,6 +26,7 @@ import (
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -82,7 +83,9 @@ func (o *options) storedMenu(ctx context.Context, version string) (model.Menu, e
 // own algorithms, storeMenu first stores the program as a release.
 func (o *options) storeMenu(cmd *cobra.Command, c *connection, argument string, followed followedMenus) (model.Menu, error) {
 	ctx := cmd.Context()
-	stored, m, err := o.findMenu(cmd, argument, o.chooser(ctx, func() (menu.SiteCode, error) { return siteCode(ctx, c, followed) }))
+	chooser := o.chooser(ctx, func() (menu.SiteCode, error) { return siteCode(ctx, c, followed) })
+	chooser.Parts = func() (parts.Names, error) { return userapi.Parts(ctx, c.Control.Status) }
+	stored, m, err := o.findMenu(cmd, argument, chooser)
 	if base := conditions.Base(stored.Version); err == nil && base != stored.Version && versionPrefix.MatchString(argument) {
 		return model.Menu{}, fmt.Errorf("%s is a menu together with payloads; name the menu as %s, and give payloads with `kestrel conditions put`", argument, base)
 	} else if err != nil || m == nil {

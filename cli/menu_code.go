@@ -25,7 +25,7 @@ import (
 const glanceTime = 3 * time.Second
 
 func (o *options) chooser(ctx context.Context, site func() (menu.SiteCode, error)) menu.Chooser {
-	return menu.Chooser{Find: o.releaseFinder(ctx), Program: func() (string, error) { return o.sealProgram(ctx) }, Site: site}
+	return menu.Chooser{Find: o.releaseFinder(ctx), Program: func() (string, error) { return o.sealProgram(ctx) }, Site: site, Parts: o.knownParts}
 }
 
 // trialChooser is for a command that stores no menu on the site. It chooses as `menu switch` would, if a site answers.

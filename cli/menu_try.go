@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -43,6 +44,7 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			if sample.limit < 1 || !(rate >= 0 && rate <= 1e12) {
 				return errors.New("--events and --rate must be positive numbers")
 			}
+			o.sampleParts = func() (parts.Names, error) { return sample.parts(cmd, o) }
 			menus, err := o.loadMenus(cmd, args[0])
 			if err != nil {
 				return err
@@ -130,7 +132,7 @@ func (s trialSample) try(cmd *cobra.Command, o *options, m *menu.Menu) (_ trial.
 	case s.recorded:
 		return s.tryRun(cmd, o, m)
 	case fromScenario:
-		sc, err := scenario.Load(s.scenario)
+		sc, err := o.loadScenario(s.scenario)
 		if err != nil {
 			return trial.Report{}, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/emulator/recording"
 	"valmont.example/kestrel/internal/harness/fill"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -31,6 +32,7 @@ func (b *beamFlags) apply(cmd *cobra.Command, o *options, config *fill.Config, b
 		return err
 	}
 	o.releases.boards = config.Scenario.Detector.Boards
+	o.sampleParts = func() (parts.Names, error) { return partsOfFill(*config) }
 	menus, err := o.loadMenus(cmd, b.menus...)
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/internal/util/program"
@@ -97,6 +98,9 @@ func buildVersion() string {
 
 // options holds the flags that every command shares.
 type options struct {
+	// sampleParts, if set, gives the parts of the detector whose events a command tries its menus on.
+	sampleParts func() (parts.Names, error)
+
 	dir      string
 	siteFile string
 	json     bool

@@ -11,14 +11,14 @@ import (
 
 func init() { commands = append(commands, newScenarioCommand) }
 
-func newScenarioCommand(*options) *cobra.Command {
+func newScenarioCommand(o *options) *cobra.Command {
 	return commandGroup("scenario", "Check a scenario, or draw a random one", &cobra.Command{
 		Use:               "show [SCENARIO]",
 		Short:             "Check a scenario and print it with its defaults; with no file, the demonstration",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			sc, err := readScenario(cmd, args, fill.Demonstration())
+			sc, err := o.readScenario(cmd, args, fill.Demonstration())
 			if err != nil {
 				return err
 			}

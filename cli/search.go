@@ -32,7 +32,7 @@ keep each fill as a run, so give --dir to keep them apart from real data.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeScenario,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			sc, err := readScenario(cmd, args, scenario.Scenario{})
+			sc, err := o.readScenario(cmd, args, scenario.Scenario{})
 			if err != nil {
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/launch"
-	"valmont.example/kestrel/internal/site/scenario"
 )
 
 func init() { commands = append(commands, newUpCommand) }
@@ -35,7 +34,7 @@ With --site and --host it starts only the nodes of that machine.`,
 				_, _ = fmt.Fprintln(cmd.OutOrStdout(), line) // the cluster runs on without a reader
 			}}
 			if len(args) > 0 {
-				sc, err := scenario.Load(args[0])
+				sc, err := o.loadScenario(args[0])
 				if err != nil {
 					return err
 				}

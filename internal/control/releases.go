@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 )
 
 func (l *leader) releases(c caller, _ rpc.None) ([]model.ReleaseInfo, error) {
@@ -123,6 +124,7 @@ func (l *leader) parseUploaded(c caller, file userapi.MenuFile) (*menu.Menu, err
 		}
 	})
 	chooser := menu.Chooser{Find: l.findRelease, Given: file.Release, Site: func() (menu.SiteCode, error) { return CodeOf(l.site, running, stored) }}
+	chooser.Parts = func() (parts.Names, error) { return l.site.Parts.WithReadouts(model.DetectorOf(l.site).Cabling), nil }
 	parsed, err := l.algorithms.uploaded.of(meaning, file.Text, func() (*menu.Menu, error) { return chooser.Parse(cmp.Or(file.Name, "menu"), file.Text) })
 	if err == nil {
 		return parsed, nil

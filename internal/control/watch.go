@@ -27,7 +27,7 @@ func (l *leader) snapshot(runs []ids.Run) (s monitor.Snapshot) {
 	var members []ledger.Member
 	l.apply(func(lg *ledger.Ledger, now time.Time) {
 		s.Status, members = lg.Status(now), lg.Members()
-		s.Status.Masked, s.Status.AutoMask = lg.Masked(), lg.AutoMasks(now)
+		s.Status.Masked, s.Status.AutoMask, s.Status.Parts = lg.Masked(), lg.AutoMasks(now), l.site.Parts
 		if newest := s.Status.Run; newest != nil {
 			s.Runs = append(lg.RunsBefore(newest.Number, runs), *newest)
 		}

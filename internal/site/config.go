@@ -1,11 +1,17 @@
 package site
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/site/parts"
+)
 
 // Config is what nodes know of the detector and of their own room.
 type Config struct {
 	// FragmentBytes is the mean size of each board's fragments, framing included.
 	FragmentBytes []float64
+	// Parts names groups of boards.
+	Parts parts.Names
 	// Rate is the events a second of a run that names none, and PeakRate the most that readouts have memory for.
 	Rate, PeakRate float64
 	// ReadoutBuffer is how long a readout's memory lasts at PeakRate.

@@ -66,11 +66,12 @@ var Steps = []Step{
 		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
-			"control/ledger": "A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
+			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
 				"An entry of the history that the ledger goes by has its subject in fields.",
-			"node":            "A file of metrics may include those of earlier processes.",
-			"offline/archive": "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
-			"proto/model": "The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
+			"node":               "A file of metrics may include those of earlier processes.",
+			"offline/archive":    "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
+			"offline/export/raw": "A header names the parts of the detector.",
+			"proto/model": "A run and the status name the parts of the detector. The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
 				"A block and the status say whether a recovery holds stage two. " +
@@ -83,6 +84,9 @@ var Steps = []Step{
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",
+			"site/parts":       "The parts of a detector have names.",
+			"site/scenario":    "A detector may name its parts.",
+			"site/sitefile":    "A site may name the parts of its detector.",
 		},
 	},
 	// The next site version goes here.

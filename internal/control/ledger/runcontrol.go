@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // runControl starts and stops runs.
@@ -95,6 +96,9 @@ func (rc *runControl) beginFill(by origin, request userapi.StartRun, notReady er
 	if request.Number == 0 { // only now that nothing can refuse the start
 		rc.history.makeOwedSkip()
 		number = rc.fills.nextNumber()
+	}
+	if rc.SiteVersion() < siteversion.Third {
+		request.Detector.Parts = nil
 	}
 	f := rc.fills.add(fillRecord{
 		Fill: model.Fill{

@@ -1,14 +1,12 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
@@ -26,19 +24,17 @@ type action struct {
 	Boards  bool    `json:"boards"`
 	Menu    string  `json:"menu"`
 	Partial bool    `json:"partial"`
-	Board   string  `json:"board"` // numbers, ranges and readouts
+	Board   string  `json:"board"` // numbers, ranges, parts and readouts
 	Alarm   string  `json:"alarm"`
 }
 
 func (r *room) routeActions(mux *http.ServeMux) {
 	mask := func(masked bool, done string) func(context.Context, action) (string, error) {
 		return func(ctx context.Context, a action) (string, error) {
-			boards, err := userapi.BoardsNamed(ctx, r.Control.Status, strings.Fields(strings.ReplaceAll(a.Board, ",", " "))...)
-			if err != nil || len(boards) == 0 {
-				return "", cmp.Or[error](err, rpc.ErrInvalid.With("name the boards, such as 7, 120-179 or readout-2"))
+			boards, err := userapi.BoardsNamed(ctx, r.Control.Status, a.Board)
+			if err != nil {
+				return "", err
 			}
-			slices.Sort(boards)
-			boards = slices.Compact(boards)
 			mask, err := r.Control.MaskBoards(ctx, userapi.MaskBoards{Boards: boards, Masked: masked})
 			return fmt.Sprintf(done, view.Boards(boards), mask.Since()), err
 		}

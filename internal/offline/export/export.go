@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -150,6 +151,7 @@ type exporter struct {
 	wanted   ids.Set // the chosen blocks, and those that shared an outdated file with one
 	done     ids.Set
 	known    uint64 // wanted blocks that the run has so far
+	parts    parts.Names
 	result   Result
 	waiting  bool     // for the end of an outage
 	releases sync.Map // for raw files: a function for each release, which writes it once
@@ -184,7 +186,7 @@ func (e *exporter) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.Run, e.boards, e.offsetNs = run.Number, detector.Boards, run.OffsetNs
+	e.Run, e.boards, e.parts, e.offsetNs = run.Number, detector.Boards, detector.Parts, run.OffsetNs
 	if len(e.Payloads) > 0 && slices.Max(e.Payloads) >= e.boards {
 		return fmt.Errorf("run %d has no board %d: it has %d boards, numbered from 0", e.Run, slices.Max(e.Payloads), e.boards)
 	}

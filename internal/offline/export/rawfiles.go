@@ -88,5 +88,5 @@ func (e *exporter) inOrder(ctx context.Context, c *archive.Contents, want ids.Se
 }
 
 func (e *exporter) header(s archive.Summary) raw.Header {
-	return raw.Header{Summary: s, Stream: e.Stream, Boards: e.boards}
+	return raw.Header{Summary: s, Stream: e.Stream, Boards: e.boards, Parts: e.parts}
 }

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
@@ -54,6 +55,8 @@ type Detector struct {
 	Boards int `json:"boards"`
 	// Cabling is how many boards each readout serves. Readout 0 has the first ones, and so on.
 	Cabling []int `json:"cabling"`
+	// Parts names groups of boards.
+	Parts parts.Names `json:"parts,omitempty"`
 }
 
 // Cable returns a copy of the readouts with this detector's boards. There must be as many as Cabling lists.
@@ -67,6 +70,7 @@ func (d Detector) Cable(readouts []site.Node) []site.Node {
 
 // DetectorOf is the detector that a site has today.
 func DetectorOf(s *site.Site) (d Detector) {
+	d.Parts = s.Parts
 	for _, n := range s.Of(site.Readout) {
 		d.Boards, d.Cabling = d.Boards+n.Boards, append(d.Cabling, n.Boards)
 	}

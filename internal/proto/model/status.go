@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -19,13 +20,14 @@ type Status struct {
 	Leader string    `json:"leader"`
 	Alarms []Alarm   `json:"alarms"` // most severe first
 
-	Run      *RunInfo   `json:"run,omitempty"` // the newest
-	Menu     string     `json:"menu"`
-	MenuName string     `json:"menu_name"`
-	Masked   parcel.Set `json:"masked_boards"`
-	AutoMask AutoMasks  `json:"auto_mask,omitzero"`
-	Level    int        `json:"prescale_level"`
-	MaxLevel int        `json:"max_prescale_level"`
+	Run      *RunInfo    `json:"run,omitempty"` // the newest
+	Menu     string      `json:"menu"`
+	MenuName string      `json:"menu_name"`
+	Masked   parcel.Set  `json:"masked_boards"`
+	Parts    parts.Names `json:"parts,omitempty"` // as the leader's site file has them
+	AutoMask AutoMasks   `json:"auto_mask,omitzero"`
+	Level    int         `json:"prescale_level"`
+	MaxLevel int         `json:"max_prescale_level"`
 	// EarlyPrescales means that the prescales act before their lines run, and that events are built in two steps.
 	EarlyPrescales bool `json:"early_prescales"`
 	// FetchedLast names the slow readouts whose boards are fetched only for the events that need them.

@@ -2,11 +2,12 @@ package userapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
-	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 )
 
 // MaskBoards names boards to take out of the detector, or to put back.
@@ -20,26 +21,28 @@ func (c *Client) MaskBoards(ctx context.Context, request MaskBoards) (model.Mask
 	return rpc.Command(ctx, c.conn, CallMaskBoards, request, 0)
 }
 
-// BoardsNamed lists the boards that an operator names, each name being a number, a range or a readout. It takes a readout's
-// boards from control's status, since the caller's copy of the site file may be outdated.
-func BoardsNamed(ctx context.Context, askStatus func(context.Context) (model.Status, error), names ...string) (boards []int, err error) {
-	var status model.Status
-	for _, name := range names {
-		first, last, ok := site.BoardRange(name)
-		if !ok && status.Nodes == nil {
-			if status, err = askStatus(ctx); err != nil {
-				return nil, err
-			}
-		}
-		if at := slices.IndexFunc(status.Nodes, func(n model.NodeStatus) bool { return n.Name == name && n.Boards > 0 }); at >= 0 {
-			n := status.Nodes[at]
-			first, last = n.FirstBoard, n.FirstBoard+n.Boards-1
-		} else if !ok {
-			return nil, rpc.ErrInvalid.With("%q is not a board, such as 200, a range, such as 120-179, or a readout of this site", name)
-		}
-		for board := first; board <= last; board++ {
-			boards = append(boards, board)
+// Parts returns the names that a site's boards have now. It takes them from control's status, since the caller's copy
+// of the site file may be outdated.
+func Parts(ctx context.Context, askStatus func(context.Context) (model.Status, error)) (parts.Names, error) {
+	status, err := askStatus(ctx)
+	readouts := parts.Names{}
+	for _, n := range status.Nodes {
+		if n.Boards > 0 {
+			readouts[n.Name] = fmt.Sprint(n.FirstBoard, "-", n.FirstBoard+n.Boards-1)
 		}
 	}
-	return boards, nil
+	return readouts.Over(status.Parts), err
+}
+
+// BoardsNamed returns the boards in an operator's lists, in order.
+func BoardsNamed(ctx context.Context, askStatus func(context.Context) (model.Status, error), lists ...string) ([]int, error) {
+	var unanswered error
+	boards, err := parts.Ask(func() (names parts.Names, _ error) {
+		names, unanswered = Parts(ctx, askStatus)
+		return names, unanswered
+	}, lists...)
+	if err != nil && unanswered == nil {
+		return nil, rpc.ErrInvalid.With("%v", err)
+	}
+	return slices.Collect(boards.All()), unanswered
 }

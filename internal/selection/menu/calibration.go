@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
-
-	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // Constant is a number for an algorithm, which may have other values for some boards.
@@ -84,7 +82,7 @@ func (p *parser) constant(n *yaml.Node, name string) float64 {
 	return value
 }
 
-// table reads `{default: 1, boards: {7: 1.02}}`.
+// table reads `{default: 1, boards: {7: 1.02, ecal: 0.98}}`.
 func (p *parser) table(n *yaml.Node, name string) Constant {
 	for _, spec := range p.menu.Algorithms {
 		if _, reads := spec.Calibration[name]; reads && !slices.Contains(spec.ByBoard, name) {
@@ -93,13 +91,9 @@ func (p *parser) table(n *yaml.Node, name string) Constant {
 	}
 	fields := p.fields(n, name, "default", "boards")
 	c := Constant{p.constant(p.required(n, fields, "default"), name), map[int]float64{}}
-	for _, e := range p.entries(fields["boards"], "boards") {
-		board, err := strconv.Atoi(e.key.Value)
-		if err != nil || board < 0 || board > parcel.MaxMember || strconv.Itoa(board) != e.key.Value {
-			p.failf(e.key, "%q is not a board's number", e.key.Value)
-		}
+	for _, e := range p.byBoard(fields["boards"], "boards") {
 		if value := p.constant(e.value, name); value != c.Value {
-			c.Boards[board] = value
+			c.Boards[e.board] = value
 		}
 	}
 	return c

@@ -9,8 +9,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"valmont.example/kestrel/internal/selection/release"
+	"valmont.example/kestrel/internal/site/parts"
 )
 
 // ErrAmbiguous ends the error of a menu that names no release, and could mean more than one.
@@ -32,6 +34,8 @@ type Chooser struct {
 	Program func() (string, error)
 	// Site is called only if the choice depends on the site.
 	Site func() (SiteCode, error)
+	// Parts is called only if the menu names a part of the detector.
+	Parts func() (parts.Names, error)
 }
 
 // SiteCode is the code that a site has.
@@ -79,7 +83,10 @@ func (c Chooser) Parse(name string, text []byte) (*Menu, error) {
 
 // choose reads a menu with this binary's algorithms, and then again if the menu is to have a release.
 func (c Chooser) choose(read func(*parser) (*Menu, error)) (*Menu, error) {
-	own := &parser{finder: c.Find}
+	if c.Parts != nil {
+		c.Parts = sync.OnceValues(c.Parts)
+	}
+	own := &parser{finder: c.Find, parts: c.Parts}
 	m, err := read(own)
 	if own.openStages == 0 || c.Given == BuiltIn || err == nil && len(m.Algorithms) == 0 {
 		return m, err
@@ -92,7 +99,7 @@ func (c Chooser) choose(read func(*parser) (*Menu, error)) (*Menu, error) {
 	} else if name == BuiltIn {
 		return m, err
 	}
-	chosen := &parser{finder: c.Find, defaultRelease: name}
+	chosen := &parser{finder: c.Find, parts: c.Parts, defaultRelease: name}
 	m, chosenErr := read(chosen)
 	if err != nil && chosenErr != nil && chosen.metUnknown && !own.metUnknown {
 		return nil, err // the text was evidently written for this binary's algorithms

@@ -76,6 +76,8 @@ type Menu struct {
 
 	// gainedConstants names those that the algorithms have gained since the menu was stored. They are no part of its version.
 	gainedConstants []string
+	// rewritten means that lists of boards were changed in the document, so Text is not yet the text to store.
+	rewritten bool
 	// used has the algorithms that each stage's lines need, by name.
 	used [2]map[string]usedAlgorithm
 	// catalogs is kept only until a new menu is pinned.

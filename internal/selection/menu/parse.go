@@ -9,6 +9,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/selection/formula"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -76,7 +77,8 @@ type parser struct {
 	cuts     map[[2]string][]Cut   // by algorithm and text
 	stored   bool                  // the text was checked when it was stored, by the rules and algorithms of its day
 
-	finder         Finder // if it is nil, releases are known only by the text's own descriptions
+	finder         Finder                      // if it is nil, releases are known only by the text's own descriptions
+	parts          func() (parts.Names, error) // nil if there are none
 	defaultRelease string
 	catalogs       [2]*catalog // by stage
 	openStages     int         // how many stages, from the first, the text names no release for

@@ -22,7 +22,7 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	root := document.Content[0]
 	remove(root, "fingerprints")
 	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil &&
-		len(m.Releases()) == 0 {
+		len(m.Releases()) == 0 && !m.rewritten {
 		return m, nil
 	}
 	if err := m.pinReleases(root); err != nil {

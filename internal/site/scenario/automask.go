@@ -3,9 +3,11 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
@@ -14,7 +16,7 @@ type AutoMask struct {
 	After       *time.Duration `yaml:"after,omitempty"`
 	AtMost      *int           `yaml:"at_most,omitempty"`
 	UnmaskAfter *time.Duration `yaml:"unmask_after,omitempty"`
-	Never       []string       `yaml:"never,omitempty"` // boards such as 7, and ranges such as 0-15
+	Never       []string       `yaml:"never,omitempty"` // lists of boards
 }
 
 // Policy returns the policy with its defaults filled in. It returns nil for a nil AutoMask.
@@ -29,13 +31,24 @@ func (a *AutoMask) Policy() *site.AutoMask {
 	policy := &site.AutoMask{
 		After: *cmp.Or(a.After, new(time.Second)), AtMost: *cmp.Or(a.AtMost, new(8)), UnmaskAfter: *cmp.Or(a.UnmaskAfter, new(5*time.Second)),
 	}
-	for _, text := range a.Never {
-		first, last, valid := site.BoardRange(text)
-		for board := first; valid && board <= last; board++ {
-			policy.Never = append(policy.Never, board)
-		}
-	}
+	never, _ := parts.Ask(nil, a.Never...) // Check reports the error
+	policy.Never = slices.Collect(never.All())
 	return policy
+}
+
+// Resolved returns a copy that has numbers in place of the names of parts.
+func (a *AutoMask) Resolved(c *yamlfile.Checker, names parts.Names) *AutoMask {
+	if a == nil {
+		return nil
+	}
+	resolved := *a
+	resolved.Never = slices.Clone(a.Never)
+	for i, text := range a.Never {
+		boards, err := names.Parse(text)
+		c.Require(err == nil, fmt.Sprintf("auto_mask.never[%d]", i), "%v", err)
+		resolved.Never[i] = boards.Ranges()
+	}
+	return &resolved
 }
 
 // Check checks the keys for a detector with the given number of boards.
@@ -48,9 +61,7 @@ func (a *AutoMask) Check(c *yamlfile.Checker, boards int) {
 	yamlfile.Within(c, "auto_mask.unmask_after", policy.UnmaskAfter, time.Second, 24*time.Hour)
 	yamlfile.Within(c, "auto_mask.at_most", policy.AtMost, 1, maxBoards)
 	for i, text := range a.Never {
-		_, last, valid := site.BoardRange(text)
-		key := fmt.Sprintf("auto_mask.never[%d]", i)
-		c.Require(valid, key, "%q is not a board, such as 7, or a range of boards, such as 0-15", text)
-		c.Require(last < boards, key, "there is no board %d; the detector has boards 0 to %d", last, boards-1)
+		_, err := parts.Names(nil).ParseWithin(boards, text)
+		c.Require(err == nil, fmt.Sprintf("auto_mask.never[%d]", i), "%v", err)
 	}
 }

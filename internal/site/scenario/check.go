@@ -16,6 +16,7 @@ const (
 	maxFragmentBytes = 16 << 10 // on average, so that a busy event's still fit in the 64 KiB that the simulation gives a board
 	maxEventBytes    = 2 << 20  // likewise, for 8 MiB
 	maxNodes         = 10000
+	maxSteps         = 1 << 16
 	maxLength        = profile.MaxLength
 	minEvery         = 100 * time.Millisecond
 )
@@ -37,6 +38,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	} else {
 		s.checkDetector(c)
 	}
+	s.Detector.Parts.Check(c, "detector.parts", s.Detector.Boards)
 	s.checkEvents(c)
 	s.checkCluster(c)
 	s.checkTransfer(c)

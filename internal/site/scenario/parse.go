@@ -8,19 +8,23 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/yamlfile"
 )
 
 // Load reads a scenario file. Relative paths under `signal` are taken from
 // the file's folder, and made absolute for the nodes.
-func Load(path string) (Scenario, error) {
+func Load(path string) (Scenario, error) { return LoadFor(path, nil) }
+
+// LoadFor is Load for a site, whose parts the scenario may name.
+func LoadFor(path string, ofSite parts.Names) (Scenario, error) {
 	text, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return Scenario{}, err
 	}
-	s, err := Parse(path, text)
+	s, err := parse(text, ofSite)
 	if err != nil {
-		return Scenario{}, err
+		return Scenario{}, fmt.Errorf("%s: %w", path, err)
 	}
 	for i, file := range s.Signal {
 		if !filepath.IsAbs(file) {
@@ -36,21 +40,21 @@ func Load(path string) (Scenario, error) {
 // Parse reads a scenario's text. What it leaves out keeps its default, also
 // inside a map that is partly given. Errors begin with name and give the line.
 func Parse(name string, text []byte) (Scenario, error) {
-	s, err := parse(text)
+	s, err := parse(text, nil)
 	if err != nil {
 		return Scenario{}, fmt.Errorf("%s: %w", name, err)
 	}
 	return s, nil
 }
 
-func parse(text []byte) (s Scenario, err error) {
+func parse(text []byte, ofSite parts.Names) (s Scenario, err error) {
 	document, err := yamlfile.Document(text)
 	if errors.Is(err, yamlfile.ErrEmpty) {
 		return s, fmt.Errorf("%w; a scenario of all defaults is written {}", err)
 	} else if err != nil {
 		return s, err
 	}
-	if err := s.UnmarshalYAML(document.Content[0]); err != nil {
+	if s, err = Decode(document.Content[0], ofSite); err != nil {
 		return s, fmt.Errorf("%w%s", err, yamlfile.PasteHint(text))
 	}
 	return s, nil
@@ -64,15 +68,19 @@ func (m *Mix) SetShort(text string) error {
 	return nil
 }
 
-// UnmarshalYAML fills in defaults and checks limits, so that a scenario inside
-// another file is read exactly as one on its own.
-func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
-	*s = Default()
-	lines := yamlfile.Lines{}
-	if err := lines.Decode(node, "", s); err != nil {
-		return err
+// Decode fills in defaults and checks limits, so that a scenario inside a site file is read exactly as one on its own.
+func Decode(node *yaml.Node, ofSite parts.Names) (Scenario, error) {
+	w, lines := written{Scenario: Default()}, yamlfile.Lines{}
+	if err := lines.Decode(node, "", &w); err != nil {
+		return w.Scenario, err
 	}
-	return s.check(lines)
+	return w.resolve(lines, ofSite)
+}
+
+// UnmarshalYAML is Decode with no site.
+func (s *Scenario) UnmarshalYAML(node *yaml.Node) (err error) {
+	*s, err = Decode(node, nil)
+	return err
 }
 
 // MarshalYAML writes `none`, or the shares.

@@ -20,7 +20,7 @@ func (s Scenario) Plays() bool { return s.Play.Folder != "" }
 
 // Playing is the scenario with the export's events, and its detector.
 func (s Scenario) Playing(p Play) Scenario {
-	s.Play, s.Detector = p, Detector{Boards: len(p.BoardBytes), HotBoards: HotBoards{Factor: 1}}
+	s.Play, s.Detector = p, Detector{Boards: len(p.BoardBytes), HotBoards: HotBoards{Factor: 1}, Parts: s.Detector.Parts}
 	for _, bytes := range p.BoardBytes {
 		s.Detector.EventBytes += bytes
 	}

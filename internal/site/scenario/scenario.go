@@ -5,6 +5,7 @@ package scenario
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/profile"
 )
 
@@ -39,9 +40,10 @@ type Scenario struct {
 
 // Detector gives the number of boards and the mean size of an event.
 type Detector struct {
-	Boards     int       `yaml:"boards"`
-	EventBytes int       `yaml:"event_bytes"`
-	HotBoards  HotBoards `yaml:"hot_boards"`
+	Boards     int               `yaml:"boards"`
+	EventBytes int               `yaml:"event_bytes"`
+	HotBoards  HotBoards         `yaml:"hot_boards"`
+	Parts      parts.Definitions `yaml:"parts,omitempty"`
 }
 
 // HotBoards is the share of boards that send Factor times the others' bytes.

@@ -17,6 +17,9 @@ store:
 control:
   - {hosts: 127.0.0.1, nodes: 3}
 
+# To give groups of boards names, which commands and menus can then use:
+# parts: {tracker: 0-15, calorimeter: 16-19}
+
 # To have every run copied to long-term storage, and freed from the stores three days later:
 # transfer: {to: [file:///mnt/tape], free: 72h}
 

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/parts"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/util/durable"
@@ -28,8 +29,9 @@ type File struct {
 	Scenario scenario.Scenario
 	given    scenario.Scenario // with boards of its own: the scenario before it was made to agree with them
 	stated   stated
-	cabling  []cable // by readout; nil if the file states none
-	racks    int     // that stores take in turn, if any do
+	parts    parts.Definitions // that the file itself states
+	cabling  []cable           // by readout; nil if the file states none
+	racks    int               // that stores take in turn, if any do
 }
 
 // document is the YAML form of a site.
@@ -38,12 +40,13 @@ type document struct {
 	Credentials string `yaml:"credentials"`
 	Racks       int    `yaml:"racks,omitempty"`
 	stated      `yaml:",inline"`
-	Readout     []group   `yaml:"readout"`
-	Farm        []group   `yaml:"farm"`
-	Store       []group   `yaml:"store"`
-	Control     []group   `yaml:"control"`
-	Mover       []group   `yaml:"mover,omitempty"`
-	Scenario    yaml.Node `yaml:"scenario,omitempty"`
+	Parts       parts.Definitions `yaml:"parts,omitempty"`
+	Readout     []group           `yaml:"readout"`
+	Farm        []group           `yaml:"farm"`
+	Store       []group           `yaml:"store"`
+	Control     []group           `yaml:"control"`
+	Mover       []group           `yaml:"mover,omitempty"`
+	Scenario    yaml.Node         `yaml:"scenario,omitempty"`
 
 	UnconfinedReleases bool `yaml:"unconfined_releases,omitempty"`
 }
@@ -104,8 +107,12 @@ func Parse(path string, text []byte) (*File, error) {
 	if t := f.Transfer; t != nil && len(t.OnFile) > 0 && strings.ContainsRune(t.OnFile[0], filepath.Separator) {
 		t.OnFile[0] = resolve(base, t.OnFile[0])
 	}
-	s := &File{stated: f.stated, Site: &site.Site{Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}}
-	if s.Scenario, err = readScenario(path, base, &f.Scenario); err != nil {
+	s := &File{stated: f.stated, parts: f.Parts, Site: &site.Site{Path: filepath.Join(base, filepath.Base(path)), Dir: resolve(base, f.Dir), Credentials: resolve(base, f.Credentials)}}
+	c := &yamlfile.Checker{Lines: lines}
+	if f.Parts.Check(c, "parts", maxBoards); c.Err != nil { // before the scenario fails for want of one
+		return nil, fmt.Errorf("%s: %w", path, c.Err)
+	}
+	if s.Scenario, err = readScenario(path, base, &f.Scenario, f.Parts.Names()); err != nil {
 		return nil, err
 	}
 	given := s.Scenario
@@ -128,19 +135,19 @@ func resolve(base, path string) string {
 	return filepath.Join(base, path)
 }
 
-func readScenario(path, base string, n *yaml.Node) (scenario.Scenario, error) {
+func readScenario(path, base string, n *yaml.Node, names parts.Names) (scenario.Scenario, error) {
 	switch n.Kind {
 	case 0:
 		return scenario.Default(), nil
 	case yaml.ScalarNode:
-		sc, err := scenario.Load(resolve(base, n.Value))
+		sc, err := scenario.LoadFor(resolve(base, n.Value), names)
 		if err != nil {
 			err = fmt.Errorf("%s: line %d: %w", path, n.Line, err)
 		}
 		return sc, err
 	}
-	var sc scenario.Scenario
-	if err := sc.UnmarshalYAML(n); err != nil {
+	sc, err := scenario.Decode(n, names)
+	if err != nil {
 		return sc, fmt.Errorf("%s: %w", path, err)
 	}
 	for i, signal := range sc.Signal {
@@ -170,7 +177,7 @@ func (s *File) Text(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := document{stated: s.stated, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
+	f := document{stated: s.stated, Parts: s.parts, Racks: s.racks, Dir: relative(base, s.Dir), Credentials: relative(base, s.Credentials)}
 	f.UnconfinedReleases = s.UnconfinedReleases
 	if s.Synthetic() {
 		err = f.Scenario.Encode(s.Scenario)

@@ -60,7 +60,7 @@ func ConfigOf(sc scenario.Scenario) site.Config {
 		Transfer:      sc.Transfer.Policy(),
 		FragmentBytes: sc.BoardBytes(), Rate: sc.Rate, PeakRate: sc.PeakRate(), ReadoutBuffer: sc.ReadoutBuffer, Block: sc.Block,
 		BufferBytes: int64(sc.BufferBytes), SpillBytes: int64(sc.SpillBytes), Keeping: sc.WithDefaults(),
-		AutoMask: sc.AutoMask.Policy(),
+		AutoMask: sc.AutoMask.Policy(), Parts: sc.Detector.Parts.Names(),
 	}
 }
 
@@ -103,7 +103,7 @@ func (s *File) configure(lines yamlfile.Lines) error {
 	}
 	s.Config = ConfigOf(*sc)
 	s.Keeping = st.Or(sc.Keeping).WithDefaults()
-	s.AutoMask = cmp.Or(st.AutoMask, sc.AutoMask).Policy()
+	s.Parts = s.parts.Names().Over(s.Parts)
 	s.Upkeep = st.Over(sc.Upkeep).SiteUpkeep()
 	s.Transfer = s.transferKeys().Policy()
 	if st.Rate != nil {
@@ -157,7 +157,11 @@ func (s *File) checkConfig(lines yamlfile.Lines, d scenario.Detector, cabled int
 		racks[store.Rack] = true
 	}
 	s.stated.Or(s.Scenario.Keeping).CheckFor(c, len(racks))
-	cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask).Check(c, d.Boards)
+	s.parts.Check(c, "parts", d.Boards)
+	d.Parts.Check(c, "scenario.detector.parts", d.Boards)
+	autoMask := cmp.Or(s.stated.AutoMask, s.Scenario.AutoMask).Resolved(c, s.Parts)
+	autoMask.Check(c, d.Boards)
+	s.AutoMask = autoMask.Policy()
 	s.stated.Over(s.Scenario.Upkeep).CheckUpkeep(c, len(s.Of(site.Farm)), len(s.Of(site.Store)), len(racks))
 	s.stated.Transfer.Check(c)
 	readouts := len(s.Of(site.Readout))

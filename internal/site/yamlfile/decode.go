@@ -58,10 +58,12 @@ func (l Lines) Decode(node *yaml.Node, key string, target any) error {
 		return nil
 	}
 	switch kind := value.Kind(); {
-	case isNull(node) && (kind == reflect.Struct || kind == reflect.Slice):
+	case isNull(node) && (kind == reflect.Struct || kind == reflect.Slice || kind == reflect.Map):
 		return nil
 	case kind == reflect.Struct:
 		return l.decodeMap(node, key, value)
+	case kind == reflect.Map:
+		return l.decodeNamed(node, key, value)
 	case kind == reflect.Slice:
 		return l.decodeList(node, key, value)
 	case kind == reflect.Pointer:
@@ -107,6 +109,31 @@ func (l Lines) decodeMap(node *yaml.Node, key string, value reflect.Value) error
 		if err := l.Decode(pair[1], path, value.FieldByIndex(fields[field]).Addr().Interface()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// decodeNamed reads a map whose keys the file chooses.
+func (l Lines) decodeNamed(node *yaml.Node, key string, value reflect.Value) error {
+	if node.Kind != yaml.MappingNode {
+		return l.Errorf(key, "expected `name: value` pairs")
+	}
+	pairs, err := pairsOf(node)
+	if err != nil {
+		return err
+	}
+	value.SetZero()
+	for pair := range slices.Chunk(pairs, 2) {
+		name, element := reflect.ValueOf(pair[0].Value), reflect.New(value.Type().Elem())
+		if value.IsNil() {
+			value.Set(reflect.MakeMap(value.Type()))
+		} else if value.MapIndex(name).IsValid() {
+			continue
+		}
+		if err := l.Decode(pair[1], key+"."+pair[0].Value, element.Interface()); err != nil {
+			return err
+		}
+		value.SetMapIndex(name, element.Elem())
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/parts"
 )
 
 const (
@@ -48,6 +49,8 @@ type Header struct {
 	archive.Summary
 	Stream string `json:"stream"` // empty: every saved event
 	Boards int    `json:"boards"`
+	// Parts names groups of boards, as the run's record does.
+	Parts parts.Names `json:"parts,omitempty"`
 	// InRun is set if the run is not the first of its fill. Run and Block are the fill's, as in the sheet and the fragments.
 	InRun *InRun `json:"in_run,omitempty"`
 }
