@@ -18,7 +18,7 @@ Only the last was built. The others were rejected on paper.
 
 ## The design
 
-- A farm node files each sample under its block and half second. It keeps those records until a heartbeat has delivered them, and sends the last 20 s again when the orders change, as they do under each new leader. Records are numbered, because a silence that is counted twice would flag quiet boards.
+- A farm node files each sample under its block and half second. It keeps those records until control [has committed what they show](bugs/the-check-of-boards-lost-its-samples.md), and sends a new leader those that it lacks. Records are numbered, because a silence that is counted twice would flag quiet boards.
 - Control reads a block once the ledger has all its IDs and every answering farm node has reported since. The alarm and the flags share one statistical rule.
 - A change shows only that the board was live after the *earlier* of the two events compared, so that is where a flag begins. It can cost one sound block at each end.
 - A farm node that was drained or paused compares its next event with one from before the board stuck. That one change used to end the flag, and the board then passed for a quiet one for 40 s. So a record also gives the half second of its earliest event, and a stuck board is revived only by comparisons from after it was found. The silent samples around a revival no longer count towards its usual rate.

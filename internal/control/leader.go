@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/quorum"
 	"valmont.example/kestrel/internal/control/term"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -41,6 +42,7 @@ type leader struct {
 	handovers  *handovers
 	demands    []model.Demand // the latest samples, which only measureDemand uses
 	version    atomic.Pointer[versionState]
+	unread     atomic.Pointer[map[ids.Fill]uint64] // see publishUnread
 
 	readBack     ReadBack
 	commitWanted pace.WakeUp
@@ -92,7 +94,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	defer s.leader.Store(nil)
 	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
 	go l.every(watchPeriod, func() { l.tend(l.look()) })
-	go l.every(boardCheckPeriod, l.checkBoards)
+	go l.every(boardCheckPeriod, func() { l.checkBoards(); l.publishUnread(ctx) })
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)

@@ -33,10 +33,11 @@ func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orde
 		return tell(l, c, &model.Orders{Protocol: nodeapi.Protocol, Renumber: v.renumber})
 	case v.refused:
 		return nil, v.misfit
-	case orders == nil:
-		return nil, nil
 	}
-	return tell(l, c, orders)
+	if receipt := l.hearSamples(&beat); orders == nil {
+		return receipt, nil
+	}
+	return tell(l, c, orders) // a receipt can wait for the next heartbeat
 }
 
 func (l *leader) reportBlocks(c caller, report nodeapi.BlockReport) (uint64, error) {

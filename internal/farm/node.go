@@ -83,6 +83,8 @@ func Run(ctx context.Context, env node.Env) error {
 				beat.Metrics.Gauges[model.HeldUp] = 1
 			}
 		}
+		env := env // which other goroutines read
+		env.OnReceipt = b.TakeReceipt
 		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, processors)
 	})
 	return group.Wait()

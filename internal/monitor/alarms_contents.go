@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/monitor/stuck"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -48,9 +49,14 @@ func (c contents) stuck(masked parcel.Set) (boards []int) {
 	return boards
 }
 
+// HearSamples takes a heartbeat's samples of the boards, as stuck.Checker.Hear does.
+func (m *Monitor) HearSamples(beat *nodeapi.Heartbeat, now time.Time) (next uint64, needsReceipt bool) {
+	return m.boards.Hear(beat, now)
+}
+
 // CheckBoards finds the blocks in which boards were stuck, as stuck.Checker.Check does. snapshot is as for Look.
-func (m *Monitor) CheckBoards(fills []model.FillToCheck, snapshot func(runs []ids.Run) Snapshot, now time.Time) []model.BoardFindings {
-	return m.boards.Check(fills, func() []stuck.Board {
+func (m *Monitor) CheckBoards(fills []model.FillToCheck, farm []string, snapshot func(runs []ids.Run) Snapshot, now time.Time) []model.BoardFindings {
+	return m.boards.Check(fills, farm, func() []stuck.Board {
 		m.Look(snapshot) // which forgets the rates of another detector
 		m.looking.Lock()
 		defer m.looking.Unlock()

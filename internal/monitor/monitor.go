@@ -84,7 +84,6 @@ func Open(c Config, get func(key string) ([]byte, error), now time.Time) (_ *Mon
 
 // Hear takes a node's heartbeat, which the caller must not change afterwards.
 func (m *Monitor) Hear(beat nodeapi.Heartbeat, now time.Time) {
-	m.boards.Hear(&beat, now)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inbox = append(m.inbox, health.Pulse{Heartbeat: &beat, At: now})

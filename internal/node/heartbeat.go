@@ -48,7 +48,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		beat := nodeapi.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
 			Layout: layout, ReadoutsSum: readoutsSum, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
-			SiteVersion: e.knownVersion(), AfterFailure: failed != nil,
+			SiteVersion: e.knownVersion(),
 		}
 		if errors.Is(failed, rpc.ErrUnavailable) {
 			beat.PutOffLosses(e.Metrics)
@@ -75,6 +75,8 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		failed, refused = err, errors.Is(err, rpc.ErrConflict) || refused && err != nil
 		if err == nil && orders != nil && orders.Renumber != nil {
 			e.Renumber(*orders.Renumber)
+		} else if err == nil && orders != nil && orders.Receipt != nil {
+			e.OnReceipt(*orders.Receipt)
 		} else if err == nil && orders != nil {
 			if revoked.own = e.followRevoked(revoked.own, orders.Revocations); orders.Version != 0 {
 				e.peers.learn(orders.ReadoutAddrs)

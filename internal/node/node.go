@@ -40,6 +40,8 @@ type Env struct {
 	Boot uint64
 	// Renumber stops a farm node, so that it starts again under the number that control knows it by.
 	Renumber func(index int)
+	// OnReceipt takes control's replies to samples of the boards. A node whose heartbeats have those must set it.
+	OnReceipt func(model.SampleReceipt)
 
 	peers *peers
 	notes *versionNotes

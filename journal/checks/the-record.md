@@ -31,7 +31,7 @@ The judge still rejects seed 8032, since it accepts shedding only after a fault 
 ## Open
 
 Four sites with repeated restarts of control had 206 `unchecked` blocks. In seed 8030 those were all 20 s between two power cuts, although control and most of the farm ran meanwhile. Seed 8025 had 40 after changes of leader, spares and steps of the clocks, with no fault of the farm.
-The cause was not found, and there is no test yet. A guess is that the check waits 10 s at a block without samples, and that the next leader lacks the samples which came meanwhile.
+The cause was not found, and there is no test yet. A guess is that the check waits 10 s at a block without samples, and that the next leader lacks the samples which came meanwhile. That guess was right, and [it is now fixed](../bugs/the-check-of-boards-lost-its-samples.md).
 
 ## Changes to the judge
 

@@ -58,6 +58,17 @@ func (bc *boardChecks) FillsToCheck() (list []model.FillToCheck) {
 	return list
 }
 
+// UnreadBlocks returns the first block whose samples have yet to be read, for each fill that is being checked.
+func (bc *boardChecks) UnreadBlocks() map[ids.Fill]uint64 {
+	unread := map[ids.Fill]uint64{}
+	for _, f := range bc.fills.list {
+		if f.BoardCheck != nil {
+			unread[f.Number] = f.BoardCheck.Read
+		}
+	}
+	return unread
+}
+
 // blocksToCheck returns the number of blocks to check so far, and whether it is final. It leaves out late runs, which are
 // not good in any case, and whose samples have other block numbers.
 func (f *fill) blocksToCheck() (end uint64, final bool) {

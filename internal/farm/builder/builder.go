@@ -145,6 +145,11 @@ func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
 	}
 }
 
+// TakeReceipt takes control's reply to the samples of the boards.
+func (b *Builder) TakeReceipt(receipt model.SampleReceipt) {
+	b.contents.TakeReceipt(receipt, time.Now())
+}
+
 // Obey takes control's orders. They say where the stores and readouts are, unless a dispatcher has had later ones.
 func (b *Builder) Obey(orders model.Orders) {
 	b.orders.Store(&orders)

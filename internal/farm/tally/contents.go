@@ -94,5 +94,10 @@ func (c *Contents) compare(e *event.Event) (unchanged, unseen map[int]int64) {
 	return unchanged, unseen
 }
 
-// Amend adds to a heartbeat the samples that control's leader may lack. It must be called for every heartbeat.
+// Amend adds to a heartbeat the samples that control's leader may lack.
 func (c *Contents) Amend(beat *nodeapi.Heartbeat, now time.Time) { c.evidence.amend(beat, now) }
+
+// TakeReceipt takes control's reply to those samples.
+func (c *Contents) TakeReceipt(receipt model.SampleReceipt, now time.Time) {
+	c.evidence.takeReceipt(receipt, now)
+}

@@ -1,11 +1,13 @@
 package tally
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -15,11 +17,13 @@ const (
 	mostRecords = 8192
 	// recordsPerBeat bounds a heartbeat.
 	recordsPerBeat = 64
-	// keptAfterDelivery is how long a record is kept for a next leader, in case this one dies before it has used it.
-	keptAfterDelivery = 20 * time.Second
+	// leastKept is how long a record is kept even if control has read it, since a recovery can take the last commits back.
+	leastKept = 20 * time.Second
+	// askEvery is how often a node that has older records asks which it can drop.
+	askEvery = 10 * time.Second
 )
 
-// evidence keeps a node's samples, by their place in the beam, until control has had them.
+// evidence keeps a node's samples, by their place in the beam, until control has committed what they show.
 type evidence struct {
 	mu sync.Mutex
 	// open is the record that is being added to, if it has Samples. Its counts are in the two maps until it is closed.
@@ -28,14 +32,13 @@ type evidence struct {
 
 	records []record
 	first   uint64 // the number of records[0]
-	// The last heartbeat had the records with the numbers from sentFrom up to sentTo.
-	sentFrom, sentTo uint64
-	orders           uint64 // the version of the orders at that time
+	next    uint64 // the number of the first record that has yet to be sent
+	asked   time.Time
 }
 
 type record struct {
 	nodeapi.BoardSamples
-	delivered time.Time
+	sent time.Time // for the first time
 }
 
 // add takes one sample, which at places in the beam.
@@ -76,31 +79,34 @@ func tallyOf(counts map[int]int64) (t telemetry.Tally) {
 	return t
 }
 
-// amend adds to a heartbeat the records that control's leader may lack.
+// amend adds the next records to a heartbeat. If that is lost, or the leader changes, a receipt asks for them again.
 func (e *evidence) amend(beat *nodeapi.Heartbeat, now time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.close()
-	next := max(e.sentTo, e.first)
-	switch from := max(e.sentFrom, e.first); {
-	case beat.Seen != e.orders: // each new leader gives new orders
-		next, e.orders = e.first, beat.Seen
-	case beat.AfterFailure:
-		next = from
-	default:
-		for i := range e.records[:next-e.first] {
-			if r := &e.records[i]; r.delivered.IsZero() {
-				r.delivered = now
-			}
-		}
-		for e.first < next && now.Sub(e.records[0].delivered) > keptAfterDelivery {
-			e.records, e.first = e.records[1:], e.first+1
-		}
+	e.next = max(e.next, e.first)
+	waiting := e.records[e.next-e.first:]
+	beat.Samples = nodeapi.SampleReport{Oldest: e.first, First: e.next, More: len(waiting) > recordsPerBeat}
+	for i := range min(len(waiting), recordsPerBeat) {
+		waiting[i].sent = cmp.Or(waiting[i].sent, now)
+		beat.Samples.Records = append(beat.Samples.Records, waiting[i].BoardSamples)
+		e.next++
 	}
-	waiting := e.records[next-e.first:]
-	beat.Samples = nodeapi.SampleReport{First: next, More: len(waiting) > recordsPerBeat}
-	for _, r := range waiting[:min(len(waiting), recordsPerBeat)] {
-		beat.Samples.Records = append(beat.Samples.Records, r.BoardSamples)
+	if e.oldestIsDue(now) && now.Sub(e.asked) >= askEvery {
+		beat.Samples.Asks, e.asked = true, now
 	}
-	e.sentFrom, e.sentTo = next, next+uint64(len(beat.Samples.Records))
+}
+
+func (e *evidence) oldestIsDue(now time.Time) bool {
+	return e.first < e.next && now.Sub(e.records[0].sent) > leastKept
+}
+
+// takeReceipt drops the old records that no leader will need, and goes back to the first of the others that this one lacks.
+func (e *evidence) takeReceipt(receipt model.SampleReceipt, now time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for e.oldestIsDue(now) && !receipt.Needs(e.records[0].Fill, e.records[0].Block) {
+		e.records, e.first = e.records[1:], e.first+1
+	}
+	e.next = min(e.next, receipt.Next)
 }

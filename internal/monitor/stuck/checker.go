@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// patience is how long a block that has been built waits for its first sample, while the farm is heard.
+	// patience is how long a block that has been built waits for its first sample, while only a part of the farm is heard.
 	patience = 10 * time.Second
 	// mostWaiting is how many blocks' samples may wait for an earlier block to be built. Beyond it that block is not waited for.
 	mostWaiting = 4096
@@ -35,7 +35,7 @@ type source struct {
 	boot    uint64
 	records ids.Set // the numbers of those that have been heard
 	heard   time.Time
-	// current is when it last had no further records waiting.
+	// current is when the checker last had all of its records.
 	current time.Time
 }
 
@@ -64,10 +64,11 @@ func (c *Checker) fill(number ids.Fill) *fill {
 	return c.fills[number]
 }
 
-// Hear takes a heartbeat. Only those of farm nodes count.
-func (c *Checker) Hear(beat *nodeapi.Heartbeat, now time.Time) {
+// Hear takes a heartbeat. Only those of farm nodes count. It returns the number of the node's first record that it lacks,
+// and whether the node needs a receipt.
+func (c *Checker) Hear(beat *nodeapi.Heartbeat, now time.Time) (next uint64, needsReceipt bool) {
 	if beat.Node.Role != site.Farm {
-		return
+		return 0, false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,23 +80,31 @@ func (c *Checker) Hear(beat *nodeapi.Heartbeat, now time.Time) {
 		s = &source{boot: beat.Boot}
 		c.nodes[beat.Node.Name()] = s
 	}
-	if c.lastHeard, s.heard = now, now; !beat.Samples.More {
-		s.current = now
-	}
-	for i, r := range beat.Samples.Records {
-		if number := beat.Samples.First + uint64(i); !s.records.Has(number) {
+	c.lastHeard, s.heard = now, now
+	report := beat.Samples
+	s.records.Add(ids.Range{End: report.Oldest}) // which will never come
+	for i, r := range report.Records {
+		if number := report.First + uint64(i); !s.records.Has(number) {
 			s.records.Add(ids.One(number))
 			f := c.fill(r.Fill)
 			f.blocks[r.Block] = f.blocks[r.Block].with(r)
 		}
 	}
+	if s.records.Has(0) {
+		next = s.records[0].End
+	}
+	missed := next < report.First
+	if !missed && !report.More {
+		s.current = now
+	}
+	return next, missed || report.Asks
 }
 
 // Check reads the blocks whose samples have all arrived, and returns findings for the fills that have got further. The
-// caller must record those before the next call. usual is called once for each fill, and says how often each board's
-// payload usually changes. Calls must not overlap.
-func (c *Checker) Check(fills []model.FillToCheck, usual func() []Board, now time.Time) (findings []model.BoardFindings) {
-	for _, ready := range c.take(fills, now) {
+// caller must record those before the next call. farm names the farm nodes that are present. usual is called once for each
+// fill, and says how often each board's payload usually changes. Calls must not overlap.
+func (c *Checker) Check(fills []model.FillToCheck, farm []string, usual func() []Board, now time.Time) (findings []model.BoardFindings) {
+	for _, ready := range c.take(fills, farm, now) {
 		if len(ready.blocks) > 0 && ready.of.usual == nil {
 			ready.of.usual = make([]Board, ready.Boards)
 			if known := usual(); len(known) == ready.Boards {
@@ -114,13 +123,13 @@ type portion struct {
 	blocks []block
 }
 
-func (c *Checker) take(fills []model.FillToCheck, now time.Time) (portions []portion) {
+func (c *Checker) take(fills []model.FillToCheck, farm []string, now time.Time) (portions []portion) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.fills, func(number ids.Fill, _ *fill) bool {
 		return !slices.ContainsFunc(fills, func(f model.FillToCheck) bool { return f.Fill == number })
 	})
-	reported := c.reportedUntil(now)
+	sampled, blind := c.dueTimes(farm, now)
 	for _, state := range fills {
 		f := c.fill(state.Fill)
 		maps.DeleteFunc(f.blocks, func(number uint64, _ block) bool { return number < state.Read })
@@ -130,7 +139,11 @@ func (c *Checker) take(fills []model.FillToCheck, now time.Time) (portions []por
 		p := portion{FillToCheck: state, of: f}
 		for number := state.Read; number < state.Built || len(f.blocks) > mostWaiting; number++ {
 			f.built = slices.DeleteFunc(f.built, func(b built) bool { return b.before <= number })
-			if len(f.blocks) <= mostWaiting && !state.Barren.Has(number) && !c.hasAllSamples(f.blocks[number], f.built[0].at, reported) {
+			due := sampled
+			if len(f.blocks[number]) == 0 {
+				due = blind
+			}
+			if len(f.blocks) <= mostWaiting && !state.Barren.Has(number) && !f.built[0].at.Before(due) {
 				break
 			}
 			p.blocks = append(p.blocks, f.blocks[number])
@@ -145,25 +158,27 @@ func (c *Checker) take(fills []model.FillToCheck, now time.Time) (portions []por
 	return portions
 }
 
-// reportedUntil returns a time by which every farm node that answers has reported all its samples. It is zero while the farm
-// is not heard, and for a while afterwards, since nodes come back one by one and only then learn that the leader is new.
-func (c *Checker) reportedUntil(now time.Time) time.Time {
-	if now.Sub(c.lastHeard) > c.lateAfter || now.Sub(c.began) < 2*c.lateAfter {
-		return time.Time{}
-	}
-	until := now
+// dueTimes returns the times before which a block must have been built if it is to wait no longer: one for a block that has
+// samples, and one for a block that has none. Events are sampled before they count as built.
+//
+// What waits here is lost if control and the farm restart together, so the check waits only for nodes that may have more.
+func (c *Checker) dueTimes(farm []string, now time.Time) (sampled, blind time.Time) {
+	heard := func(s *source) bool { return s != nil && now.Sub(s.heard) <= c.lateAfter }
+	reported := now
 	for _, s := range c.nodes {
-		if now.Sub(s.heard) <= c.lateAfter && s.current.Before(until) {
-			until = s.current
+		if heard(s) && s.current.Before(reported) {
+			reported = s.current
 		}
 	}
-	return until
-}
-
-// hasAllSamples reports whether a block is to wait no longer. Events are sampled before they count as built.
-func (c *Checker) hasAllSamples(b block, built, reported time.Time) bool {
-	if len(b) > 0 {
-		return reported.After(built)
+	switch {
+	case now.Sub(c.lastHeard) > c.lateAfter:
+		return time.Time{}, time.Time{}
+	case !slices.ContainsFunc(farm, func(name string) bool { return !heard(c.nodes[name]) }):
+		return reported, reported.Add(-c.lateAfter) // a heartbeat can be that old when it arrives
+	case now.Sub(c.began) < 2*c.lateAfter: // nodes come back one by one
+		return time.Time{}, time.Time{}
+	case reported.Sub(c.began) < patience:
+		return reported, time.Time{}
 	}
-	return reported.After(built.Add(patience)) && reported.After(c.began.Add(patience))
+	return reported, reported.Add(-patience)
 }

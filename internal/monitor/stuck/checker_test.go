@@ -35,9 +35,10 @@ type rig struct {
 	beam    time.Duration
 	spilled []time.Duration // slices that wait to be built
 	spills  bool
+	unbuilt []time.Duration // slices that no farm node gets
+	dead    []string        // further farm nodes, which are never heard
 	farm    [2]farmNode
 	leader  *stuck.Checker // nil while control is down
-	term    uint64
 
 	state model.FillToCheck
 	flags model.BoardFlags
@@ -47,9 +48,10 @@ type rig struct {
 
 type farmNode struct {
 	*tally.Contents
-	boot, seen uint64
-	failed     bool
-	idle       bool // it is drained or paused, and builds nothing
+	boot uint64
+	kept uint64 // the number of records that it has sent and not dropped
+	idle bool   // it is drained or paused, and builds nothing
+	cut  bool   // from control
 }
 
 func newRig(t *testing.T, block time.Duration, occupancy ...float64) *rig {
@@ -66,7 +68,7 @@ func (r *rig) restartFarm() {
 	}
 }
 
-func (r *rig) elect() { r.leader, r.term = stuck.NewChecker(1750*time.Millisecond), r.term+1 }
+func (r *rig) elect() { r.leader = stuck.NewChecker(1750 * time.Millisecond) }
 
 func (r *rig) sticks(board int, from, to time.Duration) {
 	r.faulty = func(b int, at time.Duration) bool { return b == board && at >= from && at < to }
@@ -125,21 +127,23 @@ func (r *rig) until(end time.Duration) {
 func (r *rig) beat() {
 	for i := range r.farm {
 		n := &r.farm[i]
-		beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: i}, Boot: n.boot, Seen: n.seen, AfterFailure: n.failed}
-		n.Amend(&beat, r.now())
-		if n.failed = r.leader == nil; !n.failed {
-			r.leader.Hear(&beat, r.now())
-			r.leader.Hear(&beat, r.now()) // a client may repeat a call
-			n.seen = r.term
+		beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: i}, Boot: n.boot}
+		if n.Amend(&beat, r.now()); r.leader == nil || n.cut {
+			continue
 		}
+		r.leader.Hear(&beat, r.now()) // a client may repeat a call
+		if next, needsReceipt := r.leader.Hear(&beat, r.now()); needsReceipt {
+			n.TakeReceipt(model.SampleReceipt{Next: next, Unread: map[ids.Fill]uint64{1: r.state.Read}}, r.now())
+		}
+		n.kept = beat.Samples.First - beat.Samples.Oldest
 	}
 	if r.leader == nil || !r.flags.Checking {
 		return
 	}
 	if !r.state.Last {
-		r.state.Built = uint64(slices.Min(append([]time.Duration{r.beam}, r.spilled...)) / r.state.Block)
+		r.state.Built = uint64(slices.Min(slices.Concat([]time.Duration{r.beam}, r.spilled, r.unbuilt)) / r.state.Block)
 	}
-	for _, found := range r.leader.Check([]model.FillToCheck{r.state}, r.usual, r.now()) {
+	for _, found := range r.leader.Check([]model.FillToCheck{r.state}, append([]string{"farm-0", "farm-1"}, r.dead...), r.usual, r.now()) {
 		for _, s := range found.Stuck {
 			r.flags = r.flags.With(model.BoardFlag{Boards: s.Boards, Blocks: ids.Of(s.Blocks), Cause: model.StuckBoard})
 		}
@@ -336,5 +340,66 @@ func TestASoundSparseDetectorIsNeverFlaggedAndItsBlocksAreSoonGood(t *testing.T)
 	}
 	if r.ends(300 * second); len(r.flags.Bad)+len(r.flags.Unwatched) > 0 {
 		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestNoSampleIsLostWhileLeadersComeAndGoTooFastToReadIt(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.dead = []string{"farm-2"} // for which each leader waits at first
+	for at := 5 * second; at < 65*second; at += 3 * second {
+		r.until(at)
+		r.elect()
+	}
+	if r.ends(80 * second); len(r.flags.Unwatched) > 0 {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestANewLeaderGetsTheSamplesThatWaitedForASpilledBlock(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.until(5 * second)
+	r.unbuilt = []time.Duration{5 * second}
+	r.until(65 * second)
+	r.elect()
+	r.unbuilt = nil
+	if r.ends(80 * second); len(r.flags.Unwatched) > 0 {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestTheBlocksBetweenTwoPowerCutsAreChecked(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.until(10 * second)
+	r.leader = nil
+	for _, at := range []time.Duration{15 * second, 24 * second} {
+		r.until(at)
+		r.restartFarm()
+		r.elect()
+	}
+	if r.ends(40 * second); r.flags.Unwatched.Overlaps(ids.Range{First: 15, End: 40}) {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestBlocksWaitForTheOnlyFarmNodeThatHasTheirSamples(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.farm[0].idle = true
+	r.until(10 * second)
+	r.farm[1].cut = true
+	r.until(12 * second)
+	r.elect()
+	r.until(18 * second)
+	r.farm[1].cut = false
+	if r.ends(40 * second); len(r.flags.Unwatched) > 0 {
+		t.Errorf("the flags are %+v", r.flags)
+	}
+}
+
+func TestAFarmNodeDropsTheSamplesThatHaveBeenRead(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.until(300 * second)
+	const mostPerS = 6 // one for each heartbeat and each step
+	if kept := r.farm[0].kept; kept > 35*mostPerS {
+		t.Errorf("it keeps %d records", kept)
 	}
 }

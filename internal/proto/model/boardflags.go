@@ -100,6 +100,20 @@ type BoardCheck struct {
 	Still []StillBoard `json:"still,omitempty"`
 }
 
+// SampleReceipt is control's reply to a farm node's samples of the boards. Only the farm keeps those through a change of leader.
+type SampleReceipt struct {
+	// Next is the number of the first record that the leader lacks.
+	Next uint64 `json:"next,omitempty"`
+	// Unread has the first block that has yet to be read, for each fill that is being checked.
+	Unread map[ids.Fill]uint64 `json:"unread,omitempty"`
+}
+
+// Needs reports whether this leader or a later one may need the samples of a block.
+func (r SampleReceipt) Needs(fill ids.Fill, block uint64) bool {
+	first, checking := r.Unread[fill]
+	return checking && block >= first
+}
+
 // StillBoard is a board whose payload did not change in the last samples.
 type StillBoard struct {
 	Board int `json:"board"`

@@ -9,10 +9,12 @@ import (
 // Orders is all that a node has to follow. Treat it as read-only.
 type Orders struct {
 	// Version rises when anything below changes, and under each new leader. See also Epoch. It is 0 only in a reply
-	// that has no orders, and serves to bring Revocations or Renumber.
+	// that has no orders, and serves to bring Revocations, Renumber or Receipt.
 	Version uint64 `json:"version"`
 	// Renumber tells a farm node the number by which control knows its address.
 	Renumber *int `json:"renumber,omitempty"`
+	// Receipt answers the samples in one farm node's heartbeat. It comes only with Version 0, since nodes pass orders on.
+	Receipt *SampleReceipt `json:"receipt,omitempty"`
 	// Protocol is that of the control node which gave the orders.
 	Protocol int `json:"protocol,omitempty"`
 	// Ledger is the ledger's ID. It is empty while a new ledger cannot tell whether it stands in for one that is lost.

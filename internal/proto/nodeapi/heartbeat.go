@@ -46,8 +46,6 @@ type Heartbeat struct {
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Samples is a farm node's evidence that the boards were live.
 	Samples SampleReport `json:"samples,omitzero"`
-	// AfterFailure tells the functions that amend a heartbeat that control may not have had the last one. It is not sent.
-	AfterFailure bool `json:"-"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
 	Revocations *model.Revocations `json:"revocations,omitempty"`
 	// Heeds is the RevokedAt of the leader's list that the node last had confirmed.

@@ -7,12 +7,15 @@ import (
 )
 
 // SampleReport brings control a farm node's evidence that the boards were live. A node's process numbers its records, and
-// may send each more than once.
+// sends each once, and again if a model.SampleReceipt asks for it.
 type SampleReport struct {
-	First   uint64         `json:"first,omitempty"` // the number of the first record
+	Oldest  uint64         `json:"oldest,omitempty"` // the number of the oldest record that the node keeps
+	First   uint64         `json:"first,omitempty"`  // the number of the first of Records, even if there are none
 	Records []BoardSamples `json:"records,omitempty"`
 	// More means that later records are waiting.
 	More bool `json:"more,omitempty"`
+	// Asks means that the node wants a receipt, to learn which records it can drop.
+	Asks bool `json:"asks,omitempty"`
 }
 
 // BoardSamples sums up some consecutive samples of a block's events. Each was compared with the node's sample before it.
