@@ -194,6 +194,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-crash-under-one-stages-constants.md](bugs/a-crash-under-one-stages-constants.md): A crash under stage two's constants failed stage one's lines.
 - [a-crashed-feeder-lost-its-unmarked-events.md](bugs/a-crashed-feeder-lost-its-unmarked-events.md): A feeder that crashed lost up to 100 ms of events.
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
+- [a-cut-went-unseen-on-a-large-site.md](bugs/a-cut-went-unseen-on-a-large-site.md): With 24 stores or more, a fill started although the farm reached none.
 - [a-dead-disk-counted-as-a-copy.md](bugs/a-dead-disk-counted-as-a-copy.md): A disk that only returned errors counted as a copy.
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.

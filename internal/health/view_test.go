@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -69,22 +68,6 @@ func TestAFarmNodeIsNotBlamedForStoresThatAreDown(t *testing.T) {
 			t.Errorf("with %d stores up, the verdict is %q", i+1, got)
 		}
 	}
-}
-
-// Between fills a farm node asks only its own group of stores, which is all of them only on a site with fewer than 24.
-func TestOpenBugACutBetweenFillsGoesUnseenOnALargeSite(t *testing.T) {
-	const stores, group = 24, 12
-	beat := &nodeapi.Heartbeat{Node: site.Node{Role: site.Farm}, Ready: true}
-	beat.Metrics.Gauges = map[string]float64{}
-	v := View{Listener: Listen(stores, start), Now: start, Pulses: map[string]Pulse{"farm-0": {Heartbeat: beat, At: start}}}
-	for i := range stores {
-		store := site.Node{Role: site.Store, Index: i, Rack: i % 3}
-		v.Stores, v.Pulses[store.Name()] = append(v.Stores, store), Pulse{Heartbeat: &nodeapi.Heartbeat{Node: store, Ready: true}, At: start}
-		if i < group {
-			beat.Metrics.Gauges[model.StoreUnreached+"/"+store.Name()] = 1
-		}
-	}
-	openbug.Expect(t, v.Works("farm-0").Answer() == Yes, "G4: a farm node that no store has answered counts as able to work")
 }
 
 func TestADispatchersWordThatItHasNoBuildersMustLast(t *testing.T) {

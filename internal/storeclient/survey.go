@@ -59,10 +59,25 @@ func (w *Writer) AskUnanswered() {
 }
 
 // AskGroup asks the stores that the next parcels would go to, so that control hears of a cut before there is beam.
+//
+// Control takes a store that is not flagged for one that answers, so a group that looks cut off is not sample enough. If none
+// of its stores in a rack answers, the rest of that rack is asked too. If it is left without two racks, every store is.
 func (w *Writer) AskGroup() {
 	w.report(func(time.Duration) {
+		answers, racks := map[int]bool{}, 0 // by rack
 		for _, index := range w.machine.Group() {
+			_, silent := w.unanswered[index]
+			if rack := w.stores[index].Rack; !answers[rack] {
+				if answers[rack] = !silent; !silent {
+					racks++
+				}
+			}
 			w.askRoom(index)
+		}
+		for index, store := range w.stores {
+			if answered, asked := answers[store.Rack]; racks < 2 || asked && !answered {
+				w.askRoom(index)
+			}
 		}
 	})
 }

@@ -1,10 +1,12 @@
 package builder
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -14,8 +16,16 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
+// Between fills a builder asks only its own group of stores, which is all of them only on a site with fewer than 24.
 func TestACutThatBeginsBetweenFillsIsReported(t *testing.T) {
-	stores, env := storetest.Start(t, 2), node.Env{Site: &site.Site{Nodes: []site.Node{{Role: site.Readout}}}, Metrics: telemetry.NewSet()}
+	t.Run("one of two stores", func(t *testing.T) { cutBetweenFills(t, 2, 1) })
+	t.Run("one rack of a large site", func(t *testing.T) { cutBetweenFills(t, 24, 1) })
+	t.Run("all of a large site", func(t *testing.T) { cutBetweenFills(t, 24, 0, 1, 2) })
+}
+
+// cutBetweenFills stops the stores in some racks, and demands that the builder flags exactly those.
+func cutBetweenFills(t *testing.T, count int, racks ...int) {
+	stores, env := storetest.Start(t, count), node.Env{Site: &site.Site{Nodes: []site.Node{{Role: site.Readout}}}, Metrics: telemetry.NewSet()}
 	config := stores.Config()
 	config.Metrics = env.Metrics
 	client := storeclient.New(config)
@@ -30,7 +40,14 @@ func TestACutThatBeginsBetweenFillsIsReported(t *testing.T) {
 			}
 		}
 	}
-	beatUntil("both stores' first answers", func() bool { return b.writer.BufferBytes() > 0 })
-	stores.Stop(1)
-	beatUntil("the store flagged", func() bool { return env.Metrics.Report().Gauges[model.StoreUnreached+"/store-1"] > 0 })
+	beatUntil("the stores' first answers", func() bool { return b.writer.BufferBytes() > 0 })
+	for i, store := range stores.Nodes {
+		if slices.Contains(racks, store.Rack) {
+			stores.Stop(i)
+		}
+	}
+	beatUntil("those stores flagged", func() bool {
+		p := health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: env.Metrics.Report()}}
+		return !slices.ContainsFunc(stores.Nodes, func(store site.Node) bool { return p.Misses(store) != slices.Contains(racks, store.Rack) })
+	})
 }
