@@ -86,7 +86,7 @@ func (j *judge) checkLiveTime() {
 }
 
 // checkUnchecked wants a cause for each settled block whose boards were never checked, since the good list allows those.
-// The samples of a block can be lost only with the farm or control, but for as long as its events wait to be built.
+// The samples of a block can be lost only with the farm, which keeps them through any change of leader, but for as long as its events wait to be built.
 func (j *judge) checkUnchecked() {
 	for _, p := range j.polls("lumi") {
 		for _, line := range p.Lumi {
@@ -95,7 +95,7 @@ func (j *judge) checkUnchecked() {
 			}
 			j.Tested["unchecked_blocks"]++
 			began := j.Start.Add(time.Duration(line.Block) * j.Beam.Block)
-			if !j.faultBetween(began.Add(-recovery), p.Until, hits("farm", "control")) {
+			if !j.faultBetween(began.Add(-recovery), p.Until, hits("farm")) {
 				j.broke(Lumi, "%s has %+v, although no fault can have cost its samples", j.name(p), line)
 			}
 		}

@@ -196,6 +196,9 @@ func TestViolationsOfTheAccounts(t *testing.T) {
 			}
 		}},
 		{"live time is wrong", Lumi, " for {Block:1 ", func(r *record.Record) { poll(r, "lumi", settled).Lumi[1].Live++ }},
+		{"a block is unchecked after a fault of control alone", Lumi, "can have cost its samples", func(r *record.Record) {
+			r.Faults, poll(r, "lumi", settled).Lumi[1].Flaws = []record.Fault{{Nodes: []string{"control-0"}, From: r.Start, Until: r.Start.Add(time.Hour)}}, []string{"unchecked"}
+		}},
 		{"a block is unchecked on a sound site", Lumi, "can have cost its samples", func(r *record.Record) {
 			r.Faults, poll(r, "lumi", settled).Lumi[1].Flaws = nil, []string{"unchecked"}
 		}},
