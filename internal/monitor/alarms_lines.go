@@ -8,7 +8,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-const lineHot, boardsMasked = "line_hot", "boards_masked"
+const lineHot, lineFellSilent, boardsMasked = "line_hot", "line_fell_silent", "boards_masked"
 
 // lineAlarms names the lines that are hot or dead, and the masks and menus that keep lines from selecting.
 func lineAlarms(o *observation) {
@@ -64,11 +64,30 @@ func lineAlarms(o *observation) {
 		dead.Parties = first(boardParties(o.stuckBoards), dead.Parties)
 		o.raise(dead)
 	}
+	o.fellSilentAlarm()
 	if len(hotRates) > 0 {
 		hot.Message = "Hot lines pass too many events: " + someOf(hotRates)
 		hot.Action = "They fill the buffer. Look for a noisy board, and at the last change of menu. If it is meant, acknowledge this, and the next run takes it as usual."
 		o.raise(hot)
 	}
+}
+
+// fellSilentAlarm is critical without claiming a loss, so the banner says that data is at risk.
+func (o *observation) fellSilentAlarm() {
+	var names []string
+	for _, l := range o.lines {
+		if l.FellSilent {
+			names = append(names, l.Name)
+		}
+	}
+	if len(names) == 0 || o.Run.Stop && o.Rates.Input == 0 {
+		return
+	}
+	o.raise(model.Alarm{
+		Name: lineFellSilent, Severity: model.Critical, Size: float64(len(names)), Parties: first(boardParties(o.stuckBoards), model.Parties(model.PartyLine, names...)),
+		Message: "Lines that passed over a tenth of all events now select nothing, so either they have died or that was noise: " + someOf(names),
+		Action:  "Look at the boards that they read, and at the last change of menu. If it was noise, acknowledge this, and the next run takes their silence as usual.",
+	})
 }
 
 func boardParties(boards []int) []model.Party { return model.Parties(model.PartyBoard, boards...) }

@@ -114,6 +114,24 @@ func TestADeadOrHotLineRaisesAnAlarmThatOutlivesTheLeader(t *testing.T) {
 	r.shows(takingData, view.Good)
 }
 
+func TestTheBannerSaysThatDataIsAtRiskIfALineThatWasAlwaysHotFallsSilent(t *testing.T) {
+	r := newRig(t)
+	r.pass(60, r.selecting(beamRate/5, 10))
+	r.shows(takingData, view.Warning, lineHot)
+	r.pass(9, r.selecting(0, 10))
+	r.shows("Data is at risk at line z", view.Critical, "line_fell_silent")
+	r.elect()
+	r.nextRun()
+	r.pass(60, r.selecting(0, 10))
+	r.shows("Data is at risk at line z", view.Critical, "line_fell_silent")
+
+	r.acknowledge("line_fell_silent")
+	r.pass(1, r.selecting(0, 10))
+	r.nextRun()
+	r.pass(10, r.selecting(0, 10))
+	r.shows(takingData, view.Good)
+}
+
 func TestAHotLineIsGivenNoRateWhileNothingIsJudged(t *testing.T) {
 	o := &observation{Status: &model.Status{Run: &model.RunInfo{}}, lines: []model.LineRate{{Name: "d0", State: model.LineHot}}}
 	if lineAlarms(o); len(o.raised) != 1 || o.raised[0].Message != "Hot lines pass too many events: d0" {

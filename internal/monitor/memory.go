@@ -49,8 +49,9 @@ type runFigures struct {
 	// InputPerS is the beam's rate when that was last known.
 	InputPerS float64 `json:"input_per_s,omitempty"`
 	// Lacked is how many events have lacked each board.
-	Lacked          map[string]int64 `json:"lacked,omitempty"`
-	HotAcknowledged bool             `json:"hot_acknowledged,omitempty"`
+	Lacked              map[string]int64 `json:"lacked,omitempty"`
+	HotAcknowledged     bool             `json:"hot_acknowledged,omitempty"`
+	SilenceAcknowledged bool             `json:"silence_acknowledged,omitempty"`
 }
 
 // hear adds what a node's process has measured between two heartbeats.
@@ -86,8 +87,11 @@ func (m *memory) recall(get func(key string) ([]byte, error)) (err error) {
 func (m *Monitor) keep(o *observation) {
 	var flagged []string
 	for _, l := range o.lines {
-		if l.State != "" {
+		if l.State != "" || l.FellSilent {
 			flagged = append(flagged, l.Name, string(l.State))
+		}
+		if l.FellSilent && o.running() {
+			_, m.run.SilenceAcknowledged = m.logbook.Raised(lineFellSilent)
 		}
 		if l.State == model.LineHot && o.running() {
 			_, m.run.HotAcknowledged = m.logbook.Raised(lineHot)

@@ -202,13 +202,16 @@ func (m *Monitor) retryDeadLines() {
 }
 
 // followRun resets the figures when a new run begins. If the crew acknowledged hot lines in the last run, their rates
-// become the usual ones. If the beam's source has changed, all usual rates are forgotten.
+// become the usual ones, and so does an acknowledged silence. If the beam's source has changed, all usual rates are forgotten.
 func (m *Monitor) followRun(run *model.RunInfo) {
 	if run == nil || run.Number == m.run.Number {
 		return
 	}
 	if m.run.HotAcknowledged {
 		m.lines.Relearn()
+	}
+	if m.run.SilenceAcknowledged {
+		m.lines.AcceptSilence()
 	}
 	source := crc32.ChecksumIEEE(fmt.Append(nil, run.External, run.Scenario))
 	if source != m.run.Source {

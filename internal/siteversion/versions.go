@@ -68,6 +68,8 @@ var Steps = []Step{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
 				"An entry of the history that the ledger goes by has its subject in fields.",
+			"monitor":            "A run's figures say whether the crew has acknowledged a line's silence.",
+			"monitor/linerates":  "A line that has no usual rate has a record of when it was hot.",
 			"node":               "A file of metrics may include those of earlier processes.",
 			"offline/archive":    "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
 			"offline/export/raw": "A header names the parts of the detector.",
@@ -75,6 +77,7 @@ var Steps = []Step{
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
 				"A block and the status say whether a recovery holds stage two. " +
+				"The reply to a farm node's heartbeat may have a receipt for its samples. A line's rate says whether it fell silent. " +
 				"A node keeps the time of a fill that it saw ordered.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
 				"A heartbeat may give the beam time.",

@@ -8,6 +8,8 @@ A noisy channel made a search line hot for 30 s. Once it was mended, the line wa
 
 **A wrong guess.** Testing only whether the line is hot at present was not enough. When the noise ends, the window's mean falls below the limit while its older half is still full of noise.
 
-**Cost.** A line that passes over a tenth of all events has no usual rate until the crew has acknowledged it. If it dies before that, it is shown as never having passed.
+**Cost.** A line that passes over a tenth of all events has no usual rate until the crew has acknowledged it. At first, if it died before that, it was shown as never having passed, and the banner showed nothing.
 
-**Test.** `TestNoiseInALineThatHasNeverPassedDoesNotBecomeItsUsualRate`.
+**The second fix.** The counts cannot tell such a death from the end of noise, so both "dead" and "never yet" can be wrong. If a line has been that hot for most of its events and then falls silent, its state is now unknown, and `line_fell_silent` says that data is at risk. So noise that was there from the outset leaves a critical alarm when it ends, until the crew has acknowledged it and a new run begins.
+
+**Tests.** `TestNoiseInALineThatHasNeverPassedDoesNotBecomeItsUsualRate` and `TestALineThatWasMostlyHotAndFallsSilentIsInDoubt`.

@@ -11,7 +11,7 @@ Sites of 10 to 14 real processes ran for about 28 minutes in all, with a driver 
 | A board that was unmasked while stuck was not flagged in the rest of that block, which `--allow masked` then listed | Fixed |
 | `headroom_low` named a dead farm and also called the cause unknown. `line_hot` gave "0% of all events" during a pause | Fixed |
 | `lumi --good` of `e605018` reads an upgraded site, and ignores the flags | The changelog has the step |
-| A line that has only ever been hot is called "never yet" if it dies. This came with the fix for noise, from which it cannot be told apart | Open, in the README |
+| A line that has only ever been hot is called "never yet" if it dies. This came with the fix for noise, from which it cannot be told apart | [Fixed since](../bugs/noise-became-the-usual-rate.md) |
 | A sound board with a hit in 400 events, beside busy ones, was flagged in the first 4 blocks. Noisy boards that became quiet were flagged in 4 and 8 | The manual says so |
 | With full links, `block_stalled` advises bringing back silent nodes although there are none | Left |
 

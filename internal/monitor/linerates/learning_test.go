@@ -3,7 +3,6 @@ package linerates
 import (
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -63,11 +62,27 @@ func TestALineThatAMaskHadKeptSilentIsNotHotOnceItPasses(t *testing.T) {
 	}
 }
 
-func TestOpenBugALineThatHasOnlyEverBeenHotIsSaidNeverToHavePassed(t *testing.T) {
-	f := newSearch(0.01)
-	f.shares[0] = 0.2
-	f.run(60, Conditions{})
-	f.shares[0] = 0
-	f.run(60, Conditions{})
-	openbug.Expect(t, f.Rates(eventsPerS, 0)[0].NeverPassed, "a line that passed a fifth of all events is said never to have passed any")
+func TestALineThatWasMostlyHotAndFallsSilentIsInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		quietS, hotS int
+		doubt        bool
+	}{{0, 60, true}, {10, 60, true}, {60, 20, false}} {
+		f := newSearch(0.01)
+		f.run(c.quietS, Conditions{})
+		f.shares[0] = 0.2
+		f.run(c.hotS, Conditions{})
+		f.shares[0] = 0
+		for _, version := range []string{"v2", "v3", "v4"} {
+			f.run(60, Conditions{})
+			if rate := f.Rates(eventsPerS, 0)[0]; rate.FellSilent != c.doubt || rate.NeverPassed == c.doubt {
+				t.Errorf("%+v: before menu %s the line is %+v", c, version, rate)
+			}
+			f.menu.Version = version
+			f.Follow(&f.menu)
+		}
+		f.shares[0] = 0.2
+		if f.run(2, Conditions{}); f.Rates(eventsPerS, 0)[0].FellSilent {
+			t.Errorf("%+v: a line that passes again is still in doubt", c)
+		}
+	}
 }

@@ -33,6 +33,17 @@ type Usual struct {
 	DeadAt int `json:"dead_at,omitempty"`
 	// Meant says that the crew has accepted the line's share, even if that is over hotShare.
 	Meant bool `json:"meant,omitempty"`
+	// Flood is the past of a line that has only ever passed more than hotShare of the events, or none.
+	Flood Flood `json:"flood,omitzero"`
+}
+
+// Flood is passes that may be noise, and so give a line no usual rate.
+type Flood struct {
+	// Events counts those that the line examined during the flood, and Since those after it.
+	Events float64 `json:"events,omitempty"`
+	Since  float64 `json:"since,omitempty"`
+	// FellSilent says that the passes have stopped for longer than chance allows.
+	FellSilent bool `json:"fell_silent,omitempty"`
 }
 
 // Meter is not safe for concurrent use. The zero value follows no menu.
@@ -87,7 +98,7 @@ func (m *Meter) Follow(followed *menu.Menu) {
 	for _, l := range followed.Lines {
 		usual, protected := before[l.Name], false
 		// A line that has never passed gets a fresh chance. One that is hot has passed, though it has learnt nothing from that.
-		if usual == nil || changed && usual.Stages[0].Hits == 0 && !wasHot[l.Name] {
+		if usual == nil || changed && usual.Stages[0].Hits+usual.Flood.Events == 0 && !wasHot[l.Name] {
 			usual = &Usual{}
 		}
 		for _, stream := range l.Streams {
@@ -174,6 +185,7 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 			}
 			l.Stages[1].Add(l.reached[0], l.fired[0])
 		}
+		l.followFlood(m.judged[0], skewed)
 		for _, c := range []*counts{&l.passed, &l.late, &l.reached, &l.fired, &l.unfair, &l.heated} {
 			c.turn()
 		}
@@ -183,6 +195,19 @@ func (m *Meter) Tick(now time.Time, c Conditions) {
 		for _, c := range []*counts{&m.judged, &m.saved, &m.passed, &m.deferred, &m.early} {
 			c.turn()
 		}
+	}
+}
+
+// followFlood takes the older half of the window.
+func (l *line) followFlood(judged float64, skewed bool) {
+	switch {
+	case l.Stages[0].Hits > 0:
+		l.Flood = Flood{}
+	case l.unfair.sum() > 0:
+	case l.passed[0] > hotShare*judged:
+		l.Flood.Events, l.Flood.Since = l.Flood.Events+l.examined(judged), 0
+	case l.passed[0] == 0 && l.Flood.Events > 0 && !skewed:
+		l.Flood.Since += l.examined(judged)
 	}
 }
 
@@ -200,6 +225,7 @@ func (m *Meter) judge(l *line, skewed bool) {
 	if passed > 0 || l.unfair.sum() > 0 {
 		l.lateEvents = 0
 	}
+	l.Flood.FellSilent = l.Flood.FellSilent && passed+l.late.sum() == 0
 	if l.DeadAt == 1 && (passed > 0 || l.lateRevived) || l.DeadAt == 2 && l.fired.sum() > 0 {
 		// A line that a sound detector has never fired has not been repaired. Its silence is its usual rate.
 		if stage := &l.Stages[l.DeadAt-1]; stage.Hits > 0 || l.excused {
@@ -214,6 +240,12 @@ func (m *Meter) judge(l *line, skewed bool) {
 	averagePasses := (one.Since + examined) * m.anyPass.Share() / float64(len(m.lines))
 	risen := one.Risen(examined, passed, hotFactor)
 	switch {
+	case passed == 0 && l.Flood.Events > 0:
+		if l.Flood.Events < one.Since-l.Flood.Since && !l.Flood.FellSilent { // it had been silent for longer than it was hot
+			l.Flood = Flood{}
+		} else if !skewed && l.late.sum() == 0 && (l.Flood.Since+examined)*hotShare > gaps.Unlikely {
+			l.Flood.FellSilent = true
+		}
 	case passed == 0 && !skewed && (one.Overdue(examined) || one.Hits == 0 && averagePasses > averageOfDead):
 		l.DeadAt = 1
 	case skewed && l.DeadAt != 1 && l.lateEvents > 0 && one.Overdue(l.examined(l.lateEvents)):
@@ -229,6 +261,15 @@ func (m *Meter) Relearn() {
 	for i := range m.lines {
 		if l := &m.lines[i]; l.hot {
 			*l.Usual, l.heated = Usual{Meant: true}, counts{}
+		}
+	}
+}
+
+// AcceptSilence takes the earlier passes of the lines that fell silent for noise.
+func (m *Meter) AcceptSilence() {
+	for _, usual := range m.Usual {
+		if usual.Flood.FellSilent {
+			usual.Flood = Flood{}
 		}
 	}
 }
@@ -257,6 +298,8 @@ func (m *Meter) Rates(judgedPerS, savedPerS float64) []model.LineRate {
 			r.State = model.LineOff
 		case l.DeadAt > 0:
 			r.State, r.DeadAt, r.NeverPassed = model.LineDead, l.DeadAt, l.Stages[0].Hits == 0
+		case l.Flood.FellSilent:
+			r.Unknown, r.FellSilent = true, true
 		case l.hot:
 			r.State = model.LineHot
 		default:

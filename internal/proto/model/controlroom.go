@@ -66,6 +66,9 @@ type LineRate struct {
 	// Unknown marks a line with no State that has passed nothing for long enough to be dead, while its events were put
 	// off, prescaled early or incomplete. Nobody knows whether it works.
 	Unknown bool `json:"unknown,omitempty"`
+	// FellSilent marks a line that is Unknown because it has passed over a tenth of all events for most of its life, and now
+	// passes none. Either it has died, or that was noise.
+	FellSilent bool `json:"fell_silent,omitempty"`
 	// Learning means that Usual is not known yet.
 	Learning bool `json:"learning,omitempty"`
 	// NeverPassed marks a dead line that is not known ever to have passed an event.
