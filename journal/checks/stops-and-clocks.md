@@ -23,7 +23,7 @@ The first fix has a cost. The last events of a driver that has left die with its
 
 ## Open
 
-None of these has a Go test yet.
+All three have since been [fixed](../bugs/an-old-release-came-back.md).
 
 - **Returning feeders usually do not fill the dead time at the run's end.** Pause the farm for 2 s, pause the TCP feeders, restart the readouts, stop the run, and resume the feeders. About 1,150 events stayed dead time in every run in which the farm's processes lived on. In all three in which they restarted, none did. The simulation does not show this. We guessed that readouts pass the old releases on, but holding those back changed nothing. The builders' memory of their recent results is the next suspect.
 - **Readouts that had reached the stop before they restarted ask for nothing again.** One run lost 504 events so. Having them report what they lacked did not help by itself, so we dropped that change.

@@ -37,12 +37,12 @@ func (n *Node) TakeOver(now time.Time, b *dispatch.Builder, h wire.Handover) {
 	}
 	at := s.beamTime(now)
 	for _, k := range h.Durable {
-		if !k.Dead && !s.lacksReadout(&k) {
+		if !s.canBetter(&k) {
 			s.dispatcher.AdoptDurable(at, k)
 		}
 	}
 	for _, k := range h.Open {
-		if k.Dead || s.lacksReadout(&k) || s.asksInVain(&k) {
+		if s.canBetter(&k) || s.asksInVain(&k) {
 			s.orders = s.dispatcher.Disown(at, b, k, s.orders)
 		} else {
 			s.dispatcher.Adopt(at, b, k)
@@ -52,6 +52,12 @@ func (n *Node) TakeOver(now time.Time, b *dispatch.Builder, h wire.Handover) {
 	s.keptStamps = append(append(s.keptStamps, h.Durable...), h.Open...)
 	s.roll.answered++
 	s.assign(now)
+}
+
+// canBetter reports whether this dispatcher may get more of a slice's events than the attempt did. An attempt at IDs that
+// the feeders are asked for again may date from before the fill's end, when the readouts lacked them.
+func (s *session) canBetter(k *wire.Kept) bool {
+	return k.Dead || s.lacksReadout(k) || s.fill.late != nil && s.fill.late.Unfed.Overlaps(k.Range)
 }
 
 // lacksReadout reports whether a slice is built without a readout that this dispatcher would ask. Its predecessor may have

@@ -64,16 +64,19 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 	}
 }
 
-// builtUnfed returns the IDs of an ended fill that every readout with a say lacked when it gave up on its feeders. They are
-// dead time, which a result can still fill, and no feeder has been told that it may drop them.
-func (t *tracker) builtUnfed() ids.Set {
-	unfed := ids.Of(ids.Range{First: t.vote.Boundaries[0], End: t.vote.NextID})
+// builtUnfed returns the IDs of an ended fill that were built without some readout, if every readout with a say gave up on
+// its feeders. No feeder has then been told that it may drop them, so they can yet be built whole. That result fills dead
+// time, and is kept beside an incomplete event.
+func (t *tracker) builtUnfed() (unfed ids.Set) {
 	for i := range t.readouts {
 		if f := &t.readouts[i]; !f.Mute {
-			unfed = unfed.Intersect(f.lacked)
+			if len(f.lacked) == 0 {
+				return nil
+			}
+			unfed.AddSet(f.lacked)
 		}
 	}
-	return unfed
+	return unfed.Within(ids.Range{First: t.vote.Boundaries[0], End: t.vote.NextID})
 }
 
 // awaitsDespiteMask reports whether a fill that was cut short still waits for a readout that was masked only afterwards.

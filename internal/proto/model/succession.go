@@ -56,7 +56,7 @@ type LateFill struct {
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`
-	// Unfed is those of them that are dead time because the readouts gave up on their feeders.
+	// Unfed is those of them that are dead time or incomplete because the readouts gave up on their feeders.
 	Unfed ids.Set `json:"unfed,omitempty"`
 }
 

@@ -23,7 +23,7 @@ type BlockReport struct {
 	Skipped []int `json:"skipped,omitempty"`
 	// Outvoted comes with the end. It is the readouts whose own ends were outvoted.
 	Outvoted []int `json:"outvoted,omitempty"`
-	// Unfed comes with the end too. It is the IDs that every readout lacked when it gave up on its feeders.
+	// Unfed comes with the end too. It is the IDs that any readout lacked, if all gave up on their feeders.
 	Unfed ids.Set `json:"unfed,omitempty"`
 }
 

@@ -137,7 +137,8 @@ type FillStatus struct {
 	Synced, Unsaved bool
 	// Unfed means that the readout has ended the fill only because no feeder has come back to it.
 	Unfed bool
-	// Lacked is the IDs of which it then had neither a fragment nor a release.
+	// Lacked is the IDs of which it had neither a fragment nor a release when it gave up on its feeders. It also gives up if
+	// they had ended the fill, and then did not return after a restart.
 	Lacked ids.Set
 	// Clock is the beam time by the readout's own clock, which no step of the wall clock has moved since it took the fill.
 	Clock model.ClockReading
@@ -254,7 +255,7 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away) > 0 || f.DropsAssumed || f.Unfed }) {
+		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
 			}

@@ -197,7 +197,11 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			if followed {
 				givenUp = about.GivenUp
 			}
-			f.Buffers.Free(about.Number, about.Released, givenUp)
+			released := about.Released
+			if !call.Epoch.Over(about.Number) {
+				released, givenUp = f.withoutUnfed(about.Number, released), f.withoutUnfed(about.Number, givenUp)
+			}
+			f.Buffers.Free(about.Number, released, givenUp)
 		}
 		if about.Abandoned {
 			f.abandon(about.Number)
@@ -223,12 +227,14 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	s := wire.FillStatus{FillID: about.FillID, StopBlock: fill.StopBlock, Outages: fill.Outages}
 	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
 		s.Released = nil
+	} else if f.reopened.fill != about.Number && !fill.Refed {
+		s.Released = f.withoutUnfed(about.Number, s.Released)
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
-	if s.Unfed = s.Ended && fill.Unfed; s.Unfed {
+	if s.Unfed = s.Ended && fill.Unfed; s.Ended {
 		s.Lacked = fill.Lacked
 	}
 	s.Unsaved = s.Ended && f.unsaved && fill.End != nil && *fill.End == s.NextID

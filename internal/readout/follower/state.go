@@ -29,7 +29,7 @@ type Fill struct {
 	End *uint64 `json:"end,omitempty"`
 	// Unfed means that the fill was ended because no feeder had come back after a restart, and that none has ended it since.
 	Unfed bool `json:"unfed,omitempty"`
-	// Lacked is the IDs of which the readout then had neither a fragment nor a release.
+	// Lacked is as in wire.FillStatus.
 	Lacked ids.Set `json:"lacked,omitempty"`
 	// Refed means that a feeder has since brought events that the fill lacked.
 	Refed   bool         `json:"refed,omitempty"`

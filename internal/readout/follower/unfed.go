@@ -4,7 +4,8 @@ package follower
 // readout. But a feeder on another machine may only be cut off, and still hold events from before the stop. The readout
 // therefore opens such a fill again as soon as the ledger has ended it. Whatever a feeder then brings is built like any
 // other leftover, and goes into the fill's tail. The feeders are also asked again for the fill's last events, which had
-// been marked and were then built without them. Those results fill the dead time. The wait ends when the next fill starts.
+// been marked and were then built without them. Those results fill the dead time, and are kept beside incomplete events.
+// The wait ends when the next fill starts.
 
 import (
 	"slices"
@@ -33,6 +34,8 @@ func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
 		return false, true
 	case fill.End == nil && !fill.Unfed:
 		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked = true, f.Buffers.Lacking(number) })
+	case !fill.Unfed: // its feeders had ended it, and the last events have died with a process since
+		f.edit(number, func(fill *Fill) { fill.Lacked = f.Buffers.Lacking(number) })
 	}
 	return true, false
 }
@@ -45,15 +48,16 @@ func (f *Follower) takeBackUnfedEnd(number ids.Fill) {
 	}
 }
 
-// awaitsFeeders reports whether feeders may still bring events that belong in a leftover fill's tail. They cannot if
-// other readouts have carried the fill up to its stop, since those IDs then have their decisions.
+// awaitsFeeders reports whether feeders may still bring events that a leftover fill lacks, or that belong in its tail. They
+// cannot if other readouts' feeders have carried the fill up to its stop, since those have dropped their part.
 func (f *Follower) awaitsFeeders(fill *Fill) bool {
 	orders := &f.state.Orders
-	if !fill.Unfed || slices.Contains(orders.Lost, fill.Number) || orders.Fill == nil || orders.Fill.Number != fill.Number || !orders.Fill.Start.Equal(fill.Start) {
+	gaveUp := fill.Unfed || len(fill.Lacked) > 0 && !fill.Refed
+	if !gaveUp || slices.Contains(orders.Lost, fill.Number) || orders.Fill == nil || orders.Fill.Number != fill.Number || !orders.Fill.Start.Equal(fill.Start) {
 		return false
 	}
 	late := orders.LateFill(fill.Number)
-	return late == nil || fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock
+	return late == nil || len(late.Unfed) > 0 || fill.Unfed && (fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock)
 }
 
 // holdForFeeders keeps a leftover fill open while it awaits its feeders, and reports whether it does.
@@ -82,11 +86,21 @@ func (f *Follower) reopenForFeeders(fill *Fill, late *model.LateFill) {
 	if fill.Refed { // they may have been built again, and the feeders told so
 		again = nil
 	}
+	f.stopAt(number, late.Blocks) // feeders that ended it by themselves had no stop, and a new one would go on for ever
 	f.Buffers.Free(number, late.Built(), nil)
 	f.Buffers.Rewind(number, again)
 	own, _ := f.Buffers.Progress(number, 0, 0)
 	f.reopened = reopened{number, own.Filled}
-	f.edit(number, func(fill *Fill) { fill.End = nil })
+	f.edit(number, func(fill *Fill) { fill.Unfed, fill.End = true, nil })
+}
+
+// withoutUnfed leaves out the IDs that a fill's feeders are asked for again. It is applied to releases that may date from before
+// the fill's end. Readouts and dispatchers would pass those on to each other, and the feeders would then drop the events.
+func (f *Follower) withoutUnfed(number ids.Fill, released ids.Set) ids.Set {
+	if late := f.state.Orders.LateFill(number); late != nil {
+		return released.Minus(late.Unfed)
+	}
+	return released
 }
 
 // Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.

@@ -34,6 +34,8 @@ type Index struct {
 
 	// recalled holds the marks that were found on disk after a restart. They may be ahead of the head.
 	recalled Marks
+	// askedAgain is as given to AskAgain. Until one of these IDs is marked anew, any release of it is the old one.
+	askedAgain ids.Set
 
 	hooks   Hooks
 	holes   ids.Set  // see NoteHoles
@@ -95,6 +97,9 @@ func (ix *Index) search(r ids.Range) (from, to int) {
 
 // Release forgets the events in s, which may be released already or not here yet.
 func (ix *Index) Release(s ids.Set, nowNs int64) {
+	if len(ix.askedAgain) > 0 {
+		s = s.Minus(ix.askedAgain.Within(ids.Range{First: ix.Head.NextID, End: ^uint64(0)}))
+	}
 	for _, r := range s {
 		if !ix.Released.Covers(r) {
 			ix.Released.Add(r)

@@ -57,7 +57,7 @@ func (ix *Index) Reopen() {
 // AskAgain undoes End for a run that has ended without its feeders. The IDs in again no longer count as released, and the
 // head goes back as after a restart, so that the feeders send every event that the index lacks.
 func (ix *Index) AskAgain(again ids.Set) {
-	if !ix.Furthest().Head.Ended {
+	if ix.askedAgain = again; !ix.Furthest().Head.Ended {
 		return
 	}
 	ix.Reopen()

@@ -30,3 +30,23 @@ func TestAfterAnUnfedEndFeedersAreAskedForTheEventsThatWereMarkedAndNotBuilt(t *
 		t.Errorf("with no feeder, the run ends at %+v", ix.Head)
 	}
 }
+
+// A builder that has been paused still sends the release that came with its slice.
+func TestEventsThatAreAskedForAgainAreReleasedOnlyOnceTheyAreMarkedAgain(t *testing.T) {
+	var ix Index
+	ix.Block = time.Second
+	for block := range int64(3) {
+		ix.Mark(block*int64(time.Second), uint64(10*block))
+	}
+	all, again := ids.Of(ids.Range{End: 20}), ids.Range{First: 10, End: 20}
+	ix.End()
+	ix.Release(all, 0)
+	ix.AskAgain(ids.Of(again))
+	if ix.Release(all, 0); ix.Released.Overlaps(again) {
+		t.Errorf("before the feeders have returned, %v are released", ix.Released)
+	}
+	ix.Mark(2*int64(time.Second), 20)
+	if ix.Release(all, 0); !ix.Released.Covers(again) {
+		t.Errorf("afterwards only %v are", ix.Released)
+	}
+}

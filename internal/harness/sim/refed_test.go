@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// playRefed plays faults that restart the readouts while they hold unbuilt events. The feeders return within a second of the
+// fill's end in the ledger, so the builders still remember their last results.
+func playRefed(t *testing.T, seed uint64, from time.Duration, faults func(w *world)) (site *world) {
+	_, err := play(seed, nil, func(w *world) {
+		site = w
+		w.readoutCount, w.beam, w.rate, w.runs, w.bufferBytes = 3, 9*time.Second, 20, 1, 1_000_000
+		w.fed, w.extraBoard, w.feedersResend, w.noAftermath = true, false, true, true
+		w.build()
+		w.spillEvents = 100 * w.memoryEvents
+		w.plan(fault{"readouts restarted without their feeders", func(w *world, _ time.Duration) {
+			faults(w)
+			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+				for _, c := range w.cards {
+					c.unpluggedUntil = w.now + time.Duration(seed%4)*300*time.Millisecond
+				}
+			})
+		}}, from, 70*time.Second)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return site
+}
+
+// once does something as soon as a condition holds.
+func once(w *world, holds func() bool, do func()) {
+	if holds() {
+		do()
+	} else {
+		w.after(50*time.Millisecond, func() { once(w, holds, do) })
+	}
+}
+
+func stallFarm(w *world, lasts time.Duration) {
+	for _, m := range w.farm {
+		m.pause(lasts)
+	}
+}
+
+func restartUnfed(w *world, readouts []*machine) {
+	for _, c := range w.cards {
+		c.unplug(time.Minute)
+	}
+	for _, m := range readouts {
+		m.crash(100*time.Millisecond, false)
+	}
+}
+
+// wantAllWhole demands a whole result for every event. That is a kept result if the event had been decided as incomplete.
+func wantAllWhole(t *testing.T, w *world) (incomplete uint64) {
+	var dead, kept uint64
+	for _, run := range w.checker.told {
+		dead, incomplete = dead+run.Totals.DeadTime, incomplete+run.Totals.Incomplete
+	}
+	for _, b := range w.checker.blocks {
+		kept += b.KeptEvents
+	}
+	if dead > 0 || kept != incomplete {
+		t.Errorf("seed %d: %d events are dead time and %d incomplete, and %d have kept results", w.seed, dead, incomplete, kept)
+	}
+	return incomplete
+}
+
+func TestFeedersFillTheDeadTimeThatBuildersStillRemember(t *testing.T) {
+	for seed := range uint64(12) {
+		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
+			stallFarm(w, 1500*time.Millisecond)
+			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
+		}))
+	}
+}
+
+func TestFeedersAreAskedAgainByReadoutsThatHadReachedTheStop(t *testing.T) {
+	for seed := range uint64(12) {
+		wantAllWhole(t, playRefed(t, seed, 9*time.Second, func(w *world) {
+			stopOf := func() model.Fill { return w.readouts[0].running.readout.state.Load().Fills[0].Fill }
+			once(w, func() bool { return stopOf().StopBlock != 0 }, func() {
+				fill := stopOf()
+				toStop := fill.Start.Add(time.Duration(fill.StopBlock) * fill.Block).Sub(epoch.Add(w.now))
+				w.after(max(toStop-400*time.Millisecond, 0), func() { stallFarm(w, 2*time.Second) })
+				w.after(toStop+300*time.Millisecond, func() { restartUnfed(w, w.readouts) })
+			})
+		}))
+	}
+}
+
+func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t *testing.T) {
+	for seed := range uint64(12) {
+		w := playRefed(t, seed, 5*time.Second, func(w *world) {
+			stallFarm(w, 5*time.Second)
+			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
+			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
+		})
+		if wantAllWhole(t, w) == 0 {
+			t.Errorf("seed %d: no event was partly spilled", seed)
+		}
+	}
+}
