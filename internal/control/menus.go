@@ -46,6 +46,9 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 			return model.Menu{}, rpc.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
+	if parsed.KeepsSummaries() {
+		return model.Menu{}, rpc.ErrInvalid.With("a stream cannot have `keep` yet")
+	}
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}

@@ -68,16 +68,20 @@ var Steps = []Step{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
 				"An entry of the history that the ledger goes by has its subject in fields.",
-			"monitor":            "A run's figures say whether the crew has acknowledged a line's silence.",
-			"monitor/linerates":  "A line that has no usual rate has a record of when it was hot.",
-			"node":               "A file of metrics may include those of earlier processes.",
-			"offline/archive":    "A block's summary lists its bad boards. A block's summary says whether it lacks results, or the IDs of its shares.",
-			"offline/export/raw": "A header names the parts of the detector.",
+			"monitor":                   "A run's figures say whether the crew has acknowledged a line's silence.",
+			"monitor/linerates":         "A line that has no usual rate has a record of when it was hot.",
+			"format/parcel":             "A verdict may name the streams that keep a summary of its events, in a sheet of version 5. Counts include summaries.",
+			"format/segment":            "An event's record may have a summary, and a segment with summaries may have a longer tail.",
+			"node":                      "A file of metrics may include those of earlier processes.",
+			"offline/archive":           "A block's summary lists its bad boards, and counts its events' summaries. A block's summary says whether it lacks results, or the IDs of its shares.",
+			"offline/export/raw":        "A header names the parts of the detector.",
+			"offline/transfer/manifest": "A block's entry counts its summaries.",
 			"proto/model": "A run and the status name the parts of the detector. The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
 				"A block and the status say whether a recovery holds stage two. " +
 				"The reply to a farm node's heartbeat may have a receipt for its samples. A line's rate says whether it fell silent. " +
+				"A run's totals count summaries. " +
 				"A node keeps the time of a fill that it saw ordered.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
 				"A heartbeat may give the beam time.",
@@ -87,6 +91,7 @@ var Steps = []Step{
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",
+			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables.",
 			"site/parts":       "The parts of a detector have names.",
 			"site/scenario":    "A detector may name its parts.",
 			"site/sitefile":    "A site may name the parts of its detector.",

@@ -12,7 +12,7 @@ const pageBytes = 16 << 20
 // blockBytes estimates the JSON of a block's record, which grows with its menus' lines and its settings.
 func blockBytes(counts parcel.Counts, shares []model.Share, gone ids.Set) int {
 	const fixedBytes, countBytes, rangeBytes = 512, 8, 48
-	size := fixedBytes + countBytes*(len(counts.Lines)+4*len(counts.Streams)) + rangeBytes*len(gone)
+	size := fixedBytes + countBytes*(len(counts.Lines)+4*len(counts.Streams)+len(counts.StreamSummaries)) + rangeBytes*len(gone)
 	for _, share := range shares {
 		size += blockBytes(share.Counts, nil, nil)
 	}

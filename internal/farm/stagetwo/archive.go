@@ -26,6 +26,7 @@ func (r *Runner) archive(ctx context.Context, task *nodeapi.Task) (nodeapi.Commi
 	var written archived
 	id, stores, err := r.Stores.Put(ctx, segment.Archive, task.Lease, func(add func(*parcel.Parcel) error) error {
 		written = nil // an earlier call's stores have failed
+		w := sheetWriter{Runner: r, add: add}
 		return parcel.Stretches(cursors, task.Cut.Range(), parcel.StretchIDs, func(stretch ids.Range, sheets [][]parcel.Sheet) error {
 			inputs, parts := partsOf(task, stretch, sheets)
 			shares, err := blockSheets(task, stretch, parts)
@@ -33,7 +34,15 @@ func (r *Runner) archive(ctx context.Context, task *nodeapi.Task) (nodeapi.Commi
 				return err
 			}
 			written.add(shares)
-			return r.writeSheets(ctx, shares, inputs, add)
+			for i := range shares {
+				copyAll := func(window []uint64, most int) ([]parcel.Stored, error) {
+					return r.fetch(ctx, inputs, shares[i].Fill, window, most, parcel.Stored.Clone)
+				}
+				if err := w.write(&shares[i], copyAll); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 	return written.commit(task, id, stores), err

@@ -3,6 +3,7 @@ package stagetwo
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -16,9 +17,11 @@ import (
 
 // These constants bound a task's memory, whatever the size of its segments.
 const (
-	readsAtOnce  = 16
-	windowEvents = 64       // fetched and sorted together
-	parcelBytes  = 32 << 20 // of events, after which a sheet is cut
+	readsAtOnce   = 16
+	windowEvents  = 64       // fetched and sorted together, whatever their size
+	mostDoublings = 8        // of that number, for small events
+	windowBytes   = 16 << 20 // of a window that has been doubled
+	parcelBytes   = 32 << 20 // of events, after which a sheet is cut
 )
 
 // byFill is a set of events that may belong to several fills.
@@ -84,19 +87,23 @@ func (r *Runner) scan(ctx context.Context, in *input, want byFill, fn func(fill 
 	})
 }
 
-// writeSheets adds sheets, and the events that they hold, to a segment.
-func (r *Runner) writeSheets(ctx context.Context, sheets []parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
-	for i := range sheets {
-		if err := r.writeSheet(ctx, &sheets[i], inputs, add); err != nil {
-			return err
-		}
-	}
-	return nil
+// A fetcher returns copies of the events with the given IDs, which are sorted. It fails with errTooMuch if they have more
+// than most bytes.
+type fetcher func(window []uint64, most int) ([]parcel.Stored, error)
+
+var errTooMuch = errors.New("the events are too large to be fetched together")
+
+// sheetWriter adds sheets, and the events that they hold, to a segment. It fetches a window of events at a time. Each
+// fetch costs a few round trips, so the window grows for as long as the events are small, as summaries are.
+type sheetWriter struct {
+	*Runner
+	add       func(*parcel.Parcel) error
+	doublings int // of the window
 }
 
-// writeSheet adds a sheet with its events in ID order. It makes one parcel,
+// write adds a sheet with its events in ID order. It makes one parcel,
 // unless the events are too many to hold: then one for each range of IDs.
-func (r *Runner) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input, add func(*parcel.Parcel) error) error {
+func (w *sheetWriter) write(s *parcel.Sheet, fetch fetcher) error {
 	var (
 		events []parcel.Stored
 		bytes  int
@@ -105,45 +112,69 @@ func (r *Runner) writeSheet(ctx context.Context, s *parcel.Sheet, inputs []input
 	cut := func(end uint64) error {
 		p := parcel.Parcel{Sheet: s.Restrict(ids.Set{{First: from, End: end}}), Events: events}
 		events, bytes, from = nil, 0, end
-		defer r.advance()
-		return add(&p)
+		defer w.advance()
+		return w.add(&p)
 	}
-	for window := range slices.Chunk(slices.Collect(each(s.Held())), windowEvents) {
+	for left := slices.Collect(each(s.Held())); len(left) > 0; {
 		if bytes >= parcelBytes {
-			if err := cut(window[0]); err != nil {
+			if err := cut(left[0]); err != nil {
 				return err
 			}
 		}
-		fetched, err := r.fetch(ctx, inputs, s.Fill, window)
+		fetched, size, err := w.next(left, fetch)
 		if err != nil {
 			return err
 		}
-		for _, e := range fetched {
-			events, bytes = append(events, e), bytes+len(e.Data)
-		}
+		events, bytes, left = append(events, fetched...), bytes+size, left[len(fetched):]
 	}
 	return cut(math.MaxUint64)
 }
 
-// fetch returns copies of the events with the given IDs, which are sorted.
-func (r *Runner) fetch(ctx context.Context, inputs []input, fill ids.Fill, window []uint64) ([]parcel.Stored, error) {
+// next fetches a window of events from the start of a list.
+func (w *sheetWriter) next(left []uint64, fetch fetcher) (events []parcel.Stored, bytes int, err error) {
+	window, most := left[:min(len(left), windowEvents<<w.doublings)], windowBytes
+	if len(window) <= windowEvents {
+		most = math.MaxInt
+	}
+	if events, err = fetch(window, most); errors.Is(err, errTooMuch) {
+		w.doublings = 0
+		return w.next(left, fetch)
+	}
+	for _, e := range events {
+		bytes += e.Bytes()
+	}
+	if len(window) == windowEvents<<w.doublings && bytes < windowBytes/4 && w.doublings < mostDoublings {
+		w.doublings++
+	}
+	return events, bytes, err
+}
+
+// fetch is a fetcher that reads the inputs, and gives what keep makes of each event. That must share no memory with the
+// event.
+func (r *Runner) fetch(ctx context.Context, inputs []input, fill ids.Fill, window []uint64, most int, keep func(parcel.Stored) parcel.Stored) ([]parcel.Stored, error) {
 	var want ids.Set
 	for _, id := range window {
 		want.Add(ids.One(id))
 	}
+	var bytes atomic.Int64
 	found := make([][]parcel.Stored, len(inputs))
 	if err := r.readEach(ctx, len(inputs), func(ctx context.Context, i int) error {
 		return r.scan(ctx, &inputs[i], byFill{fill: inputs[i].held[fill].Intersect(want)}, func(_ ids.Fill, e parcel.Stored) error {
-			found[i] = append(found[i], parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
+			if e = keep(e); bytes.Add(int64(e.Bytes())) > int64(most) {
+				return errTooMuch
+			}
+			found[i] = append(found[i], e)
 			return nil
 		})
 	}); err != nil {
 		return nil, err
 	}
 	events := slices.Concat(found...)
-	slices.SortFunc(events, func(a, b parcel.Stored) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(events, byID)
 	if !slices.EqualFunc(events, window, func(e parcel.Stored, id uint64) bool { return e.ID == id }) {
 		return nil, fmt.Errorf("the sheets of run %d hold %d events in %v, but their segments gave %d", fill, len(window), want.Span(), len(events))
 	}
 	return events, nil
 }
+
+func byID(a, b parcel.Stored) int { return cmp.Compare(a.ID, b.ID) }

@@ -39,7 +39,9 @@ func crossCheck(m *menu.Menu, first, second parcel.Outcome, suspect bool) parcel
 		Reason: parcel.Debug, Disputed: true, Passed: first.Passed.Union(second.Passed.Minus(disputed)),
 		Fired: second.Fired.Minus(disputed), Failed: second.Failed.Union(disputed), Unexamined: second.Unexamined,
 	}
-	if out.Streams = m.StreamsOf(out.Fired); second.Reason == parcel.Prescaled { // so no line got its second stage
+	streams := m.StreamsOf(out.Fired)
+	out.Streams, out.Summaries = streams.Minus(second.Summaries.Minus(second.Streams)), streams.Intersect(second.Summaries)
+	if second.Reason == parcel.Prescaled { // so no line got its second stage
 		out.Failed = out.Failed.Union(out.Passed)
 	}
 	return out

@@ -26,8 +26,8 @@ func (c crashesError) Error() string {
 	return fmt.Sprintf("a second node must confirm the failures on %d events, the first being %d of run %d", len(c), c[0].ID, c[0].Fill)
 }
 
-// judging is a judge task under way. It keeps verdicts but not events' bytes, so the few events that are saved are read
-// again to be written.
+// judging is a judge task under way. It keeps verdicts and summaries but not events' bytes, so the few events whose
+// fragments are kept are read again to be written.
 type judging struct {
 	*Runner
 	task     *nodeapi.Task
@@ -86,7 +86,13 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 	}
 	r.enter(model.Writing)
 	id, stores, err := r.Stores.Put(ctx, segment.Result, task.Lease, func(add func(*parcel.Parcel) error) error {
-		return r.writeSheets(ctx, decided, []input{j.input}, add)
+		w := sheetWriter{Runner: r, add: add}
+		for i := range decided {
+			if err := w.write(&decided[i], j.resultFetcher(ctx, &decided[i], j.menus[i])); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	commit := commitOf(task, decided, id, stores)
 	if len(task.Terms) > 0 {

@@ -72,7 +72,7 @@ func shadowed(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) map[nodeapi.Even
 }
 
 // decide returns the sheet with each undecided verdict replaced by the one that judged gives. That must be final,
-// unless the event is or becomes Suspect. Only suspects and saved or quarantined events stay held.
+// unless the event is or becomes Suspect. Only suspects and saved, summarised or quarantined events stay held.
 func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
 	out := s
 	out.Verdicts = nil

@@ -79,11 +79,11 @@ func StageTwo(metrics *telemetry.Set, m *menu.Menu, before, after *parcel.Sheet)
 				t.events[model.StageOneLateEarly] += int64(v.Len())
 			}
 		}
-		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 {
+		if v.Reason == parcel.Saved || v.Reason == parcel.Stage2 || v.Reason == parcel.Summarised {
 			t.events[model.StageTwoJudged] += int64(v.Len())
 			addAll(t.reached, v.Passed, v.Len())
 		}
-		if v.Reason.Decision() == parcel.DecisionSaved && !v.Fired.Empty() {
+		if (v.Reason.Decision() == parcel.DecisionSaved || v.Reason == parcel.Summarised) && !v.Fired.Empty() {
 			t.events[model.StageTwoSaved] += int64(v.Len())
 			addAll(t.fired, v.Fired, v.Len())
 		}
@@ -130,6 +130,8 @@ func (t *tally) finish(sheet *parcel.Sheet, counts parcel.Counts) {
 	t.add("events_saved", counts.Saved)
 	t.add("events_debug", counts.Debug)
 	t.addByStream("stream_saved", counts.Streams)
+	t.add("events_summarised", counts.Summaries)
+	t.addByStream("stream_summaries", counts.StreamSummaries)
 	t.addByStream("stream_prescaled", counts.Prescaled)
 	for line, n := range t.failed {
 		if line < len(t.menu.Lines) {

@@ -7,7 +7,7 @@ func (v *Verdict) Selected() bool {
 	if v.Reason == Incomplete {
 		return !v.Streams.Empty() || !v.Failed.Empty()
 	}
-	return !v.Reason.Final() || v.Reason.Decision() == DecisionSaved
+	return !v.Reason.Final() || v.Reason.Decision() == DecisionSaved || v.Reason == Summarised
 }
 
 // Compare finds what a sheet that lost its IDs adds to the sheet that won them.

@@ -17,6 +17,9 @@ type Counts struct {
 	Prescaled    []uint64 `json:"prescaled,omitempty"`   // events dropped from each stream
 	Streams      []uint64 `json:"streams,omitempty"`     // events saved to each stream
 	Lines        []uint64 `json:"lines,omitempty"`       // saved events that each line fired on
+
+	Summaries       uint64   `json:"summaries,omitempty"`        // events that have one, whether they are rejected or saved
+	StreamSummaries []uint64 `json:"stream_summaries,omitempty"` // events of which each stream keeps one
 }
 
 // Events is the number of IDs counted.
@@ -38,6 +41,8 @@ func (c *Counts) Add(o Counts) {
 	addList(&c.Prescaled, o.Prescaled)
 	addList(&c.Streams, o.Streams)
 	addList(&c.Lines, o.Lines)
+	c.Summaries += o.Summaries
+	addList(&c.StreamSummaries, o.StreamSummaries)
 }
 
 // Counts counts the sheet's verdicts.
@@ -75,6 +80,10 @@ func (c *Counts) count(v *Verdict) {
 		addBits(&c.Prescaled, v.Streams, n)
 	}
 	addBits(&c.Unexamined, v.Unexamined, n)
+	if !v.Summaries.Empty() {
+		c.Summaries += n
+		addBits(&c.StreamSummaries, v.Summaries, n)
+	}
 	if v.Partly {
 		c.PartlyBuilt += n
 	}

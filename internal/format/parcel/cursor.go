@@ -8,7 +8,7 @@ import (
 )
 
 // StretchIDs is the width at which Stretches decodes a few megabytes at a time. A verdict
-// takes 136 bytes decoded and under two encoded, and a production block has two million.
+// takes 160 bytes decoded and under two encoded, and a production block has two million.
 const StretchIDs = 1 << 17
 
 // Cursor is a sheet whose verdicts on a range of IDs are still encoded.

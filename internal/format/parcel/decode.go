@@ -46,7 +46,7 @@ func decodeHeading(src []byte) (Sheet, decoder, error) {
 	if err != nil {
 		return Sheet{}, decoder{}, err
 	}
-	d := decoder{src: body, tagBits: tagBits, v4: src[len(magic)] >= 4}
+	d := decoder{src: body, tagBits: tagBits, v4: src[len(magic)] >= 4, v5: src[len(magic)] >= 5}
 	if d.v1 = src[len(magic)] == 1; d.v1 {
 		d.tagBits = v1TagBits
 	}
@@ -89,14 +89,14 @@ func unwrap(src []byte) ([]byte, error) {
 
 // decoder reads bounded numbers. A bad one reads as zero and sets failed.
 type decoder struct {
-	src     []byte
-	at      int
-	failed  bool
-	v1, v4  bool // the version is 1; is 4 or later
-	tagBits int
-	kinds   []Verdict // with no range
-	end     uint64    // of the last verdict
-	count   uint64    // of the verdicts that are still to come
+	src        []byte
+	at         int
+	failed     bool
+	v1, v4, v5 bool // the version is 1; is 4 or later; is 5 or later
+	tagBits    int
+	kinds      []Verdict // with no range
+	end        uint64    // of the last verdict
+	count      uint64    // of the verdicts that are still to come
 }
 
 // nextIn sets v to the next verdict that overlaps want, if there is one.
@@ -174,14 +174,17 @@ func (d *decoder) kind() (v Verdict) {
 	if d.v1 {
 		return d.v1Kind()
 	}
-	flags := d.next(flag(d.v4, isTimedOut|isDisputed) | reasonMask<<flagBits | isPartly | isHeld | isLate)
+	flags := d.next(flag(d.v5, hasSummaries) | flag(d.v4, isTimedOut|isDisputed) | reasonMask<<flagBits | isPartly | isHeld | isLate)
 	v.Reason, v.Partly, v.Held, v.Late = Reason(flags>>flagBits&reasonMask), flags&isPartly != 0, flags&isHeld != 0, flags&isLate != 0
 	v.Disputed, v.TimedOut = flags&isDisputed != 0, flags&isTimedOut != 0
-	d.failed = d.failed || v.Reason >= reasons
+	d.failed = d.failed || v.Reason >= reasons || v.Reason == Summarised && !d.v5
 	for _, set := range []*Set{&v.Passed, &v.Fired, &v.Streams, &v.Failed, &v.Unexamined} {
 		*set = SetOf(d.members()...)
 	}
-	v.Boards = d.members()
+	if v.Boards = d.members(); flags&hasSummaries != 0 {
+		v.Summaries = SetOf(d.members()...)
+		d.failed = d.failed || v.Summaries.Empty()
+	}
 	return v
 }
 

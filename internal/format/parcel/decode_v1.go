@@ -10,7 +10,7 @@ import "math"
 const v1TagBits, v1HasBoards, v1FlagBits = 3, 4, 2
 
 func (d *decoder) v1Kind() (v Verdict) {
-	flags := d.next(uint64(reasons)<<v1FlagBits - 1)
+	flags := d.next(uint64(DeadTime+1)<<v1FlagBits - 1)
 	v.Reason, v.Held, v.Late = Reason(flags>>v1FlagBits), flags&isHeld != 0, flags&isLate != 0
 	v.Passed, v.Fired, v.Streams = SetOfWord(d.next(math.MaxUint64)), SetOfWord(d.next(math.MaxUint64)), SetOfWord(d.next(math.MaxUint32))
 	return v

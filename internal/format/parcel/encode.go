@@ -13,7 +13,7 @@ import (
 //	[count, and len, name of each program] | [len, builder] | [fetched last] | count | verdicts | CRC-32C u32
 //
 //	verdict: kind<<2 | hasGap<<1 | hasLength
-//	         [timedOut<<8 | disputed<<7 | reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards]  if the kind is new
+//	         [hasSummaries<<9 | timedOut<<8 | disputed<<7 | reason<<3 | partly<<2 | held<<1 | late, passed, fired, streams, failed, unexamined, boards, [summaries]]  if the kind is new
 //	         [gap since the last verdict] [length, else 1]
 //	set:     count | each member's distance from the one before it, or from 0
 //
@@ -21,7 +21,7 @@ import (
 // event and the run of rejections after it take about three bytes together.
 const (
 	magic   = "KSHT"
-	version = 4 // the newest; see [Sheet.leastVersion]
+	version = 5 // the newest; see [Sheet.leastVersion]
 
 	isProvisional, isEarly     = 1, 2
 	hasPrograms, isCovered     = 4, 8
@@ -32,6 +32,7 @@ const (
 	flagBits                   = 3
 	reasonMask                 = 15
 	isDisputed, isTimedOut     = 128, 256
+	hasSummaries               = 512
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -78,8 +79,12 @@ func flag(set bool, bit uint64) uint64 {
 // leastVersion is the oldest version of the format that can hold the sheet, which is the one that it is written in.
 func (s *Sheet) leastVersion() byte {
 	needs4 := s.Builder != "" || !s.FetchedLast.Empty()
-	for i := 0; i < len(s.Verdicts) && !needs4; i++ {
-		needs4 = s.Verdicts[i].Disputed || s.Verdicts[i].TimedOut
+	for i := range s.Verdicts {
+		v := &s.Verdicts[i]
+		if !v.Summaries.Empty() || v.Reason == Summarised {
+			return 5
+		}
+		needs4 = needs4 || v.Disputed || v.TimedOut
 	}
 	switch {
 	case needs4:
@@ -126,9 +131,12 @@ func appendVerdict(dst []byte, v *Verdict, at uint64, kinds *kinds) []byte {
 	dst = binary.AppendUvarint(dst, tag)
 	if !known {
 		dst = binary.AppendUvarint(dst, uint64(v.Reason)<<flagBits|flag(v.Partly, isPartly)|flag(v.Held, isHeld)|flag(v.Late, isLate)|
-			flag(v.Disputed, isDisputed)|flag(v.TimedOut, isTimedOut))
+			flag(v.Disputed, isDisputed)|flag(v.TimedOut, isTimedOut)|flag(!v.Summaries.Empty(), hasSummaries))
 		for _, set := range []Set{v.Passed, v.Fired, v.Streams, v.Failed, v.Unexamined, SetOf(v.Boards...)} {
 			dst = appendSet(dst, set)
+		}
+		if !v.Summaries.Empty() {
+			dst = appendSet(dst, v.Summaries)
 		}
 	}
 	if tag&hasGap != 0 {

@@ -36,11 +36,12 @@ func (s *Sheet) Boards(stored Stored) (boards int) {
 }
 
 // Finish turns the menu's final outcome for an event into the verdict that is recorded. An event that lacks boards
-// becomes Incomplete, and goes to quarantine if the menu would have saved it.
+// becomes Incomplete, and goes to quarantine if the menu would have saved or summarised it. It has no summary then.
 func (v *Verdict) Finish() {
-	if v.Held = v.Reason.Decision() == DecisionSaved; len(v.Boards) == 0 {
+	if v.Held = v.Reason.Decision() == DecisionSaved || v.Reason == Summarised; len(v.Boards) == 0 {
 		return
 	}
+	v.Streams, v.Summaries = v.Streams.Union(v.Summaries), ""
 	if v.Reason = Incomplete; !v.Held {
 		v.Streams, v.Unexamined = "", v.Unexamined.Union(v.Streams) // a prescale kept it from their second stage
 	}

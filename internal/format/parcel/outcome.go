@@ -19,6 +19,7 @@ const (
 	Saved                    // at least one line fired
 	Debug                    // some line could not judge it, and it is saved for that
 	DeadTime                 // nothing of it survives
+	Summarised               // only streams that keep summaries selected it, and it is in none of their whole shares
 	reasons
 )
 
@@ -48,6 +49,7 @@ var reasonTable = [reasons]struct {
 	Saved:      {"selected", DecisionSaved},
 	Debug:      {"debug", DecisionSaved},
 	DeadTime:   {"dead_time", DecisionDeadTime},
+	Summarised: {"summarised", DecisionRejected},
 }
 
 func (r Reason) String() string {
@@ -83,10 +85,15 @@ type Outcome struct {
 	TimedOut bool
 	Passed   Set // lines that passed stage one
 	Fired    Set // lines that passed both stages
-	Failed   Set // lines that could not judge it, since an algorithm of theirs failed
+	// Failed holds the lines that could not judge it, since an algorithm of theirs failed. It also holds the lines that
+	// fired, and one of whose streams could not get a table for its summary.
+	Failed Set
 	// Streams holds the streams to which the event is saved. For a Prescaled event it holds the streams that dropped
 	// it, and for an Incomplete event the streams that selected it.
 	Streams Set
 	// Unexamined holds the streams that have a line which was not allowed to see the event.
 	Unexamined Set
+	// Summaries holds the streams that keep a summary of the event. The event has a summary unless this is empty, and
+	// is then Summarised, Saved or Debug. Such a stream is in Streams too if the event is in its whole share.
+	Summaries Set
 }

@@ -146,7 +146,7 @@ func (r *Reader) places(want ids.Set) ([]place, error) {
 var unpackingMemory = sync.Pool{New: func() any { return new([]byte) }}
 
 // Scan calls fn, in file order, for each event whose ID is in want, or for all
-// if want is nil. It reads no other event. The event's Data is valid only during fn.
+// if want is nil. It reads no other event. The event's bytes are valid only during fn.
 func (r *Reader) Scan(want ids.Set, fn func(fill ids.Fill, e parcel.Stored) error) error {
 	places, err := r.places(want)
 	if err != nil {
@@ -166,14 +166,21 @@ func (r *Reader) Scan(want ids.Set, fn func(fill ids.Fill, e parcel.Stored) erro
 		if le.Uint64(record[8:]) != p.id {
 			return r.malformed("index")
 		}
-		data := record[HeadBytes:]
-		if recordType(record[0]) == packedRecord {
+		data, summary := record[HeadBytes:], []byte(nil)
+		switch recordType(record[0]) {
+		case summaryRecord:
+			var ok bool
+			if summary, data, ok = splitSummary(data); !ok {
+				return r.malformed("summary")
+			}
+		case packedRecord:
 			if *unpacked, err = packed.Unpack((*unpacked)[:0], data); err != nil {
 				return r.malformed("packed event")
 			}
 			data = *unpacked
+		default:
 		}
-		if err := fn(p.fill, parcel.Stored{ID: p.id, Data: slices.Clip(data)}); err != nil {
+		if err := fn(p.fill, parcel.Stored{ID: p.id, Data: slices.Clip(data), Summary: summary}); err != nil {
 			return err
 		}
 	}

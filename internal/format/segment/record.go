@@ -49,11 +49,14 @@ const (
 	indexRecord                         // the ID and length of every event
 	trailerRecord                       // value: the lengths of the sheets and index payloads, u32 each
 	packedRecord                        // an event record whose payload is packed
+	summaryRecord                       // an event record whose payload is a summary's length u32, the summary, and then any fragments
 
-	lastRecord = packedRecord
+	lastRecord = summaryRecord
 )
 
-func (t recordType) isEvent() bool { return t == eventRecord || t == packedRecord }
+func (t recordType) isEvent() bool {
+	return t == eventRecord || t == packedRecord || t == summaryRecord
+}
 
 // ErrDamaged means that bytes failed a checksum, or are not what the format allows.
 var ErrDamaged = errors.New("damaged segment")
@@ -123,7 +126,9 @@ func appendRecord(dst []byte, typ recordType, value uint64, payload []byte) []by
 func EventBytes(p *parcel.Parcel) int {
 	n := len(p.Events) * HeadBytes
 	for i := range p.Events {
-		n += len(p.Events[i].Data)
+		if n += p.Events[i].Bytes(); len(p.Events[i].Summary) > 0 {
+			n += summaryLengthBytes
+		}
 	}
 	return n
 }
@@ -136,13 +141,34 @@ func AppendPackedParcel(dst []byte, p *parcel.Parcel) []byte {
 	return appendParcel(dst, p, appendPacked)
 }
 
+const summaryLengthBytes = 4
+
 func appendEvent(dst []byte, e parcel.Stored) []byte {
-	return appendRecord(dst, eventRecord, e.ID, e.Data)
+	if len(e.Summary) == 0 {
+		return appendRecord(dst, eventRecord, e.ID, e.Data)
+	}
+	start := len(dst)
+	dst = le.AppendUint32(append(dst, blankHead[:]...), uint32(len(e.Summary)))
+	dst = append(append(dst, e.Summary...), e.Data...)
+	finishRecord(dst[start:], summaryRecord, e.ID)
+	return dst
+}
+
+// splitSummary divides the payload of a summary record.
+func splitSummary(payload []byte) (summary, fragments []byte, ok bool) {
+	if len(payload) < summaryLengthBytes {
+		return nil, nil, false
+	}
+	length, rest := int(le.Uint32(payload)), payload[summaryLengthBytes:]
+	if length == 0 || length > len(rest) {
+		return nil, nil, false
+	}
+	return rest[:length:length], rest[length:], true
 }
 
 func appendPacked(dst []byte, e parcel.Stored) []byte {
 	longer, ok := packed.Append(append(dst, blankHead[:]...), e.Data)
-	if !ok {
+	if !ok || len(e.Summary) > 0 {
 		return appendEvent(dst, e)
 	}
 	finishRecord(longer[len(dst):], packedRecord, e.ID)

@@ -32,6 +32,13 @@ func Stream(name string) Choice {
 	}}
 }
 
+// Summaries chooses the events of which a stream keeps a summary. The empty name stands for every stream.
+func Summaries(name string) Choice {
+	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
+		return !v.Summaries.Empty() && (name == "" || v.Summaries.Has(m.StreamNumber(name)))
+	}}
+}
+
 // Passing narrows a choice to the events that passed a line's stage one. An empty name leaves it as it is.
 func (c Choice) Passing(line string) Choice {
 	if line == "" {

@@ -35,6 +35,7 @@ type Decision struct {
 	Disputed    bool     `json:"disputed,omitempty"`     // two runs of stage one disagreed on those lines
 	TimedOut    bool     `json:"not_judged,omitempty"`   // the watchdog ended an algorithm that those lines needed
 	Streams     []string `json:"streams,omitempty"`
+	Summaries   []string `json:"summaries,omitempty"`   // streams that keep a summary of it
 	SelectedBy  []string `json:"selected_by,omitempty"` // streams that would have saved it, were it whole
 	Unexamined  []string `json:"unexamined,omitempty"`  // streams with a line that was kept from seeing it
 	Partly      bool     `json:"partly_built,omitempty"`
@@ -223,12 +224,15 @@ func (w *walk) describe(v *parcel.Verdict, share *Share, destroyed bool) *Decisi
 	d.Failed, d.Unexamined, d.Partly, d.Boards = m.LineNames(v.Failed), m.StreamNames(v.Unexamined), v.Partly, v.Boards
 	d.Passed, d.Fired, d.Streams = m.LineNames(v.Passed), m.LineNames(v.Fired), Streams(m, v.Outcome)
 	d.Disputed, d.TimedOut = v.Disputed, v.TimedOut
+	if !v.Summaries.Empty() {
+		d.Summaries = m.StreamNames(v.Summaries)
+	}
 	switch v.Reason {
 	case parcel.Stage1:
 		d.Stage = 1
 	case parcel.Prescaled:
 		d.Stage, d.DroppedFrom = 1, m.StreamNames(v.Streams)
-	case parcel.Stage2, parcel.Saved:
+	case parcel.Stage2, parcel.Saved, parcel.Summarised:
 		d.Stage = 2
 	case parcel.DeadTime:
 		if destroyed {

@@ -66,6 +66,9 @@ type Summary struct {
 	Prescaled   map[string]uint64 `json:"prescaled"`   // events dropped, by stream
 	Unexamined  map[string]uint64 `json:"unexamined"`  // events that each stream's lines were kept from seeing
 	Quarantined map[string]uint64 `json:"quarantined"` // incomplete events that each stream selected
+	// Summaries counts the events that have a summary, whether they are rejected or saved.
+	Summaries       uint64            `json:"summaries,omitempty"`
+	StreamSummaries map[string]uint64 `json:"stream_summaries,omitempty"` // for each stream that has `keep`
 	// A stream keeps 1 in Prescales of what it selects. A line's effective
 	// prescale is that of its streams together times its own sample, or 0 if it is off.
 	Prescales     map[string]uint64  `json:"prescales"`
@@ -98,7 +101,7 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 		FetchedLast: share.FetchedLast, Revision: b.Revision, Outage: b.Outage,
 		StageOnePayloads: hashesOf(m.Payloads[0]), StageTwoPayloads: hashesOf(m.Payloads[1]), FellBack: fellBack(m.Payloads),
 		Events: c.Events(), Rejected: c.Rejected, Saved: c.Saved, Undecided: c.Undecided, DeadTime: c.DeadTime,
-		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt,
+		Stage1Passed: c.Stage1Passed, Incomplete: c.Incomplete, Debug: c.Debug, PartlyBuilt: c.PartlyBuilt, Summaries: c.Summaries,
 		Streams: map[string]uint64{}, Lines: map[string]uint64{}, Prescaled: map[string]uint64{},
 		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, Prescales: map[string]uint64{}, LinePrescales: map[string]float64{},
 	}
@@ -109,6 +112,9 @@ func Summarize(b model.Block, m *menu.Menu, share model.Share) Summary {
 		s.Streams[stream.Name], s.Prescaled[stream.Name] = at(c.Streams, bit), at(c.Prescaled, bit)
 		s.Unexamined[stream.Name], s.Quarantined[stream.Name] = at(c.Unexamined, bit), at(c.Quarantined, bit)
 		s.Prescales[stream.Name] = m.Prescale(bit, share.Level)
+		if stream.Keep != nil {
+			s.addSummaries(map[string]uint64{stream.Name: at(c.StreamSummaries, bit)})
+		}
 	}
 	for bit, line := range m.Lines {
 		s.Lines[line.Name] = at(c.Lines, bit)
@@ -228,7 +234,7 @@ func sum(shares []Summary) Summary {
 		return s
 	}
 	s.Shares, s.Streams, s.Lines, s.Prescaled = shares, maps.Clone(s.Streams), maps.Clone(s.Lines), maps.Clone(s.Prescaled)
-	s.Unexamined, s.Quarantined = maps.Clone(s.Unexamined), maps.Clone(s.Quarantined)
+	s.Unexamined, s.Quarantined, s.StreamSummaries = maps.Clone(s.Unexamined), maps.Clone(s.Quarantined), maps.Clone(s.StreamSummaries)
 	for _, o := range shares[1:] {
 		s.FellBack = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.FellBack, o.FellBack))))
 		s.Events += o.Events
@@ -240,6 +246,8 @@ func sum(shares []Summary) Summary {
 		s.Incomplete += o.Incomplete
 		s.Debug += o.Debug
 		s.PartlyBuilt += o.PartlyBuilt
+		s.Summaries += o.Summaries
+		s.addSummaries(o.StreamSummaries)
 		addByName(s.Unexamined, o.Unexamined)
 		addByName(s.Quarantined, o.Quarantined)
 		addByName(s.Streams, o.Streams)
@@ -247,6 +255,13 @@ func sum(shares []Summary) Summary {
 		addByName(s.Prescaled, o.Prescaled)
 	}
 	return s
+}
+
+func (s *Summary) addSummaries(byStream map[string]uint64) {
+	if s.StreamSummaries == nil && len(byStream) > 0 {
+		s.StreamSummaries = map[string]uint64{}
+	}
+	addByName(s.StreamSummaries, byStream)
 }
 
 func addByName(sums, more map[string]uint64) {

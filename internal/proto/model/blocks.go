@@ -133,6 +133,10 @@ type Totals struct {
 	Streams      map[string]uint64 `json:"streams,omitempty"`
 	Prescaled    map[string]uint64 `json:"prescaled,omitempty"`
 
+	// Summaries counts the events that have one, whether they are rejected or saved.
+	Summaries       uint64            `json:"summaries,omitempty"`
+	StreamSummaries map[string]uint64 `json:"stream_summaries,omitempty"`
+
 	// Masked and Unmasked divide the events that are neither dead time nor incomplete, by whether any board was masked.
 	Masked   uint64 `json:"masked"`
 	Unmasked uint64 `json:"unmasked"`
@@ -148,6 +152,7 @@ func (t *Totals) Add(c parcel.Counts, streams []string) {
 		Incomplete: c.Incomplete, Debug: c.Debug, Late: c.Late, PartlyBuilt: c.PartlyBuilt,
 		Unexamined: byName(c.Unexamined, streams), Quarantined: byName(c.Quarantined, streams),
 		Streams: byName(c.Streams, streams), Prescaled: byName(c.Prescaled, streams),
+		Summaries: c.Summaries, StreamSummaries: byName(c.StreamSummaries, streams),
 	})
 }
 
@@ -166,6 +171,7 @@ func (t *Totals) Merge(o Totals) {
 	t.UnexaminedEarly = sumByName(t.UnexaminedEarly, o.UnexaminedEarly)
 	t.Unexamined, t.Quarantined = sumByName(t.Unexamined, o.Unexamined), sumByName(t.Quarantined, o.Quarantined)
 	t.Streams, t.Prescaled = sumByName(t.Streams, o.Streams), sumByName(t.Prescaled, o.Prescaled)
+	t.Summaries, t.StreamSummaries = t.Summaries+o.Summaries, sumByName(t.StreamSummaries, o.StreamSummaries)
 }
 
 // byName names the counts that are not zero.

@@ -18,7 +18,7 @@ func SumOf(shares []Share) (sum parcel.Counts) {
 		sum.Add(s.Counts)
 	}
 	if len(shares) > 1 {
-		sum.Unexamined, sum.Quarantined, sum.Prescaled, sum.Streams, sum.Lines = nil, nil, nil, nil, nil
+		sum.Unexamined, sum.Quarantined, sum.Prescaled, sum.Streams, sum.Lines, sum.StreamSummaries = nil, nil, nil, nil, nil, nil
 	}
 	return sum
 }

@@ -155,6 +155,9 @@ func (p *Pool) tryAlone(ctx context.Context, b Batch, fresh bool) (t trial, _ er
 		if onProbe != nil {
 			onProbe(r.longest)
 		}
+		if b.onSummary != nil {
+			b.onSummary(r.summary)
+		}
 		culprit, t.panicked, timedOut = r.culprit, r.panicked, timedOut || r.death == engine.Hung
 	}
 	for {

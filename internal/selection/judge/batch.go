@@ -46,6 +46,7 @@ type Batch struct {
 	fatal      parcel.Set                  // instances that fail without running
 	examine    []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
 	onProbe    func(longest time.Duration) // unless nil, gets the time of each judgement alone
+	onSummary  func([]byte)                // unless nil, gets the summary that each judgement alone makes, or nil
 	onResult   func(i int, r *result)
 }
 

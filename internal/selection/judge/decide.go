@@ -33,6 +33,7 @@ type result struct {
 	panicked bool             // in either stage; set only after both
 	failures []failure
 	points   []point
+	summary  []byte // without its beam time; never reused
 }
 
 // failure is an algorithm's panic or exhaustion, for the metrics.
@@ -105,6 +106,7 @@ func (e *entry) endStage(ev *menu.Evaluator, from, to effort, typical bool) {
 func (l *lane) describeFinal(r *result) {
 	ev := l.evaluator
 	r.panicked = slices.ContainsFunc(ev.Failures(), func(f menu.Failure) bool { return f.Kind == menu.Panicked })
+	r.summary = ev.Summary(0)
 	if r.outcome.Reason == parcel.Saved {
 		r.points = appendPoints(r.points, ev)
 	}

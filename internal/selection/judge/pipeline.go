@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/summary"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/hugepage"
@@ -53,6 +54,10 @@ type Judged struct {
 	Fatal bool
 	// Panicked means that an algorithm panicked on the event. The same holds for the verdict.
 	Panicked bool
+	// Summary is the event's encoded summary, if its verdict has Summaries.
+	Summary []byte
+
+	beamNs int64
 }
 
 // Pipeline judges a stream of stored events in bounded memory. It copies each
@@ -192,7 +197,10 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 		c.examine = append(c.examine, next.Examine)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
-	c.judged = append(c.judged, Judged{Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data)})
+	c.judged = append(c.judged, Judged{
+		Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data),
+		beamNs: (&event.Event{Data: arena.Bytes, Offsets: offsets}).BeamTime(),
+	})
 }
 
 func (p *Pipeline) send(ctx context.Context, c *chunk) {
@@ -200,14 +208,19 @@ func (p *Pipeline) send(ctx context.Context, c *chunk) {
 		return
 	}
 	c.done, c.repeated = make(chan error, 1), p.Isolate
-	c.onResult = func(i int, r *result) { c.judged[i].Panicked = r.panicked }
+	c.onResult = func(i int, r *result) { c.judged[i].Panicked, c.judged[i].Summary = r.panicked, r.summary }
 	go func() {
 		_, err := p.pool.Judge(ctx, c.Batch, c.out)
 		err = errors.Join(err, ctx.Err())
 		for i := range c.out {
 			j := &c.judged[i]
 			if j.Outcome = c.out[i]; err == nil && (j.Reason == parcel.Suspect || j.Panicked) && p.Isolate {
-				j.Outcome, j.Fatal, err = p.trials.judge(ctx, p.pool.config, c.part(i, i+1), &j.Panicked)
+				alone := c.part(i, i+1)
+				alone.onSummary = func(summary []byte) { j.Summary = summary }
+				j.Outcome, j.Fatal, err = p.trials.judge(ctx, p.pool.config, alone, &j.Panicked)
+			}
+			if j.Summary != nil {
+				summary.SetBeamTime(j.Summary, j.beamNs)
 			}
 		}
 		c.done <- err

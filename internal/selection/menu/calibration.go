@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // Constant is a number for an algorithm, which may have other values for some boards.
@@ -99,8 +101,15 @@ func (p *parser) table(n *yaml.Node, name string) Constant {
 	return c
 }
 
-// Fits fails unless a detector with that many boards has every board in the menu's tables.
+// Fits fails unless a detector with that many boards has every board that the menu names.
 func (m *Menu) Fits(boards int) error {
+	for _, s := range m.Streams {
+		if s.Keep == nil {
+			continue
+		} else if beyond := s.Keep.Boards.Minus(parcel.SetBelow(boards)); !beyond.Empty() {
+			return fmt.Errorf("stream %s of menu %s keeps boards %s, and the detector's last is %d", s.Name, m.Name, beyond.Ranges(), boards-1)
+		}
+	}
 	last := -1
 	for _, constants := range []map[string]Constant{m.Calibration, m.StageTwoCalibration} {
 		for _, c := range constants {

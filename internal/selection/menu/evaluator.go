@@ -20,6 +20,7 @@ type Evaluator struct {
 	routes    []*route
 	early     bool // some route may be dropped
 	result    Result
+	kept      []keptTable // by their numbers in summaries
 	costings  uint64
 	goesOn    bool // the lines that passed stage one are to run stage two
 }
@@ -40,9 +41,9 @@ type line struct {
 // Result is a [parcel.Outcome] with lists in place of sets, so that making one
 // allocates nothing. The lists are in no order, and may repeat a member.
 type Result struct {
-	Reason                                     parcel.Reason
-	Partly                                     bool
-	Passed, Fired, Failed, Streams, Unexamined []int
+	Reason                                                parcel.Reason
+	Partly                                                bool
+	Passed, Fired, Failed, Streams, Unexamined, Summaries []int
 }
 
 // Outcome is a copy that outlasts the next event.
@@ -50,6 +51,7 @@ func (r *Result) Outcome() parcel.Outcome {
 	return parcel.Outcome{
 		Reason: r.Reason, Partly: r.Partly, Passed: parcel.SetOf(r.Passed...), Fired: parcel.SetOf(r.Fired...),
 		Failed: parcel.SetOf(r.Failed...), Streams: parcel.SetOf(r.Streams...), Unexamined: parcel.SetOf(r.Unexamined...),
+		Summaries: parcel.SetOf(r.Summaries...),
 	}
 }
 
@@ -61,6 +63,7 @@ func (r *Result) reset(reason parcel.Reason) *Result {
 	r.Failed = r.Failed[:0]
 	r.Streams = r.Streams[:0]
 	r.Unexamined = r.Unexamined[:0]
+	r.Summaries = r.Summaries[:0]
 	return r
 }
 
@@ -69,6 +72,9 @@ func NewEvaluator(m *Menu) *Evaluator {
 	ev := &Evaluator{tables: newTables(m)}
 	for _, s := range m.Streams {
 		ev.prescales = append(ev.prescales, newLottery("stream", s.Name))
+	}
+	for _, t := range m.KeptTables {
+		ev.kept = append(ev.kept, keptTable{table: ev.named(2, t.Name)})
 	}
 	routes, on := map[parcel.Set]*route{}, []int(nil)
 	for i, l := range m.Lines {
@@ -168,7 +174,9 @@ func (ev *Evaluator) StageTwo() *Result {
 			ev.try(i, 2, &r.Fired)
 		}
 	}
-	r.Streams = ev.appendStreams(r.Streams, r.Fired)
+	if r.Streams, r.Summaries = ev.menu.route(r.Streams, r.Summaries, r.Fired, ids.Fill(ev.event.Fill), ev.event.ID); len(r.Summaries) > 0 {
+		ev.fillKept()
+	}
 	switch failed := len(ev.failures) > 0; {
 	case failed && ev.menu.Rules == 1:
 		r.reset(parcel.Debug)
@@ -176,6 +184,8 @@ func (ev *Evaluator) StageTwo() *Result {
 		r.Reason = parcel.Debug
 	case len(r.Fired) == 0:
 		r.Reason = parcel.Stage2
+	case len(r.Streams) == 0:
+		r.Reason = parcel.Summarised
 	default:
 		r.Reason = parcel.Saved
 	}

@@ -20,12 +20,15 @@ type Failure struct {
 	name      string
 	message   string
 	line      string // set if it was a line's formula that ran out of steps
+	unkept    bool   // its table is sound, and too large for the event's summary
 }
 
 func (f Failure) Error() string {
 	switch {
 	case f.line != "":
 		return fmt.Sprintf("line %s ran out of steps on the candidates of %s", f.line, f.name)
+	case f.unkept:
+		return fmt.Sprintf("the table of %s does not fit in the event's summary", f.name)
 	case f.Kind == Panicked:
 		return fmt.Sprintf("algorithm %s panicked: %s", f.name, f.message)
 	case f.Kind == Exhausted:

@@ -61,9 +61,11 @@ type Menu struct {
 	Streams []Stream
 	// Lines is in the order written. An index is that line's bit.
 	Lines []Line
-	// Algorithms holds those that the lines use, and those that they need in
+	// Algorithms holds those that the lines use or the streams keep, and those that they need in
 	// turn, sorted by name.
 	Algorithms []trigger.Spec
+	// KeptTables holds the tables that some stream keeps, sorted by name. An index is that table's number in summaries.
+	KeptTables []KeptTable
 	// Batch is the largest batch of events that any of those algorithms takes in one call, or 0.
 	Batch int
 	// Calibration has every constant of those algorithms, and StageTwoCalibration
@@ -84,7 +86,7 @@ type Menu struct {
 	catalogs [2]*catalog
 }
 
-// Stream is a named share of the saved events.
+// Stream is a named share of the selected events.
 type Stream struct {
 	Name string
 	// Protected streams are never prescaled.
@@ -92,6 +94,8 @@ type Stream struct {
 	// Prescales has the factor for each level. It starts with 1, never falls,
 	// and its last entry holds for all higher levels.
 	Prescales []uint64
+	// Keep is nil if the stream saves whole events. Otherwise it says what the stream's summaries have.
+	Keep *Keep
 }
 
 // Line selects an event for its streams if all its requirements hold.
@@ -171,6 +175,11 @@ func (m *Menu) Prescale(stream, level int) uint64 {
 // StreamNames names some streams.
 func (m *Menu) StreamNames(set parcel.Set) []string {
 	return names(m.Streams, set, func(s Stream) string { return s.Name })
+}
+
+// StreamNumber returns a stream's index, or -1 if the menu has no such stream.
+func (m *Menu) StreamNumber(name string) int {
+	return slices.IndexFunc(m.Streams, func(s Stream) bool { return s.Name == name })
 }
 
 // LineNames names some lines.

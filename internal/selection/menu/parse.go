@@ -73,9 +73,10 @@ type parser struct {
 	menu     *Menu
 	pins     map[string]int // versions, by algorithm
 	formulas *formula.Parser
-	lines    map[string]*yaml.Node // by name
-	cuts     map[[2]string][]Cut   // by algorithm and text
-	stored   bool                  // the text was checked when it was stored, by the rules and algorithms of its day
+	lines    map[string]*yaml.Node  // by name
+	cuts     map[[2]string][]Cut    // by algorithm and text
+	kept     map[*Keep][]*yaml.Node // the names of each stream's tables, until those are numbered
+	stored   bool                   // the text was checked when it was stored, by the rules and algorithms of its day
 
 	finder         Finder                      // if it is nil, releases are known only by the text's own descriptions
 	parts          func() (parts.Names, error) // nil if there are none
@@ -116,6 +117,7 @@ func (p *parser) doubtf(at *yaml.Node, format string, args ...any) {
 
 func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 	p.menu, p.lines, p.cuts = &Menu{Rules: 2, Text: text}, map[string]*yaml.Node{}, map[[2]string][]Cut{}
+	p.kept = map[*Keep][]*yaml.Node{}
 	p.menu.used = [2]map[string]usedAlgorithm{{}, {}}
 	if p.document(root); p.err != nil {
 		return nil, p.err
@@ -131,7 +133,7 @@ func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 
 func (p *parser) document(root *yaml.Node) {
 	fields := p.fields(root, "the menu", "name", releaseKeys[0], releaseKeys[1], "algorithms", "calibration", "stage2_calibration", "conditions", "include", "streams", "define", "lines",
-		"fingerprints", descriptionsKey)
+		"fingerprints", descriptionsKey, keptColumnsKey)
 	if fields["include"] != nil {
 		p.failf(fields["include"], "only a menu that is read from a file can include others")
 	}
@@ -154,6 +156,7 @@ func (p *parser) document(root *yaml.Node) {
 	for _, n := range p.list(fields["lines"], "lines", MaxLines) {
 		p.menu.Lines = append(p.menu.Lines, p.line(n))
 	}
+	p.numberKeptTables(fields[keptColumnsKey])
 	if len(p.menu.Lines) == 0 && len(p.menu.Streams) > 0 {
 		p.failf(fields["streams"], "there are streams but no lines, so every event would be rejected")
 	}
@@ -168,7 +171,8 @@ func (p *parser) stream(e entry) Stream {
 	if s.Name == "debug" || s.Name == "quarantine" {
 		p.failf(e.key, "the stream name %q is reserved", s.Name)
 	}
-	fields := p.fields(e.value, "stream "+s.Name, "priority", "prescales")
+	fields := p.fields(e.value, "stream "+s.Name, "priority", "prescales", "keep", "whole_one_in")
+	s.Keep = p.keep(s.Name, fields)
 	priority := p.required(e.key, fields, "priority")
 	switch text := p.text(priority, "priority"); text {
 	case "protected":

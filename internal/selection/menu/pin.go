@@ -21,7 +21,7 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	}
 	root := document.Content[0]
 	remove(root, "fingerprints")
-	if complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil &&
+	if m.pinKeptColumns(root)+complete(root, "calibration", constants)+complete(root, "algorithms", versions) == 0 && m.Text != nil && m.Fingerprints == nil &&
 		len(m.Releases()) == 0 && !m.rewritten {
 		return m, nil
 	}

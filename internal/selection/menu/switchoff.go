@@ -10,10 +10,14 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// LinesNeeding is the lines, among those that are on, that use an algorithm or one that needs it.
+// LinesNeeding is the lines, among those that are on, that use an algorithm or one that needs it, or whose
+// streams keep such a table.
 func (m *Menu) LinesNeeding(algorithm string) parcel.Set {
 	failing, ok := m.algorithmIndex(algorithm)
-	return m.linesWhere(func(l Line) bool { return ok && !l.Off && slices.Contains(m.withNeeds(l.Algorithms()...), failing) })
+	return m.linesWhere(func(l Line) bool {
+		kept, _ := m.Kept(parcel.SetOf(l.Streams...))
+		return ok && !l.Off && slices.Contains(m.withNeeds(append(l.Algorithms(), m.TableNames(kept)...)...), failing)
+	})
 }
 
 // SwitchableLines returns the lines that control may switch off without an operator's command.

@@ -30,6 +30,7 @@ func (m *Menu) facts() map[string]string {
 		}
 	}
 	m.addWaits(facts)
+	m.addKeeps(facts)
 	for name, value := range m.StageTwoCalibration {
 		facts["stage2_calibration "+name] = value.String()
 	}
