@@ -212,6 +212,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
+- [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
 - [an-old-release-came-back.md](bugs/an-old-release-came-back.md): Returning feeders did not fill the dead time at a run's end.

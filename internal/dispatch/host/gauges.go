@@ -23,7 +23,7 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	if now.Sub(g.updated) < gaugesEvery || !g.leading && !n.Dispatching() {
 		return
 	}
-	h, ladder := n.Health(now), n.Ladder()
+	h := n.Health(now)
 	if g.updated = now; !h.Dispatching && !g.leading {
 		return
 	}
@@ -34,9 +34,9 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	}
 	g.leading = h.Dispatching
 	env.Metrics.Gauge("dispatching").SetFlag(h.Dispatching)
-	env.Metrics.Gauge("early_prescales").SetFlag(ladder.Early)
+	env.Metrics.Gauge("early_prescales").SetFlag(h.Rung.Early)
 	for name, value := range map[string]float64{
-		"beam_rate": h.Rate, "absent_readouts": float64(len(h.Skipped)), "prescale_level": float64(ladder.Level),
+		"beam_rate": h.Rate, "absent_readouts": float64(len(h.Skipped)), "prescale_level": float64(h.Rung.Level),
 	} {
 		env.Metrics.Gauge(name).Set(value)
 	}
@@ -47,8 +47,8 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	g.flag(env, "readout_skipped", readoutNames(h.Skipped))
 	g.flag(env, "readout_out_of_step", readoutNames(h.OutOfStep))
 	g.flag(env, "readout_slow", h.Slow)
-	g.flag(env, "readout_fetched_last", n.FetchedLast())
-	g.flag(env, "builder_slow", n.SlowBuilders())
+	g.flag(env, "readout_fetched_last", h.FetchedLast)
+	g.flag(env, "builder_slow", h.SlowBuilders)
 }
 
 // flag sets a family's gauge to 1 for the nodes that are in some condition now, and logs the changes.

@@ -18,16 +18,24 @@ type Health struct {
 	Rate float64
 	// PrescalesAt is the fill of the buffer above which prescales rise, or 0 if that is not known.
 	PrescalesAt float64
+	// Rung is where the dispatcher stands on the overload ladder, and FetchedLast names the slow readouts of that rung.
+	Rung        dispatch.Rung
+	FetchedLast []string
+	// SlowBuilders names the farm nodes that it finds slow.
+	SlowBuilders []string
 }
 
 // Health tells how the readouts are doing.
 func (n *Node) Health(now time.Time) Health {
 	l, h := n.lead, Health{Dispatching: n.lead != nil && n.turn.Leading(now)}
-	if !h.Dispatching || l.session.fill == nil {
+	if !h.Dispatching {
 		return h
 	}
-	t := l.session.fill
-	h.PrescalesAt = l.session.dispatcher.PrescalesAt()
+	t, d := l.session.fill, l.session.dispatcher
+	if h.Rung, h.FetchedLast, h.SlowBuilders = d.Ladder(), d.FetchedLast(), d.Slow(); t == nil {
+		return h
+	}
+	h.PrescalesAt = d.PrescalesAt()
 	h.Rate, h.Slow = t.rate.perS, l.slow(now)
 	for i := range l.peers {
 		switch f := &t.readouts[i]; {
@@ -44,34 +52,10 @@ func (n *Node) Health(now time.Time) Health {
 	return h
 }
 
-// Ladder returns the dispatcher's rung on the overload ladder, or the zero value if this node does not dispatch.
-func (n *Node) Ladder() (rung dispatch.Rung) {
-	if n.lead != nil {
-		rung = n.lead.session.dispatcher.Ladder()
-	}
-	return rung
-}
-
 // Loads is how near each resource is to its limit. It is nil unless this node dispatches a fill.
 func (n *Node) Loads() []model.Load {
 	if n.lead == nil || n.lead.session.fill == nil {
 		return nil
 	}
 	return n.lead.session.dispatcher.Loads()
-}
-
-// FetchedLast names the slow readouts that this node's dispatcher has builders fetch last.
-func (n *Node) FetchedLast() []string {
-	if n.lead == nil {
-		return nil
-	}
-	return n.lead.session.dispatcher.FetchedLast()
-}
-
-// SlowBuilders names the farm nodes that this node's dispatcher finds slow.
-func (n *Node) SlowBuilders() []string {
-	if n.lead == nil {
-		return nil
-	}
-	return n.lead.session.dispatcher.Slow()
 }

@@ -102,9 +102,10 @@ type builder struct {
 	heard    time.Time
 	cannot   string // a menu
 	unlinked []int  // machines that it cannot reach
-	// While it is held, its attempts do not end. Each of its reports has the laggards.
-	held     bool
-	laggards []wire.Laggard
+	// While it is held, its attempts do not end. Each of its reports has the laggards and the fill.
+	held       bool
+	laggards   []wire.Laggard
+	bufferFill float64
 }
 
 func newRig(t *testing.T, readouts int) *rig { return newSite(t, readouts, 0) }
@@ -485,7 +486,7 @@ func (r *rig) build() {
 		r.deliver(b.at)
 	}
 	var obstacles wire.Obstacles
-	report := wire.Report{Credit: 100, Laggards: b.laggards}
+	report := wire.Report{Credit: 100, Laggards: b.laggards, BufferFill: b.bufferFill}
 	if b.setup.Menus[b.cannot] != nil {
 		if obstacles.Menus = []string{b.cannot}; len(b.setup.Menus) == 1 {
 			report.Credit = 0
