@@ -136,7 +136,7 @@ func explanation(d archive.Decision) string {
 	case d.Disputed:
 		return "stage one gave another answer when it was run again, so it is kept in debug"
 	case d.TimedOut:
-		return "an algorithm reached the time limit, so it was not judged by the failed lines, and is kept in debug"
+		return "an algorithm reached the time limit, or failed when there was no time to confirm that, so it was not judged by the failed lines, and is kept in debug"
 	}
 	return explanations[d.Reason]
 }

@@ -104,7 +104,7 @@ func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
 		}
 		text += fmt.Sprintf("Replayed %d events: %d identical, %d different.\n", t.Events, t.Events-t.Differing-t.NotJudged, t.Differing)
 		if t.NotJudged > 0 {
-			text += fmt.Sprintf("The other %d were not judged by every line, since an algorithm reached the time limit either under beam or here. "+
+			text += fmt.Sprintf("The other %d were not judged by every line, since an algorithm reached the time limit either under beam or here, or its failure was not confirmed. "+
 				"The lines that judged them both times agree.\n", t.NotJudged)
 		}
 		_, err = io.WriteString(cmd.OutOrStdout(), text)

@@ -81,7 +81,8 @@ type Outcome struct {
 	// Passed then has the builder's answer, and Failed includes the lines on which the two differ.
 	Disputed bool
 	// TimedOut means that the watchdog ended an algorithm, so the lines that needed it are in Failed. That depends on
-	// the processor's speed, and says nothing of what those lines would have decided.
+	// the processor's speed. It is also set for a failure that a short buffer left no time to repeat in a fresh worker.
+	// Either way it says nothing of what those lines would have decided.
 	TimedOut bool
 	Passed   Set // lines that passed stage one
 	Fired    Set // lines that passed both stages

@@ -63,6 +63,10 @@ type Engine struct {
 	started   atomic.Bool   // a worker has been set up
 	reproduce func() error
 
+	copying  chan struct{} // a lock on the next two
+	original *process      // has been set up, and is forked by StartCopy
+	noCopies bool
+
 	referSignals atomic.Bool // the program can be forked, but does not give its forks scopes
 }
 
@@ -80,7 +84,7 @@ func (h *Host) Get(hash release.Hash, boards int, instances []*boundary.Instance
 	}
 	e := &Engine{
 		host: h, release: hash, boards: boards, instances: instances, numbers: map[boundary.Key]int{}, users: 1,
-		loaded: make(chan struct{}), forking: make(chan struct{}, 1), separate: hash == "",
+		loaded: make(chan struct{}), forking: make(chan struct{}, 1), copying: make(chan struct{}, 1), separate: hash == "",
 	}
 	for number, instance := range e.instances {
 		e.numbers[instance.Key()] = number

@@ -11,8 +11,8 @@ func (w *Worker) ReplacementTime() time.Duration { return w.replacementTime }
 // Forked reports whether the worker is a copy of a process that was already set up.
 func (w *Worker) Forked() bool { return w.process.output == nil }
 
-// RenewsAfterFailure reports whether the worker sets an instance up afresh after each failure, as one in Go does.
-func (w *Worker) RenewsAfterFailure() bool { return w.engine.inGo }
+// IsCopy reports whether the worker came from [Engine.StartCopy].
+func (w *Worker) IsCopy() bool { return w.engine.inGo && w.Forked() }
 
 // Age is how long ago the worker's process began.
 func (w *Worker) Age() time.Duration { return time.Since(w.process.began) }

@@ -43,10 +43,14 @@ func Declined(err error) []string {
 // Start returns a new worker that reads events from the arena. The first start sets the release up, which can take
 // minutes. The caller must Close the worker.
 func (e *Engine) Start(ctx context.Context, arena *Arena, priority Priority) (*Worker, error) {
+	return e.start(ctx, arena, priority, e.readyProcess)
+}
+
+func (e *Engine) start(ctx context.Context, arena *Arena, priority Priority, ready func(context.Context, Priority) (*process, error)) (*Worker, error) {
 	if err := e.awaitLoaded(ctx); err != nil {
 		return nil, err
 	}
-	p, err := e.readyProcess(ctx, priority)
+	p, err := ready(ctx, priority)
 	if err != nil {
 		return nil, cmp.Or(e.Err(), ctx.Err(), err)
 	}
@@ -128,11 +132,15 @@ func (e *Engine) readyProcess(ctx context.Context, priority Priority) (*process,
 		return p, nil
 	}
 	e.parent = p
+	e.closeAtExit(p)
+	return p.fork(e.life, e.limits.SetUp)
+}
+
+func (e *Engine) closeAtExit(p *process) {
 	e.running.Go(func() {
 		<-p.exited
 		p.close()
 	})
-	return p.fork(e.life, e.limits.SetUp)
 }
 
 func (e *Engine) setUp(ctx context.Context, p *process) error {

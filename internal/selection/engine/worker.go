@@ -63,7 +63,11 @@ func (w *Worker) attach(ctx context.Context, arena *Arena) (err error) {
 		<-w.process.exited
 		_ = w.replies.SetReadDeadline(time.Now()) // a helper that the process has started may hold the pipe open
 	}()
-	if err := w.process.command(ctx, w.engine.limits.SetUp, boundary.Attach, 0, events, exchange, orders, replies); err != nil {
+	limit := w.engine.limits.SetUp
+	if w.IsCopy() {
+		limit = copyLimit
+	}
+	if err := w.process.command(ctx, limit, boundary.Attach, 0, events, exchange, orders, replies); err != nil {
 		if size < boundary.ExchangeBytes {
 			return fmt.Errorf("a worker cannot start: %w. Build the release with this version of Kestrel, or note that %w", err, Cramped(false))
 		}

@@ -52,7 +52,18 @@ func (w *worker) serve() error {
 		if err != nil {
 			return err
 		}
-		if answer, err = []byte{boundary.Done}, w.obey(command, number, files); err != nil {
+		var isCopy bool
+		if command == boundary.Fork {
+			isCopy, err = fork(files[0])
+		} else {
+			err = w.obey(command, number, files)
+		}
+		switch answer = []byte{boundary.Done}; {
+		case isCopy && err != nil:
+			return err
+		case isCopy:
+			answer = []byte(boundary.Hello)
+		case err != nil:
 			answer = fmt.Append([]byte{boundary.Refused}, err)
 		}
 	}
@@ -83,7 +94,7 @@ func (w *worker) obey(command boundary.Command, number int, files []int) error {
 		return w.setUp(number, os.NewFile(uintptr(files[0]), "instance"))
 	case boundary.Attach:
 		return w.attach(files[0], files[1], files[2], files[3])
-	default: // Kestrel forks only a process that has one thread, and a Go process never does
+	default:
 		return fmt.Errorf("a Go program cannot obey command %q", command)
 	}
 }

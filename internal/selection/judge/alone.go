@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -30,50 +31,21 @@ type trials struct {
 	// repeats counts the reported failures that fresh workers have repeated, by the menu's base version. It is negative once
 	// one was not repeated.
 	repeats map[string]int
-	strain  strain
+	// panics counts the events that have come with a reported failure, and deadCopies the last trials in a row whose copies died.
+	panics, deadCopies atomic.Int64
 }
+
+// After stormRepeats panics, trials use copies of a Go worker, unless mostDeadCopies in a row have died.
+const mostDeadCopies = 3
 
 // A broken algorithm can report a failure on most events. If its program cannot be forked, a set-up for each can take far longer
 // than the events did to arrive. They wait for that all the same, until the buffer is short. Then, if fresh workers have repeated
-// stormRepeats failures without exception, a worker counts as fresh for its first youngEvents events.
-//
-// A Go worker sets its algorithm up afresh after each panic, so only a global variable can spoil it. For Go it is therefore
-// enough that further repeats have strained the trials.
+// stormRepeats failures without exception, one worker may take youngEvents events. Its later failures are no verdicts, so they are
+// recorded as a time limit is (journal/decisions-that-depended-on-the-worker.md).
 const stormRepeats, youngEvents = 8, 32
 
-const strainLimit = 5 * time.Second
-
-// strain tells whether fresh workers are too slow for the failures. It begins once they have taken strainLimit longer than the
-// trials have stood idle, and ends when idle time has made up for that.
-type strain struct {
-	high      bool
-	excess    time.Duration
-	running   int
-	idleSince time.Time
-}
-
-func (s *strain) begin(now time.Time) {
-	if s.running++; s.running == 1 {
-		s.excess = max(s.excess-now.Sub(s.idleSince), 0)
-		s.high = s.high && s.excess > 0
-	}
-}
-
-func (s *strain) end(now time.Time) { s.running, s.idleSince = s.running-1, now }
-
-func (s *strain) spend(took time.Duration) {
-	s.excess = min(s.excess+took, strainLimit)
-	s.high = s.high || s.excess == strainLimit
-}
-
-func (t *trials) note(moment func(time.Time)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	moment(time.Now())
-}
-
 // noteRepeat records whether a reported failure came again.
-func (t *trials) noteRepeat(version string, repeated bool, took time.Duration) {
+func (t *trials) noteRepeat(version string, repeated bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.repeats == nil {
@@ -84,19 +56,15 @@ func (t *trials) noteRepeat(version string, repeated bool, took time.Duration) {
 	} else if t.repeats[version] >= 0 {
 		t.repeats[version]++
 	}
-	if t.repeats[version] > stormRepeats {
-		t.strain.spend(took)
-	}
 }
 
 // isYoung reports whether a failure that a pool's workers report next would count.
 func (t *trials) isYoung(pool *Pool, version string) bool {
 	separate := pool.hasWorker(func(w *engine.Worker) bool { return !w.Forked() })
-	renews := pool.hasWorker((*engine.Worker).RenewsAfterFailure)
 	short := pool.config.BufferShort != nil && pool.config.BufferShort()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && (short || renews && t.strain.high)
+	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && short
 }
 
 // trial is what became of an event that had a worker to itself.
@@ -110,21 +78,26 @@ type trial struct {
 func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers, b.repeated = 1, *panicked
 	version := b.Menu.BaseVersion()
-	t.note(t.strain.begin)
-	defer t.note(t.strain.end)
+	config.copies = *panicked && t.panics.Add(1) > stormRepeats && t.deadCopies.Load() < mostDeadCopies
 	for pool := t.take(); ; pool = nil {
-		fresh, began := pool == nil, time.Now()
+		fresh := pool == nil
 		if fresh {
 			if pool, err = newPool(config, 0); err != nil {
 				return parcel.Outcome{}, false, err
 			}
 		}
 		young := *panicked && t.isYoung(pool, version)
-		result, err := pool.tryAlone(ctx, b, fresh)
+		result, err := pool.tryAlone(ctx, b, fresh && !config.copies)
 		lives := err == nil && !result.fatal
 		sound, counts := lives && !result.panicked, fresh || young && lives
+		if fresh && config.copies && lives {
+			t.deadCopies.Store(0)
+		} else if fresh && config.copies && err == nil { // a copy can die for no fault of its event
+			t.deadCopies.Add(1)
+			config.copies, counts = false, false
+		}
 		if pool.tried++; *panicked && (sound || lives && fresh) {
-			t.noteRepeat(version, !sound, time.Since(began))
+			t.noteRepeat(version, !sound)
 		}
 		if sound && pool.hasWorker(slowToReplace) || lives && t.isYoung(pool, version) {
 			t.keep(pool)
@@ -140,7 +113,7 @@ func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked
 			if result.fatal || !*panicked {
 				pool.measures.recordTrial(b.Menu)
 			}
-			*panicked = result.panicked
+			*panicked, result.TimedOut = result.panicked, result.TimedOut || !sound && !fresh && result.Reason == parcel.Debug
 			return result.Outcome, result.fatal, nil
 		}
 	}

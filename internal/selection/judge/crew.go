@@ -71,7 +71,7 @@ func (p *Pool) crewFor(e *engine.Engine, unsealed *menu.Menu) *crew {
 // keepWorker keeps one of a crew's places filled, until the crew ends.
 func (p *Pool) keepWorker(c *crew) {
 	for failures := 0; c.life.Err() == nil; {
-		w, err := c.engine.Start(c.life, p.config.Arena, p.config.Priority)
+		w, err := p.startWorker(c)
 		p.mu.Lock()
 		unsealed := c.unsealed
 		p.mu.Unlock()
@@ -96,6 +96,15 @@ func (p *Pool) keepWorker(c *crew) {
 			pace.Sleep(c.life, restartPause)
 		}
 	}
+}
+
+func (p *Pool) startWorker(c *crew) (*engine.Worker, error) {
+	if p.config.copies {
+		if w, err := c.engine.StartCopy(c.life, p.config.Arena, p.config.Priority); err == nil {
+			return w, nil
+		}
+	}
+	return c.engine.Start(c.life, p.config.Arena, p.config.Priority)
 }
 
 // employ offers a worker to jobs, and returns once the worker has ended.

@@ -52,6 +52,8 @@ type PoolConfig struct {
 	// BufferShort, unless it is nil, reports whether suspects can no longer wait for a fresh worker each.
 	BufferShort func() bool
 	Metrics     *telemetry.Set
+
+	copies bool // its workers come from [engine.Engine.StartCopy] where they can
 }
 
 // Pool judges batches with a fixed number of workers. It is safe for concurrent use.

@@ -192,16 +192,16 @@ func TestSuspectsShareAWorkerOnlyOnceTheBufferIsShort(t *testing.T) {
 	for short, want := range map[bool]parcel.Reason{false: parcel.Saved, true: parcel.Debug} {
 		pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: engine.NewHost(r), Workers: 1, Quiet: true, BufferShort: func() bool { return short }}, 1)
 		must(t, err)
-		var last parcel.Reason
+		var last parcel.Outcome
 		pipelines.All[0].Isolate = true
 		must(t, pipelines.All[0].Judge(t.Context(), func(add func(judge.Case) error) (err error) {
 			for id := range uint64(13) {
 				err = errors.Join(err, add(rareCase(m, id)))
 			}
 			return err
-		}, func(j judge.Judged) { last = j.Reason }))
-		if must(t, pipelines.Close()); last != want {
-			t.Errorf("with a short buffer (%v), the sound event is %v", short, last)
+		}, func(j judge.Judged) { last = j.Outcome }))
+		if must(t, pipelines.Close()); last.Reason != want || last.TimedOut != short {
+			t.Errorf("with a short buffer (%v), the sound event is %+v", short, last)
 		}
 	}
 }
