@@ -159,6 +159,11 @@ func (e *Engine) keepLoaded() (err error) {
 		if e.limits = e.copy.Manifest.Limits; e.copy.Done != nil {
 			defer e.copy.Done()
 		}
+		letGo, err := e.copy.Hold(e.life)
+		if err != nil {
+			return err
+		}
+		defer letGo()
 	}
 	if e.calls, err = e.planCalls(); err != nil {
 		return err

@@ -1,17 +1,16 @@
 package release
 
 // A faulty disk can change a model only if Linux drops one of its pages and reads it again. So the files of a copy that is in use
-// are locked in memory. A file that `ulimit -l` leaves no room for is mapped all the same. Linux takes a page out of every
-// mapping before it drops it, so a walk over the mapping shows whether the file must be hashed again. Files that would take too
-// much memory or time are left to the hashing of watch.go.
+// are locked in memory. A file that there is no room to lock is mapped all the same, and pages.go watches it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -20,152 +19,159 @@ import (
 )
 
 const (
-	// mostLockedFiles leaves the process most of the 65,530 mappings that Linux allows it.
-	mostLockedFiles = 16_384
-	// mostLooseBytes bounds the walk after a batch to about 3 ms.
-	mostLooseBytes = 256 << 20
+	// These divide the memory that the process may use.
+	lockedPart, heldPart = 8, 2
+	// otherMappings is how many of the mappings that Linux allows the process are kept for its other work.
+	otherMappings = 16_384
 	// lockedAtOnce is small, since the process's other threads can map no memory meanwhile.
 	lockedAtOnce = 1 << 20
 )
 
+var errNoRoom = errors.New("there is no room to keep the file in memory")
+
 type inode struct{ device, number uint64 }
 
-type lockedFile struct {
+// mappedFile is a file that the process keeps in memory. Every menu of a release uses the same ones.
+type mappedFile struct {
+	id      inode
 	mapping []byte
 	users   int
-	// loose means that the file is only mapped.
-	loose bool
+	loose   bool // it is not locked
 
-	mu     sync.Mutex // is held while a loose file is looked at
+	mu     sync.Mutex // is held while the file is looked at
+	sums   []uint64   // of its stretches; nil until it has been verified in memory
 	damage error
 }
 
-// heldFile is one of a copy's loose files.
+// heldFile is one of a copy's files in memory.
 type heldFile struct {
 	File
-	*lockedFile
+	*mappedFile
 }
 
-// locked has the process's locked files. Every menu of a release uses the same ones.
-var locked = struct {
+var mapped = struct {
 	sync.Mutex
-	files             map[inode]*lockedFile
-	bytes, looseBytes int64
-}{files: map[inode]*lockedFile{}}
+	files              map[inode]*mappedFile
+	bytes, lockedBytes int64
+}{files: map[inode]*mappedFile{}}
 
-// lockableBytes is an eighth of the memory that the process may use, or nothing if it is short of addresses.
-func lockableBytes(groupLimit func() (uint64, error)) int64 {
+// usableMemory is that of the machine or container, or a quarter of the process's addresses if that is less.
+func usableMemory(groupLimit func() (uint64, error)) int64 {
 	var machine unix.Sysinfo_t
 	var addresses unix.Rlimit
-	if unix.Sysinfo(&machine) != nil || unix.Getrlimit(unix.RLIMIT_AS, &addresses) != nil || addresses.Cur != unix.RLIM_INFINITY {
-		return 0
-	}
-	memory := machine.Totalram * uint64(machine.Unit)
+	_, _ = unix.Sysinfo(&machine), unix.Getrlimit(unix.RLIMIT_AS, &addresses) // they cannot fail
+	memory := min(machine.Totalram*uint64(machine.Unit), addresses.Cur/4)
 	if limit, err := groupLimit(); err == nil {
 		memory = min(memory, limit)
 	}
-	return int64(memory / 8)
+	return int64(memory)
 }
 
-func (c *Copy) lockFiles(ctx context.Context) (unlock func()) {
-	var held []inode
-	var loose []heldFile
-	mostBytes := lockableBytes(memlimit.FromCgroup)
-	for _, f := range c.Contents {
-		if ctx.Err() != nil {
-			break
-		} else if id, mapped := lockFile(filepath.Join(c.Folder, f.Path), mostBytes); mapped != nil {
-			if held = append(held, id); mapped.loose {
-				loose = append(loose, heldFile{f, mapped})
-				_ = c.checkPages(heldFile{f, mapped}) // the first look is slow, and a later one reports any damage
-			}
+func mostMappedFiles() int {
+	most := 65_530 // Linux's default
+	text, _ := os.ReadFile("/proc/sys/vm/max_map_count")
+	_, _ = fmt.Sscan(string(text), &most)
+	return most - otherMappings
+}
+
+// Hold brings the copy into memory, and verifies it there. It must come before any code runs from the copy. Until letGo is
+// called, [Copy.StillUntouched] also fails if the disk has changed any byte.
+func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
+	held, left, err := c.mapFiles(ctx)
+	unmap := func() {
+		for _, f := range held {
+			unmapFile(f.mappedFile)
 		}
 	}
-	setLoose := func(files []heldFile) {
-		c.watch.mu.Lock()
-		defer c.watch.mu.Unlock()
-		c.watch.loose = files
+	if err = cmp.Or(err, c.verifyHeld(ctx, held)); err != nil {
+		unmap()
+		return nil, err
+	} else if left > 0 {
+		slog.Warn("releases in use have over half of the memory, or more files than vm.max_map_count allows, so damage by the disk may be noticed late",
+			"folder", c.Folder, "files_left_out", left)
 	}
-	setLoose(loose)
+	loose := newLooseFiles(c.Folder, held)
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	c.watch.loose = append(c.watch.loose, loose)
 	return func() {
-		setLoose(nil)
-		for _, id := range held {
-			unlockFile(id)
-		}
-	}
+		c.watch.mu.Lock()
+		c.watch.loose = slices.DeleteFunc(c.watch.loose, func(other *looseFiles) bool { return other == loose })
+		c.watch.mu.Unlock()
+		unmap()
+	}, nil
 }
 
-// lockFile returns nil if the file is to be neither locked nor mapped.
-func lockFile(place string, mostBytes int64) (id inode, _ *lockedFile) {
+// mapFiles also counts the files that it has left out.
+func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, left int, _ error) {
+	memory, mostFiles := usableMemory(memlimit.FromCgroup), mostMappedFiles()
+	for _, f := range c.Contents {
+		if f.Bytes == 0 || ctx.Err() != nil {
+			continue
+		}
+		switch m, err := mapFile(filepath.Join(c.Folder, f.Path), f.Bytes, memory, mostFiles); {
+		case errors.Is(err, errNoRoom):
+			left++
+		case err != nil:
+			return held, left, damageAt(filepath.Join(c.Folder, f.Path), err)
+		default:
+			held = append(held, heldFile{f, m})
+		}
+	}
+	return held, left, ctx.Err()
+}
+
+func mapFile(place string, bytes, memory int64, mostFiles int) (*mappedFile, error) {
 	file, err := os.Open(place)
 	if err != nil {
-		return id, nil
+		return nil, err
 	}
 	defer func() { _ = file.Close() }() // it was only read
 	var status unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &status) != nil {
-		return id, nil
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, err
 	}
-	locked.Lock()
-	defer locked.Unlock()
-	if id = (inode{status.Dev, status.Ino}); locked.files[id] != nil {
-		locked.files[id].users++
-		return id, locked.files[id]
-	} else if len(locked.files) >= mostLockedFiles || locked.bytes+status.Size > mostBytes {
-		return id, nil
+	mapped.Lock()
+	defer mapped.Unlock()
+	id := inode{status.Dev, status.Ino}
+	if f := mapped.files[id]; f != nil {
+		f.users++
+		return f, nil
+	} else if len(mapped.files) >= mostFiles || mapped.bytes+bytes > memory/heldPart {
+		return nil, errNoRoom
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, int(status.Size), unix.PROT_READ, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(bytes), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return id, nil
+		return nil, errNoRoom
 	}
-	f := &lockedFile{mapping: mapping, users: 1}
+	f := &mappedFile{id: id, mapping: mapping, users: 1, loose: mapped.lockedBytes+bytes > memory/lockedPart || !lock(mapping)}
+	if mapped.files[id], mapped.bytes = f, mapped.bytes+bytes; !f.loose {
+		mapped.lockedBytes += bytes
+	}
+	return f, nil
+}
+
+func lock(mapping []byte) (done bool) {
 	for part := range slices.Chunk(mapping, lockedAtOnce) {
-		if f.loose = lockPages(part) != nil; f.loose {
+		if lockPages(part) != nil {
 			_ = unix.Munlock(mapping) // so that smaller files can be locked; it cannot fail
-			break
+			return false
 		}
 	}
-	if f.loose && locked.looseBytes+status.Size > mostLooseBytes {
-		_ = unix.Munmap(mapping) // it cannot fail
-		return id, nil
-	} else if f.loose {
-		locked.looseBytes += status.Size
-	}
-	locked.files[id], locked.bytes = f, locked.bytes+status.Size
-	return id, f
+	return true
 }
 
 // lockPages is a variable because tests may run as root, who has no limit.
 var lockPages = unix.Mlock
 
-// checkPages hashes a loose file if any of its pages has left memory since the last call. Damage that it finds is lasting.
-func (c *Copy) checkPages(f heldFile) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.damage == nil && lackedPages(f.mapping) {
-		f.damage = c.Read(f.File, io.Discard)
-	}
-	return f.damage
-}
-
-// lackedPages brings all of a mapping's pages in, and reports whether that took any page fault.
-func lackedPages(mapping []byte) bool {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var before, after unix.Rusage
-	err := errors.Join(unix.Getrusage(unix.RUSAGE_THREAD, &before), unix.Madvise(mapping, unix.MADV_POPULATE_READ), unix.Getrusage(unix.RUSAGE_THREAD, &after))
-	return err != nil && !errors.Is(err, unix.EINVAL) || after.Minflt != before.Minflt || after.Majflt != before.Majflt // Linux before 5.14 cannot tell
-}
-
-func unlockFile(id inode) {
-	locked.Lock()
-	defer locked.Unlock()
-	f := locked.files[id]
+func unmapFile(f *mappedFile) {
+	mapped.Lock()
+	defer mapped.Unlock()
 	if f.users--; f.users == 0 {
-		if locked.bytes -= int64(len(f.mapping)); f.loose {
-			locked.looseBytes -= int64(len(f.mapping))
+		if mapped.bytes -= int64(len(f.mapping)); !f.loose {
+			mapped.lockedBytes -= int64(len(f.mapping))
 		}
-		delete(locked.files, id)
+		delete(mapped.files, f.id)
 		_ = unix.Munmap(f.mapping) // it cannot fail
 	}
 }

@@ -1,22 +1,24 @@
 package release
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
-func TestAWatchedCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
+func TestAHeldCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
 	var limit unix.Rlimit
-	if must(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit)); limit.Cur < 8<<20 || lockableBytes(memlimit.FromCgroup) == 0 {
+	if must(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit)); limit.Cur < 8<<20 {
 		t.Skip("this process may not lock memory")
 	}
 	folder := t.TempDir()
@@ -28,28 +30,19 @@ func TestAWatchedCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
 		must(t, err)
 		return regexp.MustCompile(`/locked-model\n(?:[A-Z].*\n)*?VmFlags:.* lo `).Match(mappings)
 	}
-	await := func(locked bool) {
-		for began := time.Now(); isLocked() != locked; time.Sleep(10 * time.Millisecond) {
-			if time.Since(began) > 30*time.Second {
-				t.Fatal("the model is locked in memory:", !locked)
-			}
-		}
-	}
 	c, err := NewCopy(folder, s.Contents, &Manifest{})
 	must(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() { _ = c.Watch(ctx) }()
-	await(true)
-	if c.lockFiles(ctx)(); !isLocked() {
-		t.Error("another user of the copy has unlocked it")
+	letGo := hold(t, c)
+	if hold(t, c)(); !isLocked() {
+		t.Error("it is not locked, or another user of the copy has unlocked it")
 	}
-	cancel()
-	await(false)
+	if letGo(); isLocked() {
+		t.Error("it stays locked")
+	}
 }
 
 func TestLockingLeavesAContainerMostOfItsMemory(t *testing.T) {
-	if got := lockableBytes(func() (uint64, error) { return 8 << 20, nil }); got > 1<<20 {
+	if got := usableMemory(func() (uint64, error) { return 8 << 20, nil }) / lockedPart; got > 1<<20 {
 		t.Errorf("%d bytes may be locked in a container of 8 MiB", got)
 	}
 }
@@ -63,48 +56,89 @@ func TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted(t *testing.T) {
 	}
 }
 
+func hold(t testing.TB, c *Copy) (letGo func()) {
+	letGo, err := c.Hold(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return letGo
+}
+
 // unlockable returns a copy with a model of that size, which is held although no memory may be locked.
 func unlockable(t testing.TB, bytes int) *Copy {
-	if lockableBytes(memlimit.FromCgroup) < int64(bytes) {
+	if usableMemory(memlimit.FromCgroup)/heldPart < int64(bytes) {
 		t.Skip("this process has no room for the model")
 	}
 	lockPages = func([]byte) error { return unix.ENOMEM }
 	t.Cleanup(func() { lockPages = unix.Mlock })
 	model := make([]byte, bytes)
 	folder, sum := t.TempDir(), sha256.Sum256(model)
-	if err := os.WriteFile(folder+"/model", model, 0o600); err != nil {
+	if err := errors.Join(os.WriteFile(folder+"/model", nil, 0o600), os.Truncate(folder+"/model", int64(bytes))); err != nil {
 		t.Fatal(err)
 	}
 	c, err := NewCopy(folder, Contents{{Path: "model", Bytes: int64(bytes), Hash: Hash(hex.EncodeToString(sum[:]))}}, &Manifest{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.lockFiles(t.Context()))
+	t.Cleanup(hold(t, c))
 	return c
 }
 
 func TestNoResultCountsAfterAnUnlockedPageHasComeBackChanged(t *testing.T) {
-	c := unlockable(t, 1<<20)
-	dropPage := func() { must(t, unix.Madvise(c.watch.loose[0].mapping[1<<16:][:1<<16], unix.MADV_DONTNEED)) }
-	if dropPage(); c.StillUntouched() != nil {
-		t.Fatal("a page that came back intact counts as damage")
-	}
-	file, err := os.OpenFile(c.Folder+"/model", os.O_WRONLY, 0)
-	must(t, err)
-	_, err = file.WriteAt([]byte{1}, 1<<16)
-	must(t, errors.Join(err, file.Close()))
-	c.watch.stamps, err = stampsOf(c.Folder) // a faulty disk changes no time
-	must(t, err)
-	if dropPage(); !errors.Is(c.StillUntouched(), ErrDamaged) {
-		t.Error("the damage went unnoticed")
+	for _, bytes := range []int{1 << 20, 2 * stretchBytes, 257 << 20} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			c, at, reads := unlockable(t, bytes), bytes-1<<16, uint64(1)
+			loose := c.watch.loose[0]
+			loose.diskReads = func() uint64 { return reads }
+			readAgain := func() {
+				reads++
+				must(t, unix.Madvise(loose.files[0].mapping[at:], unix.MADV_DONTNEED))
+			}
+			if readAgain(); c.StillUntouched() != nil {
+				t.Fatal("a page that came back intact counts as damage")
+			}
+			file, err := os.OpenFile(c.Folder+"/model", os.O_WRONLY, 0)
+			must(t, err)
+			_, err = file.WriteAt([]byte{1}, int64(at))
+			must(t, errors.Join(err, file.Close()))
+			c.watch.stamps, err = stampsOf(c.Folder) // a faulty disk changes no time
+			must(t, err)
+			if readAgain(); !errors.Is(c.StillUntouched(), ErrDamaged) {
+				t.Error("the damage went unnoticed")
+			}
+		})
 	}
 }
 
-func BenchmarkALookAt64MiBThatAreNotLocked(b *testing.B) {
-	c := unlockable(b, 64<<20)
-	for b.Loop() {
-		if err := c.StillUntouched(); err != nil {
-			b.Fatal(err)
-		}
+func TestAPageThatIsReadAgainMovesTheCountOfDiskReads(t *testing.T) {
+	folder := t.TempDir()
+	var place unix.Statfs_t
+	if must(t, unix.Statfs(folder, &place)); !slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC}, place.Type) {
+		t.Skip("the folder may be in memory")
+	}
+	write(t, folder, "model", "weights")
+	file, err := os.Open(folder + "/model")
+	must(t, err)
+	must(t, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+	before := kibibytesRead()
+	_, err = io.ReadAll(file)
+	if must(t, errors.Join(err, file.Close())); kibibytesRead() <= before {
+		t.Errorf("it stayed at %d", before)
+	}
+}
+
+func BenchmarkALookAt1GiBThatIsNotLocked(b *testing.B) {
+	c := unlockable(b, 1<<30)
+	loose := c.watch.loose[0]
+	for name, look := range map[string]func(){
+		"asking about the disks": func() { kibibytesRead() },
+		"walking":                func() { _ = loose.files[0].checkPages(c.Folder + "/model") },
+		"hashing":                func() { xxh3.Hash(loose.files[0].mapping) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				look()
+			}
+		})
 	}
 }

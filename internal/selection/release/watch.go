@@ -4,6 +4,7 @@ package release
 // is found untouched after it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,8 @@ type watch struct {
 	stamps  map[string]stamp // by path
 	notices *os.File         // unless nil, inotify reports every change there
 	damage  error
-	// loose lists the files that are mapped but not locked, and pagesSeen is when the last look at their pages began.
-	loose     []heldFile
+	// loose has the same files for each caller of Hold, and pagesSeen is when the last look at their pages began.
+	loose     []*looseFiles
 	pagesSeen time.Time
 }
 
@@ -72,10 +73,8 @@ func (c *Copy) StillUntouched() error {
 	defer w.mu.Unlock()
 	if w.pagesSeen.Before(asked) { // one look serves all the batches that have waited for it
 		w.pagesSeen = time.Now()
-		for _, f := range w.loose {
-			if err := c.checkPages(f); err != nil {
-				w.noteDamage(filepath.Join(c.Folder, f.Path), err)
-			}
+		for _, files := range w.loose {
+			w.damage = cmp.Or(w.damage, files.check())
 		}
 	}
 	if w.notices == nil {
@@ -116,15 +115,21 @@ func (c *Copy) verifyEntry(name string) error {
 }
 
 func (w *watch) noteDamage(place string, err error) {
+	w.damage = cmp.Or(damageAt(place, err), w.damage)
+}
+
+// damageAt describes the error of a check, which may be nil.
+func damageAt(place string, err error) error {
 	if errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		w.damage = fmt.Errorf("%s %w", place, ErrChanged)
+		return fmt.Errorf("%s %w", place, ErrChanged)
 	} else if err != nil {
-		w.damage = fmt.Errorf("cannot check %s: %w", place, err)
+		return fmt.Errorf("cannot check %s: %w", place, err)
 	}
+	return nil
 }
 
 // Watch returns when the copy is found damaged, or with nil when ctx ends. It looks at the files' times once a second. It also
-// reads all their bytes again and again, since a faulty disk changes no time. Each of those takes at most a hundredth of a core.
+// reads all their bytes again and again, since faulty memory changes no time. Each of those takes at most a hundredth of a core.
 func (c *Copy) Watch(ctx context.Context) (err error) {
 	const period = time.Second
 	defer c.takeNotices()()
@@ -151,7 +156,6 @@ func (c *Copy) lookBesideBatches() error {
 }
 
 func (c *Copy) keepVerifying(ctx context.Context, pause time.Duration) {
-	defer c.lockFiles(ctx)()
 	for pace.Sleep(ctx, pause) {
 		reader := slowReader{rest: func(d time.Duration) bool { return pace.Sleep(ctx, d) }, since: time.Now()}
 		err := c.VerifyInTurn(ctx, c.Folder, func(file io.Reader) io.Reader {

@@ -6,8 +6,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // silentlyDamaged returns a copy as a faulty disk would leave it.
@@ -21,8 +19,10 @@ func silentlyDamaged(t *testing.T) *Copy {
 	return c
 }
 
-func TestOpenBugDamageToAFileThatIsTooLargeToHoldGoesUnnoticedForAWhile(t *testing.T) {
-	openbug.Expect(t, silentlyDamaged(t).StillUntouched() == nil, "W6: such a copy decides until it is next hashed")
+func TestACopyThatWasDamagedSinceItWasFetchedIsNotHeld(t *testing.T) {
+	if _, err := silentlyDamaged(t).Hold(t.Context()); !errors.Is(err, ErrChanged) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAWatchFindsDamageThatChangesNoTime(t *testing.T) {
