@@ -68,6 +68,7 @@ type Engine struct {
 	noCopies bool
 
 	referSignals atomic.Bool // the program can be forked, but does not give its forks scopes
+	interrupted  atomic.Bool // see signals.go
 }
 
 // Get returns an engine that has at least the given instances, for a detector with that many boards. It does not wait

@@ -48,8 +48,9 @@ type process struct {
 	exit     error         // how it ended, if that is known; set before exited is closed
 	killedAs atomic.Uint32 // the Death for which Kestrel has killed it, if Kestrel has
 	watch    watch
-	// scoped means that Landlock confines its signals, and scopesForks that its forks will have scopes of their own.
-	scoped, scopesForks bool
+	signals  sandbox.Signals // a fork has its parent's
+	// scopesForks means that its forks will have Landlock scopes of their own.
+	scopesForks bool
 }
 
 func (p *process) kill(as Death) {
@@ -111,8 +112,16 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	if !childMainCalled.Load() {
 		return nil, errors.New("the program must call cli.Main or judge.ChildMain before it can judge events")
 	}
-	p := &process{began: time.Now(), exited: make(chan struct{}), scoped: e.copy != nil && sandbox.CanScope() && !e.referSignals.Load()}
-	cmd, err := e.command(p.scoped)
+	p := &process{began: time.Now(), exited: make(chan struct{})}
+	if p.signals, err = e.signals(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if p.Process == nil { // otherwise they are closed when it has ended
+			p.signals.Referrals.Close()
+		}
+	}()
+	cmd, err := e.command(p.signals)
 	if err != nil {
 		return nil, err
 	}
@@ -146,22 +155,23 @@ func (e *Engine) launch(ctx context.Context) (_ *process, err error) {
 	}
 	if err != nil {
 		p.close()
+		e.wasInterrupted(p)
 		return nil, err
 	}
 	return p, nil
 }
 
 // command prepares the engine's program. The program stays in the node's process group.
-func (e *Engine) command(scoped bool) (*exec.Cmd, error) {
+func (e *Engine) command(signals sandbox.Signals) (*exec.Cmd, error) {
 	const title = "(judging)"
 	// A Go worker has one goroutine, so there is nothing to preempt it for.
 	const oneThread, noPreemption = "GOMAXPROCS=1", "asyncpreemptoff=1"
 	if e.copy != nil {
 		environment := []string{boundary.Variable + "=release", oneThread, "GODEBUG=" + noPreemption}
-		if scoped {
+		if signals.Scoped {
 			environment = append(environment, boundary.ScopedVariable+"=1")
 		}
-		return e.copy.Command(e.life, scoped, environment, title)
+		return e.copy.Command(e.life, signals, environment, title)
 	}
 	cmd := exec.CommandContext(e.life, "/proc/self/exe") // the very file that this process runs, even if it has been replaced
 	cmd.Args, cmd.ExtraFiles = []string{os.Args[0], title}, make([]*os.File, 2)
@@ -198,6 +208,7 @@ func (p *process) start(cmd *exec.Cmd, isRelease bool) error {
 		if started <- err; err == nil {
 			watchdog.during(p, func() { p.exit = cmd.Wait() })
 			descendants.KillAll()
+			p.signals.Referrals.Close()
 			p.output.close()
 			close(p.exited)
 		}
@@ -217,7 +228,7 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	}
 	err = p.command(life, limit, boundary.Fork, 0, other)
 	closeFiles(other)
-	child := &process{socket: socket, began: time.Now(), exited: make(chan struct{})}
+	child := &process{socket: socket, signals: p.signals, began: time.Now(), exited: make(chan struct{})}
 	var pid, handle int
 	if err == nil {
 		stop := context.AfterFunc(life, func() { _ = socket.SetReadDeadline(time.Now()) })

@@ -130,7 +130,10 @@ func (w *Worker) Run(r Round) *DeathError {
 	if err == nil {
 		_, err = w.reply.Read(w.signal[:])
 	}
-	if left := w.endRound(err == nil); left != nil {
+	if left := w.endRound(err == nil); w.engine.wasInterrupted(w.process) {
+		w.Dismiss()
+		return &DeathError{Death: Dismissed, Exit: errInterrupted}
+	} else if left != nil {
 		return left
 	} else if err != nil {
 		return w.died()

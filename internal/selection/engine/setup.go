@@ -43,7 +43,12 @@ func Declined(err error) []string {
 // Start returns a new worker that reads events from the arena. The first start sets the release up, which can take
 // minutes. The caller must Close the worker.
 func (e *Engine) Start(ctx context.Context, arena *Arena, priority Priority) (*Worker, error) {
-	return e.start(ctx, arena, priority, e.readyProcess)
+	known := e.interrupted.Load()
+	w, err := e.start(ctx, arena, priority, e.readyProcess)
+	if err != nil && !known && e.interrupted.Load() {
+		return e.start(ctx, arena, priority, e.readyProcess)
+	}
+	return w, err
 }
 
 func (e *Engine) start(ctx context.Context, arena *Arena, priority Priority, ready func(context.Context, Priority) (*process, error)) (*Worker, error) {
@@ -67,6 +72,9 @@ func (e *Engine) start(ctx context.Context, arena *Arena, priority Priority, rea
 		if err = e.copy.Untouched(); err != nil {
 			e.end(err)
 		}
+	}
+	if e.wasInterrupted(p) {
+		err = errInterrupted
 	}
 	if err != nil {
 		w.Close()
@@ -101,14 +109,16 @@ func (e *Engine) readyProcess(ctx context.Context, priority Priority) (*process,
 			<-e.forking
 		}
 	}()
-	if e.parent != nil {
+	if e.parent != nil && e.wasInterrupted(e.parent) {
+		e.parent.kill(Dismissed)
+	} else if e.parent != nil {
 		if p, err := e.parent.fork(e.life, e.limits.SetUp); err == nil || !e.parent.hasExited() {
 			return p, err
 		}
 	}
 	unlockIf(e.separate)
 	p, err := e.launch(ctx)
-	if err == nil && locked && p.scoped && !p.scopesForks && len(threadsOf(p.Pid)) == 1 { // it was built with an earlier kestrel.h
+	if err == nil && locked && p.signals.Scoped && !p.signals.Unforked && !p.scopesForks && len(threadsOf(p.Pid)) == 1 { // it was built with an earlier kestrel.h
 		p.close()
 		e.referSignals.Store(true)
 		p, err = e.launch(ctx)
@@ -116,8 +126,8 @@ func (e *Engine) readyProcess(ctx context.Context, priority Priority) (*process,
 	if err != nil {
 		return nil, err
 	}
-	coversForks := p.scopesForks || !p.scoped && sandbox.CoversForks(p.Pid)
-	unlockIf(len(threadsOf(p.Pid)) != 1 || !coversForks)
+	coversForks := p.scopesForks || !p.signals.Scoped && sandbox.CoversForks(p.Pid)
+	unlockIf(len(threadsOf(p.Pid)) != 1 || !coversForks || p.signals.Unforked)
 	if priority == AlwaysIdle && !locked { // a parent's priority would pass to every worker
 		err = LowerPriority(p.Pid)
 	}
@@ -152,7 +162,9 @@ func (e *Engine) setUp(ctx context.Context, p *process) error {
 		}
 		err = p.command(ctx, e.limits.SetUp, boundary.SetUp, e.boards, records)
 		closeFiles(records)
-		if payloads := storedPayloads(instance); err != nil && len(payloads) > 0 {
+		if e.wasInterrupted(p) {
+			return errInterrupted
+		} else if payloads := storedPayloads(instance); err != nil && len(payloads) > 0 {
 			return &SetUpError{instance, e.boards, !p.hasExited(), fmt.Errorf("with %s: %w", strings.Join(payloads, " and "), err)}
 		} else if err != nil {
 			return &SetUpError{instance, e.boards, !p.hasExited(), e.explain(err)}

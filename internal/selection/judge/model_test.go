@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/util/program"
@@ -161,14 +160,20 @@ func init() {
 	}})
 }
 
-// A site at version 2 can still have a backlog under such a menu.
-func TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed(t *testing.T) {
+// This is the limit in docs/promises.md. A site at version 2 can still have a backlog under such a menu.
+func TestAFingerprintIsTheSameAfterAChangeOutsideItsSample(t *testing.T) {
 	write := newModel(t)
-	m := stored(t, "{algorithm: seldom_modelled}")
-	write("retrained")
-	r := newRig(t, PoolConfig{Workers: 1})
-	r.menu = m
-	r.prepare(t)
-	got, err := r.stageOneOf(m)
-	openbug.Expect(t, got == parcel.Stage1 && err == nil, "W11: changed code decides under a menu with no release")
+	var texts []string
+	for model, want := range map[string]parcel.Reason{"": parcel.Parked, "retrained": parcel.Stage1} {
+		write(model)
+		r := newRig(t, PoolConfig{Workers: 1})
+		r.menu = stored(t, "{algorithm: seldom_modelled}")
+		if got, err := r.stageOneOf(r.menu); got != want || err != nil {
+			t.Errorf("the model %q gives %v and %v", model, got, err)
+		}
+		texts = append(texts, string(r.menu.Text))
+	}
+	if texts[0] != texts[1] {
+		t.Errorf("the stored menus differ, so the change could be noticed: %q", texts)
+	}
 }

@@ -42,7 +42,7 @@ func compileProbe(t *testing.T) (folder, elsewhere string) {
 
 func runProbe(t *testing.T, s *Sealed, folder string, arguments ...string) string {
 	t.Helper()
-	cmd, err := (&Copy{Contents: s.Contents, Folder: folder, Manifest: &Manifest{Program: "probe"}}).Command(t.Context(), false, nil, arguments...)
+	cmd, err := (&Copy{Contents: s.Contents, Folder: folder, Manifest: &Manifest{Program: "probe"}}).Command(t.Context(), sandbox.Signals{Scoped: sandbox.CanScope()}, nil, arguments...)
 	if errors.Is(err, sandbox.ErrUnsupported) {
 		t.Skip(err)
 	}

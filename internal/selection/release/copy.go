@@ -65,8 +65,8 @@ func (c *Copy) Read(f File, w io.Writer) error {
 
 // Command prepares to run the release's program, with the release's own libraries. The program starts in the copy's
 // folder, and can open nothing outside it but the manifest's devices. Its environment is the given variables, followed
-// by the manifest's. scoped is as in [sandbox.Access].
-func (c *Copy) Command(ctx context.Context, scoped bool, environment []string, arguments ...string) (*exec.Cmd, error) {
+// by the manifest's.
+func (c *Copy) Command(ctx context.Context, signals sandbox.Signals, environment []string, arguments ...string) (*exec.Cmd, error) {
 	program := c.Manifest.Program
 	if f, listed := c.Find(program); !listed || !f.Executable {
 		return nil, fmt.Errorf("the release has no executable file %q", program)
@@ -87,7 +87,7 @@ func (c *Copy) Command(ctx context.Context, scoped bool, environment []string, a
 	}
 	access := sandbox.Access{
 		Folders: []string{"."}, Devices: c.Manifest.Devices, Environment: slices.Concat(environment, c.Manifest.Environment),
-		MayRunUnconfined: c.MayRunUnconfined, Scoped: scoped,
+		MayRunUnconfined: c.MayRunUnconfined, Signals: signals,
 	}
 	cmd, err := sandbox.Command(ctx, access, words[0], words[1:]...)
 	if err != nil {

@@ -47,9 +47,7 @@ type Access struct {
 	Environment []string
 	// MayRunUnconfined lets the program run with no confinement on a kernel that cannot confine it.
 	MayRunUnconfined bool
-	// Scoped has the kernel alone confine the program's signals, which needs [CanScope]. They then reach all of the program's
-	// processes, except that a process can enter a narrower scope for itself and its descendants.
-	Scoped bool
+	Signals
 }
 
 // Command is like exec.CommandContext, for a program that is confined to the given access. The caller must not
@@ -62,12 +60,13 @@ func Command(ctx context.Context, access Access, program string, arguments ...st
 	if err != nil {
 		return nil, err
 	}
-	socket, err := referrals()
-	if err != nil {
-		return nil, err
-	}
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{program}, arguments...)...)
-	cmd.Env, cmd.ExtraFiles = []string{accessVariable + "=" + string(text)}, []*os.File{nil, socket}
+	cmd.Env, cmd.ExtraFiles = []string{accessVariable + "=" + string(text)}, []*os.File{nil}
+	if access.Referrals != nil && !supported() {
+		access.Referrals.expectNoListener()
+	} else if access.Referrals != nil {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, access.Referrals.other)
+	}
 	return cmd, nil
 }
 
@@ -76,8 +75,9 @@ func supported() bool {
 	return err == nil && version >= landlockVersion
 }
 
-// CanScope reports whether the kernel can confine signals by itself, as Linux 6.12 and later can.
-func CanScope() bool {
+// CanScope reports whether the kernel can confine signals by itself, as Linux 6.12 and later can. It is a variable so
+// that a test can stand in for an older kernel.
+var CanScope = func() bool {
 	const scopesVersion = 6
 	version, err := landlockcall.LandlockGetABIVersion()
 	return err == nil && version >= scopesVersion

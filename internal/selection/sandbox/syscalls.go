@@ -46,7 +46,7 @@ func limitSystemCalls(access Access) error {
 	if len(access.Devices) > 0 {
 		names = append(names, "ioctl")
 	}
-	signals, err := signalRules(access.Scoped)
+	signals, err := signalRules(access.Signals)
 	if err != nil {
 		return err
 	}

@@ -110,21 +110,35 @@ func TestAProgramWithAnEarlierHeaderIsStillForked(t *testing.T) {
 	}
 }
 
+// signalsItself is not 0 if a timer has interrupted one of its signals.
+const signalsItself = `({ int failed = 0;
+	sigaction(SIGALRM, &(struct sigaction){.sa_handler = (void (*)(int))(void (*)(void))getpid}, NULL);
+	setitimer(ITIMER_REAL, &(struct itimerval){{0, 200}, {0, 200}}, NULL);
+	for (int i = 0; i < 2000; i++) failed |= kill(getpid(), 0) | raise(SIGALRM);
+	setitimer(ITIMER_REAL, &(struct itimerval){{0, 0}, {0, 0}}, NULL); failed; })`
+
 func TestATimerNeverInterruptsAWorkersSignalToItself(t *testing.T) {
-	if !sandbox.CanScope() {
-		t.Skip("this needs Linux 6.12")
-	}
-	const signalsItself = `int failed = 0;
-		sigaction(SIGALRM, &(struct sigaction){.sa_handler = (void (*)(int))(void (*)(void))getpid}, NULL);
-		setitimer(ITIMER_REAL, &(struct itimerval){{0, 200}, {0, 200}}, NULL);
-		for (int i = 0; i < 2000; i++) failed |= kill(getpid(), 0) | raise(SIGALRM);
-		setitimer(ITIMER_REAL, &(struct itimerval){{0, 0}, {0, 0}}, NULL); failed ? -pt : 0`
-	for name, setUp := range map[string]string{"forked": "", "separate": `open("toy", O_RDONLY)`} {
+	failed := strings.ReplaceAll(signalsItself, "\n", " ")
+	for name, c := range map[string]struct{ statements, flag string }{
+		"a forked worker":                 {failed + " ? -pt : 0", "-DON_SET_UP="},
+		"a separate worker":               {failed + " ? -pt : 0", `-DON_SET_UP=open("toy", O_RDONLY)`},
+		"an earlier header":               {failed + " ? -pt : 0", earlierHeader},
+		"an earlier header, that crashes": {"if (" + failed + ") abort(); 0", earlierHeader},
+		"a set-up":                        {"0", "-DON_SET_UP=if (" + failed + ") gain = 0"},
+	} {
 		r := newRig(t)
-		statements := strings.ReplaceAll(signalsItself, "\n", " ")
-		if got := r.decide(r.onRare(statements, "-include", "sys/time.h", "-DON_SET_UP="+setUp), rare); got != parcel.Saved {
-			t.Errorf("a %s worker gave %v", name, got)
+		if got := r.decide(r.onRare(c.statements, "-include", "sys/time.h", c.flag), rare); got != parcel.Saved {
+			t.Errorf("%s gave %v", name, got)
 		}
+	}
+}
+
+func TestSignalsWorkAlikeOnAKernelWithoutScopes(t *testing.T) {
+	if inOwnProcess(t) {
+		sandbox.CanScope = func() bool { return false }
+		t.Run("targets", TestEveryWorkerMaySignalItselfAndItsChildrenAndNothingElse)
+		t.Run("timer", TestATimerNeverInterruptsAWorkersSignalToItself)
+		t.Run("descendants", TestWhatAWorkerHasStartedEndsWithIt)
 	}
 }
 
