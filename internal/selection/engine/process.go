@@ -20,6 +20,7 @@ import (
 
 	"valmont.example/kestrel/internal/selection/boundary"
 	"valmont.example/kestrel/internal/selection/goworker"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/selection/sandbox"
 	"valmont.example/kestrel/internal/util/profiler"
 )
@@ -33,6 +34,7 @@ var childMainCalled atomic.Bool
 // unless an engine has started this process.
 func ChildMain() {
 	sandbox.Main()
+	release.Main()
 	goworker.Main()
 	childMainCalled.Store(true)
 }

@@ -13,6 +13,10 @@ import (
 
 func TestMain(m *testing.M) {
 	sandbox.Main()
+	if os.Getenv(holderVariable) != "" {
+		mostMappedFiles = 2
+	}
+	Main()
 	m.Run()
 }
 

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -21,13 +20,14 @@ import (
 const (
 	// These divide the memory that the process may use.
 	lockedPart, heldPart = 8, 2
-	// otherMappings is how many of the mappings that Linux allows the process are kept for its other work.
-	otherMappings = 16_384
 	// lockedAtOnce is small, since the process's other threads can map no memory meanwhile.
 	lockedAtOnce = 1 << 20
 )
 
-var errNoRoom = errors.New("there is no room to keep the file in memory")
+// mostMappedFiles leaves the process most of the 65,530 mappings that Linux allows it. Tests lower it.
+var mostMappedFiles = 16_384
+
+var errNoRoom, errTooMany = errors.New("the file does not fit in memory"), errors.New("the process has mapped too many files")
 
 type inode struct{ device, number uint64 }
 
@@ -67,30 +67,29 @@ func usableMemory(groupLimit func() (uint64, error)) int64 {
 	return int64(memory)
 }
 
-func mostMappedFiles() int {
-	most := 65_530 // Linux's default
-	text, _ := os.ReadFile("/proc/sys/vm/max_map_count")
-	_, _ = fmt.Sscan(string(text), &most)
-	return most - otherMappings
-}
-
 // Hold brings the copy into memory, and verifies it there. It must come before any code runs from the copy. Until letGo is
 // called, [Copy.StillUntouched] also fails if the disk has changed any byte.
 func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
-	held, left, err := c.mapFiles(ctx)
+	held, others, err := c.mapFiles(ctx)
+	loose := newLooseFiles(c.Folder, held)
 	unmap := func() {
 		for _, f := range held {
 			unmapFile(f.mappedFile)
 		}
+		if loose.holder != nil {
+			loose.holder.close()
+		}
 	}
-	if err = cmp.Or(err, c.verifyHeld(ctx, held)); err != nil {
+	if err == nil {
+		err = c.verifyHeld(ctx, held)
+	}
+	if err == nil && len(others) > 0 {
+		loose.holder, err = startHolder(ctx, c.Folder, others)
+	}
+	if err != nil {
 		unmap()
 		return nil, err
-	} else if left > 0 {
-		slog.Warn("releases in use have over half of the memory, or more files than vm.max_map_count allows, so damage by the disk may be noticed late",
-			"folder", c.Folder, "files_left_out", left)
 	}
-	loose := newLooseFiles(c.Folder, held)
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
 	c.watch.loose = append(c.watch.loose, loose)
@@ -102,26 +101,32 @@ func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
 	}, nil
 }
 
-// mapFiles also counts the files that it has left out.
-func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, left int, _ error) {
-	memory, mostFiles := usableMemory(memlimit.FromCgroup), mostMappedFiles()
-	for _, f := range c.Contents {
+// mapFiles takes the largest files first. It also returns those that another process must hold.
+func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, others Contents, _ error) {
+	memory, left := usableMemory(memlimit.FromCgroup), int64(0)
+	for _, f := range slices.SortedFunc(slices.Values(c.Contents), func(a, b File) int { return cmp.Compare(b.Bytes, a.Bytes) }) {
 		if f.Bytes == 0 || ctx.Err() != nil {
-			continue
+			break
 		}
-		switch m, err := mapFile(filepath.Join(c.Folder, f.Path), f.Bytes, memory, mostFiles); {
+		switch m, err := mapFile(filepath.Join(c.Folder, f.Path), f.Bytes, memory); {
 		case errors.Is(err, errNoRoom):
-			left++
+			left += f.Bytes
+		case errors.Is(err, errTooMany):
+			others = append(others, f)
 		case err != nil:
-			return held, left, damageAt(filepath.Join(c.Folder, f.Path), err)
+			return held, nil, damageAt(filepath.Join(c.Folder, f.Path), err)
 		default:
 			held = append(held, heldFile{f, m})
 		}
 	}
-	return held, left, ctx.Err()
+	if left > 0 {
+		slog.Warn("the releases in use need over half of the memory, so a faulty disk can change some of their files unnoticed for a while",
+			"folder", c.Folder, "bytes_left_out", left)
+	}
+	return held, others, ctx.Err()
 }
 
-func mapFile(place string, bytes, memory int64, mostFiles int) (*mappedFile, error) {
+func mapFile(place string, bytes, memory int64) (*mappedFile, error) {
 	file, err := os.Open(place)
 	if err != nil {
 		return nil, err
@@ -137,8 +142,10 @@ func mapFile(place string, bytes, memory int64, mostFiles int) (*mappedFile, err
 	if f := mapped.files[id]; f != nil {
 		f.users++
 		return f, nil
-	} else if len(mapped.files) >= mostFiles || mapped.bytes+bytes > memory/heldPart {
+	} else if mapped.bytes+bytes > memory/heldPart {
 		return nil, errNoRoom
+	} else if len(mapped.files) >= mostMappedFiles {
+		return nil, errTooMany
 	}
 	mapping, err := unix.Mmap(int(file.Fd()), 0, int(bytes), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {

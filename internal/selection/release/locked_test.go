@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/zeebo/xxh3"
@@ -107,6 +110,44 @@ func TestNoResultCountsAfterAnUnlockedPageHasComeBackChanged(t *testing.T) {
 				t.Error("the damage went unnoticed")
 			}
 		})
+	}
+}
+
+func TestFilesThatOneProcessCannotMapAreHeldByOthers(t *testing.T) {
+	defer func(most int) { mostMappedFiles = most }(mostMappedFiles)
+	mostMappedFiles = 2
+	folder := t.TempDir()
+	for i := range 5 {
+		write(t, folder, fmt.Sprint("table-", i), strings.Repeat("x", i+1))
+	}
+	s := seal(t, folder)
+	c, err := NewCopy(unpack(t, s), s.Contents, &Manifest{})
+	must(t, err)
+	smallestIsMapped := func() bool {
+		all, _ := filepath.Glob("/proc/[0-9]*/maps")
+		return slices.ContainsFunc(all, func(file string) bool {
+			mappings, _ := os.ReadFile(file)
+			return strings.Contains(string(mappings), c.Folder+"/table-0")
+		})
+	}
+	letGo := hold(t, c)
+	if must(t, c.StillUntouched()); !smallestIsMapped() {
+		t.Error("no process holds the last file")
+	}
+	must(t, c.watch.loose[0].holder.cmd.Process.Kill())
+	if c.StillUntouched() == nil {
+		t.Error("results count although some files are no longer held")
+	}
+	letGo()
+	for began := time.Now(); smallestIsMapped(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a process goes on holding the last file")
+		}
+	}
+	must(t, os.Remove(c.Folder+"/table-0"))
+	write(t, c.Folder, "table-0", "y")
+	if _, err := c.Hold(t.Context()); !errors.Is(err, ErrChanged) {
+		t.Errorf("a damaged last file gives %v", err)
 	}
 }
 

@@ -93,6 +93,7 @@ func (s *stretchSums) Write(p []byte) (int, error) {
 type looseFiles struct {
 	folder string
 	files  []heldFile
+	holder *holder // unless nil, has the files that this process could not map
 	// A walk is needed only if a disk has been read since the last began. diskReads gives 0 if it cannot tell.
 	diskReads   func() uint64
 	readsAtWalk uint64
@@ -123,6 +124,11 @@ func kibibytesRead() (count uint64) {
 
 // check fails if any page has come back from the disk changed. Damage that it finds is lasting.
 func (l *looseFiles) check() error {
+	if l.holder != nil {
+		if err := l.holder.ask(true); err != nil {
+			return err
+		}
+	}
 	reads := l.diskReads()
 	if reads != 0 && reads == l.readsAtWalk {
 		return nil
