@@ -78,7 +78,9 @@ type trial struct {
 func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers, b.repeated = 1, *panicked
 	version := b.Menu.BaseVersion()
-	config.copies = *panicked && t.panics.Add(1) > stormRepeats && t.deadCopies.Load() < mostDeadCopies
+	storm := *panicked && t.panics.Add(1) > stormRepeats
+	config.Quiet = config.Quiet || storm // the pool that found the panics has logged enough of them
+	config.copies = storm && t.deadCopies.Load() < mostDeadCopies
 	for pool := t.take(); ; pool = nil {
 		fresh := pool == nil
 		if fresh {

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,7 +31,14 @@ type Mark struct {
 	value    uint64
 	// ignored has the bits of the value that do not matter.
 	ignored uint64
+	// made is when the mark was made, and before is the newest process at that time.
+	made   time.Time
+	before int
 }
+
+// The numbers of processes cannot go all the way round in youngFor. So a younger mark can be only on those after its before,
+// and if there are no more than fewPids of those, trying each is faster than listing the machine's processes.
+const youngFor, fewPids = 500 * time.Millisecond, 1000
 
 // serialBits are the bits in which the marks that one process makes differ.
 const serialBits = 1<<26 - 1
@@ -45,7 +53,7 @@ func NewMark() (Mark, error) {
 	for _, resource := range markResources {
 		var limit unix.Rlimit
 		if unix.Getrlimit(resource, &limit) == nil && limit.Max == unix.RLIM_INFINITY {
-			return Mark{resource: resource, value: family | marksMade.Add(1)&serialBits}, nil
+			return Mark{resource: resource, value: family | marksMade.Add(1)&serialBits, made: time.Now(), before: newestPid()}, nil
 		}
 	}
 	return Mark{}, errors.New("to find the processes that algorithms start, Kestrel needs one of `ulimit -Hx`, `ulimit -Hm` and `ulimit -HR` to be unlimited")
@@ -98,7 +106,12 @@ func (m Mark) KillAll() {
 	}
 	for again := true; again; {
 		before, pid := len(killed), newestPid()
-		entries, _ := os.ReadDir("/proc") // it gives all that it could read
+		var entries []os.DirEntry
+		if time.Since(m.made) < youngFor && pid > m.before && pid-m.before <= fewPids {
+			pid = m.before
+		} else {
+			entries, _ = os.ReadDir("/proc") // it gives all that it could read
+		}
 		for _, entry := range entries {
 			if listed, err := strconv.Atoi(entry.Name()); err == nil {
 				visit(listed)
