@@ -21,9 +21,9 @@ A mapped model was overwritten on a farm node, and about 130 of 1,634 signal eve
 **A faulty disk: cured where the node may lock the copy.** Bad bytes reach a worker only if Linux has dropped a verified page and reads it again. So a node now locks the files of each release that it uses in memory, up to an eighth of the machine's memory and 16,384 files. The supplied systemd units lift the limit on that.
 
 - **On real processes,** we changed a model's byte in the image beneath a farm node's file system, and dropped its cached pages. Before the fix, 19 of 714 signal events were rejected. With it none were, 3 times of 3.
-- **The test** is `TestAWatchedCopyIsNeverReadFromItsDiskAgain`, which failed without the fix. `TestAChangedModelDecidesNothing` still shows that a locked file which is overwritten is noticed.
+- **The test** is `TestAHeldCopyIsNeverReadFromItsDiskAgain`, which failed without the fix. `TestAChangedModelDecidesNothing` still shows that a locked file which is overwritten is noticed.
 - **The cost** is that the unused parts of a release take memory too.
 - **What failed** was a way that needs no lock. The node can map the copy, and look in `/proc/self/pagemap` after each batch for pages that have gone. A prototype did see pages that had been dropped and read again. But each look took 16 ms for a model of 500 MB, which is longer than a batch.
 - **The tester of the fix** saw that the eighth ignored a container's limit on memory, so a large release could have got its node killed. The lower of the two now counts: `TestLockingLeavesAContainerMostOfItsMemory`.
 - **The race detector** found that the locking read a list of files which sealing went on to sort. A copy now has its own list: `TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted`.
-- **What remains** is any file that the node may not lock: `TestNoResultCountsAfterDamageThatChangesNoTime`.
+- **What remained** was any file that the node may not lock. [Those are now watched](../decisions-that-depended-on-the-worker.md#a-disk-where-the-node-may-not-lock-memory).

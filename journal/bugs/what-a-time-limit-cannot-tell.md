@@ -22,7 +22,7 @@ The trials already wait on one core a node, behind the beam. What the beam pays 
 
 A new menu with algorithms of a site's own always has a release, so two kinds are left.
 
-**Menus that `f2fe9f4` stored: no fix exists for their backlog.** Their record has a hash of the executable, and fingerprints. Upgrading Kestrel makes a new executable, so the hash differs whether or not an algorithm has changed. Take two upgrades, one with the same algorithm and one that differs only on an event outside the sample. The record and all checks against it are alike for both, and neither the old code nor its model was stored. So a rule accepts both, or refuses both and leaves the parked events undecided for ever. `TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed` shows the gap.
+**Menus that `f2fe9f4` stored: no fix exists for their backlog.** Their record has a hash of the executable, and fingerprints. Upgrading Kestrel makes a new executable, so the hash differs whether or not an algorithm has changed. Take two upgrades, one with the same algorithm and one that differs only on an event outside the sample. The record and all checks against it are alike for both, and neither the old code nor its model was stored. So a rule accepts both, or refuses both and leaves the parked events undecided for ever. `TestAFingerprintIsTheSameAfterAChangeOutsideItsSample` shows the gap.
 
 **New runs are cured.** A reviewer noted that this proof covers only the backlog. `upgrade finish` is now refused while such a menu is in force, and at site version 2 no start or switch accepts one. Switching to the menu's file gives it a release, so the cost is one command. We tied the rule to the finish, since a start that an upgraded node suddenly refused would cost beam. `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` failed without the fix, and also checks that a menu with no code of its own is still accepted.
 
