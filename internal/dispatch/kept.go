@@ -14,6 +14,7 @@ import (
 func (d *Dispatcher) Adopt(now time.Duration, b *Builder, k wire.Kept) {
 	a := d.register(now, b, k)
 	d.catchUp.note(now, k, false)
+	d.inheritSize(k)
 	unmarked := a.slice.Clip(ids.Range{First: d.beam.head(), End: math.MaxUint64})
 	free := d.fresh.Within(a.slice).Len() + d.again.Within(a.slice).Len() + d.keptAhead.Missing(unmarked).Minus(d.released).Len()
 	if free == 0 || free < d.released.Missing(a.slice).Len() { // another attempt has some of it, so this one is a copy
@@ -36,6 +37,7 @@ func (d *Dispatcher) Disown(now time.Duration, b *Builder, k wire.Kept, orders [
 // AdoptDurable takes a recent result.
 func (d *Dispatcher) AdoptDurable(now time.Duration, k wire.Kept) {
 	d.catchUp.note(now, k, true)
+	d.inheritSize(k)
 	d.Release(now, ids.Set{k.Range})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // paceRecovery is how long it takes for slices to follow builders that have become slower for good.
@@ -31,9 +32,23 @@ type sliceSize struct {
 
 // follow takes the builders' present pace. It believes a quicker pace at once, and a slower one only while the site is at ease.
 func (s *sliceSize) follow(pace float64, elapsed time.Duration, atEase bool) {
+	if pace == 0 {
+		return
+	}
 	if s.easyPace = min(cmp.Or(s.easyPace, pace), pace); atEase {
 		s.easyPace += (pace - s.easyPace) * min(float64(elapsed)/float64(paceRecovery), 1)
 	}
+}
+
+// inheritSize takes a slice that an earlier dispatcher gave out. A successor starts with a backlog, so its own first
+// results show a site that is busy. A slice in two steps may have been enlarged, and then says nothing of whole events.
+func (d *Dispatcher) inheritSize(k wire.Kept) {
+	events := float64(k.Range.Len())
+	if k.Dead || k.Setting.AllowsPartly() && events*d.sizer.eventBytes <= mostEnlarged*timing.ModestSliceBytes {
+		return
+	}
+	pace := float64(d.timing.SliceTime()) / events
+	d.sliceSize.easyPace = min(cmp.Or(d.sliceSize.easyPace, pace), pace)
 }
 
 // sliceEvents is the size of a full slice for a builder, if each event asks so much of it.
@@ -47,7 +62,7 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 		}
 	}
 	if l := &d.ladder; !d.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
-		events = min(events, max(d.beam.rate(d.ticked, d.timing.Park)*max(d.timing.Park/leastInFlight, d.timing.Gather).Seconds(), leastInherited))
+		events = min(events, max(max(d.beam.rate(d.ticked, d.timing.Park), d.catchUpRate())*max(d.timing.Park/leastInFlight, d.timing.Gather).Seconds(), leastInherited))
 	}
 	if d.catchUp.on() {
 		return uint64(max(min(events, d.catchUp.sliceEvents(), d.cautiousEvents()/timing.Depth), 1))
@@ -56,11 +71,11 @@ func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
 	within := func(t time.Duration, pace float64) float64 { return float64(t) / max(pace*prices.farm(each), 1) }
 	modest, grown := min(events, eventsIn(timing.ModestSliceBytes)), 0.0
-	if d.flow.pace > 0 {
-		worthwhile := eventsIn(d.config.Readouts * timing.MessageBytes)
-		grown = min(within(d.timing.SliceTime(), cmp.Or(d.sliceSize.easyPace, d.flow.pace)), within(d.timing.Park, d.flow.pace), worthwhile)
-		// A slice in two steps takes little processor time, but it waits for the network twice, and has more events to write.
-		grown *= min(prices.farm(each)/(leastTimeShare*prices.farm(wholeEvent)), 1)
+	if easy := cmp.Or(d.sliceSize.easyPace, d.flow.pace); easy > 0 {
+		// A slice in two steps takes less processor time, but it waits for the network twice, and has more events to write. So
+		// it has as many events as a whole one.
+		inTime := float64(d.timing.SliceTime()) / (easy * max(prices.farm(each), 1))
+		grown = min(inTime, within(d.timing.Park, d.flow.pace), eventsIn(d.config.Readouts*timing.MessageBytes))
 	}
 	if d.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
 		modest = max(min(modest, within(d.timing.Park/2, d.flow.pace)), modest/4)

@@ -64,3 +64,24 @@ func TestSlicesShrinkEvenUnderOverloadIfTheyWouldMissTheirDeadline(t *testing.T)
 		t.Errorf("a slice has %d events of 1 ms each", events)
 	}
 }
+
+func TestASuccessorOnABusySiteKeepsItsPredecessorsSliceSize(t *testing.T) {
+	before := newSizingBench().settle(20*ms, 100*time.Microsecond, true)
+	b := newSizingBench()
+	b.AdoptDurable(0, wire.Kept{Assign: wire.Assign{Range: ids.Range{End: before}}, Took: 120 * ms})
+	b.catchUp.over = true
+	if after := b.settle(300*ms, 100*time.Microsecond, false); after+1 < before {
+		t.Errorf("a slice had %d events, and has %d under the successor", before, after)
+	}
+}
+
+func TestSlicesInTwoStepsKeepTheirSizeThoughTheStepsSaveLessThanTheirPrice(t *testing.T) {
+	b := newSizingBench()
+	b.builder = b.Join("large", timing.BuilderSliceBytes(2))
+	before := b.settle(20*ms, 75*time.Microsecond, true)
+	top := step{early: true}.work([]wire.LevelCost{{Examined: 0.01, Fetched: 0.12}})
+	b.flow.pace = float64(400*ms) / (float64(before) * b.capacity.prices.farm(top))
+	if after := b.sliceEvents(b.builder, top); after < before {
+		t.Errorf("a slice had %d events, and has %d in two steps that take 400 ms", before, after)
+	}
+}
