@@ -32,6 +32,8 @@ func OfferMenu(ctx context.Context, control *userapi.Client, s *sitefile.File) e
 // MenuText is a variant of the scenario's menu. Variant 0 starts a run.
 func MenuText(sc scenario.Scenario, variant int) []byte {
 	switch {
+	case !sc.Menu.None && sc.Menu.Summaries:
+		return reco.WithScouting(reco.ReferenceMenu(variant, sc.Bad.Traps()))
 	case !sc.Menu.None:
 		return reco.ReferenceMenu(variant, sc.Bad.Traps())
 	case variant == 0:

@@ -93,7 +93,7 @@ var Steps = []Step{
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",
 			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables.",
 			"site/parts":       "The parts of a detector have names.",
-			"site/scenario":    "A detector may name its parts.",
+			"site/scenario":    "A detector may name its parts. The menu may keep summaries.",
 			"site/sitefile":    "A site may name the parts of its detector.",
 		},
 	},

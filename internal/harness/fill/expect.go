@@ -110,6 +110,9 @@ func (e evidence) checkShares(f *findings, r *Report) {
 	}
 	check("stage1_pass", sc.Menu.Stage1Pass, r.Stage1Passed-masked.Stage1Passed, passed)
 	check("saved", sc.Menu.Saved, r.Saved-r.Debug-(masked.Saved-masked.Debug), kept)
+	// An event in debug may have a summary too, and does not count as having passed.
+	f.unless(!sc.Menu.Summaries || r.shed() > 0 || r.Summaries >= r.Stage1Passed && r.Summaries <= r.Stage1Passed+r.Debug,
+		"menu.summaries: %d events have one, and %d passed stage one", r.Summaries, r.Stage1Passed)
 }
 
 // maskedCounts sums the blocks' shares that were judged under a mask.

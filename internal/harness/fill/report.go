@@ -31,6 +31,7 @@ type Report struct {
 
 	Rejected     uint64            `json:"rejected"`
 	Saved        uint64            `json:"saved"`
+	Summaries    uint64            `json:"summaries"` // events that have one, whether they are rejected or saved
 	Undecided    uint64            `json:"undecided"`
 	Stage1Passed uint64            `json:"stage1_passed"`
 	Streams      map[string]uint64 `json:"streams"`
@@ -127,7 +128,7 @@ func (e evidence) report() *Report {
 	r := &Report{
 		Name: sc.Name, Seed: sc.Seed, Rate: sc.Rate, Run: e.run.Number,
 		Events: schedule.Events(), BeamS: schedule.BeamTime().Seconds(),
-		Rejected: totals.Rejected, Saved: totals.Saved, DeadTimeEvents: totals.DeadTime,
+		Rejected: totals.Rejected, Saved: totals.Saved, Summaries: totals.Summaries, DeadTimeEvents: totals.DeadTime,
 		Stage1Passed: totals.Stage1Passed, Incomplete: totals.Incomplete, Debug: totals.Debug, PartlyBuilt: totals.PartlyBuilt,
 		Streams: map[string]uint64{}, Prescaled: map[string]uint64{}, Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
 		Blocks: e.run.Blocks, BlocksComplete: e.run.Complete, BlocksDamaged: e.run.Damaged, Menus: []string{},

@@ -31,6 +31,9 @@ func (r *Report) Summary() string {
 	row("rejected", "%s, of which %s incomplete%s", count(r.Rejected), count(r.Incomplete), byName("; in quarantine: ", r.Quarantined))
 	row("stage one", "%s passed%s", count(r.Stage1Passed), oneIn(r.Stage1Passed, r.Events))
 	row("saved", "%s%s, of which %s to debug%s", count(r.Saved), oneIn(r.Saved, r.Events), count(r.Debug), byName("; ", r.Streams))
+	if r.Summaries > 0 {
+		row("summaries", "%s%s", count(r.Summaries), oneIn(r.Summaries, r.Events))
+	}
 	row("dead time", "%s events; %s undecided", count(r.DeadTimeEvents), count(r.Undecided))
 	row("overload", "%s retried, %s spilled, %s shed%s; buffer at most %.1f%% full",
 		count(r.RetriedEvents), count(r.SpilledEvents), count(total(r.Prescaled)), byName(": ", r.Prescaled), 100*r.BufferPeak)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
+	"regexp"
 )
 
 //go:embed reference.yaml
@@ -39,4 +40,28 @@ func ReferenceMenu(variant int, traps bool) []byte {
 		text = append(text, trapLine...)
 	}
 	return text
+}
+
+// scoutingStream has the prescales of the reference menu's low-priority stream, or it would keep every event from being
+// shed. It comes last among the streams.
+const scoutingStream = `  scouting:
+    priority: low
+    prescales: [1, 2, 3, 4, 6, 8, 12, 16, 32, 64, 250, 1000]
+    keep: {tables: [muon_stubs, muons, clusters, cluster_tracks]}
+`
+
+// stageOneOfLine matches a line of the reference menu up to its stage two.
+var stageOneOfLine = regexp.MustCompile(`(?m)^  - name: (\w+)\n    stream: \w+\n(    stage1:\n(?:      - .*\n)+)    stage2:`)
+
+// WithScouting adds to a variant of the reference menu the stream scouting, which keeps stage one's tables for every
+// event that passes stage one. Each distinct stage one gets a line with no stage two.
+func WithScouting(text []byte) []byte {
+	lines, seen := []byte("\n"), map[string]bool{}
+	for _, line := range stageOneOfLine.FindAllSubmatch(text, -1) {
+		if name, stageOne := line[1], string(line[2]); !seen[stageOne] {
+			lines, seen[stageOne] = fmt.Appendf(lines, "  - name: scouting_%s\n    stream: scouting\n%s", name, stageOne), true
+		}
+	}
+	text = bytes.Replace(text, []byte("\nlines:\n"), []byte(scoutingStream+"\nlines:\n"), 1)
+	return append(bytes.Replace(text, []byte("stream: unbiased"), []byte("stream: [unbiased, scouting]"), 1), lines...)
 }

@@ -67,6 +67,8 @@ type Mix struct {
 	Stage1Pass  float64 `yaml:"stage1_pass"`
 	Saved       float64 `yaml:"saved"`
 	LowPriority float64 `yaml:"low_priority"` // of stage-one passes
+	// Summaries adds a stream that keeps stage one's tables for every event that passes it.
+	Summaries bool `yaml:"summaries,omitempty"`
 }
 
 // Cost is the median CPU time to which each stage is padded; zero adds nothing.
