@@ -59,7 +59,7 @@ type Result struct {
 	Blocks   uint64       `json:"blocks"`      // audited
 	Open     uint64       `json:"blocks_open"` // and so not audited
 	Events   uint64       `json:"events"`      // IDs in the audited blocks
-	Kept     uint64       `json:"kept"`        // saved or quarantined
+	Kept     uint64       `json:"kept"`        // saved, summarised or quarantined
 	Copies   uint64       `json:"copies"`      // of those, read and found right
 	Rejudged uint64       `json:"rejudged"`
 	Spoiled  uint64       `json:"spoiled"` // incomplete events that the scenario's `bad` explains

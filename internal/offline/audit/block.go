@@ -29,6 +29,7 @@ type blockAudit struct {
 	// firstRules means that one of the block's menus was stored under Rules 1, whose verdicts do not say why an event
 	// is quarantined.
 	firstRules bool
+	menusOf    map[parcel.Setting]*menu.Menu // of the shares that the ledger has
 	result     Result
 	buffer     []byte // the event last regenerated
 }
@@ -44,7 +45,7 @@ func (a *auditor) auditBlock(ctx context.Context, block model.Block) (Result, er
 	if block.State == model.Open && a.Live && block.Lacks() == model.LacksNothing {
 		return Result{Open: 1}, nil
 	}
-	b := &blockAudit{auditor: a, block: block}
+	b := &blockAudit{auditor: a, block: block, menusOf: map[parcel.Setting]*menu.Menu{}}
 	if err := cmp.Or(b.check(ctx), ctx.Err()); err != nil { // a cancelled read is no violation
 		return Result{}, err
 	}
@@ -102,14 +103,14 @@ func (b *blockAudit) check(ctx context.Context) error {
 				return err
 			}
 		}
-		return b.checkVerdicts(ctx, shares)
+		return b.checkVerdicts(ctx, shares, stores)
 	}
 	// Reading mostly waits for a store, and with a seed the judging needs nothing from it.
 	copies := *b
 	b.result = Result{}
 	var reading sync.WaitGroup
 	reading.Go(func() { copies.checkCopies(ctx, stores) })
-	err = b.checkVerdicts(ctx, shares)
+	err = b.checkVerdicts(ctx, shares, stores)
 	reading.Wait()
 	copies.result.Add(b.result)
 	b.result = copies.result
@@ -118,7 +119,7 @@ func (b *blockAudit) check(ctx context.Context) error {
 }
 
 // checkVerdicts checks each verdict and, if there is a seed, makes its events and judges them again.
-func (b *blockAudit) checkVerdicts(ctx context.Context, shares []shareAudit) error {
+func (b *blockAudit) checkVerdicts(ctx context.Context, shares []shareAudit, stores []string) error {
 	return parcel.EachShare(b.cursors, segment.Everything, func(stretch *parcel.Sheet) error {
 		at := slices.IndexFunc(b.digests, func(d parcel.Digest) bool { return d.Sheet.Setting == stretch.Setting })
 		if at >= len(shares) { // the ledger lacks it, which is a violation already
@@ -133,7 +134,7 @@ func (b *blockAudit) checkVerdicts(ctx context.Context, shares []shareAudit) err
 		if b.Source == nil {
 			return ctx.Err()
 		}
-		return share.rejudge(ctx, share.regenerated)
+		return share.rejudge(ctx, func(add func(parcel.Stored) error) error { return share.regenerated(ctx, stores, add) })
 	})
 }
 
@@ -208,7 +209,7 @@ func (b *blockAudit) checkShares(ctx context.Context) (shares []shareAudit, err 
 		b.result.Totals.AddShare(model.Share{Setting: want.Setting, Counts: counts}, model.Menu{
 			Streams: m.StreamNames(m.AllStreams()), Off: m.LineNames(m.OffLines()), OffStreams: m.StreamNames(m.OffStreams()),
 		})
-		shares = append(shares, shareAudit{b, m, s})
+		shares, b.menusOf[want.Setting] = append(shares, shareAudit{b, m, s}), m
 	}
 	return shares, nil
 }

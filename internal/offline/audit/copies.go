@@ -14,7 +14,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// digests holds the hash of each event on the first store that gave it.
+// digests holds the hash of each event, with its summary, on the first store that gave it.
 type digests map[uint64]xxh3.Uint128
 
 // checkCopies reads all that each store holds of the block, and returns the
@@ -76,7 +76,7 @@ func (b *blockAudit) checkCopy(ctx context.Context, store string, held ids.Set, 
 }
 
 func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digests) {
-	sum := xxh3.Hash128(stored.Data)
+	sum := xxh3.Hash128Seed(stored.Data, xxh3.Hash(stored.Summary))
 	other, compared := first[stored.ID]
 	if compared && sum == other { // these very bytes have passed
 		b.result.Copies++
@@ -84,12 +84,16 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 	}
 	v, setting := b.verdict(stored.ID)
 	e, _ := event.Parse((&parcel.Sheet{Fill: b.block.Fill, Verdicts: []parcel.Verdict{v}}).AsBuilt(stored).Data, uint32(b.block.Fill), stored.ID, b.detector.Boards)
+	m, cutDown := b.menusOf[setting], v.Reason == parcel.Summarised
+	if !b.checkSummary(store, stored, &e, &v, m) || cutDown && !b.checkKeptBoards(store, &e, &v, setting, m) {
+		return
+	}
 	switch missing := setting.Mask(e.Offsets); {
-	case !slices.Equal(missing, v.Boards):
+	case !cutDown && !slices.Equal(missing, v.Boards):
 		b.violate("event %d on %s lacks boards %s, and its verdict names %s", e.ID, store, archive.BoardsText(missing), archive.BoardsText(v.Boards))
 	case !b.unrecorded() && e.Outvote() != nil:
 		b.violate("event %d on %s has fragments whose beam times disagree", e.ID, store)
-	case b.Source != nil && !b.asGenerated(&e, &v, setting):
+	case !cutDown && b.Source != nil && !b.asGenerated(&e, &v, setting):
 		b.violate("event %d on %s differs from the one that the beam made", e.ID, store)
 	case compared:
 		b.violate("event %d on %s differs from its other copy", e.ID, store)

@@ -20,11 +20,11 @@ func (b *shareAudit) rejudge(ctx context.Context, events parcel.Events) error {
 }
 
 // regenerated gives every judged event that got past stage one, was parked unjudged or
-// was made to break an algorithm, and a sample of the others.
-func (b *shareAudit) regenerated(add func(parcel.Stored) error) error {
+// was made to break an algorithm, and a sample of the others. It reads their summaries from any of the stores.
+func (b *shareAudit) regenerated(ctx context.Context, stores []string, add func(parcel.Stored) error) error {
 	for i := range b.sheet.Verdicts {
 		v := &b.sheet.Verdicts[i]
-		if !v.Reason.Final() || v.Reason == parcel.DeadTime {
+		if !v.Reason.Final() || v.Reason == parcel.DeadTime || hasSummary(v) {
 			continue
 		}
 		r, plain := v.Clip(b.block.Range()), v.Passed.Empty() && v.Failed.Empty() && !v.Held && !v.Late
@@ -38,7 +38,7 @@ func (b *shareAudit) regenerated(add func(parcel.Stored) error) error {
 			}
 		}
 	}
-	return nil
+	return b.withSummaries(ctx, stores, add)
 }
 
 // asBuilt is an event made again, without the boards that its builder lacked.
@@ -52,10 +52,10 @@ func (b *shareAudit) asBuilt(id uint64, missing []uint16) []byte {
 	return e.AppendTo(nil)
 }
 
-// stored gives the held events, from any of the stores.
+// stored gives the events that are held with all their fragments, from any of the stores.
 func (b *shareAudit) stored(ctx context.Context, stores []string) parcel.Events {
 	return func(add func(parcel.Stored) error) error {
-		held := b.sheet.Held()
+		held := b.sheet.Select(func(v *parcel.Verdict) bool { return v.Held && v.Reason != parcel.Summarised })
 		if len(stores) == 0 || len(held) == 0 {
 			return nil
 		}

@@ -16,8 +16,8 @@ func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 		b.violate("events %v are still %v in a closed block", v.Range, v.Reason)
 	case saved && !v.Held:
 		b.violate("events %v are saved, but their bytes are not held", v.Range)
-	case v.Held && !saved && v.Reason != parcel.Incomplete:
-		b.violate("events %v are held, though neither saved nor quarantined", v.Range)
+	case v.Held && !saved && v.Reason != parcel.Incomplete && v.Reason != parcel.Summarised:
+		b.violate("events %v are held, though not saved, summarised or quarantined", v.Range)
 	case (v.Reason == parcel.Incomplete) != (len(v.Boards) > 0):
 		b.violate("events %v are %v, and the boards that they lack are %s", v.Range, v.Reason, archive.BoardsText(v.Boards))
 	case v.Reason == parcel.Incomplete && selected(v) && !v.Held:
@@ -30,6 +30,7 @@ func (b *shareAudit) checkVerdict(v *parcel.Verdict) {
 		b.checkDrop(v)
 	}
 	b.checkUnexamined(v)
+	b.checkRouting(v)
 	if inBlock := v.Clip(b.block.Range()); b.Source != nil && v.Reason != parcel.DeadTime {
 		for id := inBlock.First; id < inBlock.End; id++ {
 			b.checkBoards(id, v)

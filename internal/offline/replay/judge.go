@@ -3,6 +3,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -129,7 +130,7 @@ func NewJudge(boards int, o Options) (*Judge, error) {
 func (j *Judge) Close() { _ = j.replayer.Close() } // it holds no data to lose
 
 // Compare judges events under the sheet's menu, whose text is given, and
-// compares each outcome with its verdict on the sheet.
+// compares each outcome with its verdict on the sheet. An event that comes with a summary must give that one again.
 func (j *Judge) Compare(ctx context.Context, menuText []byte, sheet *parcel.Sheet, events parcel.Events) (Tally, error) {
 	m, err := j.menus.ParseStored(sheet.Menu, menuText)
 	if err != nil {
@@ -190,8 +191,8 @@ func (j *Judge) emptyBatch(ctx context.Context) (*batch, error) {
 // add copies e. If data grows, earlier events keep the old array, which stays valid.
 func (b *batch) add(e parcel.Stored) {
 	from := len(b.data)
-	b.data = append(b.data, e.Data...)
-	b.events = append(b.events, parcel.Stored{ID: e.ID, Data: b.data[from:]})
+	b.data = append(append(b.data, e.Data...), e.Summary...)
+	b.events = append(b.events, parcel.Stored{ID: e.ID, Data: b.data[from:][:len(e.Data)], Summary: b.data[from+len(e.Data):]})
 }
 
 func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sheet, events []parcel.Stored) (Tally, error) {
@@ -199,14 +200,14 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 	for i, e := range events {
 		cases[i] = judge.Case{Stored: sheet.AsBuilt(e), Fill: sheet.Fill, Menu: m, Setting: sheet.Setting, Boards: j.boards}
 	}
-	replayed, err := j.replayer.Replay(ctx, cases)
+	replayed, err := j.replayer.JudgeAll(ctx, cases)
 	if err != nil {
 		return Tally{}, err
 	}
 	t := Tally{Events: uint64(len(events))}
 	for i, e := range events {
 		v, _ := sheet.Find(e.ID)
-		again := asRecorded(replayed[i], v, m)
+		again := asRecorded(replayed[i].Verdict, v, m)
 		// Earlier versions of Kestrel mistook an algorithm's slow set-up for a hang, both on the fixed events and on real ones.
 		// Try again as if the algorithm had hung.
 		if !sameVerdict(v, again) && !v.Failed.Empty() && !m.FatalAlgorithms().Empty() {
@@ -221,6 +222,9 @@ func (j *Judge) compareBatch(ctx context.Context, m *menu.Menu, sheet *parcel.Sh
 			}
 		}
 		switch {
+		case len(e.Summary) > 0 && v.Outcome == replayed[i].Outcome && !bytes.Equal(e.Summary, replayed[i].Summary):
+			t.Differing++
+			t.Differences = append(t.Differences, Difference{Fill: sheet.Fill, ID: e.ID, Menu: m.Version, Recorded: describe(m, v), Replayed: "another summary"})
 		case sameVerdict(v, again):
 			if again.TimedOut && !slices.Contains(t.Warnings, timedOutWarning) {
 				t.Warnings = append(t.Warnings, timedOutWarning)

@@ -35,7 +35,17 @@ func NewReplayer(host *engine.Host, workers int) (*Replayer, error) {
 // Replay returns a verdict on each event, as a [Judged] has it. An algorithm that
 // kills or hangs a fresh worker alone has failed on that event.
 func (r *Replayer) Replay(ctx context.Context, cases []Case) ([]parcel.Verdict, error) {
-	out := make([]parcel.Verdict, 0, len(cases))
+	judged, err := r.JudgeAll(ctx, cases)
+	var out []parcel.Verdict
+	for _, j := range judged {
+		out = append(out, j.Verdict)
+	}
+	return out, err
+}
+
+// JudgeAll is Replay with all that each judgement gives.
+func (r *Replayer) JudgeAll(ctx context.Context, cases []Case) ([]Judged, error) {
+	out := make([]Judged, 0, len(cases))
 	err := r.Judge(ctx, func(add func(Case) error) error {
 		for _, c := range cases {
 			if err := add(c); err != nil {
@@ -43,7 +53,7 @@ func (r *Replayer) Replay(ctx context.Context, cases []Case) ([]parcel.Verdict, 
 			}
 		}
 		return nil
-	}, func(j Judged) { out = append(out, j.Verdict) })
+	}, func(j Judged) { out = append(out, j) })
 	if err != nil {
 		return nil, err
 	}

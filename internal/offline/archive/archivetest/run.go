@@ -108,8 +108,10 @@ func (t *taker) block(cut model.BlockCut, m *menu.Menu) Block {
 		if v.Finish(); !whole {
 			v.Held = true
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: slices.Clone(data)})
+		} else if _, boards := m.Kept(v.Summaries); v.Reason == parcel.Summarised {
+			b.Events = append(b.Events, parcel.Stored{ID: id, Data: parcel.AppendFragments(nil, &e, boards), Summary: evaluator.Summary(e.BeamTime())})
 		} else if v.Held {
-			b.Events = append(b.Events, parcel.Stored{ID: id, Data: e.AppendTo(nil)})
+			b.Events = append(b.Events, parcel.Stored{ID: id, Data: e.AppendTo(nil), Summary: evaluator.Summary(e.BeamTime())})
 		}
 		b.Sheet.Add(v)
 	}
@@ -125,7 +127,12 @@ func Example(t testing.TB) *Run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run := *original
+	return original.Copy()
+}
+
+// Copy returns a run whose verdicts and lists of events a test may change.
+func (r *Run) Copy() *Run {
+	run := *r
 	run.Blocks = slices.Clone(run.Blocks)
 	for i := range run.Blocks {
 		b := &run.Blocks[i]
