@@ -33,6 +33,7 @@ func (c *checker) shown(sources []model.Source) {
 				c.eachEvent(&sheet, func(id uint64, v parcel.Verdict, e *history) {
 					c.verdict(&sheet, id, v, e, s.sealedAt)
 					c.kept(s.content[i], id, v)
+					c.summarised(s.content[i], id, v)
 				})
 			}
 		}

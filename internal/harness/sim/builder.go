@@ -175,7 +175,7 @@ func (c *connection) adopt(setup *wire.Setup) {
 	c.session.Heard(c.now)
 	c.session.Follow(c.now, setup)
 	var costs []wire.MenuCosts
-	for _, m := range menus {
+	for _, m := range c.menus {
 		costs = append(costs, levelCosts(m))
 		for _, version := range slices.Sorted(maps.Keys(setup.Menus)) {
 			if version != m.Version && conditions.Base(version) == m.Version {

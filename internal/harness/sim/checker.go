@@ -240,7 +240,7 @@ func (c *checker) sealed(id segment.ID, file []byte, rack int) {
 }
 
 // deleted is called when a store removes a segment. Some other file must still have a verdict on each of its events
-// that was released or decided, and must hold each saved event.
+// that was released or decided, and must hold each saved event and each summary.
 func (c *checker) deleted(id segment.ID) {
 	if c.segments[id] == nil || slices.ContainsFunc(c.w.stores, func(m *machine) bool { return m.storeDisk.sealed[id] }) {
 		return
@@ -258,7 +258,7 @@ func (c *checker) deleted(id segment.ID) {
 		fill := p.Sheet.Fill
 		c.eachEvent(&p.Sheet, func(id uint64, v parcel.Verdict, e *history) {
 			e.noteDeleted(&p.Sheet, v)
-			saved := e.decided && e.outcome.Reason == parcel.Saved && v.Held && !e.transferred
+			saved := e.decided && (e.outcome.Reason == parcel.Saved || e.outcome.Reason == parcel.Summarised) && v.Held && !e.transferred
 			keeps := func(s *segmentHistory) bool { return s.judged[fill].Has(id) && (!saved || s.content.holds(fill, id)) }
 			if v.Reason != parcel.DeadTime && (saved || e.released && e.worst < allLost) && !slices.ContainsFunc(left, keeps) {
 				c.w.failf("deleted: the last copy of event %d of run %d (saved: %v) is gone", id, fill, saved)

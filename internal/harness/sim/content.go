@@ -22,7 +22,7 @@ func contentOf(r *segment.Reader) (c content, err error) {
 	}
 	var events []parcel.Stored
 	err = r.Scan(nil, func(_ ids.Fill, e parcel.Stored) error {
-		events = append(events, parcel.Stored{ID: e.ID, Data: slices.Clone(e.Data)})
+		events = append(events, e.Clone())
 		return nil
 	})
 	for i, sheet := range sheets {

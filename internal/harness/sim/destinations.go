@@ -39,7 +39,7 @@ type destinationMount struct {
 
 // playWithMovers plays a seed's ordinary schedule with movers, and with their destinations in an empty folder. It must be
 // called in a bubble of testing/synctest.
-func playWithMovers(seed uint64, dir string, trace io.Writer) (Outcome, error) {
+func playWithMovers(seed uint64, menus []model.Menu, dir string, trace io.Writer) (Outcome, error) {
 	defer time.Sleep(healWithin) // for the movers' goroutines to end
 	return play(seed, trace, func(w *world) {
 		d := &destinations{world: w, nodesDir: filepath.Join(dir, "nodes"), due: map[string]time.Time{}}
@@ -49,7 +49,7 @@ func playWithMovers(seed uint64, dir string, trace io.Writer) (Outcome, error) {
 			d.mounts[i] = &destinationMount{path, path, map[string]bool{}}
 			w.transferPolicy.To = append(w.transferPolicy.To, site.Destination{URL: "file://" + path})
 		}
-		w.family, w.noAftermath, w.leftToMovers = ordinary, true, d.unfinished
+		w.menus, w.family, w.noAftermath, w.leftToMovers = menus, ordinary, true, d.unfinished
 		w.build()
 		for _, m := range w.stores { // the folder may be in memory, which is fit only if the stores are too
 			d.must(os.MkdirAll(filepath.Join(d.nodesDir, m.node.Name()), 0o700))

@@ -342,7 +342,7 @@ func cutOffReadout(w *world, lasts time.Duration) {
 }
 
 func switchMenu(w *world, _ time.Duration) {
-	version := pick(w, menus...).Version
+	version := pick(w, w.menus...).Version
 	w.operator.command("menu "+version, w.menuCommand("sim", version))
 }
 

@@ -11,21 +11,34 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 var moverSchedules = flag.Uint64("mover-schedules", 120, "how many schedules TestMovers plays")
 
 // moverPaths must each be taken in a whole batch of schedules with movers.
-var moverPaths = []string{"freed block", "copy harmed before it was due", "destination trusted again", "destination unmounted", "mover crashed", "recovery"}
+var moverPaths = []string{"freed block", "copy harmed before it was due", "destination trusted again", "destination unmounted", "mover crashed", "recovery", "summary"}
 
-// runWithMovers keeps the destinations in memory, since the movers sync every file.
-func runWithMovers(t *testing.T, seed uint64, trace io.Writer) (outcome Outcome, err error) {
+// runWithMovers plays a seed, and plays some seeds again with summaries.
+func runWithMovers(t *testing.T, seed uint64, trace io.Writer) (Outcome, error) {
+	outcome, err := runInMemory(t, seed, plainMenus, trace)
+	if err == nil && seed%summariesEvery == 0 {
+		var again Outcome
+		again, err = runInMemory(t, seed, summaryMenus, trace)
+		maps.Copy(outcome.Seen, again.Seen)
+	}
+	return outcome, err
+}
+
+// runInMemory keeps the destinations in memory, since the movers sync every file.
+func runInMemory(t *testing.T, seed uint64, menus []model.Menu, trace io.Writer) (outcome Outcome, err error) {
 	dir, err := os.MkdirTemp("/dev/shm", "kestrel-sim-")
 	if err != nil {
 		return outcome, err
 	}
 	defer func() { _ = os.RemoveAll(dir) }() // what is left costs only room
-	synctest.Test(t, func(*testing.T) { outcome, err = playWithMovers(seed, dir, trace) })
+	synctest.Test(t, func(*testing.T) { outcome, err = playWithMovers(seed, menus, dir, trace) })
 	return outcome, err
 }
 

@@ -54,7 +54,7 @@ type survey struct {
 func startOperator(p *process) {
 	o := &operator{process: p, numbers: map[int]ids.Run{}}
 	p.operator = o
-	for _, menu := range menus {
+	for _, menu := range p.menus {
 		menu.Conditions = p.calibration.rules
 		moved := menu
 		moved.Version = movedMenu(menu.Version)
@@ -101,7 +101,7 @@ func (o *operator) repeatWishes() {
 func (o *operator) startRun(length time.Duration, next bool) {
 	o.started++
 	number := o.started
-	request := userapi.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, menus...).Version, Rate: o.rate, Block: o.block, External: o.fed}
+	request := userapi.StartRun{Token: strconv.Itoa(number), Menu: pick(o.world, o.menus...).Version, Rate: o.rate, Block: o.block, External: o.fed}
 	o.command("run start", func(l *ledger.Ledger, now time.Time) (err error) {
 		var run model.Run
 		if next {

@@ -14,7 +14,7 @@ import (
 
 // A hash stands in for the algorithms.
 
-var menus = []model.Menu{
+var plainMenus = []model.Menu{
 	{Version: "a", Streams: []string{"protected", "low"}, Levels: 4},
 	{Version: "b", Streams: []string{"protected", "low"}, Levels: 4},
 	{Version: "c", Streams: []string{"protected", "low"}, Levels: 2},
@@ -43,6 +43,11 @@ func hashOf(fill ids.Fill, id uint64, menu string) uint64 {
 // decision is an event's one right outcome under a setting, were it built whole.
 func decision(fill ids.Fill, id uint64, s parcel.Setting) parcel.Outcome {
 	hash := hashOf(fill, id, s.Menu)
+	return alsoSummarised(plainDecision(fill, id, s, hash), hash, s.Menu)
+}
+
+// plainDecision is the outcome of the lines whose streams save whole events.
+func plainDecision(fill ids.Fill, id uint64, s parcel.Setting, hash uint64) parcel.Outcome {
 	kind := hash % 8
 	if isMoved(s.Menu) && (kind == 0 || kind == 2) {
 		kind = 2 - kind
@@ -70,7 +75,7 @@ func examinesLow(fill ids.Fill, id uint64, s parcel.Setting) bool {
 // stageOne leaves Unjudged what it cannot reject on a part of the event.
 func stageOne(fill ids.Fill, id uint64, s parcel.Setting, partly bool) parcel.Outcome {
 	full := decision(fill, id, s)
-	switch kept := full.Reason == parcel.Saved || full.Reason == parcel.Stage2; {
+	switch kept := full.Reason == parcel.Saved || full.Reason == parcel.Stage2 || full.Reason == parcel.Summarised; {
 	case partly && (kept || hashOf(fill, id, s.Menu)%8 == 3):
 		return parcel.Outcome{}
 	case kept:

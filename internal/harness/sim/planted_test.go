@@ -132,6 +132,14 @@ var plantedBugs = []plantedBug{
 	{"a finished run grows", "control/ledger/late.go", "r := bl.tasks.gates.beginUnasked(f.furtherRun())", "r := f.lastRun()"},
 	{"the next run begins in the past", "control/ledger/runcontrol.go", "beamTime := rc.fills.latest(f)", "beamTime := time.Duration(0)"},
 
+	// These strike only events that have a summary.
+	{"an archive drops summaries", "farm/stagetwo/archive.go", "parcel.Stored.Clone)", "func(e parcel.Stored) parcel.Stored { e.Summary = nil; return e.Clone() })"},
+	{"a summary is written twice", "farm/stagetwo/copy.go", "events, bytes, from = nil, 0, end", "if n := len(events); n > 0 && events[n-1].Summary != nil { p.Events = append(events, events[n-1]) }; events, bytes, from = nil, 0, end"},
+	{"a summary goes to another event", "farm/stagetwo/summaries.go", "return events, j.addSummaries(s, events)", "err = j.addSummaries(s, events); if len(events) > 1 && events[0].Summary != nil && events[1].Summary != nil { events[1].Summary = events[0].Summary }; return events, err"},
+	{"a summary has another board", "farm/stagetwo/summaries.go", "boards.Minus(s.Masked)", "parcel.SetOf(min(boards.Len(), 0)).Minus(s.Masked)"},
+	{"the whole share is cut down", "farm/stagetwo/summaries.go", "v.Reason != parcel.Summarised", "v.Summaries.Empty() || !v.Streams.Minus(v.Summaries).Empty()"},
+	{"a summarised event is rejected by stage two as well", "farm/stagetwo/sheets.go", "v.Finish()", "if v.Finish(); v.Reason == parcel.Summarised { v.Reason = parcel.Stage2 }"},
+
 	// These undo the fixes of bugs that the simulation found.
 	{"an all-clear does not wait for a silent store", "control/ledger/allclear.go", " && len(ac.sweepAwaits()) == 0", ""},
 	{"a new leader gives the all-clear before the inventories", "control/ledger/allclear.go", "if !ac.members.allInventoried() {", "if ac.fills.allClaimed() { unknown = 0 }; if false {"},

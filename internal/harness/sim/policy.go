@@ -48,7 +48,7 @@ func (w *world) pervert(a *wire.Assign) {
 		return
 	}
 	var levels int
-	for _, m := range menus {
+	for _, m := range w.menus {
 		if m.Version == stageOneOf(a.Setting.Menu) {
 			levels = m.Levels
 		}

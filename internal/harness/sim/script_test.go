@@ -214,10 +214,10 @@ func cutApart(some, others []*machine, lasts time.Duration) {
 
 // orderOtherMenu has the shifter switch to a menu that is not in force.
 func (w *world) orderOtherMenu() {
-	if l := w.quorum.leader; l != nil && l.Ledger.Orders().Menu == menus[0].Version {
-		w.orderMenu(menus[1].Version)
+	if l := w.quorum.leader; l != nil && l.Ledger.Orders().Menu == w.menus[0].Version {
+		w.orderMenu(w.menus[1].Version)
 	} else {
-		w.orderMenu(menus[0].Version)
+		w.orderMenu(w.menus[0].Version)
 	}
 }
 

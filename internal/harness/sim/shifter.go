@@ -24,8 +24,8 @@ const shifterName = "shifter"
 var shifterCommands = []fault{
 	{"command: run next", func(w *world, _ time.Duration) { w.orderNextRun() }},
 	{"command: run stop", func(w *world, _ time.Duration) { w.orderStop() }},
-	{"command: menu switch", func(w *world, _ time.Duration) { w.orderMenu(pick(w, menus...).Version) }},
-	{"command: stage2 move", func(w *world, _ time.Duration) { w.orderMove(ids.Run(w.random.IntN(3)), pick(w, menus...).Version) }},
+	{"command: menu switch", func(w *world, _ time.Duration) { w.orderMenu(pick(w, w.menus...).Version) }},
+	{"command: stage2 move", func(w *world, _ time.Duration) { w.orderMove(ids.Run(w.random.IntN(3)), pick(w, w.menus...).Version) }},
 	{"command: board mask and unmask", func(w *world, lasts time.Duration) {
 		board := pick(w, w.cards...).board
 		w.orderBoard(board, true)

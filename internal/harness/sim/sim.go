@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 )
@@ -71,6 +72,7 @@ var rounds = []round{
 	{withUpkeep, upkeepEvery, playWithUpkeep},
 	{withCalibration, calibrationEvery, playWithCalibration},
 	{withPolicy, policyEvery, playWithPolicy},
+	{withSummaries, summariesEvery, playWithSummaries},
 }
 
 // Run plays the schedule of a seed. Its error names the seed and the first
@@ -123,7 +125,7 @@ func (w *world) draw(v variant) {
 
 // play draws a site, which begin may change before it builds it and plans the faults.
 func play(seed uint64, trace io.Writer, begin func(*world)) (outcome Outcome, err error) {
-	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, siteStream)), trace: trace, seen: map[string]int{}}
+	w := &world{seed: seed, random: rand.New(rand.NewPCG(seed, siteStream)), trace: trace, menus: plainMenus, seen: map[string]int{}}
 	defer func() {
 		outcome = Outcome{Digest: w.digest, Seen: w.seen, losses: w.losses}
 		if w.failure != nil {
@@ -175,6 +177,7 @@ type world struct {
 	calibration calibration
 	shape
 	clock
+	menus         []model.Menu  // that the operator stores, and chooses from
 	archiveCopies int           // 0, as in the scripts, means 2
 	policy        policy        // none, unless the schedule is played under a perverse one
 	writeOffAfter time.Duration // 0 unless the schedule is played with upkeep

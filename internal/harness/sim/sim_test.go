@@ -17,7 +17,7 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed of the batch")
 	schedules = flag.Uint64("schedules", 2400, "how many schedules the batch has")
 	failures  = flag.Int64("failures", 1, "how many failed schedules end the batch")
-	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or play so many schedules in one further round: backlog, upkeep, calibration or policy")
+	oneFamily = flag.String("family", "", "play only the batch's seeds of this family: ordinary, two-racks or clocks; or play so many schedules in one further round: backlog, upkeep, calibration, policy or summaries")
 	oneSeed   = flag.Uint64("seed", 0, "the seed whose story TestSeed prints")
 )
 
@@ -36,6 +36,7 @@ var rarePaths = []string{
 	"payload given", "payload too late", "block fell back",
 	"page loaded", "page read", "inventory with pages", "page unconfirmed",
 	"perverse policy", "drain", "store written off by the ledger",
+	"summary", "saved event with a summary",
 	"failed write", "crash between two changes to a disk", "state file unsaved",
 	"counter stands still", "counter jumps", "drivers guess boundaries",
 	"feeder disconnected", "feeder lags", "driver restart", "all drivers away", "doubted mark", "feeder waits for room", "masked feeder's packet dropped",

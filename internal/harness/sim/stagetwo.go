@@ -115,7 +115,7 @@ func (r *runner) Fail(_ context.Context, failure nodeapi.Failure) error {
 }
 
 func (r *runner) Get(_ context.Context, version string) (*menu.Menu, error) {
-	return r.calibration.menuOf(version), nil
+	return r.addStreams(r.calibration.menuOf(version)), nil
 }
 
 func (r *runner) Refuse(judge.CannotRunError) {}
@@ -158,7 +158,7 @@ func (r *runner) judge(ctx context.Context, produce func(func(judge.Case) error)
 			r.seen["suspect"]++
 			v.Outcome = parcel.Outcome{Reason: parcel.Suspect}
 		}
-		consume(judge.Judged{Verdict: v, Fill: c.Fill, Bytes: len(c.Data)})
+		consume(judge.Judged{Verdict: v, Fill: c.Fill, Bytes: len(c.Data), Summary: summaryOf(c.Fill, c.ID, c.Setting.Menu, v.Outcome)})
 		return nil
 	})
 }
