@@ -107,6 +107,7 @@ func blockDetail(s archive.Summary) string {
 	unexamined, quarantined := countsCell(s.Unexamined, 0), countsCell(s.Quarantined, 0)
 	d.add(unexamined != "-", "unexamined "+unexamined)
 	d.add(quarantined != "-", "quarantined "+quarantined)
+	d.add(s.Summaries > 0, "summaries "+countsCell(s.StreamSummaries, 0))
 	d.add(len(s.Programs) > 0, "judged by "+strings.Join(s.Programs, ", "))
 	return d.String()
 }

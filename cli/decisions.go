@@ -98,11 +98,14 @@ func decisionDetail(d archive.Decision) string {
 		text.add(true, "dropped from "+listCell(d.DroppedFrom))
 	case len(d.SelectedBy) > 0:
 		text.add(true, listCell(d.Fired)+" to quarantine")
+	case len(d.Fired) > 0 && len(d.Streams) == 0:
+		text.add(true, listCell(d.Fired))
 	case len(d.Fired) > 0:
 		text.add(true, listCell(d.Fired)+" to "+listCell(d.Streams))
 	case len(d.Passed) > 0:
 		text.add(true, "passed stage one: "+listCell(d.Passed))
 	}
+	text.add(len(d.Summaries) > 0, "summary in "+listCell(d.Summaries))
 	text.add(len(d.Failed) > 0, "failed: "+listCell(d.Failed))
 	text.add(d.Disputed, "disputed")
 	text.add(d.TimedOut, "not judged in time")
@@ -120,6 +123,7 @@ var explanations = map[string]string{
 	parcel.Incomplete.String(): "fragments were missing, damaged or out of step",
 	parcel.NoMenu.String():     "the menu has no lines",
 	parcel.Saved.String():      "it passed both stages",
+	parcel.Summarised.String(): "it passed both stages only for streams that keep summaries, so its summary is kept, and the rest of it is not",
 	parcel.Debug.String():      "an algorithm panicked, crashed, hung or ran out of steps on it",
 	parcel.DeadTime.String():   "nothing of it survived at the readout, or it was over the limit on an event's size",
 	parcel.Parked.String():     "it is parked, waiting for stage two",
@@ -166,6 +170,7 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run ids.
 	add(len(d.Failed) > 0, "lines failed", listCell(d.Failed))
 	add(len(d.SelectedBy) > 0, "selected by", listCell(d.SelectedBy))
 	add(len(d.Streams) > 0, "streams", listCell(d.Streams))
+	add(len(d.Summaries) > 0, "summary kept by", listCell(d.Summaries))
 	add(len(d.DroppedFrom) > 0, "dropped from", listCell(d.DroppedFrom))
 	add(len(d.Unexamined) > 0, "not examined by", listCell(d.Unexamined))
 	add(d.Partly, "built", "only from the boards that its lines needed")

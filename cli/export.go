@@ -32,6 +32,9 @@ func newExportCommand(o *options) *cobra.Command {
 Parquet files have reconstructed objects, lines fired, menu version and weights. Raw files have the events'
 bytes, and can be replayed.
 
+If --stream names a stream that keeps summaries, ROOT and Parquet files have a row for each summary,
+with the tables and boards that the stream keeps. Raw files have only whole events.
+
 A file appears only when it is whole. Run the command again to resume: it keeps the files that
 are current, and replaces those that are damaged or that a late result has outdated.
 
@@ -112,6 +115,9 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 		}
 	}
 	result, err := export.Run(cmd.Context(), c)
+	if len(result.SummariesLeftOut) > 0 {
+		notice(cmd, "These files have only whole events. For the summaries of %s, export each with --stream, as root or parquet.", english.WordSeries(result.SummariesLeftOut, "and"))
+	}
 	reportFailures(cmd, result.Failures)
 	if len(result.Outdated) > 0 {
 		notice(cmd, "OUTDATED: the earlier files of blocks %s were damaged, lacked columns or results, and are withdrawn or replaced. Read those blocks again.", archive.RangesText(result.Outdated))

@@ -26,7 +26,8 @@ func newReplayCommand(o *options) *cobra.Command {
 		Use:   "replay [FILE or FOLDER...]",
 		Short: "Judge saved events again and compare",
 		Long: `Judge saved events again, under their recorded menu and prescale level, and compare
-reason, lines and streams with the record. It fails if any differ.
+reason, lines and streams with the record. It fails if any differ. An event of which
+only a summary is kept cannot be judged again, and is only counted.
 
 The events come from a cluster, or from raw files that export wrote. Those carry
 their menus, and have their releases beside them, so they need no cluster.`,
@@ -106,6 +107,9 @@ func printReplay(cmd *cobra.Command, o *options, t replay.Tally) (err error) {
 		if t.NotJudged > 0 {
 			text += fmt.Sprintf("The other %d were not judged by every line, since an algorithm reached the time limit either under beam or here, or its failure was not confirmed. "+
 				"The lines that judged them both times agree.\n", t.NotJudged)
+		}
+		if t.NotReplayable > 0 {
+			text += fmt.Sprintf("Another %d are not replayable, since only their summaries are kept.\n", t.NotReplayable)
 		}
 		_, err = io.WriteString(cmd.OutOrStdout(), text)
 	}

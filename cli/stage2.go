@@ -40,7 +40,7 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
 			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
-			"It is refused if it would halve what a line saves of them, or if neither menu saves any. " +
+			"It is refused if it would halve what a line saves of them, if neither menu saves any, or if a stream would keep less of each event. " +
 			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
@@ -138,6 +138,9 @@ func tryMove(ctx context.Context, reader *archive.Reader, number ids.Run, versio
 // checkShifts fails unless every shift passes. A menu needs no sample if the move can narrow none of its lines, provided that
 // another menu's sample has shown the new one at work.
 func checkShifts(shifts []trial.Shift, version string, acceptRare bool, warn func(string)) error {
+	if at := slices.IndexFunc(shifts, func(s trial.Shift) bool { return s.KeepsLess != "" }); at >= 0 {
+		return fmt.Errorf("nothing was moved: under menu %s, %s. What a summary leaves out is gone, so give --force (`force` in the API) if this is meant", version, shifts[at].KeepsLess)
+	}
 	if !slices.ContainsFunc(shifts, func(s trial.Shift) bool { return s.Events > 0 }) {
 		return notTried(errNoSample)
 	}

@@ -46,9 +46,6 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 			return model.Menu{}, rpc.ErrInvalid.With("algorithm %s fails on purpose, and is only for drills with the synthetic detector", spec.Name)
 		}
 	}
-	if parsed.KeepsSummaries() {
-		return model.Menu{}, rpc.ErrInvalid.With("a stream cannot have `keep` yet")
-	}
 	if err := cmp.Or(parsed.Fits(l.site.Boards()), check(parsed)); err != nil {
 		return model.Menu{}, rpc.ErrInvalid.With("%v", err)
 	}
@@ -62,6 +59,11 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
 		if parsed.Respelled != "" {
 			if err := lg.Needs(siteversion.Third, "the spelling "+parsed.Respelled+" in a menu"); err != nil {
+				return model.Menu{}, err
+			}
+		}
+		if parsed.KeepsSummaries() {
+			if err := lg.Needs(siteversion.Third, "a stream with `keep`"); err != nil {
 				return model.Menu{}, err
 			}
 		}

@@ -14,12 +14,15 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/site/profile"
 )
 
 // use says which events a menu is to decide, and so with which payloads it must run.
 type use struct {
 	run     ids.Run
 	backlog bool
+	// blockEvents is the most events in a block of the run that is to start, and 0 for any other use.
+	blockEvents float64
 }
 
 // inForce is the use of a menu for the coming blocks. chosen is the number of the run that is to start with it, if its caller
@@ -39,6 +42,11 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 	}
 	if err := l.refuseLoose(version); err != nil {
 		return "", err
+	}
+	if m.KeepsSummaries() {
+		if err := m.FitsBlocks(l.blockEventsIn(u)); err != nil {
+			return "", rpc.ErrConflict.With("%v", err)
+		}
 	}
 	if m.Rules == 1 {
 		renewed, err := l.storeMenu(c, userapi.MenuFile{Name: m.Name, Text: m.Text, Release: menu.BuiltIn}, func(*menu.Menu) error { return nil })
@@ -60,6 +68,30 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 		return version, err
 	}
 	return version, l.checkStageTwo(c.ctx, version, u)
+}
+
+// blockEventsIn returns the most events in any block that a use can reach.
+func (l *leader) blockEventsIn(u use) (most float64) {
+	if u.blockEvents > 0 {
+		return u.blockEvents
+	}
+	l.apply(func(lg *ledger.Ledger, _ time.Time) {
+		for _, r := range lg.Runs() {
+			if !r.Ended || u.backlog && !r.Drained && (u.run == 0 || u.run == r.Number) {
+				most = max(most, l.blockEvents(r.Rate, r.Beam, r.Block, r.External))
+			}
+		}
+	})
+	return most
+}
+
+// blockEvents returns the most events in a block of a run. Boards may send all that the readouts have memory for, whatever
+// rate the run names.
+func (l *leader) blockEvents(rate float64, beam []profile.Phase, block time.Duration, external bool) float64 {
+	if rate *= profile.Peak(beam); external {
+		rate = max(rate, l.site.PeakRate)
+	}
+	return rate * block.Seconds()
 }
 
 // completeMenu checks a stored menu's algorithms on control, and stores any fingerprints that it lacked.

@@ -72,7 +72,9 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	var version string
 	var unrunnable error
 	if !request.Next { // which keeps its fill's menu, and so must not wait for a node that is setting that up
-		version, unrunnable = l.runnable(c, request.Menu, inForce(request.Number))
+		u := inForce(request.Number)
+		u.blockEvents = l.blockEvents(request.Rate, request.Beam, request.Block, request.External)
+		version, unrunnable = l.runnable(c, request.Menu, u)
 		// A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
 		_, _ = read(l, c, func(lg *ledger.Ledger) rpc.None { lg.ProbeMirrors(); return rpc.None{} })
 	}

@@ -3,6 +3,7 @@
 package ids
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -60,6 +61,9 @@ func (s Set) overlapping(r Range) (from, to int) {
 func (s *Set) Add(r Range) {
 	if r.Empty() {
 		return
+	} else if n := len(*s); n == 0 || (*s)[n-1].End < r.First { // most sets are built in order
+		*s = append(*s, r)
+		return
 	}
 	from, to := s.overlapping(r)
 	if from > 0 && (*s)[from-1].End == r.First {
@@ -76,6 +80,14 @@ func (s *Set) Add(r Range) {
 
 // AddSet puts all of o into the set.
 func (s *Set) AddSet(o Set) {
+	const many = 64
+	if len(o) > many { // to insert each range would move the ranges after it each time
+		from := sort.Search(len(*s), func(i int) bool { return (*s)[i].First > o[0].First })
+		if later := (*s)[from:]; len(later) > many {
+			o = slices.SortedFunc(slices.Values(slices.Concat(later, o)), func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+			*s = (*s)[:from]
+		}
+	}
 	for _, r := range o {
 		s.Add(r)
 	}
@@ -144,6 +156,9 @@ func (s Set) Minus(o Set) Set {
 
 // Intersect is a new set of the IDs in both s and o.
 func (s Set) Intersect(o Set) Set {
+	if len(o) < len(s) {
+		s, o = o, s
+	}
 	var out Set
 	for _, r := range s {
 		out = append(out, o.Within(r)...)

@@ -40,6 +40,9 @@ func DecodeRange(src []byte, want ids.Range) (Sheet, error) {
 	return s, nil
 }
 
+// HasSummaries reports whether an encoded sheet has the version that summaries need. It checks nothing else.
+func HasSummaries(src []byte) bool { return len(src) > len(magic) && src[len(magic)] >= 5 }
+
 // decodeHeading returns a sheet without its verdicts, and a decoder that stands before them.
 func decodeHeading(src []byte) (Sheet, decoder, error) {
 	body, err := unwrap(src)

@@ -28,7 +28,11 @@ func (all *Digests) Add(share *Sheet, chosen ids.Set) {
 	for _, program := range share.Programs {
 		d.Sheet.JudgedBy(program)
 	}
-	for _, v := range share.Restrict(chosen).Verdicts {
+	more := share.Restrict(chosen).Verdicts
+	if kept := d.Sheet.Verdicts; len(kept)+len(more) > cap(kept) { // append would copy a long list many times over
+		d.Sheet.Verdicts = slices.Grow(kept, len(kept)+len(more))
+	}
+	for _, v := range more {
 		d.Sheet.Add(v)
 	}
 	d.Counts.Add(share.Counts())

@@ -22,6 +22,8 @@ type Builder struct {
 	kind  Kind
 	name  uint64
 	ended bool
+	// hasSummaries means that no program can read the segment unless it knows of summaries, and so of their longer tails.
+	hasSummaries bool
 
 	offset    int64 // of the next byte to be fed
 	committed int64 // the end of the last whole parcel
@@ -116,10 +118,11 @@ func (b *Builder) takePayload(stream []byte) int {
 func (b *Builder) endRecord() error {
 	h := b.record
 	b.record = head{}
+	b.hasSummaries = b.hasSummaries || h.typ == summaryRecord || h.typ == sheetRecord && parcel.HasSummaries(b.sheet)
 	switch {
 	case b.sum != h.sum:
 		return b.refuse("wrong payload checksum")
-	case len(b.sheets)+len(b.sheet)+len(b.index)+len(b.events) > MaxPayloadBytes-4*binary.MaxVarintLen64:
+	case b.tailIsFull():
 		return b.refuse("too many sheets and events for one segment")
 	case h.typ == sheetRecord:
 		return b.commit()
@@ -128,6 +131,15 @@ func (b *Builder) endRecord() error {
 	b.eventCount++
 	b.lastID = h.value
 	return nil
+}
+
+func (b *Builder) tailIsFull() bool {
+	const spare = 4 * binary.MaxVarintLen64
+	sheets, index := len(b.sheets)+len(b.sheet), len(b.index)+len(b.events)
+	if b.hasSummaries {
+		return max(sheets, index) > maxTailBytes-spare
+	}
+	return sheets+index > MaxPayloadBytes-spare
 }
 
 // commit enters the parcel that has just become whole in the index.

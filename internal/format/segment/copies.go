@@ -18,6 +18,8 @@ type Reader struct {
 	OnDamage func(copy int)
 	// Window is what was read ahead. Set it to reuse another Reader's memory.
 	Window []byte
+	// Index, unless it is nil, is shared with other readers of the same segment, so that only one of them decodes it.
+	Index *Index
 
 	windowAt, windowEnd int64
 	first               int // the copy that filled the window; it is asked first next time

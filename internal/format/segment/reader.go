@@ -46,7 +46,7 @@ func (r *Reader) tail(typ recordType) ([]byte, error) {
 		return nil, err
 	}
 	sheets, length := int(le.Uint32(trailer[8:])), int(le.Uint32(trailer[12:]))
-	if max(sheets, length) > MaxPayloadBytes {
+	if int64(sheets+length) > r.ID.Bytes {
 		return nil, r.malformed("trailer")
 	}
 	offset := at - int64(HeadBytes+length)
@@ -115,22 +115,48 @@ type place struct {
 
 func (p place) end() int64 { return p.offset + int64(HeadBytes+p.length) }
 
-// places reads the index, and keeps the events in want, or all if it is nil.
+// Index remembers where a segment's events lie, in 32 bytes for each. It is safe for concurrent use.
+type Index struct {
+	mu  sync.Mutex
+	all []place
+}
+
+// places returns those of the events in want, or of all if it is nil.
+func (r *Reader) places(want ids.Set) (places []place, err error) {
+	x := r.Index
+	if x == nil {
+		return r.readPlaces(want)
+	}
+	if x.mu.Lock(); x.all == nil {
+		x.all, err = r.readPlaces(nil)
+	}
+	all, span := x.all, want.Span()
+	x.mu.Unlock()
+	for i := range all {
+		if id := all[i].id; want == nil || span.Has(id) && want.Has(id) {
+			places = append(places, all[i])
+		}
+	}
+	return places, err
+}
+
+// readPlaces reads the index, and keeps the events in want, or all if it is nil.
 // For each parcel the index has uvarints: run, sheet length, number of events,
 // and for each event its ID less the one before it in the parcel, and its length.
-func (r *Reader) places(want ids.Set) ([]place, error) {
+func (r *Reader) readPlaces(want ids.Set) ([]place, error) {
 	rest, err := r.tail(indexRecord)
 	if err != nil {
 		return nil, err
 	}
 	in := uvarint.Reader{Rest: rest}
 	var places []place
+	span := want.Span()
 	for offset := int64(HeaderBytes); !in.Bad && len(in.Rest) > 0; {
 		fill, sheet, id := ids.Fill(in.UpTo(math.MaxUint32)), in.UpTo(MaxPayloadBytes), uint64(0)
 		for count := in.Length(); !in.Bad && count > 0; count-- {
 			id += in.Number()
 			p := place{fill, id, offset, int(in.UpTo(MaxPayloadBytes))}
-			if want == nil || want.Has(id) {
+			if want == nil || span.Has(id) && want.Has(id) {
 				places = append(places, p)
 			}
 			offset = p.end()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 
 	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -33,8 +34,14 @@ const (
 	HeaderBytes = 24
 	// HeadBytes is the length of a record without its payload.
 	HeadBytes = 24
-	// MaxPayloadBytes bounds every record, and so all of a segment's sheets together.
+	// MaxPayloadBytes bounds the record of an event or a sheet. In a segment without summaries, it also bounds the sheets
+	// record and the index together.
 	MaxPayloadBytes = 256 << 20
+	// maxTailBytes bounds each of those two in a segment with summaries. The trailer has 32 bits for their lengths.
+	maxTailBytes = math.MaxUint32
+	// MaxSummaries is the most summaries that a block's archive is sure to have room for. Each adds up to five bytes to
+	// the index, and about as many to the sheets.
+	MaxSummaries = 800_000_000
 
 	checkAt = HeadBytes - crc32.Size
 	epochAt = 16
@@ -91,7 +98,7 @@ func parseHead(b []byte, stamp uint32) (h head, ok bool) {
 		return head{}, false
 	}
 	typ, length := le.Uint32(b), le.Uint32(b[4:])
-	if typ < uint32(eventRecord) || typ > uint32(lastRecord) || length > MaxPayloadBytes ||
+	if typ < uint32(eventRecord) || typ > uint32(lastRecord) || length > MaxPayloadBytes && typ != uint32(sheetsRecord) && typ != uint32(indexRecord) ||
 		checksum(b[:checkAt])^stamp != le.Uint32(b[checkAt:]) {
 		return head{}, false
 	}

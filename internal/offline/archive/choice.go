@@ -39,6 +39,20 @@ func Summaries(name string) Choice {
 	}}
 }
 
+// Rows chooses the events that a table of a stream has. Under a menu in which the stream has `keep`, those are its
+// summaries. Otherwise Rows is Stream.
+func Rows(name string) Choice {
+	whole, summaries := Stream(name), Summaries(name)
+	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
+		return name != "" && summaries.wants(m, v) || whole.wants(m, v)
+	}}
+}
+
+// Whole narrows a choice to the events that are not merely summarised.
+func (c Choice) Whole() Choice {
+	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool { return v.Reason != parcel.Summarised && c.wants(m, v) }}
+}
+
 // Passing narrows a choice to the events that passed a line's stage one. An empty name leaves it as it is.
 func (c Choice) Passing(line string) Choice {
 	if line == "" {

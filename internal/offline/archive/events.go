@@ -71,6 +71,10 @@ type Event struct {
 	SHA256     string     `json:"sha256"`
 	Stores     []string   `json:"stores"` // that each gave these very bytes
 
+	// Summarised is set in a listing of summaries. Streams then names those that keep it, and Fragments, Bytes and SHA256
+	// are of the summary and its boards alone.
+	*Summarised
+
 	hash xxh3.Uint128 // a tenth of the cost of SHA256, for comparing copies
 }
 
@@ -102,7 +106,12 @@ func DestroyedError(blocks ids.Set) error {
 // Events reads every copy of the events in a stream; see Stream. It fails if
 // an event has no good copy, or if two copies differ.
 func (r *Reader) Events(ctx context.Context, b model.Block, stream string) (Listing, error) {
-	c, err := r.Read(ctx, b, Stream(stream))
+	return r.list(ctx, b, Stream(stream), stream != KeptEvents, (*lister).describeEvent)
+}
+
+// list reads every copy of the chosen events. inLedger says that b is the ledger's own record of the block.
+func (r *Reader) list(ctx context.Context, b model.Block, choice Choice, inLedger bool, describe func(*lister, parcel.Stored) (Event, error)) (Listing, error) {
+	c, err := r.Read(ctx, b, choice)
 	if err != nil {
 		return Listing{}, err
 	}
@@ -110,7 +119,7 @@ func (r *Reader) Events(ctx context.Context, b model.Block, stream string) (List
 	if err != nil {
 		return Listing{}, err
 	}
-	l := lister{reader: r, contents: c, boards: detector.Boards, found: make(map[uint64]Event)}
+	l := lister{reader: r, contents: c, boards: detector.Boards, found: make(map[uint64]Event), describe: describe}
 	var want ids.Set
 	for _, share := range c.Shares {
 		want.AddSet(share.Sheet.IDs())
@@ -121,7 +130,7 @@ func (r *Reader) Events(ctx context.Context, b model.Block, stream string) (List
 	if unread := want.Len() - uint64(len(l.found)); unread > 0 {
 		return Listing{}, errors.Join(append([]error{fmt.Errorf("%d events have no readable copy", unread)}, l.faults...)...)
 	}
-	if len(l.faults) > 0 && stream != KeptEvents { // a copy that was deleted or moved meanwhile is no fault
+	if len(l.faults) > 0 && inLedger { // a copy that was deleted or moved meanwhile is no fault
 		if _, moved := r.Moved(ctx, b); moved {
 			return Listing{}, errors.Join(l.faults...)
 		}
@@ -135,6 +144,7 @@ type lister struct {
 	reader   *Reader
 	contents *Contents
 	boards   int
+	describe func(*lister, parcel.Stored) (Event, error)
 	found    map[uint64]Event
 	faults   []error
 	conflict error
@@ -173,7 +183,7 @@ func (l *lister) readCopies(ctx context.Context, source model.Source, want ids.S
 // the other copy may be damaged in another place.
 func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want ids.Set) error {
 	source := model.Source{Segment: id, Stores: []string{store}}
-	missed, err := l.reader.scan(ctx, l.contents.Block.Fill, source, want, func(e parcel.Stored) error { return l.add(store, e) })
+	missed, err := l.reader.scan(ctx, l.contents.Block.Fill, part{Source: source}, want, func(e parcel.Stored) error { return l.add(store, e) })
 	if errors.Is(err, segment.ErrDamaged) && want.Len() > 1 {
 		for _, r := range missed {
 			for one := r.First; one < r.End; one++ {
@@ -187,24 +197,13 @@ func (l *lister) readCopy(ctx context.Context, id segment.ID, store string, want
 	return err
 }
 
-func (l *lister) add(store string, stored parcel.Stored) error {
+func (l *lister) add(store string, stored parcel.Stored) (err error) {
 	e, seen := l.found[stored.ID]
-	if hash := xxh3.Hash128(stored.Data); !seen {
-		sum := sha256.Sum256(stored.Data)
-		v, share := l.contents.find(stored.ID)
-		b, m := &l.contents.Block, share.Menu
-		parsed, _ := event.Parse(share.Sheet.AsBuilt(stored).Data, uint32(b.Fill), stored.ID, l.boards)
-		e = Event{
-			Run: b.Run, Block: b.Block, ID: stored.ID, Streams: Streams(m, v.Outcome), Lines: m.LineNames(v.Fired),
-			Failed: m.LineNames(v.Failed), Menu: share.Sheet.Menu, Boards: share.Sheet.Mask(parsed.Offsets), Masked: share.Sheet.Masked,
-			Bytes: len(stored.Data), SHA256: hex.EncodeToString(sum[:]), hash: hash,
+	if hash := xxh3.Hash128Seed(stored.Data, xxh3.Hash(stored.Summary)); !seen {
+		if e, err = l.describe(l, stored); err != nil {
+			return err
 		}
-		e.Fragments = l.boards - len(parsed.Missing())
-		if v.Reason == parcel.Incomplete {
-			e.Streams, e.SelectedBy = []string{QuarantineStream}, m.StreamNames(v.Streams)
-		} else if len(e.Boards) > 0 {
-			return fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Boards)
-		}
+		e.hash = hash
 	} else if hash != e.hash {
 		l.conflict = fmt.Errorf("the copies of event %d on %s and %s differ", e.ID, e.Stores[0], store)
 		return l.conflict
@@ -212,4 +211,27 @@ func (l *lister) add(store string, stored parcel.Stored) error {
 	e.Stores = append(e.Stores, store)
 	l.found[e.ID] = e
 	return nil
+}
+
+// outline gives what an event's verdict says of it, and the length and hash of some bytes.
+func (l *lister) outline(id uint64, v *parcel.Verdict, share *Share, data []byte) Event {
+	b, m, sum := &l.contents.Block, share.Menu, sha256.Sum256(data)
+	return Event{
+		Run: b.Run, Block: b.Block, ID: id, Lines: m.LineNames(v.Fired), Failed: m.LineNames(v.Failed),
+		Menu: share.Sheet.Menu, Masked: share.Sheet.Masked, Bytes: len(data), SHA256: hex.EncodeToString(sum[:]),
+	}
+}
+
+func (l *lister) describeEvent(stored parcel.Stored) (Event, error) {
+	v, share := l.contents.find(stored.ID)
+	parsed, _ := event.Parse(share.Sheet.AsBuilt(stored).Data, uint32(l.contents.Block.Fill), stored.ID, l.boards)
+	e := l.outline(stored.ID, &v, share, stored.Data)
+	e.Streams, e.Boards = Streams(share.Menu, v.Outcome), share.Sheet.Mask(parsed.Offsets)
+	e.Fragments = l.boards - len(parsed.Missing())
+	if v.Reason == parcel.Incomplete {
+		e.Streams, e.SelectedBy = []string{QuarantineStream}, share.Menu.StreamNames(v.Streams)
+	} else if len(e.Boards) > 0 {
+		return e, fmt.Errorf("saved event %d lacks boards %v", e.ID, e.Boards)
+	}
+	return e, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,8 @@ type Share struct {
 // part is what one segment holds of a block.
 type part struct {
 	model.Source
-	held ids.Set
+	held  ids.Set
+	index *segment.Index // shared by the block's windows, if it has several
 }
 
 // Encoded is the committed sheets of a block, fetched and not yet decoded. Those of a production block take 3 MB.
@@ -48,6 +50,7 @@ type Encoded struct {
 	reader  *Reader
 	want    ids.Range
 	cursors [][]parcel.Cursor // for each of the block's sources
+	indexes []segment.Index   // likewise, once the block has a second window
 }
 
 // Fetch reads the sheets of a block that have verdicts on the IDs in want.
@@ -107,43 +110,85 @@ func (e *Encoded) stretches(each func(bySource [][]parcel.Sheet) error) error {
 
 // Read counts the verdicts of a block, and keeps those on the chosen events. It decodes a
 // stretch at a time, so its memory follows the choice and not the block's IDs.
-func (r *Reader) Read(ctx context.Context, b model.Block, choice Choice) (*Contents, error) {
+func (r *Reader) Read(ctx context.Context, b model.Block, choice Choice) (whole *Contents, _ error) {
+	err := r.ReadInWindows(ctx, b, choice, math.MaxUint64, func(c *Contents) error {
+		whole = c
+		return nil
+	})
+	return whole, err
+}
+
+// ReadInWindows is Read for a choice that may have a million events. It calls each, at least once, with the contents of
+// one range of IDs after another. A range ends soon after it has that many chosen events.
+func (r *Reader) ReadInWindows(ctx context.Context, b model.Block, choice Choice, events uint64, each func(*Contents) error) error {
 	e, err := r.Fetch(ctx, b, b.Range())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c := &Contents{Block: e.Block}
-	for _, source := range sources(b) {
-		c.parts = append(c.parts, part{Source: EventSource(b, source)})
-	}
-	var digests parcel.Digests
+	var w window
 	err = e.stretches(func(bySource [][]parcel.Sheet) error {
-		shares, err := r.join(ctx, e.Block, slices.Concat(bySource...))
-		for _, share := range shares {
-			chosen := choice.among(&share, digests.Of(share.Sheet.Setting))
-			digests.Add(&share.Sheet, chosen)
-			for i, sheets := range bySource {
-				for _, s := range sheets {
-					c.parts[i].held.AddSet(new(s.Restrict(chosen)).Held())
-				}
+		if w.events >= events {
+			if e.indexes == nil {
+				e.indexes = make([]segment.Index, len(e.cursors))
 			}
+			if err := w.pass(ctx, e, each); err != nil {
+				return err
+			}
+			w = window{}
+		}
+		shares, err := r.join(ctx, e.Block, slices.Concat(bySource...))
+		for i := range shares {
+			w.add(&shares[i], choice, bySource)
 		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if digests.Sort(); len(digests) == 0 {
-		digests = parcel.Digests{{Sheet: parcel.Sheet{Fill: e.Block.Fill, Block: e.Block.FillBlock, Setting: b.EveryShare()[0].Setting}}}
+	return w.pass(ctx, e, each)
+}
+
+// window gathers the chosen verdicts of some stretches.
+type window struct {
+	digests parcel.Digests
+	held    map[int]ids.Set // by source
+	events  uint64
+}
+
+func (w *window) add(share *Share, choice Choice, bySource [][]parcel.Sheet) {
+	chosen := choice.among(share, w.digests.Of(share.Sheet.Setting))
+	w.digests.Add(&share.Sheet, chosen)
+	if w.events += chosen.Len(); w.held == nil {
+		w.held = map[int]ids.Set{}
 	}
-	for _, d := range digests {
-		m, err := r.Menu(ctx, d.Sheet.Menu)
+	for i, sheets := range bySource {
+		for _, s := range sheets {
+			held := w.held[i]
+			held.AddSet(s.Held().Intersect(chosen))
+			w.held[i] = held
+		}
+	}
+}
+
+func (w *window) pass(ctx context.Context, e *Encoded, each func(*Contents) error) error {
+	c := &Contents{Block: e.Block}
+	for i, source := range sources(e.Block) {
+		c.parts = append(c.parts, part{Source: EventSource(e.Block, source), held: w.held[i]})
+		if e.indexes != nil {
+			c.parts[i].index = &e.indexes[i]
+		}
+	}
+	if w.digests.Sort(); len(w.digests) == 0 {
+		w.digests = parcel.Digests{{Sheet: parcel.Sheet{Fill: e.Block.Fill, Block: e.Block.FillBlock, Setting: e.Block.EveryShare()[0].Setting}}}
+	}
+	for _, d := range w.digests {
+		m, err := e.reader.Menu(ctx, d.Sheet.Menu)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		c.Shares = append(c.Shares, Share{m, d})
 	}
-	return c, nil
+	return each(c)
 }
 
 // join groups sheets into shares, with all their verdicts but without counts. For a closed block, it fails if a share
@@ -182,7 +227,7 @@ func (c *Contents) find(id uint64) (parcel.Verdict, *Share) {
 func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Events {
 	return func(fn func(parcel.Stored) error) error {
 		for _, p := range c.parts {
-			missed, err := r.scan(ctx, c.Block.Fill, p.Source, p.held.Intersect(want), fn)
+			missed, err := r.scan(ctx, c.Block.Fill, p, p.held.Intersect(want), fn)
 			if err != nil {
 				return err
 			}
@@ -194,18 +239,24 @@ func (r *Reader) Scan(ctx context.Context, c *Contents, want ids.Set) parcel.Eve
 	}
 }
 
-// scan calls fn once for each event of want in the source, and returns those it did not reach.
-func (r *Reader) scan(ctx context.Context, fill ids.Fill, source model.Source, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
+// scan calls fn once for each event of want in a part, and returns those it did not reach.
+func (r *Reader) scan(ctx context.Context, fill ids.Fill, p part, want ids.Set, fn func(parcel.Stored) error) (ids.Set, error) {
 	if len(want) == 0 {
 		return nil, nil
 	}
 	var seen ids.Set
-	err := r.ScanSegment(ctx, source, want, func(of ids.Fill, e parcel.Stored) error {
-		if of != fill || seen.Has(e.ID) {
-			return nil
-		}
-		seen.Add(ids.One(e.ID))
-		return fn(e)
+	err := r.ReadSegment(ctx, p.Source, func(s *segment.Reader) error {
+		s.Index = p.index
+		return s.Scan(want, func(of ids.Fill, e parcel.Stored) error {
+			if of != fill || seen.Span().Has(e.ID) && seen.Has(e.ID) {
+				return nil
+			}
+			seen.Add(ids.One(e.ID))
+			return fn(e)
+		})
 	})
+	if seen.Len() == want.Len() {
+		return nil, err
+	}
 	return want.Minus(seen), err
 }

@@ -22,6 +22,7 @@ type column struct {
 	algorithm string // that must run for it
 	marks     bool   // it says which candidates fired a line
 	always    bool   // no choice of columns leaves it out
+	ofKind    bool   // it has one value for all the rows of a kind
 	of        string // what gave it its name, for messages
 	kind      reflect.Type
 	// encode appends a row's value, in the form that values.data has.
@@ -99,22 +100,25 @@ func eventColumns() []column {
 
 // lineColumns returns a line's columns. They are false or 0 for an event whose menu has no such line.
 func lineColumns(name string) []column {
-	return []column{
+	return ofKind([]column{
 		scalar("line_"+name, func(r *row) bool { return r.Fired.Has(r.menu.line(name)) }),
 		scalar("stage1_"+name, func(r *row) bool { return r.Passed.Has(r.menu.line(name)) }),
-		scalar("weight_"+name, func(r *row) float64 {
-			if line := r.menu.line(name); r.Fired.Has(line) {
-				return r.weight * float64(r.menu.Lines[line].Sample)
-			}
-			return 0
-		}),
+		scalar("weight_"+name, func(r *row) float64 { return r.lineWeight(r.menu.line(name)) }),
 		scalar("prescale_"+name, func(r *row) uint64 {
 			if line := r.menu.line(name); line >= 0 {
 				return uint64(math.Round(r.menu.LinePrescale(line, r.sheet.Level)))
 			}
 			return 0
 		}),
+	})
+}
+
+// ofKind marks columns that depend only on a row's menu, setting and outcome.
+func ofKind(columns []column) []column {
+	for i := range columns {
+		columns[i].ofKind = true
 	}
+	return columns
 }
 
 // firedColumn says for each of an algorithm's candidates whether it passed the whole of a line that fired.
@@ -164,15 +168,14 @@ func appendCandidates(dst []byte, r *row, algorithm, name string) []byte {
 	return dst
 }
 
-// payloadColumns returns the columns for a board's bytes. The list is empty if the board is missing or masked.
+// payloadColumns returns the columns for a board's bytes. The list is empty if the board is missing or masked, or
+// is not among the row's kept_boards.
 func payloadColumns(board int) []column {
 	name := fmt.Sprint("payload_", board)
-	columns := []column{
+	return []column{
 		scalar("n_"+name, func(r *row) int32 { return int32(len(r.payloads[board])) }),
 		list[byte](name, "n_"+name, func(dst []byte, r *row) []byte { return append(dst, r.payloads[board]...) }),
 	}
-	columns[1].always = true
-	return columns
 }
 
 // identifier makes a menu's name usable in an expression in ROOT or Python.
@@ -215,9 +218,10 @@ func newSchema(menus ...*menu.Menu) *schema {
 		x := index(m)
 		for _, stream := range m.Streams {
 			name := spelling(x.streams, stream.Name)
-			s.add("stream "+name, []column{scalar("stream_"+name, func(r *row) bool {
-				return r.Reason != parcel.Incomplete && r.Streams.Has(r.menu.stream(name))
-			})})
+			s.add("stream "+name, ofKind([]column{scalar("stream_"+name, func(r *row) bool {
+				number := r.menu.stream(name)
+				return r.Reason != parcel.Incomplete && r.Streams.Has(number) || r.menu.keep != nil && r.Summaries.Has(number)
+			})}))
 		}
 		for _, line := range m.Lines {
 			name := spelling(x.lines, line.Name)

@@ -7,12 +7,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
@@ -40,7 +43,7 @@ type Config struct {
 	Reader *archive.Reader
 	Run    ids.Run   // 0: the newest
 	Blocks ids.Range // block numbers
-	Stream string    // see archive.Stream
+	Stream string    // see archive.Rows; raw files have only its whole events
 	Line   string    // for Parked: unless empty, the line whose stage one the events must have passed
 	Format Format
 	Dir    string
@@ -88,6 +91,8 @@ type Result struct {
 	// paths to which those files were moved, if they have not yet been fully replaced.
 	Outdated ids.Set
 	SetAside []string
+	// SummariesLeftOut names the streams whose summaries a user may have expected in the files.
+	SummariesLeftOut []string
 }
 
 // Run exports the chosen blocks that are closed.
@@ -165,6 +170,9 @@ type exporter struct {
 	columns      []column
 	algorithms   []string        // that the columns need
 	marks        bool            // some say which candidates fired
+	ofSummaries  bool            // the stream keeps summaries under some of the menus
+	payloads     parcel.Set      // the boards that have columns
+	reading      atomic.Int64    // the number of blocks whose rows are being read
 	examiner     *judge.Replayer // runs them
 	joined       *table
 	whyNarrow    error        // of the last file that was passed over
@@ -195,8 +203,10 @@ func (e *exporter) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := e.Reader.CheckStream(ctx, run, e.Stream); err != nil {
-		return err
+	if !e.forAnyMenu { // for which it is no error that the run has had no menu with that stream
+		if err := e.Reader.CheckStream(ctx, run, e.Stream); err != nil {
+			return err
+		}
 	}
 	if e.Stream == archive.ParkedSample {
 		e.moves = run.Moves
@@ -231,6 +241,9 @@ func (e *exporter) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.result.SummariesLeftOut = slices.DeleteFunc(slices.Sorted(maps.Keys(run.Totals.StreamSummaries)), func(stream string) bool {
+		return e.Stream != "" && (e.Stream != stream || e.Format != Raw)
+	})
 	e.result.Live = !run.Ended && e.Blocks.End > run.Blocks
 	known, there := e.wanted.Within(ids.Range{End: run.Blocks}), e.there.Clone()
 	due := known.Minus(e.done).Minus(e.narrow)
@@ -345,15 +358,12 @@ func (e *exporter) block(ctx context.Context, b model.Block, there bool) (*outco
 		o.State = model.Open // it closed after the columns were laid out
 		return o, nil
 	}
-	read, err := e.rowsOf(ctx, b)
-	if err != nil {
-		return o, err
+	if e.FileBytes == 0 {
+		return o, e.writeTable(ctx, b, &o.File)
 	}
-	if e.FileBytes > 0 {
-		o.rows = read
-		return o, nil
-	}
-	return o, e.writeTable(read, &o.File)
+	var err error
+	o.rows, err = e.rowsOf(ctx, b)
+	return o, err
 }
 
 // destroyed reports whether no store has anything of a block. It gets no file, since an empty one would claim that nothing was saved.

@@ -86,9 +86,6 @@ func (e *exporter) writeKept(ctx context.Context, contents *archive.Contents) (F
 		err := e.writeRaw(ctx, view, &f)
 		return f, err
 	}
-	rows, err := e.rowsOf(ctx, view)
-	if err == nil {
-		err = e.writeTable(rows, &f)
-	}
+	err := e.writeTable(ctx, view, &f)
 	return f, err
 }

@@ -17,15 +17,13 @@ type Maker struct {
 
 // NewMaker prepares to write tables into c.Dir, which must be empty. The caller must Close the Maker.
 func NewMaker(ctx context.Context, c Config) (*Maker, error) {
-	stream := c.Stream
-	c.Blocks, c.Follow, c.Stream = archive.AllBlocks, true, ""
+	c.Blocks, c.Follow = archive.AllBlocks, true
 	e := newExporter(c)
 	e.forAnyMenu = true
 	if err := e.prepare(ctx); err != nil {
 		e.close()
 		return nil, err
 	}
-	e.Stream = stream // only now, since it is no error that the run has had no menu with that stream
 	return &Maker{e: e}, nil
 }
 

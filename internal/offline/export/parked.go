@@ -90,6 +90,8 @@ func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) 
 		}
 	}
 	contents.Shares = shares
-	read.blockRows, read.rows, err = e.readRows(ctx, contents)
+	if read.blockRows, read.rows, err = e.readRows(ctx, contents); err == nil {
+		read.Summary, err = e.Reader.Summary(ctx, contents.Block, false)
+	}
 	return read, err
 }

@@ -109,21 +109,29 @@ func startRowGroup(writer *parquet.ConcurrentRowGroupWriter, columns []column, p
 // appendValues converts the value that column.load has set to Parquet's values.
 func appendValues(dst []parquet.Value, c *column, v values, column int) []parquet.Value {
 	if !c.varies() {
-		for value := range slices.Chunk(v.data, int(c.kind.Size())) {
-			dst = append(dst, numberOf(c.kind.Kind(), value).Level(0, 0, column))
+		kind, size := c.kind.Kind(), int(c.kind.Size())
+		for at := 0; at < len(v.data); at += size {
+			if at > 0 && string(v.data[at:at+size]) == string(v.data[at-size:at]) { // most columns seldom change
+				dst = append(dst, dst[len(dst)-1])
+			} else {
+				dst = append(dst, numberOf(kind, v.data[at:]).Level(0, 0, column))
+			}
 		}
 		return dst
 	}
+	kind, size := c.kind.Kind(), 0
+	if kind != reflect.String {
+		kind, size = c.kind.Elem().Kind(), int(c.kind.Elem().Size())
+	}
 	for row, begin := 0, int32(0); row < len(v.ends); row, begin = row+1, v.ends[row] {
 		switch data := v.data[begin:v.ends[row]]; {
-		case c.kind.Kind() == reflect.String:
+		case kind == reflect.String:
 			dst = append(dst, parquet.ByteArrayValue(data[1:]).Level(0, 0, column))
-		case c.kind.Elem().Kind() == reflect.Uint8:
+		case kind == reflect.Uint8:
 			dst = append(dst, parquet.ByteArrayValue(data).Level(0, 0, column))
 		case len(data) == 0:
 			dst = append(dst, parquet.NullValue().Level(0, 0, column))
 		default:
-			kind, size := c.kind.Elem().Kind(), int(c.kind.Elem().Size())
 			for at := 0; at < len(data); at += size {
 				dst = append(dst, numberOf(kind, data[at:]).Level(min(at, 1), 1, column))
 			}

@@ -3,6 +3,8 @@ package export
 import (
 	"slices"
 	"sync"
+
+	"valmont.example/kestrel/internal/format/parcel"
 )
 
 // pieceBytes is about the size of a piece. It is put together in a core's cache.
@@ -37,11 +39,15 @@ func piecesOf(columns []column, rows []*row) (pieces []*piece) {
 	draft := draftPieces.Get().(*piece)
 	defer draftPieces.Put(draft)
 	draft.columns = slices.Grow(draft.columns[:0], len(columns))[:len(columns)]
+	kinds := kinds{}
 	for n, r := range rows {
+		known := kinds.valuesOf(columns, r)
 		for i := range columns {
 			v := &draft.columns[i]
 			before := len(v.data)
-			if v.data = columns[i].encode(v.data, r); columns[i].varies() {
+			if known != nil && columns[i].ofKind {
+				v.data = append(v.data, known[i]...)
+			} else if v.data = columns[i].encode(v.data, r); columns[i].varies() {
 				v.ends = append(v.ends, int32(len(v.data)))
 			}
 			draft.bytes += int64(len(v.data) - before)
@@ -51,6 +57,33 @@ func piecesOf(columns []column, rows []*row) (pieces []*piece) {
 		}
 	}
 	return pieces
+}
+
+// kinds remembers the values of the columns that are ofKind. Summaries have few kinds, and little else to encode.
+type kinds map[kind][][]byte
+
+type kind struct {
+	sheet *parcel.Sheet
+	parcel.Outcome
+}
+
+// valuesOf returns those values by column, or nil if they are not remembered.
+func (all kinds) valuesOf(columns []column, r *row) [][]byte {
+	const mostKinds = 256
+	if r == nil || r.Summaries.Empty() {
+		return nil
+	}
+	known := all[kind{r.sheet, r.Outcome}]
+	if known == nil && len(all) < mostKinds {
+		known = make([][]byte, len(columns))
+		for i := range columns {
+			if columns[i].ofKind {
+				known[i] = columns[i].encode(nil, r)
+			}
+		}
+		all[kind{r.sheet, r.Outcome}] = known
+	}
+	return known
 }
 
 // cut moves a draft's rows to a piece with no spare memory.

@@ -18,10 +18,13 @@ import (
 type indexedMenu struct {
 	*menu.Menu
 	lines, streams, algorithms map[string]int // one more than their numbers
+	// keep is not nil if the rows are to be read from summaries. The menu is then an outline, whose Algorithms describe
+	// the tables in keep.
+	keep *menu.Keep
 }
 
 func index(m *menu.Menu) *indexedMenu {
-	x := &indexedMenu{m, map[string]int{}, map[string]int{}, map[string]int{}}
+	x := &indexedMenu{Menu: m, lines: map[string]int{}, streams: map[string]int{}, algorithms: map[string]int{}}
 	for i, l := range m.Lines {
 		x.lines[l.Name] = i + 1
 	}
@@ -52,7 +55,7 @@ type row struct {
 	beamNs   int64 // since the run's start
 	offsetNs int64 // the fill's beam time at that start
 	weight   float64
-	payloads map[int][]byte // by board
+	payloads map[int][]byte // by board; nil if there are none
 }
 
 // foundBy has no candidates for an algorithm that the event's menu lacks.
@@ -83,19 +86,19 @@ type blockRows struct {
 	failures Failures
 }
 
-// readRows reads a block's chosen events, and runs the algorithms that the columns need.
-func (e *exporter) readRows(ctx context.Context, contents *archive.Contents) (_ *blockRows, rows []*row, err error) {
+// readRows reads the chosen events of a block or of a window of it, and runs the algorithms that the columns need. It
+// leaves the block's record to its caller.
+func (e *exporter) readRows(ctx context.Context, contents *archive.Contents) (_ *blockRows, rows []*row, _ error) {
 	out := &blockRows{failures: Failures{}}
-	if out.Summary, err = e.Reader.Summary(ctx, contents.Block, false); err != nil {
-		return nil, nil, err
-	}
 	for i := range contents.Shares {
 		share := &contents.Shares[i]
-		m := e.menus[share.Sheet.Menu]
+		m, read := e.menus[share.Sheet.Menu], e.readEvents
 		if m == nil {
 			return nil, nil, fmt.Errorf("the ledger does not record its menu %s", share.Sheet.Menu)
+		} else if m.keep != nil {
+			read = e.readSummaryRows
 		}
-		own, err := e.readShare(ctx, contents, share, m)
+		own, err := read(ctx, contents, share, m)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -113,7 +116,7 @@ func (b *blockRows) encode(columns []column, rows []*row) {
 	b.events, b.pieces = uint64(len(rows)), piecesOf(columns, rows)
 }
 
-func (e *exporter) readShare(ctx context.Context, contents *archive.Contents, share *archive.Share, m *indexedMenu) (rows []*row, err error) {
+func (e *exporter) readEvents(ctx context.Context, contents *archive.Contents, share *archive.Share, m *indexedMenu) (rows []*row, err error) {
 	var algorithms parcel.Set
 	for _, name := range e.algorithms {
 		if i := m.algorithm(name); i >= 0 {
@@ -153,9 +156,28 @@ func (e *exporter) fillRow(r *row, stored parcel.Stored) error {
 	if missing := r.sheet.Mask(parsed.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
 		return fmt.Errorf("saved event %d lacks boards %v", r.id, missing)
 	}
-	r.beamNs, r.weight, r.payloads = parsed.BeamTime()-r.offsetNs, r.menu.Weight(r.Passed, r.sheet.Level), map[int][]byte{}
-	for _, board := range e.Payloads {
-		r.payloads[board] = slices.Clone(parsed.Payload(board))
-	}
+	r.beamNs, r.weight = parsed.BeamTime()-r.offsetNs, r.menu.Weight(r.Passed, r.sheet.Level)
+	r.copyPayloads(&parsed, e.payloads)
 	return nil
+}
+
+func (r *row) copyPayloads(from *event.Event, boards parcel.Set) {
+	if !boards.Empty() {
+		r.payloads = map[int][]byte{}
+	}
+	for board := range boards.All() {
+		r.payloads[board] = slices.Clone(from.Payload(board))
+	}
+}
+
+// lineWeight is how many of the events that fire a line this row stands for.
+func (r *row) lineWeight(line int) float64 {
+	if !r.Fired.Has(line) {
+		return 0
+	}
+	weight := r.weight * float64(r.menu.Lines[line].Sample)
+	if r.menu.keep == nil && !r.Summaries.Empty() {
+		weight *= r.menu.WholeWeight(line, r.Streams)
+	}
+	return weight
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -44,6 +43,9 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 			}
 		}
 	}
+	if err := e.lookForSummaries(ctx, versions); err != nil {
+		return err
+	}
 	for _, version := range versions {
 		if err := e.addMenu(ctx, version); err != nil {
 			return err
@@ -58,8 +60,8 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	}
 	e.menusLaidOut = len(e.ordered)
 	all := newSchema(e.ordered...)
-	for _, board := range e.Payloads {
-		all.add(fmt.Sprint("board ", board), payloadColumns(board))
+	if err := e.addBoardColumns(all); err != nil {
+		return err
 	}
 	if e.columns, err = all.choose(e.Columns); e.forAnyMenu && errors.Is(err, errNoColumn) {
 		if e.Notice != nil {
@@ -77,7 +79,7 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	}
 	delete(needed, "")
 	e.algorithms = slices.Sorted(maps.Keys(needed))
-	if len(e.algorithms) > 0 && e.examiner == nil {
+	if len(e.algorithms) > 0 && e.examiner == nil && slices.ContainsFunc(e.ordered, func(m *menu.Menu) bool { return e.menus[m.Version].keep == nil }) {
 		blocks := e.Blocks
 		if run.Ended {
 			blocks = blocks.Clip(ids.Range{End: run.Blocks})
@@ -98,15 +100,15 @@ func (e *exporter) hasMenusOf(b model.Block) bool {
 	return !slices.ContainsFunc(b.EveryShare(), func(s model.Share) bool { return e.menus[s.Menu] == nil })
 }
 
-// rowsOf reads a block, and encodes its columns.
+// rowsOf reads a block, and holds all its pieces.
 func (e *exporter) rowsOf(ctx context.Context, b model.Block) (*blockRows, error) {
-	contents, err := e.Reader.Read(ctx, b, archive.Stream(e.Stream))
-	if err != nil {
-		return nil, err
-	}
-	read, rows, err := e.readRows(ctx, contents)
+	var pieces []*piece
+	read, err := e.streamRows(ctx, b, func(p *piece) error {
+		pieces = append(pieces, p)
+		return nil
+	})
 	if err == nil {
-		read.encode(e.columns, rows)
+		read.pieces = pieces
 	}
 	return read, err
 }
@@ -121,6 +123,12 @@ func (e *exporter) addMenu(ctx context.Context, version string) error {
 	}
 	if stored.Version != conditions.Base(stored.Version) {
 		return e.addPayloads(ctx, stored)
+	}
+	if x, err := e.summaryMenu(ctx, stored.Version); err != nil {
+		return err
+	} else if x != nil {
+		e.menus[x.Version], e.ordered = x, append(e.ordered, x.Menu)
+		return nil
 	}
 	m, err := menu.ParseStored(stored.Version, stored.Text)
 	if err == nil {
@@ -161,13 +169,17 @@ func (e *exporter) beginTable() (*table, error) {
 	return t, nil
 }
 
-// writeTable writes one block's file.
-func (e *exporter) writeTable(rows *blockRows, f *File) error {
+// writeTable writes one block's file while it reads the block.
+func (e *exporter) writeTable(ctx context.Context, b model.Block, f *File) error {
 	t, err := e.beginTable()
 	if err != nil {
 		return err
 	}
-	if err := t.add(rows); err != nil {
+	rows, err := e.streamRows(ctx, b, t.write)
+	if err == nil {
+		err = t.add(rows)
+	}
+	if err != nil {
 		return errors.Join(err, t.discard())
 	}
 	f.Events, f.Failures = t.events, t.failures

@@ -63,6 +63,8 @@ type Tally struct {
 	// NotJudged counts the events on which the watchdog ended an algorithm either under beam or on replay, but not both
 	// times, and on which all other lines agree. They are neither identical nor different.
 	NotJudged uint64 `json:"not_judged,omitempty"`
+	// NotReplayable counts the events of which only a summary is kept. They are not among Events.
+	NotReplayable uint64 `json:"not_replayable,omitempty"`
 	// Warnings are about menus that replay as they ran, but may not mean what their authors wrote.
 	Warnings []string `json:"warnings,omitempty"`
 	// Destroyed is the blocks whose results, or some of them, have no copy left to replay.
@@ -82,6 +84,7 @@ func (t *Tally) Add(o Tally) {
 	t.Events += o.Events
 	t.Differing += o.Differing
 	t.NotJudged += o.NotJudged
+	t.NotReplayable += o.NotReplayable
 	t.Destroyed.AddSet(o.Destroyed)
 	if len(o.Warnings) > 0 {
 		t.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Warnings, o.Warnings))))

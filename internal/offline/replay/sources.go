@@ -12,12 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// Cluster replays the committed events of a stream; see archive.Stream.
+// Cluster replays the committed events of a stream; see archive.Rows. It only counts those that are not whole.
 func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Range, stream string, o Options) (total Tally, err error) {
 	detector, err := r.Detector(ctx, run)
 	if err != nil {
@@ -31,13 +33,14 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 	defer j.Close()
 	err = archive.Map(ctx, r, archive.Query{Run: run, Blocks: blocks, Sources: true}, min(j.Workers, archive.BlocksAtOnce()),
 		func(ctx context.Context, b model.Block) (Tally, error) {
-			c, err := r.Read(ctx, b, archive.Stream(stream))
+			c, err := r.Read(ctx, b, archive.Rows(stream).Whole())
 			if err != nil {
 				return Tally{}, err
 			}
 			block := Tally{Destroyed: archive.Destroyed(b)}
 			for _, share := range c.Shares {
 				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.Sheet.IDs()))
+				tally.NotReplayable = summariesIn(share.Counts, share.Menu, stream) - summariesIn(share.Sheet.Counts(), share.Menu, stream)
 				if block.Add(tally.inBlock(b.Run, b.Block)); err != nil {
 					return block, err
 				}
@@ -49,6 +52,16 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 			return nil
 		})
 	return total, err
+}
+
+// summariesIn returns the number of a stream's summaries, or of all if the name is empty.
+func summariesIn(c parcel.Counts, m *menu.Menu, stream string) uint64 {
+	if number := m.StreamNumber(stream); number >= 0 && number < len(c.StreamSummaries) {
+		return c.StreamSummaries[number]
+	} else if stream == "" {
+		return c.Summaries
+	}
+	return 0
 }
 
 // Files replays raw files, which must all be of one detector.

@@ -24,7 +24,7 @@ func outlives(e manifest.Entry, b model.Block) bool {
 	} else if e.File == manifest.SiteFile(b) {
 		return manifest.ArchiveLost(b)
 	}
-	return e.State == model.Complete && b.State != model.Complete || e.Saved > b.Counts.Saved
+	return e.State == model.Complete && b.State != model.Complete || e.Saved > b.Counts.Saved || e.Summaries > b.Counts.Summaries
 }
 
 // lastCopy returns the entry of an intact file that has more of a block than the site. It is zero if there is none.

@@ -32,7 +32,7 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 		return o, nil
 	}
 	earlier := t.lastListed(b.Block)
-	current := t.listed(b.Block).File != "" && earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved
+	current := t.listed(b.Block).File != "" && earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved && earlier.Summaries == o.Summaries
 	if earlier.File != "" && (current || manifest.ArchiveLost(b) || outlives(earlier, b)) {
 		switch err := t.verifyAgain(ctx, b, earlier); {
 		case err == nil:
@@ -109,7 +109,7 @@ func (t *transfer) checkSameDecisions(ctx context.Context, b model.Block, e *man
 			return err
 		}
 	}
-	if !verify.BothComplete(earlier, b) || earlier.Saved == e.Saved && (earlier.Decisions == "" || earlier.Decisions == e.Decisions) {
+	if !verify.BothComplete(earlier, b) || earlier.Saved == e.Saved && earlier.Summaries == e.Summaries && (earlier.Decisions == "" || earlier.Decisions == e.Decisions) {
 		return nil
 	}
 	if err := t.folder.ReadBack(ctx, earlier); verify.Spoiled(err) || verify.Unreadable(err) {

@@ -45,7 +45,7 @@ func (t *transfer) survey(ctx context.Context, sound []manifest.Entry) (results 
 		return nil, err
 	}
 	for _, e := range sound {
-		if e.File != "" && (e.State == model.Complete || e.Saved > 0) {
+		if e.File != "" && (e.State == model.Complete || e.Saved+e.Summaries > 0) {
 			results = append(results, e)
 			t.addFile(e)
 		}

@@ -107,6 +107,8 @@ func (m *move) trialOf(ctx context.Context, r part) (*menuTrial, error) {
 		return nil, nil
 	}
 	t.shift.From, t.shift.AtRisk = r.deciding, menu.MayNarrow(t.before, t.after)
+	t.shift.KeepsLess = menu.KeepsLess(t.before, t.after)
+	t.shift.Discards = t.shift.discards()
 	return t, nil
 }
 

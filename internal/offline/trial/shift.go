@@ -56,6 +56,8 @@ type Shift struct {
 	Lines        []Yield
 	// Discards means that a yield falls grossly in the sample, or that its events go to debug instead.
 	Discards bool
+	// KeepsLess says which stream would keep less of each event, if any would. That discards too, and needs no sample.
+	KeepsLess string
 	// AtRisk has the lines that the move may narrow, by their places in Lines.
 	AtRisk parcel.Set
 }
@@ -69,7 +71,7 @@ func emptyShift(to *menu.Menu) Shift {
 }
 
 func (s Shift) discards() bool {
-	return s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
+	return s.KeepsLess != "" || s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
 }
 
 // Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.

@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
 )
 
 const (
@@ -128,7 +129,7 @@ func (m *Menu) addKeeps(facts map[string]string) {
 			facts["stream "+s.Name+" keeps tables"] = strings.Join(m.TableNames(s.Keep.Tables), ", ")
 		}
 		if !s.Keep.Boards.Empty() {
-			facts["stream "+s.Name+" keeps boards"] = fmt.Sprint(slices.Collect(s.Keep.Boards.All()))
+			facts["stream "+s.Name+" keeps boards"] = s.Keep.Boards.Ranges()
 		}
 		if s.Keep.WholeOneIn > 0 {
 			facts["stream "+s.Name+" saves whole"] = fmt.Sprint("1 in ", s.Keep.WholeOneIn)
@@ -144,6 +145,45 @@ func (m *Menu) TableNames(set parcel.Set) []string {
 // KeepsSummaries reports whether any stream has `keep`.
 func (m *Menu) KeepsSummaries() bool {
 	return slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.Keep != nil })
+}
+
+// FitsBlocks fails unless a block of that many events has room for its summaries, even if every line's cuts let every
+// event through. So no stream can pass the limit, however hot it runs.
+func (m *Menu) FitsBlocks(events float64) error {
+	var share float64
+	for _, l := range m.Lines {
+		if slices.ContainsFunc(l.Streams, func(s int) bool { return m.Streams[s].Keep != nil }) {
+			share += 1 / float64(l.Sample)
+		}
+	}
+	if most := min(share, 1) * events; most > segment.MaxSummaries {
+		return fmt.Errorf("menu %s could keep %.0f summaries in a block of %.0f events, and a block has room for %d: "+
+			"take shorter blocks, or give a `sample` to the lines that feed its streams with `keep`", m.Name, most, events, segment.MaxSummaries)
+	}
+	return nil
+}
+
+// KeepsLess describes the first stream that keeps less of each event under one menu than under another, whose streams
+// must be the same. It is empty if there is none.
+func KeepsLess(from, to *Menu) string {
+	for i, s := range to.Streams {
+		was, is := from.Streams[i].Keep, s.Keep
+		if is == nil || is.WholeOneIn == 1 {
+			continue
+		} else if was == nil {
+			return fmt.Sprintf("stream %s would keep summaries in place of whole events", s.Name)
+		}
+		kept := to.TableNames(is.Tables)
+		switch dropped := slices.DeleteFunc(from.TableNames(was.Tables), func(name string) bool { return slices.Contains(kept, name) }); {
+		case len(dropped) > 0:
+			return fmt.Sprintf("stream %s would no longer keep %s", s.Name, strings.Join(dropped, ", "))
+		case !was.Boards.Minus(is.Boards).Empty():
+			return fmt.Sprintf("stream %s would no longer keep boards %s", s.Name, was.Boards.Minus(is.Boards).Ranges())
+		case was.WholeOneIn > 0 && (is.WholeOneIn == 0 || is.WholeOneIn > was.WholeOneIn):
+			return fmt.Sprintf("stream %s would save fewer than 1 in %d of its events whole", s.Name, was.WholeOneIn)
+		}
+	}
+	return ""
 }
 
 // Kept returns all the tables and boards that some streams keep in their summaries.

@@ -13,6 +13,31 @@ func (m *Menu) Weight(passed parcel.Set, level int) float64 {
 	return m.jointPrescale(slices.Collect(m.StreamsOf(passed).All()), level)
 }
 
+// WholeWeight is the further weight that a line gives an event among the events that are saved whole, given the streams
+// that saved it. It is 1 unless the line feeds only streams that keep summaries. Their whole shares then stand for all
+// that the line selects, and an event that was saved for some other reason counts for nothing.
+func (m *Menu) WholeWeight(line int, saved parcel.Set) float64 {
+	var joint float64
+	for _, s := range m.Lines[line].Streams {
+		switch k := m.Streams[s].Keep; {
+		case k == nil:
+			return 1
+		case k.WholeOneIn == 0:
+		case joint == 0:
+			joint = float64(k.WholeOneIn)
+		default:
+			joint = either(joint, float64(k.WholeOneIn))
+		}
+	}
+	if !slices.ContainsFunc(m.Lines[line].Streams, saved.Has) {
+		return 0
+	}
+	return joint
+}
+
+// either is N if one event in N wins either of two independent draws, which keep one in a and one in b.
+func either(a, b float64) float64 { return float64(a*b) / (a - 1 + b) }
+
 // LinePrescale is N if a line keeps one in N of the events that meet its requirements, through
 // its sample and its streams' prescales. It is 0 for a line that is off, which sees none.
 func (m *Menu) LinePrescale(line, level int) float64 {
@@ -30,8 +55,7 @@ func (m *Menu) jointPrescale(streams []int, level int) float64 {
 	}
 	joint := float64(m.Prescale(streams[0], level))
 	for _, stream := range streams[1:] {
-		n := float64(m.Prescale(stream, level))
-		joint = float64(joint*n) / (joint - 1 + n)
+		joint = either(joint, float64(m.Prescale(stream, level)))
 	}
 	return joint
 }

@@ -72,15 +72,16 @@ func (m Manifest) SettledFiles() (files []Entry) {
 
 // Entry is one closed block. It has no file if it is empty, or its archive was destroyed.
 type Entry struct {
-	Block    uint64           `json:"block"`
-	First    uint64           `json:"first"`
-	End      uint64           `json:"end"`
-	State    model.BlockState `json:"state"`
-	Revision uint32           `json:"revision,omitempty"`
-	Saved    uint64           `json:"saved"`
-	File     string           `json:"file,omitempty"`
-	Bytes    int64            `json:"bytes,omitempty"`
-	SHA256   string           `json:"sha256,omitempty"`
+	Block     uint64           `json:"block"`
+	First     uint64           `json:"first"`
+	End       uint64           `json:"end"`
+	State     model.BlockState `json:"state"`
+	Revision  uint32           `json:"revision,omitempty"`
+	Saved     uint64           `json:"saved"`
+	Summaries uint64           `json:"summaries,omitempty"`
+	File      string           `json:"file,omitempty"`
+	Bytes     int64            `json:"bytes,omitempty"`
+	SHA256    string           `json:"sha256,omitempty"`
 	// Rows is the number of events in the file, if that is a table.
 	Rows *uint64 `json:"rows,omitempty"`
 	// Decisions is a digest of a complete block's decisions, if the file is a table.
@@ -97,7 +98,7 @@ type Entry struct {
 func EntryOf(b model.Block) Entry {
 	b.Archive, b.Sources, b.Kept, b.Freed = nil, nil, nil, nil
 	b.Reopenable, b.AwaitsResults = false, false // they are true only of the site, and only for now
-	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Revision: b.Revision, Saved: b.Counts.Saved, Record: &b}
+	return Entry{Block: b.Block, First: b.First, End: b.End, State: b.State, Revision: b.Revision, Saved: b.Counts.Saved, Summaries: b.Counts.Summaries, Record: &b}
 }
 
 // ErrGarbled marks a manifest that cannot be parsed.

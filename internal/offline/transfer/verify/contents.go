@@ -77,7 +77,8 @@ func (f *Folder) Verdicts(r *segment.Reader) (Contents, error) {
 	err = parcel.EachShare(cursors, segment.Everything, func(share *parcel.Sheet) error {
 		c.Block = share.Block - f.origin.FillBlock
 		c.OfRun = share.Fill == f.origin.Fill && share.Block >= f.origin.FillBlock && c.Block < manifest.MaxBlocks
-		c.Saved += share.Counts().Saved
+		counts := share.Counts()
+		c.Saved, c.Summaries = c.Saved+counts.Saved, c.Summaries+counts.Summaries
 		if !slices.Contains(c.Menus, share.Menu) {
 			c.Menus = append(c.Menus, share.Menu)
 		}
@@ -104,7 +105,7 @@ func (f *Folder) Everything(r *segment.Reader) (Contents, error) {
 	}
 	c.events = map[uint64][sha256.Size]byte{}
 	return c, r.Scan(nil, func(_ ids.Fill, e parcel.Stored) error {
-		c.events[e.ID] = sha256.Sum256(e.Data)
+		c.events[e.ID] = sha256.Sum256(append(slices.Clip(e.Data), e.Summary...))
 		return nil
 	})
 }

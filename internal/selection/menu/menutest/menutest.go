@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +97,12 @@ const FragileLine = `  - name: fragile
     stage1:
       - {algorithm: toy_fragile}
 `
+
+// Keeping is Text with more keys for the stream extra, such as `keep`, and with both lines feeding that stream.
+func Keeping(keep string) string {
+	text := strings.Replace(Text, "prescales: [1, 2, 8]", "prescales: [1, 2, 8], "+keep, 1)
+	return strings.Replace(text, "stream: physics", "stream: [physics, extra]", 1)
+}
 
 // The bits of Text's lines and streams.
 const (
