@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -183,5 +184,18 @@ func TestOneRunShowsEveryFailure(t *testing.T) {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &out)
 		}
+	}
+}
+
+func TestTheQueueCanBeginWhileAJobInTheBackgroundEnds(t *testing.T) {
+	var out bytes.Buffer
+	s := &session{machine: &machine{cores: []int{0}}, wanted: regexp.MustCompile(""), report: newReport(&out)}
+	s.jobs = map[string][]job{"packages": {{step: "packages", name: "waiting", cores: 1}}}
+	s.background.Go(func() { s.report.add(result{job: job{step: "static", name: "ending"}}) })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.runQueue(ctx, []step{{name: "packages"}})
+	if !strings.Contains(out.String(), "== 1 jobs wait") || !strings.Contains(out.String(), "static: ending") {
+		t.Errorf("the report is:\n%s", &out)
 	}
 }

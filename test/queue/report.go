@@ -36,6 +36,14 @@ func newReport(out io.Writer) *report {
 	return &report{out: out, began: time.Now(), ran: map[string]bool{}, costs: costs{}}
 }
 
+// announce prints a line while jobs may be ending.
+func (p *report) announce(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.printf(format, args...)
+}
+
+// printf needs the lock, or that all jobs have ended.
 func (p *report) printf(format string, args ...any) {
 	_, _ = fmt.Fprintf(p.out, format, args...) // the exit status does not depend on it
 }

@@ -103,6 +103,6 @@ func (s *session) runQueue(ctx context.Context, chosen []step) {
 		return
 	}
 	syscall.Sync() // or the first tests' syncs would wait for what the builds have written
-	s.report.printf("== %d jobs wait for %d cores\n", len(queue), len(s.cores))
+	s.report.announce("== %d jobs wait for %d cores\n", len(queue), len(s.cores))
 	schedule(ctx, queue, s.cores, func(j job, cores []int) { s.report.add(s.execute(ctx, j, cores)) })
 }
