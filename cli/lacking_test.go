@@ -13,6 +13,8 @@ import (
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/lumi"
 	"valmont.example/kestrel/internal/offline/replay"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -87,6 +89,31 @@ func TestAnExportThatLeavesOutADestroyedBlockFails(t *testing.T) {
 	err := runExport(cmd, &options{}, export.Config{Reader: c.Reader, Blocks: archive.AllBlocks, Format: export.Raw, Dir: t.TempDir()})
 	if !errors.Is(err, archive.ErrDestroyed) {
 		t.Errorf("the export ends with %v", err)
+	}
+}
+
+func TestATransferThatLeavesOutDestroyedResultsFails(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Drained = true
+		return blocks
+	})
+	copyTo := func(folder string) error {
+		cmd, _, _ := capturedCommand(t)
+		return runTransfer(cmd, &options{}, transfer.Config{Config: verify.Config{Reader: c.Reader, Run: c.Block(1).Run, To: "file://" + folder, Workers: 1}})
+	}
+	early := t.TempDir()
+	if err := copyTo(early); err != nil {
+		t.Fatal(err)
+	}
+	b := c.Block(1)
+	b.State, b.Gone, b.Archive = model.Damaged, ids.Of(b.Range()), &model.Source{Segment: b.Archive.Segment}
+	c.Set(b)
+	if err := copyTo(t.TempDir()); !errors.Is(err, archive.ErrDestroyed) {
+		t.Errorf("a new copy ends with %v", err)
+	}
+	if err := copyTo(early); err != nil {
+		t.Errorf("the copy that has the block ends with %v", err)
 	}
 }
 

@@ -23,6 +23,7 @@ func newTransferCommand(o *options) *cobra.Command {
 		Short: "Copy a run to a folder or to S3, and free its room on the stores",
 		Long: `Copy a run's blocks to long-term storage, read each back, and list them with their checksums
 in a manifest. Run the command again to resume, or to verify a finished copy.
+If a block has lost results, the command copies all that is left, and then fails.
 
 With --free the stores then keep only the decisions, and every command reads the events from
 the destination. Keys for S3 come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.
@@ -104,6 +105,7 @@ func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {
 		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up. To give those up, run `kestrel block close --run %d BLOCK` for each, and transfer again.",
 			archive.RangesText(waiting), result.Run)
 	}
-	return o.say(cmd, result, "run %d is in %s: %d blocks copied (%.1f MB, %.0f MB/s), %d there already, %d freed",
+	err = o.say(cmd, result, "run %d is in %s: %d blocks copied (%.1f MB, %.0f MB/s), %d there already, %d freed",
 		result.Run, result.URL, result.Copied, float64(result.Bytes)/1e6, float64(result.Bytes)/1e6/result.Seconds, result.Resumed, result.Freed)
+	return errors.Join(err, archive.DestroyedError(result.Lacking()))
 }

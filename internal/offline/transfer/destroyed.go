@@ -24,3 +24,10 @@ func (r *Result) noteDestruction(o outcome) {
 		r.PartlyDestroyed.Add(block)
 	}
 }
+
+// Lacking returns the blocks that have lost results of which the destination is not known to have a copy.
+func (r *Result) Lacking() (blocks ids.Set) {
+	blocks.AddSet(r.Destroyed)
+	blocks.AddSet(r.PartlyDestroyed)
+	return blocks
+}
