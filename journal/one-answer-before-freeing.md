@@ -42,6 +42,14 @@ Reading the code showed that the three ways to free also differed:
 
 My first version of `Retention` took a release's file, whose size no manifest has, for "unknown" under the common rule for files of over 128 KB. That would have brought the fourth fault back. The site's own copy is now measured.
 
+## Files that leave before their time
+
+A second destination with a rule that deletes files can lose an earlier run before the rule is due, and Kestrel takes that for expiry. Comparing each run's start with the rule was designed and dropped, and this is a limit for three reasons.
+
+1. No event is lost by it. `CheckKeeps` refuses every file that a rule covers as an only copy, so the events of those runs are also on the stores or at the first destination, where no rule excuses a loss. Freeing more blocks does not change that.
+2. A bucket shows only its present rules. An operator who makes room by shortening a rule for a day leaves exactly the state that a loss leaves. Stopping the freeing for that would fill the stores of a sound site, which is the fault that this design removed.
+3. The run that is being freed is different, and is checked by its start: there the site is about to give up its own copies on the strength of that file.
+
 ## Real movers in the simulation
 
 The simulation needs code that takes its time and goroutines from `pace.Clock`. The movers and the transfer use `errgroup`, mutexes, channels and real files throughout, so porting them would have been a rewrite of the code that the simulation was to guard. They run unchanged in a bubble of `testing/synctest` instead, and take turns with the schedule every 4 ms. One mutex that is held during a sleep had to become a channel.

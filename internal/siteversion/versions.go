@@ -73,6 +73,7 @@ var Steps = []Step{
 			"format/parcel":             "A verdict may name the streams that keep a summary of its events, in a sheet of version 5. Counts include summaries.",
 			"format/segment":            "An event's record may have a summary, and a segment with summaries may have a longer tail.",
 			"node":                      "A file of metrics may include those of earlier processes.",
+			"node/disks":                "A note says whether its place is known to be no old copy.",
 			"offline/archive":           "A block's summary lists its bad boards, and counts its events' summaries. A block's summary says whether it lacks results, or the IDs of its shares.",
 			"offline/export/raw":        "A header names the parts of the detector.",
 			"offline/transfer/manifest": "A block's entry counts its summaries.",

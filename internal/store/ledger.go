@@ -80,7 +80,9 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	defer s.health.writes.begin()()
 	if s.syncState.Apply(request, orders); !orders.Held {
 		s.renewOrders(asked)
-		s.probationEnds.Store(nil)
+		if s.probationEnds.Swap(nil) != nil && s.Accepted != nil {
+			s.Accepted()
+		}
 	}
 	err = errors.Join(s.serveManifests(orders), s.mirror.Apply(orders.Mirror))
 	return orders.Mirror.Urgent() || len(s.manifests) > 0, err

@@ -14,7 +14,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store/segfiles"
@@ -57,15 +56,6 @@ type Config struct {
 	Dismissed func()
 	// ListStores asks control for every store that may hold data.
 	ListStores func(context.Context) ([]site.Node, error)
-}
-
-// Placement is what a store knows of the mount that its folder lies under.
-type Placement struct {
-	Where        model.StorePlace // as Place in nodeapi.StoreSync
-	DoubtfulNote string           // as there
-	// Probation is set if only the ledger can tell the folder from an old copy. For so long, the store takes nothing unless
-	// the ledger has answered. It cannot wait longer, since the beam must go on while control is down.
-	Probation time.Duration
 }
 
 // Store is one node's segments and the work on them.

@@ -2,13 +2,15 @@ package store_test
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/node/disks"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/storewire"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/store"
 	"valmont.example/kestrel/internal/store/storetest"
 )
@@ -30,7 +32,11 @@ func (l lateLedger) StoreSync(ctx context.Context, sync nodeapi.StoreSync) (node
 
 // onProbation starts a store whose ledger is late. takes reports whether the store begins a segment.
 func onProbation(t *testing.T, probation time.Duration, ledger *fakeLedger, up chan struct{}) (takes func() bool) {
-	c := storetest.Start(t, 1, ledger.join, func(c *store.Config) { c.Probation, c.Ledger = probation, lateLedger{c.Ledger, up} })
+	return placed(t, store.Placement{Probation: probation}, ledger, up)
+}
+
+func placed(t *testing.T, p store.Placement, ledger *fakeLedger, up chan struct{}) (takes func() bool) {
+	c := storetest.Start(t, 1, ledger.join, func(c *store.Config) { c.Placement, c.Ledger = p, lateLedger{c.Ledger, up} })
 	return func() bool {
 		socket, err := c.Config().Dial(t.Context(), c.Nodes[0])
 		if err != nil {
@@ -65,8 +71,34 @@ func TestAStoreThatRestartsWhileControlIsDownTakesData(t *testing.T) {
 	}
 }
 
-func TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown(t *testing.T) {
+func TestAFolderThatAnEarlierProgramServedWaitsForControlOnce(t *testing.T) {
 	t.Parallel()
-	takes := onProbation(t, time.Nanosecond, new(fakeLedger), nil)
-	openbug.Expect(t, takes(), "L4: after a move that left no note outside the disk, an old copy takes data until control answers")
+	machine := &site.Site{Dir: t.TempDir(), Credentials: t.TempDir(), Nodes: []site.Node{{Role: site.Store, Host: "store", Port: 1}}}
+	place, label := disks.PlaceOf(machine, machine.Nodes[0]), disks.Label{ID: "d15c"}
+	start := func(ledger *fakeLedger, up chan struct{}) (takes func() bool) {
+		return placed(t, store.Settle(place, label, slog.New(slog.DiscardHandler)), ledger, up)
+	}
+	for range 2 {
+		if !start(new(fakeLedger), nil)() {
+			t.Error("a folder that only this program has served waits for control")
+		}
+	}
+
+	if err := place.Remember(label, false); err != nil { // as an earlier program does
+		t.Fatal(err)
+	}
+	for range 2 {
+		if start(new(fakeLedger), nil)() {
+			t.Error("what may be an old copy takes data while control is down")
+		}
+	}
+	ledger, up := new(fakeLedger), make(chan struct{})
+	takes := start(ledger, up)
+	close(up)
+	if ledger.await(t, 0, "it has heard control", func(r nodeapi.StoreSync) bool { return r.Ledger != "" }); !takes() {
+		t.Error("it takes no data once control has accepted it")
+	}
+	if !start(new(fakeLedger), nil)() {
+		t.Error("it waits for control at its next start too")
+	}
 }

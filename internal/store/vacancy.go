@@ -24,9 +24,6 @@ import (
 // vacantPeriod is how often a store with no disk looks at its place.
 const vacantPeriod = nodeapi.SyncPeriod / 2
 
-// probation is ample for a call to control, and is well within the readouts' buffer.
-const probation = 500 * time.Millisecond
-
 // heldDisk is a disk that this process has locked.
 type heldDisk struct {
 	label     disks.Label
@@ -89,14 +86,7 @@ func (l *life) takeDisk() (held heldDisk, err error) {
 		err = l.Place.Check(held.label)
 	}
 	if err == nil {
-		note := l.Place.DoubtfulNote(held.label)
-		held.placement = Placement{Where: l.Place.Describe(), DoubtfulNote: note}
-		if note != "" && !l.Place.KeepsSecondNote() {
-			held.placement.Probation = probation
-		}
-		if err := l.Place.Remember(held.label); err != nil { // a full system disk must not keep a store down
-			l.Log.Warn("cannot note on this machine that the store has a disk; control remembers it", "error", err)
-		}
+		held.placement = Settle(l.Place, held.label, l.Log)
 	}
 	if err == nil && held.label.Store == disks.Unnumbered {
 		held.label, err = held.label.Renumber(folder, l.Node.Index)

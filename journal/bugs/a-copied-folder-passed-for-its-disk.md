@@ -18,6 +18,8 @@
 
 **A bug of that fix.** At first the wait had no limit. The tester of the operator's tools restarted such a store while control was down, and got 100% dead time with two racks. The one-node systemd unit also lacked `KESTREL_NOTES`. The wait is now bounded, which `TestAStoreThatRestartsWhileControlIsDownTakesData` checks, and both units have the variable. Sparing only the stores that never lay under another mount is not possible, because an old copy has just the same notes.
 
-**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). If no second note lies outside the disk, the machine is wholly as it was before the disk came. Only control can then tell, so the old folder is served while control is down (`TestOpenBugAnOldCopyOfTheSitesFolderTakesDataWhileControlIsDown`). The mount tables of systemd and of a container are modelled in the test, and neither was run.
+**What is left.** A machine that has never seen the mount, and has no line for it in `/etc/fstab`, cannot tell the place from a plain folder (K6). The mount tables of systemd and of a container are modelled in the test, and neither was run.
 
 **Refusing at the move.** A review proposed to refuse every store that cannot write its second note. That would stop every container with read-only credentials, and miss credentials that were copied along. But there is one moment at which the machine can tell: at the first start on the disk, the copied note names another mount and device for the same path. The store now refuses to start then, unless it can keep a note outside the disk, or the operator removes the note. `TestASiteFolderThatWasCopiedToADiskNeedsANoteOutsideIt` has the sound cases too. A site that moved under an earlier program has no such note any more, and keeps only control's guard.
+
+**Copies that an earlier program left behind.** That last case seemed to be a limit: with no note outside the disk, the machine is wholly as it was before the disk came, and a sound store must take data while control is down. But such a copy differs from most sound folders in one way, which is that this program has never served it. So the note now says whether control has accepted the folder under this program, and a folder without that word takes no data until control does. `TestAFolderThatAnEarlierProgramServedWaitsForControlOnce` replaces the expected failure. A sound store pays once, at its first start after the upgrade, and only if control is down just then. Having the writers name each store's mount was dropped, since it needs a new message and fails when the farm restarts too. The guard can still be passed by going back to an earlier program and moving the folder in the same step.

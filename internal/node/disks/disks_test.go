@@ -119,7 +119,7 @@ func use(t *testing.T, p Place) Label {
 	t.Helper()
 	label, err := Format(p.Folder)
 	label, renumbering := label.Renumber(p.Folder, 0)
-	must(t, err, renumbering, p.Remember(label))
+	must(t, err, renumbering, p.Remember(label, true))
 	return label
 }
 
@@ -135,7 +135,7 @@ func TestANoteFromUnderAMountPointDoesNotGetAPlaceFormatted(t *testing.T) {
 		label := use(t, p)
 		// The store's files move to a disk, which is mounted over the site's folder, and later is not.
 		must(t, os.CopyFS(disk+"/store-0", os.DirFS(p.Folder)), os.RemoveAll(p.Folder), os.Rename(s.Dir, s.Dir+".under"), os.Symlink(disk, s.Dir))
-		must(t, p.Remember(label), os.Remove(s.Dir), os.Rename(s.Dir+".under", s.Dir))
+		must(t, p.Remember(label, true), os.Remove(s.Dir), os.Rename(s.Dir+".under", s.Dir))
 		setRoot(t, "/proc")
 		if !credentialsWritable {
 			must(t, os.Remove(p.secondNote))

@@ -47,7 +47,7 @@ func TestNoLabelIsServedWhileItsPlacesMountIsMissing(t *testing.T) {
 		"the store has left systemd":         {table{ontoItself}, nil, true},
 	} {
 		setMounts(t, c.before...)
-		must(t, p.Remember(label))
+		must(t, p.Remember(label, true))
 		setMounts(t, c.after...)
 		if err := p.Check(label); (err == nil) != c.served {
 			t.Errorf("%s: %v", name, err)
@@ -93,7 +93,7 @@ func servesAnOldSiteFolder(t *testing.T) bool {
 	label := use(t, p)
 	oldNote, err := os.ReadFile(p.note)
 	setMounts(t, &mountinfo.Info{Major: 8, Minor: 16, Root: "/", Mountpoint: s.Dir})
-	must(t, err, p.Remember(label), os.WriteFile(p.note, oldNote, 0o600))
+	must(t, err, p.Remember(label, true), os.WriteFile(p.note, oldNote, 0o600))
 	setMounts(t)
 	return p.Check(label) == nil
 }
@@ -132,7 +132,7 @@ func TestAnUnreadableTableOfMountsIsNoEvidence(t *testing.T) {
 	label := use(t, p)
 	label.Store = 0
 	mountTable = func() ([]*mountinfo.Info, error) { return nil, os.ErrPermission }
-	must(t, p.Check(label), p.Remember(label))
+	must(t, p.Check(label), p.Remember(label, true))
 	if where := p.Describe(); where != (model.StorePlace{}) {
 		t.Errorf("control is told that the store lies at %+v", where)
 	}

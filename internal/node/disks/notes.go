@@ -38,6 +38,9 @@ type note struct {
 	Vacant bool `json:"vacant,omitempty"`
 	// Under is the mount point under which the place lay. Notes of site version 1 lack it.
 	Under *mountPoint `json:"under,omitempty"`
+	// Guarded means that the place has been known to be no old copy, under a program that refuses to leave one behind.
+	// See checkMoved. Earlier programs drop this key.
+	Guarded bool `json:"guarded,omitempty"`
 }
 
 func readNote(path string) (n note, found bool) {
@@ -207,18 +210,25 @@ func (p Place) DoubtfulNote(found Label) string {
 	return p.note
 }
 
+// Guarded reports whether the first note is one that Remember has written for a place that was known to be no old copy.
+func (p Place) Guarded() bool {
+	last, _ := readNote(p.note)
+	return last.Guarded
+}
+
 // KeepsSecondNote reports whether the machine has anywhere to write a second note.
 func (p Place) KeepsSecondNote() bool {
 	folder := filepath.Dir(p.secondNote)
 	return durable.MakeDir(folder, 0o750) == nil && unix.Access(folder, unix.W_OK) == nil
 }
 
-// Remember notes that the place has a disk. An error concerns the first note, since credentials may well be read-only.
-func (p Place) Remember(label Label) error {
+// Remember notes that the place has a disk, and whether it is known to be no old copy. An error concerns the first note,
+// since credentials may well be read-only.
+func (p Place) Remember(label Label, genuine bool) error {
 	own := mountOf(p.Folder)
 	save := func(path string) error {
 		last, _ := readNote(path)
-		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: cmp.Or(mountPointOf(p.realFolder()), last.Under)})
+		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: cmp.Or(mountPointOf(p.realFolder()), last.Under), Guarded: genuine})
 		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
 			return err
 		}

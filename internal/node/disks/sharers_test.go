@@ -12,7 +12,7 @@ func TestAPlaceWithoutItsDiskSharesNoRoom(t *testing.T) {
 	for index := range 2 {
 		s.Nodes = append(s.Nodes, site.Node{Role: site.Store, Index: index, Host: "a", Port: 7000 + 10*index})
 		places = append(places, PlaceOf(s, s.Nodes[index]))
-		if err := places[index].Remember(newLabel(index)); err != nil {
+		if err := places[index].Remember(newLabel(index), true); err != nil {
 			t.Fatal(err)
 		}
 	}
