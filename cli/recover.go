@@ -19,6 +19,10 @@ import (
 
 func init() { commands = append(commands, newRecoverCommand, newBlockCommand) }
 
+// lostForGood is what an operator accepts with --lose-data.
+const lostForGood = `--lose-data cannot be undone. Even if the disks return, a run that began in the middle
+of a fill does not get its number back, and blocks of the lost time can stay damaged.`
+
 func newRecoverCommand(o *options) *cobra.Command {
 	var request userapi.Recover
 	cmd := &cobra.Command{
@@ -30,7 +34,7 @@ It returns when runs can be read and started again, and does nothing on a health
 
 If stores in two racks have lost their disks, or --lose-data goes on without some, then
 confirmed commands and decisions may be lost. The command says so, and the open blocks
-from before it wait for ` + "`kestrel stage2 resume --recovered`.",
+from before it wait for ` + "`kestrel stage2 resume --recovered`.\n\n" + lostForGood,
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			control, err := recoveringClient(c, request)
@@ -46,7 +50,7 @@ from before it wait for ` + "`kestrel stage2 resume --recovered`.",
 			return o.say(cmd, state, "%s", describeRecovery(state))
 		}),
 	}
-	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist")
+	cmd.Flags().BoolVar(&request.LoseData, "lose-data", false, "go on from the newest mirror that can be read, even if a later one may exist, and give up its commits for good")
 	return cmd
 }
 
@@ -58,7 +62,7 @@ func awaitRecovery(cmd *cobra.Command, request userapi.Recover, call func(contex
 	err = pollUntil(ctx, func() (_ bool, err error) {
 		if state, err = call(ctx, request); len(state.Awaited) > 0 && !slices.Equal(state.Awaited, awaited) {
 			awaited = state.Awaited
-			cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n", strings.Join(awaited, ", "))
+			cmd.PrintErrf("waiting for %s, which may know of later commits; add --lose-data only if those disks are gone\n%s\n", strings.Join(awaited, ", "), lostForGood)
 		}
 		wasStale = wasStale || state.Stale
 		return state.Done, err

@@ -37,6 +37,7 @@ func newStageTwoHoldCommand(o *options, held bool) *cobra.Command {
 	cmd.Flags().Uint32Var((*uint32)(&hold.Run), "run", 0, "the `number` of a run, which need not have begun (default: all of stage two)")
 	if !held {
 		cmd.Flags().BoolVar(&hold.Recovered, "recovered", false, "let the blocks from before a recovery be decided, perhaps for the second time")
+		cmd.Flags().BoolVar(&hold.DecideAgain, "decide-again", false, "with --recovered, go on although earlier decisions have returned; events that were saved may be rejected")
 		cmd.MarkFlagsMutuallyExclusive("run", "recovered")
 	}
 	return cmd

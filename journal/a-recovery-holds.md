@@ -22,7 +22,7 @@ These were weighed by reading, and only the last was built.
 
 **A trap.** A block's wait for its payload counted from its beam time. After a hold of more than `fallback_after`, every block would have fallen back at the very moment at which payloads were accepted again. The wait now begins anew when the hold ends.
 
-**In the simulation**, the operator ends the hold, and a hold after a loss in only one rack is a failure. Drawn schedules never lose control together with two racks, so a script does. Its seed 29 first failed: the stand-in for the algorithms set an event aside in a task for suspects, which the real pipeline never does. It had recognised the rest of a split task by its terms, and after this hold there are none. A first form of the script destroyed the two racks for good. It was dropped, because the checker calls a result garbage that the ledger keeps on purpose after `--lose-data`. So no schedule covers that command's hold, and package tests do.
+**In the simulation**, the operator ends the hold, and a hold after a loss in only one rack is a failure. Drawn schedules never lose control together with two racks, so a script does. Its seed 29 first failed: the stand-in for the algorithms set an event aside in a task for suspects, which the real pipeline never does. It had recognised the rest of a split task by its terms, and after this hold there are none. A first form of the script destroyed the two racks for good. It was dropped, because the checker calls a result garbage that the ledger keeps on purpose after `--lose-data`. It [came back later](#the-simulation-covers---lose-data).
 
 **Cost.** Two destroyed stores in different racks, together with control's disks, now need a second command. Those two may have had the only mirrors of a confirmed commit. The hold's end under beam is worked out from control's clock, and never lies before the last block that the ledger knows. `e605018` ignores the hold.
 
@@ -42,8 +42,8 @@ While a rack is unheard and the ledger is unchecked, control cannot tell whether
 
 A second reader has checked these arguments.
 
-- The first holds exactly, as long as the lost disks are away, and is now a limit in the promises. It does not cover disks that return before the hold ends. Events are decided again then too, which stays a known issue.
-- The second holds only for blocks that were completed before the disks returned, as it says. The hold makes an earlier return the usual case, so the issue stays.
+- The first holds exactly, as long as the lost disks are away, and is now a limit in the promises. It does not cover disks that return before the hold ends. Those are [dealt with below](#decisions-that-have-returned).
+- The second holds only for blocks that were completed before the disks returned, as it says. The hold makes an earlier return the usual case, so the limit [rests on consent](#what---lose-data-gives-up).
 - The third needs the ledger's prints to be lost as well. Every case that L13 lists has the ledger, so the README's "some such case must remain" claimed too much.
 - The [argument for L14's older backup](bugs/revocations-lost-with-the-ledger.md#control-from-an-older-backup) claims too much. It says that some user must be served, but a node's credentials cannot be revoked and could give those commands. Serving users is a choice, so the issue stays.
 
@@ -53,6 +53,32 @@ A second reader has checked these arguments.
 
 **A segment whose rival is destroyed may stay dead time (L13).** Let segments S and T have different verdicts on the same IDs. Take two histories that differ only in which of them won, and in both destroy T, the page, the stores' lists, and whatever else depends on the winner. The disks are then the same. Using S changes a decision that may have been shown in the history where T won, so no rule that keeps decisions final may use it. For any scheme, the last step is the loss of a finite number of further copies. This argument does not cover today's prints, which live in the ledger and so survive: a print for each segment would settle every case in which the ledger does, at eight times the prints' memory. So the case of many destroyed segments in one page is a bug that stays open.
 
-## What is left
+## Closing what was left
 
-A new leader whose ledger comes from a backup is not stale if the one rack that has kept its disks knows no later commit. It then holds nothing, although two empty racks may have had such commits. That looks just like an election after two stores were replaced, which must need nobody.
+### Decisions that have returned
+
+The lost disks returned during a hold, but a lost `stage2 move` did not, and 44 of 149 saved events were then no longer saved. An admitted archive wins only the IDs that have no winner, and the parked segments are winners.
+
+Letting the archive beat them was rejected. The ledger knows a parked segment's IDs only by a checksum, or not at all in a page, and the return of lost histories has bred enough bugs. Instead, a returned mirror that shows decisions in an open block puts that block on hold, whether or not the first hold has ended (`ledger/decidedtwice.go`). The block closes by itself if it has nothing parked. Otherwise `resume --recovered` is refused, with the consequence in words, until the operator adds `--decide-again`. The history names the menus of the lost decisions. The command also waits while a returned mirror is being read.
+
+Asking only if the menus differ would spare some operators a flag. It was not built, since payloads and the time limit can change a decision too.
+
+### What `--lose-data` gives up
+
+This is a limit by consent, and not by impossibility. The command's meaning is to go on without some commits. The record of a `run next`, of a freed block and of a committed result are such commits. Nothing else leads to this state: without the flag `recover` waits for silent stores, and disks that return after a recovery from empty ones make the ledger stale, which again takes the flag. The help of `recover`, and the wait that suggests the flag, now say that the numbers and the blocks may not come back. The two tests that expected a failure now assert what is promised: the number is never used again, and the block is shown as damaged.
+
+### A backup that looks current
+
+A ledger from a backup is not stale if the one rack that has kept its disks knows no later commit. A new leader that finds empty disks in two racks skipped run numbers for that reason, but held nothing. It now holds as a recovery does.
+
+**Cost.** The same evidence arises if two stores in different racks are emptied just while control has no leader, and that site now needs one command. Marks on the racks' other stores cannot tell the two apart, since those stores may have been cut off together with the third rack. One emptied rack holds nothing, and neither do disks that are replaced under a running leader.
+
+**What stays.** Let a ledger L have store B as silent, or not know it. In the first history B stays away, and the leader dies together with rack A. That is a promised fault, after which control must go on by itself. In the second, L is backed up, B calls, the third rack is cut off, and commits become safe on A and B. Then B goes away, A is lost as before, and L is restored. Control's disks and those of the third rack are the same in both, and only A and B have the difference. So a rule that holds in the second history holds in the first.
+
+### A disk that never knew the ledger
+
+Seeds 2743 and 29677 held a site that had lost one rack. A store in another rack had fallen silent before it had stored the reply to its first call, and came back blank. The ledger had that very disk on record as knowing no ledger. Such a disk has lost nothing, and now casts no doubt. Another blank disk in its place still does.
+
+### The simulation covers `--lose-data`
+
+The dropped script is back as `a-recovery-never-gives-up-two-racks`, with the tester's excuse, which its author did not review. The excuse applies only to that script, and only to results and archives that the stores had when `--lose-data` was given. The ledger keeps those on purpose, since a lost commit may have counted them. The review narrowed it to the calls that find the ledger stale, since a repeat of the command would have excused later files too.

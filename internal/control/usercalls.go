@@ -119,6 +119,10 @@ func (l *leader) holdStageTwo(c caller, hold userapi.Hold) (rpc.None, error) {
 		switch {
 		case hold.Recovered && (hold.Held || hold.Run != 0):
 			return rpc.None{}, rpc.ErrInvalid.With("a recovery's hold can only be ended, and only for all runs at once")
+		case hold.DecideAgain && !hold.Recovered:
+			return rpc.None{}, rpc.ErrInvalid.With("--decide-again goes only with --recovered")
+		case hold.DecideAgain:
+			return rpc.None{}, lg.DecideAgain(c.who, now)
 		case hold.Recovered:
 			return rpc.None{}, lg.EndRecoveryHold(c.who, now)
 		case hold.Run != 0:

@@ -20,6 +20,9 @@ type Witness struct {
 	Answered  bool
 	Restarted bool // it has answered from another process than the ledger last knew
 	Mirror    mirrorwire.Report
+	// StillUntied means that it has answered from the very disk that the ledger has on record as knowing no ledger. If
+	// that disk is blank, it has lost nothing.
+	StillUntied bool
 }
 
 // Unheard lists the stores that must answer before the ledger counts as current. If it cannot be ruled out that a later
@@ -43,7 +46,7 @@ func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing, blank []in
 		case w.WrittenOff || w.Emptied:
 		case w.Answered:
 			restarted = restarted || w.Restarted
-			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && (l.At.Era != 0 || l.New) {
+			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && !w.StillUntied && (l.At.Era != 0 || l.New) {
 				blank, doubtful[w.Rack] = append(blank, w.Store), true
 			}
 		case w.NeverCalled && l.At.Era != 0 && !l.New && !w.Live && !fromMirror:

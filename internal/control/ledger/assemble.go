@@ -74,7 +74,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.mirrors = &mirrors{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
-		segments: l.segments, records: map[string][]byte{},
+		gates: l.gates, segments: l.segments, records: map[string][]byte{},
 	}
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,
@@ -126,7 +126,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		volumes: l.volumes, pages: l.pages, leases: l.leases, rounds: l.rounds, allClear: l.allClear, presence: l.presence, writeOffAfter: config.WriteOffAfter,
 	}
 	l.recovery = &recovery{
-		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
+		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history, orders: l.orders,
 		mirrors: l.mirrors, segments: l.segments, gates: l.gates, config: config, known: knownRuns{}, readable: map[int]mirrorwire.Position{}, lacking: map[*store][]string{},
 	}
 	l.storeSync = &storeSync{

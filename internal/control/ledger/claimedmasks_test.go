@@ -28,6 +28,7 @@ func TestTheRecordKeepsTheMasksOfDestroyedVerdicts(t *testing.T) {
 	r.disks[2].wipe()
 	r.disks[3].wipe()
 	r.pass(time.Minute)
+	r.must(r.EndRecoveryHold("op", r.clock)) // the new leader has found empty disks in two racks
 	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 1)
 	r.wantGone(0, ids.Range{End: 40})

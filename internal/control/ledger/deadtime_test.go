@@ -175,6 +175,7 @@ func TestDeadTimeThatFormat4RecordedStillYields(t *testing.T) {
 	r.elect()
 	for _, d := range r.disks {
 		d.wipe()
+		d.next.Ledger = r.head.ID
 	}
 	for _, s := range r.segments.byID {
 		first := s.Blocks[0].block() * blockIDs

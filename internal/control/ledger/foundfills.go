@@ -35,10 +35,11 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 	for _, f := range shared {
 		merged.admit(found, f, r.toAdmit(found, f), r.resultsToAdmit(f))
 	}
+	merged.gates.holdDecided(found)
 	var doubted []*fill
 	for _, f := range taken {
 		merged.fills.endWhereItWasLost(merged.fills.get(f.Number))
-		if !f.drained() && (!last || f.heldByRecovery(f.firstOpen)) {
+		if !f.drained() && (!last || f.doubts(f.firstOpen) || !f.awaitingConsent(f.unconsented.Span()).Empty()) {
 			doubted = append(doubted, merged.fills.get(f.Number))
 		}
 		for _, run := range f.runs {

@@ -97,9 +97,11 @@ func (r *recovery) beginRecordOfReturns() {
 	}
 }
 
-// isReturned reports whether a mirror at this position may have runs that a recovery has lost, or more of the run before those.
+// isReturned reports whether a mirror at this position may have runs that a recovery has lost, more of the run before
+// those, or decisions on blocks that are still open.
 func (r *recovery) isReturned(at mirrorwire.Position) bool {
-	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since && (r.fills.mayLackUpTo(at.Run+1) || r.history.owesSkip())
+	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since &&
+		(r.fills.mayLackUpTo(at.Run+1) || r.history.owesSkip() || slices.ContainsFunc(r.fills.list, func(f *fill) bool { return f.firstOpen < f.doubtedBefore && !f.drained() }))
 }
 
 // mayLackUpTo reports whether any number up to the given one is lost or skipped.
@@ -260,6 +262,9 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 			fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
 	} else if len(taken) > 0 {
 		r.records, err = r.withFills(m.reader.Records, found, taken, store, r.isLast(m, found.members, true))
+	}
+	if r.records == nil {
+		r.gates.holdDecided(found)
 	}
 	return err
 }

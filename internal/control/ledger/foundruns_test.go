@@ -9,7 +9,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -349,7 +348,7 @@ func TestALostRunReturnsWithItsPayloadsReleasesAndHold(t *testing.T) {
 	}
 }
 
-func TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack(t *testing.T) {
+func TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused(t *testing.T) {
 	r := newRig(t, 2)
 	r.disks[2].silent, r.disks[5].silent = true, true
 	lost := r.nextRun(0)
@@ -364,7 +363,9 @@ func TestALostRunOfAFillThatBothHistoriesHaveIsTakenBack(t *testing.T) {
 		d.restart()
 	}
 	r.passTakingBack(20 * time.Second)
-	openbug.Expect(t, r.commits.Lossy && r.fills.run(lost) == nil, "L9: a lost run of a fill that the recovery knew does not get its number back")
+	if r.fills.run(lost) != nil || !r.fills.isSkipped(ids.Fill(lost)) || r.fills.nextNumber() <= lost {
+		t.Errorf("the lost number %d is not passed over: %+v", lost, r.Runs())
+	}
 }
 
 func TestALostRunIsTakenBackWithoutAStoreThatOnlyItsHistoryKnew(t *testing.T) {

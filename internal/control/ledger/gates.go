@@ -315,7 +315,7 @@ func (gs *gates) outdated(held *lease) bool {
 	}
 	for i, k := range held.seg.undecidedBlocks() {
 		terms, at := held.termsAt(i), gs.fills.get(k.fill()).spot(k.block())
-		if !terms.Leave && gs.held(at.number) {
+		if !terms.Leave && (gs.held(at.number) || gs.fills.get(k.fill()).heldByRecovery(k.block())) {
 			return true
 		}
 		ranges := gs.rangesFor(at, slices.Collect(maps.Keys(terms.Payloads)))

@@ -25,6 +25,7 @@ type mirrors struct {
 	staleCheck *staleCheck
 	history    *history
 	orders     *orders
+	gates      *gates
 	segments   *segments
 
 	records     map[string][]byte // the records to mirror, except the segments', which are too many to keep twice
@@ -78,7 +79,7 @@ const checkEachCallUpTo = 256
 
 // hear records a store's report on its mirror, and reports whether the ledger is current.
 func (mr *mirrors) hear(st *store, sync nodeapi.StoreSync) bool {
-	word := storeReport{sync.Mirror, sync.Ledger, sync.Boot}
+	word := storeReport{sync.Mirror, sync.Ledger, sync.Disk, sync.Boot}
 	if mr.commits.Stale == "" && !mr.staleCheck.knowsOf(word) {
 		known := mirrorwire.Later(word.Mark, word.Copy)
 		reason := fmt.Sprintf("%s knows of commit %d in run %d, and the ledger ends at commit %d in run %d", st.Node.Name(), known.Seq, known.Run, mr.commits.At.Seq, lastNumber(mr.fills.runs))
@@ -107,10 +108,26 @@ func (mr *mirrors) checkCurrent() {
 		}
 		return
 	}
+	lostRacks := mr.members.racks(func(st *store) bool {
+		return slices.Contains(blank, st) && !mr.staleCheck.reports[st.Node.Index].knowsLedger()
+	})
 	mr.beginEra()
-	mr.skipForBlankStores(blank)
+	mr.doubtAfterBlankStores(blank, lostRacks)
 	mr.beginSiteVersion(mr.commits.New)
 	mr.orders.reissue()
+}
+
+// doubtAfterBlankStores is called as a ledger is found to be current. It may still come from a backup that matches the one
+// rack whose disks are left, so it is treated as a recovered one is. lostRacks counts the racks in which a blank store
+// has shown no trace of a ledger.
+func (mr *mirrors) doubtAfterBlankStores(blank []*store, lostRacks int) {
+	emptied := func(st *store) bool { return st.Boot != 0 && !st.Untied && st.Standing != model.Absent }
+	if mr.commits.New || !slices.ContainsFunc(blank, emptied) {
+		return
+	}
+	if mr.history.oweSkip(); lostRacks > 1 {
+		mr.gates.holdAfterLoss(mr.fills.list)
+	}
 }
 
 // beginEra makes the ledger current.

@@ -34,7 +34,7 @@ func oldSubject(c model.Change) (about subject) {
 		return found[0], found[1]
 	}
 	switch c.Action {
-	case admitAction, runFoundAction, runLostAction, lostFilesAction, runAwaitedAction, freeAction, holdAction, holdEndAction:
+	case admitAction, runFoundAction, runLostAction, lostFilesAction, runAwaitedAction, freeAction, holdAction, holdEndAction, lostDecisionsAction:
 	default:
 		return subject{}
 	}

@@ -56,12 +56,3 @@ func (hi *history) noteChosen(who string, number ids.Run) {
 		hi.record(who, numberedAction, fmt.Sprintf("run %d has its number from its caller", number))
 	}
 }
-
-// skipForBlankStores is called as a ledger is found to be current. It may still come from a backup that matches the one
-// rack whose disks are left.
-func (mr *mirrors) skipForBlankStores(blank []*store) {
-	emptied := func(st *store) bool { return st.Boot != 0 && !st.Untied && st.Standing != model.Absent }
-	if !mr.commits.New && slices.ContainsFunc(blank, emptied) {
-		mr.history.oweSkip()
-	}
-}

@@ -70,6 +70,7 @@ func (r *rig) matchDisks() {
 			byKind[id.Kind] = f
 		}
 		d.wipe()
+		d.next.Ledger = r.head.ID
 	}
 	for v := range r.fills.volumes() {
 		for index := range v.Holdings {

@@ -30,6 +30,7 @@ type recovery struct {
 	fills      *fills
 	members    *members
 	staleCheck *staleCheck
+	answers    *answers
 	history    *history
 	orders     *orders
 	mirrors    *mirrors

@@ -27,12 +27,21 @@ const (
 type recoveryHold struct {
 	doubtedBefore uint64    // the blocks below this had their beam before such a recovery
 	holdEnded     time.Time // zero while the hold lasts
+
+	// decidedOnce has the blocks that were open when a lost history turned out to have decided events of them, and
+	// unconsented those of them that are still held (decidedtwice.go).
+	decidedOnce, unconsented ids.Set
 }
 
 // heldByRecovery reports whether the hold covers a block, should that be open.
 func (f *fill) heldByRecovery(number uint64) bool {
-	return number < f.doubtedBefore && f.holdEnded.IsZero()
+	return f.doubts(number) || f.unconsented.Has(number)
 }
+
+// doubts is heldByRecovery for the hold that began with the recovery.
+func (f *fill) doubts(number uint64) bool { return number < f.doubtedBefore && f.holdEnded.IsZero() }
+
+func (f *fill) hasRecoveryHold() bool { return f.doubts(0) || len(f.unconsented) > 0 }
 
 func (hi *history) recordLostCommits() {
 	hi.record("ledger", lostCommitsAction, "commands and decisions that were confirmed before this recovery may be missing")
@@ -63,13 +72,17 @@ func (gs *gates) followHolds() {
 		switch f := gs.fills.get(ids.Fill(fact.Run)); {
 		case f == nil:
 		case fact.action == holdAction:
-			f.recoveryHold = recoveryHold{doubtedBefore: max(f.doubtedBefore, fact.Blocks.End)}
+			f.doubtedBefore, f.holdEnded = max(f.doubtedBefore, fact.Blocks.End), time.Time{}
+		case fact.action == lostDecisionsAction:
+			f.decidedOnce.Add(fact.Blocks)
+			f.unconsented.Add(fact.Blocks)
 		case fact.action == holdEndAction:
 			f.holdEnded = fact.at
+			f.unconsented = nil
 		}
 	}
 	for _, f := range gs.fills.list {
-		gs.recoveryHolds = gs.recoveryHolds || f.heldByRecovery(0)
+		gs.recoveryHolds = gs.recoveryHolds || f.hasRecoveryHold()
 	}
 	gs.changed()
 }
@@ -77,10 +90,10 @@ func (gs *gates) followHolds() {
 // heldBlocks returns the range in which a run has open or coming blocks that the hold covers, in the run's own numbers.
 func (r *run) heldBlocks() ids.Range {
 	first := max(r.fill.firstOpen, r.First)
-	if !r.fill.heldByRecovery(first) || r.drained() {
-		return ids.Range{}
+	if !r.fill.doubts(first) || r.drained() {
+		return r.awaitingConsent()
 	}
-	return ids.Range{First: first - r.First, End: r.fill.doubtedBefore - r.First}
+	return ids.Range{First: first - r.First, End: max(r.fill.doubtedBefore-r.First, r.awaitingConsent().End)}
 }
 
 // runsHeldByRecovery lists the runs that have such blocks.
@@ -105,17 +118,11 @@ func refuseHeldPayload(r *run, blocks ids.Set) error {
 	return rpc.ErrConflict.With("a recovery may have lost decisions and payloads of run %d, so %s take no payload until an operator gives `kestrel stage2 resume --recovered`", r.Number, which)
 }
 
-// EndRecoveryHold lets stage two and payloads go on for the blocks that a recovery holds. It leaves operators' holds as they are.
-func (ca *calibrating) EndRecoveryHold(who string, now time.Time) error {
-	ca.now = now
-	if err := ca.answers.beginChange(); err != nil {
-		return err
-	}
-	for _, f := range ca.fills.list {
-		if f.heldByRecovery(0) {
-			ca.history.recordFact(who, holdEndAction, subject{Run: f.Number.FirstRun()}, fmt.Sprintf("the fill of run %d", f.Number))
+func (gs *gates) endHolds(who string) {
+	for _, f := range gs.fills.list {
+		if f.hasRecoveryHold() {
+			gs.history.recordFact(who, holdEndAction, subject{Run: f.Number.FirstRun()}, fmt.Sprintf("the fill of run %d", f.Number))
 		}
 	}
-	ca.gates.followHolds()
-	return nil
+	gs.followHolds()
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -151,6 +152,57 @@ func TestOnlyTheCommandThatRecoveredIsToldSo(t *testing.T) {
 	for token, want := range map[string]bool{"first /v1/recover": true, "second /v1/recover": false, "": false} {
 		if state, err := r.RecoverOnce(token, "op", userapi.Recover{}, r.clock); err != nil || !state.Done || state.Recovered != want {
 			t.Errorf("the command %q is told %+v, %v", token, state, err)
+		}
+	}
+}
+
+func TestABackupThatMatchesTheOnlyRackLeftIsHeld(t *testing.T) {
+	for _, emptied := range [][]int{{1}, {1, 2}} {
+		r := newRig(t, 2)
+		r.cut(1, true)
+		r.park(span(0, blockIDs), 0, 1)
+		r.pass(5 * time.Second)
+		backup := maps.Clone(r.stored)
+		if len(emptied) > 1 {
+			r.silence(0, 3)
+			r.drain(1, 2)
+			r.wantStates(model.Complete)
+		}
+		for _, d := range r.disks {
+			if d.restart(); slices.Contains(emptied, d.node.Rack) {
+				d.wipe()
+			}
+		}
+		r.restore(backup)
+		if r.pass(5 * time.Second); len(emptied) > 1 {
+			if r.Stale() != "" || r.Lease("farm-0", r.clock) != nil {
+				t.Fatalf("events are decided again, or the ledger is stale: %q", r.Stale())
+			}
+			r.wantHeldByRecovery(1)
+			r.must(r.EndRecoveryHold("op", r.clock))
+			r.elect()
+		}
+		r.wantComplete(1, 1)
+	}
+}
+
+func TestADiskThatNeverKnewTheLedgerIsNoLostDisk(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.cut(1, true)
+		r.park(span(0, blockIDs), 0, 2)
+		late := r.disks[4]
+		late.wipe()
+		r.pass(TickPeriod)
+		id := late.id
+		if late.wipe(); !replaced { // it falls silent before it has stored the reply to its first call
+			late.id = id
+		}
+		r.members.storeAt(4).Untied, late.silent = true, true
+		r.members.save(r.members.storeAt(4).member)
+		r.pass(10 * time.Second)
+		if state := r.loseDisks(0); state.MayHaveLost != replaced || (len(state.Held) > 0) != replaced {
+			t.Errorf("with the disk replaced: %v, the recovery says %+v", replaced, state)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 type storeReport struct {
 	mirrorwire.Report
 	ledger string
+	disk   string
 	boot   uint64
 }
 
@@ -57,6 +58,7 @@ func (sc *staleCheck) witnesses(reports map[int]storeReport) []commitlog.Witness
 			Store: st.Node.Index, Rack: st.Node.Rack, Present: st.Standing == model.Present, WrittenOff: st.Standing == model.Absent,
 			Emptied: st.Emptied, RecordedSilent: st.Silent, NeverCalled: st.Boot == 0,
 			Live: st.live, Answered: answered, Restarted: word.boot != st.Boot, Mirror: word.Report,
+			StillUntied: st.Untied && word.disk != "" && word.disk == st.Disk,
 		}
 	}
 	return list

@@ -11,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -250,6 +251,9 @@ func (o *operator) recover() {
 	request := userapi.Recover{LoseData: o.givenUp}
 	o.after(o.between(0, pick(o.world, 300*time.Millisecond, 3*time.Second)), func() {
 		ask(o.process, func(l *ledger.Ledger, now time.Time) (userapi.Recovery, error) {
+			if request.LoseData && l.Stale() != "" && o.mayBeCommitted != nil {
+				o.noteResults()
+			}
 			return l.Recover("sim", request, now)
 		}, func(state userapi.Recovery, err error) {
 			if o.logf("recovers: %+v", state); err != nil || o.now > o.calmAt+healWithin {
@@ -259,6 +263,15 @@ func (o *operator) recover() {
 			o.next()
 		})
 	})
+}
+
+// noteResults fills mayBeCommitted. A stale ledger grants no leases, so none of these files is from after the recovery.
+func (w *world) noteResults() {
+	for _, m := range w.stores {
+		for id := range m.storeDisk.sealed {
+			w.mayBeCommitted[id] = id.Kind == segment.Result || id.Kind == segment.Archive
+		}
+	}
 }
 
 // endRecoveryHold answers the alarm about blocks that a recovery holds, after a while.

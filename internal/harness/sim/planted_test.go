@@ -150,6 +150,7 @@ var plantedBugs = []plantedBug{
 	{"a backup excuses stores that have returned", "control/commitlog/stale.go", "case !w.RecordedSilent || w.Live ||", "case !w.RecordedSilent ||"},
 	{"the hold of a recovery never ends", "control/ledger/recoveryhold.go", "f.holdEnded = fact.at", "_ = f"},
 	{"every recovery holds stage two", "control/ledger/recover.go", "lossy || len(blank) > 0 {", "true {"},
+	{"a recovery never gives up two racks", "control/ledger/recover.go", "(!r.loseData || slices.ContainsFunc(missing, func(st *store) bool { return st.live }))", "true"},
 	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},
 	{"all provisional verdicts rank alike", "format/parcel/rank.go", "return Rank{ProvisionalIncomplete,", "return Rank{ProvisionalDead,"},
 	{"the last rack is not waited for", "control/ledger/rounds.go", "st.Node.Rack != last && st.Unsettled >= fillNumber", "st.Node.Rack != last && false"},

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 )
@@ -27,6 +28,7 @@ import (
 //	punctual                                          every mask must begin at the ID that its command gave
 //	prompt                                            no attempt may go on waiting for a readout that its dispatcher skips
 //	exact                                             every event that a dispatcher reports as dead time must end as that
+//	keeps-uncommitted                                 results that were written before --lose-data may stay, though none counts
 //	expect recovery                                   a path that some seed must take
 //	seeds 200                                         play at least so many, if few seeds hit the bug's moment
 //
@@ -38,6 +40,8 @@ type script struct {
 	expected []string
 	seeds    uint64
 	demands
+
+	keepsUncommitted bool
 }
 
 type scriptStep struct {
@@ -141,6 +145,8 @@ func (s *script) add(words []string) (err error) {
 		s.prompt = true
 	case len(words) == 1 && words[0] == "exact":
 		s.exact = true
+	case len(words) == 1 && words[0] == "keeps-uncommitted":
+		s.keepsUncommitted = true
 	case len(words) == 1:
 		return fmt.Errorf("%q is no step", words[0])
 	case words[0] == "expect":
@@ -170,6 +176,9 @@ func (s *script) begin(w *world) {
 	w.readoutCount, w.farmCount, w.storeCount, w.racks = s.counts["readouts"], s.counts["farm"], s.counts["stores"], s.counts["racks"]
 	w.beam, w.rate, w.runs, w.bufferBytes, w.scripted = s.beam, 20, 1, 1_000_000, true
 	w.feedersResend, w.noAftermath = s.counts["resend"] > 0, true
+	if s.keepsUncommitted {
+		w.mayBeCommitted = map[segment.ID]bool{}
+	}
 	if slices.ContainsFunc(s.steps, func(step scriptStep) bool { return strings.HasPrefix(step.verb, "clock-") }) {
 		w.family = steppedClocks
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
@@ -174,6 +175,10 @@ func (d demands) mild() bool { return d != demands{} }
 
 // world is everything in one schedule.
 type world struct {
+	// mayBeCommitted has the results and archives that the stores had at a --lose-data. The ledger keeps those of which it has
+	// no record, since a lost commit may have counted them. It is nil unless a script allows that.
+	mayBeCommitted map[segment.ID]bool
+
 	calibration calibration
 	shape
 	clock

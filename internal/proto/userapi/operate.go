@@ -82,8 +82,11 @@ type Hold struct {
 	Held bool `json:"held"`
 	// Run limits the command to one run. If it is 0, the command is for all of stage two.
 	Run ids.Run `json:"run,omitempty"`
-	// Recovered, given alone, ends the hold of a recovery that may have lost commits, and no other.
+	// Recovered, given without Held or Run, ends the hold of a recovery that may have lost commits, and no other.
 	Recovered bool `json:"recovered,omitempty"`
+	// DecideAgain goes with Recovered. It also ends the hold on blocks whose earlier decisions have returned, and accepts
+	// that their parked events are decided again, perhaps differently.
+	DecideAgain bool `json:"decide_again,omitempty"`
 }
 
 // HoldStageTwo stops, or resumes, the leasing of judge tasks. Archive tasks and
