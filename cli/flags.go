@@ -61,6 +61,9 @@ func (o *options) refuseIdleFlags(cmd *cobra.Command, args []string) error {
 			return fmt.Errorf("--%s would have no effect on `%s`: %s", rule.flags[at], cmd.CommandPath(), rule.why)
 		}
 	}
+	if o.asNode && !slices.Contains(onlyCallTheSite, strings.Fields(name)[0]) {
+		return fmt.Errorf("--as-node would have no effect on `%s`: it is for commands to a running site", cmd.CommandPath())
+	}
 	if cmd.Flags().Changed("dir") && cmd.Flags().Changed("site") && slices.Contains(onlyCallTheSite, strings.Fields(name)[0]) {
 		return fmt.Errorf("--dir would have no effect on `%s`: --site names the site, and it opens no node's folder", cmd.CommandPath())
 	}

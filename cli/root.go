@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&o.dir, "dir", "", "`folder` of a local cluster (or set KESTREL_DIR)")
 	flags.StringVar(&o.siteFile, "site", "", "`file` that lists a site's machines (or set KESTREL_SITE)")
 	flags.BoolVar(&o.json, "json", false, "print one JSON object a line")
+	flags.BoolVar(&o.asNode, "as-node", false, "use a node's credentials, while control cannot tell which users are revoked")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
 	cobra.CheckErr(root.MarkPersistentFlagFilename("site", "yaml", "yml"))
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
@@ -104,6 +105,7 @@ type options struct {
 	dir      string
 	siteFile string
 	json     bool
+	asNode   bool
 
 	releases commandReleases
 }
@@ -151,7 +153,11 @@ func (o *options) connect() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	creds, err := credentials.LoadUser(s.Credentials)
+	load := credentials.LoadUser
+	if o.asNode {
+		load = func(dir string) (*credentials.Set, error) { return credentials.Load(dir, credentials.Node) }
+	}
+	creds, err := load(s.Credentials)
 	if err != nil {
 		return nil, err
 	}

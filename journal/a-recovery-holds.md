@@ -73,6 +73,8 @@ A ledger from a backup is not stale if the one rack that has kept its disks know
 
 **Cost.** The same evidence arises if two stores in different racks are emptied just while control has no leader, and that site now needs one command. Marks on the racks' other stores cannot tell the two apart, since those stores may have been cut off together with the third rack. One emptied rack holds nothing, and neither do disks that are replaced under a running leader.
 
+The simulation's check against needless holds then failed at seed 5 of `dead-time-beats-a-result-that-returns`. There a new leader found one rack empty, and the operator wrote off a silent store of another rack before that leader had heard it. The hold is right, since that store may have had later commits. The check now counts a store as lost if it was written off in just that state.
+
 **What stays.** Let a ledger L have store B as silent, or not know it. In the first history B stays away, and the leader dies together with rack A. That is a promised fault, after which control must go on by itself. In the second, L is backed up, B calls, the third rack is cut off, and commits become safe on A and B. Then B goes away, A is lost as before, and L is restored. Control's disks and those of the third rack are the same in both, and only A and B have the difference. So a rule that holds in the second history holds in the first.
 
 ### A disk that never knew the ledger

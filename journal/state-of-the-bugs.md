@@ -64,12 +64,12 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L12 | [A put succeeded without restoring a payload](bugs/a-put-restored-nothing.md) | Fixed | `TestAPutSendsJustWhatTheStoresCannotRead` |
 | L12 | [A restart made a destroyed release look sound](bugs/a-restart-hid-a-lost-release.md) | Fixed | `TestALostReleaseStaysLostWhenItsStoresRestart` |
 | L13 | [A spoiled page turned intact events into dead time](bugs/a-spoiled-page-lost-intact-segments.md) | Fixed in part | `TestRecordsOutlastARestartAMissingSegmentAndTheirPage` |
-| L13 | A segment whose three groups are all spoiled cannot be proved | **Open** | [`TestManyDestroyedSegmentsCostNoOthers`](../internal/control/pagefile/prints_test.go) |
+| L13 | A segment whose three groups are all spoiled cannot be proved | Fixed | [`TestManyDestroyedSegmentsCostNoOthers`](../internal/control/pagefile/prints_test.go) |
 | L14 | [A calibrator could fill the stores](bugs/calibrator-could-fill-the-stores.md) | Fixed | `TestCalibratorsLeaveMostOfTheDiskToEvents` |
 | L14 | [Confined code could map the events for writing](bugs/confined-code-could-write-events.md) | Fixed | `TestADescriptorOfTheEventsCannotWriteThemEvenIfItIsOpenedAgain` |
 | L14 | [A forked worker could signal its parent, and not itself](bugs/forked-worker-signalled-its-parent.md) | Fixed | `TestEveryWorkerMaySignalItselfAndNothingElse` |
 | L14 | [Revocations were lost with the ledger](bugs/revocations-lost-with-the-ledger.md) | Fixed in part | `TestControlOnEmptyDisksServesNoUserUntilItCanTellWhoIsRevoked` |
-| L14 | Control serves users by an old backup's list, beside nodes that missed a revocation | **Open** | [`TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard`](../internal/control/revoked_test.go) |
+| L14 | Control serves users by an old backup's list, beside nodes that missed a revocation | Fixed for commands | [`TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList`](../internal/control/revoked_test.go) |
 | W1 | [A release was sealed with another library than its program loads](bugs/a-release-sealed-another-library.md) | Fixed | `TestAReleaseHasTheLibraryThatItsProgramLoadsOrIsRefused` |
 | W1 | [A switch to a file without `release:` undid a mend of stage two](bugs/a-switch-undid-a-mend-of-stage-two.md) | Fixed | `TestAFileThatNamesNoReleaseNeverUndoesAMend` |
 | W1 | [Control chose a menu's code again, and dropped the user's algorithm](bugs/control-chose-a-menus-code-again.md) | Fixed | `TestAMenuGetsTheOnlyCodeThatItCanMean` |

@@ -95,6 +95,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	go l.every(ledger.TickPeriod, func() { l.act(l.tick) })
 	go l.every(watchPeriod, func() { l.tend(l.look()) })
 	go l.every(boardCheckPeriod, func() { l.checkBoards(); l.publishUnread(ctx) })
+	go l.every(time.Second, func() { l.fetchRolls(get) })
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)
@@ -128,6 +129,20 @@ func rewrite(ctx context.Context, store quorum.Store, change func(stored map[str
 func (l *leader) tick(now time.Time) {
 	if l.term.Tick(now); l.term.Ledger.HasLagging() {
 		l.tasksWaiting.Ask()
+	}
+}
+
+// fetchRolls gives the ledger the rolls of its destroyed pages.
+func (l *leader) fetchRolls(get func(key string) ([]byte, error)) {
+	var keys []string
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { keys = lg.WantedRolls() })
+	for _, key := range keys {
+		record, err := get(key)
+		if err != nil {
+			l.log.Warn("cannot read the roll of a destroyed page; trying again", "error", err)
+			return
+		}
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { lg.TakeRoll(key, record) })
 	}
 }
 

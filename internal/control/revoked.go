@@ -30,6 +30,8 @@ type keepers struct {
 	informed, withList bool
 	heard              map[string]bool
 	storeRacks         map[int]bool
+	// vouched means that a store has called which still serves users. It has every revocation that was confirmed (lists.go).
+	vouched bool
 }
 
 func (k *keepers) hear(beat *nodeapi.Heartbeat) {
@@ -43,7 +45,7 @@ func (k *keepers) hear(beat *nodeapi.Heartbeat) {
 	k.withList = k.withList || beat.Revocations != nil && model.Revocations{}.Behind(*beat.Revocations)
 	k.heard[beat.Node.Name()] = true
 	if beat.Node.Role == site.Store {
-		k.storeRacks[beat.Node.Rack] = true
+		k.storeRacks[beat.Node.Rack], k.vouched = true, k.vouched || beat.TrustsList
 	}
 }
 
@@ -68,14 +70,25 @@ func (k *keepers) racksUnheard(s *site.Site) int {
 // unproved reports whether the list may lack a revocation that only silent stores have.
 func (l *leader) unproved(lg *ledger.Ledger) bool {
 	_, checked := lg.Revocations()
-	return !checked && l.roster.keepers.racksUnheard(l.site) >= 2
+	return !checked && !l.roster.keepers.vouched && (l.roster.keepers.racksUnheard(l.site) >= 2 || lg.AwaitsStores())
+}
+
+// commandsWait reports whether a user who gives a command may be revoked. The operator of a new site must be served.
+func (l *leader) commandsWait(lg *ledger.Ledger) bool { return l.unproved(lg) && !lg.Blank() }
+
+// needsProvedList reports whether a request is a command that a revoked user could be giving. A control node's page has a
+// node's credentials too, but calls over a node's connection. A recovery is how the list gets proved, and has its own check.
+func needsProvedList(peer credentials.Identity, r *http.Request, call rpc.Signature) bool {
+	byUser := peer.Role != credentials.Node || r.TLS.NegotiatedProtocol == rpc.NodeProtocol
+	return byUser && call.Access.IsCommand() && call.Path != userapi.CallRecover.Path
 }
 
 // checkMayRecover keeps a user who may be revoked from giving up the only stores that know of it. One silent rack is
 // enough for that, since the other rack that knew may have answered with empty or old disks.
 func (l *leader) checkMayRecover(c caller, lg *ledger.Ledger, request userapi.Recover) error {
-	if _, checked := lg.Revocations(); request.LoseData && !c.isNode && !checked && l.roster.keepers.racksUnheard(l.site) > 0 {
-		return rpc.ErrForbidden.With("while a rack of stores is silent, control cannot tell whose credentials are revoked, " +
+	_, checked := lg.Revocations()
+	if request.LoseData && !c.isNode && (!checked && l.roster.keepers.racksUnheard(l.site) > 0 || l.commandsWait(lg)) {
+		return rpc.ErrForbidden.With("while stores are silent, control cannot tell whose credentials are revoked, " +
 			"so `recover --lose-data` needs a node's; give it on a control machine, as the user who runs the node")
 	}
 	return nil
@@ -102,19 +115,25 @@ func userOf(peer credentials.Identity, r *http.Request, access rpc.Access) strin
 	return user
 }
 
-// checkUser refuses a revoked user. It waits until the leader can tell.
-func (l *leader) checkUser(ctx context.Context, user string) error {
+// checkUser refuses a revoked user. It waits until the leader can tell, and if proved is set, until no silent store can
+// know better.
+func (l *leader) checkUser(ctx context.Context, user string, proved bool) error {
 	const poll, storesStartWithin = 10 * time.Millisecond, 2 * time.Second
 	for asked := time.Now(); user != ""; {
 		l.mu.Lock()
 		list, sure := l.revocations(l.term.Ledger, time.Now())
+		waits := proved && l.commandsWait(l.term.Ledger)
 		l.mu.Unlock()
+		late := time.Since(l.roster.Began) > model.SilentAfter+l.roster.LateAfter && time.Since(asked) > storesStartWithin
 		switch {
 		case slices.Contains(list.Revoked, user):
 			return rpc.ErrForbidden.With("the credentials of %s are revoked", user)
-		case sure:
+		case sure && !waits:
 			return nil
-		case time.Since(l.roster.Began) > model.SilentAfter+l.roster.LateAfter && time.Since(asked) > storesStartWithin:
+		case sure && late:
+			return rpc.ErrNotReady.With("control cannot tell whose credentials are revoked until more stores answer, so it takes no user's command; " +
+				"start the stores that `kestrel status` names, or give the command on a control machine with --as-node")
+		case late:
 			return rpc.ErrNotReady.With("control serves no user until it has heard from the stores who is revoked; start the stores, or look in their logs for why they do not call")
 		case !pace.Sleep(ctx, poll):
 			return ctx.Err()

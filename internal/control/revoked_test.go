@@ -2,14 +2,16 @@ package control
 
 import (
 	"errors"
+	"maps"
 	"testing"
+	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func TestAControlNodesPageCannotActForARevokedUser(t *testing.T) {
@@ -50,9 +52,43 @@ func TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard(t *testing.T)
 		s.Nodes = append(s.Nodes, site.Node{Role: site.Store, Index: rack, Rack: rack})
 	}
 	k.hear(&nodeapi.Heartbeat{Node: s.Nodes[0], Revocations: &model.Revocations{}})
-	served, unheard := k.wouldKnow(s, false), k.racksUnheard(s)
+	unheard := k.racksUnheard(s)
 	if k.hear(&nodeapi.Heartbeat{Node: s.Nodes[1]}); unheard != 2 || k.racksUnheard(s) != 1 {
 		t.Errorf("%d racks are unheard, and then %d", unheard, k.racksUnheard(s))
 	}
-	openbug.Expect(t, served, "L14: control serves users by an old backup's list, beside nodes that missed a revocation")
+}
+
+func TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t), t.Context()
+	c.startRun()
+	c.storesHeld.Lock()
+	defer c.storesHeld.Unlock()
+	for _, n := range c.site.Of(site.Store) { // the ledger waits only for stores whose process it has on record
+		must(c.node.StoreSync(ctx, nodeapi.StoreSync{Node: n, Boot: 7}))
+	}
+	must(c.operator.History(ctx)) // which answers once that is committed
+	backup := must(c.store.Load(ctx, "\xff"))
+	first := c.servers[2].leader.Load()
+	c.store.mu.Lock()
+	c.store.refuse = func(map[string][]byte) bool { c.store.records = maps.Clone(backup); return true }
+	c.store.mu.Unlock()
+	first.commitWanted.Ask()
+	for c.servers[1].leader.Load() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	beat := func(n site.Node, trustsList bool) {
+		must(c.node.Heartbeat(ctx, nodeapi.Heartbeat{Node: n, Revocations: &model.Revocations{}, TrustsList: trustsList}))
+	}
+	beat(c.site.Of(site.Readout)[0], false)
+	beat(c.site.Of(site.Store)[0], false)
+	page := nodeapi.NewClient(c.site, must(credentials.Load(c.site.Credentials, credentials.Node)), c.site.Of(site.Control)[0])
+	defer page.Close()
+
+	must(c.operator.Status(ctx))
+	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotReady)
+	c.want(page.Acknowledge(rpc.OnBehalfOf(ctx, "ada"), "none"), rpc.ErrNotReady)
+	c.want(c.node.Acknowledge(ctx, "none"), rpc.ErrNotFound)
+	beat(c.site.Of(site.Store)[0], true)
+	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotFound)
 }

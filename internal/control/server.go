@@ -137,7 +137,8 @@ func (s *server) routes() http.Handler {
 // route serves one call: it checks the caller, bounds and decodes the request,
 // and hands it to the leader.
 func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Request, Reply], handle func(*leader, caller, Request) (Reply, error)) {
-	s.calls = append(s.calls, call.Signature())
+	signature := call.Signature()
+	s.calls = append(s.calls, signature)
 	limit := int64(rpc.MaxRequestBytes)
 	if call.Access == rpc.ForReaders {
 		limit = maxReaderBytes
@@ -170,7 +171,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 			}
 			return nil, rpc.ErrNotLeader
 		}
-		if err := l.checkUser(r.Context(), userOf(peer, r, call.Access)); err != nil {
+		if err := l.checkUser(r.Context(), userOf(peer, r, call.Access), needsProvedList(peer, r, signature)); err != nil {
 			return nil, err
 		}
 		if err := l.checkProgram(w, r, call.Access); err != nil {

@@ -48,7 +48,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		beat := nodeapi.Heartbeat{
 			Node: e.Node, Boot: e.Boot, Program: program.ID(), Ready: ready == nil || ready(), Metrics: e.Metrics.Report(), Seen: seen,
 			Layout: layout, ReadoutsSum: readoutsSum, Revocations: revoked.own, Heeds: revoked.heeds, Refused: refused, Spare: !listed, Dir: dir,
-			SiteVersion: e.knownVersion(),
+			SiteVersion: e.knownVersion(), TrustsList: revoked.trusted(),
 		}
 		if errors.Is(failed, rpc.ErrUnavailable) {
 			beat.PutOffLosses(e.Metrics)

@@ -111,6 +111,12 @@ type revokedList struct {
 	own         *model.Revocations // as on the disk, or nil
 	confirmedAt time.Time
 	heeds       int64 // the RevokedAt of the list that was confirmed
+	turnedDown  bool  // at that time, so that own may lack some of that list
+}
+
+// trusted reports whether this is a store that serves users by its own list.
+func (r *revokedList) trusted() bool {
+	return r.Node.Role == site.Store && !r.turnedDown && time.Since(r.confirmedAt) < trustFor
 }
 
 // confirm asks for the list when that is due. Call it whenever a leader has answered a heartbeat, with the time at
@@ -141,7 +147,7 @@ func (r *revokedList) confirm(ctx context.Context, asked time.Time, turnedDown b
 	if told.Unproved && r.Node.Role == site.Store { // control gives readers no blocks meanwhile
 		return
 	}
-	if r.confirmedAt, r.heeds = asked, told.RevokedAt; r.Node.Role == site.Store {
+	if r.confirmedAt, r.heeds, r.turnedDown = asked, told.RevokedAt, turnedDown; r.Node.Role == site.Store {
 		r.Credentials.TrustRevoked(asked.Add(trustFor))
 	} else {
 		r.Credentials.TrustRevoked(asked.Add(trustForGood))

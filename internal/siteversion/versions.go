@@ -67,7 +67,8 @@ var Steps = []Step{
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
-				"An entry of the history that the ledger goes by has its subject in fields.",
+				"An entry of the history that the ledger goes by has its subject in fields. A page has a roll, which is not mirrored.",
+			"control/pagefile":          "A page's summary says when its roll was stored.",
 			"monitor":                   "A run's figures say whether the crew has acknowledged a line's silence.",
 			"monitor/linerates":         "A line that has no usual rate has a record of when it was hot.",
 			"format/parcel":             "A verdict may name the streams that keep a summary of its events, in a sheet of version 5. Counts include summaries.",
@@ -85,7 +86,7 @@ var Steps = []Step{
 				"A run's totals count summaries. " +
 				"A node keeps the time of a fill that it saw ordered.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
-				"A heartbeat may give the beam time.",
+				"A store's heartbeat says if it serves users. A heartbeat may give the beam time.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
 				"A recovery says what it has done, and an operator can end its hold.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +

@@ -49,3 +49,15 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 **Cost.** A byte for each paged segment, which is 30 MB for three days of backlog. Pages of under 50 segments take 8 bytes for each.
 
 **What is left.** A segment waits for a disk if each of its three groups has a destroyed segment. By arithmetic, 10 destroyed segments in a full page cost 1.5 others, and 50 cost 130 (`TestManyDestroyedSegmentsCostNoOthers`, which is expected to fail). Proving every possible set of survivors takes a print for each segment, which is the memory that pages exist to save.
+
+## A roll for each page
+
+**Fix.** Each page now has a *roll* (`ledger/pagerolls.go`), with a print of 64 bits for each segment, and the whole record of each segment that has lost some IDs. The second part covers a segment whose rival is destroyed, which no guess can. The roll is in control's database, under a key that a leader neither loads nor mirrors, and is fetched only when the page is destroyed.
+
+**What was rejected.** The same prints in the summary would be 330 MB of text for three days of backlog, which every new leader loads and every mirror holds. Today's whole leader takes 700 MB. An erasure code over the prints would stay at a byte for each segment, but give up once an eighth of a page is destroyed. Both figures are arithmetic.
+
+**Test.** `TestEveryIntactSegmentIsJudgedHoweverManyOthersOfItsPageAreDestroyed` destroys half of a page's segments, also after a recovery.
+
+**Cost.** By arithmetic, 11 bytes of control's disks for each paged segment, or 110 MB for each day of backlog. That has not been measured. After `upgrade finish` and after a recovery, the ledger reads six pages a second to write their rolls. The roll of a page that a recovery has lost stays in the database.
+
+**The limit.** A segment S still waits for a disk if its page, its lists and its roll are all lost, or the roll is not written yet, and the summary's prints do not prove it. Those prints then tell of S only through sums that also cover the random name of a destroyed segment. Take two histories in which a destroyed segment T has the same IDs as S, and which differ in which of the two won. Every record of the winner is gone in both. The sums differ, but to tell which they fit, one must try all 2^64 names of each destroyed segment in a group. So S cannot be used without the risk of changing a decision. Any number of further copies of the record ends in the same case.

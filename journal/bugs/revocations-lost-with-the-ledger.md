@@ -36,3 +36,15 @@ Control could start on empty or old disks while no node with the list ran, and t
 **Tests.** `TestAStoreServesNoUserByAListThatIsUnproved` and `TestAnOldLedgersRevocationsAreUnprovedWhileTwoRacksAreUnheard`.
 
 **What is left.** Control itself still serves that user the few calls that an unchecked ledger takes, such as `status`, `run stop` and `recover`. The second test expects that failure. Every running byte is the same as on a site with no revocation whose two racks are destroyed, and there an operator must be able to stop the beam and give `recover --lose-data`. So some name must be served that may have been revoked. Serving only the site's first operator would narrow that, but would shut the crew out after every restart of control beside two dead racks. I judged that the greater harm.
+
+## Commands wait for a proved list
+
+**Fix.** While the list is unproved, control now refuses every user's command but a plain `recover`, which is how the list gets proved. That includes commands from the control room's page. A node's credentials cannot be revoked, so `--as-node` still stops the beam. The list also counts as unproved whenever the ledger's own check waits for stores, which covers one empty rack beside a silent one.
+
+**Not shutting the crew out.** `site revoke` succeeds only once every store has the new list or has stopped serving users. So a store that still serves users has every confirmed revocation. It now says so in its heartbeat, and one such store proves the list. An election beside two dead racks therefore changes nothing for the crew. They need `--as-node` only if no such store is left: all stores are down or have restarted, or there has been no leader for 30 s.
+
+A control node's own list was considered as such a witness, and rejected. `site revoke` does not wait for control nodes, so it would prove nothing.
+
+**Test.** `TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList`.
+
+**The limit.** Let control run from a backup, the two racks that had the revocation run on empty or old disks, and every other running node have missed it. Every running byte is that of a site on which nobody was revoked, and no store is left to wait for. While stores are silent, control also still answers questions such as `status`. That is a choice, since the crew must see which stores to start, and no event can be read then. So it stays a known issue.

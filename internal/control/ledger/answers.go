@@ -106,6 +106,16 @@ func (an *answers) Unchecked() (reason, action string) {
 	}
 }
 
+// AwaitsStores reports whether silent stores may have commits that the ledger lacks. A stale ledger's records of silence
+// excuse none.
+func (an *answers) AwaitsStores() bool {
+	if an.commits.Current() {
+		return false
+	}
+	missing, _ := an.staleCheck.unheard(an.staleCheck.reports, an.commits.Stale != "")
+	return len(missing) > 0
+}
+
 func (an *answers) uncheckedError() error {
 	if reason, action := an.Unchecked(); reason != "" {
 		return rpc.ErrNotReady.With("%s. %s", reason, action)

@@ -17,7 +17,7 @@ import (
 
 // assemble makes the parts of an empty ledger. A part can be given only those that are made before it.
 func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
-	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}}}
+	l := &Ledger{txn: &txn{now: now, head: head{ID: config.NewID}, dirty: map[string]any{}, cold: map[string][]byte{}}}
 	l.speaks = cmp.Or(config.Speaks, siteversion.Spoken())
 	l.commits = commitlog.New(now)
 	l.fills = &fills{txn: l.txn, commits: l.commits}

@@ -17,6 +17,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -204,6 +205,14 @@ func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
 	slices.Sort(deletes)
 	l.dirty = map[string]any{}
 	deletes = l.mirrors.commit(at, puts, deletes)
+	for _, key := range slices.Sorted(maps.Keys(l.cold)) {
+		if l.cold[key] == nil {
+			deletes = append(slices.Clip(deletes), key)
+		} else {
+			puts[key] = l.cold[key]
+		}
+	}
+	clear(l.cold)
 	l.recovery.takeBackRuns()
 	return puts, deletes
 }

@@ -2,7 +2,7 @@ package ledger
 
 // A page may be lost together with the stores' lists (pagerecall.go). Its segments are then offered again, look like
 // losers, and are kept. This file guesses which IDs each of them had won, and restores the records that the page's prints
-// prove to be right.
+// or its roll (pagerolls.go) prove to be right.
 
 import (
 	"maps"
@@ -21,18 +21,18 @@ const guessEvery = time.Second
 // printEvery spaces out the reading of old pages, so that they do not push out those that stage two needs.
 const printEvery = time.Second
 
-// givePrints reads the pages that were written at site version 1, and gives them prints.
+// givePrints reads the pages that lack prints or a roll, and gives them those.
 func (pa *paging) givePrints() {
 	if pa.now.Sub(pa.printedAt).Abs() < printEvery {
 		return
 	}
 	pa.printedAt = pa.now
-	for _, p := range pa.readFirst(slices.Backward(pa.pages.list), func(p *page) bool { return p.Prints == nil }) {
+	for _, p := range pa.readFirst(slices.Backward(pa.pages.list), func(p *page) bool { return p.Prints == nil || pa.lacksRoll(p) }) {
 		pa.print(p)
 	}
 }
 
-// print stores the prints of a page whose content is in memory.
+// print stores the prints and the roll of a page whose content is in memory.
 func (pa *paging) print(p *page) {
 	if p.content == nil {
 		return
@@ -45,7 +45,12 @@ func (pa *paging) print(p *page) {
 			partial = append(partial, w)
 		}
 	}
-	p.Prints = new(pagefile.PrintsOf(whole, partial))
+	if p.Prints == nil {
+		p.Prints = new(pagefile.PrintsOf(whole, partial))
+	}
+	if pa.lacksRoll(p) {
+		pa.storeRoll(p, whole)
+	}
 	pa.dirty[numberedKey(pagePrefix, p.File.Name)] = &p.Summary
 }
 
@@ -70,7 +75,12 @@ func (pa *paging) guessRecords(p *page) {
 			guesses[pagefile.Winner{Name: id.Name, WonSum: guess.WonSum}] = guess
 		}
 	}
-	for _, right := range p.Prints.Proved(slices.Collect(maps.Keys(guesses))) {
+	all := slices.Collect(maps.Keys(guesses))
+	proved := p.Prints.Proved(all)
+	if p.recall.roll != nil {
+		proved = append(proved, p.recall.roll.Proved(all)...)
+	}
+	for _, right := range proved {
 		if guess := guesses[right]; p.recall.found[guess.id] == nil && len(guess.copies) > 0 && p.mayHave(guess) {
 			p.recall.found[guess.id] = guess
 		}

@@ -21,6 +21,7 @@ import (
 type pageRecall struct {
 	began    time.Time
 	guessed  time.Time                // see pageguess.go
+	roll     *pagefile.Prints         // nil until it has been fetched; see pagerolls.go
 	answered map[*store]uint64        // the inventory in which each store has answered
 	found    map[segment.ID]*pagedSeg // the records that have yet to be taken out
 }
@@ -89,12 +90,17 @@ func (pg *pages) takeRecords(st *store, report nodeapi.PageReport) {
 			continue
 		}
 		p.recall.answered[st] = st.inventory
-		for i, id := range list.Segments {
-			paged := &pagedSeg{id: id}
-			copies, err := paged.decode(list.Records[i], nil)
-			if paged.copies = copies; err == nil && p.mayHave(paged) {
-				p.recall.found[id] = paged
-			}
+		p.recallRecords(list.Segments, list.Records)
+	}
+}
+
+// recallRecords adds the records of some segments to a page's recall.
+func (p *page) recallRecords(segments []segment.ID, records [][]byte) {
+	for i, id := range segments {
+		paged := &pagedSeg{id: id}
+		copies, err := paged.decode(records[i], nil)
+		if paged.copies = copies; err == nil && p.mayHave(paged) {
+			p.recall.found[id] = paged
 		}
 	}
 }

@@ -227,6 +227,9 @@ func (pg *pages) remove(p *page) {
 	}
 	pg.segments.discard(pg.fileOf(p), inTheLedger)
 	pg.dirty[numberedKey(pagePrefix, p.File.Name)] = nil
+	if p.RollIn != 0 {
+		pg.cold[numberedKey(rollPrefix, p.File.Name)] = nil
+	}
 	p.loaded, p.content, p.checks = true, nil, nil
 }
 

@@ -80,8 +80,8 @@ const (
 	commandsKey   = "commands"
 	replacingKey  = "replacing"
 
-	// ColdPrefix begins the keys that other packages keep in control's database. They sort after all of the ledger's
-	// keys.
+	// ColdPrefix begins the keys in control's database that a leader does not load: those of other packages, and the
+	// pages' rolls. They sort after all other keys.
 	ColdPrefix = "~"
 )
 

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // unheardTerms is how many leaders the commits that a recovery goes on without may have had.
@@ -376,6 +377,9 @@ func (r *recovery) goOnAfter(newest mirrorwire.Position, tied, lossy bool, forgo
 	if r.head.Term = max(r.head.Term, newest.Term); lossy {
 		r.head.Term += unheardTerms
 		r.commits.Breaks = append(r.commits.Breaks, commitlog.Break{Term: r.head.Term, Fill: ids.Fill(cmp.Or(forgotten, r.fills.nextNumber()))})
+	}
+	if r.SiteVersion() >= siteversion.Third {
+		r.head.RollsLostIn = r.head.Term
 	}
 	for _, st := range r.members.stores {
 		r.members.putOnLists(st) // a commit that is lost may have done so, since orders do not wait for stalled mirrors

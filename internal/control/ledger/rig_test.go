@@ -159,6 +159,9 @@ func (r *rig) pass(d time.Duration) {
 				delete(r.orders.beats.fillsEnded, 1)
 			}
 		}
+		for _, key := range r.WantedRolls() {
+			r.TakeRoll(key, r.stored[key])
+		}
 		r.Tick(r.clock)
 		r.flush()
 		for _, d := range r.disks {

@@ -28,16 +28,17 @@ type head struct {
 	// SiteVersion is set by versions. Its key must never change, since every program looks for it.
 	SiteVersion siteversion.Version `json:"site_version,omitempty"`
 	risk
-	Masked            parcel.Set          `json:"masked,omitempty"`       // schedules
-	AutoMask          automask.State      `json:"auto_mask,omitzero"`     // schedules
-	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`  // schedules
-	Moved             []site.Node         `json:"moved,omitempty"`        // only up to format version 4 (upgradePlaces)
-	Hosts             []int               `json:"hosts,omitempty"`        // orders: the farm nodes that host the dispatcher
-	Replaced          []string            `json:"replaced,omitempty"`     // likewise
-	FirstStores       int                 `json:"first_stores,omitempty"` // members: stores from this index up get no writes until they have called
-	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`  // recovery: numbers that no run of this ledger gets
-	WentOnFrom        mirrorwire.Position `json:"went_on_from,omitzero"`  // recovery: the commit after which the last one to lose any went on
-	Demand            model.Demand        `json:"demand,omitzero"`        // upkeep
+	Masked            parcel.Set          `json:"masked,omitempty"`        // schedules
+	AutoMask          automask.State      `json:"auto_mask,omitzero"`      // schedules
+	Unconfirmed       []unconfirmedChange `json:"unconfirmed,omitempty"`   // schedules
+	Moved             []site.Node         `json:"moved,omitempty"`         // only up to format version 4 (upgradePlaces)
+	Hosts             []int               `json:"hosts,omitempty"`         // orders: the farm nodes that host the dispatcher
+	Replaced          []string            `json:"replaced,omitempty"`      // likewise
+	FirstStores       int                 `json:"first_stores,omitempty"`  // members: stores from this index up get no writes until they have called
+	SkippedRuns       packedSet           `json:"skipped_runs,omitzero"`   // recovery: numbers that no run of this ledger gets
+	WentOnFrom        mirrorwire.Position `json:"went_on_from,omitzero"`   // recovery: the commit after which the last one to lose any went on
+	RollsLostIn       uint64              `json:"rolls_lost_in,omitempty"` // recovery: the rolls of pages up to this term may be missing
+	Demand            model.Demand        `json:"demand,omitzero"`         // upkeep
 	model.Revocations                     // orders
 }
 
@@ -49,6 +50,7 @@ type txn struct {
 	head   head
 	speaks siteversion.Range // of this leader's program
 	dirty  map[string]any    // by key: the record to store, or nil to delete
+	cold   map[string][]byte // likewise, for the records under ColdPrefix, which are not mirrored
 }
 
 // next returns a number above all that this or any earlier leader has used.

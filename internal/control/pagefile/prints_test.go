@@ -3,8 +3,6 @@ package pagefile
 import (
 	"slices"
 	"testing"
-
-	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestPrintsProveTheWinnersAndNeverALoser(t *testing.T) {
@@ -49,5 +47,8 @@ func TestManyDestroyedSegmentsCostNoOthers(t *testing.T) {
 		winners = append(winners, Winner{name, name * 7})
 	}
 	left := winners[50:]
-	openbug.Expect(t, len(PrintsOf(winners, nil).Proved(left)) < len(left), "L13: a segment whose three groups are all spoiled cannot be proved")
+	roll := Roll{Whole: PrintsOf(nil, winners)}
+	if right := roll.Whole.Proved(append(left, Winner{1 << 20, 7}, Winner{51, 1})); !slices.Equal(right, left) {
+		t.Errorf("%d are proved, and %d are intact", len(right), len(left))
+	}
 }

@@ -28,6 +28,8 @@ type Summary struct {
 	TakenOut []uint64 `json:"taken_out,omitempty"`
 	// Prints is nil for a page that was written at site version 1.
 	Prints *Prints `json:"prints,omitempty"`
+	// RollIn is the leader's term in which the page's Roll was stored, or 0 if it has none.
+	RollIn uint64 `json:"roll_in,omitempty"`
 }
 
 // Holder is a store that has copies of some of a page's segments.

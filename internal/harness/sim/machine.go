@@ -34,6 +34,7 @@ type machine struct {
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	damaged                      bool            // its segments have been spoilt
 	destroyed, writtenOff        bool
+	givenUpUnheard               bool // it was written off while the leader could not yet rule out later commits
 	writtenOffAsDead             bool // the ledger has written it off by itself at some time
 
 	clockStep time.Duration // by how much its wall clock has been set

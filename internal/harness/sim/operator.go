@@ -173,7 +173,10 @@ func (o *operator) setStanding(m *machine, standing model.Standing) {
 func standingCommand(m *machine, standing model.Standing) command {
 	return func(l *ledger.Ledger, now time.Time) error {
 		// The ledger may refuse, as it does for the last readout.
-		_ = l.SetStanding("sim", userapi.SetStanding{Node: m.node.Name(), Standing: standing}, now)
+		unchecked := l.AwaitsStores()
+		if err := l.SetStanding("sim", userapi.SetStanding{Node: m.node.Name(), Standing: standing}, now); err == nil && unchecked {
+			m.givenUpUnheard = m.givenUpUnheard || standing == model.Absent
+		}
 		return nil
 	}
 }
@@ -278,7 +281,7 @@ func (w *world) noteResults() {
 func (o *operator) endRecoveryHold() {
 	lost := o.harmed
 	for _, m := range o.stores {
-		if m.destroyed {
+		if m.destroyed || m.givenUpUnheard {
 			lost |= 1 << m.node.Rack
 		}
 	}

@@ -48,6 +48,8 @@ type Heartbeat struct {
 	Samples SampleReport `json:"samples,omitzero"`
 	// Revocations is the node's copy, for a ledger that has lost its own. It is nil if the node has none.
 	Revocations *model.Revocations `json:"revocations,omitempty"`
+	// TrustsList means that a store serves users by that copy, since a leader has lately confirmed it.
+	TrustsList bool `json:"trusts_list,omitempty"`
 	// Heeds is the RevokedAt of the leader's list that the node last had confirmed.
 	Heeds    int64 `json:"heeds,omitempty"`
 	Protocol int   `json:"protocol,omitempty"`

@@ -10,7 +10,7 @@ import (
 // RevokedList is the leader's list of revoked users.
 type RevokedList struct {
 	model.Revocations
-	// Unproved means that stores in two racks are unheard, so that an old ledger could lack a name with no sign of it.
+	// Unproved means that too many stores are unheard, so that an old ledger could lack a name with no sign of it.
 	Unproved bool `json:"unproved,omitempty"`
 }
 
