@@ -234,6 +234,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-late-fill-waits-for-a-masked-readout.md](bugs/a-late-fill-waits-for-a-masked-readout.md): A late fill waited for a readout that had since been masked.
 - [a-late-mask-after-a-power-cut.md](bugs/a-late-mask-after-a-power-cut.md): A late mask reached back after a power cut.
 - [a-late-readout-taken-for-a-queue.md](bugs/a-late-readout-taken-for-a-queue.md): A readout that only answered late was given less and less.
+- [a-late-result-flipped-a-change-back.md](bugs/a-late-result-flipped-a-change-back.md): A result that was handed over late flipped a late change of menu or mask back.
 - [a-late-try-stops-the-next-run.md](bugs/a-late-try-stops-the-next-run.md): A late try of `run stop` stopped the next run.
 - [a-late-write-of-the-manifest.md](bugs/a-late-write-of-the-manifest.md): A write that landed late put a freed run's first manifest back.
 - [a-leader-cut-from-one-store.md](bugs/a-leader-cut-from-one-store.md): A leader that was cut from a rack's only store led for ever.

@@ -85,6 +85,8 @@ type follower struct {
 	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
+	sent            knownChanges  // by its last call
+	announced       uint64        // the last announcement that it is known to have
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
@@ -167,6 +169,7 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
 			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
+			t.noteAnswer(readout)
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
 				t.answered, t.readouts[readout].knownMasks = epoch, len(t.ordered.Masks)
 			}

@@ -11,7 +11,7 @@ type missedChange struct {
 	// begins is the position from which this dispatcher stamps the change, if placed is set.
 	begins uint64
 	placed bool
-	late   bool        // begins is later than the orders have said
+	late   bool        // begins is later than the orders have said, or sooner than the readouts would say
 	order  changeOrder // that was placed
 	kept   bool        // a slice that a builder has kept shows that it has begun by then
 }
@@ -34,6 +34,22 @@ func (all missedChanges) place(change int, order changeOrder, earliest, fixed ui
 	earliest = max(earliest, c.until)
 	all[change] = missedChange{until: c.until, begins: max(earliest, fixed), placed: true, late: late, order: order}
 	return earliest
+}
+
+// fix is called when the stamps of some more positions are fixed. It returns where the first change among them begins that
+// came late, or never. A change also counts as late if the readouts would tell a successor so.
+func (all missedChanges) fix(from, to uint64, told toldByKnown) (firstLate uint64) {
+	firstLate = never
+	if from >= to {
+		return firstLate
+	}
+	for change, c := range all {
+		if c.placed && from <= c.begins && c.begins < to && (c.late || told.without(change) > c.begins) {
+			c.late, firstLate = true, min(firstLate, c.begins)
+			all[change] = c
+		}
+	}
+	return firstLate
 }
 
 // begun lists where the changes began that came late, and that this dispatcher has stamped before a position.

@@ -30,9 +30,16 @@ type stamps struct {
 	late    model.Late // what control must be told, so that a successor begins no change earlier
 
 	missedMenus, missedMasks missedChanges
+	toldBlocks, toldIDs      toldByKnown // by changes of menu, and of mask
+	announcing               announcement
 }
 
-func newStamps() stamps { return stamps{missedMenus: missedChanges{}, missedMasks: missedChanges{}} }
+func newStamps() stamps {
+	return stamps{
+		missedMenus: missedChanges{}, missedMasks: missedChanges{},
+		toldBlocks: toldByKnown{}, toldIDs: toldByKnown{}, announcing: announcement{block: never, id: never},
+	}
+}
 
 // inherit records a readout's report that a change reached another dispatcher late. The orders are then applied again.
 func (st *stamps) inherit(m wire.Missed) {
@@ -113,9 +120,10 @@ func (st *stamps) followMasks(changes []model.MaskChange) {
 // stamp is the menu, the mask and the readouts to skip for a slice that begins at first.
 func (s *session) stamp(block, first uint64) dispatch.Stamp {
 	n, st := s.lead.node, s.followed()
-	st.fixedBlock, st.fixedID = uint64(len(s.fill.vote.Boundaries)), s.fill.vote.NextID
+	s.fix(st)
 	stamp := dispatch.Stamp{Menu: st.menus[st.menus.after(block)-1].value}
 	stamp.Masked, stamp.Until = st.masks.at(first)
+	stamp.Until = min(stamp.Until, s.announcedUntil(block, first))
 	for _, later := range st.masks[st.masks.after(first):] {
 		stamp.Cover = stamp.Cover.Union(later.value)
 	}

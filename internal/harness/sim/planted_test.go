@@ -122,6 +122,8 @@ var plantedBugs = []plantedBug{
 	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.evidence.clockIsSound", "false"},
 	{"a late menu ignores kept slices", "dispatch/host/keptstamps.go", "if k.Block >= st.fixedBlock {", "if false {"},
 	{"a late mask ignores kept slices", "dispatch/host/keptstamps.go", "if k.Range.First >= st.fixedID {", "if false {"},
+	{"a late menu begins unannounced", "dispatch/host/announce.go", "st.missedMenus.fix(st.fixedBlock, blocks, st.toldBlocks)", "uint64(never)"},
+	{"a late mask begins unannounced", "dispatch/host/announce.go", "st.missedMasks.fix(st.fixedID, nextID, st.toldIDs)", "uint64(never)"},
 	{"a kept attempt misses a recall", "dispatch/attempts.go", "if !a.ended && !a.cancelled {", "if !a.ended && !a.cancelled && a.kept == nil {"},
 	{"a kept attempt is reported as dead time", "dispatch/assign.go", "d.losses.Begin(assign)", "if a.kept == nil { d.losses.Begin(assign) }"},
 	{"an open attempt is handed over as durable", "farm/builder/kept.go", "h.Open = append(h.Open, o.kept(now, now))", "h.Durable = append(h.Durable, o.kept(now, now))"},
