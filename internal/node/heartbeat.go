@@ -40,8 +40,9 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 	readoutsSum := nodeapi.SumOfReadouts(e.Site.Of(site.Readout))
 	_, listed := e.Site.At(e.Node)
 	dir, _ := filepath.Abs(e.Site.Dir) // empty if the working folder is gone
+	keeper := e.newTimekeeper()
+	defer keeper.close()
 	var seen uint64
-	var keeper model.Timekeeper
 	var failed error
 	var otherRelease, refused bool
 	for {
@@ -80,7 +81,7 @@ func (e Env) Heartbeats(ctx context.Context, ready func() bool, onOrders func(mo
 		} else if err == nil && orders != nil {
 			if revoked.own = e.followRevoked(revoked.own, orders.Revocations); orders.Version != 0 {
 				e.peers.learn(orders.ReadoutAddrs)
-				keeper.Note(orders, time.Now())
+				keeper.note(orders)
 				if seen = orders.Version; onOrders != nil {
 					onOrders(*orders)
 				}

@@ -58,7 +58,7 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	d.strain, d.lateAge = strain.NewMeter(time.Duration(readouts)*strainRestEach), env.Site.ReadoutBuffer/5
 	d.follower = follower.New(time.Now(), follower.Config{
 		Self: env.Node, Calls: d.calls, Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
-		Boot: thisBoot(),
+		Boot: node.ThisBoot(),
 	}, state)
 	d.state.Store(&state)
 	d.takeDue.Ask()

@@ -84,7 +84,7 @@ var Steps = []Step{
 				"A block and the status say whether a recovery holds stage two. " +
 				"The reply to a farm node's heartbeat may have a receipt for its samples. A line's rate says whether it fell silent. " +
 				"A run's totals count summaries. " +
-				"A node keeps the time of a fill that it saw ordered.",
+				"A node keeps the time of a fill that it saw ordered, and saves it in its folder.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
 				"A store's heartbeat says if it serves users. A heartbeat may give the beam time.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +

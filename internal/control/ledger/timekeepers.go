@@ -1,7 +1,7 @@
 package ledger
 
-// This file asks the other nodes what beam time it is. Any process that saw a fill ordered has kept its time, and says so in
-// its heartbeats. That outlasts a step of every wall clock, and a restart of control, the dispatcher and all readouts.
+// This file asks the other nodes what beam time it is. Any node that saw a fill ordered keeps its time until its machine
+// reboots, and says so in its heartbeats. That outlasts a step of every wall clock, and a restart of every process.
 
 import (
 	"slices"

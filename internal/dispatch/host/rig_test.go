@@ -62,7 +62,7 @@ type machine struct {
 	duty    *readout.Follower
 	disk    readout.State
 	diskErr error
-	boot    readout.Boot // of its kernel, if the test gives one
+	boot    model.Boot // of its kernel, if the test gives one
 	// While diskHangs, a write of the state in written does not return.
 	diskHangs, writing bool
 	written            readout.State

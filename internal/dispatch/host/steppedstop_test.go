@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	readout "valmont.example/kestrel/internal/readout/follower"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // restartAfterAStep restarts every process, control's too, after 20 s of beam and a step of the clocks. The rig has one
@@ -13,7 +13,7 @@ func restartAfterAStep(t *testing.T, step time.Duration, bootAfterwards string) 
 	r := newSite(t, 3, 2)
 	booted := r.now.Add(-time.Hour)
 	for _, m := range r.machines[:r.readouts] {
-		m.duty.Boot = readout.Boot{ID: "first", At: booted}
+		m.duty.Boot = model.Boot{ID: "first", At: booted}
 	}
 	r.startRun()
 	r.run(20 * time.Second)
@@ -22,7 +22,7 @@ func restartAfterAStep(t *testing.T, step time.Duration, bootAfterwards string) 
 	}
 	r.now = r.now.Add(step)
 	for i, m := range r.machines {
-		m.early, m.skew, m.boot = -step, -uint64(step/ms), readout.Boot{ID: bootAfterwards, At: booted.Add(step)}
+		m.early, m.skew, m.boot = -step, -uint64(step/ms), model.Boot{ID: bootAfterwards, At: booted.Add(step)}
 		r.start(i)
 	}
 	r.elect()

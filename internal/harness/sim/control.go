@@ -217,7 +217,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	}, func(orders *model.Orders, _ error) {
 		if orders != nil {
 			seen = orders.Version
-			p.keeper.Note(orders, p.wallClock())
+			p.keepTime(orders)
 			obey(orders)
 		}
 		p.after(p.between(190*time.Millisecond, 250*time.Millisecond), func() { p.heartbeat(seen, obey) })

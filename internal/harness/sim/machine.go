@@ -43,6 +43,7 @@ type machine struct {
 	crashAtChange func()
 
 	stateFile    []byte
+	savedStart   model.SavedStart
 	readoutDisks map[ids.Fill]*disktest.Memory // by run
 	// A readout's ring outlasts its process, but not its power. It has what each run's last buffer had not freed.
 	rings              map[ids.Fill]*boards
@@ -86,6 +87,7 @@ func (m *machine) boot() {
 	if m.running == nil && !m.destroyed && m.now >= m.downUntil {
 		m.running = &process{machine: m, id: m.random.Uint64(), began: m.steadyClock()}
 		m.noteClock()
+		m.running.keeper.Recall(m.savedStart, m.kernelBoot())
 		m.running.ctx, m.running.endContext = context.WithCancel(context.Background())
 		m.processes = append(m.processes, m.running)
 		m.logf("starts")

@@ -119,6 +119,7 @@ var plantedBugs = []plantedBug{
 	{"a stop trusts a clock that was set forward", "control/ledger/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(rc.fills.latest(f))"},
 	{"a stop ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},
 	{"a command ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},
+	{"a restarted store forgets the time", "proto/model/timekeeper.go", "boot.Recall(saved.Dating); kept", "boot.Recall(saved.Dating); kept && false"},
 	{"a stop trusts a clock that was set back", "control/ledger/stop.go", "!f.evidence.clockIsSound", "false"},
 	{"a late menu ignores kept slices", "dispatch/host/keptstamps.go", "if k.Block >= st.fixedBlock {", "if false {"},
 	{"a late mask ignores kept slices", "dispatch/host/keptstamps.go", "if k.Range.First >= st.fixedID {", "if false {"},

@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/readout/follower"
 )
 
 // This file has the machines' clocks, and the fault that sets them. Like time.Now, a machine's clock gives a wall time,
@@ -25,8 +24,8 @@ func (m *machine) wallClock() time.Time {
 }
 
 // kernelBoot identifies the time since the machine last lost power.
-func (m *machine) kernelBoot() follower.Boot {
-	return follower.Boot{ID: m.darkUntil.String(), At: m.wallClock().Add(m.darkUntil - m.now)}
+func (m *machine) kernelBoot() model.Boot {
+	return model.Boot{ID: m.darkUntil.String(), At: m.wallClock().Add(m.darkUntil - m.now)}
 }
 
 // timeFields is the layout of a time.Time. TestAStepMovesOnlyTheWallTime fails if a version of Go changes it.
@@ -95,15 +94,23 @@ func (l *leader) tellMembers() {
 func (p *process) beatWithSync(l *ledger.Ledger, kept model.KeptTime, now time.Time) {
 	l.HearKeptTime(p.node.Name(), kept, now)
 	if orders := l.OrdersFor(0); orders != nil {
-		p.keeper.Note(orders, p.wallClock())
+		p.keepTime(orders)
 	}
 }
 
-// hearsTimekeeper reports whether some node's process saw the fill ordered, and has been sound since the leader's election.
+// keepTime passes orders to the process's timekeeper, and saves what that keeps.
+func (p *process) keepTime(orders *model.Orders) {
+	if p.keeper.Note(orders, p.wallClock()) {
+		p.savedStart = p.keeper.Save(p.kernelBoot())
+	}
+}
+
+// hearsTimekeeper reports whether some node saw the fill ordered, has not lost power since, and has been sound since the leader's election.
 func (w *world) hearsTimekeeper(l *leader) bool {
 	f := l.Ledger.Orders().Fill
 	return f != nil && slices.ContainsFunc(slices.Concat(w.readouts, w.farm, w.stores), func(m *machine) bool {
-		return m.running != nil && m.running.keeper.Tell(m.wallClock()).StartNs == f.Start.UnixNano() && !m.troubledSince(epoch.Add(l.elected))
+		kept := m.savedStart.StartNs == f.Start.UnixNano() && m.savedStart.Dating.Boot == m.kernelBoot().ID
+		return kept && m.running != nil && !m.troubledSince(epoch.Add(l.elected))
 	})
 }
 

@@ -4,7 +4,7 @@ import "time"
 
 // Timekeeper is a process's memory of when the newest fill began. A process that saw the fill ordered has its start on the
 // monotonic clock, which no later step of the wall clock moves. Every node keeps one, and tells control in its heartbeats.
-// The zero value has seen no orders.
+// It saves the start for the next process. The zero value has seen no orders.
 type Timekeeper struct {
 	heard time.Time // when orders last came
 	start time.Time // of their newest fill, as they give it
@@ -18,16 +18,36 @@ type KeptTime struct {
 	Beam    time.Duration `json:"beam_ns"`
 }
 
-// Note is called with each version of the orders.
-func (k *Timekeeper) Note(orders *Orders, now time.Time) {
+// SavedStart is what a Timekeeper leaves to the next process on its machine.
+type SavedStart struct {
+	// StartNs is as in KeptTime.
+	StartNs int64  `json:"start_ns"`
+	Dating  Dating `json:"dating"`
+}
+
+// Save is called when Note has reported a new fill.
+func (k *Timekeeper) Save(boot Boot) SavedStart {
+	return SavedStart{k.start.UnixNano(), boot.Date(k.began, k.heard)}
+}
+
+// Recall takes what an earlier process has saved, unless the machine has rebooted since.
+func (k *Timekeeper) Recall(saved SavedStart, boot Boot) {
+	if began, _, kept := boot.Recall(saved.Dating); kept {
+		k.start, k.began = time.Unix(0, saved.StartNs), began
+	}
+}
+
+// Note is called with each version of the orders. It reports whether it has begun to keep the time of a new fill.
+func (k *Timekeeper) Note(orders *Orders, now time.Time) (newFill bool) {
 	if f := orders.Fill; f != nil && !f.Start.Equal(k.start) {
 		k.start, k.began = f.Start, time.Time{}
 		step := now.Round(0).Sub(k.heard.Round(0)) - now.Sub(k.heard)
 		if !k.heard.IsZero() && step.Abs() <= ClockTolerance && f.JustOrdered(now) {
-			k.began = f.StartOn(now)
+			k.began, newFill = f.StartOn(now), true
 		}
 	}
 	k.heard = now
+	return newFill
 }
 
 // Tell returns what the process knows of the beam time.

@@ -38,31 +38,20 @@ func (c *beamClock) check(now time.Time, own, reading model.ClockReading, marks 
 	return false
 }
 
-// Boot is one run of a machine's kernel. Its clock is never stepped, and outlives the readout's process.
-type Boot struct {
-	ID string    // empty if it is not known
-	At time.Time // on this process's monotonic clock
-}
-
-// Dating is a beamClock as it is saved, in the time since a Boot. Without it, nobody would have the old time if the
-// dispatcher and all readouts restarted after a step of the wall clocks.
-type Dating struct {
-	Boot  string        `json:"boot"`
-	Start time.Duration `json:"start_ns"`
-	Dated time.Duration `json:"dated_ns"`
-}
+// Dating is a beamClock as it is saved.
+type Dating model.Dating
 
 // newClock dates a fill as an earlier process on this machine did, or else by the wall clock.
 func (f *Follower) newClock(now time.Time, fill *Fill) *beamClock {
-	if d := fill.Dating; d.Boot != "" && d.Boot == f.Boot.ID {
-		return &beamClock{start: f.Boot.At.Add(d.Start), heard: model.HeardClock{Dated: f.Boot.At.Add(d.Dated)}}
+	if start, dated, kept := f.Boot.Recall(model.Dating(fill.Dating)); kept {
+		return &beamClock{start: start, heard: model.HeardClock{Dated: dated}}
 	}
 	return &beamClock{start: fill.StartOn(now), heard: model.HeardClock{Dated: now}}
 }
 
 // keepClock puts a fill's clock in the state, unless that has it nearly as it is.
 func (f *Follower) keepClock(fill *Fill, c *beamClock) {
-	kept, d := fill.Dating, Dating{f.Boot.ID, c.start.Sub(f.Boot.At), c.heard.Dated.Sub(f.Boot.At)}
+	kept, d := fill.Dating, Dating(f.Boot.Date(c.start, c.heard.Dated))
 	if d.Boot != "" && (d.Boot != kept.Boot || (d.Start-kept.Start).Abs() > model.ClockTolerance || (d.Dated-kept.Dated).Abs() > clockSlack) {
 		f.edit(fill.Number, func(fill *Fill) { fill.Dating = d })
 	}

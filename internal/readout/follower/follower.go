@@ -54,7 +54,7 @@ type Config struct {
 	// Buffer is how long the readout's memory lasts.
 	Buffer  time.Duration
 	Buffers Buffers
-	Boot    Boot
+	Boot    model.Boot
 }
 
 // Follower is one readout's state. It is not safe for concurrent use.
