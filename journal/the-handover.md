@@ -117,6 +117,6 @@ Each farm node has two more connections, and each host one for every farm node. 
 
 - A stall of 150 ms now changes the dispatcher. We did not measure how often that happens near the top rate, or on many crowded machines.
 - Summonses by dialling stay. Site version 2 needs them, and so does a readout that dispatches.
-- No test fails if standing by stops working, since dialling then takes its place. Only traces show that it works.
+- Dialling takes the place of standing by if that stops working, so no fill would show it. The tests in `farm/standby_test.go` and `host/standby_test.go` do.
 - A result that is handed over after the successor has fixed other stamps still counts. That could flip a late change back, until such changes were [announced](bugs/a-late-result-flipped-a-change-back.md).
 - A successor dates its whole backlog by the oldest event in memory, so it takes some slices for older than they are.
