@@ -155,7 +155,7 @@ func stalledLeaseAlarm(o *observation) {
 	if len(starved) > 0 {
 		// A farm node with no time to spare is slow to read and write too, however sound the stores are.
 		guilty := first(nodeParties(o.nodes(site.Store, o.late)), o.justBack(site.Store), o.shortFarm())
-		if at := o.scarcest(); at < 0 || !o.Loads[at].Unexplained {
+		if at := o.scarcest(); (at < 0 || !o.Loads[at].Unexplained) && !o.lately(o.causes.farm.heldUp) {
 			guilty = first(guilty, model.Parties(model.PartyRole, site.Store))
 		}
 		o.raise(model.Alarm{

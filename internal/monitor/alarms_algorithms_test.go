@@ -38,8 +38,8 @@ func TestAlarmsOfJudgingNameThePartyAtFault(t *testing.T) {
 		observe := func(backlog model.Backlog, metrics telemetry.Snapshot) []model.Alarm {
 			p := pulse{base: health.Pulse{Heartbeat: &nodeapi.Heartbeat{}}, last: health.Pulse{Heartbeat: &nodeapi.Heartbeat{Metrics: metrics}}, measured: true}
 			p.last.At = p.base.At.Add(1e9)
-			o := &observation{pulses: []pulse{p}, logbook: new(logbook.Logbook), Status: &model.Status{
-				Backlog: backlog, Nodes: []model.NodeStatus{{Name: "farm-0", Role: site.Farm, Standing: model.Present, Alive: true}},
+			o := &observation{causes: new(causes), pulses: []pulse{p}, logbook: new(logbook.Logbook), Status: &model.Status{
+				Time: p.last.At.AddDate(1, 0, 0), Backlog: backlog, Nodes: []model.NodeStatus{{Name: "farm-0", Role: site.Farm, Standing: model.Present, Alive: true}},
 			}}
 			c.rule(o)
 			return o.raised

@@ -99,6 +99,7 @@ func (o *observation) stallingStageTwo() []model.Party {
 // causes remembers which parties have lately held events up.
 type causes struct {
 	building, stageTwo suspects  // for each of the two places where events wait
+	contest            contest   // for building
 	unwritableAt       time.Time // when writes last waited for faulty stores or a full buffer
 	spillFill          peak
 	oversize           peak // the events a second that are too large
@@ -145,13 +146,20 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 		remembered = aftermath
 	}
 	found := first(sources, stores, buffer, farm)
-	if len(stores)+len(buffer) > 0 {
-		c.unwritableAt = o.Time
-	} else if len(found) == 0 && o.Time.Sub(c.unwritableAt) > justBefore { // until then, most samples of the loads show only that wait
+	if len(found) == 0 && o.Time.Sub(c.unwritableAt) > justBefore { // until then, most samples of the loads show only that wait
 		found = o.shortOf()
 	}
+	found = first(found, o.builtWithout())
+	if before := c.contest.blamed; !c.contest.admits(o.roleAtFault(found), o.Time) {
+		return c.building.blame(nil, o.Time, aftermath), stageTwo
+	} else if c.contest.blamed != before {
+		clear(c.building)
+	}
+	if len(stores)+len(buffer) > 0 {
+		c.unwritableAt = o.Time
+	}
 	// A cause that has ended is blamed for the backlog that it left.
-	return c.building.blame(first(found, o.builtWithout()), o.Time, remembered), stageTwo
+	return c.building.blame(found, o.Time, remembered), stageTwo
 }
 
 // builtWithout names the readouts that events have lately been built without. With a small spill, the dispatcher can

@@ -20,6 +20,8 @@ const (
 type farmStrain struct {
 	// These say when most farm nodes last had busy processors in each stage, and were last kept from running.
 	stageOne, stageTwo, heldUp time.Time
+	// starvedReadout is when a readout was last kept from running.
+	starvedReadout time.Time
 	// proven means that stage one has had busy processors during the present shortage. Prescales may have relieved them since.
 	proven bool
 }
@@ -27,13 +29,15 @@ type farmStrain struct {
 // follow takes the farm's heartbeats, and marks the farm's load if it is high and they do not bear that out.
 func (s *farmStrain) follow(o *observation) {
 	// On a machine that a readout shares, crowded processors may be slowing the readout and not the farm.
-	starvedReadouts, _ := o.flagged(model.HeldUp, site.Readout)
+	if starved, _ := o.flagged(model.HeldUp, site.Readout); len(starved) > 0 {
+		s.starvedReadout = o.Time
+	}
 	heldUp := func(p pulse) bool { return p.gauge(model.HeldUp) > 0 }
 	if o.mostOfFarm(heldUp) {
 		s.heldUp = o.Time
 	}
 	if o.mostOfFarm(func(p pulse) bool {
-		return heldUp(p) || waitsMostly(p, model.StageOneWaitedUs) || p.gauge(model.ProcessorsBusy) > crowdedAbove && len(starvedReadouts) == 0
+		return heldUp(p) || waitsMostly(p, model.StageOneWaitedUs) || p.gauge(model.ProcessorsBusy) > crowdedAbove && !o.lately(s.starvedReadout)
 	}) {
 		s.stageOne = o.Time
 	}
