@@ -54,7 +54,7 @@ func takesFromBeam(lg *ledger.Ledger, request userapi.SetStanding) bool {
 
 // checkLastNodes is the part of ok-to-stop that asks whether the beam could be taken at all. A store that cannot work is no loss.
 func (q *stopQuestion) checkLastNodes(inUse func(name string) bool) {
-	if farm := q.count(site.Farm); farm.chosen > 0 {
+	if farm := q.count(site.Farm); farm.chosen > 0 && !q.anotherStandsBy(farm) {
 		q.checkSomeFarm(farm)
 	}
 	for _, m := range q.members {
@@ -63,4 +63,15 @@ func (q *stopQuestion) checkLastNodes(inUse func(name string) bool) {
 		}
 	}
 	q.checkUnheard(inUse)
+}
+
+// anotherStandsBy reports whether no farm node works, and one that would be left waits for nothing that the chosen one has.
+// That is how a sound farm looks while a readout is down or the buffer is full.
+func (q *stopQuestion) anotherStandsBy(farm headcount) bool {
+	chosen := q.Pulses[q.members[slices.IndexFunc(q.members, q.isChosen)].Node.Name()]
+	return len(farm.working) == 0 && slices.ContainsFunc(farm.doubtful, func(m ledger.Member) bool {
+		p, heard := q.Heard(m.Node.Name())
+		return heard && p.Metrics.Gauges[model.StandingBy] > 0 && q.maySoonWork(m) &&
+			!slices.ContainsFunc(p.Unreached, func(readout int) bool { return !slices.Contains(chosen.Unreached, readout) })
+	})
 }

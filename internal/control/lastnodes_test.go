@@ -35,19 +35,36 @@ func TestTheLastNodesThatWorkAreNotRetired(t *testing.T) {
 		return func(q *stopQuestion) { q.Pulses[node] = q.Pulses[node].Next(q.Pulses[node].Heartbeat, q.Now.Add(-ago)) }
 	}
 	unready := func(node string) func(*stopQuestion) { return func(q *stopQuestion) { q.Pulses[node].Ready = false } }
+	// waiting has both farm nodes wait, and farm-1 say that it is otherwise able to work.
+	waiting := func(unreachedBy0, unreachedBy1 []int, gaugesOf1 ...string) func(*stopQuestion) {
+		return func(q *stopQuestion) {
+			unready("farm-0")(q)
+			unready("farm-1")(q)
+			flag("farm-1", append(gaugesOf1, model.StandingBy)...)(q)
+			q.Pulses["farm-0"].Unreached, q.Pulses["farm-1"].Unreached = unreachedBy0, unreachedBy1
+		}
+	}
 	const unreached = model.StoreUnreached + "/store-"
 	for name, c := range map[string]struct {
 		fault         func(*stopQuestion)
 		refused, free string
 		want          string
 	}{
-		"no fault":                   {fault: func(*stopQuestion) {}, free: "farm-0"},
-		"a farm node is dead":        {died("farm-1", time.Minute), "farm-0", "farm-1", "farm-1 (silent)"},
-		"a farm node has just died":  {died("farm-1", time.Millisecond), "farm-0", "farm-1", "farm-1 (not heard just now)"},
-		"a farm node is drained":     {func(q *stopQuestion) { q.members[1].Drain.Until = q.Now }, "farm-0", "farm-1", "farm-1 (drained)"},
-		"a farm node is not ready":   {unready("farm-1"), "farm-0", "farm-1", "farm-1 (not ready"},
-		"a farm node is cut off":     {flag("farm-1", unreached+"0", unreached+"1"), "farm-0", "farm-1", "farm-1 (cut off"},
-		"a farm node lacks the menu": {flag("farm-1", model.MenuUnbuildable+"/a"), "farm-0", "farm-1", "farm-1 (cannot run the menu)"},
+		"no fault":                                  {fault: func(*stopQuestion) {}, free: "farm-0"},
+		"a farm node is dead":                       {died("farm-1", time.Minute), "farm-0", "farm-1", "farm-1 (silent)"},
+		"a farm node has just died":                 {died("farm-1", time.Millisecond), "farm-0", "farm-1", "farm-1 (not heard just now)"},
+		"a farm node is drained":                    {func(q *stopQuestion) { q.members[1].Drain.Until = q.Now }, "farm-0", "farm-1", "farm-1 (drained)"},
+		"a farm node is not ready":                  {unready("farm-1"), "farm-0", "farm-1", "farm-1 (not ready"},
+		"a farm node is cut off":                    {flag("farm-1", unreached+"0", unreached+"1"), "farm-0", "farm-1", "farm-1 (cut off"},
+		"a farm node lacks the menu":                {flag("farm-1", model.MenuUnbuildable+"/a"), "farm-0", "farm-1", "farm-1 (cannot run the menu)"},
+		"a readout is down":                         {waiting([]int{1}, []int{1}), "farm-1", "farm-0", "farm-0 (not ready"},
+		"the buffer is full":                        {waiting(nil, nil), "farm-1", "farm-0", "farm-0 (not ready"},
+		"a waiting node misses one more readout":    {waiting([]int{1}, []int{1, 2}), "farm-0", "store-0", "farm-1 (not ready"},
+		"a waiting node is cut off from the stores": {waiting(nil, nil, unreached+"0", unreached+"1"), "farm-0", "store-0", "farm-1 (cut off"},
+		"one node waits while the other works": {func(q *stopQuestion) {
+			unready("farm-1")(q)
+			flag("farm-1", model.StandingBy)(q)
+		}, "farm-0", "farm-1", "farm-1 (not ready"},
 		"a store has just died":      {died("store-0", time.Millisecond), "store-1", "store-0", "store-0 (not heard just now)"},
 		"a store takes no writes":    {unready("store-0"), "store-1", "store-0", "store-0 (not ready"},
 		"a farm node misses a store": {flag("farm-0", unreached+"0"), "store-1", "store-0", "farm-0 could not reach"},

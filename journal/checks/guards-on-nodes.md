@@ -19,7 +19,7 @@ Someone who had not written [the view of nodes](../one-view-of-the-nodes.md) use
 | On a sound site, `node resume farm-1` followed at once by `node absent farm-0` was refused, which `e605018` accepts | Fixed; `TestARetirementWaitsForANodeThatHasJustBeenPutBack`. A refusal with no known cause now takes 15 s |
 | `node move` gave a place to a spare with other boards | Fixed; `TestASpareWithOtherCablingGetsNoPlaceBetweenFills` |
 | With 36 stores, a fill started 10 s after the farm had been cut off from all of them. Under beam the guards held | [Fixed since](../bugs/a-cut-went-unseen-on-a-large-site.md) |
-| No farm node is ready while a readout is down or the buffer is full. So none can be retired then, and drained ones are recalled in vain | Left, since it costs no event. The manual now mentions the refusal |
+| No farm node is ready while a readout is down or the buffer is full. So none can be retired then, and drained ones are recalled in vain | A node now says if it waits only for those, and another may then be retired. Drains are as before |
 
 Spares and `checkWriteOff` still use only part of the view, and there are still three tables of heartbeats. No fault was traced to either.
 

@@ -137,6 +137,9 @@ func (b *Builder) BufferFill() float64 { return b.writer.Fill() }
 // Amend adds to a heartbeat the stores that take the builder's parcels, and its samples of the boards.
 func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
 	b.contents.Amend(beat, time.Now())
+	if c := b.current.Load(); c != nil && c.standingBy.Load() {
+		beat.Metrics.Gauges[model.StandingBy] = 1
+	}
 	beat.Unreached = b.fetcher.Unreached()
 	beat.WroteTo = b.writer.WroteTo()
 	b.writer.AskUnanswered()

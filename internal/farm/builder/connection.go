@@ -22,9 +22,10 @@ import (
 // connection puts a Session on a socket.
 type connection struct {
 	*Builder
-	out      *wire.Outbox
-	offering atomic.Bool // whether its last report offered credit
-	prober   prober
+	out        *wire.Outbox
+	offering   atomic.Bool // whether its last report offered credit
+	standingBy atomic.Bool // whether it offered none although the node is fit
+	prober     prober
 
 	ended   bool
 	setup   *setup        // nil until there is one
@@ -69,6 +70,7 @@ func (b *Builder) serve(ctx context.Context, host site.Node, conn net.Conn, in *
 		HandOver: func(h wire.Handover) { c.out.Post(h.Append(nil)) },
 		Send: func(r wire.Report) {
 			c.offering.Store(r.Credit > 0)
+			c.standingBy.Store(r.Credit == 0 && c.fit())
 			c.out.Post(r.Append(nil))
 		},
 	}
@@ -106,10 +108,13 @@ func (c *connection) disconnect() {
 	time.AfterFunc(c.limits.Timing.KeptFor(), func() { c.locked(c.session.Tick) })
 }
 
-func (c *connection) able() bool {
+func (c *connection) able() bool { return c.fit() && c.fetcher.Connected(c.setup.Skipped) }
+
+// fit reports whether nothing on this node keeps it from taking slices.
+func (c *connection) fit() bool {
 	lacking := len(c.lackingMenus())
 	return c.setup != nil && (lacking == 0 || lacking < len(c.setup.Menus)) &&
-		MayTake(c.orders.Load(), c.Node.Index, c.setup.Fill) && c.fetcher.Connected(c.setup.Skipped)
+		MayTake(c.orders.Load(), c.Node.Index, c.setup.Fill)
 }
 
 func (b *Builder) locked(do func(now time.Duration)) {
