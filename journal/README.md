@@ -407,6 +407,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [the-api-ignores-parts-of-a-call.md](bugs/the-api-ignores-parts-of-a-call.md): The API ignored or invented parts of a call.
 - [the-api-lacked-the-commands-guards.md](bugs/the-api-lacked-the-commands-guards.md): The API took what the commands refuse.
 - [the-api-writes-off-last-copies.md](bugs/the-api-writes-off-last-copies.md): The API wrote off last copies unasked.
+- [the-blame-jumped-between-roles.md](bugs/the-blame-jumped-between-roles.md): On crowded cores, alarms named a sound party for a moment.
 - [the-check-of-boards-lost-its-samples.md](bugs/the-check-of-boards-lost-its-samples.md): Changes of leader left sound blocks unchecked.
 - [the-export-ran-algorithms-unguarded.md](bugs/the-export-ran-algorithms-unguarded.md): The export ran users' algorithms unguarded.
 - [the-fingerprint-fatal.md](bugs/the-fingerprint-fatal.md): An algorithm that exits on the toy's events could change under its version.

@@ -14,6 +14,8 @@ From reading, there was a fourth. A node sent its records again when the orders 
 
 **Fix.** A heartbeat says which records the node keeps. If the leader lacks some, or the node asks, the reply has a receipt with the first missing record and the committed progress of the check. The node drops only what that covers. The check waits for a block without samples only while some farm node is unheard.
 
+**On real processes,** control was killed ten times, 4 s apart. That left 33 of the first 126 blocks out of the good list at `82cfcf6f`, and none with the fix.
+
 **Rejected on paper.** A longer time to keep records only moves the limit. Holding each receipt until the next commit would make the farm seem silent whenever control's disk is slow.
 
 **Cost.** Each farm node gets a small reply every 10 s. Samples are still kept in memory alone, so if control and the whole farm restart together, the blocks that had yet to be read stay `unchecked`.
