@@ -98,6 +98,11 @@ func (d *Dispatcher) roomInFlight(b *Builder) bool {
 	if d.flying < leastInFlight {
 		return true
 	}
+	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
+	window := max(c.eventsPerS(), d.rate/4) * (min(max(2*f.calm, longest/2), longest) + d.delay()).Seconds()
+	if d.sharesFullProcessors() && (d.inFlight.events > window || d.ticked < d.catchUp.next) {
+		return false
+	}
 	// The site may have come back slower than it was, so it is not given its whole backlog at once.
 	if c.unmeasuredSinceOutage(d.ticked) && d.inFlight.events >= d.trend.eventsPerS()*(longest+d.delay()).Seconds() {
 		return false
@@ -208,7 +213,7 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Order {
 	assign.Attempt, assign.Release = d.numbered+1, d.riding(now)
 	d.open(now, a, assign)
-	d.paceCatchUp(now, a.slice.Len())
+	d.paceCatchUp(now, a)
 	if !a.takenBack {
 		d.count(a, 1)
 	}
@@ -244,4 +249,10 @@ func (d *Dispatcher) dequeue(r ids.Range) {
 	d.fresh.Remove(r)
 	d.again.Remove(r)
 	d.dead.Remove(r)
+}
+
+// sharesFullProcessors reports whether readouts share a machine with other nodes, and its processors have no time to spare.
+func (d *Dispatcher) sharesFullProcessors() bool {
+	m := &d.capacity.machines.all[d.capacity.machines.of[d.memory.busiest]]
+	return !m.dedicated && m.saturated()
 }

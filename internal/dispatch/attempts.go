@@ -42,6 +42,8 @@ type attempt struct {
 type flow struct {
 	// The mean attempt takes typical from assignment to durable. Of that, it waits for one readout, and writes, for so long.
 	typical, waited, writing time.Duration
+	// calm is what typical was when the site last kept up.
+	calm time.Duration
 	// pace is a builder's own time for a whole event, in nanoseconds.
 	pace float64
 	// liveUntil is Timing.Park after the last slice of the live beam became durable.

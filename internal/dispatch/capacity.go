@@ -273,7 +273,7 @@ func (c *capacity) cost(r resource, w work) float64 {
 		return c.prices.stores(w)
 	}
 	m := &c.machines.all[r.machine]
-	return w.fetching(m.firstStep) - w.last*m.last*c.prices.savedByLast(m)
+	return w.fetching(m.firstStep()) - w.last*m.last*c.prices.savedByLast(m)
 }
 
 // delivered is the cost that a resource has lately met each second, in the units of a limit.
@@ -286,7 +286,7 @@ func (c *capacity) delivered(r resource) float64 {
 	}
 	// The recent attempts may have fetched other machines last than the next will.
 	m := &c.machines.all[r.machine]
-	done := c.recent.done.fetching(m.firstStep) - m.spared*c.prices.savedByLast(m)
+	done := c.recent.done.fetching(m.firstStep()) - m.spared*c.prices.savedByLast(m)
 	// The links count only bytes. Those are the whole cost of whole events, but other steps spend more on messages.
 	if m.sending > 0 && done >= (1-tolerance)*c.recent.done.events {
 		return m.sending

@@ -44,14 +44,13 @@ func (c *catchUp) note(now time.Duration, k wire.Kept, durable bool) {
 }
 
 // paceCatchUp is called for each slice that this dispatcher gives out.
-func (d *Dispatcher) paceCatchUp(now time.Duration, events uint64) {
+func (d *Dispatcher) paceCatchUp(now time.Duration, a *attempt) {
 	c := &d.catchUp
 	if !c.begun {
 		c.begun, c.began, c.next, c.over = true, now, now, c.results == 0
 	}
-	if c.on() {
-		c.next = max(c.next, now-TickEvery) + time.Duration(ratio(float64(events), catchUpPace*d.catchUpRate())*float64(time.Second))
-	}
+	spacing := time.Duration(ratio(float64(a.slice.Len())*a.each.events, catchUpPace*d.catchUpRate()) * float64(time.Second))
+	c.next = min(max(c.next, now-TickEvery)+spacing, now+d.timing.Park/4)
 }
 
 func (c *catchUp) on() bool { return c.results > 0 && !c.over }

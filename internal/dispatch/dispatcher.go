@@ -213,6 +213,9 @@ func (d *Dispatcher) plan(now, elapsed time.Duration) {
 	d.farmSpeed.follow(c, elapsed)
 	d.sharedBusy = c.sharedBusy()
 	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)
+	if !pressed && !d.ladder.short && !d.ladder.overloaded && c.flowing() {
+		d.flow.calm = d.flow.typical
+	}
 	d.steerBuffer(now)
 	if c.builders > 0 { // no step would help a site that has no builder
 		d.climb(now, elapsed, b)

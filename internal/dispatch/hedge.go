@@ -87,8 +87,8 @@ func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
 // to that queue. While the beam waits for the site, only a slice that is due gets one, since that counts as beam. If there is no later slice to tell by, one hedge finds out.
 func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
-	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.
-	queueing := d.capacity.machines.onLinks() || 2*d.flow.waited > d.flow.typical && d.trend.eventsPerS() < d.rate/apart
+	// A readout that has just paused or slowed finishes its slices out of order, before the site counts as pressed.
+	queueing := d.capacity.machines.someLag() || 2*d.flow.waited > d.flow.typical && d.trend.eventsPerS() < d.rate/apart
 	if elsewhere && d.flow.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.capacity.pressed() && !queueing || d.due(now, a)) {
 		c.budget = max(c.budget-1, 0)
 		return true

@@ -69,3 +69,15 @@ func TestASiteWithAFewPercentToSpareShedsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The readouts' memory holds what this shortage leaves waiting, although its first half second is that of a lasting one.
+func TestAShortageOfASecondShedsNothing(t *testing.T) {
+	forSeeds(t, "the farm carries half of the beam", noSpill, func(t *testing.T, r *rig) {
+		r.farm = 0.5
+		r.run(s)
+		r.farm = large(0).farm
+		if r.run(2 * s); r.early+r.lost() > 0 {
+			t.Error("events were shed")
+		}
+	})
+}

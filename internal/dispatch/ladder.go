@@ -13,7 +13,8 @@ import (
 // These backlogs are shares of the events that the readouts' memory holds.
 const (
 	// The ladder is climbed when the backlog is expected to pass allowedBacklog, which is what a healthy site may use.
-	allowedBacklog = 0.5
+	// A shortage with no known cause may take it to absorbedBacklog.
+	allowedBacklog, absorbedBacklog = 0.5, 0.575
 	// The backlog must also reach back over leastBacklog, or over sureBacklog if a pause has made the measurements doubtful.
 	leastBacklog, sureBacklog = 0.2, 0.45
 	// From then on the backlog is steered towards heldBacklog. That keeps the bottleneck busy, and leaves room for the next fault.
@@ -49,7 +50,9 @@ type ladder struct {
 	usualRate float64
 	lullEnds  time.Duration
 	retry     retry
-	parked    parkedSpeed
+	// carried is the events a second for each builder that the lowest step carried before the site became short, or 0.
+	carried float64
+	parked  parkedSpeed
 	// short means that the site cannot carry the beam at the lowest step, which judges every event in full.
 	short bool
 	// shortSince is when that began, or else when the last outage ended.
@@ -182,7 +185,7 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	l, t := &d.ladder, d.timing
 	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
-		l.inherited, l.overloaded, l.retry.inherited = Rung{}, true, true
+		l.inherited, l.overloaded = Rung{}, true
 	}
 	d.judgeProbe(now)
 	d.dropRecoveredReadouts()
@@ -190,6 +193,9 @@ func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 	d.weighParking(now, elapsed, b)
 	whole, most := d.carries(step{}), d.mostOf(l.steps)
 	l.short, l.spent = whole < d.rate, most < d.rate
+	if c := &d.capacity; c.measured && !l.short && !l.overloaded {
+		l.carried += (d.rate/c.builders - l.carried) * min(ratio(elapsed.Seconds(), t.Park.Seconds()), 1)
+	}
 	working := d.capacity.workingFor(now)
 	if !l.short || (working == 0 || d.capacity.settling) && !d.capacity.machines.onLinks() {
 		l.shortSince = now
@@ -208,7 +214,7 @@ func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
 		l.overloaded = l.overloaded && d.carries(step{}) < d.rate
 	}
 	switch {
-	case d.retrying(now, elapsed, b, whole), !l.overloaded:
+	case d.retrying(now, b, whole), !l.overloaded:
 		l.at = 0
 	case l.parked.trying:
 		l.at = l.topJudging()
@@ -225,20 +231,25 @@ func (d *Dispatcher) coming(b backlog) float64 {
 	return b.queued + d.rate*min(max(d.capacity.time(d.inFlight)-d.delay().Seconds(), 0), d.timing.Live.Seconds())
 }
 
-// allowed is the backlog that is safe. Where slices are slow, the latest of them need more of the memory, and so does a retry.
-func (d *Dispatcher) allowed(b backlog) float64 {
-	return min(allowedBacklog*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
+// safe is so much of the memory, in events, or less. Where slices are slow, the latest of them need more of the memory, and so does a retry.
+func (d *Dispatcher) safe(b backlog, share float64) float64 {
+	return min(share*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
 }
 
 // outgrowsMemory reports whether a shortfall of so many events a second is expected to take the backlog past what is safe.
-// A shortage is expected to go on for as long as it has lasted, and a step then needs Timing.Park to take effect.
+// A step takes effect only once the work in flight is done. A shortage with no known cause may end at any moment, so the memory
+// is left to absorb it until then. One that has a cause, or has lasted for well over a second, is expected to go on for as long again.
 func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
 	least := leastBacklog
 	if d.needsCertainty(lasted) {
 		least = sureBacklog
 	}
-	expected := max(d.coming(b), b.unfinished) + shortfall*(lasted+d.timing.Park).Seconds()
-	return b.reach > least*b.room && expected > d.allowed(b)
+	ahead, allowed := max(d.timing.Park.Seconds(), d.capacity.time(d.inFlight)), d.safe(b, absorbedBacklog)
+	if d.explained() || lasted > d.timing.Buffer*5/8 {
+		ahead, allowed = (lasted + d.timing.Park).Seconds(), d.safe(b, allowedBacklog)
+	}
+	expected := max(d.coming(b), b.unfinished) + shortfall*ahead
+	return b.reach > least*b.room && expected > allowed
 }
 
 // needsCertainty reports whether a shortage that has lasted for so long must show in a long backlog before it counts.
@@ -265,7 +276,7 @@ func (d *Dispatcher) needed(b backlog) float64 {
 	if d.buffer.fill > d.buffer.marks().heldFill && d.capacity.limitOf(theFarm) != nil {
 		return math.Inf(1)
 	}
-	return d.rate + (d.coming(b)-min(heldBacklog*b.room, d.allowed(b)))/(d.timing.Buffer/2).Seconds()
+	return d.rate + (d.coming(b)-d.safe(b, heldBacklog))/(d.timing.Buffer/2).Seconds()
 }
 
 // openSteps is the steps to choose from. The last one parks everything, and soon uses up the room on which parking only the busy

@@ -66,7 +66,7 @@ func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amon
 		since := now - min(report.Waited, timing.LagAfter+t.NoteEvery())
 		*l = lag{since: since, heard: now, steadySince: since, sent: since, standsOutUntil: since, usefulUntil: since}
 	}
-	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > lagMemory(t)
+	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > min(timing.LagAfter+2*t.NoteEvery(), lagMemory(t))
 	// Each builder's first report may count bytes that came before the readout began to lag.
 	if report.Records > 0 && now-l.since > timing.LagAfter+t.NoteEvery() {
 		if now-l.sent > t.Patience {
@@ -145,12 +145,12 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 }
 
 // leastLag is the shortest wait from which builders measure a readout on its links. Only the links that lag are counted, so
-// the speed comes out far too low unless nearly all of them do. On a large farm some links always lag by chance, as after
-// a lost packet, so there the wait must be long beside an ordinary attempt, unless the attempts that have ended
+// the speed comes out far too low unless nearly all of them do. On a large farm or a crowded machine some links always
+// lag by chance, so there the wait must be long beside an ordinary attempt, unless the attempts that have ended
 // have spent much of their time waiting for the same machine (journal/twice-the-rate.md).
 func (d *Dispatcher) leastLag(m *machine) time.Duration {
 	const largeFarm = 32
-	if c := &d.capacity; c.builders < largeFarm || m.waited > c.recent.building/4 {
+	if c := &d.capacity; c.builders < largeFarm && !m.crowded() || m.waited > c.recent.building/4 {
 		return 0
 	}
 	return max(d.timing.Patience, 2*(d.flow.typical-d.flow.waited))

@@ -31,13 +31,16 @@ func (d *Dispatcher) addSlowReadouts(b backlog) (added bool) {
 	if l.declared.Start.Empty() || d.waits.provenDelay() >= d.timing.Park/4 {
 		return false
 	}
+	if c.eventsPerS() > apart*d.rate { // the backlog is going by itself
+		return false
+	}
 	behind := b.reach > leastBacklog*b.room && !d.spills.absorbs
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
 		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= d.rate {
 			continue
 		}
-		scarcest := c.seconds(limit, wholeEvent)*d.carries(step{}) >= 1-tolerance
+		scarcest := c.seconds(limit, wholeEvent)*d.carries(step{}) >= 1-tolerance && limit.resource == c.bottleneck()
 		if measured := behind && m.sending > 0; !measured && (!l.overloaded || !scarcest) {
 			continue
 		}

@@ -18,8 +18,8 @@ type machine struct {
 	boards parcel.Set
 	// dedicated means that it runs nothing but readouts. Otherwise whatever relieves the farm or the stores relieves it too.
 	dedicated bool
-	// firstStep is the share of its boards that are fetched for every event even at the top level. No prescale relieves it of those.
-	firstStep float64
+	// start is the share of its boards that are fetched for every event even at the top level.
+	start float64
 	// processor and heldUp are the worst in the last loads of its readouts.
 	processor float64
 	heldUp    bool
@@ -37,6 +37,17 @@ type machine struct {
 	last float64
 	// spared is the recent events for which it was fetched last, and freshSpared is the part that is still to be folded in.
 	spared, freshSpared float64
+}
+
+// crowded reports whether it shares busy processors with nodes of other roles. A wait for it then says little about it.
+func (m *machine) crowded() bool { return !m.dedicated && m.processor > crowdedAbove }
+
+// firstStep is the share of its work of which no prescale relieves it. Whatever relieves the other nodes relieves a crowded machine too.
+func (m *machine) firstStep() float64 {
+	if m.crowded() {
+		return 0
+	}
+	return m.start
 }
 
 // saturated reports whether its processors have no time to spare.
@@ -77,9 +88,7 @@ func newMachines(c Config) machines {
 // startFrom takes the boards that every event needs.
 func (m *machines) startFrom(start parcel.Set) {
 	for i := range m.all {
-		if each := &m.all[i]; each.dedicated {
-			each.firstStep = each.shareOf(start)
-		}
+		m.all[i].start = m.all[i].shareOf(start)
 	}
 }
 
@@ -106,6 +115,11 @@ func (m *machines) onLinks() bool {
 	return slices.ContainsFunc(m.all, func(each machine) bool { return each.sending > 0 })
 }
 
+// someLag reports whether builders are waiting for some machine far longer than for most.
+func (m *machines) someLag() bool {
+	return slices.ContainsFunc(m.all, func(each machine) bool { return each.lagging > 0 })
+}
+
 // namesOf names the readouts on a readout's machine.
 func (m *machines) namesOf(readout int) []string { return m.all[m.of[readout]].names }
 
@@ -115,6 +129,9 @@ func (m *machines) blame(waited float64) (all, slowest float64) {
 	slowest = m.all[m.slowest].waited
 	if m.all[m.slowest].dedicated {
 		return waited, slowest
+	}
+	if m.all[m.slowest].crowded() { // only a measurement on its links counts
+		return 0, 0
 	}
 	slowest = max(slowest-ratio(waited-slowest, float64(len(m.all)-1)), 0)
 	return slowest, slowest

@@ -6,18 +6,6 @@ import (
 	"valmont.example/kestrel/internal/harness/openbug"
 )
 
-// The readouts' memory could hold what this shortage leaves waiting. Its first half second is that of a lasting one.
-func TestOpenBugAShortageOfASecondShedsEvents(t *testing.T) {
-	r := newRig(large(1).with(noSpill))
-	r.setPorts(1.6)
-	r.run(2 * s)
-	r.farm = 0.5
-	r.run(s)
-	r.farm = large(0).farm
-	r.run(2 * s)
-	openbug.Expect(t, r.early > 0, "T9: a shortage of a second drops low-priority events that could have waited")
-}
-
 // lostOnlyAtFirst runs a site that a prescale level can carry, and reports whether it had dead time before it settled.
 func lostOnlyAtFirst(t *testing.T, r *rig) bool {
 	t.Helper()

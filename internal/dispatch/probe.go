@@ -15,7 +15,8 @@ const longestLull = 20 * time.Second
 // simply going back to whole events would give a readout that is still slow a long queue.
 //
 // So each round of Timing.Park begins with a short stretch of whole slices. If those slices wait no longer for the slow
-// readouts than other slices do, the next stretch is longer. Once a whole round has passed that test, the readouts have recovered.
+// readouts than other slices do, the next stretch is longer. Once a whole round has passed that test, or half of one
+// with ease, the readouts have recovered.
 type probe struct {
 	// The present round lasts until ends. It begins with stretch of beam in whole slices, of which so many events are left.
 	ends, stretch time.Duration
@@ -80,7 +81,7 @@ func (d *Dispatcher) inLull(now time.Duration) bool {
 func (d *Dispatcher) judgeProbe(now time.Duration) {
 	p, c, round := &d.ladder.probe, &d.capacity, d.timing.Park
 	if d.inLull(now) || !d.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
-		*p = probe{ends: now + round}
+		*p = probe{ends: now + round/2}
 	}
 	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
 	if p.stretch > 0 && slices.ContainsFunc(c.machines.all, queued) {
@@ -104,7 +105,7 @@ func (d *Dispatcher) judgeProbe(now time.Duration) {
 		return
 	case excess > tolerated:
 		stretch, rest = stretch/2, min(max(round, 8*excess), d.timing.Buffer)
-	case stretch >= round:
+	case stretch >= round, stretch >= round/2 && excess < tolerated/4:
 		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
 			return l.kind == model.ReadoutResource && c.machines.all[l.machine].last > 0
 		})

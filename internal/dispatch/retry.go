@@ -1,15 +1,14 @@
 package dispatch
 
-// While the ladder stands on a higher step, what the lowest step would carry is only an estimate. If the higher step saves
-// less than its price says, the estimate is too low, and the ladder would stay up long after the shortage has ended. So the
-// lowest step is now and then tried again (journal/trying-the-lowest-step-again.md).
+// While the ladder stands on a higher step, what the lowest step would carry is only an estimate, made while the site was in
+// trouble. So the ladder comes down by trying (journal/trying-the-lowest-step-again.md).
 
 import "time"
 
 const (
-	// The estimate is doubted once it has fallen to doubtedBelow of what was measured at the lowest step itself.
-	doubtedBelow = 0.75
-	// Each retry makes the wait for the next retryBackoff times as long, up to longestRetryWait.
+	// The estimate is doubted once it differs by the factor doubted from what was measured at the lowest step itself.
+	doubted = 4.0 / 3
+	// While it is lower, each retry makes the wait for the next retryBackoff times as long, up to longestRetryWait.
 	retryBackoff     = 3
 	longestRetryWait = time.Minute
 	// A retry has failed once it has added failedRetry of the readouts' memory to the backlog.
@@ -18,11 +17,10 @@ const (
 
 // retry decides when the lowest step is tried again.
 type retry struct {
-	// carried is the events a second for each builder that the lowest step carried before the site became short, and
-	// measured is the same for the moment before the ladder was climbed.
-	carried, measured float64
-	// inherited means that the overload was taken over from the last dispatcher, so neither of those is known.
-	inherited bool
+	// measured is the events a second that the lowest step carried before the ladder was climbed.
+	// It is 0 if the overload was taken over from the last dispatcher.
+	measured float64
+	ended    time.Duration // when the lowest step was last in use
 	// The next retry is due at next, which is wait after the last.
 	next, wait time.Duration
 	// While a retry is on, the backlog must stay below mostUnfinished events.
@@ -32,23 +30,41 @@ type retry struct {
 
 // retrying reports whether the lowest step is to be taken now, although it is estimated to carry only so many events a
 // second. A retry goes on until the backlog grows, or the site no longer counts as overloaded.
-func (d *Dispatcher) retrying(now, elapsed time.Duration, b backlog, lowest float64) bool {
-	r, l, c, t := &d.ladder.retry, &d.ladder, &d.capacity, d.timing
-	if !l.overloaded {
-		r.measured = lowest / c.builders
-		if !l.short && c.measured {
-			r.carried += (d.rate/c.builders - r.carried) * min(ratio(elapsed.Seconds(), t.Park.Seconds()), 1)
+func (d *Dispatcher) retrying(now time.Duration, b backlog, lowest float64) bool {
+	r, c, t := &d.ladder.retry, &d.capacity, d.timing
+	switch {
+	case !d.ladder.overloaded:
+		*r = retry{ended: now, next: now + t.Buffer/2, wait: t.Buffer / 2}
+		if c.measured {
+			r.measured = lowest
 		}
-		r.next, r.wait, r.on, r.inherited = now+t.Buffer/2, t.Buffer/2, false, false
+		return false
+	case r.on:
+		r.ended, r.on = now, b.unfinished < r.mostUnfinished && b.reach < mostBacklog*b.room
+		return r.on
+	}
+	risen := r.measured > 0 && lowest > doubted*r.measured
+	due := now >= r.next && (r.measured == 0 || lowest < r.measured/doubted)
+	// Where all nodes share the same processors, two steps mostly move work about, so the estimate is worth little.
+	shared := d.sharesFullProcessors()
+	safe := c.eventsPerS() > d.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
+	if wanted := shared || (risen || due) && !d.explained(); !wanted || !safe || now < r.ended+t.Park {
 		return false
 	}
-	// Fewer builders or more beam explain a shortage, and so does a readout whose speed is known.
-	explained := !r.inherited && r.carried*c.builders < d.rate*(1-2*tolerance) || c.machines.onLinks()
-	doubted := r.inherited || lowest < doubtedBelow*r.measured*c.builders
-	if !r.on && now >= r.next && doubted && !explained && b.reach < sureBacklog*b.room {
+	if due {
 		r.wait = min(retryBackoff*r.wait, longestRetryWait)
-		r.next, r.on, r.mostUnfinished = now+r.wait, true, b.unfinished+failedRetry*b.room
+		r.next = now + r.wait
+	} else if risen {
+		r.measured = lowest
 	}
-	r.on = r.on && b.unfinished < r.mostUnfinished && b.reach < mostBacklog*b.room
-	return r.on
+	if r.on, r.mostUnfinished = true, b.unfinished+failedRetry*b.room; shared { // results come in larger bursts there
+		r.mostUnfinished += failedRetry * b.room
+	}
+	return true
+}
+
+// explained reports whether the shortage has a known cause: fewer builders, more beam, or a readout whose speed is measured.
+func (d *Dispatcher) explained() bool {
+	carried := d.ladder.carried * d.capacity.builders
+	return carried > 0 && carried < d.rate*(1-2*tolerance) || d.capacity.machines.onLinks()
 }

@@ -2,6 +2,14 @@ package dispatch
 
 import "testing"
 
+// stallUntilItSheds runs a site at half of the beam until the ladder has been up for 0.1 s, or for 1.7 s at most.
+func (r *rig) stallUntilItSheds() {
+	for end := r.now + 1600*ms; r.now < end && !r.Ladder().Early; {
+		r.run(TickEvery)
+	}
+	r.run(100 * ms)
+}
+
 func TestAStallNearTheLimitLeavesNoTraceThoughTwoStepsSaveNothing(t *testing.T) {
 	forSeeds(t, "the farm has 3% to spare", func(sh *shape) {
 		seed := sh.seed
@@ -11,7 +19,7 @@ func TestAStallNearTheLimitLeavesNoTraceThoughTwoStepsSaveNothing(t *testing.T) 
 		r.setPorts(100)
 		r.run(2 * s)
 		r.farm = 0.5
-		if r.run(1100 * ms); r.Ladder() == (Rung{}) {
+		if r.stallUntilItSheds(); r.Ladder() == (Rung{}) {
 			t.Fatal("the stall did not start the ladder")
 		}
 		r.farm = 1.03
@@ -43,7 +51,7 @@ func TestASuccessorThatHasInheritedPrescalesTriesWholeEvents(t *testing.T) {
 		r.setPorts(100)
 		r.run(2 * s)
 		r.farm = 0.5
-		if r.run(1100 * ms); !r.Ladder().Early {
+		if r.stallUntilItSheds(); !r.Ladder().Early {
 			t.Fatal("the stall did not start the prescales")
 		}
 		r.farm = 1.03

@@ -60,10 +60,7 @@ func TestASiteWithRoomShedsNothing(t *testing.T) {
 	olderKernel.LeastTimeout = 200 * ms
 	pauses := []Fault{{4 * s, Every(4*s, PauseReadout(20, 250*ms))}, {6 * s, Every(4*s, PauseReadout(20, 300*ms))}}
 	judge(t, []trial{
-		{
-			name: "a readout pauses", Fill: fill(ports(30_000), 15*s, pauses...), seeds: 8, want: []limit{dead(0)},
-			target: within, bug: "a readout's short pauses are taken for a slow readout, and events are only partly built",
-		},
+		{name: "a readout pauses", Fill: fill(ports(30_000), 15*s, pauses...), seeds: 8, want: within},
 		{name: "a thousandth of the packets lost", Fill: fill(ports(30_000), 12*s, Fault{0, LosePackets(0.001)}), seeds: 3, want: within},
 		{name: "a hundredth of the packets lost", Fill: fill(ports(30_000), 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: within},
 		{
@@ -79,15 +76,15 @@ func TestAShortage(t *testing.T) {
 		{name: "most of the farm is lost", Fill: fill(ports(45_000), 12*s, Fault{4 * s, Kill(Builders(29), ForGood)}), seeds: 3, want: []limit{dead(0), residence(s), unexamined(0.45)}},
 		{name: "one port is slow", Fill: fill(ports(30_000), 12*s, Fault{4 * s, ScalePorts(1, 0.25, ForGood)}), seeds: 3, want: []limit{dead(0), residence(s), unexamined(0.01)}},
 		{name: "the farm is short for a while", Fill: fill(ports(45_000), 14*s, Fault{4 * s, Kill(Builders(29), 5*s)}), seeds: 3, want: []limit{dead(0), shedUntil(12 * s)}},
-		// Three seconds of beam are 30% of this fill. Only about one seed in six misses the target, so it takes many.
+		// Three seconds of beam are 30% of this fill. A poor planner misses the limits with only one seed in six, so it takes many.
 		{
 			name: "half of the cores are away for a second", Fill: fill(cores(40_000), 11*s, Fault{5 * s, TakeCores(3, s)}), seeds: 30,
-			target: []limit{dead(0), shedUntil(9 * s), shed(0.3)}, bug: "shedding outlasts a short shortage by more than three seconds",
+			want: []limit{dead(0), shedUntil(9 * s), shed(0.3)},
 		},
 		// The ports then carry 82% of the beam, so 13% of this fill must be lost.
 		{
 			name: "all ports are halved", Fill: fill(ports(45_000), 15*s, Fault{5 * s, ScalePorts(60, 0.5, ForGood)}), seeds: 2,
-			target: []limit{dead(0.18)}, bug: "a site whose ports are all short loses far more than it lacks",
+			want: []limit{dead(0.18)},
 		},
 		// Building in two steps saves little on this site. If it still decides 95% of its top rate, it loses 22% of this fill.
 		{name: "130% of the top rate", Fill: fill(fanIn(85_000), 10*s), seeds: 1, want: []limit{dead(0.22)}},
