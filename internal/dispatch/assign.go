@@ -41,7 +41,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 		trial := *a
 		orders = append(orders, d.give(now, a, assign))
 		if from == fromFresh && d.spareCopy() {
-			if doubted := d.builders.dueForTrial(now); doubted != nil && assign.Range.Len() <= d.sliceEvents(doubted, a.each) &&
+			if doubted := d.builders.dueForTrial(now); doubted != nil && d.planner.Fits(a.plan, doubted.sliceBytes) &&
 				!slices.Contains(doubted.refused, assign.Setting.Menu) {
 				d.copies.budget--
 				trial.builder, trial.from, trial.takenBack, assign.ParkAfter = doubted, fromTrial, true, 0
@@ -62,90 +62,27 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if len(again)+len(fresh) == 0 {
 		return fromFresh, ids.Range{}
 	}
-	inMemory := d.inMemoryFrom(now)
+	inMemory := d.planner.InMemoryFrom(now)
 	if r := firstFrom(again, inMemory); !r.Empty() {
 		return fromAgain, r
 	}
-	if d.catchUpWaits(now) || !d.roomInFlight(b) {
+	if !d.planner.HasRoom(now, b.free() < timing.Depth) {
 		return fromFresh, ids.Range{}
 	}
-	if r := firstFrom(fresh, d.feasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
+	if r := firstFrom(fresh, d.planner.FeasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
 	if r := firstFrom(fresh, inMemory); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
 	switch old := (ids.Range{End: inMemory}); {
-	case d.DeferBacklog || d.ladder.at > 0 || b.free() < timing.Depth || !d.roomForBacklog():
+	case d.DeferBacklog || b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
 	case len(again) > 0:
 		return fromAgain, again[0]
 	case len(fresh) > 0 && old.Has(fresh[0].First):
 		return fromFresh, fresh[0]
 	}
 	return fromFresh, ids.Range{}
-}
-
-// leastInFlight is how many attempts may be open, however slow the site is.
-const leastInFlight = 2 * timing.Depth
-
-// roomInFlight reports whether one more slice would keep every queue short. In a long one it would only use up its
-// deadline, and delay the next step of the ladder. The time that attempts spend elsewhere is allowed on top, so the bottleneck is never left idle.
-func (d *Dispatcher) roomInFlight(b *Builder) bool {
-	c, f, longest := &d.capacity, &d.flow, d.timing.Park
-	if d.inFlight.events >= d.cautiousEvents() {
-		return false
-	}
-	if d.flying < leastInFlight {
-		return true
-	}
-	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
-	window := max(c.eventsPerS(), d.rate/4) * (min(max(2*f.calm, longest/2), longest) + d.delay()).Seconds()
-	if d.sharesFullProcessors() && (d.inFlight.events > window || d.ticked < d.catchUp.next) {
-		return false
-	}
-	// The site may have come back slower than it was, so it is not given its whole backlog at once.
-	if c.unmeasuredSinceOutage(d.ticked) && d.inFlight.events >= d.trend.eventsPerS()*(longest+d.delay()).Seconds() {
-		return false
-	}
-	if queues := b.free() < timing.Depth; queues && c.load(theFarm, c.farmBusy(), d.inFlight) > (longest/2+f.waited+f.writing).Seconds() {
-		return false
-	}
-	// Builders take some of a wait for their own work, so a queue must not be allowed for as time that is spent elsewhere.
-	elsewhere := min(f.typical-f.waited, longest/2)
-	if f.waited < longest/8 { // with no sign of a queue, less would leave the readout idle, and its limit would follow the results down
-		elsewhere = min(f.typical-f.waited, max(longest/2, d.timing.SliceTime()+f.writing))
-	}
-	for _, l := range c.limits {
-		var allowed time.Duration
-		switch l.resource {
-		case theFarm:
-			continue
-		case theStores:
-			allowed = longest/2 + f.typical - f.writing
-		default:
-			// A readout machine sends less when it has many connections to serve at once, so its queue is kept short. A delay is
-			// allowed for generously, because holding work back from a readout that only answers late lowers the throughput.
-			allowed = min(longest/3+3*d.delay(), longest+d.delay()) + elsewhere
-		}
-		if c.seconds(l, d.inFlight) > allowed.Seconds() {
-			return false
-		}
-	}
-	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
-	if !d.ladder.overloaded && f.waited+f.writing > d.timing.Patience/8 && c.flowing() {
-		return d.inFlight.events < min(c.eventsPerS(), d.trend.eventsPerS())*(longest+d.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
-	}
-	// A limit that is not yet known is not met with more than the site has been seen to take.
-	return d.rate == 0 || d.inFlight.events < max(d.rate, c.eventsPerS())*(longest+d.delay()+f.typical-f.waited).Seconds()
-}
-
-// roomForBacklog reports whether one more slice of spilled events would leave the beam a short queue. Twice the
-// work that keeps the site busy may be in flight, so the backlog's share doubles until it meets the bottleneck.
-func (d *Dispatcher) roomForBacklog() bool {
-	t := d.timing
-	unqueued := d.flow.typical - d.flow.waited
-	allowed := d.capacity.eventsPerS() * min(max(2*unqueued, t.Patience/2), t.Park).Seconds()
-	return d.backlogs == 0 || d.rate == 0 || d.inFlight.events < allowed
 }
 
 // firstFrom is the first range of the IDs of s that are not below id.
@@ -156,16 +93,13 @@ func firstFrom(s ids.Set, id uint64) ids.Range {
 	return ids.Range{}
 }
 
-// gathering reports whether the slice at the front of r should wait for more events. Where attempts are slow, slices are
-// spaced so that the builders' credit outlasts them. Small slices would use it up, and leave a queue for a few large and late ones.
+// gathering reports whether the slice at the front of r should wait for more events.
 func (d *Dispatcher) gathering(now time.Duration, b *Builder, r ids.Range) bool {
-	spacing := time.Duration(ratio(1.5*float64(d.flow.typical), timing.Depth*d.capacity.builders))
-	waited := now - d.beam.timeOf(r.First)
-	if r.End != d.beam.head() || d.beam.ended || waited >= d.timing.Gather && (now-d.flow.given >= spacing || waited >= d.timing.Buffer/16) {
+	if r.End != d.beam.head() || d.beam.ended || !d.planner.Gathers(now, now-d.beam.timeOf(r.First)) {
 		return false
 	}
 	_, _, closed := d.beam.blockOf(r.First)
-	return !closed && r.Len() < d.sliceEvents(b, wholeEvent)
+	return !closed && r.Len() < d.planner.WholeSlice(b.sliceBytes)
 }
 
 // cut makes an attempt at a slice from the front of r. It returns nil if those IDs must wait.
@@ -179,33 +113,16 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 		return nil, wire.Assign{}
 	}
 	a := &attempt{builder: b, from: from, given: now, advanced: now, collided: d.beam.timeOf(r.First)}
-	assign := wire.Assign{Range: r, Block: block, Skip: stamp.Skip, Age: max(0, now-a.collided), HoldSpill: d.spills.held}
+	assign := wire.Assign{Range: r, Block: block, Skip: stamp.Skip, Age: max(0, now-a.collided), HoldSpill: d.planner.SpillHeld()}
 	assign.Dead = from == fromDead || len(assign.Skip) > 0 && len(assign.Skip) == d.config.Readouts
 	assign.Setting.Menu, assign.Setting.Masked, assign.Cover = stamp.Menu, stamp.Masked, stamp.Cover
-	size := uint64(wire.MaxDeadEvents)
-	if !assign.Dead {
-		d.follow(d.menus[stamp.Menu])
-		a.step, a.backlog = d.step(), r.First < d.inMemoryFrom(now)
-		d.fetchLastOrProbe(a)
-		d.parkingRoom.slice = float64(min(r.Len(), d.sliceEvents(b, a.step.work(d.ladder.levels))))
-		if d.roomToPark(d.parkingRoom.slice) {
-			a.parkAfter = d.parkAfter(now, a.step, assign)
-		} else {
-			a.step.parking = parkNone
-		}
-		a.each = a.step.work(d.ladder.levels)
-		assign.Setting.Level, assign.Setting.Early = a.step.level, a.step.early
-		assign.Setting.FetchedLast = a.last
-		assign.ParkAfter, assign.ParkBusy = a.parkAfter, a.step.parking == parkBusy || a.step.early && a.step.parking == parkAll
-		size = d.sliceEvents(b, a.each)
+	if a.plan.Events = min(r.Len(), wire.MaxDeadEvents); !assign.Dead {
+		d.planner.Follow(d.menus[stamp.Menu])
+		a.plan = d.planner.Plan(now, r, assign.Age, from == fromAgain, b.sliceBytes)
+		assign.Setting.Level, assign.Setting.Early, assign.Setting.FetchedLast = a.plan.Level, a.plan.Early, a.plan.FetchedLast
+		assign.ParkAfter, assign.ParkBusy = a.plan.ParkAfter, a.plan.ParkBusy
 	}
-	// A retry is quicker in two halves, but those cost the readouts twice the messages.
-	if a.halved = from == fromAgain && d.sharedBusy < 1; a.halved && float64(size)*d.sizer.eventBytes >= splitBytes {
-		if size = (size + 1) / 2; r.Len() <= size+size/4 {
-			size = r.Len() // a sliver would cost as many messages as a slice
-		}
-	}
-	a.slice = ids.Range{First: r.First, End: r.First + min(r.Len(), size)}
+	a.slice = ids.Range{First: r.First, End: r.First + min(r.Len(), a.plan.Events)}
 	assign.Range = a.slice
 	return a, assign
 }
@@ -213,20 +130,13 @@ func (d *Dispatcher) cut(now time.Duration, b *Builder, from queue, r ids.Range)
 func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Order {
 	assign.Attempt, assign.Release = d.numbered+1, d.riding(now)
 	d.open(now, a, assign)
-	d.paceCatchUp(now, a)
-	if !a.takenBack {
-		d.count(a, 1)
-	}
-	a.ahead = d.inFlight
+	d.planner.Give(now, &a.plan, a.from == fromTrial)
 	d.dequeue(a.slice)
-	if a.probing && a.from == fromFresh {
-		d.ladder.probe.left -= float64(a.slice.Len())
-	}
 	if a.from == fromAgain {
 		d.Retried += a.slice.Len()
 	}
 	b := a.builder
-	b.given, d.flow.given = now, now
+	b.given, d.copies.given = now, now
 	d.builders.reorder(b)
 	return Order{To: b, Assign: assign}
 }
@@ -249,10 +159,4 @@ func (d *Dispatcher) dequeue(r ids.Range) {
 	d.fresh.Remove(r)
 	d.again.Remove(r)
 	d.dead.Remove(r)
-}
-
-// sharesFullProcessors reports whether readouts share a machine with other nodes, and its processors have no time to spare.
-func (d *Dispatcher) sharesFullProcessors() bool {
-	m := &d.capacity.machines.all[d.capacity.machines.of[d.memory.busiest]]
-	return !m.dedicated && m.saturated()
 }

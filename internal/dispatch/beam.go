@@ -63,9 +63,6 @@ func (b *beam) markAt(at time.Duration) mark {
 	return b.marks[max(next-1, 0)]
 }
 
-// since is how many events have come since a time.
-func (b *beam) since(at time.Duration) uint64 { return b.head() - b.idAt(at) }
-
 // rate is the events a second in a window of time. Marks come late, and the clocks may differ, so the window ends
 // at the last mark, if that came recently.
 func (b *beam) rate(now, window time.Duration) float64 {

@@ -8,7 +8,7 @@ import (
 
 // The rig's buffer holds 200 s of beam, or 1,000 s of its protected streams.
 func TestPrescalesBeginWhenTheProtectedStreamsHaveOnlyTheirReserveLeft(t *testing.T) {
-	for reserve, want := range map[time.Duration]float64{time.Hour: ShedAbove, 130 * s: 0.8, 5 * s: mostShedAbove} {
+	for reserve, want := range map[time.Duration]float64{time.Hour: shedAbove, 130 * s: 0.8, 5 * s: mostShedAbove} {
 		r := newRig(small(2, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.fillIn = 0.005 }))
 		r.config.ProtectedReserve = reserve
 		r.takeOver()
@@ -28,13 +28,6 @@ func TestPrescalesBeginWhenTheProtectedStreamsHaveOnlyTheirReserveLeft(t *testin
 		if r.run(120 * s); r.peakFill >= bufferBlocked || r.deadTime > 0 || r.dropped > 0.7*120 {
 			t.Errorf("with a reserve of %v: %v", reserve, r)
 		}
-	}
-}
-
-func TestTheReserveIsOfTheBufferThatTheDisksReallyHold(t *testing.T) {
-	b := buffer{bytes: 1e15, protected: protectedInflow{reserve: 100 * s, bytes: 1000, events: 1, beamEvents: 1000, beamS: 1}}
-	if b.observe(0, 0.5, 1e9); math.Abs(b.prescalesAt()-0.83) > 1e-6 {
-		t.Errorf("prescales begin at %v", b.prescalesAt())
 	}
 }
 

@@ -126,7 +126,7 @@ type suspension struct {
 func (d *Dispatcher) Join(name string, sliceBytes int) *Builder {
 	b := &Builder{Name: name, sliceBytes: sliceBytes, weight: 1}
 	heap.Push(&d.builders.ranking, b)
-	if d.flow.typical > 0 {
+	if d.planner.Typical() > 0 {
 		d.builders.doubt(b, 0)
 	}
 	return b
@@ -160,7 +160,7 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 	rest := min(time.Duration(restPerExcess*(b.pace-1)*float64(usual)), mostRest)
 	if b.slow > 0 && b.slow < slowAttempts {
 		rest = min(rest, unsureRest/2)
-	} else if d.ladder.short {
+	} else if d.planner.Short() {
 		rest = min(rest, unsureRest)
 	}
 	d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+rest)
@@ -181,7 +181,7 @@ func (d *Dispatcher) countSlow(b *Builder, own, usual time.Duration, finished bo
 		b.slow = max(b.slow-1, 0)
 	}
 	if finished && b.weight == 1 {
-		f.took, f.expected = smooth(f.took, own), smooth(f.expected, usual)
+		f.took, f.expected = f.took+(own-f.took)/16, f.expected+(usual-f.expected)/16
 	}
 }
 

@@ -3,14 +3,14 @@
 // gathers what is durable into the set that readouts may release. When the site
 // cannot keep up it climbs the overload ladder, as far as naming dead time.
 //
-// One model makes all of these choices (journal/one-model.md):
+// This package keeps the queues, the attempts and the releases, on which safety rests:
 //
-//   - capacity.go measures what each resource can deliver, and costs.go what each way of building a slice asks of it.
-//   - assign.go serves the earliest deadline that can still be met, and bounds the work in flight by time. delay.go says how much of that time is no queue.
-//   - hedge.go pays for copies of slices from what the beam leaves of the shared resources.
-//   - ladder.go and buffer.go compute the lowest step at which the backlog stays within its room, and spill.go whether the spill can be counted on first.
-//   - kept.go takes over the attempts of an earlier dispatcher, and catchup.go paces the backlog that it left.
-//   - last.go chooses the slow readouts that one of those steps fetches last.
+//   - assign.go serves the earliest deadline that can still be met, and builders.go ranks the builders.
+//   - hedge.go gives out a late slice again, and pays for such copies from what the beam leaves of the shared resources.
+//   - kept.go takes over the attempts of an earlier dispatcher.
+//   - release.go and deadtime.go tell the readouts what they may free.
+//
+// Package planner chooses the step of the ladder and the limits on work in flight, and can change none of that state.
 //
 // It is a state machine with no I/O and no clock: times are passed in, counted
 // from the run's start and negative before it. It keeps nothing durable, and a slice given out twice
@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch/losses"
+	"valmont.example/kestrel/internal/dispatch/planner"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -86,27 +87,17 @@ type Order struct {
 
 // Dispatcher dispatches one run. It is not safe for concurrent use.
 type Dispatcher struct {
-	config    Config
-	timing    timing.Timing
-	sizer     sizer
-	sliceSize sliceSize
-	beam      beam
-	builders  farm
-	capacity  capacity
-	farmSpeed farmSpeed
-	copies    copies
-	memory    memory
-	spills    spills
-	buffer    buffer
-	ladder    ladder
-	losses    losses.Book
-	menus     map[string]wire.MenuCosts // by version, as the builders describe them
+	config   Config
+	timing   timing.Timing
+	planner  *planner.Planner
+	beam     beam
+	builders farm
+	copies   copies
+	losses   losses.Book
+	menus    map[string]wire.MenuCosts // by version, as the builders describe them
 
 	menuRanges menuRanges
-
-	// These are as of the last Tick. rate is the beam's, in events a second.
-	ticked           time.Duration
-	rate, sharedBusy float64
+	ticked     time.Duration
 
 	released ids.Set
 	givenUp  ids.Set // named as dead time, and not yet released
@@ -114,23 +105,10 @@ type Dispatcher struct {
 	fresh, again, dead ids.Set
 	// keptAhead has the IDs that adopted attempts hold beyond the marks. They join no queue when they are marked.
 	keptAhead ids.Set
-	catchUp   catchUp
 
 	attempts map[uint64]*attempt
 	order    []*attempt // by number, with ended ones until the next Tick
 	numbered uint64
-	flow     flow
-	waits    waits
-	trend    trend
-	lags     []lag // by readout
-	// sweeping counts the recent reports that named many readouts as laggards.
-	sweeping float64
-	// measuringLaggard means that a readout has just begun to stand out, and its speed is not yet known.
-	measuringLaggard bool
-	parkingRoom      parkingRoom
-	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
-	inFlight         work
-	flying, backlogs int
 
 	release   wire.Release
 	releaseAt time.Duration // when release was encoded
@@ -158,16 +136,13 @@ func New(c Config) *Dispatcher {
 		c.Stamp = func(_, _ uint64) Stamp { return Stamp{Until: math.MaxUint64} }
 	}
 	d := &Dispatcher{
-		config: c, timing: c.Timing, capacity: newCapacity(c), lags: make([]lag, c.Readouts),
-		parkingRoom: newParkingRoom(c.Nodes),
-		sizer:       sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
-		copies:      copies{budget: copiesInHand},
-		memory:      memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
-		buffer:      buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
-		ladder:      ladder{steps: stepsOf(nil)},
-		attempts:    map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
+		config: c, timing: c.Timing, copies: copies{budget: copiesInHand},
+		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}
-	d.survey(0)
+	d.planner = planner.New(planner.Config{
+		Timing: c.Timing, Readouts: c.Readouts, EventBytes: c.EventBytes, SpillBytes: c.SpillBytes, BufferBytes: c.BufferBytes,
+		ProtectedReserve: c.ProtectedReserve, Nodes: c.Nodes,
+	}, view{d})
 	return d
 }
 
@@ -186,7 +161,6 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 		}
 	}
 	orders = d.watch(now, orders)
-	d.survey(now)
 	d.giveUpOldest(now)
 	d.Losses = d.losses.Take(d.Losses, d.givenUp.Within(d.beam.all()), d.released, func(id uint64) (uint64, ids.Range) {
 		if !d.beam.all().Has(id) { // a kept attempt can end before any mark has come
@@ -195,29 +169,6 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 		block, span, _ := d.beam.blockOf(id)
 		return block, span
 	})
-	d.plan(now, elapsed)
+	d.planner.Tick(now, elapsed, d.builders.survey(), len(d.attempts))
 	return orders
-}
-
-// plan brings the measurements up to date, and computes the ladder's step from them.
-func (d *Dispatcher) plan(now, elapsed time.Duration) {
-	t, c := d.timing, &d.capacity
-	d.rate = d.beam.rate(now, t.Park)
-	b := d.backlog(now)
-	d.followCatchUp(now, b)
-	pressed := d.pressed(elapsed, b)
-	c.prices.fetchShare, c.prices.eventBytes = d.sizer.fetchShare(), d.sizer.eventBytes
-	d.sweeping *= faded(t, elapsed)
-	d.surveyLaggards(now)
-	c.tick(elapsed, d.flow.typical, d.builders.survey(), b.unfinished > 0 || len(d.attempts) > 0, pressed, d.ladder.overloaded)
-	d.farmSpeed.follow(c, elapsed)
-	d.sharedBusy = c.sharedBusy()
-	d.sliceSize.follow(d.flow.pace, elapsed, !pressed && !d.ladder.short)
-	if !pressed && !d.ladder.short && !d.ladder.overloaded && c.flowing() {
-		d.flow.calm = d.flow.typical
-	}
-	d.steerBuffer(now)
-	if c.builders > 0 { // no step would help a site that has no builder
-		d.climb(now, elapsed, b)
-	}
 }

@@ -20,15 +20,20 @@ const (
 type copies struct {
 	budget  float64
 	probeAt time.Duration // the earliest time for the next probe
+	// The youngest attempt was given at given, and the youngest that has succeeded at newest.
+	given, newest time.Duration
 }
 
 // earn takes a finished slice. Copies get half of what the beam leaves of the resources that all builders share.
-func (c *copies) earn(sharedBusy float64) {
+func (c *copies) earn(given time.Duration, sharedBusy float64) {
+	c.newest = max(c.newest, given)
 	c.budget = min(c.budget+min(mostCopies, (1-sharedBusy)/2), copiesInHand)
 }
 
 // spareCopy reports whether a copy that nothing depends on can be afforded, with enough left for the slices that need a hedge.
-func (d *Dispatcher) spareCopy() bool { return d.copies.budget > copiesInHand/2 && d.sharedBusy < 1 }
+func (d *Dispatcher) spareCopy() bool {
+	return d.copies.budget > copiesInHand/2 && d.planner.SharedBusy() < 1
+}
 
 // watch applies the two rules for a slice that is held up. If its builder is silent, it is
 // given out again. If it is late, it gets a hedge, provided that another builder is likely to be quicker.
@@ -55,11 +60,11 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 
 // usual is how long an attempt can be expected to take.
 func (d *Dispatcher) usual(a *attempt) time.Duration {
-	usual := max(leastLate/2, d.flow.typical, d.catchUp.usual())
+	usual := max(leastLate/2, d.planner.Typical(), d.planner.Inherited())
 	switch {
 	case a.seen.Stage == wire.Writing: // the builder moves a slow write to other stores by itself, which fetches nothing again
 		return max(usual, d.timing.Park/2)
-	case a.halved: // it is with the quickest builder, and late already
+	case a.plan.Halved: // it is with the quickest builder, and late already
 		return usual / 2
 	}
 	return usual
@@ -69,17 +74,17 @@ func (d *Dispatcher) usual(a *attempt) time.Duration {
 // twice the usual time, unless it is fetching at a pace that will soon bring the rest.
 func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
 	usual, took, still := d.usual(a), now-a.given-a.excused, now-a.advanced
-	if a.seen.Stage != wire.Writing && still > max(leastLate, d.timing.Patience, d.flow.typical) {
+	if a.seen.Stage != wire.Writing && still > max(leastLate, d.timing.Patience, d.planner.Typical()) {
 		return true
 	}
-	fetched := float64(a.seen.Bytes) / (float64(a.slice.Len()) * a.each.fetched * d.sizer.eventBytes)
+	fetched := float64(a.seen.Bytes) / d.planner.Bytes(&a.plan)
 	closing := a.seen.Stage == wire.Fetching && still < 2*d.timing.NoteEvery() && float64(took)*(1-fetched) < float64(usual)*fetched
 	return took > 2*usual && !closing
 }
 
 // due reports whether a slice's events would miss their deadline if a hedge waited any longer.
 func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
-	return !a.backlog && now >= d.memory.losingUntil && now-a.collided+2*d.flow.typical > d.timing.Buffer*3/4
+	return !a.plan.Spilled && !d.planner.Losing(now) && now-a.collided+2*d.planner.Typical() > d.timing.Buffer*3/4
 }
 
 // payForHedge decides whether a late attempt gets a hedge. Another builder is likely to be quicker if it has finished a slice
@@ -87,13 +92,11 @@ func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
 // to that queue. While the beam waits for the site, only a slice that is due gets one, since that counts as beam. If there is no later slice to tell by, one hedge finds out.
 func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
-	// A readout that has just paused or slowed finishes its slices out of order, before the site counts as pressed.
-	queueing := d.capacity.machines.someLag() || 2*d.flow.waited > d.flow.typical && d.trend.eventsPerS() < d.rate/apart
-	if elsewhere && d.flow.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.capacity.pressed() && !queueing || d.due(now, a)) {
+	if elsewhere && c.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a)) {
 		c.budget = max(c.budget-1, 0)
 		return true
 	}
-	quiet := len(d.fresh)+len(d.again) == 0 && now-d.flow.given > d.timing.Patience/2
+	quiet := len(d.fresh)+len(d.again) == 0 && now-c.given > d.timing.Patience/2
 	if now < c.probeAt || (!quiet || !elsewhere) && now-a.advanced < probeEvery {
 		return false
 	}

@@ -37,14 +37,13 @@ func TestARetryThatStallsTooIsReplacedSooner(t *testing.T) {
 func TestARetryLeavesNoSliver(t *testing.T) {
 	b := newBench(0)
 	lost := b.Join("lost", 28<<20)
-	size := b.sliceEvents(lost, wholeEvent)
+	size := b.planner.WholeSlice(lost.sliceBytes)
 	b.Mark(0, 0, []uint64{0}, false)
 	b.Mark(0, size, nil, false)
 	b.Report(0, lost, wire.Report{Credit: timing.Depth})
 	b.Assign(0, nil)
 	b.Leave(lost)
-	b.sizer.eventBytes *= 1.02
-	b.Report(0, b.Join("other", 28<<20), wire.Report{Credit: timing.Depth})
+	b.Report(0, b.Join("other", timing.SliceBytes(8)*100/102), wire.Report{Credit: timing.Depth}) // its slices are 2% smaller
 	if again := b.Assign(0, nil); len(again) != 2 || !ids.Of(again[0].Range, again[1].Range).Covers(ids.Range{End: size}) {
 		t.Errorf("%d events were given out again as %+v", size, again)
 	}

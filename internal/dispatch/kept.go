@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"valmont.example/kestrel/internal/dispatch/planner"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -13,15 +14,14 @@ import (
 // Adopt takes over an open attempt. Its IDs are not given out again, unless it fails like any other attempt might.
 func (d *Dispatcher) Adopt(now time.Duration, b *Builder, k wire.Kept) {
 	a := d.register(now, b, k)
-	d.catchUp.note(now, k, false)
-	d.inheritSize(k)
+	d.planner.Inherit(now, k, false)
 	unmarked := a.slice.Clip(ids.Range{First: d.beam.head(), End: math.MaxUint64})
 	free := d.fresh.Within(a.slice).Len() + d.again.Within(a.slice).Len() + d.keptAhead.Missing(unmarked).Minus(d.released).Len()
 	if free == 0 || free < d.released.Missing(a.slice).Len() { // another attempt has some of it, so this one is a copy
 		return
 	}
 	a.takenBack = false
-	d.count(a, 1)
+	d.planner.Count(&a.plan, 1)
 	d.dequeue(a.slice)
 	d.keptAhead.Add(unmarked)
 }
@@ -36,8 +36,7 @@ func (d *Dispatcher) Disown(now time.Duration, b *Builder, k wire.Kept, orders [
 
 // AdoptDurable takes a recent result.
 func (d *Dispatcher) AdoptDurable(now time.Duration, k wire.Kept) {
-	d.catchUp.note(now, k, true)
-	d.inheritSize(k)
+	d.planner.Inherit(now, k, true)
 	d.Release(now, ids.Set{k.Range})
 }
 
@@ -53,7 +52,7 @@ func (d *Dispatcher) RecallKept(unwanted func(*wire.Kept) bool, orders []Order) 
 
 // register records a kept attempt as one on which no ID depends. From then on its events are not reported as lost.
 func (d *Dispatcher) register(now time.Duration, b *Builder, k wire.Kept) *attempt {
-	a := &attempt{builder: b, kept: &k, slice: k.Range, each: wholeEvent, takenBack: true, collided: now - k.Age, given: now - k.Took, advanced: now}
+	a := &attempt{builder: b, kept: &k, slice: k.Range, plan: planner.Kept(k.Range.Len()), takenBack: true, collided: now - k.Age, given: now - k.Took, advanced: now}
 	d.open(now, a, k.Assign)
 	if b.kept == nil {
 		b.kept = map[uint64]*attempt{}

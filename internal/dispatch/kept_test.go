@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -77,7 +78,7 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 	for _, builder := range b.all {
 		b.takes[builder] = 150 * ms
 	}
-	if b.run(30 * ms); len(b.given) != leastInFlight {
+	if b.run(30 * ms); len(b.given) != 2*timing.Depth {
 		t.Errorf("it began with %d slices", len(b.given))
 	}
 	b.run(100 * ms)
@@ -85,8 +86,8 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 	if given := b.givenIDs(); larger || len(given) != 1 || given[0].First != 6000 || given.Len() < 1000 || given.Len() > 1100 {
 		t.Errorf("it gave out %v in %d slices", given, len(b.given))
 	}
-	if b.run(time.Second); !b.released.Covers(ids.Range{End: 10_000}) || b.catchUp.on() {
-		t.Errorf("it has released %v, and is catching up: %v", b.released, b.catchUp.on())
+	if b.run(time.Second); !b.released.Covers(ids.Range{End: 10_000}) || b.planner.Inherited() > 0 {
+		t.Errorf("it has released %v, and is catching up: %v", b.released, b.planner.Inherited() > 0)
 	}
 }
 

@@ -198,7 +198,7 @@ func TestAFarmShortOfStageOneParksUpToHalfTheBufferBeforeItSheds(t *testing.T) {
 	for m.early == 0 && m.now < 60*s {
 		m.run(10 * ms)
 	}
-	if m.fill < ParkAllBelow || m.fill > ShedAbove || m.deadTime > 0 {
+	if m.fill < parkAllBelow || m.fill > shedAbove || m.deadTime > 0 {
 		t.Errorf("at the first shedding: %v", m)
 	}
 }
@@ -253,7 +253,7 @@ func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
 func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
 	m := newRig(small(2, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	for m.now < 60*s {
-		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= ShedAbove || m.Loads()[0].Resource != model.BufferResource) {
+		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= shedAbove || m.Loads()[0].Resource != model.BufferResource) {
 			t.Fatalf("the level rose without cause: %v", m)
 		}
 	}

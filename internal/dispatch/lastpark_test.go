@@ -1,11 +1,6 @@
 package dispatch
 
-import (
-	"testing"
-
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/wire"
-)
+import "testing"
 
 // needsBusyParked is a site whose protected lines need 0.66 of a farm, and 0.53 without the busy events.
 func needsBusyParked(spill, fill float64) *rig {
@@ -34,20 +29,5 @@ func TestAShortFarmLeavesStageTwoTimeBeforeTheBufferIsTooFullToPark(t *testing.T
 	}
 	if r.lost() > 0 || r.peakFill > lastParkBelow {
 		t.Error(r)
-	}
-}
-
-func TestWhatALevelSavesIsLearnedFromSlicesThatAreCutShort(t *testing.T) {
-	b := newBench(1)
-	b.follow(wire.MenuCosts{Levels: []wire.LevelCost{{Examined: 1, Fetched: 1}, {Fetched: startShare}}})
-	finish := func(at step, r wire.Result) {
-		b.measure(b.now, &attempt{builder: b.all[0], slice: ids.Range{End: 200}, step: at, each: at.work(b.ladder.levels)}, r)
-	}
-	finish(step{}, wire.Result{JudgingCPU: 200 * ms})
-	for range 10 {
-		finish(step{level: 1, early: true}, wire.Result{JudgingCPU: 133 * ms, Unjudged: 10})
-	}
-	if got := b.capacity.prices.judging.of(1, 0); got < 0.6 || got > 0.8 {
-		t.Errorf("the protected lines take 0.7 of stage one, and are priced at %.2f", got)
 	}
 }

@@ -15,12 +15,12 @@ func TestAllThatMayBeParkedFitsInTheBuffer(t *testing.T) {
 			r.farm = 0.3
 			bytes := 0.0
 			for _, a := range r.attempts {
-				if a.parkAfter > 0 && !a.takenBack {
+				if a.plan.ParkAfter > 0 && !a.takenBack {
 					bytes, allowed = bytes+float64(a.slice.Len())*rigEventBytes, true
 				}
 			}
-			if fill := r.fill + bytes/r.buffer.bytes; fill >= bufferBlocked {
-				t.Fatalf("at %v, the slices that may be parked would fill a buffer of %.0f bytes to %.2f", r.now, r.buffer.bytes, fill)
+			if fill := r.fill + bytes/float64(r.config.BufferBytes); fill >= bufferBlocked {
+				t.Fatalf("at %v, the slices that may be parked would fill a buffer of %d bytes to %.2f", r.now, r.config.BufferBytes, fill)
 			}
 		}
 	}

@@ -30,8 +30,7 @@ func TestAStallNearTheLimitLeavesNoTraceThoughTwoStepsSaveNothing(t *testing.T) 
 }
 
 func TestAStallShedsNothingWhileASpillStandsBehindTheMemory(t *testing.T) {
-	r := newRig(small(12, len(charmPrescales), 1.3, 2).with(func(sh *shape) { sh.nominal = 138_000 }))
-	r.capacity.machines.all[0].dedicated = false // so that the spill would take processor time from the farm
+	r := newRig(small(12, len(charmPrescales), 1.3, 2).with(func(sh *shape) { sh.nominal, sh.sharedMachine = 138_000, true }))
 	r.setPorts(1.1)
 	r.run(3 * s)
 	r.farm = 0.8

@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
@@ -24,6 +25,15 @@ const (
 	wordDelay = 30 * ms
 	// startShare is the part of the bytes that the protected lines start from.
 	startShare = 0.12
+)
+
+// The tests hold the planner to these figures of docs/overload.md.
+const (
+	parkAllBelow, shedAbove, heldFill, lastParkBelow, parkStragglersBelow, mostShedAbove = 0.5, 0.60, 0.70, 0.78, 0.85, 0.91
+	bufferBlocked                                                                        = model.WritersWaitAt
+
+	heldBacklog, mostEnlarged               = 0.25, 3.5
+	leastJudging, longestLull, parkedMemory = 150 * ms, 20 * s, 30 * s
 )
 
 var charmPrescales = []float64{1, 2, 3, 4, 6, 8, 12, 16, 32, 64, 250, 1000}
@@ -61,6 +71,8 @@ type shape struct {
 	writeDelay time.Duration
 	// fillIn is the share of the buffer that a second of beam takes at level 0.
 	fillIn float64
+	// sharedMachine means that the first machine runs a farm node too, from which a spill would take processor time.
+	sharedMachine bool
 }
 
 // small is a site of one readout.
@@ -140,6 +152,9 @@ func newRig(sh shape) *rig {
 	for i := range sh.readouts {
 		nodes = append(nodes, site.Node{Role: site.Readout, Index: i, FirstBoard: i, Boards: 1, Host: fmt.Sprint("machine", i*sh.machines/sh.readouts)})
 	}
+	if sh.sharedMachine {
+		nodes = append(nodes, site.Node{Role: site.Farm, Host: nodes[0].Host})
+	}
 	r.Dispatcher = New(Config{
 		Timing: timing.For(sh.readouts, rigBuffer), Readouts: sh.readouts, EventBytes: rigEventBytes, Nodes: nodes,
 		SpillBytes: int64(sh.spill * sh.nominal * rigEventBytes), BufferBytes: int64(sh.nominal * rigEventBytes / 30 / cmp.Or(sh.fillIn, 1e-6)),
@@ -173,6 +188,16 @@ func (r *rig) lost() float64 { return r.deadTime + float64(r.GivenUp().Len())/r.
 
 // waiting is the beam that is neither built nor lost.
 func (r *rig) waiting() float64 { return r.head/r.nominal - r.built - r.lost() }
+
+// inFlight is the events of the attempts on which IDs depend.
+func (r *rig) inFlight() (events float64) {
+	for _, a := range r.attempts {
+		if !a.takenBack {
+			events += float64(a.slice.Len())
+		}
+	}
+	return events
+}
 
 func (r *rig) setPorts(speed float64) {
 	for i := range r.ports {

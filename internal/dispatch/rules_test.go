@@ -217,13 +217,13 @@ func TestRule5StepsComeInOrder(t *testing.T) {
 		for r.farm, r.fillOut = 0.85, 0.02; r.now < 20*s; {
 			r.run(s)
 		}
-		if r.unjudged == 0 || r.peakFill > ShedAbove || r.lost() > 0 {
+		if r.unjudged == 0 || r.peakFill > shedAbove || r.lost() > 0 {
 			t.Error("nothing was parked, or too much")
 		}
 	})
 	forSeeds(t, "so does parking every event", shortOfStageOne(0), func(t *testing.T, r *rig) {
 		r.farm, r.fillOut = 0.75, 0.02
-		if r.run(18 * s); r.unjudged < 0.3 || r.peakFill > ShedAbove || r.lost() > 0 {
+		if r.run(18 * s); r.unjudged < 0.3 || r.peakFill > shedAbove || r.lost() > 0 {
 			t.Error("only the busy events were parked, or too much")
 		}
 	})

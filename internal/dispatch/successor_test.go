@@ -26,7 +26,7 @@ func TestADispatcherThatTakesOverKeepsTheRungUntilSlowSlicesHaveShownItsCapacity
 		b.stalled[b.all[0]] = true
 		b.run(10 * ms)
 		menu, last := wire.MenuCosts{Levels: make([]wire.LevelCost, 4)}, Rung{Level: 3, Early: true}
-		b.follow(menu)
+		b.planner.Follow(menu)
 		b.Report(b.now, b.all[0], wire.Report{Credit: timing.Depth, Menus: []wire.MenuCosts{menu}, Recent: last})
 		b.beam = beam
 		if b.run(1500 * ms); (b.Ladder() == last) != beam {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/dispatch/planner"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -139,7 +139,7 @@ func (m sizing) sliceEvents(readouts int) uint64 {
 	byCores := (seconds*cores - farmCost.cores(0, float64(readouts), 0)) / (farmCost.cores(1, 0, 0) + m.stage1S*m.rate/m.bytes)
 	inTime := int(min(byCores, seconds*m.Farm.LinkGbitS*bytesPerGbit))
 	sliceBytes := min(timing.SliceBytes(readouts), timing.BuilderSliceBytes(m.Farm.Cores), max(inTime, timing.ModestSliceBytes))
-	full := dispatch.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
+	full := planner.SliceEvents(sliceBytes, m.bytes/m.rate, m.stage1S*1e9/float64(m.Farm.Cores))
 	gathered := m.rate * timing.For(readouts, m.Scenario.ReadoutBuffer).Gather.Seconds()
 	return min(full, uint64(math.Ceil(gathered)))
 }
@@ -274,7 +274,7 @@ func (m sizing) addBacklog(p *Plan) {
 	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
 	p.WaitingSegments = p.SegmentsPerS * lagS
 	reserveBytes := p.BufferBytesPerS * (1 - m.Scenario.Menu.LowPriority) * m.Scenario.WithDefaults().ProtectedReserve.Seconds()
-	p.BufferBytes = dispatch.BufferToHold(p.BufferBytesPerS*(lagS+3*sealS), reserveBytes) / float64(p.Store.Nodes)
+	p.BufferBytes = planner.BufferToHold(p.BufferBytesPerS*(lagS+3*sealS), reserveBytes) / float64(p.Store.Nodes)
 	if m.Given {
 		p.BufferBytes = float64(m.Scenario.BufferBytes)
 	}
@@ -282,7 +282,7 @@ func (m sizing) addBacklog(p *Plan) {
 		return
 	}
 	p.FullAfterS = p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
-	p.PrescalesAt = dispatch.PrescalesBeginAt(p.BufferBytes*float64(p.Store.Nodes), reserveBytes)
+	p.PrescalesAt = planner.PrescalesBeginAt(p.BufferBytes*float64(p.Store.Nodes), reserveBytes)
 	p.ShedAfterS = p.PrescalesAt * p.FullAfterS
 	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
 	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"math"
@@ -66,18 +66,18 @@ type ladder struct {
 	inheritedUntil time.Duration
 }
 
-// follow takes the costs of the menu that the next slice has.
-func (d *Dispatcher) follow(costs wire.MenuCosts) {
-	l := &d.ladder
+// Follow takes the costs of the menu that the next slice has.
+func (pl *Planner) Follow(costs wire.MenuCosts) {
+	l := &pl.ladder
 	if costs.Menu == l.declared.Menu && slices.Equal(costs.Levels, l.declared.Levels) {
 		return
 	}
 	if len(l.declared.Levels) > 0 { // another menu asks for other boards
-		d.capacity.prices.lastShare = 0
+		pl.capacity.prices.lastShare = 0
 	}
 	l.declared, l.undeclared, l.levels, l.steps = costs, 0, slices.Clone(costs.Levels), stepsOf(costs.Levels)
 	l.at = min(l.at, len(l.steps)-1)
-	d.capacity.machines.startFrom(costs.Start)
+	pl.capacity.machines.startFrom(costs.Start)
 }
 
 // learnFetched takes the share of its events' bytes that an attempt in two steps fetched. One that did not fit its builder is believed at once.
@@ -106,54 +106,57 @@ func stepsOf(levels []wire.LevelCost) []step {
 
 // adjusted is a step as it is taken now. It has the prescales that the buffer needs if those are higher, and a step
 // that judges events in full fetches any slow readouts last.
-func (d *Dispatcher) adjusted(s step) step {
-	s.last = !s.early && s.parking != parkAll && !d.ladder.last.Empty() && !d.ladder.declared.Start.Empty()
-	s.level = max(s.level, min(d.buffer.level, len(d.ladder.levels)-1))
+func (pl *Planner) adjusted(s step) step {
+	s.last = !s.early && s.parking != parkAll && !pl.ladder.last.Empty() && !pl.ladder.declared.Start.Empty()
+	s.level = max(s.level, min(pl.buffer.level, len(pl.ladder.levels)-1))
 	return s
 }
 
 // step is how the next slice is to be built.
-func (d *Dispatcher) step() step {
-	l := &d.ladder
+func (pl *Planner) step() step {
+	l := &pl.ladder
 	if l.inherited.Early && len(l.levels) > 0 {
-		return d.adjusted(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
+		return pl.adjusted(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
 	}
-	return d.adjusted(l.steps[l.at])
+	return pl.adjusted(l.steps[l.at])
 }
 
 // inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
 // with whole events would use up the readouts' memory before it found that the site is short. A fill that has yet to begin inherits nothing.
-func (d *Dispatcher) inherit(now time.Duration, recent Rung, lastShare float64) {
-	l := &d.ladder
-	if d.capacity.measured || now <= 0 {
+func (pl *Planner) inherit(now time.Duration, recent Rung, lastShare float64) {
+	l := &pl.ladder
+	if pl.capacity.measured || now <= 0 {
 		return
 	}
 	if recent.Early && recent.Level >= l.inherited.Level {
-		l.inherited, l.inheritedUntil = recent, now+d.timing.Buffer/2
+		l.inherited, l.inheritedUntil = recent, now+pl.timing.Buffer/2
 	}
 	if recent.FetchedLast.Len() > l.last.Len() {
-		d.setLast(recent.FetchedLast)
-		d.capacity.prices.lastShare = lastShare
+		pl.setLast(recent.FetchedLast)
+		pl.capacity.prices.lastShare = lastShare
 	}
 }
 
 // Ladder is the setting that the next slice would get.
-func (d *Dispatcher) Ladder() Rung {
-	s := d.step()
+func (pl *Planner) Ladder() Rung {
+	s := pl.step()
 	if s.last {
-		return Rung{Level: s.level, FetchedLast: d.ladder.last}
+		return Rung{Level: s.level, FetchedLast: pl.ladder.last}
 	}
 	return Rung{Level: s.level, Early: s.early}
 }
 
+// Short reports whether the site cannot carry the beam with every event judged in full.
+func (pl *Planner) Short() bool { return pl.ladder.short }
+
 // carries is the events a second that the site can take at a step. It is 0 if the step is not open now.
-func (d *Dispatcher) carries(s step) float64 {
-	if s.parking != parkNone && !d.mayPark(s) {
+func (pl *Planner) carries(s step) float64 {
+	if s.parking != parkNone && !pl.mayPark(s) {
 		return 0
 	}
-	perS := 1 / max(d.capacity.time(d.adjusted(s).work(d.ladder.levels)), math.SmallestNonzeroFloat32)
-	if measured := d.ladder.parked.failedAt; measured > 0 && s.parking == parkAll {
-		return min(perS, measured*d.capacity.builders)
+	perS := 1 / max(pl.capacity.time(pl.adjusted(s).work(pl.ladder.levels)), math.SmallestNonzeroFloat32)
+	if measured := pl.ladder.parked.failedAt; measured > 0 && s.parking == parkAll {
+		return min(perS, measured*pl.capacity.builders)
 	}
 	return perS
 }
@@ -168,12 +171,12 @@ type backlog struct {
 	room float64
 }
 
-func (d *Dispatcher) backlog(now time.Duration) backlog {
-	live := d.beam.all().Clip(ids.Range{First: d.inMemoryFrom(now), End: math.MaxUint64})
-	unfinished := d.released.Missing(live).Minus(d.givenUp)
+func (pl *Planner) backlog(now time.Duration) backlog {
+	live := pl.run.All().Clip(ids.Range{First: pl.InMemoryFrom(now), End: math.MaxUint64})
+	unfinished := pl.run.Unfinished(live)
 	b := backlog{
-		unfinished: float64(unfinished.Len()), queued: float64(d.fresh.Within(live).Len() + d.again.Within(live).Len()),
-		room: min(d.rate*d.timing.Buffer.Seconds(), d.memory.room),
+		unfinished: float64(unfinished.Len()), queued: float64(pl.run.Queued(live)),
+		room: min(pl.rate*pl.timing.Buffer.Seconds(), pl.memory.room),
 	}
 	if len(unfinished) > 0 {
 		b.reach = float64(live.End - unfinished[0].First)
@@ -182,135 +185,135 @@ func (d *Dispatcher) backlog(now time.Duration) backlog {
 }
 
 // climb computes the step from the capacities and the backlog.
-func (d *Dispatcher) climb(now, elapsed time.Duration, b backlog) {
-	l, t := &d.ladder, d.timing
-	if l.inherited != (Rung{}) && (d.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
+func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
+	l, t := &pl.ladder, pl.timing
+	if l.inherited != (Rung{}) && (pl.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
 		l.inherited, l.overloaded = Rung{}, true
 	}
-	d.judgeProbe(now)
-	d.dropRecoveredReadouts()
-	d.assumeSlow()
-	d.weighParking(now, elapsed, b)
-	whole, most := d.carries(step{}), d.mostOf(l.steps)
-	l.short, l.spent = whole < d.rate, most < d.rate
-	if c := &d.capacity; c.measured && !l.short && !l.overloaded {
-		l.carried += (d.rate/c.builders - l.carried) * min(ratio(elapsed.Seconds(), t.Park.Seconds()), 1)
+	pl.judgeProbe(now)
+	pl.dropRecoveredReadouts()
+	pl.assumeSlow()
+	pl.weighParking(now, elapsed, b)
+	whole, most := pl.carries(step{}), pl.mostOf(l.steps)
+	l.short, l.spent = whole < pl.rate, most < pl.rate
+	if c := &pl.capacity; c.measured && !l.short && !l.overloaded {
+		l.carried += (pl.rate/c.builders - l.carried) * min(ratio(elapsed.Seconds(), t.Park.Seconds()), 1)
 	}
-	working := d.capacity.workingFor(now)
-	if !l.short || (working == 0 || d.capacity.settling) && !d.capacity.machines.onLinks() {
+	working := pl.capacity.workingFor(now)
+	if !l.short || (working == 0 || pl.capacity.settling) && !pl.capacity.machines.onLinks() {
 		l.shortSince = now
 	}
-	d.weighSpill(now, b, whole)
-	losing := now+t.Park < d.memory.losingUntil
+	pl.weighSpill(now, b, whole)
+	losing := now+t.Park < pl.memory.losingUntil
 	switch {
 	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement
 		l.overloaded = true
 	case l.overloaded:
-		l.overloaded = whole < d.rate*(1+tolerance) || b.queued > heldBacklog*b.room
-	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !d.spills.absorbs:
-		l.overloaded = d.outgrowsMemory(b, d.rate-whole, now-l.shortSince)
+		l.overloaded = whole < pl.rate*(1+tolerance) || b.queued > heldBacklog*b.room
+	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !pl.spills.absorbs:
+		l.overloaded = pl.outgrowsMemory(b, pl.rate-whole, now-l.shortSince)
 	}
-	if d.addSlowReadouts(b) {
-		l.overloaded = l.overloaded && d.carries(step{}) < d.rate
+	if pl.addSlowReadouts(b) {
+		l.overloaded = l.overloaded && pl.carries(step{}) < pl.rate
 	}
 	switch {
-	case d.retrying(now, b, whole), !l.overloaded:
+	case pl.retrying(now, b, whole), !l.overloaded:
 		l.at = 0
 	case l.parked.trying:
 		l.at = l.topJudging()
 	case losing:
-		l.at = d.lowestStep(math.Inf(1), most)
+		l.at = pl.lowestStep(math.Inf(1), most)
 	default:
-		l.at = d.lowestStep(d.needed(b), d.mostOf(d.openSteps(b)))
+		l.at = pl.lowestStep(pl.needed(b), pl.mostOf(pl.openSteps(b)))
 	}
-	d.holdSpill(b, most)
+	pl.holdSpill(b, most)
 }
 
 // coming is the backlog that will be left when the builders have finished the slices that they have. A step acts only on that.
-func (d *Dispatcher) coming(b backlog) float64 {
-	return b.queued + d.rate*min(max(d.capacity.time(d.inFlight)-d.delay().Seconds(), 0), d.timing.Live.Seconds())
+func (pl *Planner) coming(b backlog) float64 {
+	return b.queued + pl.rate*min(max(pl.capacity.time(pl.inFlight)-pl.delay().Seconds(), 0), pl.timing.Live.Seconds())
 }
 
 // safe is so much of the memory, in events, or less. Where slices are slow, the latest of them need more of the memory, and so does a retry.
-func (d *Dispatcher) safe(b backlog, share float64) float64 {
-	return min(share*b.room, giveUpAbove*b.room-d.rate*1.5*d.flow.typical.Seconds())
+func (pl *Planner) safe(b backlog, share float64) float64 {
+	return min(share*b.room, giveUpAbove*b.room-pl.rate*1.5*pl.flow.typical.Seconds())
 }
 
 // outgrowsMemory reports whether a shortfall of so many events a second is expected to take the backlog past what is safe.
 // A step takes effect only once the work in flight is done. A shortage with no known cause may end at any moment, so the memory
 // is left to absorb it until then. One that has a cause, or has lasted for well over a second, is expected to go on for as long again.
-func (d *Dispatcher) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
+func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Duration) bool {
 	least := leastBacklog
-	if d.needsCertainty(lasted) {
+	if pl.needsCertainty(lasted) {
 		least = sureBacklog
 	}
-	ahead, allowed := max(d.timing.Park.Seconds(), d.capacity.time(d.inFlight)), d.safe(b, absorbedBacklog)
-	if d.explained() || lasted > d.timing.Buffer*5/8 {
-		ahead, allowed = (lasted + d.timing.Park).Seconds(), d.safe(b, allowedBacklog)
+	ahead, allowed := max(pl.timing.Park.Seconds(), pl.capacity.time(pl.inFlight)), pl.safe(b, absorbedBacklog)
+	if pl.explained() || lasted > pl.timing.Buffer*5/8 {
+		ahead, allowed = (lasted + pl.timing.Park).Seconds(), pl.safe(b, allowedBacklog)
 	}
-	expected := max(d.coming(b), b.unfinished) + shortfall*ahead
+	expected := max(pl.coming(b), b.unfinished) + shortfall*ahead
 	return b.reach > least*b.room && expected > allowed
 }
 
 // needsCertainty reports whether a shortage that has lasted for so long must show in a long backlog before it counts.
-func (d *Dispatcher) needsCertainty(lasted time.Duration) bool {
-	c, s := &d.capacity, &d.spills
+func (pl *Planner) needsCertainty(lasted time.Duration) bool {
+	c, s := &pl.capacity, &pl.spills
 	switch {
-	case d.config.SpillBytes > 0 && s.competes && !s.lagged && s.fill < spillFull && !d.readoutLacksProcessor():
+	case pl.config.SpillBytes > 0 && s.competes && !s.lagged && s.fill < spillFull && !pl.readoutLacksProcessor():
 		return true // the spill is held only for the farm's sake, and makes a longer wait safe
 	case c.flowing() || c.machines.onLinks():
 		return false
 	}
 	// A pause may be the start of a delay at a readout. On a small farm that has long been short, it is only a train of busy events.
-	return c.bottleneck() != theFarm || lasted < d.timing.Park
+	return c.bottleneck() != theFarm || lasted < pl.timing.Park
 }
 
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
-func (d *Dispatcher) needed(b backlog) float64 {
+func (pl *Planner) needed(b backlog) float64 {
 	// A step that waits for a late readout once more adds that wait to the age of every event.
-	added := max(d.waits.provenDelay()*time.Duration(d.step().rounds())-d.flow.waited, 0)
-	if b.reach+d.rate*added.Seconds() > mostBacklog*b.room {
+	added := max(pl.waits.provenDelay()*time.Duration(pl.step().rounds())-pl.flow.waited, 0)
+	if b.reach+pl.rate*added.Seconds() > mostBacklog*b.room {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
-	if d.buffer.fill > d.buffer.marks().heldFill && d.capacity.limitOf(theFarm) != nil {
+	if pl.buffer.fill > pl.buffer.marks().heldFill && pl.capacity.limitOf(theFarm) != nil {
 		return math.Inf(1)
 	}
-	return d.rate + (d.coming(b)-d.safe(b, heldBacklog))/(d.timing.Buffer/2).Seconds()
+	return pl.rate + (pl.coming(b)-pl.safe(b, heldBacklog))/(pl.timing.Buffer/2).Seconds()
 }
 
 // openSteps is the steps to choose from. The last one parks everything, and soon uses up the room on which parking only the busy
 // events could go on for minutes. So it is left out unless the others would let the backlog come near to dead time within a few seconds.
-func (d *Dispatcher) openSteps(b backlog) []step {
-	steps := d.ladder.steps
+func (pl *Planner) openSteps(b backlog) []step {
+	steps := pl.ladder.steps
 	last := len(steps) - 1
 	if steps[last].parking != parkAll {
 		return steps
 	}
-	shortfall := max(d.rate*(1-tolerance)-d.mostOf(steps[:last]), 0)
-	if d.coming(b)+shortfall*2*d.timing.Buffer.Seconds() < mostBacklog*b.room {
+	shortfall := max(pl.rate*(1-tolerance)-pl.mostOf(steps[:last]), 0)
+	if pl.coming(b)+shortfall*2*pl.timing.Buffer.Seconds() < mostBacklog*b.room {
 		return steps[:last]
 	}
 	return steps
 }
 
 // mostOf is the events a second that the best of some steps carries.
-func (d *Dispatcher) mostOf(steps []step) (most float64) {
+func (pl *Planner) mostOf(steps []step) (most float64) {
 	for _, s := range steps {
-		most = max(most, d.carries(s))
+		most = max(most, pl.carries(s))
 	}
 	return most
 }
 
 // lowestStep is the first step that carries the events a second that are needed, or else the most that any step does.
-func (d *Dispatcher) lowestStep(needed, most float64) int {
-	l := &d.ladder
+func (pl *Planner) lowestStep(needed, most float64) int {
+	l := &pl.ladder
 	for i, s := range l.steps {
 		margin := 1 - tolerance
 		if i < l.at {
 			margin = 1 + tolerance
 		}
-		if carried := d.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
+		if carried := pl.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
 			return i
 		}
 	}

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"cmp"
@@ -25,28 +25,28 @@ const (
 //
 // Fetching a machine last loses no event, so it needs less evidence than a prescale does. It is enough that builders
 // have measured the machine's speed, and that the backlog is more than a healthy site's.
-func (d *Dispatcher) addSlowReadouts(b backlog) (added bool) {
-	c, l := &d.capacity, &d.ladder
+func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
+	c, l := &pl.capacity, &pl.ladder
 	// A menu with no start boards needs most events whole. A readout that only answers late would be waited for twice.
-	if l.declared.Start.Empty() || d.waits.provenDelay() >= d.timing.Park/4 {
+	if l.declared.Start.Empty() || pl.waits.provenDelay() >= pl.timing.Park/4 {
 		return false
 	}
-	if c.eventsPerS() > apart*d.rate { // the backlog is going by itself
+	if c.eventsPerS() > apart*pl.rate { // the backlog is going by itself
 		return false
 	}
-	behind := b.reach > leastBacklog*b.room && !d.spills.absorbs
+	behind := b.reach > leastBacklog*b.room && !pl.spills.absorbs
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
-		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= d.rate {
+		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate {
 			continue
 		}
-		scarcest := c.seconds(limit, wholeEvent)*d.carries(step{}) >= 1-tolerance && limit.resource == c.bottleneck()
+		scarcest := c.seconds(limit, wholeEvent)*pl.carries(step{}) >= 1-tolerance && limit.resource == c.bottleneck()
 		if measured := behind && m.sending > 0; !measured && (!l.overloaded || !scarcest) {
 			continue
 		}
 		spared := m.boards.Minus(l.declared.Start)
 		if more := l.last.Union(spared); 2*spared.Len() > m.boards.Len() && float64(more.Len()) <= mostLast*float64(c.machines.boards) {
-			d.setLast(more)
+			pl.setLast(more)
 			added = true
 		}
 	}
@@ -55,31 +55,31 @@ func (d *Dispatcher) addSlowReadouts(b backlog) (added bool) {
 
 // dropRecoveredReadouts ends the step for the machines that have shown ample speed without a probe. That happens under
 // early prescales, which do not fetch them last.
-func (d *Dispatcher) dropRecoveredReadouts() {
-	c, l := &d.capacity, &d.ladder
+func (pl *Planner) dropRecoveredReadouts() {
+	c, l := &pl.capacity, &pl.ladder
 	for _, limit := range c.limits {
-		if m := &c.machines.all[limit.machine]; limit.kind == model.ReadoutResource && m.last > 0 && l.at > 0 && limit.perS > recoveredAbove*d.rate {
-			d.setLast(l.last.Minus(m.boards))
+		if m := &c.machines.all[limit.machine]; limit.kind == model.ReadoutResource && m.last > 0 && l.at > 0 && limit.perS > recoveredAbove*pl.rate {
+			pl.setLast(l.last.Minus(m.boards))
 		}
 	}
 }
 
 // assumeSlow gives a limit to the machines that the last dispatcher fetched last. They have been relieved ever since this one
 // took over, so it has had no chance to measure them.
-func (d *Dispatcher) assumeSlow() {
-	c := &d.capacity
+func (pl *Planner) assumeSlow() {
+	c := &pl.capacity
 	for i := range c.machines.all {
-		if r := (resource{model.ReadoutResource, i}); c.machines.all[i].last > 0 && c.limitOf(r) == nil && d.rate > 0 {
-			c.limits = append(c.limits, limit{resource: r, perS: d.rate / 2})
+		if r := (resource{model.ReadoutResource, i}); c.machines.all[i].last > 0 && c.limitOf(r) == nil && pl.rate > 0 {
+			c.limits = append(c.limits, limit{resource: r, perS: pl.rate / 2})
 		}
 	}
 }
 
 // setLast sets the boards that are fetched last.
-func (d *Dispatcher) setLast(boards parcel.Set) {
-	d.ladder.last = boards
-	for i := range d.capacity.machines.all {
-		m := &d.capacity.machines.all[i]
+func (pl *Planner) setLast(boards parcel.Set) {
+	pl.ladder.last = boards
+	for i := range pl.capacity.machines.all {
+		m := &pl.capacity.machines.all[i]
 		m.last = m.shareOf(boards)
 	}
 }
@@ -123,9 +123,9 @@ func (p *prices) savedByLast(m *machine) float64 {
 }
 
 // FetchedLast names the readouts on the machines that the present step fetches last.
-func (d *Dispatcher) FetchedLast() (names []string) {
-	for i := range d.capacity.machines.all {
-		if m := &d.capacity.machines.all[i]; m.last > 0 && d.step().last {
+func (pl *Planner) FetchedLast() (names []string) {
+	for i := range pl.capacity.machines.all {
+		if m := &pl.capacity.machines.all[i]; m.last > 0 && pl.step().last {
 			names = append(names, m.names...)
 		}
 	}

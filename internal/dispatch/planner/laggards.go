@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // Builders report the readouts that keep them waiting, and what those readouts have sent meanwhile. That gives a slow
 // readout's speed within a quarter of a second. Results cannot: they come in bursts, and the readout may spend seconds
@@ -93,53 +93,53 @@ func (l *lag) standsOut(t timing.Timing, now time.Duration) bool {
 	return l.lasted(t, now) > 0 && now < l.standsOutUntil
 }
 
-func (d *Dispatcher) noteLaggards(now time.Duration, laggards []wire.Laggard) {
+func (pl *Planner) noteLaggards(now time.Duration, laggards []wire.Laggard) {
 	// A builder that waits for many readouts is more likely to be slow itself.
-	few := len(laggards) < wire.MostLaggards && len(laggards) <= (len(d.lags)+2)/4
+	few := len(laggards) < wire.MostLaggards && len(laggards) <= (len(pl.lags)+2)/4
 	if !few {
-		d.sweeping++
+		pl.sweeping++
 	}
 	for _, report := range laggards {
-		if report.Readout < len(d.lags) {
-			l := &d.lags[report.Readout]
-			if l.note(d.timing, now, report, few); l.sent == now {
+		if report.Readout < len(pl.lags) {
+			l := &pl.lags[report.Readout]
+			if l.note(pl.timing, now, report, few); l.sent == now {
 				// After half of the buffer's time, a readout that stands still counts as stuck whatever it has sent.
-				lasts := max(l.usefulUntil-now, 0).Seconds() + ratio(report.Records, d.leastUseful())
-				l.usefulUntil = now + time.Duration(min(lasts, min(d.timing.Buffer/2, longestPause).Seconds())*float64(time.Second))
+				lasts := max(l.usefulUntil-now, 0).Seconds() + ratio(report.Records, pl.leastUseful())
+				l.usefulUntil = now + time.Duration(min(lasts, min(pl.timing.Buffer/2, longestPause).Seconds())*float64(time.Second))
 			}
 		}
 	}
-	if few && len(laggards) > 0 && !d.capacity.measured { // the backlog would be given out before the next Tick
-		d.surveyLaggards(now)
+	if few && len(laggards) > 0 && !pl.capacity.measured { // the backlog would be given out before the next Tick
+		pl.surveyLaggards(now)
 	}
 }
 
 // surveyLaggards gives each machine the speed that builders have measured for it, if any.
-func (d *Dispatcher) surveyLaggards(now time.Duration) {
-	t, machines := d.timing, &d.capacity.machines
+func (pl *Planner) surveyLaggards(now time.Duration) {
+	t, machines := pl.timing, &pl.capacity.machines
 	for i := range machines.all {
 		m := &machines.all[i]
 		m.lagging, m.standsOut, m.sending = 0, false, 0
 	}
 	// A readout that only answers late sends whatever it is asked for, which says nothing of its capacity.
-	delayed := d.waits.provenDelay() > standsOutAfter/2
-	d.measuringLaggard = false
-	for i := range d.lags {
-		l, m := &d.lags[i], &machines.all[machines.of[i]]
+	delayed := pl.waits.provenDelay() > standsOutAfter/2
+	pl.measuringLaggard = false
+	for i := range pl.lags {
+		l, m := &pl.lags[i], &machines.all[machines.of[i]]
 		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
-		if !l.standsOut(t, now) || l.singledOut < 2*d.sweeping {
+		if !l.standsOut(t, now) || l.singledOut < 2*pl.sweeping {
 			continue
 		}
 		if !l.beganWithPause && l.sent-l.steadySince >= lagMemory(t) { // whatever pauses there were, they are not the cause of this wait
-			d.waits.pause = 0
+			pl.waits.pause = 0
 		}
-		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < d.leastLag(m) {
+		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < pl.leastLag(m) {
 			continue
 		}
 		if m.standsOut = true; l.sent-l.since >= lagMemory(t) && now-l.sent <= lagMemory(t) {
 			m.sending = max(m.sending, l.eventsPerS(t))
 		} else if m.last == 0 && l.lasted(t, now) < 2*lagMemory(t) {
-			d.measuringLaggard = true
+			pl.measuringLaggard = true
 		}
 	}
 }
@@ -148,42 +148,42 @@ func (d *Dispatcher) surveyLaggards(now time.Duration) {
 // the speed comes out far too low unless nearly all of them do. On a large farm or a crowded machine some links always
 // lag by chance, so there the wait must be long beside an ordinary attempt, unless the attempts that have ended
 // have spent much of their time waiting for the same machine (journal/twice-the-rate.md).
-func (d *Dispatcher) leastLag(m *machine) time.Duration {
+func (pl *Planner) leastLag(m *machine) time.Duration {
 	const largeFarm = 32
-	if c := &d.capacity; c.builders < largeFarm && !m.crowded() || m.waited > c.recent.building/4 {
+	if c := &pl.capacity; c.builders < largeFarm && !m.crowded() || m.waited > c.recent.building/4 {
 		return 0
 	}
-	return max(d.timing.Patience, 2*(d.flow.typical-d.flow.waited))
+	return max(pl.timing.Patience, 2*(pl.flow.typical-pl.flow.waited))
 }
 
 // cautiousEvents is the most events that may be in flight while a new dispatcher finds out how slow a readout is, or
 // infinity at any other time. Its whole backlog could keep a slow port busy for seconds, and cannot be taken back.
-func (d *Dispatcher) cautiousEvents() float64 {
-	if d.capacity.measured || !d.measuringLaggard || d.rate == 0 {
+func (pl *Planner) cautiousEvents() float64 {
+	if pl.capacity.measured || !pl.measuringLaggard || pl.rate == 0 {
 		return math.Inf(1)
 	}
-	return d.rate * lagMemory(d.timing).Seconds() / 2
+	return pl.rate * lagMemory(pl.timing).Seconds() / 2
 }
 
 // Sends reports whether builders are waiting for a readout, which sends them a useful part of the beam.
-func (d *Dispatcher) Sends(now time.Duration, readout int) bool {
-	l := &d.lags[readout]
-	return l.lasted(d.timing, now) > 0 && (l.eventsPerS(d.timing) > d.leastUseful() || now < l.usefulUntil)
+func (pl *Planner) Sends(now time.Duration, readout int) bool {
+	l := &pl.lags[readout]
+	return l.lasted(pl.timing, now) > 0 && (l.eventsPerS(pl.timing) > pl.leastUseful() || now < l.usefulUntil)
 }
 
 // leastUseful is the events a second that a readout must send to be worth waiting for.
-func (d *Dispatcher) leastUseful() float64 {
-	if d.step().early { // it may then be asked for no more than that
-		return uselessBelow * d.rate * fairShare / 2
+func (pl *Planner) leastUseful() float64 {
+	if pl.step().early { // it may then be asked for no more than that
+		return uselessBelow * pl.rate * fairShare / 2
 	}
-	return uselessBelow * d.rate
+	return uselessBelow * pl.rate
 }
 
 // WaitsInVainFor reports whether builders are waiting for a readout, and the ladder cannot make up for that. It is so if
 // the readout sends next to nothing. It is also so if the readout sends little, and the ladder has had its chance
 // but dead time goes on.
-func (d *Dispatcher) WaitsInVainFor(now time.Duration, readout int) bool {
-	l, m, t := &d.lags[readout], &d.memory, d.timing
-	ladderFailed := now < m.losingUntil && now-m.losingSince > t.Buffer && l.eventsPerS(t) < fairShare*d.rate
-	return l.lasted(t, now) > lagMemory(t) && (!d.Sends(now, readout) || ladderFailed)
+func (pl *Planner) WaitsInVainFor(now time.Duration, readout int) bool {
+	l, m, t := &pl.lags[readout], &pl.memory, pl.timing
+	ladderFailed := now < m.losingUntil && now-m.losingSince > t.Buffer && l.eventsPerS(t) < fairShare*pl.rate
+	return l.lasted(t, now) > lagMemory(t) && (!pl.Sends(now, readout) || ladderFailed)
 }

@@ -1,8 +1,10 @@
-package dispatch
+package planner
 
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 // A readout that is cut off while the site spills has last said that its memory is over half full.
@@ -12,19 +14,23 @@ func TestAReadoutsLastWordBeforeItFellSilentCausesNoDeadTime(t *testing.T) {
 		"its spill was catching up":  {1400 * ms, s},
 		"only the dispatcher is cut": {1100 * ms, 0},
 	} {
-		b := newBench(0)
-		b.config.SpillBytes = 1 << 40
+		b, run := forReadouts(8), &idleRun{}
+		b.config.SpillBytes, b.run = 1<<40, run
 		var last Load
-		for ; b.now < 3900*ms; b.run(TickEvery) {
-			fresh := Load{Oldest: uint64(max(b.now-c.age, 0) / ms), Age: min(c.age, b.now), SpillFill: 0.1}
-			if fresh.MemoryFill = fresh.Age.Seconds() / 2; b.now <= 3*s {
+		var lost ids.Set
+		for now := 0 * ms; now < 3900*ms; now += tickEvery {
+			run.head = uint64(now / ms)
+			fresh := Load{Oldest: uint64(max(now-c.age, 0) / ms), Age: min(c.age, now), SpillFill: 0.1}
+			if fresh.MemoryFill = fresh.Age.Seconds() / 2; now <= 3*s {
 				last = fresh
 			}
 			b.capacity.blocked = c.blocked
-			b.Load(b.now, 0, last)
-			b.Load(b.now, 1, fresh)
+			b.Load(now, 0, last)
+			b.Load(now, 1, fresh)
+			lost.Add(b.Overflow(now))
+			b.Tick(now, tickEvery, 0, 0)
 		}
-		if lost := b.GivenUp(); len(lost) > 0 {
+		if len(lost) > 0 {
 			t.Errorf("%s: %v are dead time", name, lost)
 		}
 	}

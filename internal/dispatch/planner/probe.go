@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"slices"
@@ -37,19 +37,19 @@ func (s *waitSum) add(waited time.Duration) { s.total, s.attempts = s.total+wait
 func (s *waitSum) mean() time.Duration { return s.total / time.Duration(max(s.attempts, 1)) }
 
 // fetchLastOrProbe settles whether an attempt at the step for slow readouts fetches them last, or is built whole as a probe.
-func (d *Dispatcher) fetchLastOrProbe(a *attempt) {
+func (pl *Planner) fetchLastOrProbe(s *Slice, again bool) {
 	switch {
-	case !a.step.last:
-	case a.from == fromFresh && d.ladder.probe.left > 0:
-		a.step.last, a.probing = false, true
+	case !s.step.last:
+	case !again && pl.ladder.probe.left > 0:
+		s.step.last, s.probing = false, true
 	default:
-		a.last = d.ladder.last
+		s.FetchedLast = pl.ladder.last
 	}
 }
 
 // noteProbe takes an attempt that has ended.
-func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
-	p, machines := &d.ladder.probe, &d.capacity.machines
+func (pl *Planner) noteProbe(a *Attempt, r wire.Result) {
+	p, machines := &pl.ladder.probe, &pl.capacity.machines
 	var waited time.Duration
 	if r.Slowest < len(machines.of) && machines.all[machines.of[r.Slowest]].last > 0 {
 		waited = r.Waited
@@ -63,24 +63,24 @@ func (d *Dispatcher) noteProbe(a *attempt, r wire.Result) {
 }
 
 // inLull reports whether the beam has lately fallen so far that a readout could pass a probe without having recovered.
-func (d *Dispatcher) inLull(now time.Duration) bool {
-	l := &d.ladder
+func (pl *Planner) inLull(now time.Duration) bool {
+	l := &pl.ladder
 	switch {
 	case l.last.Empty() || now > l.lullEnds:
-		l.usualRate = d.rate
-	case d.rate < l.usualRate/2:
+		l.usualRate = pl.rate
+	case pl.rate < l.usualRate/2:
 		return true
 	default:
-		l.usualRate += (d.rate - l.usualRate) * TickEvery.Seconds() / d.timing.Buffer.Seconds()
+		l.usualRate += (pl.rate - l.usualRate) * tickEvery.Seconds() / pl.timing.Buffer.Seconds()
 	}
 	l.lullEnds = now + longestLull
 	return false
 }
 
 // judgeProbe ends a round when its time is up, and begins the next.
-func (d *Dispatcher) judgeProbe(now time.Duration) {
-	p, c, round := &d.ladder.probe, &d.capacity, d.timing.Park
-	if d.inLull(now) || !d.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
+func (pl *Planner) judgeProbe(now time.Duration) {
+	p, c, round := &pl.ladder.probe, &pl.capacity, pl.timing.Park
+	if pl.inLull(now) || !pl.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
 		*p = probe{ends: now + round/2}
 	}
 	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
@@ -101,20 +101,20 @@ func (d *Dispatcher) judgeProbe(now time.Duration) {
 	case p.wholeWaits.attempts == 0:
 	case excess > tolerated && stretch <= round/32:
 		// Even the shortest stretch has failed, perhaps because every slice now waits longer. So the usual wait is measured again.
-		*p = probe{ends: now + min(max(round, 8*excess), d.timing.Buffer)}
+		*p = probe{ends: now + min(max(round, 8*excess), pl.timing.Buffer)}
 		return
 	case excess > tolerated:
-		stretch, rest = stretch/2, min(max(round, 8*excess), d.timing.Buffer)
+		stretch, rest = stretch/2, min(max(round, 8*excess), pl.timing.Buffer)
 	case stretch >= round, stretch >= round/2 && excess < tolerated/4:
 		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
 			return l.kind == model.ReadoutResource && c.machines.all[l.machine].last > 0
 		})
-		d.setLast("")
+		pl.setLast("")
 	case excess < tolerated/4:
 		stretch *= 4
 	default:
 		stretch *= 2
 	}
 	stretch = min(max(stretch, round/32), round)
-	*p = probe{ends: now + rest, stretch: stretch, left: d.rate * stretch.Seconds(), usualWait: usual}
+	*p = probe{ends: now + rest, stretch: stretch, left: pl.rate * stretch.Seconds(), usualWait: usual}
 }

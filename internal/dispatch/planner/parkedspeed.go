@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // Parking every event can cost a builder several times its price, and more than judging would (journal/what-parking-costs.md).
 // The farm's measured limit then falls, and with it the estimate for every other step, so parking still seems the best
@@ -29,17 +29,17 @@ type parkedSpeed struct {
 func (l *ladder) topJudging() int { return max(len(l.steps)-2, 0) }
 
 // weighParking begins and ends the trial.
-func (d *Dispatcher) weighParking(now, elapsed time.Duration, b backlog) {
-	l, p, c, t := &d.ladder, &d.ladder.parked, &d.capacity, d.timing
+func (pl *Planner) weighParking(now, elapsed time.Duration, b backlog) {
+	l, p, c, t := &pl.ladder, &pl.ladder.parked, &pl.capacity, pl.timing
 	if p.trying && now >= p.trialEnds {
-		if p.trying = false; d.carries(l.steps[l.topJudging()]) < p.failedAt*c.builders {
+		if p.trying = false; pl.carries(l.steps[l.topJudging()]) < p.failedAt*c.builders {
 			p.failedAt = 0
 		}
 	}
 	if now >= p.forgotten {
 		p.failedAt = 0
 	}
-	if d.step().parking != parkAll || c.workingFor(now) == 0 {
+	if pl.step().parking != parkAll || c.workingFor(now) == 0 {
 		p.since = now
 	}
 	// The first results are of slices from the step before.
@@ -48,9 +48,9 @@ func (d *Dispatcher) weighParking(now, elapsed time.Duration, b backlog) {
 		return
 	}
 	p.perS += (c.eventsPerS()/c.builders - p.perS) * min(elapsed.Seconds()/min(lasted, t.Buffer/2).Seconds(), 1)
-	failing := lasted > t.Buffer/2 && max(p.perS*c.builders, c.eventsPerS()) < d.rate && b.reach > sureBacklog*b.room && c.bottleneck() == theFarm
+	failing := lasted > t.Buffer/2 && max(p.perS*c.builders, c.eventsPerS()) < pl.rate && b.reach > sureBacklog*b.room && c.bottleneck() == theFarm
 	provenQuicker := now < p.forgotten && p.failedAt == 0
-	if failing && !provenQuicker && d.farmSpeed.judgingPerS > hopelessBelow*p.perS {
+	if failing && !provenQuicker && pl.farmSpeed.judgingPerS > hopelessBelow*p.perS {
 		p.failedAt, p.trying, p.trialEnds, p.forgotten = p.perS, true, now+t.Buffer/2, now+parkedMemory
 	}
 }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"math"
@@ -13,6 +13,8 @@ import (
 const (
 	// leastSlices is how many slices a measurement covers at least, however rare they are.
 	leastSlices = 4
+	// lateWrite is how long a write may take without showing that the stores are at their limit.
+	lateWrite = 210 * time.Millisecond
 	// A measurement that differs from a limit by over this factor is a change, and replaces it. Others are averaged into it over Timing.Buffer.
 	abrupt = 1.5
 	// A smaller difference of over this share is a drift, which the limit follows eight times as fast.
@@ -113,7 +115,7 @@ func newCapacity(c Config) capacity {
 }
 
 // note takes an attempt that has ended, with the work that it made durable.
-func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work) {
+func (c *capacity) note(now time.Duration, a *Attempt, r wire.Result, done work) {
 	if r.Ending == wire.Durable {
 		if c.blocked > c.timing.Park {
 			if now >= c.limpsUntil {
@@ -123,7 +125,7 @@ func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work)
 		}
 		c.blocked = 0
 	}
-	if a.given < c.resumed && now < c.resumed+c.aftermath() {
+	if a.Given < c.resumed && now < c.resumed+c.aftermath() {
 		return
 	}
 	if c.resuming {
@@ -131,10 +133,10 @@ func (c *capacity) note(now time.Duration, a *attempt, r wire.Result, done work)
 		c.machines.forgetFresh()
 		return
 	}
-	f, took := &c.fresh, min(now-a.given, c.timing.Buffer/2).Seconds()
+	f, took := &c.fresh, min(now-a.Given, c.timing.Buffer/2).Seconds()
 	f.slices, f.done, f.took = f.slices+1, f.done.plus(1, done), f.took+took
-	c.machines.noteLast(a.last, done.last)
-	if a.silenced {
+	c.machines.noteLast(a.FetchedLast, done.last)
+	if a.Silenced {
 		f.unseen += took
 		return
 	}
@@ -309,9 +311,9 @@ func (c *capacity) farmBusy() float64 {
 }
 
 // storesBusy compares the mean write with one at stores that are at their limit. That is nearly so slow that its builder stops.
-// With many readouts, roomInFlight keeps the stores' queue shorter than that. A write that is not even late never counts as the limit.
+// With many readouts, HasRoom keeps the stores' queue shorter than that. A write that is not even late never counts as the limit.
 func (c *capacity) storesBusy() float64 {
-	atLimit := min(c.timing.SlowWrite()*3/4, max(c.timing.Park/2, leastLate))
+	atLimit := min(c.timing.SlowWrite()*3/4, max(c.timing.Park/2, lateWrite))
 	return min(ratio(c.recent.writing, c.recent.slices)/atLimit.Seconds(), 1)
 }
 
@@ -386,6 +388,6 @@ func (c *capacity) sharedBusy() float64 {
 }
 
 // Carrying reports whether a fair part of the live beam is getting through, so that every readout which is asked must be at work.
-func (d *Dispatcher) Carrying(now time.Duration) bool {
-	return now < d.flow.liveUntil && d.capacity.eventsPerS() > fairShare*d.rate
+func (pl *Planner) Carrying(now time.Duration) bool {
+	return now < pl.flow.liveUntil && pl.capacity.eventsPerS() > fairShare*pl.rate
 }

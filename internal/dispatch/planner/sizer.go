@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"cmp"
@@ -45,8 +45,8 @@ type sizer struct {
 func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
 
 // learn takes a result, and the work that it did. judged is its cost in stage one, in events with no prescale.
-func (s *sizer) learn(a *attempt, r wire.Result, done work, judged float64) {
-	bytes := float64(r.Bytes) / float64(a.slice.Len())
+func (s *sizer) learn(a *Attempt, r wire.Result, done work, judged float64) {
+	bytes := float64(r.Bytes) / float64(a.Events)
 	if r.Ending == wire.TooLarge {
 		s.eventBytes = max(s.eventBytes, 2*bytes)
 	}
@@ -56,11 +56,11 @@ func (s *sizer) learn(a *attempt, r wire.Result, done work, judged float64) {
 	if busy := ratio(float64(r.Busy)*float64(r.Judging), float64(r.Fetching+r.Judging)); judged >= 1 {
 		s.eventJudgingNs = smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy/judged)
 	}
-	if !a.silenced {
+	if !a.Silenced {
 		sample := ratio(float64(min(r.Fetching, r.Busy)), done.fetching(0))
 		s.mostFetchingNs = smooth(cmp.Or(s.mostFetchingNs, sample), sample)
 	}
-	if !a.silenced && done.judged > done.unjudged {
+	if !a.Silenced && done.judged > done.unjudged {
 		sample := ratio(float64(max(r.Busy-r.Fetching, 0)), judged)
 		s.leastJudgingNs = smooth(cmp.Or(s.leastJudgingNs, sample), sample)
 	}

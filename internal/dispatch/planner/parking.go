@@ -1,11 +1,10 @@
-package dispatch
+package planner
 
 // This file decides when events are parked unjudged.
 
 import (
 	"time"
 
-	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -33,51 +32,49 @@ func newParkingRoom(nodes []site.Node) (p parkingRoom) {
 //
 // A parcel goes whole to two stores, so the share that it takes of their room is its share of the buffer, times half the
 // number of stores. Twice that is asked for, because stores do not fill evenly.
-func (d *Dispatcher) roomToPark(events float64) bool {
-	c, p, fill := &d.capacity, &d.parkingRoom, d.buffer.fill
-	if d.config.BufferBytes > 0 {
+func (pl *Planner) roomToPark(events float64) bool {
+	c, p, fill := &pl.capacity, &pl.parkingRoom, pl.buffer.fill
+	if pl.config.BufferBytes > 0 {
 		unreported := p.promised + c.recent.done.unjudged + c.fresh.done.unjudged
-		fill += (unreported + events*max(p.stores, 2)) * c.prices.eventBytes / d.buffer.bytes
+		fill += (unreported + events*max(p.stores, 2)) * c.prices.eventBytes / pl.buffer.bytes
 	}
-	return fill < d.buffer.marks().parkStragglersBelow
+	return fill < pl.buffer.marks().parkStragglersBelow
 }
 
 // mayPark reports whether the stores have the speed and the room for a step's unjudged events.
-func (d *Dispatcher) mayPark(s step) bool {
-	unreported := (d.inFlight.unjudged + d.capacity.recent.done.unjudged) * d.capacity.prices.eventBytes / d.buffer.bytes
-	below := d.buffer.marks().parkAllBelow
+func (pl *Planner) mayPark(s step) bool {
+	unreported := (pl.inFlight.unjudged + pl.capacity.recent.done.unjudged) * pl.capacity.prices.eventBytes / pl.buffer.bytes
+	below := pl.buffer.marks().parkAllBelow
 	if s.early {
-		below = d.buffer.marks().lastParkBelow
+		below = pl.buffer.marks().lastParkBelow
 	}
-	return d.buffer.fill+unreported < below && d.roomToPark(d.parkingRoom.slice) && d.capacity.storesBusy() < 0.5
+	return pl.buffer.fill+unreported < below && pl.roomToPark(pl.parkingRoom.slice) && pl.capacity.storesBusy() < 0.5
 }
 
-// parkAfter is how long stage one may take for a slice, or 0 if nothing of it may be parked unjudged.
+// parkAfter is how long stage one may take for a live slice of that age, or 0 if nothing of it may be parked unjudged.
 // Unless the step parks everything, only a slice that takes far longer than the others is cut short.
-func (d *Dispatcher) parkAfter(now time.Duration, s step, a wire.Assign) time.Duration {
-	left := d.timing.Park - a.Age - d.sizer.fetching
-	switch short := d.ladder.short || d.ladder.overloaded; {
-	case a.Range.First < d.inMemoryFrom(now):
-		return 0
+func (pl *Planner) parkAfter(s step, age time.Duration) time.Duration {
+	left := pl.timing.Park - age - pl.sizer.fetching
+	switch short := pl.ladder.short || pl.ladder.overloaded; {
 	case s.parking == parkAll:
 		return time.Millisecond
-	case d.capacity.storesBusy() >= 1: // the slice would be later still, and so would all those behind it
+	case pl.capacity.storesBusy() >= 1: // the slice would be later still, and so would all those behind it
 		return 0
-	case d.predecessorShunnedParking(): // the first slices are all old, and would all be parked
-		left = 2 * d.timing.Park
-	case short && d.spills.absorbs:
-		left = 2 * d.timing.Park
+	case pl.predecessorShunnedParking(): // the first slices are all old, and would all be parked
+		left = 2 * pl.timing.Park
+	case short && pl.spills.absorbs:
+		left = 2 * pl.timing.Park
 	case short: // every slice waits in the backlog, so that wait alone must not make it late
-		left += d.timing.Park / 2
+		left += pl.timing.Park / 2
 	}
-	return max(left, leastJudging, 2*d.flow.typical)
+	return max(left, leastJudging, 2*pl.flow.typical)
 }
 
 // predecessorShunnedParking reports whether this dispatcher has yet to measure the site, and the last one was shedding
 // although the buffer had ample room. Parking was then no help, as when the stores are slow.
-func (d *Dispatcher) predecessorShunnedParking() bool {
+func (pl *Planner) predecessorShunnedParking() bool {
 	const margin = 0.1 // the last one counted the slices in flight too
-	return !d.capacity.measured && d.ladder.inherited.Early && d.buffer.fill+margin < d.buffer.marks().parkAllBelow
+	return !pl.capacity.measured && pl.ladder.inherited.Early && pl.buffer.fill+margin < pl.buffer.marks().parkAllBelow
 }
 
 // mostlyParking reports whether so many recent events were parked unjudged that they set the farm's speed.

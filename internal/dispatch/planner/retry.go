@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // While the ladder stands on a higher step, what the lowest step would carry is only an estimate, made while the site was in
 // trouble. So the ladder comes down by trying (journal/trying-the-lowest-step-again.md).
@@ -30,10 +30,10 @@ type retry struct {
 
 // retrying reports whether the lowest step is to be taken now, although it is estimated to carry only so many events a
 // second. A retry goes on until the backlog grows, or the site no longer counts as overloaded.
-func (d *Dispatcher) retrying(now time.Duration, b backlog, lowest float64) bool {
-	r, c, t := &d.ladder.retry, &d.capacity, d.timing
+func (pl *Planner) retrying(now time.Duration, b backlog, lowest float64) bool {
+	r, c, t := &pl.ladder.retry, &pl.capacity, pl.timing
 	switch {
-	case !d.ladder.overloaded:
+	case !pl.ladder.overloaded:
 		*r = retry{ended: now, next: now + t.Buffer/2, wait: t.Buffer / 2}
 		if c.measured {
 			r.measured = lowest
@@ -46,9 +46,9 @@ func (d *Dispatcher) retrying(now time.Duration, b backlog, lowest float64) bool
 	risen := r.measured > 0 && lowest > doubted*r.measured
 	due := now >= r.next && (r.measured == 0 || lowest < r.measured/doubted)
 	// Where all nodes share the same processors, two steps mostly move work about, so the estimate is worth little.
-	shared := d.sharesFullProcessors()
-	safe := c.eventsPerS() > d.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
-	if wanted := shared || (risen || due) && !d.explained(); !wanted || !safe || now < r.ended+t.Park {
+	shared := pl.sharesFullProcessors()
+	safe := c.eventsPerS() > pl.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
+	if wanted := shared || (risen || due) && !pl.explained(); !wanted || !safe || now < r.ended+t.Park {
 		return false
 	}
 	if due {
@@ -64,7 +64,7 @@ func (d *Dispatcher) retrying(now time.Duration, b backlog, lowest float64) bool
 }
 
 // explained reports whether the shortage has a known cause: fewer builders, more beam, or a readout whose speed is measured.
-func (d *Dispatcher) explained() bool {
-	carried := d.ladder.carried * d.capacity.builders
-	return carried > 0 && carried < d.rate*(1-2*tolerance) || d.capacity.machines.onLinks()
+func (pl *Planner) explained() bool {
+	carried := pl.ladder.carried * pl.capacity.builders
+	return carried > 0 && carried < pl.rate*(1-2*tolerance) || pl.capacity.machines.onLinks()
 }

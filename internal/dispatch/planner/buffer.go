@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"time"
@@ -68,11 +68,11 @@ func (b *buffer) observe(now time.Duration, fill float64, bytes int64) {
 func (b *buffer) load() float64 { return b.fill / bufferBlocked }
 
 // steerBuffer computes the lowest prescale level at which the buffer stops filling in time.
-func (d *Dispatcher) steerBuffer(now time.Duration) {
-	b, levels := &d.buffer, d.ladder.levels
-	b.protected.tick(now, d.rate)
+func (pl *Planner) steerBuffer(now time.Duration, open int) {
+	b, levels := &pl.buffer, pl.ladder.levels
+	b.protected.tick(now, pl.rate)
 	// Builders learn the fill only by writing, so after a pause in the beam the last report says nothing.
-	if !b.known || now-b.heard > d.timing.Buffer && len(d.attempts) == 0 {
+	if !b.known || now-b.heard > pl.timing.Buffer && open == 0 {
 		*b = buffer{bytes: b.bytes, protected: b.protected}
 		return
 	}
@@ -91,7 +91,7 @@ func (d *Dispatcher) steerBuffer(now time.Duration) {
 		trend := (b.fill - first.fill) / seconds
 		freed := (b.written-first.written)/b.bytes/seconds - trend
 		inflow := func(level int) float64 {
-			return d.capacity.prices.stores(step{level: level}.work(levels)) * d.rate / b.bytes
+			return pl.capacity.prices.stores(step{level: level}.work(levels)) * pl.rate / b.bytes
 		}
 		// The fill is steered in the time that the beam takes to fill the band of the prescales, so a large buffer's level moves slowly.
 		steering := max((marks.heldFill-marks.shedAbove)/inflow(0), trendWindow.Seconds())

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // A slice costs one message to and from every readout, whatever its size. With hundreds of readouts those messages cost
 // as much as the bytes do, so slices should be as large as possible. What limits them is residence: a slice's events
@@ -42,56 +42,56 @@ func (s *sliceSize) follow(pace float64, elapsed time.Duration, atEase bool) {
 
 // inheritSize takes a slice that an earlier dispatcher gave out. A successor starts with a backlog, so its own first
 // results show a site that is busy. A slice in two steps may have been enlarged, and then says nothing of whole events.
-func (d *Dispatcher) inheritSize(k wire.Kept) {
+func (pl *Planner) inheritSize(k wire.Kept) {
 	events := float64(k.Range.Len())
-	if k.Dead || k.Setting.AllowsPartly() && events*d.sizer.eventBytes <= mostEnlarged*timing.ModestSliceBytes {
+	if k.Dead || k.Setting.AllowsPartly() && events*pl.sizer.eventBytes <= mostEnlarged*timing.ModestSliceBytes {
 		return
 	}
-	pace := float64(d.timing.SliceTime()) / events
-	d.sliceSize.easyPace = min(cmp.Or(d.sliceSize.easyPace, pace), pace)
+	pace := float64(pl.timing.SliceTime()) / events
+	pl.sliceSize.easyPace = min(cmp.Or(pl.sliceSize.easyPace, pace), pace)
 }
 
-// sliceEvents is the size of a full slice for a builder, if each event asks so much of it.
-func (d *Dispatcher) sliceEvents(b *Builder, each work) uint64 {
-	s, prices := &d.sizer, &d.capacity.prices
-	bytes := int(float64(min(s.sliceBytes, b.sliceBytes)) * enlarged(each.fetched))
+// sliceEvents is the size of a full slice for a builder that takes up to sliceBytes, if each event asks so much of it.
+func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
+	s, prices := &pl.sizer, &pl.capacity.prices
+	bytes := int(float64(min(s.sliceBytes, sliceBytes)) * enlarged(each.fetched))
 	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
-	for _, l := range d.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
-		if longest := d.longestAt(l.resource); longest > 0 {
-			events = min(events, max(longest.Seconds()/d.capacity.seconds(l, each), d.rate*d.timing.Gather.Seconds(), 1))
+	for _, l := range pl.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
+		if longest := pl.longestAt(l.resource); longest > 0 {
+			events = min(events, max(longest.Seconds()/pl.capacity.seconds(l, each), pl.rate*pl.timing.Gather.Seconds(), 1))
 		}
 	}
-	if l := &d.ladder; !d.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
-		events = min(events, max(max(d.beam.rate(d.ticked, d.timing.Park), d.catchUpRate())*max(d.timing.Park/leastInFlight, d.timing.Gather).Seconds(), leastInherited))
+	if l := &pl.ladder; !pl.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
+		events = min(events, max(max(pl.run.Rate(pl.ticked, pl.timing.Park), pl.catchUpRate())*max(pl.timing.Park/leastInFlight, pl.timing.Gather).Seconds(), leastInherited))
 	}
-	if d.catchUp.on() {
-		return uint64(max(min(events, d.catchUp.sliceEvents(), d.cautiousEvents()/timing.Depth), 1))
+	if pl.catchUp.on() {
+		return uint64(max(min(events, pl.catchUp.sliceEvents(), pl.cautiousEvents()/timing.Depth), 1))
 	}
 	// The builder gets more than a modest slice only once it is known to have the time.
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
 	within := func(t time.Duration, pace float64) float64 { return float64(t) / max(pace*prices.farm(each), 1) }
 	modest, grown := min(events, eventsIn(timing.ModestSliceBytes)), 0.0
-	if easy := cmp.Or(d.sliceSize.easyPace, d.flow.pace); easy > 0 {
+	if easy := cmp.Or(pl.sliceSize.easyPace, pl.flow.pace); easy > 0 {
 		// A slice in two steps takes less processor time, but it waits for the network twice, and has more events to write. So
 		// it has as many events as a whole one.
-		inTime := float64(d.timing.SliceTime()) / (easy * max(prices.farm(each), 1))
-		grown = min(inTime, within(d.timing.Park, d.flow.pace), eventsIn(d.config.Readouts*timing.MessageBytes))
+		inTime := float64(pl.timing.SliceTime()) / (easy * max(prices.farm(each), 1))
+		grown = min(inTime, within(pl.timing.Park, pl.flow.pace), eventsIn(pl.config.Readouts*timing.MessageBytes))
 	}
-	if d.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
-		modest = max(min(modest, within(d.timing.Park/2, d.flow.pace)), modest/4)
+	if pl.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
+		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), modest/4)
 	}
-	return uint64(max(min(events, max(modest, grown), d.cautiousEvents()/timing.Depth), 1))
+	return uint64(max(min(events, max(modest, grown), pl.cautiousEvents()/timing.Depth), 1))
 }
 
 // longestAt is the most time that one slice should take of a resource that is at its limit, or 0 if there is no such bound.
-func (d *Dispatcher) longestAt(r resource) time.Duration {
-	switch m := &d.capacity.machines.all[r.machine]; {
+func (pl *Planner) longestAt(r resource) time.Duration {
+	switch m := &pl.capacity.machines.all[r.machine]; {
 	case r.kind != model.ReadoutResource:
 	case m.queues(): // its processor is busy, and smaller slices would cost it more messages
-		return d.timing.Buffer / 2 / leastInFlight
+		return pl.timing.Buffer / 2 / leastInFlight
 	case m.heldUp: // its process runs only now and then, and must find enough to do each time
-	case (m.sending > 0 || m.last > 0) && d.waits.provenDelay() < timing.LagAfter:
-		return d.timing.Park / 2 / leastInFlight
+	case (m.sending > 0 || m.last > 0) && pl.waits.provenDelay() < timing.LagAfter:
+		return pl.timing.Park / 2 / leastInFlight
 	}
 	return 0
 }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // Prescales keep room in the buffer for the protected streams. A small buffer needs a third of its room for that. One
 // that holds days of beam needs only a few percent, and to keep a third of it free would waste petabytes. So prescales
@@ -60,7 +60,7 @@ func (b *buffer) prescalesAt() float64 {
 }
 
 // PrescalesAt is the fill of the buffer above which prescales rise, or 0 until the protected streams have been measured.
-func (d *Dispatcher) PrescalesAt() float64 { return d.buffer.prescalesAt() }
+func (pl *Planner) PrescalesAt() float64 { return pl.buffer.prescalesAt() }
 
 // protectedInflow measures how fast the protected streams fill the buffer. Its sums fade only while there is beam, so
 // that a pause does not move the marks.
@@ -80,7 +80,7 @@ func (p *protectedInflow) learn(events uint64, r wire.Result) {
 
 // tick takes the beam's rate, in events a second.
 func (p *protectedInflow) tick(now time.Duration, rate float64) {
-	elapsed := min(max(now-p.ticked, 0), 10*TickEvery).Seconds()
+	elapsed := min(max(now-p.ticked, 0), 10*tickEvery).Seconds()
 	if p.ticked = now; rate > 0 && p.reserve > 0 {
 		kept := math.Exp(-elapsed / min(max(p.reserve, trendWindow), mostInflowMemory).Seconds())
 		p.bytes, p.events, p.beamEvents, p.beamS = kept*p.bytes, kept*p.events, kept*p.beamEvents+rate*elapsed, kept*p.beamS+elapsed

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import "time"
 
@@ -39,27 +39,27 @@ func (w *waits) learn(s waitSample) {
 }
 
 // learnWait takes the time for which an attempt waited for its slowest readout.
-func (d *Dispatcher) learnWait(a *attempt, waited time.Duration) {
-	c := &d.capacity
-	behind := len(c.limits) > 0 || d.trend.eventsPerS() < d.rate/apart
-	sample := waitSample{min(waited, d.timing.Buffer) / time.Duration(a.step.rounds()), c.cost(c.slowestReadout(), a.ahead)}
-	if d.waits.learn(sample); !behind {
-		d.waits.proven, d.waits.pause = d.waits.fixed, 0
-		if !c.flowing() && c.paused <= d.timing.Park && c.waiting() > 0.5 {
-			d.waits.pause = c.paused
+func (pl *Planner) learnWait(a *Attempt, waited time.Duration) {
+	c := &pl.capacity
+	behind := len(c.limits) > 0 || pl.trend.eventsPerS() < pl.rate/apart
+	sample := waitSample{min(waited, pl.timing.Buffer) / time.Duration(a.step.rounds()), c.cost(c.slowestReadout(), a.ahead)}
+	if pl.waits.learn(sample); !behind {
+		pl.waits.proven, pl.waits.pause = pl.waits.fixed, 0
+		if !c.flowing() && c.paused <= pl.timing.Park && c.waiting() > 0.5 {
+			pl.waits.pause = c.paused
 		}
 	}
 }
 
 // delay is the part of the next attempt's wait for a readout that holding work back would not shorten.
-func (d *Dispatcher) delay() time.Duration {
-	if m := &d.capacity.machines; m.all[m.slowest].queues() {
+func (pl *Planner) delay() time.Duration {
+	if m := &pl.capacity.machines; m.all[m.slowest].queues() {
 		return 0
 	}
-	if d.ladder.overloaded { // what is measured now could be the overload's own queue
-		return d.waits.provenDelay() * time.Duration(d.step().rounds())
+	if pl.ladder.overloaded { // what is measured now could be the overload's own queue
+		return pl.waits.provenDelay() * time.Duration(pl.step().rounds())
 	}
-	return max(d.waits.fixed, d.waits.pause) * time.Duration(d.step().rounds())
+	return max(pl.waits.fixed, pl.waits.pause) * time.Duration(pl.step().rounds())
 }
 
 // provenDelay is the wait for one round of grants that was there before the site fell behind.

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 // A successor has measured nothing, and finds a backlog. If it gave that out at once, in the largest slices, they would
 // share the ports and all be late. So until it has caught up, it works as the builders say that its predecessor did.
@@ -29,6 +29,24 @@ type catchUp struct {
 	next        time.Duration // when the next slice is due
 }
 
+// Inherit takes a slice that an earlier dispatcher gave out, which is either durable or still open.
+func (pl *Planner) Inherit(now time.Duration, k wire.Kept, durable bool) {
+	pl.catchUp.note(now, k, durable)
+	pl.inheritSize(k)
+}
+
+// Kept is the plan of such a slice, as far as it is known.
+func Kept(events uint64) Slice { return Slice{Events: events, each: wholeEvent} }
+
+// Inherited is how long a slice took before the handover, or 0 once the dispatcher has caught up.
+func (pl *Planner) Inherited() time.Duration { return pl.catchUp.usual() }
+
+// mark says that the events from nextID on came no earlier than at.
+type mark struct {
+	nextID uint64
+	at     time.Duration
+}
+
 // note takes a kept slice.
 func (c *catchUp) note(now time.Duration, k wire.Kept, durable bool) {
 	first := mark{k.Range.First, now - k.Age}
@@ -44,13 +62,13 @@ func (c *catchUp) note(now time.Duration, k wire.Kept, durable bool) {
 }
 
 // paceCatchUp is called for each slice that this dispatcher gives out.
-func (d *Dispatcher) paceCatchUp(now time.Duration, a *attempt) {
-	c := &d.catchUp
+func (pl *Planner) paceCatchUp(now time.Duration, a *Slice) {
+	c := &pl.catchUp
 	if !c.begun {
 		c.begun, c.began, c.next, c.over = true, now, now, c.results == 0
 	}
-	spacing := time.Duration(ratio(float64(a.slice.Len())*a.each.events, catchUpPace*d.catchUpRate()) * float64(time.Second))
-	c.next = min(max(c.next, now-TickEvery)+spacing, now+d.timing.Park/4)
+	spacing := time.Duration(ratio(float64(a.Events)*a.each.events, catchUpPace*pl.catchUpRate()) * float64(time.Second))
+	c.next = min(max(c.next, now-tickEvery)+spacing, now+pl.timing.Park/4)
 }
 
 func (c *catchUp) on() bool { return c.results > 0 && !c.over }
@@ -64,9 +82,9 @@ func (c *catchUp) usual() time.Duration {
 }
 
 // catchUpRate is the beam's rate. A successor's own marks are too few to show it at first.
-func (d *Dispatcher) catchUpRate() float64 {
-	c := &d.catchUp
-	return max(d.rate, float64(c.newest.nextID-c.oldest.nextID)/max(c.newest.at-c.oldest.at, d.timing.Gather).Seconds())
+func (pl *Planner) catchUpRate() float64 {
+	c := &pl.catchUp
+	return max(pl.rate, float64(c.newest.nextID-c.oldest.nextID)/max(c.newest.at-c.oldest.at, pl.timing.Gather).Seconds())
 }
 
 // sliceEvents is the size of the predecessor's slices.
@@ -74,23 +92,23 @@ func (c *catchUp) sliceEvents() float64 { return max(float64(c.events/c.results)
 
 // isSliver reports whether a slice is only what was left beside a kept one. Its time says nothing of the builders' pace, and
 // a first result counts for much.
-func (c *catchUp) isSliver(a *attempt) bool { return c.on() && a.slice.Len() < c.events/c.results/4 }
+func (c *catchUp) isSliver(a *Attempt) bool { return c.on() && a.Events < c.events/c.results/4 }
 
 // usualInFlight is the events that the beam alone would keep in flight.
-func (d *Dispatcher) usualInFlight() float64 { return d.catchUpRate() * d.catchUp.usual().Seconds() }
+func (pl *Planner) usualInFlight() float64 { return pl.catchUpRate() * pl.catchUp.usual().Seconds() }
 
 // catchUpWaits reports whether a successor has given out all that it may for now. It fills its window at an even pace. Slices
 // that begin together would also end together, and leave the ports and the processors idle in turns.
-func (d *Dispatcher) catchUpWaits(now time.Duration) bool {
-	c := &d.catchUp
-	return c.on() && d.flying >= leastInFlight && (c.begun && now < c.next || d.inFlight.events >= catchUpWindow*d.usualInFlight())
+func (pl *Planner) catchUpWaits(now time.Duration) bool {
+	c := &pl.catchUp
+	return c.on() && pl.flying >= leastInFlight && (c.begun && now < c.next || pl.inFlight.events >= catchUpWindow*pl.usualInFlight())
 }
 
 // followCatchUp ends the catching up when no slice waits any more, be it here or at the builders. If that does not come,
 // the site is no longer as the predecessor knew it, and the dispatcher's own measurements take over.
-func (d *Dispatcher) followCatchUp(now time.Duration, b backlog) {
-	if c := &d.catchUp; c.begun && !c.over {
-		caughtUp := d.flow.typical > 0 && b.unfinished <= apart*d.usualInFlight()+2*c.sliceEvents()
-		c.over = caughtUp || d.ladder.overloaded || now-c.began > d.timing.Buffer
+func (pl *Planner) followCatchUp(now time.Duration, b backlog) {
+	if c := &pl.catchUp; c.begun && !c.over {
+		caughtUp := pl.flow.typical > 0 && b.unfinished <= apart*pl.usualInFlight()+2*c.sliceEvents()
+		c.over = caughtUp || pl.ladder.overloaded || now-c.began > pl.timing.Buffer
 	}
 }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import "time"
 
@@ -26,13 +26,13 @@ func (t *trend) eventsPerS() float64 { return t.events / max(t.seconds, time.Nan
 
 // pressed reports whether the live beam is waiting for the site, so that what the site delivers is its capacity. That is so if
 // the backlog is growing, if more of it is queued than is gathered for a slice, or if the site has had it for long.
-func (d *Dispatcher) pressed(elapsed time.Duration, b backlog) bool {
-	if d.rate == 0 {
+func (pl *Planner) pressed(elapsed time.Duration, b backlog) bool {
+	if pl.rate == 0 {
 		return false
 	}
-	t, usual := d.timing, &d.trend.usualBacklog
-	queued, unfinished := b.queued/d.rate, b.unfinished/d.rate
+	t, usual := pl.timing, &pl.trend.usualBacklog
+	queued, unfinished := b.queued/pl.rate, b.unfinished/pl.rate
 	*usual = min(unfinished, *usual+(unfinished-*usual)*min(elapsed.Seconds()/t.Buffer.Seconds(), 1))
-	growing := unfinished > *usual+(t.Buffer/16).Seconds() && d.capacity.measured && d.capacity.eventsPerS() < d.rate*(1-2*tolerance)
-	return growing || queued > 2*t.Gather.Seconds() || unfinished > (t.Park+d.delay()).Seconds()
+	growing := unfinished > *usual+(t.Buffer/16).Seconds() && pl.capacity.measured && pl.capacity.eventsPerS() < pl.rate*(1-2*tolerance)
+	return growing || queued > 2*t.Gather.Seconds() || unfinished > (t.Park+pl.delay()).Seconds()
 }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"math"
@@ -53,29 +53,29 @@ type memory struct {
 
 // Load takes a readout's word on its buffer, which must come at least once in a quarter of Timing.Buffer.
 // It may be repeated. The zero Load stands for one that is silent, or is not waited for.
-func (d *Dispatcher) Load(now time.Duration, readout int, l Load) {
-	r := &d.memory.readouts[readout]
-	if now-r.heard > d.timing.Park || r.Load == (Load{}) {
+func (pl *Planner) Load(now time.Duration, readout int, l Load) {
+	r := &pl.memory.readouts[readout]
+	if now-r.heard > pl.timing.Park || r.Load == (Load{}) {
 		r.since = now
 	}
 	if l.Age > 0 && l.MemoryFill == 0 {
 		r.paced = now
 	}
 	if r.heard = now; l != r.Load {
-		r.Load, r.changed, r.events = l, now, ids.Range{First: l.Oldest, End: d.beam.head()}.Len()
+		r.Load, r.changed, r.events = l, now, ids.Range{First: l.Oldest, End: pl.run.All().End}.Len()
 		r.spilled = r.spilled || l.SpillFill > 0 && l.SpillFill < spillFull
 	}
 }
 
 // survey finds the worst of the loads. A readout that has just come back is given time
 // to spill first: what the others have kept for it must not be given up for its sake.
-func (d *Dispatcher) survey(now time.Duration) {
-	m, s, t := &d.memory, &d.spills, d.timing
+func (pl *Planner) survey(now time.Duration) {
+	m, s, t := &pl.memory, &pl.spills, pl.timing
 	if s.keepsUp() {
-		m.presumedSpilled = d.beam.idAt(now - t.Live)
+		m.presumedSpilled = pl.run.IDAt(now - t.Live)
 	}
 	m.unspilledFrom, m.room, m.busy, s.fill, s.works, s.behind = math.MaxUint64, math.Inf(1), 0, 0, true, false
-	machines := &d.capacity.machines
+	machines := &pl.capacity.machines
 	for i := range machines.all {
 		machines.all[i].processor, machines.all[i].heldUp, machines.all[i].catchingUp = 0, false, false
 	}
@@ -102,8 +102,8 @@ func (d *Dispatcher) survey(now time.Duration) {
 		if s.behind = s.behind || behind; r.MemoryFill == 0 || now-r.since < t.Buffer/2 {
 			continue
 		}
-		s.lagged = s.lagged || behind && !s.held && d.capacity.blocked < t.Park
-		if r.MemoryFill > fullest && !d.outdated(now, r, behind) {
+		s.lagged = s.lagged || behind && !s.held && pl.capacity.blocked < t.Park
+		if r.MemoryFill > fullest && !pl.outdated(now, r, behind) {
 			fullest, m.room, m.oldest = r.MemoryFill, float64(r.events)/r.MemoryFill, r.Oldest
 		}
 	}
@@ -111,74 +111,69 @@ func (d *Dispatcher) survey(now time.Duration) {
 
 // outdated reports whether a readout's last word is too old to name dead time by. One that no longer answers goes on
 // spilling by itself. And if no slice gets through either, it would not hear of the dead time, which would only add to what it loses.
-func (d *Dispatcher) outdated(now time.Duration, r *readoutLoad, behind bool) bool {
-	lately := d.timing.Buffer / 8
-	spilling := d.config.SpillBytes > 0 && r.SpillFill < spillFull && !behind && !d.spills.held
-	return now-r.changed > lately && (spilling || d.capacity.blocked > lately)
+func (pl *Planner) outdated(now time.Duration, r *readoutLoad, behind bool) bool {
+	lately := pl.timing.Buffer / 8
+	spilling := pl.config.SpillBytes > 0 && r.SpillFill < spillFull && !behind && !pl.spills.held
+	return now-r.changed > lately && (spilling || pl.capacity.blocked > lately)
 }
 
-// inMemoryFrom is the first ID that is still live: its memory will run out unless it is built.
-func (d *Dispatcher) inMemoryFrom(now time.Duration) uint64 {
-	return min(d.beam.idAt(now-d.timing.Live), d.memory.unspilledFrom)
+// InMemoryFrom is the first ID that is still live: its memory will run out unless it is built.
+func (pl *Planner) InMemoryFrom(now time.Duration) uint64 {
+	return min(pl.run.IDAt(now-pl.timing.Live), pl.memory.unspilledFrom)
 }
 
 // filledFrom is the ID from which the events up to the head fill so much of the fullest memory, less the margin.
-func (d *Dispatcher) filledFrom(share float64) uint64 {
-	head := d.beam.head()
-	if m := &d.memory; d.ladder.short && d.ticked < m.losingUntil && d.ticked-m.losingSince > d.timing.Buffer/2 {
-		share -= lastingMargin + min(mostMargin, float64(d.sizer.fetching)/float64(d.timing.Buffer))
+func (pl *Planner) filledFrom(share float64) uint64 {
+	head := pl.run.All().End
+	if m := &pl.memory; pl.ladder.short && pl.ticked < m.losingUntil && pl.ticked-m.losingSince > pl.timing.Buffer/2 {
+		share -= lastingMargin + min(mostMargin, float64(pl.sizer.fetching)/float64(pl.timing.Buffer))
 	}
-	if math.IsInf(d.memory.room, 1) {
+	if math.IsInf(pl.memory.room, 1) {
 		return 0
 	}
-	return head - min(head, uint64(math.Ceil(share*d.memory.room)))
+	return head - min(head, uint64(math.Ceil(share*pl.memory.room)))
 }
 
-// giveUpOldest is the ladder's last step. It names the oldest events in memory as dead time
-// before any readout overflows, so that all lose the same ones. An attempt that has them already may still win.
-func (d *Dispatcher) giveUpOldest(now time.Duration) {
-	m := &d.memory
-	over := ids.Range{First: m.oldest, End: d.filledFrom(giveUpAbove)}
-	if d.beam.ended || over.Empty() || len(d.released.Missing(over).Minus(d.givenUp)) == 0 {
-		return
+// Overflow surveys the readouts' memories, and returns the oldest IDs if they must be given up to keep one from overflowing.
+// It must be called before each Tick.
+func (pl *Planner) Overflow(now time.Duration) ids.Range {
+	m := &pl.memory
+	pl.ticked = now
+	pl.survey(now)
+	over := ids.Range{First: m.oldest, End: pl.filledFrom(giveUpAbove)}
+	if pl.run.Ended() || over.Empty() || len(pl.run.Unfinished(over)) == 0 {
+		return ids.Range{}
 	}
-	over.End = d.filledFrom(giveUpTo)
-	d.giveUp(now, ids.Set{over})
+	over.End = pl.filledFrom(giveUpTo)
 	if now >= m.losingUntil {
 		m.losingSince = now
 	}
-	m.losingUntil, d.urgent = now+d.timing.Buffer/2, true
+	m.losingUntil = now + pl.timing.Buffer/2
+	return over
 }
 
-func (d *Dispatcher) giveUp(now time.Duration, s ids.Set) {
-	for _, r := range s.Minus(d.released).Minus(d.givenUp) {
-		d.givenUp.Add(r)
-		queued := append(d.fresh.Within(r), d.again.Within(r)...)
-		d.dequeue(r)
-		d.dead.AddSet(queued)
-		d.note(now)
-	}
-}
+// Losing reports whether dead time has been named lately.
+func (pl *Planner) Losing(now time.Duration) bool { return now < pl.memory.losingUntil }
 
-// GivenUp is a copy of the set of IDs that are named as dead time, and have no durable record yet.
-func (d *Dispatcher) GivenUp() ids.Set { return d.givenUp.Clone() }
-
-// feasibleFrom is the first ID whose deadline a new slice can still meet. Work is not begun
+// FeasibleFrom is the first ID whose deadline a new slice can still meet. Work is not begun
 // that the spill or dead time would overtake, since the bottleneck would pay for it and gain nothing.
-func (d *Dispatcher) feasibleFrom(now time.Duration) uint64 {
-	m, t := &d.memory, d.timing
-	lead := min(d.flow.typical*5/4+2*t.Gather, t.Live*4/5)
+func (pl *Planner) FeasibleFrom(now time.Duration) uint64 {
+	m, t := &pl.memory, pl.timing
+	lead := min(pl.flow.typical*5/4+2*t.Gather, t.Live*4/5)
 	var from uint64
 	switch {
-	case d.spills.keepsUp() && d.spills.absorbs:
-		from = d.beam.idAt(now - t.Live + lead)
-	case d.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
-		from = d.filledFrom(giveUpTo) + d.beam.since(now-lead)
+	case pl.spills.keepsUp() && pl.spills.absorbs:
+		from = pl.run.IDAt(now - t.Live + lead)
+	case pl.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
+		from = pl.filledFrom(giveUpTo) + pl.since(now-lead)
 	default:
-		return d.inMemoryFrom(now)
+		return pl.InMemoryFrom(now)
 	}
-	if step := d.beam.since(now - t.Live/windowSteps); from > d.beam.all().First && (m.liveFrom < from || m.liveFrom > from+2*step) {
+	if step := pl.since(now - t.Live/windowSteps); from > pl.run.All().First && (m.liveFrom < from || m.liveFrom > from+2*step) {
 		m.liveFrom = from + step
 	}
 	return m.liveFrom
 }
+
+// since is how many events have come since a time.
+func (pl *Planner) since(at time.Duration) uint64 { return pl.run.All().End - pl.run.IDAt(at) }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"testing"
@@ -9,25 +9,25 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// sizingBench is a dispatcher for 480 readouts, with one builder that reports whatever times a test chooses.
+// sizingBench is a planner for 480 readouts, with one builder that reports whatever times a test chooses.
 type sizingBench struct {
-	*Dispatcher
-	builder *Builder
-	now     time.Duration
+	*Planner
+	sliceBytes int
+	now        time.Duration
 }
 
 func newSizingBench() *sizingBench {
-	d := New(Config{Timing: timing.For(480, 2*time.Second), Readouts: 480, EventBytes: rigEventBytes})
-	return &sizingBench{Dispatcher: d, builder: d.Join("farm", timing.BuilderSliceBytes(1))}
+	pl := forReadouts(480)
+	return &sizingBench{Planner: pl, sliceBytes: timing.BuilderSliceBytes(1)}
 }
 
 // settle builds slices for a minute, each at a fixed cost for its messages and a cost for each event. It returns the size that they end with.
 func (b *sizingBench) settle(messages, perEvent time.Duration, atEase bool) (events uint64) {
 	for end := b.now + time.Minute; b.now < end; {
-		events = b.sliceEvents(b.builder, wholeEvent)
+		events = b.sliceEvents(b.sliceBytes, wholeEvent)
 		took := messages + time.Duration(events)*perEvent
 		b.now += took
-		b.measure(b.now, &attempt{builder: b.builder, slice: ids.Range{End: events}, each: wholeEvent, given: b.now - took},
+		b.Measure(b.now, whole(events, b.now-took),
 			wire.Result{Ending: wire.Durable, Bytes: int(events) * rigEventBytes, Fetching: took, Busy: took})
 		b.sliceSize.follow(b.flow.pace, took, atEase)
 	}
@@ -68,7 +68,7 @@ func TestSlicesShrinkEvenUnderOverloadIfTheyWouldMissTheirDeadline(t *testing.T)
 func TestASuccessorOnABusySiteKeepsItsPredecessorsSliceSize(t *testing.T) {
 	before := newSizingBench().settle(20*ms, 100*time.Microsecond, true)
 	b := newSizingBench()
-	b.AdoptDurable(0, wire.Kept{Assign: wire.Assign{Range: ids.Range{End: before}}, Took: 120 * ms})
+	b.Inherit(0, wire.Kept{Assign: wire.Assign{Range: ids.Range{End: before}}, Took: 120 * ms}, true)
 	b.catchUp.over = true
 	if after := b.settle(300*ms, 100*time.Microsecond, false); after+1 < before {
 		t.Errorf("a slice had %d events, and has %d under the successor", before, after)
@@ -77,11 +77,11 @@ func TestASuccessorOnABusySiteKeepsItsPredecessorsSliceSize(t *testing.T) {
 
 func TestSlicesInTwoStepsKeepTheirSizeThoughTheStepsSaveLessThanTheirPrice(t *testing.T) {
 	b := newSizingBench()
-	b.builder = b.Join("large", timing.BuilderSliceBytes(2))
+	b.sliceBytes = timing.BuilderSliceBytes(2)
 	before := b.settle(20*ms, 75*time.Microsecond, true)
 	top := step{early: true}.work([]wire.LevelCost{{Examined: 0.01, Fetched: 0.12}})
 	b.flow.pace = float64(400*ms) / (float64(before) * b.capacity.prices.farm(top))
-	if after := b.sliceEvents(b.builder, top); after < before {
+	if after := b.sliceEvents(b.sliceBytes, top); after < before {
 		t.Errorf("a slice had %d events, and has %d in two steps that take 400 ms", before, after)
 	}
 }

@@ -1,4 +1,4 @@
-package dispatch
+package planner
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // mostNeed bounds a load, which is infinite for a resource that delivers nothing.
@@ -41,17 +40,18 @@ func (s *farmSpeed) follow(c *capacity, elapsed time.Duration) {
 }
 
 // farmLoad is the share of the farm that the beam needs with nothing shed.
-func (d *Dispatcher) farmLoad() float64 {
-	c := &d.capacity
-	if d.farmSpeed.eventsPerS > 0 && c.blocked < d.timing.Buffer/2 {
-		return d.rate / d.farmSpeed.eventsPerS
+func (pl *Planner) farmLoad() float64 {
+	c := &pl.capacity
+	if pl.farmSpeed.eventsPerS > 0 && c.blocked < pl.timing.Buffer/2 {
+		return pl.rate / pl.farmSpeed.eventsPerS
 	}
-	return c.load(theFarm, c.farmBusy(), wholeEvent.times(d.rate))
+	return c.load(theFarm, c.farmBusy(), wholeEvent.times(pl.rate))
 }
 
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
-func (d *Dispatcher) Loads() []model.Load {
-	c, beam := &d.capacity, wholeEvent.times(d.rate)
+// mostlyWriting means that most attempts are waiting for their writes.
+func (pl *Planner) Loads(mostlyWriting bool) []model.Load {
+	c, beam := &pl.capacity, wholeEvent.times(pl.rate)
 	readout := c.slowestReadout()
 	readoutLoad := c.load(readout, c.readoutBusy(), beam)
 	for _, l := range c.limits { // a machine that the prescales have relieved is still the cause of them
@@ -59,19 +59,19 @@ func (d *Dispatcher) Loads() []model.Load {
 			readout, readoutLoad = l.resource, load
 		}
 	}
-	if m := &d.memory; m.busy > readoutLoad && c.machines.all[c.machines.of[m.busiest]].dedicated {
+	if m := &pl.memory; m.busy > readoutLoad && c.machines.all[c.machines.of[m.busiest]].dedicated {
 		readout.machine, readoutLoad = c.machines.of[m.busiest], m.busy
 	}
 	storesLoad := c.load(theStores, c.storesBusy(), beam)
-	if d.storesBlock() {
+	if mostlyWriting && c.blocked > pl.timing.Park {
 		storesLoad = max(storesLoad, 1)
 	}
 	loads := []model.Load{
-		{Resource: model.BufferResource, Load: d.buffer.load()},
-		{Resource: model.FarmResource, Load: d.farmLoad()},
+		{Resource: model.BufferResource, Load: pl.buffer.load()},
+		{Resource: model.FarmResource, Load: pl.farmLoad()},
 		{Resource: model.ReadoutResource, Nodes: c.machines.all[readout.machine].names, Load: readoutLoad},
 		{Resource: model.StoresResource, Load: storesLoad},
-		{Resource: model.SpillResource, Nodes: c.machines.namesOf(d.spills.fullest), Load: d.spillLoad()},
+		{Resource: model.SpillResource, Nodes: c.machines.namesOf(pl.spills.fullest), Load: pl.spillLoad()},
 	}
 	// Under prescales the other loads are projections, which must not outrank the resource that is seen to hold the beam up.
 	proven := c.pressed() && c.limitOf(c.bottleneck()) != nil && c.seconds(*c.limitOf(c.bottleneck()), beam) >= 1
@@ -86,15 +86,4 @@ func (d *Dispatcher) Loads() []model.Load {
 		loads[i].Load, loads[i].Overload = min(need, 1), max(need-1, 0)
 	}
 	return loads
-}
-
-// storesBlock reports whether nothing gets through because most attempts wait for their writes.
-func (d *Dispatcher) storesBlock() bool {
-	writing := 0
-	for _, a := range d.order {
-		if !a.ended && !a.builder.silent && a.seen.Stage == wire.Writing {
-			writing++
-		}
-	}
-	return d.capacity.blocked > d.timing.Park && 2*writing > len(d.attempts)
 }

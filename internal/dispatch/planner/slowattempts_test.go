@@ -1,0 +1,52 @@
+package planner
+
+// These tests use figures from a site of 140 builders on a slow network, where each attempt takes about 0.4 s.
+
+import (
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+func busyLargeSite() *Planner {
+	pl := forReadouts(480)
+	pl.rate, pl.flying, pl.capacity.builders, pl.capacity.measured = 280_000, 130, 140, true
+	return pl
+}
+
+func TestShortLagsOnALargeFarmDoNotGiveAReadoutsSpeed(t *testing.T) {
+	for waited, measured := range map[time.Duration]bool{220 * ms: false, 700 * ms: true} {
+		pl := busyLargeSite()
+		pl.flow = flow{typical: 330 * ms, waited: 90 * ms}
+		for now := time.Duration(0); now < s; now += pl.timing.NoteEvery() / 4 {
+			pl.noteLaggards(s+now, []wire.Laggard{{Readout: 7, Waited: waited, Records: 100}})
+		}
+		if pl.surveyLaggards(2 * s); (pl.capacity.machines.all[7].sending > 0) != measured {
+			t.Errorf("after waits of %v, the readout is said to send %.0f events a second", waited, pl.capacity.machines.all[7].sending)
+		}
+	}
+}
+
+func TestASliceInTwoStepsHasAtMostAFewTimesTheEventsOfAWholeOne(t *testing.T) {
+	pl, b := busyLargeSite(), timing.BuilderSliceBytes(2)
+	pl.flow.pace, pl.capacity.prices.fetchShare = 250_000, 0.95
+	whole, twoSteps := pl.sliceEvents(b, wholeEvent), pl.sliceEvents(b, step{early: true}.work([]wire.LevelCost{{Examined: 0.12, Fetched: 0.12}}))
+	if twoSteps <= whole || twoSteps > 3*whole {
+		t.Errorf("a whole slice has %d events, and one in two steps %d", whole, twoSteps)
+	}
+}
+
+func TestAReadoutsLimitAllowsAsMuchInFlightAsItTakesToMeetIt(t *testing.T) {
+	for waited, room := range map[time.Duration]bool{30 * ms: true, 150 * ms: false} {
+		pl := busyLargeSite()
+		pl.flow = flow{typical: 450 * ms, waited: waited, writing: 150 * ms}
+		pl.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 200_000}}
+		pl.inFlight, pl.ladder.overloaded = wholeEvent.times(200_000*pl.flow.typical.Seconds()), true
+		if pl.HasRoom(0, false) != room {
+			t.Errorf("with waits of %v for the readout, there is room in flight: %v", waited, !room)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
+)
+
+// This file bounds the work in flight.
+
+// leastInFlight is how many attempts may be open, however slow the site is.
+const leastInFlight = 2 * timing.Depth
+
+// HasRoom reports whether one more slice would keep every queue short. In a long one it would only use up its
+// deadline, and delay the next step of the ladder. The time that attempts spend elsewhere is allowed on top, so the bottleneck is never left idle.
+// queues means that the slice would go to a builder which has work already.
+func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
+	c, f, longest := &pl.capacity, &pl.flow, pl.timing.Park
+	if pl.catchUpWaits(now) || pl.inFlight.events >= pl.cautiousEvents() {
+		return false
+	}
+	if pl.flying < leastInFlight {
+		return true
+	}
+	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
+	window := max(c.eventsPerS(), pl.rate/4) * (min(max(2*f.calm, longest/2), longest) + pl.delay()).Seconds()
+	if pl.sharesFullProcessors() && (pl.inFlight.events > window || now < pl.catchUp.next) {
+		return false
+	}
+	// The site may have come back slower than it was, so it is not given its whole backlog at once.
+	if c.unmeasuredSinceOutage(pl.ticked) && pl.inFlight.events >= pl.trend.eventsPerS()*(longest+pl.delay()).Seconds() {
+		return false
+	}
+	if queues && c.load(theFarm, c.farmBusy(), pl.inFlight) > (longest/2+f.waited+f.writing).Seconds() {
+		return false
+	}
+	// Builders take some of a wait for their own work, so a queue must not be allowed for as time that is spent elsewhere.
+	elsewhere := min(f.typical-f.waited, longest/2)
+	if f.waited < longest/8 { // with no sign of a queue, less would leave the readout idle, and its limit would follow the results down
+		elsewhere = min(f.typical-f.waited, max(longest/2, pl.timing.SliceTime()+f.writing))
+	}
+	for _, l := range c.limits {
+		var allowed time.Duration
+		switch l.resource {
+		case theFarm:
+			continue
+		case theStores:
+			allowed = longest/2 + f.typical - f.writing
+		default:
+			// A readout machine sends less when it has many connections to serve at once, so its queue is kept short. A delay is
+			// allowed for generously, because holding work back from a readout that only answers late lowers the throughput.
+			allowed = min(longest/3+3*pl.delay(), longest+pl.delay()) + elsewhere
+		}
+		if c.seconds(l, pl.inFlight) > allowed.Seconds() {
+			return false
+		}
+	}
+	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
+	if !pl.ladder.overloaded && f.waited+f.writing > pl.timing.Patience/8 && c.flowing() {
+		return pl.inFlight.events < min(c.eventsPerS(), pl.trend.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
+	}
+	// A limit that is not yet known is not met with more than the site has been seen to take.
+	return pl.rate == 0 || pl.inFlight.events < max(pl.rate, c.eventsPerS())*(longest+pl.delay()+f.typical-f.waited).Seconds()
+}
+
+// HasRoomForSpilled reports whether one more slice of spilled events would leave the beam a short queue. Twice the
+// work that keeps the site busy may be in flight, so the backlog's share doubles until it meets the bottleneck.
+func (pl *Planner) HasRoomForSpilled() bool {
+	t := pl.timing
+	unqueued := pl.flow.typical - pl.flow.waited
+	allowed := pl.capacity.eventsPerS() * min(max(2*unqueued, t.Patience/2), t.Park).Seconds()
+	return pl.ladder.at == 0 && (pl.backlogs == 0 || pl.rate == 0 || pl.inFlight.events < allowed)
+}
+
+// sharesFullProcessors reports whether readouts share a machine with other nodes, and its processors have no time to spare.
+func (pl *Planner) sharesFullProcessors() bool {
+	m := &pl.capacity.machines.all[pl.capacity.machines.of[pl.memory.busiest]]
+	return !m.dedicated && m.saturated()
+}
+
+// Gathers reports whether a slice that is not full should wait for more events, when its first has waited so long. Where attempts are slow,
+// slices are spaced so that the builders' credit outlasts them. Small slices would use it up, and leave a queue for a few large and late ones.
+func (pl *Planner) Gathers(now, waited time.Duration) bool {
+	spacing := time.Duration(ratio(1.5*float64(pl.flow.typical), timing.Depth*pl.capacity.builders))
+	return waited < pl.timing.Gather || now-pl.flow.given < spacing && waited < pl.timing.Buffer/16
+}
+
+// Queueing reports whether slices are late because they wait for something that all builders share. A hedge would only wait as well.
+func (pl *Planner) Queueing() bool {
+	// A readout that has just paused or slowed finishes its slices out of order, before the site counts as pressed.
+	return pl.capacity.pressed() || pl.capacity.machines.someLag() || 2*pl.flow.waited > pl.flow.typical && pl.trend.eventsPerS() < pl.rate/apart
+}
+
+// SharedBusy is how busy the resources are that every attempt needs, whichever builder has it.
+func (pl *Planner) SharedBusy() float64 { return pl.sharedBusy }
