@@ -41,3 +41,16 @@ func TestAQueueAtAPortIsNotTakenForADelay(t *testing.T) {
 		}
 	})
 }
+
+func TestADelayThatBeginsUnderOverloadDoesNotKeepTheLadderUp(t *testing.T) {
+	forSeeds(t, "300 ms late", ampleFarm, func(t *testing.T, r *rig) {
+		r.farm = 0.6
+		r.run(3 * s)
+		r.ports[slowMachine] = port{speed: 100, delay: 300 * ms}
+		r.run(3 * s)
+		r.farm = 3.8
+		if r.run(react); r.measure(2*s).early > 0 || r.lost() > 0 {
+			t.Error("events were lost, or are still being shed")
+		}
+	})
+}

@@ -2,8 +2,13 @@ package planner
 
 import "time"
 
-// apart is the factor by which two amounts of work in flight must differ for their waits to be compared.
-const apart = 1.25
+const (
+	// apart is the factor by which two amounts of work in flight must differ for their waits to be compared.
+	apart = 1.25
+	// farApart is the factor by which the work in flight must have fallen, with no change in the wait, to show a delay
+	// while a queue is suspected.
+	farApart = 4
+)
 
 // waits tells a delay at a readout from a queue. A queue's wait grows with the work in flight, and a delay's does not.
 // All its times are for one round of grants.
@@ -23,16 +28,23 @@ type waitSample struct {
 	ahead float64
 }
 
-// learn takes an attempt that has ended.
-func (w *waits) learn(s waitSample) {
+// learn takes an attempt that has ended. queueSuspected means that the site has fallen behind although results never paused.
+//
+// A port that keeps slowing looks like a delay: the dispatcher gives it less and less, and the wait stays the same. Taking
+// that for a delay would lengthen the port's queue. So while a queue is suspected, the estimate rises only on stronger evidence.
+func (w *waits) learn(s waitSample, queueSuspected bool) {
 	w.recent = waitSample{smooth(w.recent.wait, s.wait), smooth(w.recent.ahead, s.ahead)}
 	if a, b := w.earlier, w.recent; b.ahead > apart*a.ahead || a.ahead > apart*b.ahead {
 		perEvent := float64(b.wait-a.wait) / (b.ahead - a.ahead)
 		fixed := max(min(b.wait-time.Duration(perEvent*b.ahead), a.wait), 0)
-		if steady := (b.wait - a.wait).Abs() < a.wait/8; steady {
-			fixed = max(w.fixed, fixed)
+		switch steady := (b.wait - a.wait).Abs() < a.wait/8; {
+		case !steady && queueSuspected:
+			w.fixed, w.earlier = min(w.fixed, fixed), b
+		case !steady:
+			w.fixed, w.earlier = fixed, b
+		case !queueSuspected || b.ahead > a.ahead || a.ahead > farApart*b.ahead:
+			w.fixed, w.earlier = max(w.fixed, fixed), b
 		}
-		w.fixed, w.earlier = fixed, b
 	}
 	w.proven = min(w.proven, w.recent.wait)
 	w.fixed = max(min(w.fixed, w.recent.wait), w.proven)
@@ -43,7 +55,8 @@ func (pl *Planner) learnWait(a *Attempt, waited time.Duration) {
 	c := &pl.capacity
 	behind := len(c.limits) > 0 || pl.trend.eventsPerS() < pl.rate/apart
 	sample := waitSample{min(waited, pl.timing.Buffer) / time.Duration(a.step.rounds()), c.cost(c.slowestReadout(), a.ahead)}
-	if pl.waits.learn(sample); !behind {
+	// A delay begins with a pause in the results, and a queue does not.
+	if pl.waits.learn(sample, behind && c.flowing()); !behind {
 		pl.waits.proven, pl.waits.pause = pl.waits.fixed, 0
 		if !c.flowing() && c.paused <= pl.timing.Park && c.waiting() > 0.5 {
 			pl.waits.pause = c.paused
@@ -55,9 +68,6 @@ func (pl *Planner) learnWait(a *Attempt, waited time.Duration) {
 func (pl *Planner) delay() time.Duration {
 	if m := &pl.capacity.machines; m.all[m.slowest].queues() {
 		return 0
-	}
-	if pl.ladder.overloaded { // what is measured now could be the overload's own queue
-		return pl.waits.provenDelay() * time.Duration(pl.step().rounds())
 	}
 	return max(pl.waits.fixed, pl.waits.pause) * time.Duration(pl.step().rounds())
 }

@@ -130,7 +130,7 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 		if !l.standsOut(t, now) || l.singledOut < 2*pl.sweeping {
 			continue
 		}
-		if !l.beganWithPause && l.sent-l.steadySince >= lagMemory(t) { // whatever pauses there were, they are not the cause of this wait
+		if machines.of[i] == machines.slowest && !l.beganWithPause && l.sent-l.steadySince >= lagMemory(t) { // whatever pauses there were, they are not the cause of this wait
 			pl.waits.pause = 0
 		}
 		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < pl.leastLag(m) {

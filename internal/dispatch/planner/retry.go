@@ -6,9 +6,9 @@ package planner
 import "time"
 
 const (
-	// The estimate is doubted once it differs by the factor doubted from what was measured at the lowest step itself.
-	doubted = 4.0 / 3
-	// While it is lower, each retry makes the wait for the next retryBackoff times as long, up to longestRetryWait.
+	// The estimate is doubted once it has fallen to doubtedBelow of what was measured at the lowest step itself.
+	doubtedBelow = 0.75
+	// Each retry makes the wait for the next retryBackoff times as long, up to longestRetryWait.
 	retryBackoff     = 3
 	longestRetryWait = time.Minute
 	// A retry has failed once it has added failedRetry of the readouts' memory to the backlog.
@@ -43,19 +43,16 @@ func (pl *Planner) retrying(now time.Duration, b backlog, lowest float64) bool {
 		r.ended, r.on = now, b.unfinished < r.mostUnfinished && b.reach < mostBacklog*b.room
 		return r.on
 	}
-	risen := r.measured > 0 && lowest > doubted*r.measured
-	due := now >= r.next && (r.measured == 0 || lowest < r.measured/doubted)
+	due := now >= r.next && (r.measured == 0 || lowest < doubtedBelow*r.measured)
 	// Where all nodes share the same processors, two steps mostly move work about, so the estimate is worth little.
 	shared := pl.sharesFullProcessors()
 	safe := c.eventsPerS() > pl.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
-	if wanted := shared || (risen || due) && !pl.explained(); !wanted || !safe || now < r.ended+t.Park {
+	if wanted := shared || due && !pl.explained(); !wanted || !safe || now < r.ended+t.Park {
 		return false
 	}
 	if due {
 		r.wait = min(retryBackoff*r.wait, longestRetryWait)
 		r.next = now + r.wait
-	} else if risen {
-		r.measured = lowest
 	}
 	if r.on, r.mostUnfinished = true, b.unfinished+failedRetry*b.room; shared { // results come in larger bursts there
 		r.mostUnfinished += failedRetry * b.room
