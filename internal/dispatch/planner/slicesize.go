@@ -19,9 +19,6 @@ const paceRecovery = 10 * time.Second
 // leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
 const leastInherited = 64
 
-// leastTimeShare is the least time that an event is expected to take at any step of the ladder, in whole events.
-const leastTimeShare = 0.4
-
 // sliceSize remembers how quickly the builders worked before the site became busy.
 //
 // A site that is short of processor time makes every slice slow. Smaller slices would bring more messages, which make
