@@ -78,6 +78,21 @@ func TestCutsAndPower(t *testing.T) {
 	}
 }
 
+// TestSummaries takes checks whose menus have streams that keep summaries.
+func TestSummaries(t *testing.T) {
+	binary := buildProduct(t)
+	// Both plans destroy a rack of stores, kill farm nodes, mask a board and move a backlog. The first also frees a run.
+	for drill, seed := range map[drive.Drill]uint64{drive.WipeDisks: 247, drive.LoseLedger: 208} {
+		t.Run(string(drill), func(t *testing.T) {
+			t.Parallel()
+			c := drive.Defaults()
+			c.Binary, c.Drill, c.Seed, c.Summaries = binary, drill, seed, true
+			c.Failing *= 2 // so that some table fails outside the masks, wherever those begin
+			takeRun(t, c, "summaries_read", "summarised", "saved_with_summary", "whole_share", "failed_tables")
+		})
+	}
+}
+
 func buildProduct(t *testing.T) (binary string) {
 	if testing.Short() {
 		t.Skip("starts real clusters")

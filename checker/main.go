@@ -41,6 +41,7 @@ func main() {
 	flag.BoolVar(&c.Cuts, "cuts", false, "also cut the network, which needs nft and root")
 	flag.BoolVar(&c.Power, "power", false, "killed nodes lose what they have not synced, which needs mkfs.ext4, loop devices and root")
 	flag.BoolVar(&c.Probes, "probes", c.Probes, "add further clients, and hold the site to time limits for its progress")
+	flag.BoolVar(&c.Summaries, "summaries", c.Summaries, "add streams that keep summaries, which need site version 3")
 	flag.IntVar(&c.Boards, "boards", c.Boards, "boards of the detector, without --site")
 	flag.IntVar(&c.Readouts, "readouts", c.Readouts, "readout nodes, 3 to 90, without --site")
 	flag.IntVar(&c.Farms, "farms", c.Farms, "farm nodes, 1 to 100, without --site")

@@ -18,6 +18,8 @@ type Beam struct {
 	Voids      bool    // whether the flaw Void occurs
 	Failing    float64 // share of events that make the trap algorithm fail
 	Sick       []Sickness
+	// Summaries adds deposits for the streams that keep summaries, and makes the trap fail more often on deposits.
+	Summaries bool `json:",omitempty"`
 }
 
 // A Sickness gives one board the same flaw in the events [First, End).

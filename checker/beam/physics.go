@@ -3,6 +3,8 @@ package beam
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 )
 
 // The streams of the checker's menus. Only LowStream can be prescaled.
@@ -22,7 +24,11 @@ func (b Beam) Energy(id uint64) int {
 	if !b.chance(drawSignal, id, b.Signal) {
 		return 0
 	}
-	return energiesGeV[b.hash(drawEnergy, id)%uint64(len(energiesGeV))]
+	energies := energiesGeV
+	if b.Summaries {
+		energies = summaryEnergiesGeV
+	}
+	return energies[b.hash(drawEnergy, id)%uint64(len(energies))]
 }
 
 // SignalBoard holds the deposit: it is the first calorimeter board of docs/detector.md, behind the tracker's.
@@ -34,7 +40,12 @@ func (b Beam) SignalBoard() int {
 const TrapBoard = 0
 
 // Fails reports whether an event is made to set off the trap.
-func (b Beam) Fails(id uint64) bool { return b.chance(drawFailing, id, b.Failing) }
+func (b Beam) Fails(id uint64) bool {
+	if b.Summaries && b.Energy(id) > 0 {
+		return b.chance(drawFailing, id, 15*b.Failing)
+	}
+	return b.chance(drawFailing, id, b.Failing)
+}
 
 // appendTrap makes the trap panic or, one time in eight, end its process.
 func (e event) appendTrap(dst []byte) []byte {
@@ -68,7 +79,11 @@ func (e event) appendPayload(dst []byte, board int) []byte {
 }
 
 // A Menu is the checker's menu of a given number. All differ in version, and neighbours differ on events of 50 GeV.
-type Menu struct{ Number int }
+type Menu struct {
+	Number int
+	// KeptFrom is 0 if no stream keeps summaries. Otherwise one keeps board 0, this board and the next two.
+	KeptFrom int `json:",omitempty"`
+}
 
 const menuTemplate = `name: checker-%d
 streams:
@@ -90,10 +105,16 @@ lines:
 func (m Menu) jetCutGeV() float64 { return 35 + 30*float64(m.Number%2) + float64(m.Number)/1000 }
 
 // Text is the menu's file.
-func (m Menu) Text() string { return fmt.Sprintf(menuTemplate, m.Number, m.jetCutGeV()) }
+func (m Menu) Text() string {
+	text := fmt.Sprintf(menuTemplate, m.Number, m.jetCutGeV())
+	if m.KeptFrom == 0 {
+		return text
+	}
+	return strings.Replace(text, "lines:\n", fmt.Sprintf(summaryStreams, m.keptRange(), m.wholeOneIn())+"lines:\n", 1) + summaryLines
+}
 
-// Outcome works out, without Kestrel, the reason and the sorted streams of a whole event that no prescale drops.
-func (m Menu) Outcome(energyGeV int) (reason string, streams []string) {
+// Outcome works out, without Kestrel, the reason of a whole event that no prescale drops, and the sorted streams that save it.
+func (m Menu) Outcome(fill uint32, id uint64, energyGeV int) (reason string, streams []string) {
 	if energyGeV > 80 {
 		streams = append(streams, bigStream)
 	}
@@ -103,9 +124,15 @@ func (m Menu) Outcome(energyGeV int) (reason string, streams []string) {
 	if energyGeV > 5 && energyGeV < 15 || energyGeV > 110 {
 		streams = append(streams, LowStream)
 	}
+	summaries := m.Summaries(energyGeV)
+	if slices.Contains(summaries, TableStream) && m.InWholeShare(fill, id) {
+		streams = append(streams, TableStream)
+	}
 	switch {
 	case len(streams) > 0:
 		return "selected", streams
+	case len(summaries) > 0:
+		return "summarised", nil
 	case energyGeV > 20:
 		return "stage2", nil
 	}
@@ -113,7 +140,11 @@ func (m Menu) Outcome(energyGeV int) (reason string, streams []string) {
 }
 
 // Prescales gives each stream's prescale at a level, as the menus declare it.
-func Prescales(level int) map[string]int {
+func (b Beam) Prescales(level int) map[string]int {
 	low := []int{1, 2, 4, 16}
-	return map[string]int{bigStream: 1, jetStream: 1, LowStream: low[min(level, len(low)-1)]}
+	prescales := map[string]int{bigStream: 1, jetStream: 1, LowStream: low[min(level, len(low)-1)]}
+	if b.Summaries {
+		prescales[BoardStream], prescales[TableStream] = 1, 1
+	}
+	return prescales
 }

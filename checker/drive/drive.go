@@ -52,6 +52,8 @@ type Config struct {
 	// Probes adds further clients: readers of `lumi`, `audit` and the history under beam, an export that is killed and
 	// resumed, and a command that is repeated through the API. It has no effect on someone else's site.
 	Probes bool
+	// Summaries adds streams that keep summaries to the menus.
+	Summaries bool
 	// Way is how all readouts are fed. If empty, the seed picks one for each.
 	Way record.Way
 

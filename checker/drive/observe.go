@@ -98,6 +98,9 @@ func (s *session) readCopy(ctx context.Context, r *run) {
 			s.poll(ctx, "lumi", sc, []part{p}, parseLumi, func(p part) []string { return []string{"lumi", p.flag(), from} })
 			s.poll(ctx, "decisions", sc, []part{p}, parseDecisions, onBlocks("decisions", "--all", from))
 			s.poll(ctx, "events", sc, []part{p}, parseEvents, onBlocks("events", from))
+			if s.Summaries {
+				s.poll(ctx, "summaries", sc, []part{p}, parseEvents, onBlocks("events", "--summaries", from))
+			}
 		}
 	}
 }
@@ -238,6 +241,9 @@ func (s *session) read(ctx context.Context, sc scope) {
 	s.poll(ctx, "decisions", sc, parts, parseDecisions, onBlocks("decisions", "--all"))
 	s.poll(ctx, "events", sc, parts, parseEvents, onBlocks("events"))
 	s.poll(ctx, "quarantine", sc, parts, parseEvents, onBlocks("events", "--quarantine"))
+	if s.Summaries {
+		s.poll(ctx, "summaries", sc, parts, parseEvents, onBlocks("events", "--summaries"))
+	}
 }
 
 // lookUp asks for the decision on one ID.

@@ -148,6 +148,9 @@ func (s *session) changeMenu(ctx context.Context, moved uint32) error {
 // nextMenu writes a new menu's file, and records the menu with its version.
 func (s *session) nextMenu(ctx context.Context, moved uint32) (path string, err error) {
 	var menu beam.Menu
+	if s.Summaries {
+		menu.KeptFrom = beam.Beam{Boards: s.boards()}.SignalBoard() - 1
+	}
 	s.note(func() { menu.Number = len(s.site.Menus) })
 	path = filepath.Join(s.Dir, fmt.Sprintf("menu-%d.yaml", menu.Number))
 	if err := os.WriteFile(path, []byte(menu.Text()), 0o644); err != nil {

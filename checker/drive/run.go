@@ -50,17 +50,22 @@ func (s *session) drawBeam(number uint32, nth int) beam.Beam {
 	draw := rand.New(rand.NewPCG(seed, 4))
 	b := beam.Beam{
 		Seed: seed, Run: number, FirstID: []uint64{0, 1<<32 - 1000, draw.Uint64N(1 << 62)}[draw.IntN(3)], Rate: s.Rate, Block: s.block,
-		EventBytes: s.EventBytes, Signal: s.Signal, Flawed: s.Flawed, Failing: s.Failing, Voids: draw.IntN(4) == 0,
+		EventBytes: s.EventBytes, Signal: s.Signal, Flawed: s.Flawed, Failing: s.Failing, Voids: draw.IntN(4) == 0, Summaries: s.Summaries,
 	}
-	for _, n := range s.nodes {
-		b.Boards += n.Boards
-	}
+	b.Boards = s.boards()
 	if draw.IntN(2) == 0 {
 		from := time.Duration(draw.Int64N(int64(s.For)))
 		flaw := []beam.Flaw{beam.Missing, beam.Damaged, beam.OutOfStep}[draw.IntN(3)]
 		b.Sick = []beam.Sickness{{Board: sickBoard(s.Seed, b), Flaw: flaw, First: b.Next(from), End: b.Next(from + s.For/3)}}
 	}
 	return b
+}
+
+func (s *session) boards() (count int) {
+	for _, n := range s.nodes {
+		count += n.Boards
+	}
+	return count
 }
 
 // sickBoard is the board that fails in a check, and that its operator masks.

@@ -34,7 +34,7 @@ func (j *judge) checkCounts() {
 			if b.Events != b.End()-b.First || b.Events != b.Rejected+b.Saved+b.Undecided+b.DeadTime {
 				j.broke(Blocks, "%s shows %+v, whose counts do not add up", j.name(p), b)
 			}
-			if final := j.blocks[i]; b.Rejected > final.Rejected || b.Saved > final.Saved {
+			if final := j.blocks[i]; b.Rejected > final.Rejected || b.Saved > final.Saved || b.Summaries > final.Summaries {
 				j.broke(Final, "%s shows %+v, which ended with fewer decisions: %+v", j.name(p), b, final)
 			}
 		}
@@ -49,8 +49,8 @@ func (j *judge) checkCounts() {
 		if b.Shares != nil && shared != b.Events {
 			j.broke(OneMenu, "the shares of %+v have %d IDs", b, shared)
 		}
-		if b.Shares == nil && b.Prescales != nil && !maps.Equal(b.Prescales, beam.Prescales(b.Level)) {
-			j.broke(Prescales, "the menu declares %v for the level of %+v", beam.Prescales(b.Level), b)
+		if b.Shares == nil && b.Prescales != nil && !maps.Equal(b.Prescales, j.Beam.Prescales(b.Level)) {
+			j.broke(Prescales, "the menu declares %v for the level of %+v", j.Beam.Prescales(b.Level), b)
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (j *judge) checkLottery() {
 	}
 	for level, n := range drawn {
 		j.Tested["prescale_draws"] += int(n)
-		chance := 1 / float64(beam.Prescales(level)[beam.LowStream])
+		chance := 1 / float64(j.Beam.Prescales(level)[beam.LowStream])
 		if math.Abs(kept[level]-n*chance) > 5*math.Sqrt(n*chance*(1-chance))+3 {
 			j.broke(Prescales, "level %d kept %v of %v events, where the menu declares %.0f", level, kept[level], n, n*chance)
 		}

@@ -117,7 +117,7 @@ func (j *judge) tally(b record.Block) record.Block {
 		Block: b.Block, First: b.First, Last: b.Last, State: "complete", Menu: b.Menu, Level: b.Level, Masked: b.Masked, Shares: b.Shares,
 		Revision: b.Revision, Prescales: b.Prescales, Lines: map[string]uint64{},
 		Events: b.End() - b.First, Streams: map[string]uint64{}, Prescaled: map[string]uint64{},
-		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{},
+		Unexamined: map[string]uint64{}, Quarantined: map[string]uint64{}, StreamSummaries: map[string]uint64{},
 	}
 	for _, d := range j.decisionsOn(b.First, b.End()) {
 		n := d.Last + 1 - d.First
@@ -145,6 +145,10 @@ func (j *judge) tally(b record.Block) record.Block {
 			t.Partly += n
 		}
 		count(t.Streams, slices.DeleteFunc(slices.Clone(d.Streams), func(s string) bool { return s == beam.DebugStream }), n)
+		if hasSummary(d) {
+			t.Summaries += n
+		}
+		count(t.StreamSummaries, d.Summaries, n)
 		count(t.Prescaled, d.DroppedFrom, n)
 		count(t.Unexamined, d.Unexamined, n)
 		count(t.Quarantined, d.SelectedBy, n)
@@ -159,7 +163,7 @@ func count(counts map[string]uint64, streams []string, n uint64) {
 }
 
 func withoutZeros(b record.Block) record.Block {
-	for _, counts := range []*map[string]uint64{&b.Lines, &b.Streams, &b.Prescaled, &b.Unexamined, &b.Quarantined} {
+	for _, counts := range []*map[string]uint64{&b.Lines, &b.Streams, &b.Prescaled, &b.Unexamined, &b.Quarantined, &b.StreamSummaries} {
 		kept := map[string]uint64{}
 		maps.Copy(kept, *counts)
 		maps.DeleteFunc(kept, func(_ string, n uint64) bool { return n == 0 })

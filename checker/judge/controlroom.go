@@ -95,7 +95,7 @@ func (j *judge) checkHolds() {
 		}
 		j.Tested["polls_under_hold"]++
 		for _, d := range p.Decisions {
-			if (d.Reason == "selected" || d.Reason == "stage2") && j.timeOf(d.Last).After(lastAttempt(o).Until) {
+			if passedStageOne(d) && j.timeOf(d.Last).After(lastAttempt(o).Until) {
 				j.broke(InForce, "%s shows %+v, though stage two has been held since %v", j.name(p), d, lastAttempt(o).Until.Sub(j.Start))
 			}
 		}

@@ -30,7 +30,7 @@ func (j *judge) checkDecisions() {
 		if d.Partly {
 			j.Tested["partly_built"] += int(d.Last + 1 - d.First)
 		}
-		if len(d.Unexamined) > 0 && (d.Level == 0 || !slices.Equal(d.Unexamined, lowOnly)) || d.Partly && (isSaved(d) || d.Quarantined) {
+		if len(d.Unexamined) > 0 && (d.Level == 0 || !slices.Equal(d.Unexamined, lowOnly)) || d.Partly && (isSaved(d) || d.Quarantined || hasSummary(d)) {
 			j.broke(Prescales, "no declared prescale explains %+v", d)
 		}
 		if b := j.blocks[d.Block]; !b.Records(d.First, d.Last, d.Menu, d.Level, d.Masked) {
@@ -59,13 +59,17 @@ func has(d record.Decision, board int) bool {
 	return !slices.Contains(d.Masked, board) && !slices.Contains(d.MissingBoards, board)
 }
 
+// energy is the deposit that the algorithms can see in an event.
+func (j *judge) energy(id uint64, d record.Decision) int {
+	if !has(d, j.Beam.SignalBoard()) {
+		return 0
+	}
+	return j.Beam.Energy(id)
+}
+
 // outcome is what the menu makes of the boards that an event has, with no prescale.
 func (j *judge) outcome(id uint64, d record.Decision) (reason string, streams []string) {
-	energy := j.Beam.Energy(id)
-	if !has(d, j.Beam.SignalBoard()) {
-		energy = 0
-	}
-	reason, streams = j.menus[d.Menu].Outcome(energy)
+	reason, streams = j.menus[d.Menu].Outcome(j.Beam.Run, id, j.energy(id, d))
 	if j.Beam.Fails(id) && has(d, beam.TrapBoard) {
 		reason = "debug"
 	}
@@ -100,7 +104,7 @@ func (j *judge) checkJudged(id uint64, d record.Decision) {
 	case d.Reason != reason || !slices.Equal(got, streams):
 		j.broke(Right, "event %d of %d GeV should be %s %v, and got %+v", id, j.Beam.Energy(id), reason, streams, d)
 	}
-	if d.Reason == "selected" || d.Reason == "stage2" {
+	if passedStageOne(d) {
 		j.checkMoved(id, d)
 	}
 }
@@ -167,7 +171,7 @@ func (j *judge) checkIncomplete(id uint64, d record.Decision) {
 // wouldKeep reports whether the menu surely selects what is left of an event.
 func (j *judge) wouldKeep(id uint64, d record.Decision) bool {
 	reason, streams := j.outcome(id, d)
-	return reason == "debug" || reason == "selected" && (d.Level == 0 || !slices.Equal(streams, lowOnly))
+	return reason == "debug" || reason == "summarised" || reason == "selected" && (d.Level == 0 || !slices.Equal(streams, lowOnly))
 }
 
 func boardsOf(n record.Node) (boards []int) {

@@ -21,7 +21,7 @@ func (j *judge) heldIn(firstBlock, lastBlock int, held func(record.Decision) boo
 	return ids
 }
 
-// checkEvents checks every listing of saved or of quarantined events. An event must be listed once it has been
+// checkEvents checks every listing of saved events, quarantined events or summaries. An event must be listed once it has been
 // announced: by an earlier listing, by its decision, or by its block's closing.
 func (j *judge) checkEvents(command string, held func(record.Decision) bool) {
 	announced, sums := map[uint64]bool{}, map[uint64][]string{}
@@ -60,19 +60,21 @@ func (j *judge) checkEvent(p record.Poll, e record.Event, held func(record.Decis
 		return
 	}
 	d := found[0]
+	if e.Racks(j.Nodes) < j.racksDue(p) {
+		j.broke(TwoRacks, "%s finds event %d only on %v", j.name(p), e.ID, e.Stores)
+	}
 	if sums[e.ID] == nil {
 		sums[e.ID] = j.sentSums(e.ID, d)
 	}
 	switch {
+	case p.Command == "summaries":
+		j.checkSummary(p, e, d)
 	case !slices.Contains(sums[e.ID], e.SHA256) && d.Quarantined:
 		j.broke(Quarantine, "%s shows %+v, and what arrived has SHA-256 %s: %+v", j.name(p), e, sums[e.ID], d)
 	case !slices.Contains(sums[e.ID], e.SHA256) || isSaved(d) && e.Fragments != j.Beam.Boards-len(d.Masked):
 		j.broke(Whole, "%s shows %+v, and what was sent has SHA-256 %s", j.name(p), e, sums[e.ID])
 	case e.Menu != d.Menu || !slices.Equal(e.Masked, d.Masked) || isSaved(d) && !slices.Equal(e.Streams, d.Streams):
 		j.broke(Final, "%s shows %+v, whose settled decision is %+v", j.name(p), e, d)
-	}
-	if e.Racks(j.Nodes) < j.racksDue(p) {
-		j.broke(TwoRacks, "%s finds event %d only on %v", j.name(p), e.ID, e.Stores)
 	}
 }
 
@@ -171,19 +173,22 @@ func (j *judge) checkFile(p record.Poll, f record.File) (ids []uint64) {
 	return ids
 }
 
-// checkReplays wants no difference ever, and every saved event replayed once the run has settled.
+// checkReplays wants no difference ever, and every saved event replayed once the run has settled. The
+// summarised events must be counted as not replayable.
 func (j *judge) checkReplays() {
 	j.settled("replay")
-	saved := len(j.heldIn(0, len(j.blocks)-1, isSaved))
+	saved, summarised := len(j.heldIn(0, len(j.blocks)-1, isSaved)), len(j.heldIn(0, len(j.blocks)-1, isSummarised))
 	for _, p := range j.polls("replay", "replay_files") {
-		replayed := 0
+		replayed, left := 0, 0
 		for _, r := range p.Replays {
-			replayed += r.Events
+			replayed, left = replayed+r.Events, left+r.NotReplayable
 		}
 		if slices.ContainsFunc(p.Replays, func(r record.Replay) bool { return r.Differing > 0 }) {
 			j.broke(Replays, "%s: %+v", j.name(p), p.Replays)
 		} else if p.Phase != record.During && !p.Failed && replayed != saved {
 			j.broke(Replays, "%s gives %+v, and %d events were saved", j.name(p), p.Replays, saved)
+		} else if p.Phase != record.During && !p.Failed && p.Command == "replay" && left != summarised {
+			j.broke(Replays, "%s gives %+v, and %d events have only a summary", j.name(p), p.Replays, summarised)
 		}
 	}
 }

@@ -54,6 +54,8 @@ const (
 	InForce     Promise = "in-force"
 	Alarms      Promise = "alarms"
 	Audit       Promise = "audit"
+	Summarised  Promise = "summaries"
+	WholeShare  Promise = "whole-share"
 	GoesOn      Promise = "goes-on"
 	maxEvidence         = 5
 )
@@ -127,6 +129,10 @@ func Judge(r *record.Record) Verdict {
 	j.checkDecisionHistory()
 	j.checkEvents("events", isSaved)
 	j.checkEvents("quarantine", isQuarantined)
+	j.checkSummaryDecisions()
+	if j.Beam.Summaries {
+		j.checkEvents("summaries", hasSummary)
+	}
 	j.checkExports()
 	j.checkReplays()
 	j.checkMasks()

@@ -17,7 +17,7 @@ func (j *judge) checkTotals() {
 		want := record.Run{}.Totals
 		for _, b := range j.blocksOf(r.Run) {
 			want.Rejected, want.Saved, want.Debug = want.Rejected+b.Rejected, want.Saved+b.Saved, want.Debug+b.Debug
-			want.Incomplete, want.DeadTime = want.Incomplete+b.Incomplete, want.DeadTime+b.DeadTime
+			want.Incomplete, want.DeadTime, want.Summaries = want.Incomplete+b.Incomplete, want.DeadTime+b.DeadTime, want.Summaries+b.Summaries
 		}
 		if r.Totals != want {
 			j.broke(Blocks, "run %d is listed with %+v, and its blocks have %+v", r.Run, r.Totals, want)

@@ -52,7 +52,7 @@ func (j *judge) checkManifest(m *record.Manifest, blocks []record.Block) {
 		b := blocks[i]
 		sameBlock := got.Block == i && got.First == b.First && got.End == b.End()
 		sameContents := got.Saved == b.Saved && got.Revision == b.Revision && cmp.Or(got.State, b.State) == b.State
-		if !sameBlock || !sameContents || got.Found != got.SHA256 || b.Saved > 0 && got.File == "" {
+		if !sameBlock || !sameContents || got.Found != got.SHA256 || b.Saved+b.Summaries > 0 && got.File == "" {
 			j.broke(Transferred, "the manifest has %+v for %+v", got, b)
 		}
 	}

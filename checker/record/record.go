@@ -99,6 +99,7 @@ type Run struct {
 	Totals               struct {
 		Rejected, Saved, Incomplete, Debug uint64
 		DeadTime                           uint64 `json:"dead_time"`
+		Summaries                          uint64
 	}
 	Masks          []MaskChange
 	MaskExceptions []MaskException `json:"mask_exceptions,omitempty"`
@@ -168,7 +169,7 @@ func Join(runs []Run) Run {
 	for _, r := range runs[1:] {
 		sum, more := &fill.Totals, r.Totals
 		sum.Rejected, sum.Saved, sum.Debug = sum.Rejected+more.Rejected, sum.Saved+more.Saved, sum.Debug+more.Debug
-		sum.Incomplete, sum.DeadTime = sum.Incomplete+more.Incomplete, sum.DeadTime+more.DeadTime
+		sum.Incomplete, sum.DeadTime, sum.Summaries = sum.Incomplete+more.Incomplete, sum.DeadTime+more.DeadTime, sum.Summaries+more.Summaries
 		if len(fill.Masks) > 0 && len(r.Masks) > 0 && r.Masks[0].BeganID > 0 { // the run began unmasked, since a mask was late
 			fill.Masks = append(slices.Clip(fill.Masks), MaskChange{FromID: r.Masks[0].FromID})
 		}
@@ -346,7 +347,7 @@ const (
 
 // A Poll is one command and its output, which may be partial if it failed.
 type Poll struct {
-	Command               string // blocks, decisions, lookup, events, quarantine, export, replay, replay_files, good, lumi, lumi_of_old_files or audit
+	Command               string // blocks, decisions, lookup, events, quarantine, summaries, export, replay, replay_files, good, lumi, lumi_of_old_files or audit
 	Phase                 Phase
 	From, Until           time.Time
 	FirstBlock, LastBlock int // the blocks asked for
@@ -402,6 +403,9 @@ type Block struct {
 	Partly      uint64            `json:"partly_built"`
 	Masked      []int             `json:"masked_boards,omitempty"`
 	Shares      []Share           `json:"shares,omitempty"`
+
+	Summaries       uint64            `json:"summaries,omitempty"`
+	StreamSummaries map[string]uint64 `json:"stream_summaries,omitempty"`
 }
 
 // A Share is the IDs that were judged under one setting, in a block that has several.
@@ -453,6 +457,7 @@ type Decision struct {
 	Masked        []int    `json:"masked_boards,omitempty"`
 	SelectedBy    []string `json:"selected_by,omitempty"`
 	Quarantined   bool     `json:"quarantined,omitempty"`
+	Summaries     []string `json:"summaries,omitempty"`
 }
 
 // An Event is a line of `kestrel events`.
@@ -464,6 +469,12 @@ type Event struct {
 	SHA256    string   `json:"sha256"`
 	Stores    []string `json:"stores"`
 	Masked    []int    `json:"masked_boards,omitempty"`
+
+	// These come only with --summaries.
+	Tables       map[string]int `json:"tables,omitempty"`
+	FailedTables []string       `json:"failed_tables,omitempty"`
+	KeptBoards   []int          `json:"kept_boards,omitempty"`
+	Whole        bool           `json:"whole,omitempty"`
 }
 
 // A File is an exported raw file as the checker read it. Its events have only an ID and the SHA-256 of their bytes.
@@ -475,8 +486,9 @@ type File struct {
 
 // A Replay is the summary of `kestrel replay`.
 type Replay struct {
-	Events    int `json:"events"`
-	Differing int `json:"differing"`
+	Events        int `json:"events"`
+	Differing     int `json:"differing"`
+	NotReplayable int `json:"not_replayable,omitempty"`
 }
 
 // Save writes the records of a check's runs as compressed JSON.
