@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site/parts"
@@ -32,6 +36,7 @@ type trialSample struct {
 func newMenuTryCommand(o *options) *cobra.Command {
 	var sample trialSample
 	var rate float64
+	var out string
 	cmd := &cobra.Command{
 		Use:   "try MENU [RAW-FILE-OR-FOLDER...]",
 		Short: "Measure each line's rate, overlaps, efficiency and CPU on a sample",
@@ -43,6 +48,11 @@ func newMenuTryCommand(o *options) *cobra.Command {
 			sample.files, sample.recorded = args[1:], cmd.Flags().Changed("run") || cmd.Flags().Changed("stream") || sample.parked
 			if sample.limit < 1 || !(rate >= 0 && rate <= 1e12) {
 				return errors.New("--events and --rate must be positive numbers")
+			}
+			if cmd.Flags().Changed("out") {
+				if err := sample.prepareRows(cmd, out); err != nil {
+					return fmt.Errorf("--out: %w", err)
+				}
 			}
 			o.sampleParts = func() (parts.Names, error) { return sample.parts(cmd, o) }
 			menus, err := o.loadMenus(cmd, args[0])
@@ -57,6 +67,12 @@ func newMenuTryCommand(o *options) *cobra.Command {
 				return errors.New("a menu chose this sample's events, so it gives no rates; leave out --rate, or take a stream of blind lines")
 			} else if rate > 0 {
 				report.Rate = rate
+			}
+			if out != "" {
+				if err := export.Answers(out, menus[0], report.Answers); err != nil {
+					return fmt.Errorf("--out: %w", err)
+				}
+				notice(cmd, "Wrote %d rows to %s.", len(report.Answers), out)
 			}
 			switch err := o.say(cmd, report, "%s", report); {
 			case err == nil && report.Panics > 0:
@@ -74,11 +90,25 @@ func newMenuTryCommand(o *options) *cobra.Command {
 	flags.StringVar(&sample.stream, "stream", "unbiased", "the run's stream to take it from")
 	flags.BoolVar(&sample.parked, "parked", false, "take it from the run's events that wait for stage two")
 	cmd.MarkFlagsMutuallyExclusive("parked", "stream")
-	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files")
+	flags.IntVar(&sample.limit, "events", 100_000, "the most events to take from a run or files; with --out, all unless this is given")
 	flags.StringArrayVar(&sample.payloads, "condition", nil, "take a condition's payload from a file, as `NAME=FILE` (default: the run's last payload, or the release's default)")
 	flags.StringVar(&sample.against, "against", "", "compare with this `MENU` on the same events, or with none if it is empty (default: current, if the sample is a run's)")
+	flags.StringVarP(&out, "out", "o", "", "write each line's answer on every event to this .root or .parquet `file`")
 	flags.Float64Var(&rate, "rate", 0, "input events a second to quote rates for (default: the scenario's, or the run's mean)")
 	return cmd
+}
+
+// prepareRows checks, before any event is judged, that the sample's rows can be written to a file.
+func (s *trialSample) prepareRows(cmd *cobra.Command, path string) error {
+	if len(s.files) == 0 && !s.recorded {
+		return errors.New("it needs recorded events; give raw files or --run")
+	}
+	if !cmd.Flags().Changed("events") {
+		s.limit = math.MaxInt
+	}
+	_, nameErr := export.FormatOf(path)
+	_, folderErr := os.Stat(filepath.Dir(path))
+	return cmp.Or(nameErr, folderErr)
 }
 
 // menus gives the tried menu its payloads, and adds the menu to compare it with. That one has no payloads from

@@ -22,7 +22,7 @@ func newPlanCommand(o *options) *cobra.Command {
 		Short: "Work out the nodes, slices and buffer for a beam, and the outage and backlog absorbed",
 		Long: "Work out the nodes, slices and buffer for a beam, and the outage and backlog absorbed.\n\n" +
 			"A scenario, or else --site or --dir, gives the rate, detector, racks, readout_buffer and spill_bytes. " +
-			"--run measures the rate, sizes, times and share that passes stage one on a finished run, and alone needs a cluster.",
+			"--run measures the rate, sizes, times, share that passes stage one and bytes kept on a finished run, and alone needs a cluster.",
 		Example:           "  kestrel plan --rate 200000 --lag 1h --farm-cores 8 --farm-link 10\n  kestrel plan --site site.yaml --run 7 --given",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeScenario,
@@ -47,6 +47,7 @@ func newPlanCommand(o *options) *cobra.Command {
 	flags.Float64("rate", 0, "events a second, in place of the scenario's, site's or run's")
 	flags.Int("event-bytes", 0, "mean size of an event, likewise")
 	flags.Float64("pass", 0, "`share` of events that pass stage one, likewise")
+	flags.Float64("kept-bytes", 0, "`bytes` of saved events and summaries for each collision, likewise")
 	flags.BoolVar(&needs.Given, "given", false, "keep the scenario's or site's nodes and buffer_bytes, and show what they absorb")
 	flags.IntVar(&needs.OneMachineCores, "one-machine", 0, "put all the given nodes on one machine with so many `cores`, and with one disk as fast as --store-disk")
 	flags.Duration("stage1", needs.Stage1, "median time of stage one, as a fill reports it")
@@ -112,6 +113,9 @@ func overrideNeeds(flags *pflag.FlagSet, n *capacity.Needs) {
 		case "pass":
 			sc.Menu.Stage1Pass, _ = flags.GetFloat64(f.Name)
 			sc.Menu.None, sc.Menu.Saved = false, min(sc.Menu.Saved, sc.Menu.Stage1Pass)
+		case "kept-bytes":
+			kept, _ := flags.GetFloat64(f.Name)
+			n.KeptBytes = &kept
 		case "stage1":
 			n.Stage1, _ = flags.GetDuration(f.Name)
 		case "stage2":

@@ -104,6 +104,7 @@ func (o *observation) addRates(streams []string) {
 		Unjudged: o.sum(site.Farm, "events_unjudged"), Incomplete: o.sum(site.Farm, "events_incomplete"), Debug: max(o.sum(site.Farm, "events_failed"), o.sum(site.Farm, "events_debug")),
 		Streams: o.rates(site.Farm, "stream_saved"), Prescaled: o.rates(site.Farm, "stream_prescaled"),
 		Unexamined: o.rates(site.Farm, "stream_unexamined"), Boards: o.boardRates("board_incomplete"),
+		KeptBytes: o.sum(site.Farm, "bytes_kept"), StreamBytes: o.rates(site.Farm, "stream_bytes"), Summaries: o.rates(site.Farm, "stream_summaries"),
 	}
 	for _, name := range streams {
 		r.Streams[name] += 0

@@ -44,5 +44,7 @@ func TestPartsStandForBoardsOnTheSiteAndWithoutIt(t *testing.T) {
 		t.Errorf("an unknown part gives %s", said)
 	}
 	s.Run("export --format parquet --payloads tracker --out tables"+tape, 0)
-	s.Run("menu try named.yaml raw", 0)
+	if said := s.Run("menu try named.yaml raw --out answers.root", 0); !strings.Contains(said, "rows to answers.root") || s.Read("answers.root") == "" {
+		t.Errorf("a trial on the export says %s", said)
+	}
 }

@@ -77,7 +77,9 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 	if err != nil {
 		return nodeapi.Commit{}, err
 	}
+	var kept tally.Bytes
 	r.count = func() {
+		kept.Report(r.Metrics)
 		for i := range decided {
 			r.Metrics.Counter("stage2_events").Add(int64(j.sheets[i].Undecided().Intersect(undecided[j.sheets[i].Fill]).Len()))
 			tally.StageTwo(r.Metrics, j.menus[i], &j.sheets[i], &decided[i])
@@ -86,8 +88,13 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 	}
 	r.enter(model.Writing)
 	id, stores, err := r.Stores.Put(ctx, segment.Result, task.Lease, func(add func(*parcel.Parcel) error) error {
-		w := sheetWriter{Runner: r, add: add}
+		w := sheetWriter{Runner: r}
+		kept = tally.Bytes{} // an earlier call's stores have failed
 		for i := range decided {
+			w.add = func(p *parcel.Parcel) error {
+				kept.Add(j.menus[i], &j.sheets[i], p, j.boards[p.Sheet.Fill])
+				return add(p)
+			}
 			if err := w.write(&decided[i], j.resultFetcher(ctx, &decided[i], j.menus[i])); err != nil {
 				return err
 			}

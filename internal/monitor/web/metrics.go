@@ -89,8 +89,11 @@ func (out exporter) flow(s model.Status) {
 		out.gauge("events_per_second", "Events through each stage, over the last few seconds.", perS, "stage", stage)
 	}
 	out.gauge("input_bytes_per_second", "Bytes into all readouts.", r.InputBytes)
+	out.gauge("kept_bytes_per_second", "Bytes of saved events and summaries, before compression.", r.KeptBytes)
 	for stream, perS := range r.Streams {
 		out.gauge("stream_events_per_second", "Events saved to each stream.", perS, "stream", stream)
+		out.gauge("stream_summaries_per_second", "Events of which each stream keeps a summary.", r.Summaries[stream], "stream", stream)
+		out.gauge("stream_bytes_per_second", "Bytes that each stream keeps, before compression.", r.StreamBytes[stream], "stream", stream)
 		out.gauge("stream_drops_per_second", "Events that prescales dropped from each stream.", r.Prescaled[stream], "stream", stream)
 		out.gauge("stream_unexamined_per_second", "Events that prescales kept each stream's lines from seeing.", r.Unexamined[stream], "stream", stream)
 	}

@@ -32,6 +32,8 @@ type Needs struct {
 	// Basis says where the figures come from, if not from a scenario.
 	Basis []string
 
+	// KeptBytes, unless nil, is the bytes of saved events and summaries for each collision. Otherwise the scenario says.
+	KeptBytes *float64
 	// Stage1 and Stage2 are the median times to judge one event.
 	Stage1, Stage2 time.Duration
 	// PackingSaves is the share of a fragment's bytes that a readout leaves out by packing it.
@@ -78,6 +80,8 @@ func (n Needs) check() error {
 		return errors.New("the shares of stores and of racks that fail in a year must be from 0 to 1")
 	case n.OneMachineCores < 0:
 		return errors.New("the one machine must have at least one core")
+	case n.KeptBytes != nil && !(*n.KeptBytes >= 0 && *n.KeptBytes <= 2*event.MaxEventBytes):
+		return fmt.Errorf("the bytes kept for each collision must be from 0 to %d", 2*event.MaxEventBytes)
 	case n.Stage1 < 0 || n.Stage2 < 0:
 		return errors.New("a stage cannot take less than no time")
 	case n.Fill <= 0 || n.Lag < 0 || n.Lag > n.Fill:
@@ -119,7 +123,9 @@ type Plan struct {
 	// ReadoutMemoryBytes is the memory of the busiest readout, and BufferBytes is the buffer of each store.
 	ReadoutMemoryBytes float64 `json:"readout_memory_bytes"`
 	BufferBytes        float64 `json:"buffer_bytes"`
-	// DiskBytes is what each store needs for its buffer, the room for repair beside it, and one fill's saved events.
+	// KeptBytesPerS is one copy of the saved events and summaries.
+	KeptBytesPerS float64 `json:"kept_bytes_per_s"`
+	// DiskBytes is what each store needs for its buffer, the room for repair beside it, and what is kept of one fill.
 	DiskBytes float64 `json:"disk_bytes"`
 	// PrescalesAt is the fill of the buffer above which prescales rise.
 	PrescalesAt float64 `json:"prescales_at"`

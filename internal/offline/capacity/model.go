@@ -40,6 +40,8 @@ const (
 	// repairShare is the share of each disk's speed that a plan leaves for repair after a rack's loss, within its
 	// load. The rest of model.RepairShare comes from the slack above the load.
 	repairShare = 0.1
+	// scoutingBytes is the mean size of a summary of the reference menu, as `menu try` measures it.
+	scoutingBytes = 400
 	// mostNodes ends the search for a number of farm nodes or stores.
 	mostNodes = 50_000
 	// bytesPerGbit converts a link's speed.
@@ -49,9 +51,9 @@ const (
 // sizing is the flows that follow from the needs, each for one second of beam.
 type sizing struct {
 	Needs
-	rate, bytes, parkedBytes float64
-	stage1S, stage2S         float64 // for the mean event
-	keepUp                   float64 // the share of the parked events that stage two judges under beam
+	rate, bytes, parkedBytes, keptBytes float64
+	stage1S, stage2S                    float64 // for the mean event
+	keepUp                              float64 // the share of the parked events that stage two judges under beam
 }
 
 func newModel(n Needs) sizing {
@@ -72,6 +74,12 @@ func newModel(n Needs) sizing {
 		m.parkedBytes = m.bytes * sc.Menu.Stage1Pass
 		m.stage1S = max(n.Stage1, sc.Cost.Stage1).Seconds() * (1 + sc.Busy.Fraction*(sc.Busy.Factor-1))
 		m.stage2S = max(n.Stage2, sc.Cost.Stage2).Seconds() * sc.Menu.Stage1Pass
+		if m.keptBytes = m.bytes * sc.Menu.Saved; sc.Menu.Summaries {
+			m.keptBytes += m.rate * sc.Menu.Stage1Pass * scoutingBytes
+		}
+	}
+	if n.KeptBytes != nil {
+		m.keptBytes = m.rate * *n.KeptBytes
 	}
 	return m
 }
@@ -87,7 +95,7 @@ func Make(n Needs) (Plan, error) {
 		nodes = m.chooseNodes()
 	}
 	p := Plan{
-		Rate: m.rate, SliceEvents: m.sliceEvents(nodes.Readout), Basis: n.Basis, Warnings: []string{},
+		Rate: m.rate, KeptBytesPerS: m.keptBytes, SliceEvents: m.sliceEvents(nodes.Readout), Basis: n.Basis, Warnings: []string{},
 		Readout: m.readouts(nodes.Readout), Farm: m.farm(nodes.Readout, nodes.Farm), Store: m.stores(nodes.Store),
 		StoreRackLost: m.storesRackLost(nodes.Store), PiecesPerS: m.piecesPerS(nodes.Readout),
 	}

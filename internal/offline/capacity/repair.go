@@ -68,10 +68,8 @@ func (m sizing) addRepair(p *Plan) {
 	l.inRack, l.bytesPerS = math.Ceil(l.stores/l.racks), model.RepairShare*min(disk, 2*m.Store.LinkGbitS*bytesPerGbit/float64(m.DisksPerMachine))
 
 	r := Repair{ArchiveCopies: min(keeping.ArchiveCopies, int(l.racks))}
-	parked, saved := min(p.BufferBytesPerS*m.Lag.Seconds()/l.stores, p.BufferBytes), 0.0
-	if !m.Scenario.Menu.None {
-		saved = float64(r.ArchiveCopies) * m.bytes * m.Scenario.Menu.Saved * m.Fill.Seconds() / l.stores
-	}
+	parked := min(p.BufferBytesPerS*m.Lag.Seconds()/l.stores, p.BufferBytes)
+	saved := float64(r.ArchiveCopies) * m.keptBytes * m.Fill.Seconds() / l.stores
 	r.StoreS, r.RackS = l.repairS(parked + saved)
 	r.ScrubShare = (parked + saved) / keeping.ScrubPeriod.Seconds() / disk
 

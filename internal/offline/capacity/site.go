@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/trial"
 	"valmont.example/kestrel/internal/proto/model"
@@ -79,6 +80,11 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number ids.
 	if len(typical.BoardBytes) != len(n.BoardBytes) {
 		return fmt.Errorf("run %d has %d boards, and the site now has %d", run.Number, len(typical.BoardBytes), len(n.BoardBytes))
 	}
+	summaryBytes, err := meanSummaryBytes(ctx, reader, run)
+	if err != nil {
+		return err
+	}
+	n.KeptBytes = new((float64(run.Totals.Saved)*sum(saved.BoardBytes) + float64(run.Totals.Summaries)*summaryBytes) / float64(run.Totals.Rejected+run.Totals.Saved))
 	n.setBoards(typical.BoardBytes)
 	sc := &n.Scenario
 	sc.Rate, sc.Menu.None, sc.Menu.Stage1Pass = float64(mostInBlock)/run.Block.Seconds(), false, float64(passed)/float64(judged)
@@ -94,6 +100,32 @@ func (n *Needs) Measure(ctx context.Context, reader *archive.Reader, number ids.
 		fmt.Sprintf("%d %s events have %s each; on this machine stage one takes %v, and stage two %v",
 			typical.Events, kind, size(float64(sc.Detector.EventBytes)), n.Stage1.Round(100*time.Nanosecond), n.Stage2.Round(time.Microsecond)))
 	return nil
+}
+
+// meanSummaryBytes is what a summary adds to the saved events, as measured on the run's first summaries.
+func meanSummaryBytes(ctx context.Context, reader *archive.Reader, run model.RunInfo) (float64, error) {
+	var summaries, bytes uint64
+	err := reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks, Sources: true}, func(b model.Block) error {
+		if b.Counts.Summaries == 0 || summaries >= measuredEvents {
+			return nil
+		}
+		c, err := reader.Read(ctx, b, archive.Summaries("").First(measuredEvents-summaries))
+		for i := 0; err == nil && i < len(c.Shares); i++ {
+			sheet := &c.Shares[i].Sheet
+			if sheet.IDs().Len() == 0 {
+				continue
+			}
+			err = reader.Scan(ctx, c, sheet.IDs())(func(e parcel.Stored) error {
+				if v, _ := sheet.Find(e.ID); v.Reason != parcel.Summarised {
+					e.Data = nil
+				}
+				summaries, bytes = summaries+1, bytes+uint64(e.Bytes())
+				return nil
+			})
+		}
+		return err
+	})
+	return float64(bytes) / float64(max(summaries, 1)), err
 }
 
 // tryRun judges all of the run's saved events. It also judges, as typical events, those of a stream that only blind

@@ -7,6 +7,9 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/sitefile"
 )
 
@@ -49,4 +52,40 @@ func TestARunGivesItsRateSizesAndShare(t *testing.T) {
 	near(t, "the rate", n.Scenario.Rate, run.Scenario.Rate, 0.01)
 	near(t, "the share that passes", n.Scenario.Menu.Stage1Pass, float64(totals.Stage1Passed)/float64(900-totals.Incomplete-totals.Debug), 1e-9)
 	near(t, "an event's size", float64(n.Scenario.Detector.EventBytes), float64(run.Scenario.Detector.EventBytes), 0.1)
+}
+
+func TestARunGivesTheBytesThatItKeeps(t *testing.T) {
+	m, err := menu.Parse("scouting", reco.WithScouting(reco.ReferenceMenu(0, true)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc := archivetest.Scenario()
+	sc.Menu.Saved, sc.Bad = 0.02, scenario.Bad{} // so the summaries are a good part of the bytes
+	run, err := archivetest.TakeUnder(sc, []*menu.Menu{m}, func(int) int { return 0 })
+	if err != nil {
+		t.Fatal(err)
+	}
+	var totals model.Totals
+	var kept int
+	for _, b := range run.Blocks {
+		totals.Add(b.Sheet.Counts(), nil)
+		for _, e := range b.Events {
+			kept += e.Bytes()
+		}
+	}
+	cluster := run.Serve(t)
+	cluster.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
+		info.Drained, info.Totals = true, totals
+		return blocks
+	})
+	p := plan(t, func(n *Needs) {
+		n.BoardBytes = make([]float64, sc.Detector.Boards)
+		if err := n.Measure(t.Context(), cluster.Reader, 0); err != nil {
+			t.Fatal(err)
+		}
+	})
+	near(t, "the bytes kept a second", p.KeptBytesPerS, float64(kept)/3, 1e-6)
+	if plain, scouting := plan(t, func(*Needs) {}), plan(t, func(n *Needs) { n.Scenario.Menu.Summaries = true }); scouting.DiskBytes <= plain.DiskBytes {
+		t.Errorf("a scenario's summaries need no disk: %v and %v", scouting.DiskBytes, plain.DiskBytes)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -46,12 +47,13 @@ type changeSums struct {
 	reach float64
 }
 
-func (s *changeSums) add(e weighed, chances [2]float64) {
-	by := chances[triedSide] - chances[otherSide]
-	s.Before += e.weight * chances[otherSide]
+func (s *changeSums) add(e weighed, amounts [2]amount) {
+	tried, other := amounts[triedSide], amounts[otherSide]
+	by := tried.chance - other.chance
+	s.Before += e.weight * other.chance
 	s.Gained += e.weight * max(by, 0)
 	s.Lost += e.weight * max(-by, 0)
-	s.net.add(e, by)
+	s.net.add(e, amount{by, tried.bytes - other.bytes})
 }
 
 func (s *changeSums) change(all totals) Change {
@@ -139,24 +141,25 @@ func (p *pairing) examine(others []finding, examine func(*menu.Menu) ([]finding,
 }
 
 func (p *pairing) add(e weighed, found [2]finding) {
-	chances := map[*changeSums][2]float64{}
+	amounts := map[*changeSums][2]amount{}
 	for side, m := range p.menus {
-		note := func(sums *changeSums, lines ...int) {
-			both := chances[sums]
-			both[side] = chance(m, lines...)
-			chances[sums] = both
+		note := func(sums *changeSums, a amount) {
+			both := amounts[sums]
+			both[side] = a
+			amounts[sums] = both
 		}
-		passed, fired := found[side].lines(m)
-		note(&p.parked, passed...)
-		note(&p.total, fired...)
+		f, everyStream := found[side], m.AllStreams()
+		passed, fired := f.lines(m)
+		note(&p.parked, parked(m, e, passed...))
+		note(&p.total, f.kept(m, e, everyStream, fired...))
 		for _, i := range fired {
-			note(p.lines.byIndex[side][i], i)
+			note(p.lines.byIndex[side][i], f.kept(m, e, everyStream, i))
 		}
 		for i, lines := range byStream(m, fired) {
-			note(p.streams.byIndex[side][i], lines...)
+			note(p.streams.byIndex[side][i], f.kept(m, e, parcel.SetOf(i), lines...))
 		}
 	}
-	for sums, both := range chances {
+	for sums, both := range amounts {
 		sums.add(e, both)
 	}
 	if found[otherSide].Failure != "" {

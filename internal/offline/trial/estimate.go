@@ -48,7 +48,7 @@ func reach(m *menu.Menu, stage int, lines ...int) float64 {
 	return chance(m, lines...) - chance(m, certain...)
 }
 
-// Output is what a line, a stream or the whole menu saves. Each error is one standard error.
+// Output is what a line, a stream or the whole menu keeps, whole or as summaries. Each error is one standard error.
 type Output struct {
 	Saved      float64 `json:"saved"`
 	SavedError float64 `json:"saved_error"`
@@ -60,9 +60,9 @@ type Output struct {
 // outputSums adds up an Output.
 type outputSums struct{ events, bytes moments }
 
-func (s *outputSums) add(e weighed, chance float64) {
-	s.events.add(e.weight, chance)
-	s.bytes.add(e.weight, chance*e.bytes)
+func (s *outputSums) add(e weighed, a amount) {
+	s.events.add(e.weight, a.chance)
+	s.bytes.add(e.weight, a.bytes)
 }
 
 func (s outputSums) output(all totals, reach float64) (o Output) {

@@ -112,7 +112,7 @@ func (r Report) changeRows() []string {
 	}
 	rows := []string{"AGAINST " + r.Changes.Against + "\tBEFORE\tGAINED\tLOST\tCHANGE\t" + r.bytesHeading()}
 	add := func(kind string, changes ...Change) {
-		changes = slices.DeleteFunc(slices.Clone(changes), func(c Change) bool { return c.Gained+c.Lost == 0 })
+		changes = slices.DeleteFunc(slices.Clone(changes), func(c Change) bool { return c.Gained+c.Lost == 0 && c.Net.Bytes == 0 })
 		slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(b.Gained+b.Lost, a.Gained+a.Lost) })
 		for _, c := range changes[:min(len(changes), maxChangeRows)] {
 			rows = append(rows, strings.Join([]string{

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -58,9 +59,23 @@ type Report struct {
 	// Panics is the number of events that would go to debug. The lines that could judge them count them as usual.
 	Panics     int    `json:"panics"`
 	FirstPanic string `json:"first_panic,omitempty"`
+	// Answers has each event, in the order of fills and IDs.
+	Answers []Answer `json:"-"`
 }
 
-// Share is the share of events saved to a stream.
+// Answer is what the tried menu's lines make of one event, with no samples or prescales.
+type Answer struct {
+	Fill    ids.Fill
+	ID      uint64
+	Weight  float64
+	Classes []string
+	// Passed and Fired are the lines that pass the event in stage one, and in both stages.
+	Passed, Fired []int
+	// Failed means that an algorithm failed, so that some line could not judge it.
+	Failed bool
+}
+
+// Share is what one stream keeps.
 type Share struct {
 	Name string `json:"name"`
 	Output
@@ -215,6 +230,7 @@ type finding struct {
 	// Costs is by line and stage. The last is the whole menu's.
 	Costs      [][2]time.Duration
 	BoardBytes []int
+	Pieces     []piece // of its summary
 	Failure    string
 	Fatal      bool
 }
@@ -236,6 +252,9 @@ func find(ev *menu.Evaluator) (f finding) {
 		return f
 	}
 	f.Passed, f.Fired = slices.Collect(first.All()), slices.Collect(second.All())
+	if f.Pieces = piecesOf(ev, f.Fired); ev.Waiting() {
+		return finding{}
+	}
 	for i := range m.Lines {
 		f.Costs = append(f.Costs, ev.Cost(i))
 	}
@@ -308,15 +327,16 @@ func (t *Trial) count(e outcome) {
 	f := e.found[triedSide]
 	passed, fired := f.lines(t.menu)
 	t.sums.Events++
+	t.sums.Answers = append(t.sums.Answers, Answer{e.fill, e.id, e.weight, e.classes, passed, fired, f.Failure != ""})
 	t.totals.add(e.weighed)
 	if f.Failure != "" {
 		if t.sums.Panics++; t.sums.Panics == 1 {
 			t.sums.FirstPanic = f.Failure
 		}
 	}
-	t.countLines(e.weighed, passed, fired)
+	t.countLines(e.weighed, f)
 	for s, lines := range byStream(t.menu, fired) {
-		t.sums.Streams[s].sums.add(e.weighed, chance(t.menu, lines...))
+		t.sums.Streams[s].sums.add(e.weighed, f.kept(t.menu, e.weighed, parcel.SetOf(s), lines...))
 	}
 	t.countLevels(e.weight, passed)
 	for _, name := range e.classes {
@@ -327,17 +347,18 @@ func (t *Trial) count(e outcome) {
 	}
 }
 
-func (t *Trial) countLines(e weighed, passed, fired []int) {
-	m, total := t.menu, &t.sums.Total
-	total.passed.add(e, chance(m, passed...))
-	total.saved.add(e, chance(m, fired...))
+func (t *Trial) countLines(e weighed, f finding) {
+	m, total, everyStream := t.menu, &t.sums.Total, t.menu.AllStreams()
+	passed, fired := f.lines(m)
+	total.passed.add(e, parked(m, e, passed...))
+	total.saved.add(e, f.kept(m, e, everyStream, fired...))
 	total.SavedEvents += min(len(fired), 1)
 	chances := make([]float64, len(fired))
 	for at, i := range fired {
 		chances[at] = chance(m, i)
 	}
 	for _, i := range passed {
-		t.sums.Lines[i].passed.add(e, chance(m, i))
+		t.sums.Lines[i].passed.add(e, parked(m, e, i))
 	}
 	for at, i := range fired {
 		sum, saved := &t.sums.Lines[i], e.weight*chances[at]
@@ -350,7 +371,7 @@ func (t *Trial) countLines(e weighed, passed, fired []int) {
 				alone, sum.Overlaps[j] = alone*(1-chances[other]), sum.Overlaps[j]+saved*chances[other]
 			}
 		}
-		sum.saved.add(e, chances[at])
+		sum.saved.add(e, f.kept(m, e, everyStream, i))
 		sum.Alone, sum.SavedEvents = sum.Alone+alone, sum.SavedEvents+1
 		sum.Overlaps[i] += saved
 	}

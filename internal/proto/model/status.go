@@ -110,6 +110,12 @@ type Rates struct {
 	Prescaled  map[string]float64 `json:"prescaled,omitempty"`
 	Unexamined map[string]float64 `json:"unexamined,omitempty"`
 	Boards     map[string]float64 `json:"incomplete_by_board,omitempty"`
+
+	// KeptBytes is what stage two saves or summarises, before compression. An event in two streams counts once there, and
+	// for both in StreamBytes.
+	KeptBytes   float64            `json:"kept_bytes,omitempty"`
+	StreamBytes map[string]float64 `json:"stream_bytes,omitempty"`
+	Summaries   map[string]float64 `json:"summaries,omitempty"` // by stream
 }
 
 // Space is the disks of the present stores that answer.

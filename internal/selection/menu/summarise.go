@@ -69,3 +69,15 @@ func (ev *Evaluator) Summary(beamNs int64) []byte {
 	}
 	return encoded
 }
+
+// EmptySummaryBytes is the size of a summary that has no tables.
+var EmptySummaryBytes = len(summary.Begin(nil, 0))
+
+// KeptTableBytes is what one of the KeptTables adds to the current event's summary. It asks for the table if need be.
+func (ev *Evaluator) KeptTableBytes(number int) int {
+	k := &ev.kept[number]
+	if ev.fill(k.table) != usable {
+		return len(summary.AppendFailed(nil, number, k.Width))
+	}
+	return len(summary.AppendTable(nil, number, k.Width, k.Values))
+}

@@ -1,0 +1,61 @@
+package export
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"go-hep.org/x/hep/groot"
+	"go-hep.org/x/hep/groot/rtree"
+
+	"valmont.example/kestrel/internal/offline/trial"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+)
+
+func TestEveryTriedEventGetsARow(t *testing.T) {
+	type answer struct {
+		Event    uint64  `parquet:"event" groot:"event"`
+		Weight   float64 `parquet:"weight" groot:"weight"`
+		Passed   bool    `parquet:"stage1_soft" groot:"stage1_soft"`
+		Fired    bool    `parquet:"line_soft" groot:"line_soft"`
+		Recorded bool    `parquet:"recorded_blind" groot:"recorded_blind"`
+	}
+	var answers []trial.Answer
+	var want []answer
+	for i := range answersInPiece + 5 {
+		a := trial.Answer{Fill: 1, ID: uint64(7 * i), Weight: float64(i), Passed: []int{i % 2}, Fired: []int{i % 4}, Classes: []string{"blind"}[:min(i%3, 1)]}
+		answers, want = append(answers, a), append(want, answer{a.ID, a.Weight, i%2 == 1, i%4 == 1, i%3 > 0})
+	}
+	dir, m := t.TempDir(), menutest.Parse(t, menutest.Text)
+	for _, name := range []string{"a.root", "a.parquet"} {
+		if err := Answers(filepath.Join(dir, name), m, answers); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := parquet.ReadFile[answer](filepath.Join(dir, "a.parquet")); err != nil || !slices.Equal(got, want) {
+		t.Errorf("Parquet has %d rows of %d, or other values: %v", len(got), len(want), err)
+	}
+	file, err := groot.Open(filepath.Join(dir, "a.root"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = file.Close() }()
+	tree, err := file.Get(treeName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []answer
+	var next answer
+	reader, err := rtree.NewReader(tree.(rtree.Tree), rtree.ReadVarsFromStruct(&next))
+	if err == nil {
+		err = reader.Read(func(rtree.RCtx) error { got = append(got, next); return nil })
+	}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("ROOT has %d rows of %d, or other values: %v", len(got), len(want), err)
+	}
+	if left, _ := os.ReadDir(dir); Answers(filepath.Join(dir, "a.csv"), m, answers) == nil || len(left) != 2 {
+		t.Errorf("an unknown format is accepted, or the folder has %v", left)
+	}
+}
