@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 )
@@ -73,38 +74,46 @@ func clearQuotaAlarms(ctx context.Context, server *etcdserver.EtcdServer) (err e
 	return err
 }
 
-// Load reads all at once. For each page etcd would count all the keys that remain,
-// which takes minutes when there are millions.
 func (s *fencedStore) Load(ctx context.Context, end string) (map[string][]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.load(ctx, end)
 }
 
-// load ends the term if the records are not those that were committed.
+// unwantedAtOnce is how many of the records that a load only checks it has in memory. They may be gigabytes in all.
+const unwantedAtOnce = 256
+
+// load ends the term if the records are not those that were committed. It reads the wanted ones all at once. For each
+// page etcd would count all the keys that remain, which takes minutes when there are millions.
 func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, error) {
 	reply, err := s.fenced(ctx, []*pb.RequestOp{
-		rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataEnd)}), rangeOp(&pb.RangeRequest{Key: []byte(sumKey)}),
+		rangeOp(&pb.RangeRequest{Key: []byte(dataPrefix), RangeEnd: []byte(dataPrefix + end)}), rangeOp(&pb.RangeRequest{Key: []byte(sumKey)}),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load control's state: %w", err)
 	}
-	records := reply.Responses[0].GetResponseRange().Kvs
+	records, sum := reply.Responses[0].GetResponseRange().Kvs, valueOf(reply.Responses[1])
 	all, staged := make(map[string][]byte, len(records)), map[string][]byte{}
 	s.records, s.parts = newTally(len(records)), partCounts{}
-	for _, kv := range records {
-		key := strings.TrimPrefix(string(kv.Key), dataPrefix)
-		if s.records.put(key, kv.Value); strings.HasPrefix(key, stagedPrefix) {
-			staged[key] = kv.Value
-		} else if record, isPart := recordOfPart(key); isPart { // they come in order
-			if s.parts[record]++; record < end {
-				all[record] = append(all[record], kv.Value...)
+	take := func(records []*mvccpb.KeyValue) {
+		for _, kv := range records {
+			key := strings.TrimPrefix(string(kv.Key), dataPrefix)
+			if s.records.put(key, kv.Value); strings.HasPrefix(key, stagedPrefix) {
+				staged[key] = kv.Value
+			} else if record, isPart := recordOfPart(key); isPart { // they come in order
+				if s.parts[record]++; record < end {
+					all[record] = append(all[record], kv.Value...)
+				}
+			} else if key < end {
+				all[key] = kv.Value
 			}
-		} else if key < end {
-			all[key] = kv.Value
 		}
 	}
-	if err := s.records.matches(valueOf(reply.Responses[1])); err != nil {
+	take(records)
+	if err := s.readFrom(ctx, end, take); err != nil {
+		return nil, fmt.Errorf("check control's state: %w", err)
+	}
+	if err := s.records.matches(sum); err != nil {
 		s.end(err)
 		return nil, err
 	}
@@ -115,6 +124,23 @@ func (s *fencedStore) load(ctx context.Context, end string) (map[string][]byte, 
 		return nil, fmt.Errorf("finish the last leader's commit: %w", err)
 	}
 	return s.load(ctx, end)
+}
+
+// readFrom passes on the records from a key to the last, a few at a time. The fence shows that none changes meanwhile.
+func (s *fencedStore) readFrom(ctx context.Context, first string, take func([]*mvccpb.KeyValue)) error {
+	for key := dataPrefix + first; ; {
+		reply, err := s.fenced(ctx, []*pb.RequestOp{
+			rangeOp(&pb.RangeRequest{Key: []byte(key), RangeEnd: []byte(dataEnd), Limit: unwantedAtOnce, Serializable: true}),
+		})
+		if err != nil {
+			return err
+		}
+		page := reply.Responses[0].GetResponseRange()
+		if take(page.Kvs); !page.More {
+			return nil
+		}
+		key = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
+	}
 }
 
 func rangeOp(request *pb.RangeRequest) *pb.RequestOp {

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
 	"valmont.example/kestrel/internal/site"
@@ -167,5 +169,25 @@ func TestStoredQuotaAlarmIsCleared(t *testing.T) {
 	})
 	terms(t, newLoneMember(t, s.Site), func(ctx context.Context, store Store) {
 		must(t, store.Commit(ctx, map[string][]byte{"key": {1}}, nil))
+	})
+}
+
+// The other records can be far larger than the wanted ones, and a leader would have them all in its memory.
+func TestALoadHoldsFewOfTheRecordsThatItOnlyChecks(t *testing.T) {
+	t.Parallel()
+	records := map[string][]byte{"wanted": {1}}
+	for i := range 3*unwantedAtOnce + 1 {
+		records[fmt.Sprint("~", i)] = []byte{byte(i)}
+	}
+	terms(t, newLoneMember(t, newSite(t, 1).Site), func(ctx context.Context, store Store) {
+		must(t, store.Commit(ctx, records, nil))
+		if got, err := store.Load(ctx, "~"); err != nil || len(got) != 1 { // a record that it passed over would fail the sum
+			t.Errorf("it loads %d records: %v", len(got), err)
+		}
+		var sizes []int
+		must(t, store.(*fencedStore).readFrom(ctx, "~", func(page []*mvccpb.KeyValue) { sizes = append(sizes, len(page)) }))
+		if !slices.Equal(sizes, []int{unwantedAtOnce, unwantedAtOnce, unwantedAtOnce, 1}) {
+			t.Errorf("they are read in pages of %v", sizes)
+		}
 	})
 }
