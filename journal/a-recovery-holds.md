@@ -67,6 +67,8 @@ Asking only if the menus differ would spare some operators a flag. It was not bu
 
 This is a limit by consent, and not by impossibility. The command's meaning is to go on without some commits. The record of a `run next`, of a freed block and of a committed result are such commits. Nothing else leads to this state: without the flag `recover` waits for silent stores, and disks that return after a recovery from empty ones make the ledger stale, which again takes the flag. The help of `recover`, and the wait that suggests the flag, now say that the numbers and the blocks may not come back. The two tests that expected a failure now assert what is promised: the number is never used again, and the block is shown as damaged.
 
+A second reader accepted this for the number, since no event is lost or miscounted by it, but not for the block. Its events are counted as dead time while their decisions lie on a running store, and nothing shows that no design can mend that. So the block is a known issue again.
+
 ### A backup that looks current
 
 A ledger from a backup is not stale if the one rack that has kept its disks knows no later commit. A new leader that finds empty disks in two racks skipped run numbers for that reason, but held nothing. It now holds as a recovery does.
@@ -75,7 +77,7 @@ A ledger from a backup is not stale if the one rack that has kept its disks know
 
 The simulation's check against needless holds then failed at seed 5 of `dead-time-beats-a-result-that-returns`. There a new leader found one rack empty, and the operator wrote off a silent store of another rack before that leader had heard it. The hold is right, since that store may have had later commits. The check now counts a store as lost if it was written off in just that state.
 
-**What stays.** Let a ledger L have store B as silent, or not know it. In the first history B stays away, and the leader dies together with rack A. That is a promised fault, after which control must go on by itself. In the second, L is backed up, B calls, the third rack is cut off, and commits become safe on A and B. Then B goes away, A is lost as before, and L is restored. Control's disks and those of the third rack are the same in both, and only A and B have the difference. So a rule that holds in the second history holds in the first.
+**What stays.** Let a ledger L have store B as silent, or not know it. In the first history B stays away, and the leader dies together with rack A. That is a promised fault, after which control must go on by itself. In the second, L is backed up, B calls, the third rack is cut off, and commits become safe on A and B. Then B goes away, A is lost as before, and L is restored. Control's disks and those of the third rack are the same in both, and only A and B have the difference. So a rule that holds in the second history holds in the first. The readouts and farm nodes need not differ either, since a store that returns during a fill need not change their orders.
 
 ### A disk that never knew the ledger
 

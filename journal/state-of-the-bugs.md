@@ -54,7 +54,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L9 | [`recover` ignored a disk that was brought back](bugs/recover-ignored-a-returned-disk.md) | Fixed | `TestARecoveryThatWasRefusedReadsADiskThatIsBroughtBack` |
 | L9 | [A payload was confirmed, with no word from an operator, for a block whose earlier decisions then returned](a-recovery-holds.md) | Fixed | `TestLostPayloadsCanBeGivenAgainBeforeAnythingFallsBack` |
 | L9 | [After two racks and control had lost their disks, `events` left out announced events](bugs/events-omitted-an-open-blocks-destroyed-results.md) | Fixed | `TestEveryReaderTellsOfAnOpenBlocksDestroyedResults` |
-| L9 | A block that a lost history has freed stays damaged | A limit | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
+| L9 | A block that a lost history has freed stays damaged | Open | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | [Parked events were decided again without an operator's word](a-recovery-holds.md) | Fixed | `TestARecoveryOnTwoEmptyRacksDecidesNothingAgain` |
 | L9 | A lost run of a fill that the recovery knew does not get its number back | A limit | [`TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused`](../internal/control/ledger/foundruns_test.go) |
 | L10 | [A replaced control machine joined beside its successor](bugs/a-replaced-control-machine-boots-again.md) | Fixed | `TestAReplacedMachineThatBootsAgainTakesNoPart` |

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -85,10 +86,11 @@ func TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList(t *testing.T
 	page := nodeapi.NewClient(c.site, must(credentials.Load(c.site.Credentials, credentials.Node)), c.site.Of(site.Control)[0])
 	defer page.Close()
 
-	must(c.operator.Status(ctx))
+	_, refusal := c.operator.Status(ctx)
 	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotReady)
 	c.want(page.Acknowledge(rpc.OnBehalfOf(ctx, "ada"), "none"), rpc.ErrNotReady)
 	c.want(c.node.Acknowledge(ctx, "none"), rpc.ErrNotFound)
 	beat(c.site.Of(site.Store)[0], true)
 	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotFound)
+	openbug.Expect(t, refusal == nil, "L14: control shows its status by an old backup's list of revoked users")
 }

@@ -56,7 +56,7 @@ A backlog must come from the last mirror of its history, since judging it again 
 
 ## What is left
 
-These are [what `--lose-data` gives up](../a-recovery-holds.md#what---lose-data-gives-up).
+The first is [a limit](../a-recovery-holds.md#what---lose-data-gives-up), and the others are open.
 
 - A run that `run next` began in the lost time does not get its number back (`TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused`). Within seconds of the recovery, the readouts either report that run's blocks, which are then shown in the earlier run, or end the fill. After that the number could return only by moving shown blocks to another run, which would change their exports and transfers. One of the two histories must lose its labels. The history now says which IDs the number stood for.
 - A block that the lost history freed stays damaged, and its events can be read only at the destination. Its archive has verdicts without events, so it cannot be merged with what the present history has of that block. The whole record of the block would have to be exchanged, together with the run's record at the destination. That has not been tried.

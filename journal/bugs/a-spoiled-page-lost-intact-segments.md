@@ -58,6 +58,6 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 
 **Test.** `TestEveryIntactSegmentIsJudgedHoweverManyOthersOfItsPageAreDestroyed` destroys half of a page's segments, also after a recovery.
 
-**Cost.** By arithmetic, 11 bytes of control's disks for each paged segment, or 110 MB for each day of backlog. That has not been measured. After `upgrade finish` and after a recovery, the ledger reads six pages a second to write their rolls. The roll of a page that a recovery has lost stays in the database.
+**Cost.** By arithmetic, 11 bytes of control's disks for each paged segment, or 110 MB for each day of backlog. Rolls of the right size for three days made a database of 335 MB, and etcd's quota is off. But a new leader did read them, all at once, to check the database's sum, which took 330 MB of heap. It now reads 256 at a time, in 50 MB. The check still adds 0.4 s to a takeover, and 330 MB of mapped file. After `upgrade finish` and after a recovery, the ledger reads six pages a second to write their rolls. The roll of a page that a recovery has lost stays in the database.
 
 **The limit.** A segment S still waits for a disk if its page, its lists and its roll are all lost, or the roll is not written yet, and the summary's prints do not prove it. Those prints then tell of S only through sums that also cover the random name of a destroyed segment. Take two histories in which a destroyed segment T has the same IDs as S, and which differ in which of the two won. Every record of the winner is gone in both. The sums differ, but to tell which they fit, one must try all 2^64 names of each destroyed segment in a group. So S cannot be used without the risk of changing a decision. Any number of further copies of the record ends in the same case.
