@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
 
@@ -19,9 +20,8 @@ const lostDecisionsAction = "lost decisions found"
 
 // holdDecided holds the open blocks in which another history has decided events. It does so only once for each block.
 func (gs *gates) holdDecided(found *Ledger) {
-	if found.commits.At.Compare(gs.head.WentOnFrom) <= 0 {
-		return
-	}
+	// An earlier mirror may be of this ledger's own past, or of a history that was lost before a recovery on empty disks.
+	mayBeOwn := found.commits.At.Compare(gs.head.WentOnFrom) <= 0
 	for _, other := range found.fills.list {
 		own := gs.fills.sameAs(other)
 		if own == nil || own.drained() {
@@ -31,7 +31,10 @@ func (gs *gates) holdDecided(found *Ledger) {
 		menus := map[string]bool{}
 		for number := own.firstOpen; number < other.reached(); number++ {
 			closed := number < other.count() && !other.takes(number)
-			if own.mayBeJudged(number) && !own.decidedOnce.Has(number) && (closed || other.decidedInStageTwo(number)) {
+			if !own.mayBeJudged(number) || own.decidedOnce.Has(number) || !closed && !other.decidedInStageTwo(number) {
+				continue
+			}
+			if !mayBeOwn || own.lacksDecisionsOf(other, number) {
 				decided.Add(ids.One(number))
 				menus[other.decidingMenu(number)] = true
 			}
@@ -43,6 +46,20 @@ func (gs *gates) holdDecided(found *Ledger) {
 		}
 	}
 	gs.followHolds()
+}
+
+// lacksDecisionsOf reports whether another ledger has got further with a block that is open here, or is yet to come.
+func (f *fill) lacksDecisionsOf(other *fill, number uint64) bool {
+	lacks := func(id segment.ID) bool {
+		return f.open[number] == nil || !slices.ContainsFunc(f.open[number].segments, func(s *seg) bool { return s.id == id })
+	}
+	if w := other.open[number]; other.takes(number) {
+		return w != nil && slices.ContainsFunc(w.segments, func(s *seg) bool { return s.hasDecisionsIn(keyOf(f.Number, number)) && lacks(s.id) })
+	} else if b := f.blocks[number]; b == nil || b.Revision == 0 { // it has never closed here
+		return true
+	}
+	closed := other.block(number) // nil once it is filed
+	return closed != nil && closed.Archive != nil && lacks(*closed.Archive)
 }
 
 // mayBeJudged reports whether a block is open, or may yet come.
