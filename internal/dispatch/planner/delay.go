@@ -69,6 +69,10 @@ func (pl *Planner) delay() time.Duration {
 	if m := &pl.capacity.machines; m.all[m.slowest].queues() {
 		return 0
 	}
+	// No level relieves a machine whose boards every event needs, so under overload its queue stays, and would pass for a delay.
+	if m := &pl.capacity.machines; pl.ladder.overloaded && (m.onLinks() || m.all[m.slowest].firstStep() > 0) {
+		return pl.waits.provenDelay() * time.Duration(pl.step().rounds())
+	}
 	return max(pl.waits.fixed, pl.waits.pause) * time.Duration(pl.step().rounds())
 }
 

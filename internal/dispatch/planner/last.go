@@ -12,6 +12,8 @@ import (
 const (
 	// mostLast is the largest share of the boards that is fetched last. With more, nearly every event would be judged twice.
 	mostLast = 0.25
+	// After a pause in the results, the backlog must reach back over pausedBacklog of the readouts' memory.
+	pausedBacklog = 0.375
 	// A machine has recovered once its limit is over recoveredAbove times the beam. The margin keeps the choice steady.
 	recoveredAbove = 1.5
 	// lastShareGuess is the share of a slow machine's fragments that is taken to be fetched, until builders have reported it.
@@ -34,7 +36,11 @@ func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
 	if c.eventsPerS() > apart*pl.rate { // the backlog is going by itself
 		return false
 	}
-	behind := b.reach > leastBacklog*b.room && !pl.spills.absorbs
+	least := leastBacklog
+	if !c.flowing() { // the readout may only be catching up after a pause
+		least = pausedBacklog
+	}
+	behind := b.reach > least*b.room && !pl.spills.absorbs
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
 		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate {

@@ -83,7 +83,7 @@ func TestAShortage(t *testing.T) {
 		},
 		// The ports then carry 82% of the beam, so 13% of this fill must be lost.
 		{
-			name: "all ports are halved", Fill: fill(ports(45_000), 15*s, Fault{5 * s, ScalePorts(60, 0.5, ForGood)}), seeds: 2,
+			name: "all ports are halved", Fill: fill(ports(45_000), 15*s, Fault{5 * s, ScalePorts(60, 0.5, ForGood)}), seeds: 8,
 			want: []limit{dead(0.18)},
 		},
 		// Building in two steps saves little on this site. If it still decides 95% of its top rate, it loses 22% of this fill.
