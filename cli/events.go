@@ -35,7 +35,9 @@ event has no copy.`,
 				chosen.stream = archive.KeptEvents
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {
-				if summaries {
+				if summaries && (chosen.stream == archive.DebugStream || chosen.stream == archive.QuarantineStream) {
+					return fmt.Errorf("%s has only whole events, so leave out --summaries", chosen.stream)
+				} else if summaries {
 					return listSummaries(cmd, o, r, q, chosen.stream)
 				}
 				if n := run.Totals.StreamSummaries[chosen.stream]; n > 0 {

@@ -53,6 +53,10 @@ func TestARunningSiteIsUpgraded(t *testing.T) {
 			old, next := rig.BuildVersion(t, step.Commit), thisProgram(t)
 			s, twin := startRolling(t, old)
 			s.rollThereAndBack(old, next)
+			if step.Version < siteversion.Third {
+				s.Write("keep.yaml", "name: k\nstreams: {s: {priority: low, keep: {boards: 0}}}\nlines: [{name: a, stream: s, sample: 2}]\n")
+				s.give(next, "menu switch keep.yaml", 1, "a stream with `keep` needs site version")
+			}
 			if step.Version < siteversion.Spoken().Newest {
 				s.finishWithNodesAway(old, next, func() {})
 			}

@@ -28,12 +28,19 @@ func (all *Digests) Add(share *Sheet, chosen ids.Set) {
 	for _, program := range share.Programs {
 		d.Sheet.JudgedBy(program)
 	}
-	more := share.Restrict(chosen).Verdicts
-	if kept := d.Sheet.Verdicts; len(kept)+len(more) > cap(kept) { // append would copy a long list many times over
-		d.Sheet.Verdicts = slices.Grow(kept, len(kept)+len(more))
+	if kept := d.Sheet.Verdicts; len(kept)+len(chosen) > cap(kept) { // append would copy a long list many times over
+		d.Sheet.Verdicts = slices.Grow(kept, 3*len(kept)+len(chosen))
 	}
-	for _, v := range more {
-		d.Sheet.Add(v)
+	rest := share.Verdicts
+	for _, r := range chosen {
+		for len(rest) > 0 && rest[0].End <= r.First {
+			rest = rest[1:]
+		}
+		for i := 0; i < len(rest) && rest[i].First < r.End; i++ {
+			v := rest[i]
+			v.Range = v.Clip(r)
+			d.Sheet.Add(v)
+		}
 	}
 	d.Counts.Add(share.Counts())
 	d.IDs.AddSet(share.IDs())

@@ -127,7 +127,7 @@ func (s *Sheet) Select(want func(*Verdict) bool) ids.Set {
 // Restrict is a new sheet with the verdicts on the IDs in keep alone.
 func (s *Sheet) Restrict(keep ids.Set) Sheet {
 	out := *s
-	out.Verdicts = slices.Grow([]Verdict(nil), min(len(keep), len(s.Verdicts)))
+	out.Verdicts = nil
 	for _, r := range keep {
 		from := s.firstEndingAfter(r.First)
 		out.Verdicts = slices.Grow(out.Verdicts, s.firstEndingAfter(r.End)-from)
@@ -138,9 +138,6 @@ func (s *Sheet) Restrict(keep ids.Set) Sheet {
 			v.Range = v.Clip(r)
 			out.Add(v)
 		}
-	}
-	if len(out.Verdicts) == 0 {
-		out.Verdicts = nil
 	}
 	return out
 }

@@ -159,7 +159,7 @@ func appendCandidates(dst []byte, r *row, algorithm, name string) []byte {
 	if f.rows == 0 {
 		return dst
 	}
-	if at := slices.Index(r.menu.Algorithms[r.menu.algorithm(algorithm)].Columns, name); at >= 0 {
+	if at := slices.Index(r.menu.Algorithms[r.placeOf(algorithm)].Columns, name); at >= 0 {
 		return append(dst, f.values[at*f.rows*valueBytes:][:f.rows*valueBytes]...)
 	}
 	for range f.rows {

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go"
@@ -82,17 +83,20 @@ func parquetSchema(columns []column) *parquet.Schema {
 	return parquet.NewSchema("events", parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
 }
 
+var boxedValues = sync.Pool{New: func() any { return new([]parquet.Value) }}
+
 func startRowGroup(writer *parquet.ConcurrentRowGroupWriter, columns []column, pieces []*piece) *rowGroup {
 	g := &rowGroup{ConcurrentRowGroupWriter: writer}
 	var next atomic.Int64
 	for range runtime.GOMAXPROCS(0) {
 		g.encoding.Go(func() error {
-			var boxed []parquet.Value
+			boxed := boxedValues.Get().(*[]parquet.Value)
+			defer boxedValues.Put(boxed)
 			for i := int(next.Add(1) - 1); i < len(columns); i = int(next.Add(1) - 1) {
 				writer := g.ColumnWriters()[i]
 				for _, p := range pieces {
-					boxed = appendValues(boxed[:0], &columns[i], p.columns[i], i)
-					if _, err := writer.WriteRowValues(boxed); err != nil {
+					*boxed = appendValues((*boxed)[:0], &columns[i], p.columns[i], i)
+					if _, err := writer.WriteRowValues(*boxed); err != nil {
 						return err
 					}
 				}

@@ -56,11 +56,22 @@ type row struct {
 	offsetNs int64 // the fill's beam time at that start
 	weight   float64
 	payloads map[int][]byte // by board; nil if there are none
+
+	lastAlgorithm string
+	lastPlace     int
+}
+
+// placeOf is indexedMenu.algorithm. An algorithm's columns follow each other, so it remembers its last answer.
+func (r *row) placeOf(algorithm string) int {
+	if r.lastAlgorithm != algorithm {
+		r.lastAlgorithm, r.lastPlace = algorithm, r.menu.algorithm(algorithm)
+	}
+	return r.lastPlace
 }
 
 // foundBy has no candidates for an algorithm that the event's menu lacks.
 func (r *row) foundBy(algorithm string) found {
-	if i := r.menu.algorithm(algorithm); i >= 0 && i < len(r.found) {
+	if i := r.placeOf(algorithm); i >= 0 && i < len(r.found) {
 		return r.found[i]
 	}
 	return found{}

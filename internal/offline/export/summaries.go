@@ -80,7 +80,7 @@ func (e *exporter) addBoardColumns(all *schema) error {
 		all.add("", []column{scalar("saved_whole", func(r *row) bool { return r.Reason != parcel.Summarised })})
 	}
 	if e.ofSummaries && !e.payloads.Empty() {
-		columns := boardColumns("kept_boards", func(r *row) parcel.Set { return e.payloadsUnder(r.menu) })
+		columns := boardColumns("kept_boards", func(r *row) parcel.Set { return e.payloadsUnder(r.menu).Minus(r.sheet.Masked) })
 		columns[1].always = e.payloads != kept || slices.ContainsFunc(e.ordered, func(m *menu.Menu) bool { return e.payloadsUnder(e.menus[m.Version]) != kept })
 		all.add("", columns)
 	}
