@@ -108,6 +108,7 @@ func streams(s model.Status) []Stream {
 	}
 	names := slices.Collect(maps.Keys(s.Rates.Streams))
 	names = slices.AppendSeq(slices.AppendSeq(names, maps.Keys(totals.Streams)), maps.Keys(s.PrescaledEvents))
+	names = slices.AppendSeq(names, maps.Keys(totals.StreamSummaries))
 	slices.Sort(names)
 	current := func(rates map[string]float64, name string) string {
 		if !s.Rates.Known {
@@ -117,8 +118,15 @@ func streams(s model.Status) []Stream {
 	}
 	var rows []Stream
 	for _, name := range slices.Compact(names) {
+		rates, saved := s.Rates.Streams, Count(totals.Streams[name])
+		if s.Rates.Summaries[name] > 0 {
+			rates = s.Rates.Summaries
+		}
+		if n := totals.StreamSummaries[name]; n > 0 {
+			saved = Count(n) + " summaries, " + saved + " whole"
+		}
 		rows = append(rows, Stream{
-			Name: name, Rate: current(s.Rates.Streams, name), Saved: Count(totals.Streams[name]),
+			Name: name, Rate: current(rates, name), Saved: saved,
 			DropRate: current(s.Rates.Prescaled, name), Dropped: Count(s.PrescaledEvents[name]), Unexamined: current(s.Rates.Unexamined, name),
 			Dropping: s.Rates.Prescaled[name]+s.Rates.Unexamined[name] > 0,
 		})

@@ -1,0 +1,53 @@
+# Keeping summaries
+
+## The problem
+
+Two trials, made as a trigger group would, found that a stream of muon candidates stored 620 times the bytes that it needed, and a calibration stream 43 times. The large experiments keep most of their events as short records, so this alone would stop them from adopting Kestrel.
+
+## The design
+
+Stage two cuts an event down once, when it writes its result. From there on the record is copied as any event's is. The ledger only gains two counts.
+
+| Question | Choice | What was set aside, by argument and not by building it |
+|---|---|---|
+| Where does a summary go? | In the event's one record, before whatever fragments are kept | A second record for the ID would break the rule of one record for each held ID, on which the index, the mending of spoiled events and `shadowed` rely. Bundles of many summaries would shorten the index, but one bad record would then cost thousands of events |
+| Does a saved event have a summary too? | Yes | Making it at export would need the release, and could give other values than the stream's other rows. The cost is that an export of summaries reads those whole events too |
+| How are tables named? | By number, with their columns in the stored menu's text | Names in each summary would be a large part of the 182 bytes of a pair of muons. Taking the columns from the algorithms would make summaries unreadable once a built-in algorithm was retired |
+| What if a kept table fails? | The event goes whole to `debug`, and its lines count as fired and failed | Taking the lines out of `fired` would have cost their other streams the event |
+| Does a summary say which candidates fired? | No | Marks can need tables that stage two has not set up, when the stages have different constants or releases |
+| May `stage2 move` change `keep`? | Yes, but keeping less needs `--force` | The move's trial compares which lines fire, so it would have passed a move that threw away every event's raw data |
+
+An incomplete event goes whole to quarantine. So a dead board that is not masked turns a busy stream into whole events until it is masked. Keeping only its summary would avoid that, but would leave nothing for the people who repair the board.
+
+## The limit on a block
+
+A segment's sheets and index could have 256 MiB together, which we estimate at 30 to 40 million summaries. A hot stream would have left its block open for ever. A refusal by measured rates cannot prevent that, since a hot stream is one that nobody foresaw. So a segment with summaries may use all 32 bits of its trailer, and control refuses a menu that could pass 800 million with every cut open. The cost is that a site at 30 MHz with blocks over 26 s must shorten them, or sample those lines. No block of that size has been run; a test fills the tail past 256 MiB with long sheets.
+
+## Measurements
+
+All were made on three cores of a machine whose load average was between 47 and 240, so the times are long and noisy.
+
+**Real CMS muons**, 14,000 events, with three farm nodes killed and a rack of stores wiped. A twin saved the stream whole.
+
+| | Whole | Summaries |
+|---|---|---|
+| Rows, each once | 2,786 | 2,786 |
+| Bytes at the destination | 334,722,679 | 646,323, or 0.19% |
+| Medians of the J/ψ and the Z | 3.0897 and 90.8226 GeV | The same |
+
+pyarrow found all 63 shared columns equal, in the export and from the transferred copy, leaving aside `menu` and `saved_whole`. uproot was not to be had, so ROOT files were read only with groot, in the package's tests.
+
+**`heavy-output.yaml`** at 3,000 events a second, in turns. It took 5.12, 4.60 and 5.26 CPU-s/GB without summaries, and 4.99, 4.97 and 4.81 with them. The difference is below the noise of about 7%. At that rate much of the time is fixed cost, so this does not show the cost at the scenario's own 20,000.
+
+**Archiving** a million summaries from 2,000 results in memory takes 1.2 s, and holds 13.6 MB (`BenchmarkArchiveSummaries`). The writer used to fetch 64 events at a time. Its window now doubles while the events are small, and falls back if a fetch passes 16 MiB. The first rule let a window reach a whole parcel's size, which an existing test caught.
+
+**Exporting** one block of a million summaries, with every column (`BenchmarkAMillionSummaries`):
+
+| Step | ROOT, rows/s | Parquet, rows/s |
+|---|---|---|
+| The block's verdicts are read first, and windows of IDs are then encoded in parallel | 255,000 | 177,000 |
+| Verdicts are read a window at a time, and sets are intersected from the smaller side | 469,000 | 294,000 |
+| The windows share the decoded index, and the lines' columns are encoded once for each kind of verdict | 450,000 to 491,000 | 261,000 to 276,000 |
+| The shared index is in chunks, and a row remembers its last algorithm | 537,000 | 294,000 |
+
+The first step was quadratic, since every window went through the whole block's IDs and index. We expected the third step to save a third of the time, and the noise hid whatever it gained. The aim of a million rows a second is not met on three cores, and has not been measured on more. The part that cannot run in parallel is the decoding of the verdicts, at about 0.5 s for each million. Over half of Parquet's time goes to zstd and to boxing values for its library.
