@@ -15,6 +15,8 @@ Those IDs are built without their fragments and released, so that the run can en
 
 A fill that its feeders had ended by themselves has no stop. It gets one when it is opened again, or a new driver would feed it for ever.
 
+If the readouts restarted again while the feeders were sending, the tail could hang. A new process opened the fill again although its feeders had just brought it to the stop, and they did not end it twice. We saw that once on real processes, and then in 1 seed of 48. Such a fill now stays ended.
+
 The simulation's tests are in `refed_test.go`.
 
 ## Why some events stay incomplete

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,24 @@ func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t
 		if wantAllWhole(t, w) == 0 {
 			t.Errorf("seed %d: no event was partly spilled", seed)
 		}
+	}
+}
+
+func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {
+	for seed := range uint64(48) {
+		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
+			stallFarm(w, 1500*time.Millisecond)
+			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
+			refed := func(m *machine) bool {
+				return m.running != nil && len(m.running.readout.fills) > 0 && m.running.readout.fills[0].joined
+			}
+			once(w, func() bool { return w.checker.told[0].Ended && slices.ContainsFunc(w.readouts, refed) }, func() {
+				w.after(time.Duration(seed)*10*time.Millisecond, func() {
+					for _, m := range w.readouts {
+						m.crash(100*time.Millisecond, false)
+					}
+				})
+			})
+		}))
 	}
 }

@@ -83,6 +83,8 @@ type Follower struct {
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]model.OpenFill
 	clocks     map[wire.FillID]*beamClock
+	// foundReopened is the fill that an earlier process had opened again for its feeders, or 0.
+	foundReopened ids.Fill
 }
 
 // WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
@@ -100,6 +102,7 @@ func New(now time.Time, c Config, state State) *Follower {
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
 		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
+		foundReopened: state.reopenedFill(),
 	}
 }
 

@@ -67,9 +67,11 @@ func (f *Follower) holdForFeeders(number ids.Fill) bool {
 		return false
 	}
 	own, open := f.Buffers.Progress(number, 0, 1)
+	// Feeders can bring a new process to the stop before it gets here. They would not end the fill a second time.
+	fedToStop := f.foundReopened == number && own.Ended && fill.StopBlock != 0 && own.BeamNs >= int64(fill.StopBlock)*int64(fill.Block)
 	switch {
 	case !open || late == nil:
-	case f.reopened.fill != number:
+	case f.reopened.fill != number && !fedToStop:
 		f.reopenForFeeders(fill, late)
 	case own.Ended: // the feeders have come, and have reached the stop
 		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Refed = false, true })
@@ -101,6 +103,16 @@ func (f *Follower) withoutUnfed(number ids.Fill, released ids.Set) ids.Set {
 		return released.Minus(late.Unfed)
 	}
 	return released
+}
+
+// reopenedFill returns the leftover fill that is open again for its feeders, or 0.
+func (s *State) reopenedFill() ids.Fill {
+	for _, fill := range s.Fills {
+		if fill.Unfed && fill.End == nil && s.Orders.Epoch().Over(fill.Number) {
+			return fill.Number
+		}
+	}
+	return 0
 }
 
 // Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.
