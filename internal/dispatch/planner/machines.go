@@ -115,11 +115,6 @@ func (m *machines) onLinks() bool {
 	return slices.ContainsFunc(m.all, func(each machine) bool { return each.sending > 0 })
 }
 
-// someLag reports whether builders are waiting for some machine far longer than for most.
-func (m *machines) someLag() bool {
-	return slices.ContainsFunc(m.all, func(each machine) bool { return each.lagging > 0 })
-}
-
 // namesOf names the readouts on a readout's machine.
 func (m *machines) namesOf(readout int) []string { return m.all[m.of[readout]].names }
 

@@ -87,8 +87,8 @@ func (pl *Planner) Gathers(now, waited time.Duration) bool {
 
 // Queueing reports whether slices are late because they wait for something that all builders share. A hedge would only wait as well.
 func (pl *Planner) Queueing() bool {
-	// A readout that has just paused or slowed finishes its slices out of order, before the site counts as pressed.
-	return pl.capacity.pressed() || pl.capacity.machines.someLag() || 2*pl.flow.waited > pl.flow.typical && pl.trend.eventsPerS() < pl.rate/apart
+	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.
+	return pl.capacity.pressed() || pl.capacity.machines.onLinks() || 2*pl.flow.waited > pl.flow.typical && pl.trend.eventsPerS() < pl.rate/apart
 }
 
 // SharedBusy is how busy the resources are that every attempt needs, whichever builder has it.
