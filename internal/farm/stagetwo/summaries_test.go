@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -138,6 +139,7 @@ func usualSize(uint64) int { return 200 }
 // It measures the heap, and so does not run in parallel.
 func TestMoreSummariesAreArchivedInHardlyMoreMemory(t *testing.T) {
 	stores, task := summaryResults(t, 20, 300_000, usualSize)
+	runtime.GC() // with the one in cost, this empties the pools of earlier tests, which would otherwise shrink under the measurement
 	small, _ := stores.cost(t, task)
 	stores, task = summaryResults(t, 20, 3_000_000, usualSize)
 	if large, _ := stores.cost(t, task); large > 1.5*small {
