@@ -98,14 +98,14 @@ func (o *observation) stallingStageTwo() []model.Party {
 
 // causes remembers which parties have lately held events up.
 type causes struct {
-	building, stageTwo suspects  // for each of the two places where events wait
-	contest            contest   // for building
-	unwritableAt       time.Time // when writes last waited for faulty stores or a full buffer
-	spillFill          peak
-	oversize           peak // the events a second that are too large
-	oversizeFrom       suspects
-	farm               farmStrain
-	slow               map[string]stretch // by farm node
+	building, stageTwo           suspects // for each of the two places where events wait
+	buildingSigns, stageTwoSigns evidence
+	unwritableAt                 time.Time // when writes last waited for faulty stores or a full buffer
+	spillFill                    peak
+	oversize                     peak // the events a second that are too large
+	oversizeFrom                 suspects
+	farm                         farmStrain
+	slow                         map[string]stretch // by farm node
 }
 
 // suspects is when each party was last found at fault.
@@ -137,7 +137,8 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 		hold = model.Parties(model.PartyOperator, "the hold on stage two")
 	}
 	sources, stores, farm := o.faultySources(), o.faultyStores(), o.faultyFarm()
-	stageTwo = first(c.stageTwo.blame(first(hold, o.awaitedJob(), stores, farm), o.Time, aftermath), o.busyFarm())
+	stageTwo = c.stageTwoSigns.proven(o, first(hold, o.awaitedJob(), stores, farm), c.stageTwo)
+	stageTwo = first(c.stageTwo.blame(stageTwo, o.Time, aftermath), o.busyFarm())
 	if o.Buffer.Fill > o.bufferMark(bufferCritical) {
 		buffer = stageTwo
 	}
@@ -149,11 +150,10 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 	if len(found) == 0 && o.Time.Sub(c.unwritableAt) > justBefore { // until then, most samples of the loads show only that wait
 		found = o.shortOf()
 	}
-	found = first(found, o.builtWithout())
-	if before := c.contest.blamed; !c.contest.admits(o.roleAtFault(found), o.Time) {
-		return c.building.blame(nil, o.Time, aftermath), stageTwo
-	} else if c.contest.blamed != before {
-		clear(c.building)
+	found = c.buildingSigns.proven(o, first(found, o.builtWithout()), c.building)
+	if len(found) > 0 { // only one role is blamed at a time
+		role := o.roleOfParty(found[0])
+		maps.DeleteFunc(c.building, func(p model.Party, _ time.Time) bool { return o.roleOfParty(p) != role })
 	}
 	if len(stores)+len(buffer) > 0 {
 		c.unwritableAt = o.Time
@@ -181,7 +181,7 @@ type stretch struct{ from, to time.Time }
 // slowFarm names the farm nodes that the dispatcher has found slow for several seconds. A node that limps is quick now
 // and then, so a short break does not clear it.
 func (c *causes) slowFarm(o *observation) (names []string) {
-	const hiccup, longBreak = 3 * time.Second, 1500 * time.Millisecond
+	const hiccup = 3 * time.Second
 	maps.DeleteFunc(c.slow, func(_ string, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
 	if c.slow == nil {
 		c.slow = map[string]stretch{}

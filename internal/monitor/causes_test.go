@@ -30,6 +30,17 @@ func spillingSite(c *causes, second int) *observation {
 	return o
 }
 
+// lasting is a spilling site with a fault that has already shown for 2 s.
+func lasting(c *causes, second int, fault func(*observation)) *observation {
+	for before := second - 2; ; before++ {
+		o := spillingSite(c, before)
+		if fault(o); before == second {
+			return o
+		}
+		symptoms(o)
+	}
+}
+
 func partiesOf(o *observation, name string) string {
 	symptoms(o)
 	for _, a := range o.raised {
@@ -51,8 +62,8 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 		fault  func(*observation)
 		want   string
 	}{
-		{0, func(*observation) {}, "[]"},
-		{1, load(model.FarmResource, 0.5), "[]"},
+		{-3, func(*observation) {}, "[]"},
+		{0, load(model.FarmResource, 0.5), "[]"},
 		{3, load(model.FarmResource, 1), "[the farm nodes]"},
 		{10, load(model.StoresResource, 1), "[the store nodes]"},
 		{20, func(o *observation) { o.Nodes[farm0].SilentS = 2 }, "[farm-0]"},
@@ -66,8 +77,7 @@ func TestASymptomIsLaidOnTheFirstFaultAlongThePath(t *testing.T) {
 			o.raise(model.Alarm{Name: "readout_awaited", Parties: model.Parties(model.PartyNode, "readout-1")})
 		}, "[the feeder of readout-1]"},
 	} {
-		o := spillingSite(&c, step.second)
-		if step.fault(o); partiesOf(o, "spilling") != step.want {
+		if o := lasting(&c, step.second, step.fault); partiesOf(o, "spilling") != step.want {
 			t.Errorf("at %d s the spill is laid on %s, not %s", step.second, partiesOf(o, "spilling"), step.want)
 		}
 	}
@@ -78,10 +88,13 @@ func TestAFaultThatLeftNoBacklogIsNotBlamedForTheNext(t *testing.T) {
 	var c causes
 	for second := range 5 {
 		o := spillingSite(&c, second)
-		if o.Rates.Spilled = 0; second == 0 {
-			o.Nodes[farm0].SilentS = 2
+		if second == 0 {
+			o = lasting(&c, 0, func(o *observation) { o.Rates.Spilled, o.Nodes[farm0].SilentS = 0, 2 })
 		}
-		symptoms(o)
+		o.Rates.Spilled = 0
+		if symptoms(o); second == 0 && len(o.holdingUpBuilding) == 0 {
+			t.Fatal("the fault was never found")
+		}
 	}
 	if got := partiesOf(spillingSite(&c, 5), "spilling"); got != "[]" {
 		t.Errorf("the spill is laid on %s", got)
@@ -89,8 +102,9 @@ func TestAFaultThatLeftNoBacklogIsNotBlamedForTheNext(t *testing.T) {
 }
 
 func TestAShortResourceIsLaidOnItsMachineAndAFullSpillIsNoCause(t *testing.T) {
-	o := spillingSite(&causes{}, 0)
-	o.Loads = []model.Load{{Resource: model.SpillResource, Nodes: []string{"readout-0"}, Load: 1}, {Resource: model.ReadoutResource, Nodes: []string{"readout-1"}, Load: 0.97}}
+	o := lasting(&causes{}, 0, func(o *observation) {
+		o.Loads = []model.Load{{Resource: model.SpillResource, Nodes: []string{"readout-0"}, Load: 1}, {Resource: model.ReadoutResource, Nodes: []string{"readout-1"}, Load: 0.97}}
+	})
 	if got := partiesOf(o, "spilling"); got != "[readout-1]" {
 		t.Errorf("the spill is laid on %s", got)
 	}
@@ -112,7 +126,7 @@ func TestASpillThatWasFullForAMomentShowsForSomeSeconds(t *testing.T) {
 func TestAShortFarmIsNotLaidOnANodeThatWasLateOnce(t *testing.T) {
 	const farm0 = 2
 	var c causes
-	for second, want := range []string{"[farm-0]", "[the farm nodes]", "[the farm nodes]"} {
+	for second, want := range []string{"[]", "[]", "[]", "[the farm nodes]", "[the farm nodes]"} {
 		o := spillingSite(&c, second)
 		if o.Loads = []model.Load{{Resource: model.FarmResource, Load: 1}}; second == 0 {
 			o.Nodes[farm0].SilentS = 2
@@ -174,14 +188,15 @@ func TestASpillIsBlamedOnTheReadoutThatEventsAreBuiltWithout(t *testing.T) {
 	r := newRig(t)
 	r.dispatcher().Gauge("readout_skipped/readout-1").Set(1) // it was awaited only between two heartbeats
 	r.nodes["readout-0"].Gauge("spill_fill").Set(0.8)
-	r.pass(1, nil)
+	r.pass(3, nil)
 	r.recorded("spill_full", "(at fault: readout-1)")
 
 	r = newRig(t) // now it was also taken back between two heartbeats
 	r.nodes["readout-0"].Gauge("spill_fill").Set(0.8)
-	for _, board := range []string{"8", "9", "10", "11", "12", "13", "14", "15"} {
-		r.spoil(50, board)
-	}
-	r.pass(1, nil)
+	r.pass(3, func() {
+		for _, board := range []string{"8", "9", "10", "11", "12", "13", "14", "15"} {
+			r.spoil(50, board)
+		}
+	})
 	r.recorded("spill_full", "(at fault: readout-1)")
 }

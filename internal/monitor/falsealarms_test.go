@@ -59,7 +59,12 @@ func TestLoadsFromTheTimeOfAFaultBlameNobodyAfterIt(t *testing.T) {
 	if got := blamed(2*time.Second, 0.5); got != theHold.Name {
 		t.Errorf("just after the buffer was full, the party at fault is %q", got)
 	}
-	if got := blamed(5*time.Second, 0.05); got != "store" {
+	for _, unproven := range []time.Duration{5 * time.Second, 6 * time.Second} {
+		if got := blamed(unproven, 0.05); got != theHold.Name {
+			t.Errorf("before the stores' shortage has lasted, the party at fault is %q", got)
+		}
+	}
+	if got := blamed(7*time.Second, 0.05); got != "store" {
 		t.Errorf("the stores are still short, and the party at fault is %q", got)
 	}
 }
