@@ -48,6 +48,8 @@ A fresh process had to become cheap. Go does not support `fork`, but a worker ru
 
 We had guessed that the fork would be the cost of a copy, but three quarters of it was the search of `/proc` at its end. With the second row, the test above passed in 27 s on two cores, but under the race detector it did not drain there. With the last row it passed there too, in 96 s. The cost is one more process that is set up on each node, from a release's first storm on.
 
+A tester then found two faults. A copy has no thread to preempt a goroutine, so code that spun with a timeout for another goroutine panicked only there, and 4 of 4 sound events went to `debug`. A program with a second goroutine is therefore not copied, and a copy that starts one exits with no answer. The node also waited for a copy's hello with no limit, which could have stopped all trials; it now waits 5 s. Giving up copies was tried first, but `TestBrokenLineCostsOnlyItself` then did not drain under the race detector on three cores.
+
 ### Why suspects share workers when the buffer is short
 
 This concerns a program that can be neither forked nor copied.
@@ -57,7 +59,7 @@ This concerns a program that can be neither forked nor copied.
 3. Beyond that room the suspects wait longer and longer. A block with a suspect cannot close, so nothing in it is transferred or freed. The buffer then fills, also on a site that could have transferred all its `debug` events, and every stream gets dead time.
 4. The only other ways to spend less are to switch the line off, which loses all that a protected line would select, or to decide some failures with no fresh process.
 
-The last loses no event, so it begins when the buffer is half full, just before the dispatcher would shed events. It also needs eight failures that fresh workers have repeated, and none that they have not. It makes trials up to 32 times cheaper, so a worse storm still needs `menu off`. Such a failure used to be recorded as a verdict. It is now marked `not_judged`, as a time limit is, so the record says what is known, and `replay` does not fail on it. `TestSuspectsShareAWorkerOnlyOnceTheBufferIsShort` shows both sides.
+The last loses no event, so it begins when the buffer is half full, just before the dispatcher would shed events. It also needs eight failures that fresh workers have repeated, and none that they have not, and further set-ups must have taken 5 s longer than the trials have stood idle. We had dropped that last condition, but a second reader saw that step 3 does not hold without it: eight rare failures then began the sharing whenever an ordinary backlog filled half of the buffer. It makes trials up to 32 times cheaper, so a worse storm still needs `menu off`. Such a failure used to be recorded as a verdict. It is now marked `not_judged`, as a time limit is, so the record says what is known, and `replay` does not fail on it. `TestSuspectsShareAWorkerOnlyOnceTheBufferIsShortAndTheSetUpsFallBehind` shows each side.
 
 ## A clock, or another event's table
 
@@ -90,6 +92,8 @@ On a machine whose disks are read all the time, the looks at a large unlocked re
 ### Files that do not fit
 
 A node holds files up to half of its memory, and leaves the rest to its events and workers. Beyond that, pages must leave memory and return while workers use them. A worker reads such a page through its own mapping, with none of Kestrel's code between. The page can leave again before the batch ends, and a faulty disk need not give the same bytes twice. So no later check sees what the worker saw. Only the kernel sees each read, and a file system with checksums then fails it. The other way is to refuse the release, which would stop a sound site that uses a small part of a large release. Any other share than half only moves that bound.
+
+The same argument leaves a narrow gap for a file that is mapped but not locked. A page must be dropped, read wrongly, dropped again and read rightly, all within one batch and its look. Discarding every batch that saw a fault would close it, but a sound node that is short of memory could then finish none. Locking closes it at no such cost.
 
 ## Faulty memory
 

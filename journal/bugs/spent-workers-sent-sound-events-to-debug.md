@@ -47,6 +47,6 @@ Either the event's label or the beam must give way. A wrong label loses no event
 
 **Tests.** `TestAStormOfFailuresThatSpoilASeparateWorkerCostsNoOtherEvent` failed without the fix. `TestTrialsAreStrainedOnlyWhileFailuresOutrunTheSetUps` has the rule, and `TestBrokenLineCostsOnlyItself` is the opposite case, on real processes.
 
-**Cost.** A storm holds up a node's suspects for 5 s longer. This rule and its test have since been [replaced](../decisions-that-depended-on-the-worker.md#a-storm-of-failures).
+**Cost.** A storm holds up a node's suspects for 5 s longer. The shortcut now [also waits for a half-full buffer](../decisions-that-depended-on-the-worker.md#a-storm-of-failures).
 
 **What was not tried.** A program that only has an open file could be forked, if the child opened that file anew. That needs a change in the header with which releases are built, and does nothing for threaded programs or those in Go.

@@ -18,6 +18,9 @@ import (
 // copyLimit is the time for a copy to start. One that takes longer waits for a thread that it lacks.
 const copyLimit = 500 * time.Millisecond
 
+// leastHelloLimit is the least time that a fork has to say hello. It is time by the clock, so it allows for crowded cores.
+const leastHelloLimit = 5 * time.Second
+
 var errNoCopies = errors.New("the program cannot be copied")
 
 // StartCopy is Start for a release in Go. The worker has the memory of a fresh one, but only one of its threads. So it may
@@ -38,7 +41,11 @@ func (e *Engine) copyProcess(ctx context.Context, _ Priority) (*process, error) 
 		return nil, errNoCopies
 	}
 	if e.original != nil && !e.original.hasExited() {
-		return e.original.fork(e.life, copyLimit)
+		p, err := e.original.fork(e.life, copyLimit)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			e.original.kill(Dismissed) // which also ends the copy that hangs
+		}
+		return p, err
 	}
 	p, err := e.launch(ctx)
 	if err != nil {
@@ -55,7 +62,7 @@ func (e *Engine) copyProcess(ctx context.Context, _ Priority) (*process, error) 
 			return first, nil
 		}
 	}
-	p.close() // it may also have called C code, or have been built with an earlier Kestrel
+	p.close() // it may also have called C code or started a goroutine, or have been built with an earlier Kestrel
 	e.noCopies = true
 	return nil, errNoCopies
 }

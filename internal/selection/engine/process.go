@@ -233,9 +233,11 @@ func (p *process) fork(life context.Context, limit time.Duration) (_ *process, e
 	child := &process{socket: socket, signals: p.signals, began: time.Now(), exited: make(chan struct{})}
 	var pid, handle int
 	if err == nil {
+		_ = socket.SetReadDeadline(time.Now().Add(max(limit, leastHelloLimit))) // the watchdog does not know the child yet
 		stop := context.AfterFunc(life, func() { _ = socket.SetReadDeadline(time.Now()) })
 		_, pid, err = receive(socket)
 		stop()
+		_ = socket.SetReadDeadline(time.Time{})
 	}
 	if err == nil {
 		child.Process, _ = os.FindProcess(pid) // it never fails on Linux

@@ -147,6 +147,9 @@ func (w *worker) do(at uint32) error {
 	x.Progress.Add(1)
 	x.Running.Store(at + 1)
 	t := instance.Run(&w.event)
+	if err := checkCopy(); err != nil {
+		return err
+	}
 	if x.Overwritten.Load() != 0 { // garbage can leave scratch memory in a state that no real event could
 		instance.algorithm = nil
 	}

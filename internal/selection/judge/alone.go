@@ -31,6 +31,7 @@ type trials struct {
 	// repeats counts the reported failures that fresh workers have repeated, by the menu's base version. It is negative once
 	// one was not repeated.
 	repeats map[string]int
+	strain  strain
 	// panics counts the events that have come with a reported failure, and deadCopies the last trials in a row whose copies died.
 	panics, deadCopies atomic.Int64
 }
@@ -40,12 +41,12 @@ const mostDeadCopies = 3
 
 // A broken algorithm can report a failure on most events. If its program cannot be forked, a set-up for each can take far longer
 // than the events did to arrive. They wait for that all the same, until the buffer is short. Then, if fresh workers have repeated
-// stormRepeats failures without exception, one worker may take youngEvents events. Its later failures are no verdicts, so they are
-// recorded as a time limit is (journal/decisions-that-depended-on-the-worker.md).
+// stormRepeats failures without exception, and further ones strain the trials, one worker may take youngEvents events. Its later
+// failures are no verdicts, so they are recorded as a time limit is (journal/decisions-that-depended-on-the-worker.md).
 const stormRepeats, youngEvents = 8, 32
 
 // noteRepeat records whether a reported failure came again.
-func (t *trials) noteRepeat(version string, repeated bool) {
+func (t *trials) noteRepeat(version string, repeated bool, took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.repeats == nil {
@@ -56,6 +57,9 @@ func (t *trials) noteRepeat(version string, repeated bool) {
 	} else if t.repeats[version] >= 0 {
 		t.repeats[version]++
 	}
+	if t.repeats[version] > stormRepeats {
+		t.strain.spend(took)
+	}
 }
 
 // isYoung reports whether a failure that a pool's workers report next would count.
@@ -64,7 +68,7 @@ func (t *trials) isYoung(pool *Pool, version string) bool {
 	short := pool.config.BufferShort != nil && pool.config.BufferShort()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && short
+	return separate && pool.tried < youngEvents && t.repeats[version] >= stormRepeats && short && t.strain.high
 }
 
 // trial is what became of an event that had a worker to itself.
@@ -78,11 +82,13 @@ type trial struct {
 func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked *bool) (_ parcel.Outcome, fatal bool, err error) {
 	config.Workers, b.repeated = 1, *panicked
 	version := b.Menu.BaseVersion()
+	t.note(t.strain.begin)
+	defer t.note(t.strain.end)
 	storm := *panicked && t.panics.Add(1) > stormRepeats
 	config.Quiet = config.Quiet || storm // the pool that found the panics has logged enough of them
 	config.copies = storm && t.deadCopies.Load() < mostDeadCopies
 	for pool := t.take(); ; pool = nil {
-		fresh := pool == nil
+		fresh, began := pool == nil, time.Now()
 		if fresh {
 			if pool, err = newPool(config, 0); err != nil {
 				return parcel.Outcome{}, false, err
@@ -99,7 +105,7 @@ func (t *trials) judge(ctx context.Context, config PoolConfig, b Batch, panicked
 			config.copies, counts = false, false
 		}
 		if pool.tried++; *panicked && (sound || lives && fresh) {
-			t.noteRepeat(version, !sound)
+			t.noteRepeat(version, !sound, time.Since(began))
 		}
 		if sound && pool.hasWorker(slowToReplace) || lives && t.isYoung(pool, version) {
 			t.keep(pool)

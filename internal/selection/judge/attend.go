@@ -23,6 +23,9 @@ func (p *Pool) attend(life context.Context, w *engine.Worker) {
 			}
 		}
 	}
+	if w.IsCopy() { // its death says nothing of the node or the algorithm
+		return
+	}
 	switch w.Death() {
 	case engine.Frozen:
 		p.measures.Counter(model.FrozenChildren).Add(1)

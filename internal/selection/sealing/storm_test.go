@@ -3,6 +3,7 @@ package sealing
 import (
 	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ func init() {
 		"spoiling":        {func() { time.Sleep(time.Second) }, func() {}},
 		"spoiling_file":   {func() { openFile, _ = os.Open(os.DevNull) }, func() {}},
 		"spoiling_thread": {func() {}, useAnotherThread},
+		"spoiling_helper": {func() { go func() { select {} }() }, func() {}},
+		"spoiling_spin":   {func() {}, spinForAGoroutine},
 	} {
 		trigger.Register(trigger.Spec{Name: name, Version: 1, Stage: 1, Columns: []string{"copied"}, Calibration: map[string]float64{name + "_storms": 0}, New: func(s trigger.Setup) trigger.Algorithm {
 			process := os.Getpid()
@@ -53,12 +56,23 @@ func useAnotherThread() {
 	time.Sleep(time.Millisecond)
 }
 
+// spinForAGoroutine needs the scheduler to interrupt it.
+func spinForAGoroutine() {
+	var done atomic.Bool
+	go done.Store(true)
+	for began := time.Now(); !done.Load(); {
+		if time.Since(began) > time.Second && !done.Load() {
+			panic("no answer")
+		}
+	}
+}
+
 func TestAStormOfPanicsThatSpoilAGlobalVariableCostsNoOtherEvent(t *testing.T) {
 	r := newRig(t)
 	s, err := Program(t.Context(), Options{Boards: menutest.Boards})
 	must(t, err)
 	r.keep("program", s)
-	for name, copied := range map[string]string{"spoiling": "!= 0", "spoiling_file": "== 0", "spoiling_thread": "== 0"} {
+	for name, copied := range map[string]string{"spoiling": "!= 0", "spoiling_file": "== 0", "spoiling_thread": "== 0", "spoiling_helper": "== 0", "spoiling_spin": "== 0"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := r.menu("{name: m, calibration: {" + name + "_storms: 1}, streams: {s: {priority: protected}}, " +

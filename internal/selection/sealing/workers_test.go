@@ -200,23 +200,31 @@ func TestAStormThatOutrunsTheSetUpsCostsNoOtherEvent(t *testing.T) {
 	}
 }
 
-func TestSuspectsShareAWorkerOnlyOnceTheBufferIsShort(t *testing.T) {
-	r := newRig(t)
-	m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY)`)
-	for short, want := range map[bool]parcel.Reason{false: parcel.Saved, true: parcel.Debug} {
-		pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: engine.NewHost(r), Workers: 1, Quiet: true, BufferShort: func() bool { return short }}, 1)
-		must(t, err)
-		var last parcel.Outcome
-		pipelines.All[0].Isolate = true
-		must(t, pipelines.All[0].Judge(t.Context(), func(add func(judge.Case) error) (err error) {
-			for id := range uint64(13) {
-				err = errors.Join(err, add(rareCase(m, id)))
+func TestSuspectsShareAWorkerOnlyOnceTheBufferIsShortAndTheSetUpsFallBehind(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		setUp         string
+		short, shares bool
+	}{"both": {"sleep(2)", true, true}, "slow set-ups": {"sleep(2)", false, false}, "a short buffer": {"", true, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			m := r.onRare(`static int spoiled; if ((spoiled |= event->id != 12)) kestrel_fail(event, "spoiled"); 0`, `-DON_SET_UP=open("toy", O_RDONLY); `+c.setUp)
+			pipelines, err := judge.NewPipelines(judge.PoolConfig{Host: engine.NewHost(r), Workers: 1, Quiet: true, BufferShort: func() bool { return c.short }}, 1)
+			must(t, err)
+			var last parcel.Outcome
+			pipelines.All[0].Isolate = true
+			must(t, pipelines.All[0].Judge(t.Context(), func(add func(judge.Case) error) (err error) {
+				for id := range uint64(13) {
+					err = errors.Join(err, add(rareCase(m, id)))
+				}
+				return err
+			}, func(j judge.Judged) { last = j.Outcome }))
+			must(t, pipelines.Close())
+			if want := map[bool]parcel.Reason{false: parcel.Saved, true: parcel.Debug}[c.shares]; last.Reason != want || last.TimedOut != c.shares {
+				t.Errorf("the sound event is %+v", last)
 			}
-			return err
-		}, func(j judge.Judged) { last = j.Outcome }))
-		if must(t, pipelines.Close()); last.Reason != want || last.TimedOut != short {
-			t.Errorf("with a short buffer (%v), the sound event is %+v", short, last)
-		}
+		})
 	}
 }
 
