@@ -108,7 +108,8 @@ func (m *Machine) startNode(n site.Node) error {
 		after = m.movers
 	}
 	process, err := supervise.Start(supervise.Config{
-		After: after, Path: program, Args: args, Env: m.environment(n.Role), TimerSlack: timerSlack, Log: filepath.Join(dir, LogName),
+		After: after, Path: program, Args: args, Env: m.environment(n.Role), Log: filepath.Join(dir, LogName),
+		TimerSlack: timerSlack, Nice: niceness(n.Role, Cores(), len(m.OwnOf(site.Readout)), len(m.OwnOf(site.Farm))),
 		Watch: func(group int, alive bool) {
 			if m.janitor.Set(janitor.Item{Group: group}, alive); !alive {
 				m.beforeRestart()

@@ -45,6 +45,16 @@ func shareOfCores(role site.Role, cores int, nodes []site.Node) int {
 	return min(cores, max(2, cores*parts[role]/(all*processes[role])+1))
 }
 
+// niceness is how far a role's priority is lowered on a machine with so many readouts and farm nodes. The kernel shares a
+// core equally among threads. So where hundreds of readouts and board programs wake together, a dispatcher or builder
+// would wait for long enough to be taken for hung (journal/tipping-over.md).
+func niceness(role site.Role, cores, readouts, farm int) int {
+	if role == site.Readout && farm > 0 && readouts >= max(4*cores, 64) {
+		return 5
+	}
+	return 0
+}
+
 // timerSlack is how late the kernel may end a node's timed waits. Every ordinary system call sets Go's monitor thread
 // polling at intervals of 20 µs plus the slack, which is 50 µs by default (journal/parking-and-waking.md).
 // Go's own timers count in whole milliseconds, so they lose little.

@@ -167,7 +167,9 @@ func (p *boardProgram) run(ctx context.Context, command []string) error {
 	}
 	defer func() { _ = folder.Close() }() // only read
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = p.Dir, []*os.File{folder}, &syscall.SysProcAttr{Setsid: true}
+	// In a group of its own it outlives the readout. A session of its own would also make it a scheduling group, and
+	// hundreds of those hide the nodes' load from the kernel's balancer (journal/tipping-over.md).
+	cmd.Dir, cmd.ExtraFiles, cmd.SysProcAttr = p.Dir, []*os.File{folder}, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = cmd.Environ()
 	for name, value := range p.settings() {
 		cmd.Env = append(cmd.Env, name+"="+value)

@@ -2,9 +2,12 @@ package readout
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/node"
@@ -45,5 +48,17 @@ func TestABoardProgramIsReadyOnlyOnceItsFeederHasShownItself(t *testing.T) {
 	}
 	if p.started = time.Now(); p.obstacle("") == nil {
 		t.Error("a restarted program counts as ready by its predecessor's hello")
+	}
+}
+
+func TestABoardProgramHasItsOwnGroupInTheReadoutsSession(t *testing.T) {
+	p := &boardProgram{Env: node.Env{Site: &site.Site{}, Dir: t.TempDir()}}
+	session, err := unix.Getsid(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	check := fmt.Sprintf(`read pid _ _ _ group session _ </proc/$$/stat; echo $pid $group $session; [ $group = $pid ] && [ $session = %d ]`, session)
+	if err := p.run(t.Context(), []string{"sh", "-c", check}); err != nil {
+		t.Errorf("the readout is in session %d, and the program's ID, group and session are: %v", session, err)
 	}
 }

@@ -1,15 +1,19 @@
 package supervise
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// Detached follows the programs that nodes start in sessions of their own, and that
+// Detached follows the programs that nodes start in process groups of their own, and that
 // outlive them. Each is known by the folder that it works in.
 type Detached struct {
 	folders []string
@@ -29,19 +33,30 @@ func (d *Detached) Add(folder string) {
 	}
 }
 
-// running lists the session leaders that work in one of the folders and hold it open. A user's shell that has merely
-// changed to the folder does not hold it open.
+// running lists the group leaders that work in one of the folders and hold a lock on it. A user's shell that has merely
+// changed to the folder holds none, and nor does a command that reads it.
 func (d *Detached) running() (found []procfs.ProcStat) {
 	all, _ := procfs.AllProcs() // none without /proc
 	for _, proc := range all {
 		if folder, _ := proc.Cwd(); slices.Contains(d.folders, folder) {
-			open, _ := proc.FileDescriptorTargets()
-			if stat, err := proc.Stat(); err == nil && stat.Session == stat.PID && slices.Contains(open, folder) {
+			if stat, err := proc.Stat(); err == nil && stat.PGRP == stat.PID && locks(proc.PID, folder) {
 				found = append(found, stat)
 			}
 		}
 	}
 	return found
+}
+
+// locks reports whether a process has a folder open with a lock.
+func locks(pid int, folder string) bool {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	return slices.ContainsFunc(descriptors, func(descriptor string) bool {
+		if target, _ := os.Readlink(descriptor); target != folder {
+			return false
+		}
+		info, _ := os.ReadFile(strings.Replace(descriptor, "/fd/", "/fdinfo/", 1))
+		return bytes.Contains(info, []byte("FLOCK"))
+	})
 }
 
 // CPU is the time that the programs have used. One that has ended counts as last seen.

@@ -34,6 +34,8 @@ type Config struct {
 	Log  string // file to which its output is appended
 	// TimerSlack, if set, is how late the kernel may end the timed waits of all the process's threads.
 	TimerSlack time.Duration
+	// Nice is how far the process's priority is below the caller's. Its children inherit that.
+	Nice int
 	// Watch, if set, hears of each process group as it starts and ends.
 	Watch func(group int, alive bool)
 }
@@ -82,11 +84,16 @@ func Start(config Config) (*Process, error) {
 
 func (p *Process) run() {
 	// The kernel sends the parent-death signal when the starting thread ends.
+	// A child inherits that thread's slack and priority too, on which only speed depends. A priority cannot be raised
+	// again, so a thread that has lowered it stays locked, and ends with this goroutine.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	// A child inherits the slack of that thread too. Zero restores the default, and only speed depends on either call.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.config.TimerSlack), 0, 0, 0)
-	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && p.config.Nice > 0 { // it is 20 less the niceness
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+p.config.Nice)
+	} else {
+		defer runtime.UnlockOSThread()
+		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
+	}
 	defer close(p.ended)
 	if p.config.After != nil {
 		select {

@@ -1,9 +1,12 @@
 package supervise
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestTimerSlackHoldsAfterARestart(t *testing.T) {
@@ -14,4 +17,18 @@ func TestTimerSlackHoldsAfterARestart(t *testing.T) {
 	}
 	defer p.Close(100 * time.Millisecond)
 	eventually(t, "the slack in two processes", logged(log, "123456\n", 2))
+}
+
+func TestNicenessHoldsAfterARestart(t *testing.T) {
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := filepath.Join(t.TempDir(), "log")
+	p, err := Start(Config{Path: "/bin/sh", Args: []string{"sh", "-c", "echo nice $(nice)"}, Log: log, Nice: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close(100 * time.Millisecond)
+	eventually(t, "the niceness in two processes", logged(log, fmt.Sprintln("nice", min(20-priority+3, 19)), 2))
 }
