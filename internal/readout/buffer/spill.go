@@ -15,7 +15,8 @@ const (
 	// holdsInDepth sets how long one request to hold the spill lasts: the buffer time divided by this.
 	holdsInDepth = 8
 	// spillChecks is how many times in one buffer time the events' ages are checked while any may be due.
-	spillChecks = 40
+	// With no spill a check only sets the gauges, and must not add to the load that has made the events late.
+	spillChecks, checksWithoutSpill = 40, 6
 	// youngShare is the share of the buffer time below which no event is due for its age. See Index.DueBeforeNs.
 	youngShare = 0.4
 	// groupBytes is the most that is written before one sync. It is large enough for the largest batch.
@@ -61,7 +62,11 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 func (s *spiller) untilCheck() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := s.config.Clock.UntilBeat(max(s.config.Depth/spillChecks, time.Millisecond))
+	every := s.config.Depth / spillChecks
+	if s.config.SpillBytes == 0 {
+		every = s.config.Depth / checksWithoutSpill
+	}
+	next := s.config.Clock.UntilBeat(max(every, time.Millisecond))
 	if s.files.blocked || s.files.bytes > 0 {
 		return next
 	}

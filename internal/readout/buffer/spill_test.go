@@ -415,3 +415,17 @@ func TestAReadoutWithNoSpillDoesNotReportAFullOne(t *testing.T) {
 		}
 	})
 }
+
+func TestWithNoSpillLateEventsAreCheckedSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 4<<20, func(c *Config) { c.SpillBytes = 0 })
+		r.beam(1500 * time.Millisecond)
+		checks := 0
+		for end := time.Now().Add(time.Second); time.Now().Before(end); checks++ {
+			time.Sleep((&spiller{Buffer: r.Buffer}).untilCheck())
+		}
+		if checks > 4 {
+			t.Errorf("it checks %d times a second", checks)
+		}
+	})
+}

@@ -21,6 +21,8 @@ const (
 	againAfter = 35 * time.Millisecond
 	// If the meter wakes more than lateBy after it was due, the process was not allowed to run.
 	lateBy = 5 * time.Millisecond
+	// Processors that are in use for over this share of their time explain any late waking.
+	busyAbove = 0.75
 )
 
 // Meter holds the latest reading.
@@ -53,11 +55,10 @@ func (m *Meter) Run(ctx context.Context) error {
 			prompt = wakings
 		default:
 		}
-		pause, interrupt := period, pace.WakeUp(nil)
-		if r.late&1 != 0 {
-			pause = againAfter
-		} else if prompt <= 0 && m.rest > period {
-			pause, interrupt = m.rest, m.alert
+		pause, resting := r.pause(m.rest, prompt > 0)
+		var interrupt pace.WakeUp
+		if resting {
+			interrupt = m.alert
 		}
 		began := time.Now()
 		if !pace.System.Wait(ctx, pause, interrupt) {
@@ -89,6 +90,20 @@ type readings struct {
 	late       uint8   // a bit for each recent waking
 	spare, all float64 // clock ticks since the machine started
 	busyShare  float64
+}
+
+// pause is the time until the next waking, and whether that is a rest, which an alert may end. A meter with a long rest
+// is one of hundreds. If they all looked more often whenever their machine was busy, they would keep it so.
+func (r *readings) pause(rest time.Duration, alerted bool) (pause time.Duration, resting bool) {
+	switch late := r.late&1 != 0; {
+	case !late && !alerted && rest > period:
+		return rest, true
+	case rest > wakings*period && r.busyShare > busyAbove:
+		return wakings * period, false
+	case late:
+		return againAfter, false
+	}
+	return period, false
 }
 
 func (r *readings) woke(after time.Duration) {

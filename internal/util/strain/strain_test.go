@@ -35,3 +35,19 @@ func TestAProcessIsHeldUpOnlyWhileEveryWakingIsLate(t *testing.T) {
 		t.Error("it is held up after a waking on time")
 	}
 }
+
+func TestHundredsOfMetersDoNotPollABusyMachine(t *testing.T) {
+	const rest = 2 * time.Second
+	r := readings{busyShare: 0.9}
+	r.woke(50 * time.Millisecond)
+	if pause, _ := r.pause(rest, true); pause < 500*time.Millisecond {
+		t.Errorf("it wakes again after %v", pause)
+	}
+	if pause, _ := r.pause(0, true); pause != againAfter {
+		t.Errorf("the meter of a small site wakes again after %v", pause)
+	}
+	r.busyShare = 0.1
+	if pause, _ := r.pause(rest, false); pause != againAfter {
+		t.Errorf("held up on an idle machine, it wakes again after %v", pause)
+	}
+}
