@@ -10,7 +10,7 @@ import (
 // childBytes is roughly the private memory of one judging process.
 const childBytes = 6 << 20
 
-// StartBytes returns the memory that a farm node with the given number of workers allocates when it starts, beyond what
+// StartBytes returns the memory that a farm node with the given number of workers sets aside when it starts, beyond what
 // any node's process needs. It covers the builder's slots, stage two's chunks, and the judging processes of both
 // stages.
 func StartBytes(s *site.Site, workers int) uint64 {

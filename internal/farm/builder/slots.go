@@ -40,12 +40,13 @@ type slots struct {
 	mu      sync.Mutex
 	free    []*slot
 	booths  judge.Booths
+	busy    int // the first slots, which are on huge pages
 	reserve int // how many more slots may be lent
 }
 
 // newSlots makes room for slices of up to sliceBytes, with as much again for
-// uneven events and refetching. Only what usual slices need is touched, and so paid for.
-func newSlots(sliceBytes, usualBytes, workers int) (*slots, error) {
+// uneven events and refetching. Only what usual slices need of the first busy slots is touched, and so paid for.
+func newSlots(sliceBytes, usualBytes, busy, workers int) (*slots, error) {
 	const count = usualSlots
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
 	spare, booths := math.MaxUint32-1-count*size, judge.Booths{}
@@ -58,9 +59,9 @@ func newSlots(sliceBytes, usualBytes, workers int) (*slots, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &slots{arena: arena, count: semaphore.NewWeighted(count), reserve: reserve, booths: booths}
+	s := &slots{arena: arena, count: semaphore.NewWeighted(count), busy: busy, reserve: reserve, booths: booths}
 	for i := count + reserve - 1; i >= 0; i-- {
-		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < count {
+		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < busy {
 			arena.Populate(i*size, usualBytes+usualBytes/8)
 		}
 	}
@@ -115,8 +116,8 @@ func (s *slots) letGo(taken *slot, wasLoan bool) {
 		return
 	}
 	at := len(s.free)
-	if taken.from >= usualSlots*(taken.to-taken.from) { // a reserve is not on huge pages, so it is used last
-		at = 0
+	if taken.from >= s.busy*(taken.to-taken.from) { // it is not on huge pages, so it is used after those that are
+		at = slices.IndexFunc(append(s.free, taken), func(free *slot) bool { return free.from <= taken.from })
 	}
 	s.free = slices.Insert(s.free, at, taken)
 }
@@ -127,4 +128,16 @@ func UsualSliceBytes(s *site.Site, workers int) int {
 	readouts := len(s.Of(site.Readout))
 	gathered := s.PeakRate * float64(s.EventBytes()) * timing.For(readouts, s.ReadoutBuffer).Gather.Seconds()
 	return min(timing.BuilderSliceBytes(workers), int(s.BufferBytes/4), timing.SliceBytes(readouts), max(int(gathered), timing.ModestSliceBytes))
+}
+
+// BusySlots is how many slices a builder holds at once if the farm has half of its builders, and as much beam in
+// flight as the dispatcher allows. Clearing a slot's memory takes a node that starts under beam up to half a second.
+func BusySlots(s *site.Site, workers int) int {
+	inFlight := s.PeakRate * float64(s.EventBytes()) * timing.For(len(s.Of(site.Readout)), s.ReadoutBuffer).Park.Seconds()
+	each := 2 * inFlight / float64(max(len(s.Of(site.Farm)), 1))
+	usual := UsualSliceBytes(s, workers)
+	if usual <= timing.ModestSliceBytes { // there is little to save
+		return usualSlots
+	}
+	return min(1+int(each)/usual, usualSlots)
 }

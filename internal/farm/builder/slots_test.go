@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/sitefile"
 )
 
 func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
-	s, err := newSlots(1<<20, 1<<10, 1)
+	s, err := newSlots(1<<20, 1<<10, usualSlots, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +40,7 @@ func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
 
 func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
 	const workers = 32
-	s, err := newSlots(1<<20, 1<<10, workers)
+	s, err := newSlots(1<<20, 1<<10, usualSlots, workers)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,12 +63,42 @@ func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
 
 func TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend(t *testing.T) {
 	const workers = 64
-	s, err := newSlots(240<<20, 1<<10, workers)
+	s, err := newSlots(240<<20, 1<<10, usualSlots, workers)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.arena.Close() })
 	if s.booths.Count <= workers || s.booths.Loans != s.reserve || s.booths.At < s.free[0].to {
 		t.Errorf("it has the booths %+v, and %d reserves", s.booths, s.reserve)
+	}
+}
+
+func TestSlotsThatWereNotClearedAtTheStartAreUsedLast(t *testing.T) {
+	s, err := newSlots(1<<20, 1<<10, 1, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.arena.Close() })
+	var taken [3]*slot
+	for i := range taken {
+		taken[i], _ = s.take(t.Context())
+	}
+	for _, each := range taken {
+		s.give(each)
+	}
+	for i, want := range taken {
+		if got, _ := s.take(t.Context()); got != want {
+			t.Errorf("slice %d gets the slot at %d, and not that at %d", i, got.from, want.from)
+		}
+	}
+}
+
+func TestABuilderClearsOnlyTheSlotsThatItsShareOfTheBeamNeeds(t *testing.T) {
+	for rate, want := range map[float64]int{25_000: 1, 100_000: 2, 400_000: usualSlots} {
+		sc := scenario.Default()
+		sc.Rate, sc.BufferBytes, sc.Cluster.Readout, sc.Cluster.Farm = rate, 3<<30, 480, 30
+		if got := BusySlots(sitefile.Local(sc, t.TempDir()).Site, 2); got != want {
+			t.Errorf("at %v events/s it clears %d slots, want %d", rate, got, want)
+		}
 	}
 }
