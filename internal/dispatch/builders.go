@@ -41,6 +41,7 @@ type Builder struct {
 	quiet       bool          // it is idle, and has stopped pinging
 	suspensions int
 	gone        bool
+	spared      bool
 	kept        map[uint64]*attempt // those that it has handed over, by its own numbers
 
 	refused    []string // the menus that it cannot run
@@ -73,7 +74,7 @@ func (b *Builder) finish() int {
 	return b.weight * (max(0, timing.Depth-b.free()) + 1)
 }
 
-// ranking is a heap of builders: by expected finish, and then by who has waited longest.
+// ranking is a heap of builders: by expected finish, then with a spared one last, and then by who has waited longest.
 type ranking []*Builder
 
 func (q ranking) Len() int { return len(q) }
@@ -81,6 +82,9 @@ func (q ranking) Len() int { return len(q) }
 func (q ranking) Less(i, j int) bool {
 	if a, b := q[i].finish(), q[j].finish(); a != b {
 		return a < b
+	}
+	if q[i].spared != q[j].spared {
+		return q[j].spared
 	}
 	return q[i].given < q[j].given
 }
@@ -130,6 +134,13 @@ func (d *Dispatcher) Join(name string, sliceBytes int) *Builder {
 		d.builders.doubt(b, 0)
 	}
 	return b
+}
+
+// Spare has a builder get a slice only when no other would finish it as soon. Building delays a dispatcher in the
+// same process, and one that is delayed for long is replaced.
+func (d *Dispatcher) Spare(b *Builder) {
+	b.spared = true
+	d.builders.reorder(b)
 }
 
 // Leave removes a builder whose connection broke, and takes its slices back.
@@ -259,7 +270,7 @@ func (f *farm) quickest(since time.Duration) *Builder {
 	best := f.ranking[0]
 	for _, b := range f.ranking {
 		switch alive := b.heard >= since; {
-		case b.finish() != best.finish() || b.pace == 0 && !b.pings:
+		case b.finish() != best.finish() || b.pace == 0 && !b.pings || b.spared && !best.spared:
 		case alive != (best.heard >= since):
 			if alive {
 				best = b

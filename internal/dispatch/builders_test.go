@@ -175,3 +175,26 @@ func TestAnAttemptThatIsNearlySlowDoesNotClearItsBuilder(t *testing.T) {
 		t.Errorf("%d builders are named", len(b.Slow()))
 	}
 }
+
+func TestASparedBuilderGetsSlicesOnlyWhenNoOtherIsAsFree(t *testing.T) {
+	b := newBench(6)
+	host := b.all[0]
+	b.Spare(host)
+	given := func() (slices int) {
+		for _, o := range b.given {
+			if o.To == host {
+				slices++
+			}
+		}
+		return slices
+	}
+	if b.run(3 * time.Second); given() > 0 {
+		t.Errorf("the host got %d slices beside idle builders", given())
+	}
+	for _, other := range b.all[1:] {
+		b.hung[other] = true
+	}
+	if b.run(time.Second); given() == 0 {
+		t.Error("the host got no slice when all other builders hung")
+	}
+}

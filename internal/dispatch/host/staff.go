@@ -17,6 +17,9 @@ const (
 	// starve the dispatcher. That costs such a farm at most 3% of its capacity. A smaller farm needs little
 	// dispatching.
 	spareOwnFrom = 32
+	// idleFrom is the farm size from which many builders are idle for long. Their pings then show which are alive, and the
+	// dispatcher's own builder is the last to get a slice.
+	idleFrom = 12
 	// ownWaitsFor is how long a new dispatcher of such a farm turns its own builder away while few others have come. That
 	// builder would be the first to arrive, and would get the oldest slices just when its node is busiest. From site
 	// version 3 on, that builder has attempts to hand over, and the roll call keeps it from being first.
@@ -27,7 +30,7 @@ const (
 func (n *Node) Ping(now time.Time, b *dispatch.Builder) {
 	if s := n.sessionOf(b); s != nil {
 		s.heard(now, b)
-		if len(n.Farm) >= spareOwnFrom { // a smaller farm has few idle builders, and each gets a slice as often as it would ping
+		if len(n.Farm) >= idleFrom { // on a smaller farm each gets a slice as often as it would ping
 			s.dispatcher.Ping(s.beamTime(now), b, timing.PingAfter(len(n.Farm)))
 		}
 	}
@@ -79,7 +82,9 @@ func (n *Node) Join(now time.Time, name string, sliceBytes int) *dispatch.Builde
 	s.builders, s.obstacles[b] = append(s.builders, b), nil
 	s.joined[name]++
 	if s.names[b] = name; name == n.Self.Name() {
-		s.own = b
+		if s.own = b; len(n.Farm) >= idleFrom {
+			s.dispatcher.Spare(b)
+		}
 	}
 	if s.own != nil && len(s.builders) == spareOwnFrom { // it may have offered credit while the others were coming
 		s.dispatcher.Report(s.beamTime(now), s.own, wire.Report{})

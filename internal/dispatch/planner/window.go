@@ -11,6 +11,9 @@ import (
 // leastInFlight is how many attempts may be open, however slow the site is.
 const leastInFlight = 2 * timing.Depth
 
+// sharedBusyAbove is the load of a shared machine from which the work in flight is bounded by its throughput.
+const sharedBusyAbove = 0.6
+
 // HasRoom reports whether one more slice would keep every queue short. In a long one it would only use up its
 // deadline, and delay the next step of the ladder. The time that attempts spend elsewhere is allowed on top, so the bottleneck is never left idle.
 // queues means that the slice would go to a builder which has work already.
@@ -23,8 +26,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 		return true
 	}
 	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
-	window := max(c.eventsPerS(), pl.rate/4) * (min(max(2*f.calm, longest/2), longest) + pl.delay()).Seconds()
-	if pl.sharesFullProcessors() && (pl.inFlight.events > window || now < pl.catchUp.next) {
+	if pl.sharesBusyProcessors() && (pl.inFlight.events > pl.sharedWindow() || now < pl.catchUp.next) {
 		return false
 	}
 	// The site may have come back slower than it was, so it is not given its whole backlog at once.
@@ -78,6 +80,20 @@ func (pl *Planner) sharesFullProcessors() bool {
 	return !m.dedicated && m.saturated()
 }
 
+// sharesBusyProcessors reports whether readouts share a machine with other nodes, and a burst of work would fill its
+// processors. The readings are up to two seconds old, and a kernel leaves a tenth of a swamped machine idle, so it
+// is no use waiting for them to show that the processors are full (journal/tipping-over.md).
+func (pl *Planner) sharesBusyProcessors() bool {
+	m := &pl.capacity.machines.all[pl.capacity.machines.of[pl.memory.busiest]]
+	return !m.dedicated && m.processor > sharedBusyAbove
+}
+
+// sharedWindow is the most events that should be in flight on such a machine.
+func (pl *Planner) sharedWindow() float64 {
+	longest := pl.timing.Park
+	return max(pl.capacity.eventsPerS(), pl.rate/4) * (min(max(2*pl.flow.calm, longest/2), longest) + pl.delay()).Seconds()
+}
+
 // Gathers reports whether a slice that is not full should wait for more events, when its first has waited so long. Where attempts are slow,
 // slices are spaced so that the builders' credit outlasts them. Small slices would use it up, and leave a queue for a few large and late ones.
 func (pl *Planner) Gathers(now, waited time.Duration) bool {
@@ -87,6 +103,9 @@ func (pl *Planner) Gathers(now, waited time.Duration) bool {
 
 // Queueing reports whether slices are late because they wait for something that all builders share. A hedge would only wait as well.
 func (pl *Planner) Queueing() bool {
+	if pl.sharesBusyProcessors() && pl.flying >= leastInFlight && pl.inFlight.events > 0.75*pl.sharedWindow() {
+		return true
+	}
 	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.
 	return pl.capacity.pressed() || pl.capacity.machines.onLinks() || 2*pl.flow.waited > pl.flow.typical && pl.trend.eventsPerS() < pl.rate/apart
 }

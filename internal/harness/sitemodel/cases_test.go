@@ -51,6 +51,8 @@ func TestTheFaultsOfTheFanInScenario(t *testing.T) {
 	}
 	judge(t, []trial{{
 		name: "25,000", Fill: fill(fanIn(25_000), 18*s, faults...), seeds: 2, want: []limit{dead(0), residence(650 * ms), nothingShed, takeovers(2)},
+	}, {
+		name: "85% of the top rate", Fill: fill(fanIn(55_000), 18*s, faults...), seeds: 2, want: []limit{dead(0), residence(s), nothingShed, takeovers(2)},
 	}})
 }
 
