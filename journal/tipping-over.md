@@ -2,8 +2,75 @@
 
 ## The problem
 
-At 60,000 events/s, `bench/rate/fan-in.yaml` needed about 22 of a machine's 32 cores. Yet some fills gave out an eighth of their events again, shed, and had dead time.
+At 60,000 events/s, `bench/rate/fan-in.yaml` needed about 22 of a machine's 32 cores. Yet some fills gave out an eighth of their events again, shed, and had dead time, with a quarter of the cores unaccounted for. A site that had fallen behind built fewer events than before, with more processor time. One fill ended with incomplete events although no readout was hit, and another never finished its recovery.
 
-## The cause
+We reproduced all of that on 12 Xeon cores of a shared machine at 28,000 to 34,000 events/s, and on virtual machines of 32 EPYC cores. The speed of both drifted by a tenth or more between fills, so **a pass or a failure says little here**. The evidence is in counts: each thread's time in run queues (`bench/rate/wakeups.py`), traces of the kernel's scheduler, and the builders' log of each slice.
 
-A readout whose events were late did more work than one whose events were on time. Once the oldest event was 0.4 s old, each readout read the processors' load twice a second, with a library that parses `/proc/stat` by `Sscanf`. From 0.8 s on, each also measured its disk 20 times a second, even if it had no spill. In a profile of 480 late readouts on eight cores, those two took 13% and 6% of the readouts' time. So a short stall made the machine shorter still.
+## The roofline of this shape
+
+At 100,000 events/s, or 12 GB/s, slices of 2,048 events make 23,400 pieces a second of 512 KB.
+
+| Term | A second | The least for each | The least cores | At `82cfcf6f` |
+|---|---|---|---|---|
+| Bytes: three crossings of memory, verifying and judging | 12 GB | | 6 with fast memory, 15 with slow | |
+| A piece at the readout: one wake-up, four system calls, eight packets | 23,400 | 40 µs | 0.9 | 98 µs and eight calls, without Go's scheduler |
+| A piece at the builder: up to one wake-up, three calls | 23,400 | 35 µs beyond its bytes | 0.8 | About 80 µs and nine calls |
+| A mark: two wake-ups, four calls | 11,700 | 50 µs | 0.6 | 137 µs |
+| A call of the dispatcher or a watcher: two wake-ups | About 4,000 | 50 µs | 0.2 | 72 µs |
+
+The least times are those of [bare sockets](cost-of-a-piece.md), and estimates for marks and calls. So messages need 2.5 cores and under 80,000 wake-ups a second. The site switched 165,000 times a second at any rate from 20,000 to 65,000. In a readout, only a third of the switches had a grant, mark or call behind them.
+
+## Where the idle cores went
+
+There were two parts.
+
+**The host took them.** In most fills on the virtual machines of 32 cores, `steal` reached 4 to 11 cores, for seconds or for the whole fill. The earlier figures added up the processes' own time, so they counted that as idle. The guest then also leaves 5 to 7 cores idle, probably because a slice needs all 480 readouts, and some are always queued on a core that the host has taken. No site at 70% load survives that, and it is no fault of Kestrel's.
+
+**The kernel could not see the load.** With no steal, 1.1 of 12 cores were still idle while 400 threads waited. Each board program had a session of its own, which with `kernel.sched_autogroup_enabled` is a scheduling group. All the nodes together then weighed as much as one generator. We infer that the balancer evened out the generators, and ignored the nodes' queues: nearly all of the long waits that we looked at were on one core.
+
+| One overloaded fill each, traced for 4 s | Idle cores while threads wait | The farm's wait for a core: 99.9%; worst | The readouts': 99.9% |
+|---|---|---|---|
+| A session for each board program | 1.08 | 237; 407 ms | 98 ms |
+| **A process group for each** | 0.57 | 111; 228 ms | 46 ms |
+| That, and `SCHED_BATCH` for all | 0.80 | 184; 464 ms | 62 ms |
+
+A dispatcher counts as hung after 150 ms, and a builder after 284. So the tail of those waits changed the dispatcher 20 to 36 times in a fill.
+
+| At 30,000 events/s, keeping up, with process groups | The farm's threads waiting | Their wait: 99% | Given out again |
+|---|---|---|---|
+| Equal priorities | 14 | 14.3 ms | 24,258 |
+| **Readouts and generators at a niceness of 5** | 4 | 2.6 ms | 0 |
+| A time slice of 0.5 ms for the farm, which needs Linux 6.12 | 4 | 2.5 ms | 0 |
+
+Pinning each readout and its generator to a core was worse: the worst residence was 3.6 s against 2.0.
+
+## Why it did less with more
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A successor took the pace of a busy site for the builders' own | Slices fell from 1,400 events to between 100 and 300, so there were five times the pieces | It inherits the size of the slices that builders hand over |
+| Slices in two steps shrank for their low price, though they took as long | The same | They keep the number of events |
+| A site that was never at ease never learnt how large slices could be | After a steep ramp to 70,000 events/s they stayed at 1,161 events | On one busy machine the throughput sets their size |
+| Up to 90 slices shared the processors, and all were late | Fetching took 300 to 1,200 ms, against 45 | A window on the work in flight. It begins at a load of 60%, since the readings are 2 s old and a swamped machine shows only 90%. Hedges wait for it |
+| Late readouts polled | Their switches rose from 50,000 a second to 130,000 with hardly more pieces. The load meter woke up to 28 times a second, and the spiller 20 with no spill | Twice and three times a second. In the next overloaded fill they switched 66,000 times |
+| The dispatcher built slices too, on farms under 32 | The first slow slice of one collapse was its own | Its builder goes last on farms of 12 or more |
+| A returning farm node cleared four slots | About 2 s of processor time for each node, of which a rack has three | It clears only its share of the beam in flight: one or two slots |
+| Losing a tenth of the builders counted as a known shortage | The ladder began at an age of 0.7 s | On one busy machine, lost builders explain nothing |
+
+An earlier round had found two more. Late readouts parsed `/proc/stat` with `Sscanf` and measured a disk that they did not use, for 13% and 6% of their time.
+
+## The other two symptoms
+
+**The recovery that never finished** was [a stale gauge](bugs/a-replaced-dispatchers-level-stayed.md).
+
+**The incomplete events** came in three of over 25 overloaded fills. In the one that we examined, a hot board's ring had overflowed, and no readout had been skipped. An overflow becomes dead time if the dispatcher is naming dead time just then. Otherwise the event is built without that board, which loses less. So they are a true record of a backlog of over 2 s, and not a fault of their own. The other two fills are not explained.
+
+## Wrong guesses
+
+- **The disk.** Slow writes came with every collapse, but so did slow judging, which uses no disk. Both were waits for a core.
+- **BBR and TCP's timeouts.** The links already choose Cubic, and a collapsed fill had no timeout.
+- **`SCHED_BATCH`.** It passed its first fill, where three others had failed, and then failed the next two.
+
+## What is left
+
+On a full machine each thread gets about a twenty-fifth of a core. A job of 20 ms in any one readout, such as a collection or decoding new orders, then holds up every slice for half a second. When control's leader changes, all 480 readouts do both at once, which took up to 8 more cores for over a second.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes a fill, and prints what each role costs while the beam is steady: cores, and wake-ups of each process.
+"""Takes a fill, and prints what each role costs while the beam is steady: cores, threads that wait for one, and wake-ups of each process.
 
 wakeups.py KESTREL fan-in.yaml --rate 6000
 
@@ -29,14 +29,14 @@ def processes(folder: str) -> dict[Path, str]:
     return found
 
 
-def sample(roles: dict[Path, str]) -> dict[Path, tuple[float, int, int]]:
-    """Returns, for each thread, the time of the reading, its nanoseconds on a core and its wake-ups."""
+def sample(roles: dict[Path, str]) -> dict[Path, tuple[float, int, int, int]]:
+    """Returns, for each thread, the time of the reading, its nanoseconds on a core and in a run queue, and its wake-ups."""
     threads = {}
     for process in roles:
         with suppress(OSError):
             for path in process.glob("task/*/schedstat"):
-                ran, _, wakeups = path.read_text().split()
-                threads[path] = time.monotonic(), int(ran), int(wakeups)
+                ran, queued, wakeups = path.read_text().split()
+                threads[path] = time.monotonic(), int(ran), int(queued), int(wakeups)
     return threads
 
 
@@ -44,14 +44,16 @@ def measure(folder: str, seconds: float) -> None:
     roles = processes(folder)
     before = sample(roles)
     time.sleep(seconds)
-    cores, wakeups = dict.fromkeys(ROLES, 0.0), dict.fromkeys(ROLES, 0.0)
-    for path, (at, ran, woke) in sample(roles).items():
+    cores, waiting, wakeups = (dict.fromkeys(ROLES, 0.0) for _ in range(3))
+    for path, (at, ran, queued, woke) in sample(roles).items():
         if path in before:
             role, took = roles[path.parents[2]], at - before[path][0]
             cores[role] += (ran - before[path][1]) / 1e9 / took
-            wakeups[role] += (woke - before[path][2]) / took
+            waiting[role] += (queued - before[path][2]) / 1e9 / took
+            wakeups[role] += (woke - before[path][3]) / took
     for role, count in sorted(Counter(roles.values()).items()):
-        print(f"{count} {role}: {cores[role]:.2f} cores; each {1000 * cores[role] / count:.2f} ms/s, {wakeups[role] / count:.0f} wake-ups/s")
+        print(f"{count} {role}: {cores[role]:.2f} cores, {waiting[role]:.0f} threads waiting;",
+              f"each {1000 * cores[role] / count:.2f} ms/s, {wakeups[role] / count:.0f} wake-ups/s")
 
 
 def main() -> None:

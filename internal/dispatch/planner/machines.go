@@ -62,10 +62,19 @@ type machines struct {
 	of      []int // by readout
 	slowest int
 	boards  int
+	// loopback means that the whole site is on one machine, with no network between its nodes.
+	loopback  bool
+	farmNodes int
 }
 
 func newMachines(c Config) machines {
 	m := machines{of: make([]int, c.Readouts)}
+	m.loopback = len(c.Nodes) > 0 && !slices.ContainsFunc(c.Nodes, func(n site.Node) bool { return !n.Loopback() })
+	for _, n := range c.Nodes {
+		if n.Role == site.Farm {
+			m.farmNodes++
+		}
+	}
 	hosts := map[string]int{}
 	for readout := range c.Readouts {
 		node := site.Node{Role: site.Readout, Index: readout}

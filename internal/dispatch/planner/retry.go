@@ -62,6 +62,10 @@ func (pl *Planner) retrying(now time.Duration, b backlog, lowest float64) bool {
 
 // explained reports whether the shortage has a known cause: fewer builders, more beam, or a readout whose speed is measured.
 func (pl *Planner) explained() bool {
-	carried := pl.ladder.carried * pl.capacity.builders
+	builders := pl.capacity.builders
+	if pl.keepsOneMachineBusy() { // a lost builder leaves its processors to the others
+		builders = max(builders, float64(pl.capacity.machines.farmNodes))
+	}
+	carried := pl.ladder.carried * builders
 	return carried > 0 && carried < pl.rate*(1-2*tolerance) || pl.capacity.machines.onLinks()
 }

@@ -19,6 +19,10 @@ const paceRecovery = 10 * time.Second
 // leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
 const leastInherited = 64
 
+// sharedSlices is how many slices a site on one machine gets through in Timing.Park at least. With so few, all the events
+// between two marks still fit in one.
+const sharedSlices = 4
+
 // sliceSize remembers how quickly the builders worked before the site became busy.
 //
 // A site that is short of processor time makes every slice slow. Smaller slices would bring more messages, which make
@@ -61,8 +65,9 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	if l := &pl.ladder; !pl.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
 		events = min(events, max(max(pl.run.Rate(pl.ticked, pl.timing.Park), pl.catchUpRate())*max(pl.timing.Park/leastInFlight, pl.timing.Gather).Seconds(), leastInherited))
 	}
+	shared := pl.sharedSliceEvents(each)
 	if pl.catchUp.on() {
-		return uint64(max(min(events, pl.catchUp.sliceEvents(), pl.cautiousEvents()/timing.Depth), 1))
+		return uint64(max(min(events, max(pl.catchUp.sliceEvents(), shared), pl.cautiousEvents()/timing.Depth), 1))
 	}
 	// The builder gets more than a modest slice only once it is known to have the time.
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
@@ -77,7 +82,19 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	if pl.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
 		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), modest/4)
 	}
-	return uint64(max(min(events, max(modest, grown), pl.cautiousEvents()/timing.Depth), 1))
+	return uint64(max(min(events, max(modest, grown, shared), pl.cautiousEvents()/timing.Depth), 1))
+}
+
+// sharedSliceEvents is the size of a slice if hundreds of readouts and the farm keep one machine busy, and otherwise 0. A
+// slice's time then shows only how many are in flight. So slices are as large as the throughput allows, and the window keeps them few.
+func (pl *Planner) sharedSliceEvents(each work) float64 {
+	worthwhile := pl.config.Readouts * timing.MessageBytes
+	if !pl.keepsOneMachineBusy() || worthwhile <= timing.ModestSliceBytes {
+		return 0
+	}
+	perS := max(pl.capacity.eventsPerS(), pl.catchUpRate()/2)
+	inTime := float64(pl.timing.Buffer/2) / max(pl.flow.pace*pl.capacity.prices.farm(each), 1)
+	return min(perS*pl.timing.Park.Seconds()/sharedSlices, float64(worthwhile)/max(pl.sizer.eventBytes, 1), inTime)
 }
 
 // longestAt is the most time that one slice should take of a resource that is at its limit, or 0 if there is no such bound.

@@ -88,6 +88,11 @@ func (pl *Planner) sharesBusyProcessors() bool {
 	return !m.dedicated && m.processor > sharedBusyAbove
 }
 
+// keepsOneMachineBusy reports whether that machine has the whole site.
+func (pl *Planner) keepsOneMachineBusy() bool {
+	return pl.capacity.machines.loopback && pl.sharesBusyProcessors()
+}
+
 // sharedWindow is the most events that should be in flight on such a machine.
 func (pl *Planner) sharedWindow() float64 {
 	longest := pl.timing.Park
