@@ -59,6 +59,20 @@ Pinning each readout and its generator to a core was worse: the worst residence 
 
 An earlier round had found two more. Late readouts parsed `/proc/stat` with `Sscanf` and measured a disk that they did not use, for 13% and 6% of their time.
 
+## The shape of the traffic
+
+These fills had no faults, and took 55,000 events/s on 32 cores while the host was quiet. Each row is one fill. The machine's very first fill cost a fifth more, and is left out. None of the variants was kept.
+
+| Variant | Readouts; farm, in CPU-s/GB | Median and worst residence, ms |
+|---|---|---|
+| As it is: slices of 240 MiB, and a window of 16 MiB | 0.93; 0.93 | 258, 446 |
+| Slices of 120 MiB | 1.14; 1.09 | 201, 511 |
+| A window of 6 MiB, so that fewer readouts wait for a core | 0.98; 0.97 | 258, 451 |
+| A window of 256 MiB, so that all are asked at once | 0.98; 0.97 | 242, 437 |
+| All builders ask in the same order, so that one wake-up serves two | 1.00; 1.00 | 270, 506 |
+
+Slices of twice the size were not run. By the second row they would save about a tenth, but they would take twice as long, and four of them do not fit the 4 GiB that a builder's offsets can address. At these rates a release finds a grant to ride on within one period of the marks, and the builders send a few hundred reports a second, so we changed neither.
+
 ## The other two symptoms
 
 **The recovery that never finished** was [a stale gauge](bugs/a-replaced-dispatchers-level-stayed.md).
