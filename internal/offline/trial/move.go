@@ -180,7 +180,7 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 	}
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s.take = func(c judge.Case, _ parcel.Verdict) error {
+	s.take = func(c judge.Case, _ parcel.Verdict, _ string) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return t.judge(ctx, c) })
 		return nil

@@ -28,9 +28,9 @@ var errEnough = errors.New("the sample is large enough")
 type sample struct {
 	blocks ids.Range // of a run; an End of 0 means all from First on
 	left   uint64    // events that it may yet take
-	// take is called with each event and its verdict, from several goroutines. The case's Menu is the outline of the
-	// recorded menu, and its Data is valid only during the call.
-	take func(judge.Case, parcel.Verdict) error
+	// take is called with each event, its verdict and the stream that it was read from, from several goroutines. The
+	// case's Menu is the outline of the recorded menu, and its Data is valid only during the call.
+	take func(c judge.Case, v parcel.Verdict, stream string) error
 	// suits, unless nil, says whether events that were recorded under a menu may be taken.
 	suits func(was *menu.Menu) bool
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
@@ -46,7 +46,7 @@ func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offe
 	}
 	var blind parcel.Set
 	for i, l := range was.Lines {
-		if l.Blind && (stream == "" || slices.Contains(was.StreamNames(parcel.SetOf(l.Streams...)), stream)) {
+		if l.Blind && was.WholeOneIn(feeding(was, stream, parcel.SetOf(i))) > 0 {
 			blind = blind.Union(parcel.SetOf(i))
 		}
 	}
@@ -64,8 +64,25 @@ func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offe
 	return chosen
 }
 
+// feeding returns those of some lines' streams that a sample is read from. The empty name stands for every stream.
+func feeding(was *menu.Menu, stream string, lines parcel.Set) []int {
+	return slices.DeleteFunc(slices.Collect(was.StreamsOf(lines).All()), func(s int) bool { return stream != "" && was.Streams[s].Name != stream })
+}
+
+// weightOf is how many events a recorded one stands for. The others were dropped by prescales, or have only summaries.
+func weightOf(was *menu.Menu, v parcel.Verdict, level int, stream string) float64 {
+	if v.Fired.Empty() { // it is only in debug, which has no prescale
+		return 1
+	}
+	weight := was.Weight(v.Passed, level)
+	if v.Summaries.Empty() || v.Reason == parcel.Debug && stream == "" { // debug has all its events whole
+		return weight
+	}
+	return weight * max(was.WholeOneIn(feeding(was, stream, v.Fired)), 1)
+}
+
 // read takes the chosen events of one sheet.
-func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
+func (s *sample) read(ctx context.Context, was *menu.Menu, stream string, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()
@@ -75,7 +92,7 @@ func (s *sample) read(ctx context.Context, was *menu.Menu, sheet *parcel.Sheet, 
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
 		v, _ := sheet.Find(stored.ID)
-		return cmp.Or(s.take(judge.Case{Stored: stored, Fill: sheet.Fill, Menu: was, Setting: sheet.Setting, Boards: boards}, v), ctx.Err())
+		return cmp.Or(s.take(judge.Case{Stored: stored, Fill: sheet.Fill, Menu: was, Setting: sheet.Setting, Boards: boards}, v, stream), ctx.Err())
 	})
 }
 
@@ -98,7 +115,7 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Ru
 			for _, share := range c.Shares {
 				chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
 				reading.Go(func() error {
-					return s.read(ctx, share.Menu, &share.Sheet, detector.Boards, chosen, following(ctx, reader, c, choice, chosen))
+					return s.read(ctx, share.Menu, stream, &share.Sheet, detector.Boards, chosen, following(ctx, reader, c, choice, chosen))
 				})
 			}
 			if s.left == 0 {
@@ -167,7 +184,7 @@ func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *m
 	}
 	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held())
 	reading.Go(func() error {
-		if err := errors.Join(s.read(ctx, was, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
+		if err := errors.Join(s.read(ctx, was, reader.Header.Stream, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return nil

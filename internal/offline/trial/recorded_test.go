@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,12 @@ lines:
 
 // tryExport tries that menu on its raw export of a stream. The events have a particle of each pt, and are in debug if it is negative.
 func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
-	m := menutest.Parse(t, everything)
+	return tryExportOf(t, everything, stream, level, pts...)
+}
+
+// tryExportOf is tryExport for a variant of that menu. The export has only the events that are saved whole.
+func tryExportOf(t *testing.T, text, stream string, level int, pts ...float64) Report {
+	m := menutest.Parse(t, text)
 	front := raw.Front{Header: raw.Header{Boards: menutest.Boards, Stream: stream}, Menu: m.Text, Sheet: parcel.Sheet{Fill: 1, Setting: parcel.Setting{Menu: m.Version, Level: level}}}
 	front.Header.Run, front.Header.Menu, front.Header.Level = 1, m.Version, level
 	for id, pt := range pts {
@@ -40,12 +46,17 @@ func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
 		if pt < 0 {
 			reason = parcel.Debug
 		}
-		front.Sheet.Add(parcel.Verdict{Range: ids.One(uint64(id)), Outcome: parcel.Outcome{Reason: reason, Passed: lines, Fired: lines, Streams: m.StreamsOf(lines)}, Held: true})
+		o := parcel.Outcome{Reason: reason, Passed: lines, Fired: lines}
+		if o.Streams, o.Summaries = m.Route(lines, 1, uint64(id)); stream == "" && (pt < 0 || !o.Streams.Empty()) || o.Streams.Has(m.StreamNumber(stream)) {
+			front.Sheet.Add(parcel.Verdict{Range: ids.One(uint64(id)), Outcome: o, Held: true})
+		}
 	}
 	var file strings.Builder
 	err := raw.Write(&file, front, func(add func(parcel.Stored) error) (err error) {
 		for id := 0; id < len(pts) && err == nil; id++ {
-			err = add(parcel.Stored{ID: uint64(id), Data: menutest.Event{Pt: []float64{math.Abs(pts[id])}}.Bytes(1, uint64(id))})
+			if _, saved := front.Sheet.Find(uint64(id)); saved {
+				err = add(parcel.Stored{ID: uint64(id), Data: menutest.Event{Pt: []float64{math.Abs(pts[id])}}.Bytes(1, uint64(id))})
+			}
 		}
 		return err
 	})
@@ -56,7 +67,7 @@ func tryExport(t *testing.T, stream string, level int, pts ...float64) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, 10)
+	r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, len(pts))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,6 +91,23 @@ func TestASampleHasItsStreamsEventsInDebug(t *testing.T) {
 
 func TestASampleIsWeightedForItsPrescales(t *testing.T) {
 	if r := tryExport(t, "unbiased", 1, 1, 30); !r.Unbiased || r.Lines[0].Saved != 0.2 {
+		t.Errorf("got\n%s", r)
+	}
+}
+
+func TestAWholeShareStandsForItsStreamsSummaries(t *testing.T) {
+	pts := slices.Repeat([]float64{30, -30, 1, 1, 1, 1, 1, 1, 1, 1}, 400)
+	summarising := strings.Replace(everything, "prescales: [1, 4]", "keep: {tables: [toy_particles]}, whole_one_in: 5", 1)
+	for _, stream := range []string{"", "unbiased"} {
+		if r := tryExportOf(t, summarising, stream, 0, pts...); !r.Unbiased || math.Abs(r.Lines[0].Saved-0.2) > 0.03 {
+			t.Errorf("one event in five is hard, and the export of stream %q gives\n%s", stream, r)
+		}
+	}
+}
+
+func TestABlindLineThatKeepsOnlySummariesMakesNoSampleUnbiased(t *testing.T) {
+	summarising := strings.Replace(everything, "prescales: [1, 4]", "keep: {boards: 0}", 1)
+	if r := tryExportOf(t, summarising, "", 0, 1, 30, 1, 40); r.Unbiased {
 		t.Errorf("got\n%s", r)
 	}
 }

@@ -115,21 +115,17 @@ func Files(ctx context.Context, releases release.Source, menus Menus, paths []st
 // ErrEmpty means that a recorded sample holds no event to try a menu on.
 var ErrEmpty = errors.New("the sample has no saved events")
 
-// recorded is a trial on stored events. The classes are the lines that selected them. Each counts for those
-// too that prescales dropped in its place.
+// recorded is a trial on stored events. The classes are the lines that selected them.
 func recorded(ctx context.Context, releases release.Source, menus Menus, limit int, read func(*sample) error) (Report, error) {
 	t, err := New(releases, menus)
 	if err != nil {
 		return Report{}, err
 	}
-	s := &sample{left: uint64(limit), debug: true, take: func(c judge.Case, v parcel.Verdict) error {
+	s := &sample{left: uint64(limit), debug: true, take: func(c judge.Case, v parcel.Verdict, stream string) error {
 		if v.Reason == parcel.Parked {
 			v.Fired = v.Passed
 		}
-		weight := 1.0
-		if !v.Fired.Empty() { // or else it is only in debug, which has no prescale
-			weight = c.Menu.Weight(v.Passed, c.Setting.Level)
-		}
+		weight := weightOf(c.Menu, v, c.Setting.Level, stream)
 		data := <-t.idle
 		*data = append((*data)[:0], c.Data...)
 		c.Data = *data

@@ -17,8 +17,17 @@ func (m *Menu) Weight(passed parcel.Set, level int) float64 {
 // that saved it. It is 1 unless the line feeds only streams that keep summaries. Their whole shares then stand for all
 // that the line selects, and an event that was saved for some other reason counts for nothing.
 func (m *Menu) WholeWeight(line int, saved parcel.Set) float64 {
-	var joint float64
-	for _, s := range m.Lines[line].Streams {
+	streams := m.Lines[line].Streams
+	if !slices.ContainsFunc(streams, func(s int) bool { return m.Streams[s].Keep == nil || saved.Has(s) }) {
+		return 0
+	}
+	return m.WholeOneIn(streams)
+}
+
+// WholeOneIn is N if one in N of the events that all these streams select is saved whole by any of them. It is 0 if
+// they keep only summaries.
+func (m *Menu) WholeOneIn(streams []int) (joint float64) {
+	for _, s := range streams {
 		switch k := m.Streams[s].Keep; {
 		case k == nil:
 			return 1
@@ -28,9 +37,6 @@ func (m *Menu) WholeWeight(line int, saved parcel.Set) float64 {
 		default:
 			joint = either(joint, float64(k.WholeOneIn))
 		}
-	}
-	if !slices.ContainsFunc(m.Lines[line].Streams, saved.Has) {
-		return 0
 	}
 	return joint
 }
