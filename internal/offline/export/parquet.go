@@ -110,52 +110,62 @@ func startRowGroup(writer *parquet.ConcurrentRowGroupWriter, columns []column, p
 	return g
 }
 
-// appendValues converts the value that column.load has set to Parquet's values.
+// appendValues converts a column's part of a piece to Parquet's values.
 func appendValues(dst []parquet.Value, c *column, v values, column int) []parquet.Value {
-	if !c.varies() {
-		kind, size := c.kind.Kind(), int(c.kind.Size())
-		for at := 0; at < len(v.data); at += size {
-			if at > 0 && string(v.data[at:at+size]) == string(v.data[at-size:at]) { // most columns seldom change
-				dst = append(dst, dst[len(dst)-1])
-			} else {
-				dst = append(dst, numberOf(kind, v.data[at:]).Level(0, 0, column))
-			}
+	if !c.varies() { // such values need no levels
+		return appendNumbers(dst, c.kind, v.data)
+	}
+	if c.kind.Kind() == reflect.String || c.kind == reflect.TypeFor[[]byte]() {
+		var length int32 // the bytes before each value
+		if c.kind.Kind() == reflect.String {
+			length = 1
+		}
+		for row, begin := 0, int32(0); row < len(v.ends); row, begin = row+1, v.ends[row] {
+			dst = append(dst, parquet.ByteArrayValue(v.data[begin+length:v.ends[row]]))
 		}
 		return dst
 	}
-	kind, size := c.kind.Kind(), 0
-	if kind != reflect.String {
-		kind, size = c.kind.Elem().Kind(), int(c.kind.Elem().Size())
-	}
+	// The numbers are made behind the room for the empty lists, and then move up to their places.
+	to, size, empty := len(dst), int32(c.kind.Elem().Size()), parquet.NullValue().Level(0, 0, column)
+	from := to + len(v.ends)
+	dst = appendNumbers(slices.Grow(dst, len(v.ends))[:from], c.kind.Elem(), v.data)
 	for row, begin := 0, int32(0); row < len(v.ends); row, begin = row+1, v.ends[row] {
-		switch data := v.data[begin:v.ends[row]]; {
-		case kind == reflect.String:
-			dst = append(dst, parquet.ByteArrayValue(data[1:]).Level(0, 0, column))
-		case kind == reflect.Uint8:
-			dst = append(dst, parquet.ByteArrayValue(data).Level(0, 0, column))
-		case len(data) == 0:
-			dst = append(dst, parquet.NullValue().Level(0, 0, column))
-		default:
-			for at := 0; at < len(data); at += size {
-				dst = append(dst, numberOf(kind, data[at:]).Level(min(at, 1), 1, column))
-			}
+		if begin == v.ends[row] {
+			dst[to] = empty
+			to++
+		}
+		for at := begin; at < v.ends[row]; at, from, to = at+size, from+1, to+1 {
+			dst[to] = dst[from].Level(int(min(at-begin, 1)), 1, column)
+		}
+	}
+	return dst[:to]
+}
+
+// appendNumbers converts numbers or truth values. Each type has a loop of its own, since choosing for each value costs
+// several times as much as converting it.
+func appendNumbers(dst []parquet.Value, of reflect.Type, data []byte) []parquet.Value {
+	count := len(data) / int(of.Size())
+	dst = slices.Grow(dst, count)[:len(dst)+count]
+	switch out := dst[len(dst)-count:]; of.Kind() {
+	case reflect.Float64:
+		for i := range out {
+			out[i] = parquet.DoubleValue(math.Float64frombits(binary.BigEndian.Uint64(data[8*i:])))
+		}
+	case reflect.Bool:
+		truths := [2]parquet.Value{parquet.BooleanValue(false), parquet.BooleanValue(true)}
+		for i := range out {
+			out[i] = truths[data[i]]
+		}
+	case reflect.Int32, reflect.Uint32:
+		for i := range out {
+			out[i] = parquet.Int32Value(int32(binary.BigEndian.Uint32(data[4*i:])))
+		}
+	default:
+		for i := range out {
+			out[i] = parquet.Int64Value(int64(binary.BigEndian.Uint64(data[8*i:])))
 		}
 	}
 	return dst
-}
-
-// numberOf reads the number or truth value that data begins with.
-func numberOf(kind reflect.Kind, data []byte) parquet.Value {
-	switch kind {
-	case reflect.Float64:
-		return parquet.DoubleValue(math.Float64frombits(binary.BigEndian.Uint64(data)))
-	case reflect.Bool:
-		return parquet.BooleanValue(data[0] != 0)
-	case reflect.Int32, reflect.Uint32:
-		return parquet.Int32Value(int32(binary.BigEndian.Uint32(data)))
-	default:
-		return parquet.Int64Value(int64(binary.BigEndian.Uint64(data)))
-	}
 }
 
 // readParquetFile does for a Parquet file what readROOTFile does for a ROOT file.
