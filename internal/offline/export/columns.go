@@ -82,20 +82,22 @@ func boardColumns(name string, get func(*row) parcel.Set) []column {
 }
 
 func eventColumns() []column {
-	return slices.Concat([]column{
+	return slices.Concat(ofKind([]column{
 		scalar("run", func(r *row) uint32 { return uint32(r.block.Run) }),
 		scalar("block", func(r *row) uint64 { return r.block.Block }),
 		scalar("luminosityBlock", func(r *row) uint32 { return uint32(lumi.CMSNumber(r.block.Block)) }),
+	}), []column{
 		scalar("event", func(r *row) uint64 { return r.id }),
 		scalar("beam_ns", func(r *row) int64 { return r.beamNs }),
+	}, ofKind([]column{
 		scalar("fill", func(r *row) uint32 { return uint32(r.block.Fill) }),
 		scalar("offset_ns", func(r *row) int64 { return r.offsetNs }),
 		scalar("menu", func(r *row) string { return r.sheet.Menu }),
 		scalar("prescale_level", func(r *row) int32 { return int32(r.sheet.Level) }),
 		scalar("stream_debug", func(r *row) bool { return r.Reason == parcel.Debug }),
-	},
+	}),
 		boardColumns("missing_boards", func(r *row) parcel.Set { return parcel.SetOf(r.Boards...) }),
-		boardColumns("masked_boards", func(r *row) parcel.Set { return r.sheet.Masked }))
+		ofKind(boardColumns("masked_boards", func(r *row) parcel.Set { return r.sheet.Masked })))
 }
 
 // lineColumns returns a line's columns. They are false or 0 for an event whose menu has no such line.
@@ -113,7 +115,7 @@ func lineColumns(name string) []column {
 	})
 }
 
-// ofKind marks columns that depend only on a row's menu, setting and outcome.
+// ofKind marks columns that depend only on a row's block, menu, setting and outcome.
 func ofKind(columns []column) []column {
 	for i := range columns {
 		columns[i].ofKind = true

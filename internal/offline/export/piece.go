@@ -1,14 +1,19 @@
 package export
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// pieceBytes is about the size of a piece. It is put together in a core's cache.
-const pieceBytes = 1 << 20
+const (
+	// pieceBytes is about the size of a piece. It is put together in a core's cache.
+	pieceBytes = 1 << 20
+	// Summaries are encoded a column at a time, in batches that end at batchRows, or once their lists have batchBytes.
+	batchRows, batchBytes = 64, 64 << 10
+)
 
 // piece is some consecutive rows, turned into columns. Each block's reader makes its own, so
 // the one goroutine that writes a joined file has only to pass the bytes on.
@@ -39,24 +44,57 @@ func piecesOf(columns []column, rows []*row) (pieces []*piece) {
 	draft := draftPieces.Get().(*piece)
 	defer draftPieces.Put(draft)
 	draft.columns = slices.Grow(draft.columns[:0], len(columns))[:len(columns)]
-	kinds := kinds{}
-	for n, r := range rows {
-		known := kinds.valuesOf(columns, r)
+	kinds, known := kinds{}, make([][][]byte, 0, batchRows)
+	for len(rows) > 0 {
+		known = kinds.ofBatch(known[:0], columns, rows)
+		batch := rows[:max(len(known), 1)]
 		for i := range columns {
 			v := &draft.columns[i]
 			before := len(v.data)
-			if known != nil && columns[i].ofKind {
-				v.data = append(v.data, known[i]...)
-			} else if v.data = columns[i].encode(v.data, r); columns[i].varies() {
-				v.ends = append(v.ends, int32(len(v.data)))
+			if len(known) > 0 && columns[i].ofKind {
+				v.addKnown(&columns[i], known, i)
+			} else {
+				v.addRows(&columns[i], batch)
 			}
 			draft.bytes += int64(len(v.data) - before)
 		}
-		if rows[n], draft.rows = nil, draft.rows+1; draft.bytes >= pieceBytes || n == len(rows)-1 {
+		clear(batch)
+		if rows, draft.rows = rows[len(batch):], draft.rows+len(batch); draft.bytes >= pieceBytes || len(rows) == 0 {
 			pieces = append(pieces, draft.cut())
 		}
 	}
 	return pieces
+}
+
+func (v *values) addRows(c *column, rows []*row) {
+	data, varies := v.data, c.varies()
+	for _, r := range rows {
+		if data = c.encode(data, r); varies {
+			v.ends = append(v.ends, int32(len(data)))
+		}
+	}
+	v.data = data
+}
+
+// addKnown is addRows for rows whose values are known. c is the column at that place among each row's.
+func (v *values) addKnown(c *column, known [][][]byte, place int) {
+	data, varies := v.data, c.varies()
+	for _, row := range known {
+		switch value := row[place]; len(value) { // a copy of a fixed size needs no call
+		case 1:
+			data = append(data, value[0])
+		case 4:
+			data = binary.NativeEndian.AppendUint32(data, binary.NativeEndian.Uint32(value))
+		case 8:
+			data = binary.NativeEndian.AppendUint64(data, binary.NativeEndian.Uint64(value))
+		default:
+			data = append(data, value...)
+		}
+		if varies {
+			v.ends = append(v.ends, int32(len(data)))
+		}
+	}
+	v.data = data
 }
 
 // kinds remembers the values of the columns that are ofKind. Summaries have few kinds, and little else to encode.
@@ -65,6 +103,19 @@ type kinds map[kind][][]byte
 type kind struct {
 	sheet *parcel.Sheet
 	parcel.Outcome
+}
+
+// ofBatch appends the values of the first rows, as many as are encoded together. It appends none if the first row's
+// are not remembered.
+func (all kinds) ofBatch(known [][][]byte, columns []column, rows []*row) [][][]byte {
+	for n, bytes := 0, 0; n < min(len(rows), batchRows) && bytes < batchBytes; n++ {
+		values := all.valuesOf(columns, rows[n])
+		if values == nil {
+			break
+		}
+		known, bytes = append(known, values), bytes+rows[n].listBytes()
+	}
+	return known
 }
 
 // valuesOf returns those values by column, or nil if they are not remembered.

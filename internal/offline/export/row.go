@@ -77,6 +77,17 @@ func (r *row) foundBy(algorithm string) found {
 	return found{}
 }
 
+// listBytes is the size of the row's candidates and payloads.
+func (r *row) listBytes() (bytes int) {
+	for i := range r.found {
+		bytes += len(r.found[i].values)
+	}
+	for _, payload := range r.payloads {
+		bytes += len(payload)
+	}
+	return bytes
+}
+
 // marked is the candidates of an algorithm that passed the whole of a line that fired.
 func (r *row) marked(line, algorithm string) parcel.Set {
 	if number := r.menu.line(line); r.Fired.Has(number) {

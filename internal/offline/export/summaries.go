@@ -77,12 +77,12 @@ func (e *exporter) addBoardColumns(all *schema) error {
 	}
 	e.payloads = asked.Union(kept)
 	if e.ofSummaries {
-		all.add("", []column{scalar("saved_whole", func(r *row) bool { return r.Reason != parcel.Summarised })})
+		all.add("", ofKind([]column{scalar("saved_whole", func(r *row) bool { return r.Reason != parcel.Summarised })}))
 	}
 	if e.ofSummaries && !e.payloads.Empty() {
 		columns := boardColumns("kept_boards", func(r *row) parcel.Set { return e.payloadsUnder(r.menu).Minus(r.sheet.Masked) })
 		columns[1].always = e.payloads != kept || slices.ContainsFunc(e.ordered, func(m *menu.Menu) bool { return e.payloadsUnder(e.menus[m.Version]) != kept })
-		all.add("", columns)
+		all.add("", ofKind(columns))
 	}
 	for board := range e.payloads.All() {
 		columns := payloadColumns(board)
