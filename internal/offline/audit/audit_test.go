@@ -125,6 +125,7 @@ func TestWrongContentsAreFound(t *testing.T) {
 		"another line fired":         {flip(parcel.Saved, func(v *parcel.Verdict) { v.Fired = parcel.SetOfWord(v.Fired.Word() ^ 1) }), "is recorded as saved"},
 		"dropped without the lot":    {flip(parcel.Prescaled, func(v *parcel.Verdict) { v.Reason, v.Streams = parcel.Stage2, "" }), "gives rejected/prescaled"},
 		"protected event dropped":    {flip(parcel.Prescaled, func(v *parcel.Verdict) { v.Passed = v.Passed.Union(parcel.SetOf(0)) }), "protected stream muons"},
+		"rejected, yet held":         {flip(parcel.Stage2, func(v *parcel.Verdict) { v.Held = true }), "are held, though"},
 		"left parked":                {flip(parcel.Stage2, func(v *parcel.Verdict) { v.Reason = parcel.Parked }), "still parked"},
 		"spoiled event judged":       {flip(parcel.Incomplete, reject), "was spoiled"},
 		"wrong board blamed":         {flip(parcel.Incomplete, func(v *parcel.Verdict) { v.Boards = []uint16{v.Boards[0] ^ 1} }), "those spoiled or lost"},
