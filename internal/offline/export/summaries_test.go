@@ -93,6 +93,13 @@ func TestAStreamMayChangeFromWholeEventsToSummariesInARun(t *testing.T) {
 	}
 }
 
+func TestATableWithSummariesDoesNotSayWhichCandidatesFired(t *testing.T) {
+	got := exportColumns(t, archivetest.TakeKeeping(t, "", archivetest.Turbo).Serve(t), nil)
+	if marks := got["dimuons_fired_jpsi"]; marks != nil || got["dimuons_mass"] == nil {
+		t.Errorf("no summary has marks, and yet the table gives %v", marks)
+	}
+}
+
 func TestWholeEventsOfAStreamWithSummariesStandForAllOfIt(t *testing.T) {
 	run := archivetest.TakeKeeping(t, archivetest.Turbo)
 	c := run.Serve(t)
