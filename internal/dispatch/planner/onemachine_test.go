@@ -44,3 +44,14 @@ func TestOnOneBusyMachineLostBuildersExplainNoShortage(t *testing.T) {
 		t.Error("the loss of builders does not explain it, although processors are idle")
 	}
 }
+
+func TestOnOneBusyMachineAWaitForACoreIsNotTakenForCostlyJudging(t *testing.T) {
+	pl := onHosts("127.0.0.1")
+	pl.sizer.eventJudgingNs = float64(100 * time.Microsecond)
+	for cpu, large := range map[time.Duration]bool{25 * time.Microsecond: true, 100 * time.Microsecond: false} {
+		pl.capacity.prices.judging = split{cost: float64(1000 * cpu), events: 1000}
+		if events := pl.sliceEvents(timing.BuilderSliceBytes(2), wholeEvent); events > 2000 != large {
+			t.Errorf("with %v of processor time for each event, a slice has %d", cpu, events)
+		}
+	}
+}

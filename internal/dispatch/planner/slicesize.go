@@ -56,7 +56,11 @@ func (pl *Planner) inheritSize(k wire.Kept) {
 func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	s, prices := &pl.sizer, &pl.capacity.prices
 	bytes := int(float64(min(s.sliceBytes, sliceBytes)) * enlarged(each.fetched))
-	events := float64(SliceEvents(bytes, s.eventBytes, s.eventJudgingNs*prices.judging.of(each.judged, each.examined)))
+	shared, judgingNs := pl.sharedSliceEvents(each), s.eventJudgingNs
+	if cpu := prices.judging.each(); shared > 0 && cpu > 0 { // the rest is a wait for a core, which a small slice has too
+		judgingNs = min(judgingNs, cpu)
+	}
+	events := float64(SliceEvents(bytes, s.eventBytes, judgingNs*prices.judging.of(each.judged, each.examined)))
 	for _, l := range pl.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
 		if longest := pl.longestAt(l.resource); longest > 0 {
 			events = min(events, max(longest.Seconds()/pl.capacity.seconds(l, each), pl.rate*pl.timing.Gather.Seconds(), 1))
@@ -65,7 +69,6 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	if l := &pl.ladder; !pl.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
 		events = min(events, max(max(pl.run.Rate(pl.ticked, pl.timing.Park), pl.catchUpRate())*max(pl.timing.Park/leastInFlight, pl.timing.Gather).Seconds(), leastInherited))
 	}
-	shared := pl.sharedSliceEvents(each)
 	if pl.catchUp.on() {
 		return uint64(max(min(events, max(pl.catchUp.sliceEvents(), shared), pl.cautiousEvents()/timing.Depth), 1))
 	}
