@@ -35,10 +35,22 @@ func (t *transfer) checkMendable(ctx context.Context, damage error) error {
 	})
 }
 
+// forgetMisnumbered drops the entries that have another block's IDs. Their files would pass for those of blocks that were
+// decided again. No file is removed for that.
+func (t *transfer) forgetMisnumbered(ctx context.Context) error {
+	return t.Reader.EachBlock(ctx, archive.Query{Run: t.run.Number, Blocks: ids.Range{End: t.run.Blocks}}, func(b model.Block) error {
+		if e, own := t.listed(b.Block), b.Range(); b.State == model.Complete && (e.End <= own.First || e.First >= own.End) {
+			t.tell(func() { delete(t.entries, b.Block) })
+		}
+		return nil
+	})
+}
+
 // mend places every block, and writes no manifest meanwhile.
 func (t *transfer) mend(ctx context.Context, damage error) (err error) {
 	t.Notice("%v; writing it afresh", damage)
 	clear(t.menus)
+	err = t.forgetMisnumbered(ctx)
 	for done := false; !done && err == nil; {
 		if done, err = t.pass(ctx, func(model.Block) bool { return true }); !done && t.Follow {
 			pace.Sleep(ctx, pollPeriod)
