@@ -21,3 +21,5 @@ From reading, there was a fourth. A node sent its records again when the orders 
 **Cost.** Each farm node gets a small reply every 10 s. Samples are still kept in memory alone, so if control and the whole farm restart together, the blocks that had yet to be read stay `unchecked`.
 
 **Tests.** `TestNoSampleIsLostWhileLeadersComeAndGoTooFastToReadIt` and the two after it in `internal/monitor/stuck`, which failed without the fix.
+
+**A new leader without the usual rates.** CI then showed blocks as good in which a board was stuck (`TestTheBlocksOfAStuckBoardAreNotGood`). The monitor stores the boards' rates only now and then, and the package's tests had stubbed them. A leader that took over before the first were stored saw one last change of the board, and took it for a quiet one, which holds up no block and is never overdue. Farm nodes already send a new leader at least the last 20 s of samples, so the check now learns the rates from those too. `TestANewLeaderThatLacksTheUsualRatesStillFindsABoardThatHasJustStuck` failed without that. That this was the cause in CI is inferred, since the real run was not repeated to the failure.

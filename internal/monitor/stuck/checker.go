@@ -44,6 +44,8 @@ type fill struct {
 	blocks map[uint64]block
 	built  []built // oldest first
 	usual  []Board // nil until the first block is read
+	// past has, until then, the samples that the farm has sent again of blocks that an earlier leader has read.
+	past map[uint64]block
 }
 
 // built says that all blocks before one had been built at some time.
@@ -59,7 +61,7 @@ func NewChecker(lateAfter time.Duration) *Checker {
 
 func (c *Checker) fill(number ids.Fill) *fill {
 	if c.fills[number] == nil {
-		c.fills[number] = &fill{blocks: map[uint64]block{}}
+		c.fills[number] = &fill{blocks: map[uint64]block{}, past: map[uint64]block{}}
 	}
 	return c.fills[number]
 }
@@ -106,10 +108,7 @@ func (c *Checker) Hear(beat *nodeapi.Heartbeat, now time.Time) (next uint64, nee
 func (c *Checker) Check(fills []model.FillToCheck, farm []string, usual func() []Board, now time.Time) (findings []model.BoardFindings) {
 	for _, ready := range c.take(fills, farm, now) {
 		if len(ready.blocks) > 0 && ready.of.usual == nil {
-			ready.of.usual = make([]Board, ready.Boards)
-			if known := usual(); len(known) == ready.Boards {
-				copy(ready.of.usual, known)
-			}
+			ready.of.usual = ready.learnUsual(usual())
 		}
 		findings = append(findings, read(ready.FillToCheck, ready.of.usual, ready.blocks))
 	}
@@ -123,6 +122,24 @@ type portion struct {
 	blocks []block
 }
 
+// learnUsual takes each board's rate from whichever has seen it change more often, the monitor or the past samples. The
+// monitor stores its rates only now and then, so a new leader could otherwise take a board that has just stuck for a quiet one.
+func (p portion) learnUsual(known []Board) []Board {
+	boards := make([]Board, p.Boards)
+	var past []block
+	for _, number := range slices.Sorted(maps.Keys(p.of.past)) {
+		past = append(past, p.of.past[number])
+	}
+	read(model.FillToCheck{Boards: p.Boards, Block: p.Block}, boards, past)
+	p.of.past = nil
+	for i := range boards {
+		if len(known) == len(boards) && known[i].Hits >= boards[i].Hits {
+			boards[i] = known[i]
+		}
+	}
+	return boards
+}
+
 func (c *Checker) take(fills []model.FillToCheck, farm []string, now time.Time) (portions []portion) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -132,7 +149,12 @@ func (c *Checker) take(fills []model.FillToCheck, farm []string, now time.Time) 
 	sampled, blind := c.dueTimes(farm, now)
 	for _, state := range fills {
 		f := c.fill(state.Fill)
-		maps.DeleteFunc(f.blocks, func(number uint64, _ block) bool { return number < state.Read })
+		maps.DeleteFunc(f.blocks, func(number uint64, b block) bool {
+			if number < state.Read && f.usual == nil && len(f.past) < mostWaiting {
+				f.past[number] = b
+			}
+			return number < state.Read
+		})
 		if len(f.built) == 0 || f.built[len(f.built)-1].before < state.Built {
 			f.built = append(f.built, built{state.Built, now})
 		}

@@ -31,6 +31,7 @@ type rig struct {
 	occupancy []float64
 	faulty    func(board int, at time.Duration) bool
 	masked    parcel.Set
+	ratesLost bool // with a leader whose monitor had not stored them
 
 	beam    time.Duration
 	spilled []time.Duration // slices that wait to be built
@@ -161,7 +162,7 @@ func (r *rig) beat() {
 func (r *rig) usual() []stuck.Board {
 	boards := make([]stuck.Board, len(r.occupancy))
 	for i, share := range r.occupancy {
-		if !r.faulty(i, 0) {
+		if !r.faulty(i, 0) && !r.ratesLost {
 			boards[i].Add(2000, int64(2000*share*(2-share)))
 		}
 	}
@@ -401,5 +402,18 @@ func TestAFarmNodeDropsTheSamplesThatHaveBeenRead(t *testing.T) {
 	const mostPerS = 6 // one for each heartbeat and each step
 	if kept := r.farm[0].kept; kept > 35*mostPerS {
 		t.Errorf("it keeps %d records", kept)
+	}
+}
+
+func TestANewLeaderThatLacksTheUsualRatesStillFindsABoardThatHasJustStuck(t *testing.T) {
+	for elected := 4 * second; elected < 5*second; elected += second / 4 {
+		r := newRig(t, second/2, 0.9, 0.9, 0.9, 0.9)
+		r.sticks(1, 4*second, 16*second)
+		r.until(elected)
+		r.leader, r.ratesLost = nil, true
+		r.until(6 * second)
+		r.elect()
+		r.ends(20 * second)
+		r.wantBad(1, ids.Range{First: 8, End: 32}, 2)
 	}
 }
