@@ -5,8 +5,6 @@ package ledger
 // ColdPrefix, and the ledger's owner fetches one when its page is destroyed. They are written afresh after a recovery.
 
 import (
-	"encoding/json"
-
 	"valmont.example/kestrel/internal/control/pagefile"
 	"valmont.example/kestrel/internal/siteversion"
 )
@@ -26,7 +24,7 @@ func (pa *paging) storeRoll(p *page, whole []pagefile.Winner) {
 		}
 	}
 	key := numberedKey(rollPrefix, p.File.Name)
-	pa.cold[key], p.RollIn = seal(key, mustJSON(roll)), pa.head.Term
+	pa.cold[key], p.RollIn = seal(key, roll.Encode()), pa.head.Term
 }
 
 // WantedRolls names the stored records that the owner is to fetch and pass to TakeRoll.
@@ -49,8 +47,8 @@ func (l *Ledger) TakeRoll(key string, record []byte) {
 			continue
 		}
 		var roll pagefile.Roll
-		if text, err := unseal(key, record); err != nil || json.Unmarshal(text, &roll) != nil {
-			roll = pagefile.Roll{}
+		if text, err := unseal(key, record); err == nil {
+			roll, _ = pagefile.DecodeRoll(text) // empty after an error
 		}
 		p.recall.roll = &roll.Whole
 		p.recallRecords(roll.Names, roll.Partial)
