@@ -50,4 +50,4 @@ pyarrow found all 63 shared columns equal, in the export and from the transferre
 | The windows share the decoded index, and the lines' columns are encoded once for each kind of verdict | 450,000 to 491,000 | 261,000 to 276,000 |
 | The shared index is in chunks, and a row remembers its last algorithm | 537,000 | 294,000 |
 
-The first step was quadratic, since every window went through the whole block's IDs and index. We expected the third step to save a third of the time, and the noise hid whatever it gained. The aim of a million rows a second is not met on three cores, and has not been measured on more. The part that cannot run in parallel is the decoding of the verdicts, at about 0.5 s for each million. Over half of Parquet's time goes to zstd and to boxing values for its library.
+The first step was quadratic, since every window went through the whole block's IDs and index. We expected the third step to save a third of the time, and the noise hid whatever it gained. The aim of a million rows a second is not met on three cores, even after [two more steps](checks/summaries.md#the-speed-of-an-export), and has not been measured on more. The part that cannot run in parallel is the decoding of the verdicts, at about 0.5 s for each million. Over half of Parquet's time goes to zstd and to boxing values for its library.
