@@ -131,7 +131,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T9 | [A readout or disk that suddenly slowed cost dead time that a level would have avoided](bugs/a-sudden-shortage-outlasts-the-buffer.md) | Fixed in part | `TestOnlyTheDispatcherThatIsFollowedHoldsTheSpill` |
 | T9 | [A farm that parked more slowly than it judged never tried prescales (T9)](bugs/parking-was-slower-than-judging.md) | Fixed in part | `TestParkingThatIsSlowerThanJudgingGivesWayToPrescales` |
 | T9 | [Sites of 480 readouts tip over with cores to spare](tipping-over.md) | Fixed in part | `TestASuccessorOnABusySiteKeepsItsPredecessorsSliceSize` |
-| T9 | A shortage of a second drops low-priority events that could have waited | **Open** | [`TestOpenBugAShortageOfASecondShedsEvents`](../internal/dispatch/openbugs_test.go) |
+| T9 | A shortage of a second drops low-priority events that could have waited | [Fixed](the-control-of-load.md) | `TestAShortageOfASecondShedsNothing` |
 | T9 | A new dispatcher loses beam that a prescale level would have carried | **Open** | [`TestOpenBugANewDispatcherOverloadsAReadoutThatHasJustSlowed`](../internal/dispatch/openbugs_test.go) |
 | T9 | A starved readout loses beam that a prescale level would have carried | **Open** | [`TestOpenBugAStarvedReadoutCausesDeadTimeBeforeTheLevelActs`](../internal/dispatch/openbugs_test.go) |
 | T9 | Half of the farm loses beam that a prescale level would have carried | **Open** | [`TestOpenBugHalfOfTheFarmParksTooLongBeforeItTriesPrescales`](../internal/dispatch/openbugs_test.go) |

@@ -248,7 +248,8 @@ func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Dura
 		least = sureBacklog
 	}
 	ahead, allowed := max(pl.timing.Park.Seconds(), pl.capacity.time(pl.inFlight)), pl.safe(b, absorbedBacklog)
-	if pl.explained() || lasted > pl.timing.Buffer*5/8 {
+	// Parking loses nothing, so there is no reason to put it off.
+	if parks := pl.carries(step{parking: parkAll}) > pl.carries(step{}); parks || pl.explained() || lasted > pl.timing.Buffer*5/8 {
 		ahead, allowed = (lasted + pl.timing.Park).Seconds(), pl.safe(b, allowedBacklog)
 	}
 	expected := max(pl.coming(b), b.unfinished) + shortfall*ahead
