@@ -63,6 +63,8 @@ func TestASiteWithRoomShedsNothing(t *testing.T) {
 	pauses := []Fault{{4 * s, Every(4*s, PauseReadout(20, 250*ms))}, {6 * s, Every(4*s, PauseReadout(20, 300*ms))}}
 	judge(t, []trial{
 		{name: "a readout pauses", Fill: fill(ports(30_000), 15*s, pauses...), seeds: 8, want: within},
+		// On real links, a pause is not always seen as complete silence.
+		{name: "a readout nearly pauses", Fill: fill(ports(30_000), 12*s, Fault{4 * s, Every(2*s, ScalePorts(1, 0.05, 300*ms))}), seeds: 4, want: within},
 		{name: "a thousandth of the packets lost", Fill: fill(ports(30_000), 12*s, Fault{0, LosePackets(0.001)}), seeds: 3, want: within},
 		{name: "a hundredth of the packets lost", Fill: fill(ports(30_000), 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: within},
 		{
