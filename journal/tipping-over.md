@@ -51,6 +51,7 @@ Pinning each readout and its generator to a core was worse: the worst residence 
 | A successor took the pace of a busy site for the builders' own | Slices fell from 1,400 events to between 100 and 300, so there were five times the pieces | It inherits the size of the slices that builders hand over |
 | Slices in two steps shrank for their low price, though they took as long | The same | They keep the number of events |
 | A site that was never at ease never learnt how large slices could be | After a steep ramp to 70,000 events/s they stayed at 1,161 events | On one busy machine the throughput sets their size |
+| Stage one's time by the clock capped the size, and was mostly a wait for a core | At 69,000 events/s slices had 1,088 events. We inferred this cause from the code | On one busy machine its processor time counts |
 | Up to 90 slices shared the processors, and all were late | Fetching took 300 to 1,200 ms, against 45 | A window on the work in flight. It begins at a load of 60%, since the readings are 2 s old and a swamped machine shows only 90%. Hedges wait for it |
 | Late readouts polled | Their switches rose from 50,000 a second to 130,000 with hardly more pieces. The load meter woke up to 28 times a second, and the spiller 20 with no spill | Twice and three times a second. In the next overloaded fill they switched 66,000 times |
 | The dispatcher built slices too, on farms under 32 | The first slow slice of one collapse was its own | Its builder goes last on farms of 12 or more |
@@ -58,6 +59,20 @@ Pinning each readout and its generator to a core was worse: the worst residence 
 | Losing a tenth of the builders counted as a known shortage | The ladder began at an age of 0.7 s | On one busy machine, lost builders explain nothing |
 
 An earlier round had found two more. Late readouts parsed `/proc/stat` with `Sscanf` and measured a disk that they did not use, for 13% and 6% of their time.
+
+## The result
+
+**The aim of 100,000 events/s is missed, and no rate has passed three fills of three.** These are all the fills of [`fan-in-faults.yaml`](../bench/rate/fan-in-faults.yaml) with every change above, on two virtual machines of 32 cores and on new seeds. The program also had that day's cheaper generator, readouts and control. `e605018` was not run beside it. It had earlier passed at 25,000 events/s, and failed at 45,000.
+
+| Events/s | Passed | Worst residence, ms | Remark |
+|---|---|---|---|
+| 55,000 | 2 of 2 | 874, 766 | 17 or 18 cores |
+| 65,000 | 1 of 2 | 2,176, 776 | The host took 1 to 3 cores in the failure |
+| 75,000 | 1 of 3 | 852, 3,565, 2,111 | 23 cores when it passed. The host took 3 cores in the first failure, which had 9% dead time, and none in the second |
+| 90,000 | 0 of 1 | 2,592 | It shed, with 0.2% dead time |
+| 85,000, with no faults | 1 of 1 | 721 | 24 cores |
+
+All three failures at 65,000 and 75,000 began at the end of the ramp, about when the first builder was killed. The pass at 75,000 cost 2.6 CPU-s/GB, so 100,000 would need about 28 cores. With only the changes on this page, and without the last rule for slices, 40,000 passed once. 55,000 and 62,000 then failed once each, with no dead time and a worst residence of 1,250 and 1,472 ms. The fixes in the table above were not switched off one at a time on real processes, so their separate gains in rate are not known.
 
 ## The shape of the traffic
 
@@ -86,5 +101,7 @@ Slices of twice the size were not run. By the second row they would save about a
 - **`SCHED_BATCH`.** It passed its first fill, where three others had failed, and then failed the next two.
 
 ## What is left
+
+**Slices still shrink in some overloads.** In the second failure at 75,000 they fell to 228 events, and we do not know which rule cut them. Readouts far down the line also still take the duty for a moment, several times in an overloaded fill, and each then dials all 480.
 
 On a full machine each thread gets about a twenty-fifth of a core. A job of 20 ms in any one readout, such as a collection or decoding new orders, then holds up every slice for half a second. When control's leader changes, all 480 readouts do both at once, which took up to 8 more cores for over a second.
