@@ -98,7 +98,7 @@ func (a *agent) begin(ctx context.Context, run model.Run) {
 	a.save()
 	injector := fault.Injector{
 		Site: a.Layout, Processes: a.Processes, Firewall: a.firewall,
-		Scratch: a.File(a.Layout, rollbackFolder), Leader: a.askLeader, Record: a.record,
+		Scratch: a.File(a.Layout, rollbackFolder), Leader: a.askLeader, Control: a.Control, Record: a.record,
 	}
 	a.work.Go(func() { injector.Run(ctx, a.plan, run.Start) })
 	a.work.Go(func() { a.meter(ctx) })

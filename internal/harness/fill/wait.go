@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -132,6 +133,15 @@ func (l *lead) unsettled(s model.Status) string {
 	for _, n := range s.Nodes {
 		if expected[n.Name] && (!n.Alive || n.Role == site.Store && n.Obstacle != nil) {
 			return n.Name + " has not returned"
+		}
+	}
+	for _, f := range l.plan.Of(scenario.Reboot) {
+		record, own := l.recorded(f)
+		drained := func(n model.NodeStatus) bool {
+			return n.Drain.InForce() && slices.ContainsFunc(f.Nodes, func(hit site.Node) bool { return hit.Name() == n.Name })
+		}
+		if own && record.UndoneS == 0 && record.Error == "" || slices.ContainsFunc(s.Nodes, drained) {
+			return "the rebooted nodes have not been resumed"
 		}
 	}
 	if s.Level > 0 {

@@ -130,7 +130,13 @@ func (s Scenario) checkStep(c *yamlfile.Checker, key string, step Step) {
 		c.Require(step.Role == "" && step.Count == 0 && step.Rack == nil && !step.Leader, key, "%s takes no role, count, rack or leader", step.Do)
 		return
 	}
-	yamlfile.OneOf(c, key+".role", step.Role, "readout", "farm", "store", "control", "mover")
+	if step.Do == Reboot {
+		c.Require(step.For > 0, key, "reboot needs `for`, which is the time until the nodes start again")
+		c.Require(step.Role != "readout", key+".role", "a readout cannot be drained under beam; `kill` restarts its process")
+	}
+	if wholeRack := step.Do == Reboot && step.Rack != nil && step.Count == 0; step.Role != "" || !wholeRack {
+		yamlfile.OneOf(c, key+".role", step.Role, "readout", "farm", "store", "control", "mover")
+	}
 	c.Require(step.Count > 0 || c.Lines[key+".count"] == 0, key+".count", "must be at least 1")
 	c.Require(!step.Leader || step.Role == "control" || step.Role == "farm", key+".leader", "only control and the farm have a leader")
 	c.Require(!step.Leader || step.Count <= 1 && step.Rack == nil, key+".leader", "names one node, so it takes no count or rack")

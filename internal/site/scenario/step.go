@@ -15,6 +15,7 @@ const (
 	Pause        Action = "pause"
 	Cut          Action = "cut"
 	Slow         Action = "slow"
+	Reboot       Action = "reboot"
 	Wipe         Action = "wipe"
 	Rollback     Action = "rollback"
 	FillDisk     Action = "fill_disk"
@@ -27,16 +28,16 @@ const (
 	SwitchMenu   Action = "switch_menu"
 )
 
-var actions = []Action{Kill, Pause, Cut, Slow, Wipe, Rollback, FillDisk, CorruptDisk, KillDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
+var actions = []Action{Kill, Pause, Cut, Slow, Reboot, Wipe, Rollback, FillDisk, CorruptDisk, KillDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
 
-// HitsNodes reports whether the action needs a role.
+// HitsNodes reports whether the action is done to nodes.
 func (a Action) HitsNodes() bool { return a != HoldStage2 && a != SwitchMenu && !a.HitsBoard() }
 
 // HitsBoard reports whether the action needs a board.
 func (a Action) HitsBoard() bool { return a == SilenceBoard || a == GarbleBoard || a == SlipBoard }
 
 // Kills reports whether the action ends the node's process.
-func (a Action) Kills() bool { return a == Kill || a == Wipe || a == Rollback }
+func (a Action) Kills() bool { return a == Kill || a == Reboot || a == Wipe || a == Rollback }
 
 // Lasts reports whether the action stays in force until it is undone.
 func (a Action) Lasts() bool { return a != CorruptDisk && a != SwitchMenu }
@@ -46,7 +47,7 @@ func (a Action) Lasts() bool { return a != CorruptDisk && a != SwitchMenu }
 type Step struct {
 	At     time.Duration `yaml:"at"`
 	Do     Action        `yaml:"do"`
-	Role   string        `yaml:"role,omitempty"`
+	Role   string        `yaml:"role,omitempty"`  // a reboot of a whole rack has none
 	Count  int           `yaml:"count,omitempty"` // zero: one node, or all of Rack
 	Rack   *int          `yaml:"rack,omitempty"`
 	Leader bool          `yaml:"leader,omitempty"`

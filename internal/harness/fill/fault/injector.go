@@ -39,14 +39,15 @@ type Applied struct {
 }
 
 // Injector applies faults to the nodes of one machine. It acts from outside
-// their processes and by the clock alone, so it needs nothing of the cluster.
+// their processes and by the clock alone, so only a reboot needs the cluster to answer.
 type Injector struct {
 	Site      *sitefile.File
 	Processes map[site.Node]*supervise.Process // of this machine
 	Firewall  *firewall.Firewall
 	Scratch   string // a folder on the nodes' disk, for rollback's copies
 	// Leader names the control leader or the farm node that dispatches, or the last one known if ctx ends first.
-	Leader func(ctx context.Context, role site.Role) string
+	Leader  func(ctx context.Context, role site.Role) string
+	Control Maintainer
 	// Record hears of a fault when it is applied, and again when it is undone.
 	Record func(Applied)
 }
@@ -101,6 +102,10 @@ func (in *Injector) run(ctx context.Context, f Fault, start time.Time) {
 	applied := Applied{Number: f.Number, TimeS: Since(start), Action: f.Do}
 	for _, n := range f.Nodes {
 		applied.Nodes = append(applied.Nodes, n.Name())
+	}
+	if f.Do == scenario.Reboot {
+		in.reboot(ctx, f, start, applied)
+		return
 	}
 	undo, detail, err := in.apply(ctx, f, copies)
 	applied.Detail = detail

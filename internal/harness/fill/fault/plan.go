@@ -91,6 +91,9 @@ func candidates(step scenario.Step, s *site.Site) ([]site.Node, error) {
 		return nil, nil
 	}
 	nodes, where := s.Of(site.Role(step.Role)), "the cluster"
+	if step.Role == "" {
+		nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n site.Node) bool { return n.Role == site.Readout })
+	}
 	if step.Do != scenario.KillDisk {
 		nodes = slices.DeleteFunc(nodes, func(n site.Node) bool { return !s.LeadsProcess(n) })
 	}
@@ -99,7 +102,7 @@ func candidates(step scenario.Step, s *site.Site) ([]site.Node, error) {
 		nodes = slices.DeleteFunc(nodes, func(n site.Node) bool { return n.Rack != *step.Rack })
 	}
 	if need := max(step.Count, 1); len(nodes) < need {
-		return nil, fmt.Errorf("%s has %d %s nodes, and the step needs %d", where, len(nodes), step.Role, need)
+		return nil, fmt.Errorf("%s has %d %s nodes, and the step needs %d", where, len(nodes), cmp.Or(step.Role, "such"), need)
 	}
 	return nodes, nil
 }
