@@ -135,6 +135,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 
 ## Speed and scale
 
+- [production-fill.md](production-fill.md): All features and faults in one fill, and its first results.
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
 - [top-rate.md](top-rate.md): What bounds the whole job's rate on one machine.

@@ -73,34 +73,37 @@ func TestOnlyAnEmptyMapIsTheDefault(t *testing.T) {
 
 func TestErrorsNameLineAndCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"name: x\nrat: 5":                           "line 2: rat: unknown key",
-		"\ndetector:\n  bords: 4":                   "line 3: detector.bords: unknown key",
-		"seed: 1\nseed: 2":                          "line 2",
-		"rate: 20,000":                              `line 1: rate: "20,000" is not a number`,
-		"rate: NaN":                                 "line 1: rate: NaN is not between",
-		"rate:":                                     "line 1: rate: has no value",
-		"\nblock: 5":                                `line 2: block: "5" is not a time`,
-		"buffer_bytes: 1,5GiB":                      "line 1: buffer_bytes:",
-		"detector: {boards: 48.5}":                  "line 1: detector.boards:",
-		"\ndetector: {event_bytes: 1000}":           "line 2: detector.event_bytes: 1000 bytes leave",
-		"detector: {boards: 4, event_bytes: 4000}":  "line 1: detector.boards: 8 readouts",
-		"menu: all":                                 "line 1: menu:",
-		"menu: {saved: 0.5}":                        "line 1: menu.saved: 0.5 is more than",
-		"cluster: {racks: 1}":                       "line 1: cluster.racks:",
-		"beam: {for: 3s}":                           "line 1: beam: expected a list",
-		"beam:\n- {for: 1s}\n- {rate: 1}":           "line 3: beam[1].for:",
-		"beam:\n- {for: 1s, rate: 20000}":           "it is a multiple",
-		"steps:\n- {do: explode}":                   "line 2: steps[0].do:",
-		"steps:\n- {do: kill}":                      "line 2: steps[0].role:",
-		"steps:\n- {do: slow, role: farm}":          "line 2: steps[0].factor:",
-		"steps:\n- {do: switch_menu, role: farm}":   "takes no role",
-		"steps:\n- {do: kill, role: farm, for: 0s}": "leave it out",
-		"expect: {spill: required}":                 "line 1: expect.spill:",
-		"name: a\n---\nname: b":                     "second document",
-		"name: a\nbeam:\n\t- {for: 1s}":             "line 3",
-		"name:\u00a0a\nseed: 1":                     "line 1 has a no-break space",
-		"```yaml\nseed: 1\n```":                     "fence on line 1",
-		"- a":                                       "line 1: expected `key: value`",
+		"name: x\nrat: 5":                                "line 2: rat: unknown key",
+		"\ndetector:\n  bords: 4":                        "line 3: detector.bords: unknown key",
+		"seed: 1\nseed: 2":                               "line 2",
+		"rate: 20,000":                                   `line 1: rate: "20,000" is not a number`,
+		"rate: NaN":                                      "line 1: rate: NaN is not between",
+		"rate:":                                          "line 1: rate: has no value",
+		"\nblock: 5":                                     `line 2: block: "5" is not a time`,
+		"buffer_bytes: 1,5GiB":                           "line 1: buffer_bytes:",
+		"detector: {boards: 48.5}":                       "line 1: detector.boards:",
+		"\ndetector: {event_bytes: 1000}":                "line 2: detector.event_bytes: 1000 bytes leave",
+		"detector: {boards: 4, event_bytes: 4000}":       "line 1: detector.boards: 8 readouts",
+		"menu: all":                                      "line 1: menu:",
+		"menu: {saved: 0.5}":                             "line 1: menu.saved: 0.5 is more than",
+		"cluster: {racks: 1}":                            "line 1: cluster.racks:",
+		"beam: {for: 3s}":                                "line 1: beam: expected a list",
+		"beam:\n- {for: 1s}\n- {rate: 1}":                "line 3: beam[1].for:",
+		"beam:\n- {for: 1s, rate: 20000}":                "it is a multiple",
+		"steps:\n- {do: explode}":                        "line 2: steps[0].do:",
+		"steps:\n- {do: kill}":                           "line 2: steps[0].role:",
+		"steps:\n- {do: slow, role: farm}":               "line 2: steps[0].factor:",
+		"steps:\n- {do: switch_menu, role: farm}":        "takes no role",
+		"steps:\n- {do: reboot, rack: 0}":                "reboot needs `for`",
+		"steps:\n- {do: reboot, for: 9s}":                "line 2: steps[0].role:",
+		"steps:\n- {do: reboot, role: readout, for: 9s}": "cannot be drained",
+		"steps:\n- {do: kill, role: farm, for: 0s}":      "leave it out",
+		"expect: {spill: required}":                      "line 1: expect.spill:",
+		"name: a\n---\nname: b":                          "second document",
+		"name: a\nbeam:\n\t- {for: 1s}":                  "line 3",
+		"name:\u00a0a\nseed: 1":                          "line 1 has a no-break space",
+		"```yaml\nseed: 1\n```":                          "fence on line 1",
+		"- a":                                            "line 1: expected `key: value`",
 	} {
 		if _, err := Parse("s.yaml", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), "s.yaml: ") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -161,7 +164,7 @@ func TestRandomDestroysOneRackAtMost(t *testing.T) {
 		}
 	}
 	used[KillDisk] = true // a drawn cluster has one disk in each process, and Wipe destroys that
-	if len(used) != len(actions) {
+	if used[Reboot] || len(used) != len(actions)-1 { // a sound site may refuse a reboot, so that is never drawn
 		t.Errorf("only %v are drawn", used)
 	}
 }
