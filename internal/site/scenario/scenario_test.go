@@ -163,7 +163,7 @@ func TestRandomDestroysOneRackAtMost(t *testing.T) {
 			racks[step.Role] = *step.Rack
 		}
 	}
-	used[KillDisk] = true // a drawn cluster has one disk in each process, and Wipe destroys that
+	used[KillDisk] = true                            // a drawn cluster has one disk in each process, and Wipe destroys that
 	if used[Reboot] || len(used) != len(actions)-1 { // a sound site may refuse a reboot, so that is never drawn
 		t.Errorf("only %v are drawn", used)
 	}
