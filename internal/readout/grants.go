@@ -152,9 +152,14 @@ func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
 }
 
 func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
-	piece := wire.Piece{LostPackets: s.Socket.Path().Lost}
-	piece.Index, piece.Bytes = within(index, g.MaxBytes)
-	data = firstBytes(data, piece.Bytes)
+	piece := wire.Piece{LostPackets: s.Socket.Path().Lost, Index: index}
+	for _, d := range data {
+		piece.Bytes += len(d)
+	}
+	if g.MaxBytes > 0 && piece.Bytes > g.MaxBytes {
+		piece.Index, piece.Bytes = within(index, g.MaxBytes)
+		data = firstBytes(data, piece.Bytes)
+	}
 	if g.WantHash {
 		hash := xxh3.New()
 		for _, d := range data {

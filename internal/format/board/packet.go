@@ -1,7 +1,10 @@
 package board
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/util/words"
 )
 
 // A packet is the same message in a ring and on a connection. Its body is:
@@ -89,15 +92,19 @@ func ParsePacketHead(message []byte, bytes int) (h PacketHead, err error) {
 // ParseIndex reads the index that follows the head of a packet, whose whole length is bytes. It returns a copy of the
 // offsets, so that a feeder which shares its memory cannot change them after they are checked.
 func (h *PacketHead) ParseIndex(index []byte, bytes int) (offsets []uint32, err error) {
-	const usual = 4096 // a damaged head can claim far more events
-	offsets = make([]uint32, 1, min(h.Len(), usual)+1)
+	const step = 2048 // a damaged head can claim far more events
+	offsets = make([]uint32, 1, min(h.Len(), step)+1)
 	var at uint32
-	for i := range int(h.Len()) {
-		end := le.Uint32(index[4*i:])
-		if end < at || end%8 != 0 {
-			return nil, Refuse(CodeMalformed, "event %d ends at byte %d of its packet's data, after one that ends at %d: ends must rise by multiples of 8", h.First+uint64(i), end, at)
+	for done, events := 0, int(h.Len()); done < events; done += step {
+		n := min(events-done, step)
+		offsets = slices.Grow(offsets, n)[:1+done+n]
+		words.Read(offsets[1+done:], index[4*done:])
+		for i, end := range offsets[1+done:] {
+			if end < at || end%8 != 0 {
+				return nil, Refuse(CodeMalformed, "event %d ends at byte %d of its packet's data, after one that ends at %d: ends must rise by multiples of 8", h.First+uint64(done+i), end, at)
+			}
+			at = end
 		}
-		offsets, at = append(offsets, end), end
 	}
 	if dataBytes := bytes - PacketBytes(int(h.Len()), 0); int(at) != dataBytes {
 		return nil, Refuse(CodeMalformed, "the events %v end at byte %d of their packet's data, which has %d bytes", h.Range, at, dataBytes)

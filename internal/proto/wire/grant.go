@@ -2,10 +2,10 @@ package wire
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/util/words"
 )
 
 // MaxSliceEvents is the most events that one message may ask for or bring.
@@ -130,12 +130,7 @@ func (p *Piece) SentBytes() int { return cmp.Or(p.PackedBytes, p.Bytes) }
 func (p *Piece) Append(dst []byte) []byte {
 	return appendFrame(dst, KindPiece, func(b []byte) []byte {
 		b = p.Gone.Append(appendNumbers(b, uint64(p.Answer), uint64(p.Bytes), uint64(p.PackedBytes), p.Hash, uint64(p.LostPackets)))
-		at, bytes := len(b), 4*len(p.Index)
-		b = slices.Grow(b, bytes)[:at+bytes]
-		for i, entry := range p.Index {
-			binary.LittleEndian.PutUint32(b[at+4*i:], entry)
-		}
-		return b
+		return words.Append(b, p.Index)
 	})
 }
 
@@ -149,11 +144,7 @@ func (p *Piece) Decode(body []byte) error {
 	if len(f.Rest)%4 != 0 || len(f.Rest)/4 > MaxSliceEvents {
 		return ErrMalformed
 	}
-	entries := f.Rest
-	index := slices.Grow(p.Index, len(entries)/4)[:len(entries)/4]
-	for i := range index {
-		index[i] = binary.LittleEndian.Uint32(entries[4*i:])
-	}
-	p.Index = index
+	p.Index = slices.Grow(p.Index, len(f.Rest)/4)[:len(f.Rest)/4]
+	words.Read(p.Index, f.Rest)
 	return f.err()
 }

@@ -34,6 +34,7 @@ type Scratch struct {
 	data    [][]byte
 	batches []eventindex.Batch
 	disk    []byte
+	whole   bool // every event is in memory, so no entry of the index is Lost or Overflow
 }
 
 // FromDisk reports whether any of the last Read came from the spill, and so lies in s.
@@ -49,9 +50,6 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 		return fmt.Errorf("read of %d events: the limit is %d", r.Len(), MaxReadEvents)
 	}
 	scratch.index = slices.Grow(scratch.index[:0], int(r.Len()))[:r.Len()]
-	for i := range scratch.index {
-		scratch.index[i] = wire.Lost
-	}
 	marked, err := buf.awaitAndPin(ctx, r, scratch)
 	if err != nil {
 		return err
@@ -65,7 +63,9 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 	if err := buf.gather(marked, scratch); err != nil {
 		return err
 	}
-	buf.tellLack(r.First, scratch.index)
+	if !scratch.whole {
+		buf.tellLack(r.First, scratch.index)
+	}
 	if shrunk := ring.Guard(func() { err = send(scratch.index, scratch.data) }); shrunk != nil {
 		return shrunk
 	}
@@ -125,18 +125,31 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (id
 		}
 	}
 	r.End = min(r.End, buf.index.Head.NextID)
-	for _, dead := range buf.index.Overflow.Within(r) {
-		for id := dead.First; id < dead.End; id++ {
-			s.index[id-r.First] = wire.Overflow
-		}
-	}
 	s.batches = s.batches[:0]
 	buf.lent.Add(1)
+	var inMemory uint64
 	for _, b := range buf.index.Overlapping(r) {
 		b.Pin()
-		s.batches = append(s.batches, *b)
+		if s.batches = append(s.batches, *b); len(b.Parts) > 0 {
+			inMemory += b.Clip(r).Len()
+		}
+	}
+	if s.whole = inMemory == uint64(len(s.index)); !s.whole {
+		buf.indexLacks(r, s.index)
 	}
 	return r, nil
+}
+
+// indexLacks gives each event the entry that it keeps if no batch has its record. The caller holds buf.mu.
+func (buf *Buffer) indexLacks(marked ids.Range, index []uint32) {
+	for i := range index {
+		index[i] = wire.Lost
+	}
+	for _, dead := range buf.index.Overflow.Within(marked) {
+		for id := dead.First; id < dead.End; id++ {
+			index[id-marked.First] = wire.Overflow
+		}
+	}
 }
 
 func (buf *Buffer) refusal(r ids.Range) error {
@@ -207,8 +220,9 @@ func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Ra
 func appendRecords(data [][]byte, index []uint32, parts []eventindex.Part, first int) [][]byte {
 	if len(parts) == 1 {
 		offsets := parts[0].Offsets[first:][:len(index)+1]
-		for i := range index {
-			index[i] = offsets[i+1] - offsets[i]
+		start := offsets[0]
+		for i, end := range offsets[1:][:len(index)] {
+			index[i], start = end-start, end
 		}
 		return appendPiece(data, parts[0].Data[offsets[0]:offsets[len(index)]])
 	}
