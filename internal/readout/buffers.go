@@ -29,7 +29,7 @@ func (b Buffers) Progress(fill ids.Fill, fromBlock uint64, count int) (p wire.Fi
 	if h == nil {
 		return p, false
 	}
-	head, _ := h.Head()
+	head := h.Newest()
 	p = wire.FillProgress{NextID: head.NextID, BeamNs: head.BeamNs, Filled: head.Filled, Ended: head.Ended, FromBlock: fromBlock}
 	if count == 0 {
 		return p, true

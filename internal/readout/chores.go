@@ -83,7 +83,7 @@ func (r *readout) doChores(elapsed time.Duration) (next time.Duration) {
 	r.intake.heed(r.duty.step())
 	r.intake.boards.Tick(elapsed)
 	_, heldUp := r.duty.strain.Read()
-	r.Metrics.Gauge("held_up").SetFlag(heldUp)
+	r.duty.heldUp.SetFlag(heldUp)
 	if len(*r.intake.taking.Load()) == 0 {
 		return r.duty.calls.Every
 	}

@@ -38,7 +38,7 @@ type duty struct {
 	reopen           atomic.Pointer[follower.WrongHead] // a request to take a fill afresh, until the intake has done so
 	saveDue, takeDue pace.WakeUp
 
-	uncalled, unsaved, refused, knowsNoFill *telemetry.Gauge
+	uncalled, unsaved, refused, knowsNoFill, heldUp *telemetry.Gauge
 
 	mu       sync.Mutex
 	follower *follower.Follower
@@ -53,6 +53,7 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
 	d.uncalled, d.unsaved = d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
 	d.refused, d.knowsNoFill = d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
+	d.heldUp = d.Metrics.Gauge("held_up")
 	readouts := len(env.Site.Of(site.Readout))
 	d.calls = timing.CallsFor(readouts, env.Site.ReadoutBuffer)
 	d.strain, d.lateAge = strain.NewMeter(time.Duration(readouts)*strainRestEach), env.Site.ReadoutBuffer/5
@@ -175,7 +176,11 @@ func (r *readout) answerCalls(_ context.Context, conn *link.Socket, in *wire.Rea
 		}
 		status := d.answer(&call)
 		caller, frame = call.Claim, status.Append(frame[:0])
-		if err := wire.Send(conn, frame, callTimeout); err != nil {
+		written, err := conn.Offer([][]byte{frame}) // a deadline is a timer, and is needed only if the socket is full
+		if err == nil && written < len(frame) {
+			err = wire.Send(conn, frame[written:], callTimeout)
+		}
+		if err != nil {
 			return err
 		}
 		if call.Regard != regard { // a readout that is told to hurry must do so at once

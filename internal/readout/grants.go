@@ -134,6 +134,9 @@ func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) erro
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
 func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
+	if h.Newest().NextID >= end {
+		return true
+	}
 	head, moved := h.Head()
 	for left := aheadWait; head.NextID < end; {
 		was, began := head, s.Clock.Now()

@@ -166,7 +166,7 @@ func (in *intake) take(orders []model.Fill, wrong *follower.WrongHead) error {
 // discard closes a run's buffer and deletes its files, if its head is the one that wrong names. IDs never go back in a
 // buffer, so only a new buffer can accept a feeder whose event counter has been corrected.
 func (in *intake) discard(t taking, wrong *follower.WrongHead) bool {
-	if head, _ := t.buffer.Head(); wrong == nil || t.Number != wrong.Fill || head.NextID != wrong.NextID || head.Ended {
+	if head := t.buffer.Newest(); wrong == nil || t.Number != wrong.Fill || head.NextID != wrong.NextID || head.Ended {
 		return false
 	}
 	in.Log.Warn("the marks ran ahead of the other readouts', and have stopped: taking the run afresh", "run", t.Number, "id", wrong.NextID)

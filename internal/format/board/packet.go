@@ -90,10 +90,11 @@ func ParsePacketHead(message []byte, bytes int) (h PacketHead, err error) {
 }
 
 // ParseIndex reads the index that follows the head of a packet, whose whole length is bytes. It returns a copy of the
-// offsets, so that a feeder which shares its memory cannot change them after they are checked.
-func (h *PacketHead) ParseIndex(index []byte, bytes int) (offsets []uint32, err error) {
+// offsets, so that a feeder which shares its memory cannot change them after they are checked. The copy reuses the memory
+// of spare, which may be nil.
+func (h *PacketHead) ParseIndex(index []byte, bytes int, spare []uint32) (offsets []uint32, err error) {
 	const step = 2048 // a damaged head can claim far more events
-	offsets = make([]uint32, 1, min(h.Len(), step)+1)
+	offsets = append(slices.Grow(spare[:0], int(min(h.Len(), step))+1), 0)
 	var at uint32
 	for done, events := 0, int(h.Len()); done < events; done += step {
 		n := min(events-done, step)
@@ -113,9 +114,12 @@ func (h *PacketHead) ParseIndex(index []byte, bytes int) (offsets []uint32, err 
 }
 
 // ParsePacket reads a packet's message. Data lies in the message.
-func ParsePacket(message []byte) (p Packet, err error) {
+func ParsePacket(message []byte) (Packet, error) { return ParsePacketReusing(message, nil) }
+
+// ParsePacketReusing is ParsePacket with spare memory for the offsets.
+func ParsePacketReusing(message []byte, spare []uint32) (p Packet, err error) {
 	if p.PacketHead, err = ParsePacketHead(message, len(message)); err == nil {
-		p.Offsets, err = p.ParseIndex(message[PacketHeadBytes:], len(message))
+		p.Offsets, err = p.ParseIndex(message[PacketHeadBytes:], len(message), spare)
 	}
 	if err != nil {
 		return Packet{}, err

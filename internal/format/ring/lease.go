@@ -6,6 +6,10 @@ import (
 	"sync/atomic"
 )
 
+// mostSpares is how many returned packets' offsets a reader keeps for later packets. Those would otherwise be most of a
+// readout's garbage.
+const mostSpares = 256
+
 // Reader lends out a ring's messages. They may be returned in any order, and the reader moves the tail past those that
 // have been returned. It is safe for concurrent use.
 type Reader struct {
@@ -14,9 +18,10 @@ type Reader struct {
 	tail   atomic.Uint64 // the ring's own can be overwritten by its driver
 
 	mu     sync.Mutex
-	leases []*Lease // oldest first
-	next   uint64   // the position after the newest
-	former []*Lease // from before the driver began the ring afresh
+	leases []*Lease   // oldest first
+	next   uint64     // the position after the newest
+	former []*Lease   // from before the driver began the ring afresh
+	spares [][]uint32 // the offsets of packets that have been returned
 }
 
 // Lease keeps one message from being overwritten while the message has users. A new lease has one user.
@@ -24,6 +29,7 @@ type Lease struct {
 	reader   *Reader
 	at, next uint64
 	users    atomic.Int32
+	offsets  []uint32 // of its packet, if it was lent by Next
 	// Reserved means that this process is the ring's writer, and so can wait for room.
 	Reserved bool
 }
@@ -108,6 +114,9 @@ func (r *Reader) sweep() {
 func (r *Reader) freeUnused() {
 	r.former = slices.DeleteFunc(r.former, func(l *Lease) bool { return l.users.Load() == 0 })
 	for len(r.leases) > 0 && r.leases[0].users.Load() == 0 {
+		if offsets := r.leases[0].offsets; offsets != nil && len(r.spares) < mostSpares {
+			r.spares = append(r.spares, offsets)
+		}
 		r.free(r.leases[0].next)
 		r.leases[0], r.leases = nil, r.leases[1:]
 	}

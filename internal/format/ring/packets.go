@@ -2,6 +2,7 @@ package ring
 
 import (
 	"cmp"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/board"
 )
@@ -12,6 +13,11 @@ const maxSearchBytes = 64 << 20
 // Packet returns the first sound packet from a position up to head, which must be at most a lap later, and the
 // position after the packet. If there is none, the packet has no events. Damage describes what was passed over.
 func (r *Ring) Packet(position, head uint64) (p board.Packet, next uint64, damage error) {
+	return r.packet(position, head, nil)
+}
+
+// packet is Packet with spare memory for the offsets.
+func (r *Ring) packet(position, head uint64, spare []uint32) (p board.Packet, next uint64, damage error) {
 	for searched := 0; position != head; position, searched = position+8, searched+8 {
 		rest := r.messages[position%r.Size():]
 		published := min(uint64(len(rest)), head-position)
@@ -25,7 +31,7 @@ func (r *Ring) Packet(position, head uint64) (p board.Packet, next uint64, damag
 		switch {
 		case skips: // the next lap's first packet would have fitted here, so the zeros may hide others
 		case kind == board.KindPacket && uint64(n) <= published:
-			p, err := board.ParsePacket(rest[:n:n])
+			p, err := board.ParsePacketReusing(rest[:n:n], spare)
 			if err == nil {
 				return p, position + uint64(n), damage
 			}
@@ -37,7 +43,8 @@ func (r *Ring) Packet(position, head uint64) (p board.Packet, next uint64, damag
 	return board.Packet{}, head, damage
 }
 
-// Next lends the next sound packet, if there is one. Damage describes what was passed over on the way.
+// Next lends the next sound packet, if there is one. Damage describes what was passed over on the way. The packet's
+// offsets, like its data, may be used only while the lease has users.
 func (r *Reader) Next() (p board.Packet, lease *Lease, damage error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -46,7 +53,11 @@ func (r *Reader) Next() (p board.Packet, lease *Lease, damage error) {
 	if damage != nil {
 		return p, nil, damage
 	}
-	if err := Guard(func() { p, next, damage = r.ring.Packet(r.next, head) }); err != nil {
+	var spare []uint32
+	if n := len(r.spares); n > 0 && head != r.next {
+		spare, r.spares = r.spares[n-1], slices.Delete(r.spares, n-1, n)
+	}
+	if err := Guard(func() { p, next, damage = r.ring.packet(r.next, head, spare) }); err != nil {
 		return p, nil, err
 	}
 	if next == r.next {
@@ -57,6 +68,7 @@ func (r *Reader) Next() (p board.Packet, lease *Lease, damage error) {
 		r.freeUnused()
 		return p, nil, damage
 	}
+	lease.offsets = p.Offsets
 	return p, lease, damage
 }
 

@@ -185,6 +185,13 @@ func (buf *Buffer) Head() (Head, <-chan struct{}) {
 	return buf.index.Head, buf.nextChange()
 }
 
+// Newest returns the newest mark, for a caller that will not wait for the next.
+func (buf *Buffer) Newest() Head {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Head
+}
+
 func (buf *Buffer) nextChange() <-chan struct{} {
 	if buf.changed == nil {
 		buf.changed = make(chan struct{})

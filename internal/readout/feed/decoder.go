@@ -91,7 +91,7 @@ func (d *decoder) readPacket(bytes int) (p board.Packet, err error) {
 	}
 	front, err := d.read(board.PacketBytes(int(p.Len()), 0))
 	if err == nil {
-		p.Offsets, err = p.ParseIndex(front[board.PacketHeadBytes:], bytes)
+		p.Offsets, err = p.ParseIndex(front[board.PacketHeadBytes:], bytes, nil)
 	}
 	if err == nil {
 		d.unread, d.astray = bytes-len(front), false

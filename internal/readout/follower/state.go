@@ -103,7 +103,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 func (f *Follower) noteEnds() {
 	for _, fill := range f.state.Fills {
 		if own, _ := f.Buffers.Progress(fill.Number, 0, 0); own.Ended && (fill.End == nil || *fill.End != own.NextID) {
-			f.edit(fill.Number, func(fill *Fill) { fill.End = &own.NextID })
+			f.edit(fill.Number, func(fill *Fill) { fill.End = new(own.NextID) })
 		} else if fill.End != nil && own.NextID > *fill.End && f.unstopped(&fill) { // the last process had resumed it, and saved only its marks
 			f.edit(fill.Number, func(fill *Fill) { fill.End = nil })
 		}

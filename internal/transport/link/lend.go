@@ -56,18 +56,21 @@ func (s *Socket) Lend(parts [][]byte) (written int) {
 		written, _ = s.Offer(parts)
 		return written
 	}
-	empty := true
-	_ = s.raw.Control(func(fd uintptr) {
-		head := parts[0]
-		written, _ = rawio.Transfer(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(head)), len(head), unix.MSG_MORE)
-		if written == len(head) {
-			var lent int
-			lent, empty = p.pass(fd, s.list(parts[1:]))
-			written += lent
-		}
-	})
-	p.release(empty)
-	return written
+	s.out.begin(parts)
+	s.out.pipe = p
+	_ = s.raw.Control(s.out.lend)
+	s.out.pipe = nil // a pipe that the pool has dropped is closed once nothing refers to it
+	p.release(s.out.pipeEmpty)
+	return s.out.written
+}
+
+func (s *sending) lendTo(fd uintptr) {
+	head := s.vectors[0]
+	if s.written, _ = rawio.Transfer(unix.SYS_SENDTO, fd, unsafe.Pointer(head.Base), int(head.Len), unix.MSG_MORE); s.written == int(head.Len) {
+		var lent int
+		lent, s.pipeEmpty = s.pipe.pass(fd, s.vectors[1:])
+		s.written += lent
+	}
 }
 
 // release ends a use of the pipe. Only an empty one can be used again.

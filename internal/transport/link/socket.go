@@ -14,14 +14,28 @@ import (
 // Socket is a TCP connection whose reads and writes are those of a [rawio.Stream].
 type Socket struct {
 	*net.TCPConn
-	raw     syscall.RawConn
-	vectors []unix.Iovec // for Offer and Lend
+	raw syscall.RawConn
+	out sending
 
 	throttled bool
 }
 
+// sending is an Offer or Lend that is under way. A closure in its place would be allocated each time.
+type sending struct {
+	vectors     []unix.Iovec
+	pipe        *pipe
+	written     int
+	errno       syscall.Errno
+	pipeEmpty   bool
+	offer, lend func(fd uintptr)
+}
+
 // NewSocket takes over conn.
-func NewSocket(conn *net.TCPConn) *Socket { return &Socket{TCPConn: conn, raw: rawio.Of(conn).Raw} }
+func NewSocket(conn *net.TCPConn) *Socket {
+	s := &Socket{TCPConn: conn, raw: rawio.Of(conn).Raw}
+	s.out.offer, s.out.lend = s.out.offerTo, s.out.lendTo
+	return s
+}
 
 // Direct returns conn in the form that is cheapest for bulk data: a Socket if it is plain TCP.
 func Direct(conn net.Conn) net.Conn {
@@ -73,23 +87,22 @@ const maxVectors = 1024
 // Offer writes as much of parts as the socket takes at once, which may be
 // nothing, and never waits. Only one goroutine at a time may call it.
 func (s *Socket) Offer(parts [][]byte) (written int, err error) {
-	var errno syscall.Errno
-	err = s.raw.Control(func(fd uintptr) {
-		list := s.list(parts)
-		written, errno = rawio.Transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(list)), len(list), 0)
-	})
-	if err == nil && errno != 0 && errno != unix.EAGAIN {
-		err = os.NewSyscallError("writev", errno)
+	s.out.begin(parts)
+	if err = s.raw.Control(s.out.offer); err == nil && s.out.errno != 0 && s.out.errno != unix.EAGAIN {
+		err = os.NewSyscallError("writev", s.out.errno)
 	}
-	return written, err
+	return s.out.written, err
 }
 
-// list is parts as the kernel takes them, up to maxVectors.
-func (s *Socket) list(parts [][]byte) []unix.Iovec {
-	s.vectors = s.vectors[:0]
+func (s *sending) offerTo(fd uintptr) {
+	s.written, s.errno = rawio.Transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(s.vectors)), len(s.vectors), 0)
+}
+
+// begin lists parts as the kernel takes them, up to maxVectors.
+func (s *sending) begin(parts [][]byte) {
+	s.vectors, s.written, s.pipeEmpty = s.vectors[:0], 0, true
 	for i, part := range parts[:min(len(parts), maxVectors)] {
 		s.vectors = append(s.vectors, unix.Iovec{Base: unsafe.SliceData(part)})
 		s.vectors[i].SetLen(len(part))
 	}
-	return s.vectors
 }

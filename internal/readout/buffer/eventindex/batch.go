@@ -33,6 +33,16 @@ type Part struct {
 	Lease   *ring.Lease // of Data
 }
 
+// NewBatch returns a batch of one part. That is the usual kind, and takes one allocation.
+func NewBatch(r ids.Range, firstNs, lastNs int64, part Part) *Batch {
+	both := &struct {
+		Batch
+		parts [1]Part
+	}{Batch{Range: r, FirstNs: firstNs, LastNs: lastNs}, [1]Part{part}}
+	both.Parts = both.parts[:]
+	return &both.Batch
+}
+
 // Place is where a batch lies in the spill. Files are numbered from 1.
 type Place struct {
 	File      uint64
@@ -56,9 +66,10 @@ func (b *Batch) BytesBefore(id uint64) (bytes int) {
 
 // Cut returns the events r of a batch that is in memory, as a new batch. It pins nothing.
 func (b *Batch) Cut(r ids.Range) *Batch {
-	cut := &Batch{Range: r, FirstNs: b.timeOf(r.First), LastNs: b.timeOf(r.End - 1), Parts: make([]Part, len(b.Parts))}
-	for i, p := range b.Parts {
-		cut.Parts[i] = Part{p.Offsets[r.First-b.First : r.End-b.First+1], p.Data, p.Lease}
+	cut := NewBatch(r, b.timeOf(r.First), b.timeOf(r.End-1), Part{})
+	cut.Parts = slices.Grow(cut.Parts[:0], len(b.Parts))
+	for _, p := range b.Parts {
+		cut.Parts = append(cut.Parts, Part{p.Offsets[r.First-b.First : r.End-b.First+1], p.Data, p.Lease})
 	}
 	return cut
 }

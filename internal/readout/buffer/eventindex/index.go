@@ -282,6 +282,6 @@ func (ix *Index) Spilled(r ids.Range, place Place, nowNs int64) uint64 {
 		b.leave(part, nowNs, ix.hooks.Residence)
 	}
 	ix.drop(b)
-	b.Parts, b.Place = nil, place
+	found[0] = &Batch{Range: b.Range, FirstNs: b.FirstNs, LastNs: b.LastNs, Place: place} // b would keep its offsets alive
 	return waiting.Len()
 }

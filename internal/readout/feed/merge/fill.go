@@ -34,7 +34,7 @@ type Fill struct {
 }
 
 func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
-	head, _ := buf.Head()
+	head := buf.Newest()
 	resumed, _ := buf.Resumed()
 	// A start that seems to be far ahead means that the wall clock has been set back.
 	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
@@ -89,7 +89,7 @@ func (f *Fill) advance(ending bool) {
 	if f.merger.ended() {
 		f.Buffer.End()
 	}
-	if head, _ := f.Buffer.Head(); head.Ended && !f.closed {
+	if head := f.Buffer.Newest(); head.Ended && !f.closed {
 		f.close()
 		f.readout().Announce()
 	}
@@ -163,7 +163,7 @@ func (f *Fill) Status() board.Status {
 }
 
 func (f *Fill) status() board.Status {
-	head, _ := f.Buffer.Head()
+	head := f.Buffer.Newest()
 	st := board.Status{TakenNs: head.BeamNs, TakenID: head.NextID, StopBlock: f.stop.block}
 	if f.over {
 		st.Ended = board.Over

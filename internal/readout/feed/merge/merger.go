@@ -317,14 +317,15 @@ func (m *merger) gather(s *step) {
 		s.dropped.AddSet(l.dropped.Within(ids.Range{First: m.head.NextID, End: s.id}))
 		s.dropped.AddSet(l.oversize.Within(ids.Range{First: m.head.NextID, End: s.id}))
 	}
+	s.batches = make([]*eventindex.Batch, 0, 8)
 	var few [8]int
 	at := append(few[:0], make([]int, len(m.lanes))...) // each lane's first packet that is not passed
 	for first := m.head.NextID; first < s.id; {
 		r := ids.Range{First: first, End: s.id}
-		var having []*eventindex.Batch
+		having := make([]*eventindex.Batch, 0, len(few))
 		var masked []int // indexes into having
 		var lacking []*lane
-		var fed []uint16 // the first boards of the lanes that have these IDs
+		fed := make([]uint16, 0, len(few)) // the first boards of the lanes that have these IDs
 		var lost bool
 		for i, l := range m.lanes {
 			if l.noisy {

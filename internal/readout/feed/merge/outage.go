@@ -46,7 +46,7 @@ func (f *Fill) noteOutage(s step) {
 	if !f.Order.External || all.untilNs-all.fromNs < int64(shortestOutage) { // the synthetic detector's counter never stands still
 		return
 	}
-	head, _ := f.Buffer.Head()
+	head := f.Buffer.Newest()
 	if head.BeamNs >= all.untilNs {
 		return
 	}

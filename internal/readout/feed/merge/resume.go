@@ -40,7 +40,7 @@ func (st *Stream) resume() {
 		return
 	}
 	f.closed, f.moved = false, f.now
-	f.merger.head, _ = f.Buffer.Head()
+	f.merger.head = f.Buffer.Newest()
 	for _, l := range f.merger.lanes {
 		if l.FirstBoard == st.lane.FirstBoard {
 			f.merger.unmark(l)

@@ -131,7 +131,7 @@ func (f *Fill) followReopening() {
 	if !f.closed || f.retired || len(f.merger.lanes) > 0 && !f.stop.awaitsReopening {
 		return
 	}
-	if head, _ := f.Buffer.Head(); !head.Ended {
+	if head := f.Buffer.Newest(); !head.Ended {
 		f.closed, f.merger.head, f.stop.awaitsStragglers, f.stop.awaitsReopening = false, head, true, false
 		f.disconnect("the run is open again for the events that its feeders still hold") // any that joined just as it ended
 		f.merger.lanes = nil

@@ -62,7 +62,7 @@ func (f *Fill) join(st *Stream) (l *lane, marks eventindex.Marks, gap bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	marks.Block, marks.Boundaries = f.Order.Block, f.Buffer.Boundaries(0)
-	marks.Head, _ = f.Buffer.Head()
+	marks.Head = f.Buffer.Newest()
 	if st.invited = f.resumable; st.invited {
 		marks.Reopen()
 	}
@@ -121,9 +121,7 @@ func (st *Stream) feeds() bool { return !st.Fill.closed && st.lane.feeder == st.
 
 // Add gives the fill a packet that has passed Feeder.Check. The fill takes over the lease on the packet's data.
 func (st *Stream) Add(p board.Packet, lease *ring.Lease) {
-	packet := &eventindex.Batch{
-		Range: p.Range, FirstNs: p.FirstNs, LastNs: p.LastNs, Parts: []eventindex.Part{{Offsets: p.Offsets, Data: p.Data, Lease: lease}},
-	}
+	packet := eventindex.NewBatch(p.Range, p.FirstNs, p.LastNs, eventindex.Part{Offsets: p.Offsets, Data: p.Data, Lease: lease})
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	if !st.feeds() {
