@@ -47,6 +47,8 @@ type Sender struct {
 	Clock    pace.Clock
 
 	packing *packing // nil while no port is short, since bytes then cost less to send than to pack
+	turns   *turns   // nil for a sender that never waits for others
+	turn    turn
 	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
@@ -56,7 +58,7 @@ type Sender struct {
 }
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
-	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System}
+	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System, turns: r.turns}
 	s.scratch.Reads = &r.spillReads
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
@@ -155,6 +157,10 @@ func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
 }
 
 func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
+	if s.turns != nil && s.scratch.Behind() {
+		s.turns.take(&s.turn, deadline{spilled: s.scratch.FromDisk(), fill: g.Fill, first: g.Events[0].First})
+		defer s.turns.end()
+	}
 	piece := wire.Piece{LostPackets: s.Socket.Path().Lost, Index: index}
 	for _, d := range data {
 		piece.Bytes += len(d)

@@ -29,6 +29,7 @@ type readout struct {
 	intake     *intake
 	duty       *duty
 	packing    *packing
+	turns      *turns
 	chores     chores
 	spillReads buffer.DiskReads
 
@@ -37,7 +38,7 @@ type readout struct {
 
 // Run is one readout node, until ctx ends.
 func Run(ctx context.Context, env node.Env) error {
-	r := &readout{Env: env, intake: newIntake(env), packing: newPacking(), builders: len(env.Site.Of(site.Farm))}
+	r := &readout{Env: env, intake: newIntake(env), packing: newPacking(), turns: newTurns(), builders: len(env.Site.Of(site.Farm))}
 	defer r.intake.close()
 	r.spillReads.Patience = env.Site.ReadoutBuffer / 8
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))

@@ -35,10 +35,17 @@ type Scratch struct {
 	batches []eventindex.Batch
 	disk    []byte
 	whole   bool // every event is in memory, so no entry of the index is Lost or Overflow
+	behind  bool
 }
 
 // FromDisk reports whether any of the last Read came from the spill, and so lies in s.
 func (s *Scratch) FromDisk() bool { return len(s.disk) > 0 }
+
+// behindInDepth sets the age at which an event without a result means that the site is behind: the buffer time divided by this.
+const behindInDepth = 8
+
+// Behind reports whether, at the last Read, some event had waited long for its result.
+func (s *Scratch) Behind() bool { return s.behind }
 
 // Read waits until r has been marked or the run has ended. It then calls send
 // once, with an index entry for each event (its record's length, or Lost or
@@ -127,6 +134,7 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (id
 	r.End = min(r.End, buf.index.Head.NextID)
 	s.batches = s.batches[:0]
 	buf.lent.Add(1)
+	s.behind = buf.index.HoldsBefore(buf.nowNs() - int64(buf.config.Depth/behindInDepth))
 	var inMemory uint64
 	for _, b := range buf.index.Overlapping(r) {
 		b.Pin()

@@ -221,6 +221,11 @@ func (ix *Index) Oldest() (Oldest, bool) {
 	return Oldest{id, b.timeOf(id), b.Fill()}, true
 }
 
+// HoldsBefore reports whether the first batch, in memory or spilled, is wholly from before a beam time.
+func (ix *Index) HoldsBefore(beamNs int64) bool {
+	return len(ix.batches) > 0 && ix.batches[0].LastNs < beamNs
+}
+
 // SpillAtFill is the share of a ring at which spilling begins. It leaves the beam a quarter of the ring while the spill
 // is written, or room for two marks' events if that is more, but at most half.
 func (ix *Index) SpillAtFill() float64 { return max(0.5, min(0.75, 1-2*ix.largestMark)) }
