@@ -20,11 +20,15 @@ func (o *Orders) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, (*fields)(o)); err != nil || o.Protocol < firstRollingProtocol {
 		return err
 	}
+	understood := o.Text()
+	if bytes.Equal(understood, text) {
+		return nil
+	}
 	var compact bytes.Buffer
 	if err := json.Compact(&compact, text); err != nil {
 		return err
 	}
-	if understood := o.Text(); !bytes.Equal(understood, compact.Bytes()) && hasMore(parse(text), parse(understood)) {
+	if !bytes.Equal(understood, compact.Bytes()) && hasMore(parse(text), parse(understood)) {
 		o.whole = compact.String()
 	}
 	return nil

@@ -3,7 +3,6 @@ package wire
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -349,7 +348,7 @@ func (f *fields) orders() (e model.Epoch, orders *model.Orders, err error) {
 	e = model.Epoch{Fill: f.fillNumber(), StartNs: int64(f.Number()), Ended: f.fillNumber(), Version: f.Number()}
 	if text := f.text(); text != "" {
 		orders = new(model.Orders)
-		if err := json.Unmarshal([]byte(text), orders); err != nil {
+		if err := orders.UnmarshalJSON([]byte(text)); err != nil { // json.Unmarshal would first scan the text twice
 			return e, nil, errors.Join(ErrMalformed, err)
 		}
 	}
