@@ -164,6 +164,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [reacting-in-time.md](reacting-in-time.md): Reacting to a shortage in time, with no spill.
 - [when-prescales-begin.md](when-prescales-begin.md): When the buffer's prescales begin.
 - [continuing-the-mirrors.md](continuing-the-mirrors.md): A new leader continues the mirrors.
+- [a-readouts-wake-ups.md](a-readouts-wake-ups.md): What a readout's wake-ups cost, and answering the earliest deadline first.
 - [idle-readouts.md](idle-readouts.md): What an idle readout costs.
 - [paging-the-backlog.md](paging-the-backlog.md): Keeping a long backlog out of control.
 - [measuring-a-readout-on-its-links.md](measuring-a-readout-on-its-links.md): Measuring a slow readout on the builders' links.
