@@ -150,12 +150,15 @@ func (c *causes) find(o *observation) (building, stageTwo []model.Party) {
 	if len(found) == 0 && o.Time.Sub(c.unwritableAt) > justBefore { // until then, most samples of the loads show only that wait
 		found = o.shortOf()
 	}
+	if short := o.shortOf(); len(sources) == 0 && len(stores) > 0 && len(short) > 0 && o.roleOfParty(short[0]) == site.Store {
+		c.buildingSigns.note(short[0], o.Time) // stores that limp in turn are a sign against them all
+	}
 	found = c.buildingSigns.proven(o, first(found, o.builtWithout()), c.building)
 	if len(found) > 0 { // only one role is blamed at a time
 		role := o.roleOfParty(found[0])
 		maps.DeleteFunc(c.building, func(p model.Party, _ time.Time) bool { return o.roleOfParty(p) != role })
 	}
-	if len(stores)+len(buffer) > 0 {
+	if len(stores)+len(buffer) > 0 && len(found) > 0 { // an unproven sign must not hide the loads, or nobody is ever named
 		c.unwritableAt = o.Time
 	}
 	// A cause that has ended is blamed for the backlog that it left.

@@ -106,3 +106,18 @@ func TestASecondNodeOfTheBlamedRoleNeedsItsOwnProof(t *testing.T) {
 		}
 	}
 }
+
+// A limping store is found at fault for a moment now and then, which never proves it so.
+func TestSignsThatProveNothingDoNotHideThatTheStoresAreShort(t *testing.T) {
+	const store1 = 5
+	var remembered causes
+	for second, shown := range "x..x..x" {
+		o := spillingSite(&remembered, second)
+		if o.Loads = []model.Load{{Resource: model.StoresResource, Load: 1}}; shown == 'x' {
+			o.Nodes[store1].SilentS = 2
+		}
+		if got := partiesOf(o, "spilling"); second >= 4 && got != "[the store nodes]" {
+			t.Errorf("at %d s the spill is laid on %s", second, got)
+		}
+	}
+}

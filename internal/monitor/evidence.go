@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,16 +20,25 @@ const (
 // mismeasure them, so a moment's sign proves nothing.
 type evidence map[model.Party]stretch
 
-// proven takes the parties against which there are signs now, and returns those that may be named. Those that are named
-// already need no new proof.
-func (e *evidence) proven(o *observation, found []model.Party, named suspects) (proven []model.Party) {
+// note records a sign against a party, and returns how long there have been such signs.
+func (e *evidence) note(party model.Party, now time.Time) stretch {
 	if *e == nil {
 		*e = evidence{}
 	}
+	signs := stretch{now, now}
+	if last, known := (*e)[party]; known && now.Sub(last.to) <= longBreak {
+		signs.from = last.from
+	}
+	(*e)[party] = signs
+	return signs
+}
+
+// proven takes the parties against which there are signs now, and returns those that may be named. Those that are named
+// already need no new proof.
+func (e *evidence) proven(o *observation, found []model.Party, named suspects) (proven []model.Party) {
 	maps.DeleteFunc(*e, func(_ model.Party, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
 	for _, party := range found {
-		signs := stretch{cmp.Or((*e)[party].from, o.Time), o.Time}
-		(*e)[party] = signs
+		signs := e.note(party, o.Time)
 		if _, known := named[party]; known || signs.to.Sub(signs.from) >= provenAfter || o.beyondDoubt(party) {
 			proven = append(proven, party)
 		}
