@@ -139,6 +139,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
 - [top-rate.md](top-rate.md): What bounds the whole job's rate on one machine.
+- [cost-of-a-heartbeat.md](cost-of-a-heartbeat.md): Binary metrics, replies without a body, and one beat for a store's chores.
 - [stores-processor-time.md](stores-processor-time.md): A store's roofline, direct writes of the copy that is not read, and timer slack.
 - [vector-kernels.md](vector-kernels.md): Batches, vector kernels and prefetching in both stages.
 - [many-machines.md](many-machines.md): Fills on many machines.
@@ -347,6 +348,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [dead-time-overtaken-by-a-late-result.md](bugs/dead-time-overtaken-by-a-late-result.md): The simulation reported a released event as lost, and was wrong.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
+- [each-menu-was-held-whole.md](bugs/each-menu-was-held-whole.md): Control held each stored menu whole, twice.
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [feeders-that-return-after-the-stop.md](bugs/feeders-that-return-after-the-stop.md): Feeders that came back over 30 s after a stop lost their events.
