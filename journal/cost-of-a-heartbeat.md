@@ -28,6 +28,6 @@ No period or timeout has changed.
 ## What was not taken
 
 - **Sending only what has changed.** Both ends would have to agree on a base through lost replies and changes of leader. Histograms, which are the largest part, change in every heartbeat.
-- **An HTTP/1.1 connection for heartbeats and the stores' reports**, used from the caller's own goroutine. It would save most of HTTP/2's hand-offs. But a call that times out loses its connection, so a slow leader would get a handshake for each late answer. The branch `heartbeats-on-their-own-connection` has a prototype.
+- **An HTTP/1.1 connection for heartbeats and the stores' reports**, used from the caller's own goroutine. It would save most of HTTP/2's hand-offs. But a call that times out loses its connection, so a slow leader would get a handshake for each late answer. The commit `9e59f11d` has a prototype.
 
 The stores' reports to the ledger are unchanged.

@@ -57,7 +57,7 @@ This is **one fill** of each program, with 30 one-board readouts at 30,000 event
 
 **The aim of 0.35 has not been measured,** on the whole site or a quarter of it. Nor has `reference.yaml`, whose large records still go through the same copy. From the benchmark and 45 µs for each mark, we expect about 0.25 to 0.35 at 100,000 events/s.
 
-Two more changes are on the branch `generator-unfinished`. Neither is measured, and the new test of each fails.
+Two more changes are in the commits `a4666513` and `af05b452`, which are in the history but not in the code. Neither is measured, and the new test of each fails.
 
 - `a4666513` makes a waiting event's fragments in the packet, which saves one of the library's three copies. Its test can give two wrong IDs in a row, which is more than the library promises to survive.
 - `af05b452` lets the C header send marks only as often as the readout asks. It still sends one every 4 ms, which would cost 480 readouts several cores.

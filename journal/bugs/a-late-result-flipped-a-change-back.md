@@ -25,6 +25,6 @@ A second reader replayed that seed. The readouts had known of the late menu for 
 
 ## What is left
 
-- **A known issue: restarts.** A readout could save what it would tell a new dispatcher, in the same write as the orders, with no answer waiting for it. That is drafted on the branch `saved-places`, with the scripts in their failing form, but has not been through the simulation. The test is `TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan`.
+- **A known issue: restarts.** A readout could save what it would tell a new dispatcher, in the same write as the orders, with no answer waiting for it. That is drafted in the commit `b1c14c32`, with the scripts in their failing form, but has not been through the simulation. The test is `TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan`.
 - **A known issue: a cut.** A readout that was cut off from the dispatcher knows only a bound, and the successor takes the highest report. The other readouts know the place, so a mark on their reports would cure this. The test is `TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack`.
 - **A limit.** Even with both cures, all readouts can restart before that one write has ended, or lose it with their disks. Only waiting for those disks could close that.
