@@ -38,4 +38,4 @@ The proof is in [Commands wait for evidence](commands-wait-for-evidence.md#what-
 
 **If only the processes have restarted, the proof does not hold.** A store, farm or control machine that has stayed up has a clock that spans the fill. It could save the fill's start against its boot ID, as a readout does, and tell the time as before. It took a step of the clocks, a reboot of every readout and a restart of every other node, all in one fill.
 
-That is now built. Each node writes the file `fill-time` once for a fill, and no heartbeat waits for that write. The simulation's excuses no longer ask the product's `Timekeeper`, but only whether the machine has stayed up. `TestANodeKeepsAFillsTimeThroughARestart` failed before, and the script `a-restarted-store-forgets-the-time` fails if the file is not read. The script `a-new-leader-trusts-its-own-clock` now reboots its stores, since a restart no longer makes them forget.
+That is now built. Each node writes the file `fill-time` once for a fill, and no heartbeat waits for that write. The simulation's excuses now go by whether a machine has saved the start and stayed up, and not by what its process recalls. `TestANodeKeepsAFillsTimeThroughARestart` failed before, and the script `a-restarted-store-forgets-the-time` fails if the file is not read. The script `a-new-leader-trusts-its-own-clock` now reboots its stores, since a restart no longer makes them forget.

@@ -137,6 +137,20 @@ func TestAShortFarmIsNotLaidOnANodeThatWasLateOnce(t *testing.T) {
 	}
 }
 
+func TestAShortFarmIsNoLongerLaidOnANodeThatHasRecovered(t *testing.T) {
+	const farm0 = 2
+	var c causes
+	for second, want := range []string{"[]", "[]", "[farm-0]", "[farm-0]", "[farm-0]", "[the farm nodes]", "[the farm nodes]"} {
+		o := spillingSite(&c, second)
+		if o.Loads = []model.Load{{Resource: model.FarmResource, Load: 1}}; second <= 2 {
+			o.Nodes[farm0].SilentS = 2
+		}
+		if got := partiesOf(o, "spilling"); got != want {
+			t.Errorf("at %d s the spill is laid on %s", second, got)
+		}
+	}
+}
+
 func TestASlowFarmNodeStaysNamedThroughAQuickMoment(t *testing.T) {
 	var c causes
 	var got []string

@@ -14,8 +14,20 @@ A dispatcher got a change of menu or mask late, began it in its backlog, and die
 
 **Tests.** `TestAChangeBeginsInOnePlaceThoughTheSuccessorHearsOfNoResult` failed before in 6 of its 8 cases. The scripts `a-late-menu-begins-unannounced` and `a-late-mask-begins-unannounced` fail without the announcement.
 
-The two scripts `a-late-…-ignores-kept-slices` no longer caught their planted bugs, since the readouts now knew the place. They now restart the readouts too. In their first such form the dispatcher's own builder had stored a result that nobody could hand over, and 1 seed of 40 flipped back. That is the limit below, so they cut that builder off from the stores.
+**Cost.** The events after a late change wait for one call to the readouts. A change that comes in time waits for nothing.
 
-**Cost.** The events after a late change wait for one call to the readouts. A change that comes in time waits for nothing. No format changes.
+## Readouts that restart
 
-**Limit.** Readouts keep the place only in memory, and a masked or silent one is not waited for. So the promise still excepts a dispatcher that dies just as all readouts restart, or as one is cut off. [Closing that](a-late-mask-after-a-power-cut.md#what-those-fixes-left) would let a slow disk or a dead readout hold up a mask that is meant to stop a loss.
+The two scripts `a-late-…-ignores-kept-slices` no longer caught their planted bugs, since the readouts now knew the place. So they were made to restart the readouts too, and then 1 seed of 40 flipped back.
+The scripts were first changed to avoid that, and the flip was called a limit, because [waiting for the readouts' disks](a-late-mask-after-a-power-cut.md#what-those-fixes-left) would let a slow disk hold up a mask.
+
+A second reader replayed that seed. The readouts had known of the late menu for 0.6 s when they died. They had saved the new orders, which made the menu look punctual to their next process. Nothing had to wait.
+
+**Fix.** A readout saves what it would tell a new dispatcher, in the same write as the orders, and again when that changes (`follower/missed.go`). No answer waits for the write, and a change that comes in time causes none. The previous program ignores the new field.
+
+**Tests.** The scripts that had failed are back as `a-restarted-readout-forgets-a-late-menu` and `-mask`. The follower's own test is `TestAReadoutKnowsAfterARestartWhereALateChangeBegan`.
+
+## What is left
+
+- **A limit.** The dispatcher dies, and all readouts restart before one write has ended, or lose it with their disks. Only waiting for those disks could close that.
+- **A known issue.** A readout that was cut off from the dispatcher knows only a bound, and the successor takes the highest report. The other readouts know the place, so a mark on their reports would cure this. That changes a binary frame, and is not built. The test is `TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack`.

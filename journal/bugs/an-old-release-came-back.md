@@ -28,3 +28,6 @@ An event that only some readouts had spilled needs a verdict before the run can 
 | The stop waits | Rejected. After a power cut the boards often stay off, and a plain `run stop` has always ended such a run |
 | Record it as dead time, which a result can still fill | Rejected. If the feeders never return, that throws away the fragments that survived, and a protected line's event never reaches quarantine |
 | Build it from the boards that there are, and again if the feeders return | Chosen. A decision never changes, so the whole result is kept and can be exported. No data is lost either way |
+| Hold the incomplete verdict back on two racks, as the ledger does [for blocks in doubt](../../internal/control/ledger/deferred.go), and let it count when the next fill starts | Not built. A second reader found it. It throws nothing away and costs a sound site nothing, so this is a known issue and no limit |
+
+A kept result is in no stream and is never transferred, so the chosen design does lose these events for most users. The held verdict would delay their quarantine and the closing of their blocks until the wait for the feeders ends.

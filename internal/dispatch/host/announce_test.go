@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 // The dispatcher dies as soon as a slice with the change is built. Its builder hands that result over too late, or never.
@@ -53,4 +54,35 @@ func TestAChangeBeginsInOnePlaceThoughTheSuccessorHearsOfNoResult(t *testing.T) 
 			}
 		}
 	}
+}
+
+// The readout that was cut off knows only a bound. The successor goes by that, although the others know the place.
+func TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack(t *testing.T) {
+	changed := func(b built) bool { return b.Setting.Menu == "b" }
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	host := r.dispatchers()[0]
+	for _, m := range r.machines {
+		m.deaf = true
+	}
+	r.switchMenu("b")
+	r.builder.cannot = "a"
+	r.run(4 * time.Second)
+	r.part(host, 2)
+	r.machines[0].deaf = false
+	r.run(time.Second)
+	r.builder.cannot = ""
+	for until := r.now.Add(5 * time.Second); len(r.ids(1, changed)) == 0 && r.now.Before(until); {
+		r.run(dispatch.TickEvery)
+	}
+	r.kill(host)
+	for _, m := range r.machines {
+		m.deaf = false
+	}
+	r.run(2 * time.Second)
+	r.finish(1)
+	old, fresh := r.ids(1, func(b built) bool { return !changed(b) }), r.ids(1, changed)
+	t.Logf("%v lack the change, and %v have it", old, fresh)
+	openbug.Expect(t, old.Span().End > fresh.Span().First, "G9: a late change flips back if a readout has not heard where it began")
 }

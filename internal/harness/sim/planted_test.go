@@ -129,6 +129,8 @@ var plantedBugs = []plantedBug{
 	{"a kept attempt is reported as dead time", "dispatch/assign.go", "d.losses.Begin(assign)", "if a.kept == nil { d.losses.Begin(assign) }"},
 	{"an open attempt is handed over as durable", "farm/builder/kept.go", "h.Open = append(h.Open, o.kept(now, now))", "h.Durable = append(h.Durable, o.kept(now, now))"},
 	{"a successor forgets where a late menu began", "readout/follower/told.go", "block > change.FromBlock", "block > change.FromBlock+1e6"},
+	{"a restarted readout forgets a late menu", "readout/follower/told.go", "m != nil && m.Until > change.FromBlock", "m != nil && false"},
+	{"a restarted readout forgets a late mask", "readout/follower/told.go", "m != nil && m.Until > change.Begins()", "m != nil && false"},
 	{"a late mask is forgotten in a power cut", "readout/follower/told.go", "all.masks.note(int(kept.Masks), 0, all.unsureIDs.First)", ""},
 	{"a late mask is forgotten with the disks", "control/ledger/decided.go", "share.Counts.DeadTime < share.Counts.Events()", "false"},
 	{"a late menu returns after a power cut", "readout/follower/told.go", "all.menus.note(int(kept.Menus), 0, all.unsureBlocks.First)", ""},

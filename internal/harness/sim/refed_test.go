@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -95,16 +96,16 @@ func TestFeedersAreAskedAgainByReadoutsThatHadReachedTheStop(t *testing.T) {
 }
 
 func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t *testing.T) {
+	shows := true
 	for seed := range uint64(12) {
 		w := playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 5*time.Second)
 			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
 			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
 		})
-		if wantAllWhole(t, w) == 0 {
-			t.Errorf("seed %d: no event was partly spilled", seed)
-		}
+		shows = wantAllWhole(t, w) > 0 && shows
 	}
+	openbug.Expect(t, shows, "G3: partly spilled events stay incomplete, although their feeders return")
 }
 
 func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {

@@ -69,6 +69,8 @@ type toldOfFill struct {
 	unsavedUntil time.Duration
 	lateMask     int
 	earlierDrops earlierDrops
+	// recalled has the late changes that an earlier process had saved.
+	recalled savedMissed
 }
 
 // followMarks extends unsureIDs over what an earlier process may have told.
@@ -118,13 +120,13 @@ func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 func (f *Follower) toldOf(id wire.FillID) *toldOfFill {
 	if f.told[id] == nil {
 		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
-		f.told[id] = &toldOfFill{masks: toldByKnown{}, menus: toldByKnown{}}
+		f.told[id] = &toldOfFill{masks: toldByKnown{}, menus: toldByKnown{}, recalled: slices.Clone(f.state.fill(id.Number).Missed)}
 	}
 	return f.told[id]
 }
 
 // noteTold records that a caller is told of a fill's progress, and returns the changes that other dispatchers have missed.
-func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) (missed []wire.Missed) {
+func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) []wire.Missed {
 	at := slices.IndexFunc(f.state.Orders.Open, func(o model.OpenFill) bool { return o.Number == about.Number })
 	if at < 0 {
 		return nil
@@ -139,25 +141,36 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	all.followMarks(progress)
 	f.boundEarlierDrops(about.Number, &all.earlierDrops, progress)
 	for _, m := range about.Begun {
-		if m.Menu {
+		if all.recalled.begun(m); m.Menu {
 			all.menus.begun(m, &all.unsureBlocks)
 		} else {
 			all.masks.begun(m, &all.unsureIDs)
 			all.unsavedUntil = 0
 		}
 	}
+	missed := all.missedByOthers(open, about.Tenure)
+	f.keepMissed(open)
+	return missed
+}
+
+// missedByOthers returns the changes that dispatchers other than the given one have missed.
+func (t *toldOfFill) missedByOthers(open *model.OpenFill, tenure uint64) (missed []wire.Missed) {
 	for i, change := range open.Masks {
-		id := all.masks.before(i+1, about.Tenure)
-		if id > change.Begins() && id == all.unsureIDs.First && all.lateMask == 0 {
-			all.lateMask = i + 1
+		id := t.masks.before(i+1, tenure)
+		if id > change.Begins() && id == t.unsureIDs.First && t.lateMask == 0 {
+			t.lateMask = i + 1
 		}
-		if until := lateUntil(id, all.unsureIDs); id > change.Begins() || all.lateMask == i+1 && until > change.Begins() {
+		if until := lateUntil(id, t.unsureIDs); id > change.Begins() || t.lateMask == i+1 && until > change.Begins() {
 			missed = append(missed, wire.Missed{Change: i + 1, Until: until})
+		} else if m := t.recalled.find(false, i+1); m != nil && m.Until > change.Begins() {
+			missed = append(missed, wire.Missed(*m))
 		}
 	}
 	for _, change := range open.Menus {
-		if block := all.menus.before(change.Number, about.Tenure); block > change.FromBlock {
-			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: lateUntil(block, all.unsureBlocks)})
+		if block := t.menus.before(change.Number, tenure); block > change.FromBlock {
+			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: lateUntil(block, t.unsureBlocks)})
+		} else if m := t.recalled.find(true, change.Number); m != nil && m.Until > change.FromBlock {
+			missed = append(missed, wire.Missed(*m))
 		}
 	}
 	return missed
