@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/siteversion"
+	"valmont.example/kestrel/internal/util/sharedtext"
 )
 
 // assemble makes the parts of an empty ledger. A part can be given only those that are made before it.
@@ -27,7 +28,10 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	l.answers = &answers{txn: l.txn, commits: l.commits, fills: l.fills, staleCheck: l.staleCheck}
 	l.history = &history{txn: l.txn, fills: l.fills, answers: l.answers}
 	l.versions = &versions{txn: l.txn, commits: l.commits, members: l.members, answers: l.answers, history: l.history, began: now, programs: map[process]heardProgram{}}
-	l.menus = &menus{txn: l.txn, answers: l.answers, history: l.history, rules: map[string][]conditions.Rule{}, sets: map[string]conditions.Set{}}
+	l.menus = &menus{
+		txn: l.txn, answers: l.answers, history: l.history,
+		texts: map[string]sharedtext.Text{}, rules: map[string][]conditions.Rule{}, sets: map[string]conditions.Set{},
+	}
 	l.payloads = &payloads{txn: l.txn, table: validity.Table{}}
 	l.gates = &gates{txn: l.txn, fills: l.fills, history: l.history, menus: l.menus, payloads: l.payloads, epoch: 1}
 	l.history.gates = l.gates
@@ -74,7 +78,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.mirrors = &mirrors{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, history: l.history, orders: l.orders,
-		gates: l.gates, segments: l.segments, records: map[string][]byte{},
+		gates: l.gates, segments: l.segments, records: map[string][]byte{}, menuRecords: map[string]sharedtext.Text{},
 	}
 	l.allClear = &allClear{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history,

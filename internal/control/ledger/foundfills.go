@@ -121,7 +121,7 @@ func (r *recovery) copyFills(records, mirrored map[string][]byte, found *Ledger,
 		}
 	}
 	copySegments(records, mirrored, found, func(k blockKey) bool { return !wanted[numberedKey(fillPrefix, uint64(k.fill()))] })
-	maps.Copy(records, r.orders.menus.recordsFor(found.menus.list))
+	maps.Copy(records, r.orders.menus.recordsFor(found.menus))
 }
 
 // copySegments copies the records of the segments and pages that have no block elsewhere. A page that has some is copied
@@ -168,12 +168,12 @@ func (rs *releases) takeBack(others []model.Release) {
 	}
 }
 
-// recordsFor returns the records that would add those of some menus which are not stored.
-func (me *menus) recordsFor(others []model.Menu) map[string][]byte {
+// recordsFor returns the records that would add those menus of another ledger which are not stored.
+func (me *menus) recordsFor(other *menus) map[string][]byte {
 	records := map[string][]byte{}
-	for _, menu := range others {
+	for at, menu := range other.list {
 		if key := numberedKey(menuPrefix, uint64(len(me.list)+len(records))); me.get(menu.Version).Version == "" {
-			records[key] = seal(key, mustJSON(menu))
+			records[key] = seal(key, mustJSON(other.record(at)))
 		}
 	}
 	return records

@@ -46,7 +46,7 @@ func waitFor(limit time.Duration) conditions.Rule {
 func newGateRig(t *testing.T, rules ...conditions.Rule) *gateRig {
 	r := newRig(t, 2)
 	r.menus.list[0].Conditions = rules
-	r.dirty[numberedKey(menuPrefix, 0)] = r.menus.list[0]
+	r.dirty[numberedKey(menuPrefix, 0)] = r.menus.record(0)
 	r.config.PageSegments = testPageSegments
 	r.elect()
 	r.pass(time.Second)

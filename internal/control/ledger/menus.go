@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/util/sharedtext"
 )
 
 // menus is the table of stored menus.
@@ -17,12 +18,18 @@ type menus struct {
 	answers *answers
 	history *history
 
+	// list has the menus without their texts. Those are in texts, by version, and share what they have in common.
 	list  []model.Menu
+	texts map[string]sharedtext.Text
+	// inForce is the version and the text of the menu that was last read while it was in force.
+	inForce model.Menu
+
 	rules map[string][]conditions.Rule // of each stored menu that has conditions
 	sets  map[string]conditions.Set    // by ID (payloadsets.go)
 }
 
 func (me *menus) add(menu model.Menu) {
+	me.texts[menu.Version], menu.Text = sharedtext.Of(menu.Text), nil
 	me.list = append(me.list, menu)
 	if len(menu.Conditions) > 0 {
 		me.rules[menu.Version] = menu.Conditions
@@ -39,7 +46,7 @@ func (me *menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 		me.history.record(who, "menu put", menu.Name+" "+menu.Version)
 	}
 	me.answers.awaitAnnouncements(true)
-	return me.get(menu.Version)
+	return me.withText(menu.Version)
 }
 
 // CompleteMenu replaces a stored menu's text by one that differs only in having more fingerprints.
@@ -48,19 +55,44 @@ func (me *menus) CompleteMenu(who, version string, text []byte, now time.Time) e
 	at := slices.IndexFunc(me.list, func(m model.Menu) bool { return m.Version == version })
 	if at < 0 {
 		return rpc.ErrNotFound.With("no menu has the version %s", version)
-	} else if slices.Equal(me.list[at].Text, text) {
+	} else if slices.Equal(me.storedText(version), text) {
 		return nil
 	}
 	if err := me.answers.beginChange(); err != nil {
 		return err
 	}
-	me.list[at].Text = text
-	me.dirty[numberedKey(menuPrefix, uint64(at))] = me.list[at]
+	me.texts[version], me.inForce = sharedtext.Of(text), model.Menu{}
+	me.dirty[numberedKey(menuPrefix, uint64(at))] = me.record(at)
 	me.history.record(who, "menu fingerprinted", me.list[at].Name+" "+version)
 	return nil
 }
 
-// get returns the menu with exactly this version, or a zero one. Its text lacks the payloads, which textOf adds.
+// record returns a menu of the list as it is stored.
+func (me *menus) record(at int) model.Menu {
+	menu := me.list[at]
+	menu.Text = me.storedText(menu.Version)
+	return menu
+}
+
+// storedText returns a version's text without the payloads, which textOf adds.
+func (me *menus) storedText(version string) []byte {
+	base := conditions.Base(version)
+	if base != conditions.Base(me.head.Menu) {
+		return me.texts[base].Bytes()
+	} else if me.inForce.Version != base || me.inForce.Text == nil {
+		me.inForce = model.Menu{Version: base, Text: me.texts[base].Bytes()}
+	}
+	return me.inForce.Text
+}
+
+// withText is get with the stored text.
+func (me *menus) withText(version string) model.Menu {
+	menu := me.get(version)
+	menu.Text = me.storedText(version)
+	return menu
+}
+
+// get returns the menu with exactly this version, or a zero one. It has no text.
 func (me *menus) get(version string) model.Menu {
 	base := conditions.Base(version)
 	for _, menu := range slices.Backward(me.list) {
@@ -109,7 +141,7 @@ func (me *menus) Menus() []model.Menu {
 	me.answers.awaitAnnouncements(false)
 	list := slices.Clone(me.list)
 	for i := range list {
-		list[i].Text, list[i].InForce = nil, list[i].Version == conditions.Base(me.head.Menu)
+		list[i].InForce = list[i].Version == conditions.Base(me.head.Menu)
 		list[i].Offered = list[i].InForce && me.head.MenuOffered
 	}
 	return list

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/util/sharedtext"
 )
 
 // snapshotBytes is the size at which a frame of a snapshot takes no further record.
@@ -28,8 +29,10 @@ type mirrors struct {
 	gates      *gates
 	segments   *segments
 
-	records     map[string][]byte // the records to mirror, except the segments', which are too many to keep twice
-	loadedBytes int               // the size of all records when the leader began
+	// records and menuRecords have the records to mirror, except the segments', which are too many to keep twice.
+	records     map[string][]byte
+	menuRecords map[string]sharedtext.Text
+	loadedBytes int // the size of all records when the leader began
 }
 
 // load takes the records with which a leader begins.
@@ -42,7 +45,9 @@ func (mr *mirrors) load(stored map[string][]byte) {
 
 func (mr *mirrors) keep(records map[string][]byte) {
 	for key, value := range records {
-		if key < ColdPrefix && !strings.HasPrefix(key, segmentPrefix) && !strings.HasPrefix(key, recentPrefix) {
+		if strings.HasPrefix(key, menuPrefix) {
+			mr.menuRecords[key] = sharedtext.Of(value)
+		} else if key < ColdPrefix && !strings.HasPrefix(key, segmentPrefix) && !strings.HasPrefix(key, recentPrefix) {
 			mr.records[key] = value
 		}
 	}
@@ -62,6 +67,7 @@ func (mr *mirrors) number() mirrorwire.Position {
 func (mr *mirrors) commit(at mirrorwire.Position, puts map[string][]byte, deletes []string) []string {
 	for _, key := range deletes {
 		delete(mr.records, key)
+		delete(mr.menuRecords, key)
 	}
 	mr.keep(puts)
 	entry, spent := mr.commits.Commit(at, puts, deletes)
@@ -157,6 +163,7 @@ func (mr *mirrors) thin() bool {
 func (mr *mirrors) snapshot() mirror.Snapshot {
 	// These map iterators need no stop call, unlike iter.Pull. The maps may change between their steps.
 	records, segments := reflect.ValueOf(mr.records).MapRange(), reflect.ValueOf(mr.segments.byID).MapRange()
+	menus := reflect.ValueOf(mr.menuRecords).MapRange()
 	var record []byte
 	return func(put func(string, []byte)) bool {
 		for left := snapshotBytes; left > 0; {
@@ -167,6 +174,12 @@ func (mr *mirrors) snapshot() mirror.Snapshot {
 				left -= len(key) + len(value)
 			case records != nil:
 				records = nil
+			case menus != nil && menus.Next():
+				key, value := menus.Key().String(), menus.Value().Interface().(sharedtext.Text).Bytes()
+				put(key, value)
+				left -= len(key) + len(value)
+			case menus != nil:
+				menus = nil
 			case !segments.Next():
 				return false
 			default:

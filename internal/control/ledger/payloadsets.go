@@ -58,7 +58,7 @@ func (me *menus) PayloadsOf(version string) (conditions.Sets, error) {
 // textOf returns the text of a version, which lists its payloads.
 func (me *menus) textOf(version string) []byte {
 	sets, _ := me.setsOf(version)
-	return sets.Before(me.get(version).Text)
+	return sets.Before(me.storedText(version))
 }
 
 // stageTwoRules yields the rules of the conditions that a stored menu reads in stage two.

@@ -42,7 +42,7 @@ func TestARecoveryThatLosesDataUsesNoRunsNumberAgain(t *testing.T) {
 
 func TestASiteThatIsWronglyDeclaredNewUsesNoRunsNumberAgain(t *testing.T) {
 	r := newRig(t, 2)
-	menu := r.menus.get("v1")
+	menu := r.menus.withText("v1")
 	for range 2 { // the second ledger must also get past the number to which the first has skipped
 		lost := r.fills.newestNumber()
 		r.silence(0)

@@ -47,7 +47,7 @@ func (sd *schedules) switchMenu(who, version string, successors map[string]model
 	}
 	sd.history.record(who, "menu switch", menu.Name+" "+menu.Version)
 	sd.orders.revise()
-	return sd.menus.get(menu.Version), nil
+	return sd.menus.withText(menu.Version), nil
 }
 
 // OfferMenu puts a stored menu in force only if none is in force yet, so a default can never replace an operator's
@@ -71,7 +71,7 @@ func (sd *schedules) SwitchLines(who, from string, to model.Menu, successors map
 	sd.now = now
 	switch conditions.Base(sd.head.Menu) {
 	case to.Version:
-		return sd.menus.get(sd.head.Menu), sd.answers.beginChange()
+		return sd.menus.withText(sd.head.Menu), sd.answers.beginChange()
 	case from:
 	default:
 		return model.Menu{}, rpc.ErrConflict.With("menu %s has been replaced meanwhile", from)
