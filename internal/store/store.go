@@ -151,16 +151,17 @@ func (s *Store) Serve(ctx context.Context, data, users net.Listener) {
 	}
 }
 
-// repeat does a chore again and again, and logs the first of each run of failures.
+// repeat does a chore again and again, and logs the first of each run of failures. All chores keep to one beat, since
+// waking the process costs more than most of them do.
 func (s *Store) repeat(ctx context.Context, chore func(context.Context) error) {
 	for failing := false; ; {
 		err := chore(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Log.Warn("background work failed; it will be tried again", "error", err)
 		}
-		pause := chorePeriod
+		pause := s.Clock.UntilBeat(chorePeriod)
 		if failing = err != nil; failing {
-			pause *= 5
+			pause = 5 * chorePeriod
 		}
 		if !s.Clock.Wait(ctx, pause, nil) {
 			return
