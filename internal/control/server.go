@@ -29,6 +29,10 @@ import (
 // maxReaderBytes bounds the requests that anyone may send, which are all small.
 const maxReaderBytes = 4 << 10
 
+// noOrders is the usual reply to a heartbeat. It is sent with no body to the programs that understand that, because
+// HTTP/2 then needs one packet and not two.
+var noOrders *model.Orders
+
 // server is the HTTP side of a member.
 type server struct {
 	site   *site.Site
@@ -201,6 +205,10 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 	}
 	mux.HandleFunc("POST "+call.Path, func(w http.ResponseWriter, r *http.Request) {
 		reply, err := answer(w, r)
+		if err == nil && reply == any(noOrders) && rpc.SpeaksOf(r).Newest >= siteversion.Third {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
 		s.respond(w, reply, err)
 	})
 }

@@ -268,6 +268,8 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 		return reply, "", unchangedByAnyTry, nil
 	case response.StatusCode == http.StatusOK && response.Header.Get(UnchangedHeader) != "":
 		return reply, "", unchanged, nil
+	case response.StatusCode == http.StatusNoContent:
+		return []byte("null"), "", changed, nil
 	case response.StatusCode == http.StatusOK:
 		return reply, "", changed, nil
 	}
