@@ -10,6 +10,9 @@ import (
 )
 
 func (l *leader) heartbeat(c caller, beat nodeapi.Heartbeat) (orders *model.Orders, err error) {
+	if err := beat.Unpack(); err != nil {
+		return nil, rpc.ErrInvalid.With("%s: %v", beat.Node.Name(), err)
+	}
 	l.heedStrays(&beat, time.Now())
 	var v verdict
 	l.applyInTurn(&l.heartbeatTurn, func(lg *ledger.Ledger, now time.Time) {

@@ -86,7 +86,8 @@ var Steps = []Step{
 				"A run's totals count summaries. " +
 				"A node keeps the time of a fill that it saw ordered, and saves it in its folder.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
-				"A store's heartbeat says if it serves users. A heartbeat may give the beam time.",
+				"A store's heartbeat says if it serves users. A heartbeat may give the beam time, and have its metrics in binary.",
+			"proto/rpc": "A heartbeat that gets no orders has a reply without a body, if its sender speaks this version.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
 				"A recovery says what it has done, and an operator can end its hold.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +

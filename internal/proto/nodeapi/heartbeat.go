@@ -20,6 +20,8 @@ type Heartbeat struct {
 	Ready   bool               `json:"ready"`   // a run may start
 	Metrics telemetry.Snapshot `json:"metrics"`
 	Seen    uint64             `json:"seen"` // Version of the last Orders received
+	// PackedMetrics takes the place of Metrics on the way to control, from site version 3 on.
+	PackedMetrics []byte `json:"packed_metrics,omitempty"`
 	// Knows is the epoch of the newest orders that a readout or farm node has had, from anyone.
 	Knows model.Epoch `json:"knows,omitzero"`
 	// Obstacle is why the node is not ready, if it knows.
@@ -84,7 +86,19 @@ type Heartbeat struct {
 // Heartbeat returns the orders, or nil if their Version is still beat.Seen.
 func (c *Client) Heartbeat(ctx context.Context, beat Heartbeat) (*model.Orders, error) {
 	beat.Protocol, beat.Speaks = Protocol, siteversion.Spoken()
+	if c.Notice().Version >= siteversion.Third {
+		beat.Metrics, beat.PackedMetrics = telemetry.Snapshot{}, beat.Metrics.Pack()
+	}
 	return c.heartbeats.Do(ctx, c.conn, CallHeartbeat, beat)
+}
+
+// Unpack restores the Metrics of a heartbeat that has arrived.
+func (h *Heartbeat) Unpack() (err error) {
+	if h.PackedMetrics != nil {
+		h.Metrics, err = telemetry.Unpack(h.PackedMetrics)
+		h.PackedMetrics = nil
+	}
+	return err
 }
 
 // Introduce sends one heartbeat by itself, and gives up when ctx ends. It serves only to have control hear of the node's
