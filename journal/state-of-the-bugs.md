@@ -188,7 +188,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H5 | [A replaced disk could not give back its last copies if it was read-only](bugs/a-read-only-disk-could-not-return.md) | Fixed | `TestADiskWhoseLabelCannotBeWrittenRunsUnderItsNewNumber` |
 | H5 | [A retired store made the loss of one rack wait for a person](bugs/a-retired-store-blocked-a-write-off.md) | Fixed | `TestAnEmptiedStoreDoesNotMakeOneRacksLossWaitForAPerson` |
 | H5 | [A disk that was added after one was removed never joined](bugs/an-added-disk-was-born-retired.md) | Fixed | `TestANewDiskAtAForgottenStoresAddressIsANewStore` |
-| H5 | A disk that does not return after a power cut waits for a person while it may have a last copy | **Open** | [`TestADiskThatDiesInAPowerCutIsWrittenOff`](../internal/control/ledger/storepast_test.go) |
+| H5 | A disk that does not return after a power cut waits for a person while it may have a last copy | [A limit](bugs/a-disk-that-died-in-a-power-cut.md#why-the-wait-is-a-limit) | [`TestLimitADiskThatMayHaveALastCopyWaitsForAPerson`](../internal/control/ledger/storepast_test.go) |
 | H6 | [A mover could not find disks that had changed slots](bugs/a-reader-lost-disks-that-changed-slots.md) | Fixed | `TestAReaderFindsStoresAtWhoseOldAddressesOthersAnswer` |
 | H6 | [A transfer deleted another site's only copy](bugs/a-transfer-deleted-another-sites-file.md) | Fixed | `TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt` |
 | H6 | [A transfer gave up too soon, and piled up versions](bugs/a-transfer-gave-up-too-soon.md) | Fixed | `TestATransferGoesOnWithItsManifestOnTape` |

@@ -24,4 +24,18 @@
 
 ## What failed: ending in doubt
 
-The reviewer also proposed to end the fill with the missing IDs as dead time in doubt, which a late result would fill. I built that, and it passed its own tests and 300 schedules. Seed 484 of the simulation then showed an event as dead time while its released result lay on a store that was merely switched off. Kestrel promises that an outage costs time and never an answer, so I took it out again. While an ID is missing, the store waits for a person (`TestADiskThatDiesInAPowerCutIsWrittenOff`, which is expected to fail).
+The reviewer also proposed to end the fill with the missing IDs as dead time in doubt, which a late result would fill. I built that, and it passed its own tests and 300 schedules. Seed 484 of the simulation then showed an event as dead time while its released result lay on a store that was merely switched off. Kestrel promises that an outage costs time and never an answer, so I took it out again. While an ID is missing, the store waits for a person.
+
+## Why the wait is a limit
+
+The README listed two waits under H5: this one, and [that of a recovery beside an empty store](../a-disk-has-an-identity.md#the-wait-that-stays). Each has two histories that no running node can tell apart. In one of them the silent store has the last copy, of a result here and of the ledger's commits there. A rule that writes the store off in the harmless history does so in the other too, and control never gives up a last copy by itself. More evidence would not help here. A readout can record that it has released an ID only after the stores have confirmed it, unless each release waits for a sync of the readout's disk, and that disk can come back old as well.
+
+What could still be a bug is work that waits although it does not depend on the store. These are the things that wait:
+
+| What waits | Why it depends on the store |
+|---|---|
+| The blocks with missing IDs, and so their run | Closing them as dead time gave a wrong answer, as the section above shows |
+| The all-clear | It says that every released event is on two racks, which is false in the second history |
+| Control's write-off of further dead stores | It needs the all-clear, since such a store may be the other half of a pair |
+
+The next fill starts, ends and completes meanwhile (`TestTheNextFillDoesNotWaitForADeadDiskThatMayHaveALastCopy`). So the line has moved to the limits, with no change to the code. `TestLimitADiskThatMayHaveALastCopyWaitsForAPerson` shows the wait.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
@@ -77,7 +78,7 @@ func TestASecondDeadDiskIsWrittenOffThoughAVerdictOnItWaits(t *testing.T) {
 	r.wantWinners(0, only)
 }
 
-func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
+func TestLimitADiskThatMayHaveALastCopyWaitsForAPerson(t *testing.T) {
 	r := newRig(t, 1)
 	r.writeOffAfter(20 * time.Second)
 	for _, d := range r.disks {
@@ -86,7 +87,7 @@ func TestADiskThatDiesInAPowerCutIsWrittenOff(t *testing.T) {
 	r.disks[0].silent = true
 	r.elect()
 	r.withFarm(2*time.Minute, 0)
-	openbug.Expect(t, r.members.storeAt(0).Standing != model.Absent, "H5: a disk that does not return after a power cut waits for a person while it may have a last copy")
+	openbug.Limit(t, r.members.storeAt(0).Standing != model.Absent, "a disk that does not return after a power cut waits for a person while it may have a last copy")
 }
 
 func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
@@ -155,4 +156,22 @@ func TestAnEndedFillWaitsForADeadDiskThatMayHaveALastCopy(t *testing.T) {
 	r.wantStates(model.Open)
 	r.disks[0].restart()
 	r.wantComplete(1, 1)
+}
+
+func TestTheNextFillDoesNotWaitForADeadDiskThatMayHaveALastCopy(t *testing.T) {
+	r := newRig(t, 1)
+	r.park(span(10, blockIDs), 1, 2)
+	cutPowerAndLoseADisk(r)
+	r.withFarm(2*time.Minute, 0)
+	next := r.start("two").Number
+	r.withFarm(5*time.Second, 0)
+	r.park([]model.Part{{Fill: next, IDs: ids.Of(ids.Range{End: blockIDs})}}, 1, 2)
+	report := nodeapi.BlockReport{Fill: next, Ended: true, Total: 1, Front: model.Front{NextID: blockIDs}, Blocks: []model.BlockCut{{End: blockIDs, Menu: "v1"}}}
+	_, err := r.ReportBlocks(report, r.clock)
+	r.must(err)
+	r.withFarm(time.Minute, 0)
+	r.drain(1, 2)
+	if run := r.fills.run(next.FirstRun()); !run.drained() || run.complete != 1 || r.members.storeAt(0).Standing != model.Present {
+		t.Errorf("the disk is %s, and the runs are %+v", r.members.storeAt(0).Standing, r.Runs())
+	}
 }
