@@ -50,6 +50,7 @@ type Client struct {
 	members   []site.Node
 	leader    atomic.Int64 // index in members of the best guess
 	http      *http.Client
+	line      *line // for a node's heartbeats and a store's reports
 	user      string
 	addresses addresses
 	tries     *tries
@@ -90,6 +91,9 @@ func NewClient(s *site.Site, creds *credentials.Set, from site.Node) *Client {
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 		// That one connection must not wait out TCP's backoff after a cut, or control would take the node for silent.
 		dial = link.DialTLSWithoutBackoff
+		c.line = &line{idle: map[string][]*lineConn{}, dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			return dial(ctx, from, addr, creds.ClientTLS())
+		}}
 		c.crowdPause = min(time.Duration(max(len(s.Nodes)-crowdFrom, 0))*time.Millisecond, longestCrowdPause)
 	} else if u, err := user.Current(); err == nil {
 		c.user = url.PathEscape(u.Username)
@@ -250,7 +254,11 @@ func (c *Client) post(ctx context.Context, to site.Node, path string, body []byt
 	if token, ok := ctx.Value(tokenKey{}).(string); ok {
 		request.Header.Set(CommandHeader, token)
 	}
-	response, err := c.http.Do(request)
+	do := c.http.Do
+	if c.line != nil && (path == "/v1/heartbeat" || path == "/v1/stores/sync") {
+		do = c.line.RoundTrip
+	}
+	response, err := do(request)
 	if err != nil {
 		if c.addresses.failed(to, addr); connected.Load() {
 			did = unknown
