@@ -192,7 +192,7 @@ expect: {max_residence: 2m, spill: allowed, shed: required, incomplete: 600}`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	pick := library.Picker()
+	pick := library.Pick
 	for _, b := range rig.JSONRows[archive.Summary](s, "blocks") {
 		for id := b.First; id < b.First+b.Events && isGood(b.Block); id++ {
 			if library.Truth(pick(id)).Process == collision.Charm {

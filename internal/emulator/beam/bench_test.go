@@ -3,6 +3,7 @@ package beam_test
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -100,15 +102,17 @@ func BenchmarkAppend(b *testing.B) {
 }
 
 func BenchmarkEmit(b *testing.B) {
+	batches := sync.Pool{New: func() any { return new(beam.Batch) }}
 	benchmarkSource(b, func(src *beam.Source, sink *ring, first uint64) {
-		var places [benchEvents]beam.Place
-		for i := range places {
-			id := first + uint64(i)
-			size := src.Size(benchSchedule, id)
-			places[i] = beam.Place{ID: id, Room: sink.Space(size)[:size]}
-			sink.Add(id, 0, places[i].Room)
+		batch := batches.Get().(*beam.Batch)
+		defer batches.Put(batch)
+		room, size := beam.Room{Range: ids.Range{First: first, End: first + benchEvents}}, 0
+		for _, n := range batch.Draw(src, benchSchedule, room.Range) {
+			size += int(n)
 		}
-		src.Emit(places[:], benchSchedule, 1)
+		room.Bytes = sink.Space(size)[:size]
+		sink.Add(first, 0, room.Bytes)
+		batch.Emit([]beam.Room{room}, 1)
 	})
 }
 

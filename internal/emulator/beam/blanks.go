@@ -115,3 +115,19 @@ func fillIn(dst, blank []byte, fill ids.Fill, id uint64, beamNs int64) {
 		le.PutUint64(tail[16:], le.Uint64(blank[end-8:])^change)
 	}
 }
+
+// stageGeneric makes the records of consecutive events at the start of dst, for as long as they fit.
+func (b *blanks) stageGeneric(dst []byte, collisions []int32, times []int64, fill ids.Fill, first uint64) (events, bytes int) {
+	for i, collision := range collisions {
+		blank := b.record(int(collision))
+		if bytes+len(blank) > len(dst) {
+			return i, bytes
+		}
+		fillIn(dst[bytes:][:len(blank)], blank, fill, first+uint64(i), times[i])
+		bytes += len(blank)
+	}
+	return len(collisions), bytes
+}
+
+// placeInLine is how far into a cache line some memory starts.
+func placeInLine(memory []byte) int { return int(uintptr(unsafe.Pointer(&memory[0])) % lineBytes) }

@@ -99,14 +99,44 @@ func (s Schedule) TimeOf(id uint64) int64 {
 	if id >= s.events {
 		return int64(s.length)
 	}
+	ns, _ := s.stepOf(id).timeOf(id)
+	return ns
+}
+
+// timesOf gives the beam times of consecutive events, as TimeOf would. It divides only at the start of each step, and
+// from there adds the spacing and carries the remainder.
+func (s Schedule) timesOf(first uint64, times []int64) {
+	for len(times) > 0 && first < s.events {
+		st := s.stepOf(first)
+		ns, rest := st.timeOf(first)
+		count := st.count
+		spacingNs, spacingRest := st.lengthNs/int64(count), uint64(st.lengthNs)%count
+		part := times[:min(uint64(len(times)), st.first+count-first)]
+		for i := range part {
+			part[i] = ns
+			less, borrow := bits.Sub64(rest+spacingRest, count, 0)
+			ns, rest = ns+spacingNs+1-int64(borrow), less+count&-borrow
+		}
+		first, times = first+uint64(len(part)), times[len(part):]
+	}
+	for i := range times {
+		times[i] = int64(s.length)
+	}
+}
+
+func (s Schedule) stepOf(id uint64) *step {
 	steps := s.steps
 	if last := len(steps) - 1; id >= steps[last].first { // a fill is mostly its flat top
-		steps = steps[last:]
+		return &steps[last]
 	}
-	st := &steps[sort.Search(len(steps)-1, func(i int) bool { return steps[i+1].first > id })]
+	return &steps[sort.Search(len(steps)-1, func(i int) bool { return steps[i+1].first > id })]
+}
+
+// timeOf returns an event's beam time, and what was rounded off it, in nanoseconds times the step's count.
+func (st *step) timeOf(id uint64) (ns int64, rest uint64) {
 	hi, lo := bits.Mul64(id-st.first, uint64(st.lengthNs))
-	ns, _ := bits.Div64(hi, lo, st.count)
-	return st.startNs + int64(ns)
+	whole, rest := bits.Div64(hi, lo, st.count)
+	return st.startNs + int64(whole), rest
 }
 
 // Events is the number of collisions in the whole schedule.

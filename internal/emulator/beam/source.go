@@ -19,7 +19,7 @@ import (
 // safe for concurrent use.
 type Source struct {
 	firstBoard, boards int
-	pick               func(id uint64) int
+	pickAll            func(first uint64, collisions []int32)
 	blanks             *blanks
 	spoiler            spoiler
 	meanBytes          float64
@@ -31,7 +31,7 @@ type Source struct {
 type library struct {
 	collisions int
 	payload    func(collision, board int) []byte
-	pick       func(id uint64) int
+	pickAll    func(first uint64, collisions []int32) // of consecutive events
 }
 
 // libraryOf simulates the scenario's collisions for some boards, or reads the export that it plays.
@@ -50,8 +50,11 @@ func libraryOf(sc scenario.Scenario, firstBoard, boards int) (library, error) {
 	if r.Sum != sc.Play.Sum {
 		return library{}, fmt.Errorf("%s no longer has just the events that it had when the fill began", sc.Play.Folder)
 	}
-	events := uint64(r.Events)
-	return library{r.Events, r.Payload, func(id uint64) int { return int(id % events) }}, nil
+	return library{r.Events, r.Payload, func(first uint64, collisions []int32) {
+		for i := range collisions {
+			collisions[i] = int32((first + uint64(i)) % uint64(r.Events))
+		}
+	}}, nil
 }
 
 // NewSource lays out the scenario's collisions for these boards.
@@ -64,13 +67,21 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
 	}
-	s := &Source{firstBoard: firstBoard, boards: boards, pick: library.pick, blanks: blanks, spoiler: newSpoiler(sc)}
+	s := &Source{firstBoard: firstBoard, boards: boards, pickAll: library.pickAll, blanks: blanks, spoiler: newSpoiler(sc)}
 	debug.FreeOSMemory() // the library's payloads, which are as large as their copy in blanks
-	const sample = 1 << 16
-	for id := range uint64(sample) {
-		s.meanBytes += float64(len(blanks.record(s.pick(id)))) / sample
+	sample := make([]int32, 1<<16)
+	s.pickAll(0, sample)
+	for _, collision := range sample {
+		s.meanBytes += float64(len(blanks.record(int(collision)))) / float64(len(sample))
 	}
 	return s, nil
+}
+
+// pick returns the collision that an event shows.
+func (s *Source) pick(id uint64) int {
+	var collision [1]int32
+	s.pickAll(id, collision[:])
+	return int(collision[0])
 }
 
 // simulated returns the scenario whose collisions are used. A detector with too few boards for its layers can still be

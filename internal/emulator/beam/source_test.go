@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/emulator/collision"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/scenario"
 )
 
@@ -127,12 +128,12 @@ func TestEmitAndAnySplitGiveTheSameBytes(t *testing.T) {
 		}
 		for _, skew := range []int{0, 3, 8} {
 			memory := bytes.Repeat([]byte{0xAA}, skew+len(want)+128)
-			var places []beam.Place // end to end, and so at every alignment
-			for id, rest := uint64(first), memory[skew:]; id < end; id++ {
-				size := src.Size(schedule, id)
-				places, rest = append(places, beam.Place{ID: id, Room: rest[:size]}), rest[size:]
+			var batch beam.Batch
+			events, size := ids.Range{First: first, End: end}, 0
+			for _, n := range batch.Draw(src, schedule, events) {
+				size += int(n)
 			}
-			src.Emit(places, schedule, 7)
+			batch.Emit([]beam.Room{{Range: events, Bytes: memory[skew:][:size]}}, 7) // end to end, and so at every alignment
 			if !bytes.Equal(memory[skew:][:len(want)], want) {
 				t.Errorf("source %d, skew %d: Emit differs from Append", i, skew)
 			}

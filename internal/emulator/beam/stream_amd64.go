@@ -3,11 +3,10 @@
 package beam
 
 import (
-	"unsafe"
-
 	"golang.org/x/sys/cpu"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/util/uncached"
 )
 
 var (
@@ -21,7 +20,7 @@ const minStreamBytes = 1024
 // stream does what fillIn does, in one pass and without reading dst into the
 // cache, and meanwhile fetches the next collision's record.
 func (b *blanks) stream(dst []byte, collision, next int, fill ids.Fill, id uint64, beamNs int64) {
-	place := int(uintptr(unsafe.Pointer(&dst[0])) % 64)
+	place := placeInLine(dst)
 	if !hasStream || len(dst) < minStreamBytes || place%8 != 0 {
 		fillIn(dst, b.record(collision), fill, id, beamNs)
 		return
@@ -67,3 +66,19 @@ func streamAVX512(dst *byte, n int, src, tails *byte, shift int, next *byte, fil
 
 //go:noescape
 func streamAVX2(dst *byte, n int, src, tails *byte, shift int, next *byte, fill ids.Fill, id uint64, beamNs int64)
+
+// copying gives the assembly the offsets of the fields.
+type copying uncached.Copying
+
+// stage does what stageGeneric does, and meanwhile advances the copy of the last stage. It may write margin bytes
+// past dst, and it reads prefetchAhead collisions past the last.
+func (b *blanks) stage(dst []byte, collisions []int32, times []int64, fill ids.Fill, first uint64, last *uncached.Copying) (events, bytes int) {
+	if !hasStream {
+		return b.stageGeneric(dst, collisions, times, fill, first)
+	}
+	_, _ = dst[:len(dst)+margin], collisions[:len(collisions)+prefetchAhead]
+	return stageAVX2(&dst[0], len(dst), &b.bytes[0], &b.starts[0], &collisions[0], &times[0], len(collisions), fill, first, (*copying)(last))
+}
+
+//go:noescape
+func stageAVX2(dst *byte, room int, blanks *byte, starts *int, collisions *int32, times *int64, n int, fill ids.Fill, first uint64, last *copying) (events, bytes int)

@@ -48,3 +48,9 @@ func TestTheIdentitysCRCIsTheSameOnEveryProcessor(t *testing.T) {
 		t.Errorf("the CRC is %x, want %x", got, want)
 	}
 }
+
+func TestABatchIsTheSameWithoutVectorInstructions(t *testing.T) {
+	defer func(had bool) { hasStream = had }(hasStream)
+	hasStream = false
+	checkBatches(t)
+}

@@ -123,10 +123,10 @@ func (l *Library) Payload(collision, board int) []byte {
 	return payload
 }
 
-// Picker returns Pick as a function that does not keep the payloads in memory.
-func (l *Library) Picker() func(id uint64) int {
+// Picker returns PickAll as a function that does not keep the payloads in memory.
+func (l *Library) Picker() func(first uint64, picked []int32) {
 	m := l.mix
-	return m.Pick
+	return m.PickAll
 }
 
 // Truth is what a collision was made from. It is for tests: nothing that

@@ -74,12 +74,13 @@ func TestAnySplitGivesTheSameSortedHits(t *testing.T) {
 	layout, _ := detector.NewLayout(48)
 	for _, part := range [][2]int{{0, 1}, {1, 20}, {21, 24}, {45, 1}, {46, 2}} {
 		l := mustBuild(t, sc, part[0], part[1])
-		pick := l.Picker()
+		picked := make([]int32, l.Len())
+		l.Picker()(0, picked)
 		for board := part[0]; board < part[0]+part[1]; board++ {
 			_, from, to := layout.Sector(board)
 			for collision := range l.Len() {
 				payload := l.Payload(collision, board)
-				if !bytes.Equal(payload, whole.Payload(collision, board)) || pick(uint64(collision)) != whole.Pick(uint64(collision)) {
+				if !bytes.Equal(payload, whole.Payload(collision, board)) || int(picked[collision]) != whole.Pick(uint64(collision)) {
 					t.Fatalf("collision %d differs on board %d", collision, board)
 				}
 				for i, last := 0, from; i < len(payload)/detector.HitBytes; i++ {

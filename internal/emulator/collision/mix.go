@@ -115,14 +115,32 @@ func hashBound(share float64) uint64 { return uint64(share * 0x1p53) }
 // Pick returns the collision that an event shows. It depends only on the
 // scenario and the ID. Busy events come in aligned trains of the scenario's burst.
 func (m *mix) Pick(id uint64) int {
-	hash := scramble(m.pickKey + id*golden)
-	process := 0
-	for hash>>11 >= m.bounds[process] {
-		process++
+	var picked [1]int32
+	m.PickAll(id, picked[:])
+	return int(picked[0])
+}
+
+// PickAll gives the collisions of consecutive events.
+func (m *mix) PickAll(first uint64, picked []int32) {
+	train, into := first/m.burst, first%m.burst
+	for state := m.pickKey + first*golden; len(picked) > 0; train, into = train+1, 0 {
+		spans := &m.ordinary
+		if scramble(m.trainKey+train*golden)>>11 < m.busyBelow {
+			spans = &m.busy
+		}
+		part := picked[:min(uint64(len(picked)), m.burst-into)]
+		for i := range part {
+			hash, process := scramble(state), 0
+			for hash>>11 >= m.bounds[process] {
+				process++
+			}
+			if s := &spans[process]; s.bounds == nil { // the usual case of pick, which is too long to be inlined
+				part[i] = int32(s.first + scaleTo(scramble(hash), s.count))
+			} else {
+				part[i] = int32(s.pick(scramble(hash)))
+			}
+			state += golden
+		}
+		picked = picked[len(part):]
 	}
-	s := &m.ordinary[process]
-	if scramble(m.trainKey+id/m.burst*golden)>>11 < m.busyBelow {
-		s = &m.busy[process]
-	}
-	return s.pick(scramble(hash))
 }

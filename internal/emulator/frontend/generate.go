@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +24,6 @@ const (
 	// recent events took, or from an optimistic model if that gives more, as it does at a run's start.
 	shareTime                 = tick * 4 / 5
 	leastEventNs, leastByteNs = 100, 0.1
-
-	// A packet ends at the first of these limits.
-	packetBytes  = feeder.PacketBytes
-	packetEvents = beam.MaxPlaces
 )
 
 // packet is consecutive events, and their room in the ring if they found any.
@@ -85,9 +82,10 @@ func (r *run) nextRoundNs(markNs int64) int64 {
 
 // share is one goroutine's part of a round.
 type share struct {
+	batch   beam.Batch
 	packets []packet
 	ends    []uint32 // of all their events
-	places  []beam.Place
+	rooms   []beam.Room
 }
 
 // generate writes a run's collisions as their times come, and never waits for room.
@@ -161,7 +159,8 @@ func (g *generator) write(r *run, events ids.Range) {
 		others.Wait()
 	}
 	each(func(s *share, events ids.Range) { s.measure(r, events) })
-	for _, s := range g.shares[:n] {
+	for share := range n {
+		s := &g.shares[share]
 		ends := s.ends
 		for i := range s.packets {
 			p := &s.packets[i]
@@ -176,34 +175,31 @@ func (g *generator) write(r *run, events ids.Range) {
 	}
 }
 
-// measure cuts the events into packets.
+// measure draws the events, and cuts them into packets.
 func (s *share) measure(r *run, events ids.Range) {
-	packets, ends := s.packets[:0], s.ends[:0]
-	for id, size := events.First, 0; id < events.End; id++ {
-		bytes := r.source.Size(r.schedule, id)
-		if size += bytes; id == events.First || size > packetBytes || packets[len(packets)-1].Len() == packetEvents {
-			packets, size = append(packets, packet{Range: ids.One(id)}), bytes
+	sizes := s.batch.Draw(r.source, r.schedule, events)
+	s.packets, s.ends = s.packets[:0], slices.Grow(s.ends[:0], len(sizes))[:len(sizes)]
+	for first, ends := events.First, s.ends; len(sizes) > 0; {
+		n, end := 0, uint32(0)
+		for _, size := range sizes[:min(len(sizes), feeder.PacketEvents)] {
+			if end += size; end > feeder.PacketBytes && n > 0 {
+				break
+			}
+			ends[n], n = end, n+1
 		}
-		packets[len(packets)-1].End, ends = id+1, append(ends, uint32(size))
+		s.packets = append(s.packets, packet{Range: ids.Range{First: first, End: first + uint64(n)}})
+		first, sizes, ends = first+uint64(n), sizes[n:], ends[n:]
 	}
-	s.packets, s.ends = packets, ends
 }
 
 func (s *share) emit(r *run) {
-	ends, places := s.ends, s.places[:0]
+	ends, rooms := s.ends, s.rooms[:0]
 	for _, p := range s.packets {
-		if len(places)+int(p.Len()) > beam.MaxPlaces {
-			r.source.Emit(places, r.schedule, ids.Fill(r.Number))
-			places = places[:0]
-		}
 		if p.fits {
-			data, from := p.room.Lay(ends[:p.Len()]), uint32(0)
-			for i, end := range ends[:p.Len()] {
-				places, from = append(places, beam.Place{ID: p.First + uint64(i), Room: data[from:end]}), end
-			}
+			rooms = append(rooms, beam.Room{Range: p.Range, Bytes: p.room.Lay(ends[:p.Len()])})
 		}
 		ends = ends[p.Len():]
 	}
-	r.source.Emit(places, r.schedule, ids.Fill(r.Number))
-	s.places = places
+	s.batch.Emit(rooms, ids.Fill(r.Number))
+	s.rooms = rooms
 }
