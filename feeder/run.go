@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/util/uncached"
 )
 
 const (
@@ -270,7 +271,8 @@ func (r *Run) flush() {
 		return
 	}
 	if p, fits := r.reserve(s.Events, len(s.data)); fits {
-		copy(p.Lay(s.ends), s.data)
+		copying := uncached.Begin(p.Lay(s.ends), s.data) // the readout reads it only when a slice is built
+		copying.Finish()
 	}
 	s.Count, s.ends, s.data = 0, s.ends[:0], s.data[:0]
 }
