@@ -30,11 +30,17 @@ const redialPause, refusedPause = 10 * time.Millisecond, 250 * time.Millisecond
 // connection is one lane's way to the readout.
 type connection struct {
 	*feeder
-	conn    net.Conn
+	conn    wire
 	out     io.Writer
 	lane    int
 	opened  time.Time // just before the hello
 	streams []*stream // guarded by feeder.mu
+}
+
+// wire is what a connection needs of its socket.
+type wire interface {
+	io.ReadWriteCloser
+	SetReadDeadline(time.Time) error
 }
 
 // stream is how far one connection has sent a run. Only the sending goroutine changes it.
@@ -86,30 +92,40 @@ func (f *feeder) connect(ctx context.Context, lane int) error {
 }
 
 func (c *connection) serve(ctx context.Context) error {
-	if c.out = c.conn; c.socket() != nil {
-		c.out = rawio.Of(c.socket())
+	if err := c.greet(ctx); err != nil {
+		return err
 	}
+	c.out = rawio.Writer(c.conn)
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	group.Go(c.listen)
-	group.Go(func() error {
-		h := board.Hello{FirstBoard: uint16(c.FirstBoard), Boards: uint16(c.Boards), Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1)), Flags: board.Notices}
-		if c.Synthetic {
-			h.Flags |= board.Synthetic
-		}
-		hello := board.Encode(board.KindHello, []byte(board.Magic), uint32(board.Version), h)
-		var err error
-		if local, ok := c.conn.(*net.UnixConn); ok {
-			_, _, err = local.WriteMsgUnix(hello, unix.UnixRights(int(c.file.Fd())), nil)
-		} else {
-			_, err = c.conn.Write(hello)
-		}
+	group.Go(func() (err error) {
 		for err == nil {
 			err = c.sendNext(ctx)
 		}
 		return err
 	})
 	return group.Wait()
+}
+
+// greet sends the hello, with the ring if the socket can carry it. It closes the connection if it fails.
+func (c *connection) greet(ctx context.Context) (err error) {
+	conn := c.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	h := board.Hello{FirstBoard: uint16(c.FirstBoard), Boards: uint16(c.Boards), Lane: uint16(c.lane), Lanes: uint16(max(c.Lanes, 1)), Flags: board.Notices}
+	if c.Synthetic {
+		h.Flags |= board.Synthetic
+	}
+	hello := board.Encode(board.KindHello, []byte(board.Magic), uint32(board.Version), h)
+	if local, ok := conn.(*net.UnixConn); !ok {
+		_, err = conn.Write(hello)
+	} else if _, _, err = local.WriteMsgUnix(hello, unix.UnixRights(int(c.file.Fd())), nil); err == nil {
+		c.conn, err = rawio.Quieten(local) // or each mark that the readout reads would wake this process again
+	}
+	if err != nil {
+		_ = conn.Close() // the first error says more
+	}
+	return err
 }
 
 // socket returns the connection's kernel socket, or nil if it has none, as with a pipe in a test.
