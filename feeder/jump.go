@@ -2,8 +2,10 @@ package feeder
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/proto/timing"
 )
@@ -16,10 +18,13 @@ const leapNs = int64(50 * time.Millisecond)
 type doubted struct {
 	waiting bool
 	// steady means that it waits, and that neither its ID nor its time jumps. Only a later event can then show it wrong.
-	steady   bool
-	id       uint64
-	beamNs   int64
-	payloads [][]byte // in data
+	steady bool
+	id     uint64
+	beamNs int64
+	bytes  int // of its fragments
+	// record is its fragments. An event that is too large has none yet, and keeps its payloads in data instead.
+	record   []byte
+	payloads [][]byte
 	data     []byte
 }
 
@@ -89,18 +94,47 @@ func (r *Run) release(beamNs int64) {
 
 func (r *Run) doubt(id uint64, beamNs int64, payloads [][]byte) {
 	d := &r.doubted
-	*d = doubted{waiting: true, steady: id == r.nextID && !r.leaps(beamNs), id: id, beamNs: beamNs, payloads: d.payloads[:0], data: d.data[:0]}
+	d.waiting, d.steady, d.id, d.beamNs = true, id == r.nextID && !r.leaps(beamNs), id, beamNs
+	r.keep(d, payloads)
+	if beamNs > r.eventNs && r.takeTurnToMark(id, beamNs) {
+		r.markWritten()
+	} else if beamNs > r.eventNs && beamNs >= max(r.newest.ns, r.postedNs)+int64(timing.UnsafeTime) {
+		r.postWritten()
+	}
+}
+
+// keep takes a waiting event's bytes from the program. Its fragments are made right behind the staged events, where they
+// will most likely stay, unless an earlier event is waiting for that place.
+func (r *Run) keep(d *doubted, payloads [][]byte) {
+	d.bytes = 0
+	for _, payload := range payloads {
+		d.bytes += fragmentBytes(payload)
+	}
+	if d.bytes > event.MaxEventBytes {
+		d.keepPayloads(payloads)
+		return
+	}
+	var record []byte
+	if s := &r.staged; !r.disputed.waiting {
+		s.data = slices.Grow(s.data, d.bytes)
+		record = s.data[len(s.data):]
+	}
+	for i, payload := range payloads {
+		if payload != nil {
+			record = event.AppendFragment(record, uint16(r.feeder.FirstBoard+i), r.Number, d.id, d.beamNs, payload)
+		}
+	}
+	d.record = record
+}
+
+func (d *doubted) keepPayloads(payloads [][]byte) {
+	d.payloads, d.data = d.payloads[:0], d.data[:0]
 	for _, payload := range payloads {
 		if at := len(d.data); len(payload) > 0 {
 			d.data = append(d.data, payload...)
 			payload = d.data[at:]
 		}
 		d.payloads = append(d.payloads, payload)
-	}
-	if beamNs > r.eventNs && r.takeTurnToMark(id, beamNs) {
-		r.markWritten()
-	} else if beamNs > r.eventNs && beamNs >= max(r.newest.ns, r.postedNs)+int64(timing.UnsafeTime) {
-		r.postWritten()
 	}
 }
 
@@ -127,7 +161,7 @@ func (r *Run) decide(d *doubted, id uint64, beamNs, placeNs int64) {
 		return
 	}
 	if d.waiting, d.steady = false, false; id > d.id && beamNs >= d.beamNs {
-		r.event(d.id, placeNs, d.beamNs, d.payloads)
+		r.event(d, placeNs)
 	} else {
 		slog.Warn("left out an event whose ID or beam time jumped ahead", "id", d.id, "beam_ns", d.beamNs)
 	}

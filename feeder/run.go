@@ -222,17 +222,14 @@ func (r *Run) Event(id uint64, beamNs int64, payloads ...[]byte) error {
 	return nil
 }
 
-// event writes an event that goes back neither in ID nor in time. Its fragments have the time statedNs.
-func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
-	bytes := 0
-	for _, payload := range payloads {
-		bytes += fragmentBytes(payload)
-	}
+// event writes an event that goes back neither in ID nor in time. Packets and marks take it to be at beamNs.
+func (r *Run) event(d *doubted, beamNs int64) {
+	id, bytes := d.id, d.bytes
 	if beamNs > r.eventNs && (beamNs >= r.nextBoundaryNs() || r.takeTurnToMark(id, beamNs)) && beamNs > r.newest.ns {
 		r.mark(beamNs, id)
 	}
 	if bytes > event.MaxEventBytes {
-		r.tooLarge(id, beamNs, statedNs, payloads, bytes)
+		r.tooLarge(id, beamNs, d.beamNs, d.payloads, bytes)
 		return
 	}
 	s := &r.staged
@@ -242,11 +239,7 @@ func (r *Run) event(id uint64, beamNs, statedNs int64, payloads [][]byte) {
 	if s.Count == 0 {
 		s.First, s.FirstNs = id, beamNs
 	}
-	for i, payload := range payloads {
-		if payload != nil {
-			s.data = event.AppendFragment(s.data, uint16(r.feeder.FirstBoard+i), r.Number, id, statedNs, payload)
-		}
-	}
+	s.data = append(s.data, d.record...) // which mostly lies there already
 	s.Count, s.LastNs, s.ends = s.Count+1, beamNs, append(s.ends, uint32(len(s.data)))
 	r.nextID, r.eventNs = id+1, beamNs
 }
