@@ -86,7 +86,7 @@ func TestClosingEitherEndEndsAQuietSocketsWaits(t *testing.T) {
 		} else {
 			must(t, peer.Close())
 		}
-		if <-ended == nil || <-ended == nil {
+		if first, second := <-ended, <-ended; first == nil || second == nil {
 			t.Errorf("closed by itself %v: a call succeeded", own)
 		}
 	}
