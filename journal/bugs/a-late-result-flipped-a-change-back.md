@@ -23,6 +23,11 @@ The scripts were first changed to avoid that, and the flip was called a limit, b
 
 A second reader replayed that seed. The readouts had known of the late menu for 0.6 s when they died. They had saved the new orders, which made the menu look punctual to their next process. Nothing had to wait.
 
+## An unmask that the dispatcher held back
+
+Seed 508 of the simulation flipped a change that every readout had in time. One readout had restarted, so the dispatcher postponed the unmask past what it might have dropped, and only that dispatcher knew. Its successor began the unmask where it was due, below slices that were already released with the mask.
+A call now lists the changes that are held back, and the readouts count what they tell meanwhile as told without them. The seed passes with that, and fails if the readouts ignore the list. A first version sent the list only from site version 3 on, and the seed still failed. The list is a new value in an old field, which an old readout takes for a bound that rules nothing out, though it then stops extending its own bound after a restart. The slices between a postponement and the next call are not covered.
+
 ## What is left
 
 - **A known issue: restarts.** A readout could save what it would tell a new dispatcher, in the same write as the orders, with no answer waiting for it. That is drafted in the commit `b1c14c32`, with the scripts in their failing form, but has not been through the simulation. The test is `TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan`.

@@ -62,6 +62,16 @@ func (all missedChanges) begun(menus bool, fixed uint64) (list []wire.Missed) {
 	return list
 }
 
+// postponed lists the changes that this dispatcher holds back, and has not stamped before a position.
+func (all missedChanges) postponed(fixed uint64) (list []wire.Missed) {
+	for change, c := range all {
+		if c.placed && c.late && c.begins >= fixed && c.until == c.begins {
+			list = append(list, wire.Missed{Change: change, Until: wire.NotBegun})
+		}
+	}
+	return list
+}
+
 // forgetAfter forgets where the changes after the last one begin, since control has taken them back.
 func (all missedChanges) forgetAfter(last int) {
 	for change, c := range all {

@@ -110,8 +110,13 @@ type FillCall struct {
 	// Clock is the beam time by the dispatcher's clock.
 	Clock model.ClockReading
 	// Begun says where this dispatcher has begun the changes that came late. A successor must not begin them later.
+	// It also lists the changes of mask that it knows of and holds back, with NotBegun.
 	Begun []Missed
 }
+
+// NotBegun is the Until of a change that a dispatcher holds back. It gives out all that it is told of without that change.
+// A readout of site version 2 takes it for a bound that rules nothing out.
+const NotBegun = 1<<64 - 1
 
 // Status answers a Call.
 type Status struct {

@@ -141,6 +141,8 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	for _, m := range about.Begun {
 		if m.Menu {
 			all.menus.begun(m, &all.unsureBlocks)
+		} else if m.Until == wire.NotBegun {
+			all.masks.note(m.Change-1, about.Tenure, progress.NextID)
 		} else {
 			all.masks.begun(m, &all.unsureIDs)
 			all.unsavedUntil = 0

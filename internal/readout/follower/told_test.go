@@ -60,3 +60,13 @@ func TestASuccessorBeginsALateMaskWhereTheDispatcherDid(t *testing.T) {
 		t.Errorf("the successor hears %+v", got)
 	}
 }
+
+func TestASuccessorHearsHowFarADispatcherHeldAPunctualMaskBack(t *testing.T) {
+	ask := afterRestart(115)
+	for _, nextID := range []uint64{130, 140} {
+		ask(nextID, wire.FillCall{Tenure: 1, Begun: []wire.Missed{{Change: 1, Until: wire.NotBegun}}})
+	}
+	if got := ask(160, wire.FillCall{Tenure: 2}); !slices.Equal(got, []wire.Missed{{Change: 1, Until: 140}}) {
+		t.Errorf("the successor hears %+v", got)
+	}
+}
