@@ -74,6 +74,21 @@ An earlier round had found two more. Late readouts parsed `/proc/stat` with `Ssc
 
 All three failures at 65,000 and 75,000 began at the end of the ramp, about when the first builder was killed. The pass at 75,000 cost 2.6 CPU-s/GB, so 100,000 would need about 28 cores. With only the changes on this page, and without the last rule for slices, 40,000 passed once. 55,000 and 62,000 then failed once each, with no dead time and a worst residence of 1,250 and 1,472 ms. The fixes in the table above were not switched off one at a time on real processes, so their separate gains in rate are not known.
 
+### Beside the last release
+
+`e605018` and `8adb4fd8`, which also has the cheaper readout, generator and heartbeats, then took that scenario in turn at 55,000 events/s, on new seeds. The host was busy, and the last column is how long the 32 cores waited for it in all, during a run of about a minute.
+
+| Program | Result | Dead events | Worst residence, ms | Nodes; generator, in CPU-s/GB | Waited, s |
+|---|---|---|---|---|---|
+| `e605018` | Failed | 797,777 | 5,408 | 5.15; 1.69 | 421 |
+| `8adb4fd8` | Shed | 0 | 1,955 | 2.53; 0.45 | 393 |
+| `e605018` | Failed | 366,652 | 4,684 | 3.43; 1.08 | 227 |
+| `8adb4fd8` | Passed | 0 | 818 | 2.51; 0.43 | 117 |
+| `e605018` | Failed | 40,682 | 3,217 | 2.94; 0.83 | 139 |
+| `8adb4fd8` | Shed | 0 | 1,896 | 2.51; 0.43 | 169 |
+
+The costs are for each GB that was not dead time. A byte now costs the same whether or not the site is behind, and the generator costs half. But 55,000 is no top rate yet, since only one fill of three passed.
+
 ## The shape of the traffic
 
 These fills had no faults, and took 55,000 events/s on 32 cores while the host was quiet. Each row is one fill. The machine's very first fill cost a fifth more, and is left out. None of the variants was kept.
