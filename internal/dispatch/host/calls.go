@@ -111,7 +111,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 			about.Begun = t.stamps.begun()
 			about.WrongHead = l.wrongHead(now, t, readout)
 		}
-		about.Begun = append(about.Begun, t.stamps.missedMasks.postponed(t.stamps.fixedID)...)
+		about.Begun = append(about.Begun, t.stamps.missedMasks.postponed(t.stamps.assumed, t.stamps.fixedID)...)
 		t.noteCall(readout, &about, call.Brief)
 		call.Fills = append(call.Fills, about)
 	}

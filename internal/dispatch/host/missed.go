@@ -62,10 +62,11 @@ func (all missedChanges) begun(menus bool, fixed uint64) (list []wire.Missed) {
 	return list
 }
 
-// postponed lists the changes that this dispatcher holds back, and has not stamped before a position.
-func (all missedChanges) postponed(fixed uint64) (list []wire.Missed) {
+// postponed lists the changes that this dispatcher holds back for the drops that it assumes, and has not stamped before a
+// position. The readouts know of any other reason to hold one back, and tell a successor themselves.
+func (all missedChanges) postponed(assumed map[int]uint64, fixed uint64) (list []wire.Missed) {
 	for change, c := range all {
-		if c.placed && c.late && c.begins >= fixed && c.until == c.begins {
+		if c.placed && c.late && c.begins >= fixed && assumed[change] == c.begins {
 			list = append(list, wire.Missed{Change: change, Until: wire.NotBegun})
 		}
 	}

@@ -32,11 +32,12 @@ type stamps struct {
 	missedMenus, missedMasks missedChanges
 	toldBlocks, toldIDs      toldByKnown // by changes of menu, and of mask
 	announcing               announcement
+	assumed                  map[int]uint64 // by change of mask, the end of the drops that no readout can report
 }
 
 func newStamps() stamps {
 	return stamps{
-		missedMenus: missedChanges{}, missedMasks: missedChanges{},
+		missedMenus: missedChanges{}, missedMasks: missedChanges{}, assumed: map[int]uint64{},
 		toldBlocks: toldByKnown{}, toldIDs: toldByKnown{}, announcing: announcement{block: never, id: never},
 	}
 }

@@ -92,6 +92,7 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 			u.below = max(u.below, id)
 			if k := model.NextUnmask(changes, cmp.Or(u.knownMasks, t.masksBegun()), &l.node.Readouts[i]); k < len(changes) {
 				t.stamps.inherit(wire.Missed{Change: k + 1, Until: u.below})
+				t.stamps.assumed[k+1] = max(t.stamps.assumed[k+1], u.below)
 			}
 		}
 	}
