@@ -86,3 +86,5 @@ Seeds 2743 and 29677 held a site that had lost one rack. A store in another rack
 ### The simulation covers `--lose-data`
 
 The dropped script is back as `a-recovery-never-gives-up-two-racks`, with the tester's excuse, which its author did not review. The excuse applies only to that script, and only to results and archives that the stores had when `--lose-data` was given. The ledger keeps those on purpose, since a lost commit may have counted them. The review narrowed it to the calls that find the ledger stale, since a repeat of the command would have excused later files too.
+
+Seed 2316 of the drawn schedules later reached `--lose-data` too, and failed because the ledger kept five such results. The same excuse now covers drawn schedules, on the same terms.

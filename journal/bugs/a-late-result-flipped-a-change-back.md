@@ -26,7 +26,7 @@ A second reader replayed that seed. The readouts had known of the late menu for 
 ## An unmask that the dispatcher held back
 
 Seed 508 of the simulation flipped a change that every readout had in time. One readout had restarted, so the dispatcher postponed the unmask past what it might have dropped, and only that dispatcher knew. Its successor began the unmask where it was due, below slices that were already released with the mask.
-A call now lists the changes that are held back, and the readouts count what they tell meanwhile as told without them. The seed passes with that, and fails if the readouts ignore the list. A first version sent the list only from site version 3 on, and the seed still failed. The list is a new value in an old field, which an old readout takes for a bound that rules nothing out, though it then stops extending its own bound after a restart. The slices between a postponement and the next call are not covered.
+A call now lists the changes that are held back, and the readouts count what they tell meanwhile as told without them. The seed passes with that, and fails if the readouts ignore the list. Listing every late change flipped seed 83 of the script `a-late-mask-is-forgotten-in-a-power-cut`, so only those that wait for assumed drops are listed. Sending the list only from site version 3 on left seed 508 failing. The list is a new value in an old field, which an old readout takes for a bound that rules nothing out, though it then stops extending its own bound after a restart. The slices between a postponement and the next call are not covered.
 
 ## What is left
 

@@ -254,7 +254,7 @@ func (o *operator) recover() {
 	request := userapi.Recover{LoseData: o.givenUp}
 	o.after(o.between(0, pick(o.world, 300*time.Millisecond, 3*time.Second)), func() {
 		ask(o.process, func(l *ledger.Ledger, now time.Time) (userapi.Recovery, error) {
-			if request.LoseData && l.Stale() != "" && o.mayBeCommitted != nil {
+			if request.LoseData && l.Stale() != "" && (o.mayBeCommitted != nil || !o.scripted) {
 				o.noteResults()
 			}
 			return l.Recover("sim", request, now)
@@ -270,6 +270,9 @@ func (o *operator) recover() {
 
 // noteResults fills mayBeCommitted. A stale ledger grants no leases, so none of these files is from after the recovery.
 func (w *world) noteResults() {
+	if w.mayBeCommitted == nil {
+		w.mayBeCommitted = map[segment.ID]bool{}
+	}
 	for _, m := range w.stores {
 		for id := range m.storeDisk.sealed {
 			w.mayBeCommitted[id] = id.Kind == segment.Result || id.Kind == segment.Archive

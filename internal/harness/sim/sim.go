@@ -176,7 +176,7 @@ func (d demands) mild() bool { return d != demands{} }
 // world is everything in one schedule.
 type world struct {
 	// mayBeCommitted has the results and archives that the stores had at a --lose-data. The ledger keeps those of which it has
-	// no record, since a lost commit may have counted them. It is nil unless a script allows that.
+	// no record, since a lost commit may have counted them. A script must allow that, by making the map.
 	mayBeCommitted map[segment.ID]bool
 
 	calibration calibration
