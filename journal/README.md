@@ -172,6 +172,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [measuring-a-readout-on-its-links.md](measuring-a-readout-on-its-links.md): Measuring a slow readout on the builders' links.
 - [tipping-over.md](tipping-over.md): Why a site of 480 readouts tipped over.
 - [trying-the-lowest-step-again.md](trying-the-lowest-step-again.md): Trying the lowest step again.
+- [the-briefs-test.md](the-briefs-test.md): The brief's test on many machines.
 - [twice-the-rate.md](twice-the-rate.md): Twice the rate, from 480 sources.
 - [what-parking-costs.md](what-parking-costs.md): What parking costs a short farm.
 

@@ -65,3 +65,8 @@ func (d *Dispatcher) Loads() []model.Load {
 	}
 	return d.planner.Loads(2*writing > len(d.attempts))
 }
+
+// Trace is the state of the planner and of the hedges, as keys and values for a log.
+func (d *Dispatcher) Trace() []any {
+	return append(d.planner.Trace(), "copies", int(d.copies.budget), "ranked", len(d.builders.ranking))
+}

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -9,7 +11,7 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-const gaugesEvery = 50 * time.Millisecond
+const gaugesEvery, traceEvery = 50 * time.Millisecond, 250 * time.Millisecond
 
 // healthGauges publishes a dispatcher's health as the gauges from which control raises its alarms.
 // A node that has never led has none of them.
@@ -17,6 +19,7 @@ type healthGauges struct {
 	leading bool
 	flagged map[string][]string // by family: the nodes whose gauge is 1
 	updated time.Time
+	traced  time.Time
 }
 
 func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
@@ -49,6 +52,10 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	g.flag(env, "readout_slow", h.Slow)
 	g.flag(env, "readout_fetched_last", h.FetchedLast)
 	g.flag(env, "builder_slow", h.SlowBuilders)
+	if h.Rate > 0 && now.Sub(g.traced) >= traceEvery && env.Log.Enabled(context.Background(), slog.LevelDebug) {
+		g.traced = now
+		env.Log.Debug("plan", n.lead.session.dispatcher.Trace()...)
+	}
 }
 
 // flag sets a family's gauge to 1 for the nodes that are in some condition now, and logs the changes.
