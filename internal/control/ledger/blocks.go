@@ -123,7 +123,7 @@ func (bl *blocks) reopen(f *fill, b *block, why string) {
 	bl.history.record("ledger", "block reopened", fmt.Sprintf("run %d, block %d: %s; it is now at revision %d, so export and transfer it again", run, number, why, b.Revision))
 	if archive != nil {
 		s := bl.segments.byID[*archive]
-		s.IDs, s.Lost = []ids.Set{decided}, map[ids.Fill]packedSet{f.Number: {decided.Missing(b.Range())}}
+		s.becomeInput(f.Number, decided, b.Range())
 		bl.segments.save(s)
 		bl.fills.joinWork(s)
 	}
@@ -137,13 +137,8 @@ func (bl *blocks) revive() {
 			continue
 		}
 		// Queued tasks may still point at the old entry. It stays marked as gone, which makes those tasks void.
-		s, copies := &seg{id: old.id, segRecord: old.segRecord}, old.copies
-		s.Gone = false
+		s := old.revived()
 		bl.segments.forget(old)
-		for _, c := range copies {
-			fresh, _ := s.attach(c.store)
-			*fresh = c
-		}
 		for _, k := range s.Blocks {
 			f := bl.fills.get(k.fill())
 			if b := f.blocks[k.block()]; isInput && b != nil && b.closed() && len(b.holes()) > 0 {

@@ -139,7 +139,7 @@ func (cl *claims) openOffer(o nodeapi.Offer) *seg {
 	if slices.ContainsFunc(o.Parts, func(p model.Part) bool { return cl.fills.get(p.Fill) == nil }) {
 		return nil
 	}
-	s := &seg{id: o.Segment, segRecord: segRecord{Order: cl.next()}, offer: &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now}}
+	s := newOffered(o.Segment, cl.next(), &offer{sent: o.Parts, parts: cl.fills.locate(o.Parts), since: cl.now})
 	if slices.ContainsFunc(o.Parts, model.Part.Provisional) {
 		s.offer.provisional, cl.lastProvisional = true, s.Order
 		cl.rounds.askAfter(s.Order)
@@ -254,37 +254,18 @@ func (cl *claims) accept(s *seg, won byBlock) {
 	if len(s.offer.deferred) > 0 {
 		s.offer.parts = cl.fills.locate(s.offer.sent) // with their own grades, and not as the dead time that they count as
 	}
-	if s.Deferred = cl.unclaimed(s.offer.deferred); len(won)+len(s.Deferred) == 0 {
+	deferred := cl.unclaimed(s.offer.deferred)
+	if len(won)+len(deferred) == 0 {
 		cl.dismiss(s, s.offer)
 		return
 	}
-	s.Contested = len(s.Deferred) > 0
-	for _, p := range s.offer.parts {
-		if p.IDs = p.IDs.Minus(won[blockOf(p)]); len(p.IDs) > 0 {
-			s.lose(p.Fill, p.IDs)
-			s.Contested = s.Contested || cl.mayBeatWinner(p) || s.offer.mayBeInDestroyedPage()
-		}
-	}
-	if s.Blocks, s.WonSum = won.keys(), won.sum(); len(won) == 0 {
-		s.makeIdle()
-	}
+	s.win(won, deferred, func(lost model.Part) bool { return cl.mayBeatWinner(lost) || s.offer.mayBeInDestroyedPage() })
 	cl.segments.endOffer(s)
 	cl.makeWay(won)
 	cl.noteDeferred(s.Deferred)
 	cl.segments.admit(s)
 	cl.fills.noteParked(s, won)
 	cl.segments.save(s)
-}
-
-// lose records that a buffer segment's verdicts on some IDs of a fill do not count.
-func (s *seg) lose(fill ids.Fill, lost ids.Set) {
-	if len(lost) == 0 {
-		return
-	}
-	if s.Lost == nil {
-		s.Lost = map[ids.Fill]packedSet{}
-	}
-	s.Lost[fill] = packedSet{union(s.Lost[fill].Set, lost)}
 }
 
 func (cl *claims) makeWay(won byBlock) {

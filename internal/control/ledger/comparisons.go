@@ -202,21 +202,18 @@ func (c *comparison) check(commit nodeapi.Commit) error {
 func (cl *claims) endComparison(c *comparison, commit nodeapi.Commit) {
 	delete(cl.comparisons, c.id)
 	delete(cl.deletions.kept, c.id)
-	s := &seg{id: c.id, segRecord: segRecord{Order: cl.next()}}
+	s := newSeg(c.id, segRecord{Order: cl.next()})
 	for _, held := range c.copies.asSeg(c.id).copies {
 		if !held.damaged {
-			s.copies = append(s.copies, held)
+			s.sightCopy(held.store, 0)
 		}
 	}
 	adds := groupByBlock(slices.Concat(commit.Better, commit.Selected))
 	if len(adds) == 0 {
-		s.offer = &offer{parts: c.parts, compared: true}
+		s.becomeCompared(c.parts)
 		cl.dismiss(s, s.offer)
 		return
 	}
-	s.Blocks, s.WonSum, s.Kept = adds.keys(), adds.sum(), &keptResult{Better: commit.Better}
-	for _, p := range c.parts {
-		s.lose(p.Fill, p.IDs.Minus(adds[blockOf(p)]))
-	}
+	s.becomeKept(c.parts, adds, commit.Better)
 	cl.segments.adopt(s)
 }

@@ -214,10 +214,10 @@ func (fi *filing) takeDraftCopy(st *store, id segment.ID) bool {
 		return false
 	}
 	if d.written == nil {
-		d.written = &seg{id: id, segRecord: segRecord{Order: id.Name, Blocks: []blockKey{keyOf(d.fill.Number, d.content.Blocks[0].Block)}}}
+		d.written = newSeg(id, segRecord{Order: id.Name, Blocks: []blockKey{keyOf(d.fill.Number, d.content.Blocks[0].Block)}})
 	}
 	if d.written.id == id && d.written.replicaOn(st) == nil {
-		d.written.copies = append(d.written.copies, replica{store: st, seen: st.inventory})
+		d.written.sightCopy(st, st.inventory)
 	}
 	return true
 }
@@ -313,7 +313,7 @@ func (fi *filing) unfile(v *volume) {
 
 // unfileArchive restores an archive's record, with the copies in the manifest, except on stores whose inventory differed.
 func (fi *filing) unfileArchive(v *volume, b filedBlock) {
-	s := &seg{id: *b.Archive, segRecord: segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.fill.Number, b.Block)}}}
+	s := newSeg(*b.Archive, segRecord{Order: b.Archive.Name, Blocks: []blockKey{keyOf(v.fill.Number, b.Block)}})
 	for _, index := range b.Stores {
 		at, listed := fi.members.storeIndex(index)
 		if !listed { // a stand-in can name a store that has left since
@@ -321,8 +321,8 @@ func (fi *filing) unfileArchive(v *volume, b filedBlock) {
 		}
 		st := fi.members.stores[at]
 		if _, doubted := v.doubts[st]; !doubted && st.Standing != model.Absent {
-			if c, _ := s.attach(st); !st.inventoried {
-				c.seen = 0 // the inventory under way has yet to show it
+			if s.confirmCopy(st); !st.inventoried {
+				s.awaitInventory(st)
 			}
 		}
 	}
@@ -340,7 +340,7 @@ func (fi *filing) attachListed(v *volume) {
 				st.askAbout(id)
 			case s.Blocks[0].fill() == v.fill.Number && v.Blocks.Has(s.Blocks[0].block()):
 				if fi.segments.setCopy(s, st, false); !st.inventoried {
-					s.replicaOn(st).seen = 0
+					s.awaitInventory(st)
 				}
 			}
 		}

@@ -169,7 +169,6 @@ func (cl *claims) settleLost(s *seg) {
 	var all ids.Set
 	for _, k := range won.keys() {
 		cl.fillDead(k, won[k])
-		s.Blocks, s.IDs = append(s.Blocks, k), append(s.IDs, won[k])
 		all.AddSet(won[k])
 	}
 	cl.add(f, all)
@@ -182,7 +181,7 @@ func (cl *claims) settleLost(s *seg) {
 		result.Decided = packedSet{}
 		cl.fills.save(f)
 	}
-	s.lose(f.Number, all.Missing(segment.Everything))
+	s.winAsResult(f.Number, won)
 	cl.segments.endOffer(s)
 	cl.makeWay(won)
 	cl.segments.admit(s)

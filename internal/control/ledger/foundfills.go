@@ -128,12 +128,12 @@ func (r *recovery) copyFills(records, mirrored map[string][]byte, found *Ledger,
 // without those blocks, which voids its entries for them (dropForeign).
 func copySegments(records, mirrored map[string][]byte, found *Ledger, elsewhere func(blockKey) bool) {
 	for id, s := range found.segments.byID {
-		own := seg{id: id, segRecord: s.segRecord, copies: s.copies}
+		own := s.segRecord
 		own.Blocks = slices.DeleteFunc(slices.Clone(s.Blocks), elsewhere)
 		if len(own.Blocks) == 0 || len(own.Blocks) < len(s.Blocks) && id.Kind != segment.Page {
 			continue
 		}
-		records[segmentKey(id)] = seal(segmentKey(id), own.appendRecord(nil))
+		records[segmentKey(id)] = seal(segmentKey(id), s.appendAs(nil, &own))
 		if key := numberedKey(pagePrefix, id.Name); id.Kind == segment.Page {
 			records[key] = mirrored[key]
 		}

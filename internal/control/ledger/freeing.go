@@ -249,11 +249,15 @@ func (fr *freeing) step() {
 
 // swapArchive makes a replacement the block's archive, and reports whether it could: that needs it on two racks.
 func (fr *freeing) swapArchive(b *block, k blockKey, p *replacement) bool {
-	s := &seg{segRecord: segRecord{Order: p.name, Blocks: []blockKey{k}}}
+	var s *seg
 	for _, st := range fr.members.stores {
-		if id, made := p.offeredBy(st); made && cmp.Or(s.id, id) == id {
-			s.id, s.copies = id, append(s.copies, replica{store: st, seen: st.inventory})
+		if id, made := p.offeredBy(st); made && (s == nil || s.id == id) {
+			s = cmp.Or(s, newSeg(id, segRecord{Order: p.name, Blocks: []blockKey{k}}))
+			s.sightCopy(st, st.inventory)
 		}
+	}
+	if s == nil {
+		return false
 	}
 	verdict := s.draftSafe()
 	if verdict != proven {

@@ -71,7 +71,7 @@ func (rp *repairs) spreadIndexes() {
 		tries++
 		for _, st := range rp.members.indexTargets(id.Name, s.holders()) {
 			if len(st.copying) < copiesPerStore/4 && !st.isToDelete(id) { // most of a store's turns are kept for repair
-				s.orderCopy(st)
+				s.orderCopy(st, false)
 				return
 			}
 		}

@@ -21,11 +21,7 @@ func (k *keptSegment) takeOffer(st *store) {
 
 // asSeg describes the copies for repair's rules. One counts as damaged unless its store's present process has offered it.
 func (k *keptSegment) asSeg(id segment.ID) *seg {
-	s := &seg{id: id, danger: lastRack, refuser: k.refuser}
-	for _, st := range k.holders {
-		s.copies = append(s.copies, replica{store: st, damaged: !st.begun || k.offeredIn[st] != st.began})
-	}
-	return s
+	return describeKept(id, k.holders, k.refuser, func(st *store) bool { return !st.begun || k.offeredIn[st] != st.began })
 }
 
 // needs reports whether a store holds a kept segment that is not on two racks without it. The store must be retired.

@@ -21,9 +21,8 @@ type keptResult struct {
 
 // keepResult narrows a judged result of a kept segment to the IDs that are worth keeping, and tells the operator of them.
 func (re *results) keepResult(result *seg, selected []model.Part) {
-	worthKeeping := groupByBlock(slices.Concat(result.Kept.Better, re.fills.locate(selected)))
+	result.keepOnly(groupByBlock(slices.Concat(result.Kept.Better, re.fills.locate(selected))))
 	for i, k := range result.Blocks {
-		result.IDs[i] = result.IDs[i].Intersect(worthKeeping[k])
 		if len(result.IDs[i]) > 0 {
 			run, block := re.fills.get(k.fill()).place(k.block())
 			re.segments.history.record("ledger", "results kept", fmt.Sprintf(

@@ -327,7 +327,7 @@ func (ls *leases) noteCrashes(s *seg, events []nodeapi.EventRef, node string) (n
 			crashes[at].Nodes, news = append(slices.Clip(crashes[at].Nodes), node), true
 		}
 	}
-	s.Crashes, s.Avoid = crashes, node
+	s.noteCrashes(crashes, node)
 	ls.segments.save(s)
 	return news
 }

@@ -234,8 +234,7 @@ func (sg *segments) load(key string, value []byte) error {
 	if err != nil {
 		return err
 	}
-	s := &seg{id: id}
-	copies, err := s.decode(text, make([]storedCopy, 0, 4))
+	s, copies, err := decodeSeg(id, text, make([]storedCopy, 0, 4))
 	if err != nil {
 		return err
 	}
@@ -254,8 +253,7 @@ func (sg *segments) load(key string, value []byte) error {
 			return err
 		}
 		if st.Standing != model.Absent {
-			c, _ := s.attach(st)
-			c.damaged = stored.damaged()
+			s.setCopy(st, stored.damaged())
 		}
 	}
 	sg.admit(s)

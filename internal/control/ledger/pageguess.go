@@ -89,7 +89,7 @@ func (pa *paging) guessRecords(p *page) {
 
 // guessRecord returns the record of a segment that has won all its IDs, or else those for which no winner is known.
 func (fs *fills) guessRecord(parts []model.Part, wonAll bool) segRecord {
-	s, won := seg{}, byBlock{}
+	record, won := segRecord{}, byBlock{}
 	for _, part := range parts {
 		var own ids.Set
 		if wonAll {
@@ -98,8 +98,8 @@ func (fs *fills) guessRecord(parts []model.Part, wonAll bool) segRecord {
 			own = fs.get(part.Fill).withoutWinnerIn(part.Block, part.IDs)
 		}
 		won.add(blockOf(part), own)
-		s.lose(part.Fill, part.IDs.Minus(own))
+		record.lose(part.Fill, part.IDs.Minus(own))
 	}
-	s.Blocks, s.WonSum = won.keys(), won.sum()
-	return s.segRecord
+	record.Blocks, record.WonSum = won.keys(), won.sum()
+	return record
 }

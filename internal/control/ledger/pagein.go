@@ -187,7 +187,10 @@ func (pa *paging) load(p *page) {
 
 // restore gives one paged segment its record, with the copies that its stores are not known to lack.
 func (pa *paging) restore(p *page, paged *pagedSeg) {
-	s := &seg{id: paged.id, segRecord: paged.segRecord}
+	record := paged.segRecord
+	// If a block has closed without the segment, it is entered as destroyed. blocks.revive then opens that block again.
+	record.Gone = pa.fills.anyClosed(record.Blocks)
+	s := newSeg(paged.id, record)
 	if other := pa.segments.byID[s.id]; other != nil { // it is on offer
 		pa.segments.forget(other) // its stores repeat their offers, and so add their copies to the new record
 	}
@@ -201,12 +204,9 @@ func (pa *paging) restore(p *page, paged *pagedSeg) {
 		st := pa.members.storeAt(held.index())
 		check := p.openCheck(st)
 		if st.Standing != model.Absent && !st.isToDelete(s.id) && (check == nil || !slices.Contains(check.missing, s.id)) {
-			c, _ := s.attach(st)
-			c.damaged = check != nil && slices.Contains(check.damaged, s.id)
+			s.setCopy(st, check != nil && slices.Contains(check.damaged, s.id))
 		}
 	}
-	// If a block has closed without the segment, it is entered as destroyed. blocks.revive then opens that block again.
-	s.Gone = pa.fills.anyClosed(s.Blocks)
 	pa.segments.admit(s)
 	pa.segments.save(s)
 }

@@ -250,10 +250,10 @@ func (pa *paging) takeDraftCopy(st *store, id segment.ID) bool {
 // if any of the segments has changed meanwhile.
 func (pa *paging) finishDraft() {
 	d, waited := pa.draft, pa.now.Sub(pa.draft.began)
-	file := &seg{id: d.file, segRecord: segRecord{Order: d.Name}}
+	file := newSeg(d.file, segRecord{Order: d.Name})
 	for _, st := range pa.members.stores {
 		if seen, offered := d.written[st]; offered {
-			file.copies = append(file.copies, replica{store: st, seen: seen})
+			file.sightCopy(st, seen)
 		}
 	}
 	if file.draftSafe() != proven || len(file.copies) < d.targets && waited < manifestPatience {
@@ -276,7 +276,7 @@ func (pa *paging) finishDraft() {
 			blocks[k] = true
 		}
 	}
-	file.Blocks = slices.SortedFunc(maps.Keys(blocks), blockKey.compare)
+	file.becomePage(slices.SortedFunc(maps.Keys(blocks), blockKey.compare))
 	pa.segments.adopt(file)
 	pa.pages.add(p)
 	pa.dirty[numberedKey(pagePrefix, d.Name)] = &p.Summary

@@ -314,10 +314,10 @@ func (pg *pages) sourcesIn(f *fill, block uint64) (sources []model.Source, err e
 }
 
 func (pg *pages) sourceOf(paged *pagedSeg) model.Source {
-	s := seg{id: paged.id, segRecord: paged.segRecord}
+	s := newSeg(paged.id, paged.segRecord)
 	for _, held := range paged.copies {
 		if st := pg.members.storeAt(held.index()); st.Standing != model.Absent {
-			s.copies = append(s.copies, replica{store: st})
+			s.sightCopy(st, 0)
 		}
 	}
 	return s.source()

@@ -16,7 +16,7 @@ func (bl *blocks) rearchive() {
 	for s := range bl.segments.gone {
 		if s.id.Kind == segment.Archive && len(s.IDs) == 0 && !s.Freed && !s.resultsSought && bl.deletions.hasBeenOnThree(s.Blocks[0]) {
 			results[s.Blocks[0]] = nil
-			s.resultsSought = true
+			s.noteResultsSought()
 		}
 	}
 	if len(results) == 0 {

@@ -199,11 +199,12 @@ func (rs *releases) lost() []string {
 
 // adoptReleaseSegment puts a release's segment on record, when the first store offers it.
 func (rp *repairs) adoptReleaseSegment(st *store, id segment.ID) *seg {
-	s := &seg{id: id, segRecord: segRecord{Order: rp.next()}, copies: []replica{{store: st}}}
+	s := newSeg(id, segRecord{Order: rp.next()})
+	s.sightCopy(st, 0)
 	rp.segments.adopt(s)
 	rp.segments.releaseChanges++
 	// The writer has made a second copy, which is about to be offered. So repair waits a moment.
-	s.queuedAs = safe
+	s.leaveQueue()
 	rp.postpone(s, rp.now.Add(loneGrace))
 	return s
 }

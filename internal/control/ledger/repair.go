@@ -132,7 +132,7 @@ func (rp *repairs) step() {
 	rp.underBeam, rp.meanPercent = len(rp.members.fills.open()) > 0, rp.percentInUse()
 	rp.later.fire(rp.now, func(s *seg) {
 		if rp.segments.byID[s.id] == s {
-			s.queuedAs = safe
+			s.leaveQueue()
 			rp.repairQueue.review(s)
 		}
 	})
@@ -144,7 +144,7 @@ func (rp *repairs) step() {
 			continue
 		}
 		done++
-		s.queuedAs = safe
+		s.leaveQueue()
 		if s.copier == nil && !rp.tend(s) {
 			busy = append(busy, s)
 		}
@@ -173,10 +173,9 @@ func (rp *repairs) percentInUse() int64 {
 // inventories and each scrub. The file may have been put back since.
 func (rp *repairs) recheckGone() {
 	for _, s := range slices.SortedFunc(maps.Keys(rp.segments.gone), byOrder) {
-		for i := range s.copies {
-			if c := &s.copies[i]; s.copier == nil && c.awaitsCheck(rp.head.Scrub) && c.store.inventoried && len(c.store.copying) < copiesPerStore {
-				c.checked = [2]uint64{c.store.inventory, rp.head.Scrub}
-				s.orderCopy(c.store)
+		for _, c := range s.copies {
+			if s.copier == nil && c.awaitsCheck(rp.head.Scrub) && c.store.inventoried && len(c.store.copying) < copiesPerStore {
+				s.orderRecheck(c.store, rp.head.Scrub)
 			}
 		}
 	}
@@ -213,8 +212,7 @@ func (rp *repairs) tend(s *seg) bool {
 		if len(target.copying) >= copiesPerStore {
 			return false
 		}
-		s.copyBeside = rp.placeOn(target, s) == besideBuffer
-		s.orderCopy(target)
+		s.orderCopy(target, rp.placeOn(target, s) == besideBuffer)
 	}
 	return true
 }
@@ -238,8 +236,7 @@ func (rp *repairs) takeCopyFailure(st *store, failure nodeapi.CopyFailure) {
 	if s == nil || s.copier != st {
 		return
 	}
-	s.cancelCopy()
-	s.refuser = st
+	s.failCopy()
 	hopeless := !slices.ContainsFunc(s.copies, func(c replica) bool { return !c.damaged || !c.store.live })
 	switch {
 	case !failure.Unmendable || !hopeless || s.offer != nil || s.Gone:

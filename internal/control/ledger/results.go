@@ -64,18 +64,17 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 		return err
 	}
 	re.leases.end(held)
-	if held.seg != nil && held.seg.Salvage != nil { // it may have been read before some of the damage
-		for i, p := range held.seg.Salvage.Spoiled {
-			held.seg.Salvage.Spoiled[i].IDs = p.IDs.Minus(written[keyOf(p.Fill, p.Block)])
-		}
+	if held.seg != nil {
+		held.seg.unspoil(written)
 	}
-	s := &seg{id: commit.Segment, segRecord: segRecord{Order: re.next(), Blocks: written.keys()}}
-	s.Split = splitOf(held, commit)
+	record := segRecord{Order: re.next(), Blocks: written.keys()}
+	record.Split = splitOf(held, commit)
+	s := newSeg(commit.Segment, record)
 	for _, k := range s.Blocks {
 		re.commits.NoteDecision(k.fill(), k.block())
 	}
 	for _, st := range stores {
-		s.attach(st)
+		s.confirmCopy(st)
 	}
 	if held.seg != nil {
 		re.deletions.noteRivals(held, s)
@@ -160,14 +159,7 @@ func (re *results) checkCommit(commit *nodeapi.Commit, held *lease, written byBl
 
 // commitResult frees a buffer segment, or settles the suspects of an earlier result.
 func (re *results) commitResult(result, input *seg, written byBlock, commit nodeapi.Commit) {
-	suspects := groupByBlock(commit.Suspects)
-	if len(suspects) > 0 {
-		result.WonSum = suspects.sum()
-	}
-	for _, k := range result.Blocks {
-		result.IDs = append(result.IDs, written[k].Minus(suspects[k]))
-	}
-	if result.Kept = input.Kept; result.Kept != nil {
+	if result.becomeResult(input, written, groupByBlock(commit.Suspects)); result.Kept != nil {
 		re.keepResult(result, commit.Selected)
 	}
 	re.segments.admit(result)
@@ -185,7 +177,7 @@ func (re *results) commitResult(result, input *seg, written byBlock, commit node
 	case input.id.Kind == segment.Buffer:
 		re.deletions.dropInput(input, result)
 	default:
-		input.WonSum, input.Crashes, input.Avoid = 0, nil, ""
+		input.settleSuspects()
 		re.segments.save(input)
 		re.fills.eachWork(input, func(f *fill, _ *work, i int) { re.tasks.considerArchive(f, input.Blocks[i].block()) })
 	}

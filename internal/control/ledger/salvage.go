@@ -53,7 +53,7 @@ func (s *seg) spoiledWon() byBlock {
 
 // setSalvage begins, changes or ends a segment's salvage.
 func (sg *segments) setSalvage(s *seg, salvage *nodeapi.Salvage) {
-	s.Salvage = salvage
+	s.setSalvage(salvage)
 	sg.save(s)
 	sg.reviewCovered(s)
 }
@@ -91,7 +91,7 @@ func (bl *blocks) salvage(s *seg, found *nodeapi.Salvage) bool {
 	case !closesBlock && !bl.fills.takesAny(s.Blocks):
 		return false
 	}
-	if s.Salvage = found; s.id.Kind == segment.Buffer && s.spoiledWon().sum() == s.WonSum {
+	if s.setSalvage(found); s.id.Kind == segment.Buffer && s.spoiledWon().sum() == s.WonSum {
 		return false
 	}
 	if closesBlock {

@@ -11,15 +11,6 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-func (s *seg) orderCopy(st *store) { s.copier, st.copying = st, append(st.copying, s) }
-
-func (s *seg) cancelCopy() {
-	if s.copier != nil {
-		s.copier.copying = slices.DeleteFunc(s.copier.copying, func(o *seg) bool { return o == s })
-		s.copier, s.copyBeside = nil, false
-	}
-}
-
 // seg is a sealed segment that the ledger has accepted, or that is on offer.
 type seg struct {
 	id segment.ID
@@ -153,17 +144,6 @@ func (s *seg) source() model.Source {
 		}
 	}
 	return source
-}
-
-// attach records in memory that a store has a copy, or still has it.
-func (s *seg) attach(st *store) (c *replica, isNew bool) {
-	if c = s.replicaOn(st); c == nil {
-		s.copies = append(s.copies, replica{store: st})
-		st.held[s] = struct{}{}
-		c, isNew = &s.copies[len(s.copies)-1], true
-	}
-	c.seen = st.inventory
-	return c, isNew
 }
 
 // awaitsJudging reports whether the segment holds undecided events that can be read.

@@ -37,7 +37,7 @@ func (sg *segments) addOffer(s *seg) {
 
 // endOffer takes a segment that has won IDs off the list of offers. The caller then admits it.
 func (sg *segments) endOffer(s *seg) {
-	s.offer = nil
+	s.endOffer()
 	delete(sg.offers, s)
 }
 
@@ -66,23 +66,15 @@ func (sg *segments) admit(s *seg) {
 
 // adopt admits and stores a new segment whose copies were gathered before the ledger had a record of it.
 func (sg *segments) adopt(s *seg) {
-	copies := s.copies
-	s.copies = nil
-	for _, c := range copies {
-		s.attach(c.store)
-	}
+	s.attachSighted()
 	sg.admit(s)
 	sg.save(s)
 }
 
 // replace gives a segment another record, and a new entry with the same copies. Tasks on the old entry are then void.
 func (sg *segments) replace(old *seg, record segRecord) *seg {
-	s, copies := &seg{id: old.id, segRecord: record}, old.copies
+	s := old.successor(record)
 	sg.forget(old)
-	for _, c := range copies {
-		fresh, _ := s.attach(c.store)
-		*fresh = c
-	}
 	sg.admit(s)
 	sg.save(s)
 	return s
@@ -96,8 +88,8 @@ func (sg *segments) save(s *seg) {
 
 // setCopy records what a store says of its copy.
 func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
-	if c, isNew := s.attach(st); isNew || c.damaged != damaged {
-		if c.damaged = damaged; !damaged && s.Salvage != nil {
+	if isNew, changed := s.setCopy(st, damaged); changed {
+		if !damaged && s.Salvage != nil {
 			sg.setSalvage(s, nil)
 		} else if damaged && !isNew {
 			sg.members.withdrawForDamage(s)
@@ -110,8 +102,7 @@ func (sg *segments) setCopy(s *seg, st *store, damaged bool) {
 // forgetCopy records in memory that a store has no copy. The change is not committed, because a whole disk's copies can
 // vanish at once, and a new leader learns the same from the store's inventory.
 func (sg *segments) forgetCopy(s *seg, st *store) {
-	s.copies = slices.DeleteFunc(s.copies, func(c replica) bool { return c.store == st })
-	delete(st.held, s)
+	s.dropCopy(st)
 	if s.offer != nil && len(s.copies) == 0 {
 		sg.forget(s)
 	} else {
@@ -142,11 +133,7 @@ func (sg *segments) discard(s *seg, replaced proof) {
 
 // forget takes a segment out of the ledger, and leaves its copies alone.
 func (sg *segments) forget(s *seg) {
-	for _, c := range s.copies {
-		delete(c.store.held, s)
-	}
-	s.copies = nil
-	s.cancelCopy()
+	s.dropCopies()
 	sg.repairQueue.setDanger(s, safe)
 	delete(sg.byID, s.id)
 	if s.offer != nil {
@@ -176,7 +163,7 @@ func (sg *segments) writeOff(s *seg) {
 		sg.loseReleaseSegment(s)
 		return
 	}
-	s.Gone, s.Salvage = true, nil
+	s.becomeGone()
 	sg.gone[s] = struct{}{}
 	sg.save(s)
 	sg.repairQueue.review(s)
@@ -185,7 +172,8 @@ func (sg *segments) writeOff(s *seg) {
 		sg.unjudged--
 	case s.id.Kind == segment.Archive:
 		f := sg.fills.get(s.Blocks[0].fill())
-		f.recountDue, s.Freed = true, f.isFreed(s.Blocks[0].block())
+		f.recountDue = true
+		s.noteFreed(f.isFreed(s.Blocks[0].block()))
 	}
 	run, block := sg.fills.get(s.Blocks[0].fill()).place(s.Blocks[0].block())
 	sg.history.record("ledger", "data destroyed", fmt.Sprintf("no copy of %v can be read; it held part of run %d, block %d", s.id, run, block))

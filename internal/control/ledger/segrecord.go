@@ -28,7 +28,10 @@ func (c storedCopy) index() int { return int(c >> 1) }
 
 func (c storedCopy) damaged() bool { return c&1 == 1 }
 
-func (s *seg) appendRecord(dst []byte) []byte {
+func (s *seg) appendRecord(dst []byte) []byte { return s.appendAs(dst, &s.segRecord) }
+
+// appendAs appends a record, with this segment's copies.
+func (s *seg) appendAs(dst []byte, r *segRecord) []byte {
 	copies := make([]storedCopy, 0, 4)
 	for _, c := range s.copies {
 		stored := storedCopy(c.store.Node.Index) << 1
@@ -37,7 +40,7 @@ func (s *seg) appendRecord(dst []byte) []byte {
 		}
 		copies = append(copies, stored)
 	}
-	return s.append(dst, copies)
+	return r.append(dst, copies)
 }
 
 func (r *segRecord) append(dst []byte, copies []storedCopy) []byte {

@@ -237,10 +237,10 @@ func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
 		sy.deletions.reviewKeptSoon()
 	}
 	if sy.segments.setCopy(s, st, false); beside {
-		s.replicaOn(st).place = besideBuffer
+		s.noteBeside(st)
 	}
 	if o.Verified {
-		s.replicaOn(st).verifiedIn = st.inventory
+		s.noteVerified(st)
 		sy.segments.noteVerified(st, s.id)
 	}
 	if s.offer != nil {
@@ -278,8 +278,8 @@ func (sy *storeSync) takeInventory(st *store, page *nodeapi.InventoryPage) (acce
 }
 
 func (sy *storeSync) takeListed(s *seg, st *store) {
-	if c := s.replicaOn(st); c != nil {
-		c.seen = st.inventory
+	if s.replicaOn(st) != nil {
+		s.confirmCopy(st)
 	} else if s.offer == nil {
 		sy.segments.setCopy(s, st, false)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
-	"valmont.example/kestrel/internal/format/segment"
 )
 
 // task is a segment to judge, a loser to compare with its winners, or else a block to archive.
@@ -77,8 +76,8 @@ func (ts *tasks) waiting(j job) int {
 
 // hasten has a parked segment judged ahead of the others, from the next call of reorder on.
 func (ts *tasks) hasten(s *seg) {
-	if s.id.Kind == segment.Buffer && s.offer == nil && s.danger != unreachable && !s.hastened {
-		s.hastened, ts.disordered = true, true
+	if s.hasten() {
+		ts.disordered = true
 	}
 }
 

@@ -34,7 +34,7 @@ func (rp *repairs) trim(s *seg) bool {
 	if deletesAny && s.racksWith(func(c replica) bool { return c.verified() && slices.Contains(keep, c) }) < least {
 		at := slices.IndexFunc(keep, func(c replica) bool { return !c.verified() && len(c.store.copying) < verificationsPerStore })
 		if at >= 0 {
-			s.orderCopy(keep[at].store) // a store that has the segment verifies it, and mends it if necessary
+			s.orderCopy(keep[at].store, false) // a store that has the segment verifies it, and mends it if necessary
 		}
 		return at >= 0
 	}

@@ -235,10 +235,10 @@ func (vs *volumes) findBlock(f *fill, number uint64) (b *block, archive *seg, _ 
 	if len(stores) == 0 {
 		return b, vs.segments.byID[*b.Archive], nil
 	}
-	archive = &seg{id: *b.Archive}
+	archive = newSeg(*b.Archive, segRecord{})
 	for _, index := range stores {
 		if st := vs.members.storeAt(index); st.Standing != model.Absent {
-			archive.copies = append(archive.copies, replica{store: st})
+			archive.sightCopy(st, 0)
 		}
 	}
 	return b, archive, nil

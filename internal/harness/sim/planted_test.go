@@ -59,7 +59,7 @@ var plantedBugs = []plantedBug{
 	{"a block closes without its paged segments", "control/ledger/block.go", " || f.awaitingPages.Has(number)", ""},
 	{"a paged winner is deleted as a loser", "control/ledger/losers.go", "if w == nil {\n\t\treturn set\n", "if w == nil || f.paged.Has(block) {\n\t\treturn nil\n"},
 	{"the pages are not searched for an offer", "control/ledger/pagechecks.go", "if len(candidates) == 0 || cl.canWin(located) {", "if true {"},
-	{"a page forgets which IDs a segment lost", "control/ledger/pagein.go", "s.Gone = pa.fills.anyClosed(s.Blocks)", "s.Gone, s.Lost = pa.fills.anyClosed(s.Blocks), nil"},
+	{"a page forgets which IDs a segment lost", "control/ledger/pagein.go", "record.Gone = pa.fills.anyClosed(record.Blocks)", "record.Gone, record.Lost = pa.fills.anyClosed(record.Blocks), nil"},
 	{"a wiped store confirms its pages", "store/pagelists/pagelists.go", "if !known || slices", "if known && slices"},
 	{"a release is not repaired", "control/ledger/danger.go", "case s.Gone:", "case s.Gone || s.id.Kind.String() == \"release\":"},
 	{"an all-clear ignores the pages", "control/ledger/allclear.go", "ac.pages.describe(&s)", ""},
