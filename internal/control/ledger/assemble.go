@@ -34,7 +34,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.payloads = &payloads{txn: l.txn, table: validity.Table{}}
 	l.gates = &gates{txn: l.txn, fills: l.fills, history: l.history, menus: l.menus, payloads: l.payloads, epoch: 1}
-	l.history.gates = l.gates
+	l.history.skipped = l.gates.handOnAll
 	l.orders = &orders{txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus}
 	l.tasks = &tasks{
 		txn: l.txn, commits: l.commits, gates: l.gates,

@@ -202,7 +202,7 @@ func (s *seg) hasDecisionsIn(k blockKey) bool {
 }
 
 // noteLostResults keeps the payloads of a block fixed if it is about to close without some of its decisions.
-func (t *txn) noteLostResults(f *fill, b *block) {
+func (f *fill) noteLostResults(b *block) {
 	if w := f.open[b.Block]; w != nil && len(b.Gone.Set) > 0 {
 		lost := func(s *seg) bool { return s.Gone && s.hasDecisionsIn(keyOf(f.Number, b.Block)) }
 		b.LostResults = b.LostResults || slices.ContainsFunc(w.segments, lost)

@@ -51,7 +51,7 @@ func (bl *blocks) add(f *fill, cut model.BlockCut) {
 
 // close ends the work on a block, and adds its counts to its run's totals.
 func (bl *blocks) close(f *fill, b *block) {
-	bl.noteLostResults(f, b)
+	f.noteLostResults(b)
 	b.Closed = bl.now.UTC()
 	bl.fills.saveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {

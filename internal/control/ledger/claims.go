@@ -24,7 +24,7 @@ type offer struct {
 	provisional bool         // some part has provisional verdicts
 	compared    bool         // it has lost, and adds nothing to the winners; see comparisons.go
 	deferred    []model.Part // see deferred.go
-	pages       []*page      // those that may list the segment; see awaitsPages
+	pages       []listing    // those that may list the segment; see awaitsPages
 	firstFill   ids.Fill     // the oldest fill among its parts; set only if it is provisional
 }
 

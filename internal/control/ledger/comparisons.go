@@ -165,8 +165,8 @@ func (c *comparison) addWinner(winner *seg, k blockKey, won ids.Set) {
 	c.contested = append(c.contested, model.Part{Fill: k.fill(), Block: k.block(), IDs: won})
 }
 
-// describe returns the message that gives a comparison to a farm node. It returns nil if an input can no longer be read.
-func (c *comparison) describe() *nodeapi.Task {
+// Describe returns the message that gives a comparison to a farm node. It returns nil if an input can no longer be read.
+func (c *comparison) Describe() *nodeapi.Task {
 	if !c.readable() || c.winners == nil || slices.ContainsFunc(c.winners, (*seg).silent) {
 		return nil
 	}
@@ -177,8 +177,8 @@ func (c *comparison) describe() *nodeapi.Task {
 	return out
 }
 
-// startAgain ends a comparison's task. The next one looks for the winners afresh, since they may have moved.
-func (c *comparison) startAgain() {
+// StartAgain ends a comparison's task. The next one looks for the winners afresh, since they may have moved.
+func (c *comparison) StartAgain() {
 	c.contested, c.winners = nil, nil
 	clear(c.filed)
 }

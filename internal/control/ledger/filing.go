@@ -137,8 +137,8 @@ func (fi *filing) hangsOnOldDisks(s stretch) bool {
 	return false
 }
 
-func (st *store) isElder(f *fill) bool {
-	return st.takesWrites() && st.inventoried && !st.room.DiskFull && !st.room.Failing && st.Changed < f.Number
+func (st *store) isElder(fill ids.Fill) bool {
+	return st.takesWrites() && st.inventoried && !st.room.DiskFull && !st.room.Failing && st.Changed < fill
 }
 
 // elderFor returns an elder for a stretch, and whether the stretch needs one.
@@ -146,7 +146,7 @@ func (fi *filing) elderFor(s stretch) (elder *store, needed bool) {
 	if !slices.ContainsFunc(fi.members.stores, func(st *store) bool { return st.Changed >= s.fill.Number }) || !fi.hangsOnOldDisks(s) {
 		return nil, false
 	}
-	if at := slices.IndexFunc(fi.members.stores, func(st *store) bool { return st.isElder(s.fill) }); at >= 0 {
+	if at := slices.IndexFunc(fi.members.stores, func(st *store) bool { return st.isElder(s.fill.Number) }); at >= 0 {
 		elder = fi.members.stores[at]
 	}
 	return elder, true

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -12,7 +13,8 @@ type history struct {
 	*txn
 	fills   *fills
 	answers *answers
-	gates   *gates
+	// skipped is told how many run numbers are about to be passed over.
+	skipped func(ids.Run)
 
 	entries  []model.Change
 	facts    []fact   // those of the entries that the ledger goes by

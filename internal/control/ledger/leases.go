@@ -102,7 +102,7 @@ func (ls *leases) Lease(request nodeapi.LeaseRequest, now time.Time) *nodeapi.Ta
 		out, inputs := ls.describeTask(t)
 		switch {
 		case out == nil && t.comparison != nil:
-			t.comparison.startAgain()
+			t.comparison.StartAgain()
 		case out == nil && t.seg == nil:
 			ls.fills.get(t.block.fill()).open[t.block.block()].hasTask = false
 		case out == nil:
@@ -188,7 +188,7 @@ func (ls *leases) refuses(request nodeapi.LeaseRequest, t *task, out *nodeapi.Ta
 // task is no longer needed.
 func (ls *leases) describeTask(t *task) (*nodeapi.Task, []*seg) {
 	if t.comparison != nil {
-		return t.comparison.describe(), nil
+		return t.comparison.Describe(), nil
 	}
 	if s := t.seg; s != nil {
 		if !ls.segments.toJudge(s) {
@@ -297,7 +297,7 @@ func (ls *leases) Fail(failure nodeapi.Failure, now time.Time) {
 	switch {
 	case !held.release(held):
 	case held.comparison != nil:
-		held.comparison.startAgain()
+		held.comparison.StartAgain()
 	default:
 		ls.tasks.later.set(now.Add(min(firstBackoff<<min(held.failures, 8), maxBackoff)), held.task)
 	}

@@ -189,16 +189,32 @@ func (cl *claims) searchPagesFor(st *store, o nodeapi.Offer) bool {
 func (cl *claims) notePages(s *seg) {
 	candidates := cl.fills.pagesThatMayList(s.offer.parts)
 	if len(candidates) > 0 && cl.canWin(s.offer) {
-		s.offer.pages = candidates
+		for _, p := range candidates {
+			s.offer.pages = append(s.offer.pages, p)
+		}
 	}
 }
+
+// listing is what an offer knows of a page that may list its segment.
+type listing interface {
+	Summon() bool
+	IsDestroyed() bool
+}
+
+// Summon has a page loaded soon if its segments still wait in it, and reports whether they do.
+func (p *page) Summon() bool {
+	waits := p.awaitsJudging()
+	p.urgent = p.urgent || waits
+	return waits
+}
+
+// IsDestroyed reports whether no copy of the page's file can be read.
+func (p *page) IsDestroyed() bool { return p.destroyed }
 
 // awaitsPages reports whether an offered segment may still turn out to be paged, and has those pages loaded.
 func (o *offer) awaitsPages() (waits bool) {
 	for _, p := range o.pages {
-		if p.awaitsJudging() {
-			p.urgent, waits = true, true
-		}
+		waits = p.Summon() || waits
 	}
 	return waits
 }
@@ -206,7 +222,7 @@ func (o *offer) awaitsPages() (waits bool) {
 // mayBeInDestroyedPage reports whether nobody can tell any more if the segment is paged. It must then not be deleted
 // merely because the IDs that it wins now have been judged.
 func (o *offer) mayBeInDestroyedPage() bool {
-	return slices.ContainsFunc(o.pages, func(p *page) bool { return p.destroyed })
+	return slices.ContainsFunc(o.pages, listing.IsDestroyed)
 }
 
 // search looks for the offers that wait for a page, whose content is in memory.

@@ -86,8 +86,9 @@ func (re *results) Commit(commit nodeapi.Commit, now time.Time) error {
 }
 
 func (re *results) commitComparison(held *lease, commit nodeapi.Commit) error {
-	err := held.comparison.check(commit)
-	if err == nil && !held.comparison.readable() {
+	c := held.comparison.(*comparison)
+	err := c.check(commit)
+	if err == nil && !c.readable() {
 		err = rpc.ErrLeaseLost
 	}
 	if err != nil {
@@ -95,7 +96,7 @@ func (re *results) commitComparison(held *lease, commit nodeapi.Commit) error {
 		return err
 	}
 	re.leases.end(held)
-	re.claims.endComparison(held.comparison, commit)
+	re.claims.endComparison(c, commit)
 	return nil
 }
 

@@ -97,7 +97,7 @@ func (hi *history) skipUnknownRuns() {
 // skipTo makes a number that of the next run.
 func (hi *history) skipTo(number ids.Run, why string) {
 	if next := hi.fills.nextNumber(); number > next {
-		hi.gates.handOnAll(number - next)
+		hi.skipped(number - next)
 		hi.head.SkippedRuns.Add(ids.Range{First: uint64(next), End: uint64(number)})
 		hi.saveHead()
 		hi.record("ledger", skipAction, fmt.Sprintf("run numbers go on from %d, since %s", number, why))

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // task is a segment to judge, a loser to compare with its winners, or else a block to archive.
 type task struct {
 	seg        *seg
-	comparison *comparison
+	comparison contest
 	block      blockKey
 	failures   int
 	holders    []*lease // oldest first; none while it is queued
@@ -28,6 +29,12 @@ type task struct {
 	stalls    int
 	stalledOn string
 	stalledAt time.Time
+}
+
+// contest is what a task knows of the comparison that it is for (comparisons.go).
+type contest interface {
+	Describe() *nodeapi.Task
+	StartAgain()
 }
 
 func segmentFirst(a, b *task) bool {
