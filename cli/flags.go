@@ -41,6 +41,7 @@ var idleFlagRules = []idleFlags{
 	{[]string{"export"}, []string{"parked"}, unset("parked"), "it would export the saved events; give the number of parked events to take"},
 	{[]string{"export"}, []string{"line"}, unset("parked"), "it chooses among parked events; add --parked, or choose saved events with --stream"},
 	{[]string{"stage2 hold", "stage2 resume", "stage2 first"}, []string{"run"}, unset("run"), "runs are numbered from 1"},
+	{[]string{"block flag"}, []string{"overrule"}, unset("good"), "it takes back control's own flags; add --good"},
 	{[]string{"node absent"}, []string{"lose-data"}, namesNoStore, "only a store holds data"},
 	{[]string{"fill"}, []string{"new-site"}, unset("partial-after"), "the fill waits for every store; add --partial-after"},
 	{[]string{"fill"}, []string{"partial-after"}, partialComesTooLate, "--start-wait ends the fill first"},

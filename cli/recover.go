@@ -140,5 +140,5 @@ and the block can be freed.`,
 	}
 	closing.Flags().Uint32Var((*uint32)(&request.Run), "run", 0, "the block's run")
 	cobra.CheckErr(closing.MarkFlagRequired("run"))
-	return commandGroup("block", "Close a block whose data is gone", closing)
+	return commandGroup("block", "Flag bad boards in some blocks, or close a block whose data is gone", newBlockFlagCommand(o), closing)
 }

@@ -32,6 +32,18 @@ Only the last was built. The others were rejected on paper.
 
 **What the tests found.** The checker's beam has four boards that never send a hit. They were flagged in every block, so its good list was empty. A real detector can have such boards too, and allowing every bad board would hide the true faults, so `lumi --good` got `--needs`. A drill that cuts all power while control is down loses the samples, and its blocks rightly stay `unchecked`. Three system tests compare a finished run's row before and after a fault, so `run stop --drain` waits for the check, and `run list` leaves out its progress.
 
+## An operator's flags
+
+`block flag` writes to the same record, under a cause of its own. These choices were made on paper.
+
+| Question | Choice |
+|---|---|
+| Does `--good` also lift a stuck board's flag? | Only with `--overrule`. Otherwise taking back a mistaken flag of the whole tracker would silently erase a true flag of one of its boards. With no way to overrule, a quiet board's false flag would stand for ever |
+| Where is the reason kept? | In the history alone. Entries with their own reasons could not be merged, and the run's record, which every list of runs has, would grow with each command |
+| How does a run that was freed by hand get its flags? | The command rewrites that one manifest. Repeating `transfer` would read the whole run back, perhaps from tape, and whoever forgot it would leave a wrong good list beside the only copy |
+
+The lag of a destination was counted from the run's last block. So a flag on last week's run would have raised `transfer_behind` at once, as a week's delay. The record now has the time of the last change, and the lag counts from that.
+
 ## The cost, and what is left
 
 Control commits the fill's record once more for each block, and at most four times a second. A farm node's heartbeat has one or two more small records. A sparse detector's lists of unchanged boards are sent twice, once for the alarm. None of that has been measured with thousands of farm nodes.

@@ -131,6 +131,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallScrub, (*leader).scrub)
 	route(mux, s, userapi.CallRecover, (*leader).recover)
 	route(mux, s, userapi.CallCloseBlock, (*leader).closeBlock)
+	route(mux, s, userapi.CallFlagBlocks, (*leader).flagBlocks)
 	route(mux, s, userapi.CallFree, (*leader).freeProven)
 	route(mux, s, userapi.CallTrustDestinations, (*leader).trustDestinations)
 	route(mux, s, userapi.CallPutNote, (*leader).putNote)

@@ -200,6 +200,12 @@ func (l *leader) closeBlock(c caller, request userapi.CloseBlock) (rpc.None, err
 	})
 }
 
+func (l *leader) flagBlocks(c caller, request userapi.FlagBlocks) (userapi.BlocksFlagged, error) {
+	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.BlocksFlagged, error) {
+		return lg.FlagBlocks(c.who, request, l.site.Boards(), now)
+	})
+}
+
 func (l *leader) free(c caller, request userapi.Free) (int, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (int, error) {
 		return lg.FreeOnce(c.command, c.who, request, now)

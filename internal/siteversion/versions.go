@@ -89,7 +89,7 @@ var Steps = []Step{
 				"A store's heartbeat says if it serves users. A heartbeat may give the beam time, and have its metrics in binary.",
 			"proto/rpc": "A heartbeat that gets no orders has a reply without a body, if its sender speaks this version.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
-				"A recovery says what it has done, and an operator can end its hold.",
+				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",

@@ -91,7 +91,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 		txn: l.txn, fills: l.fills, answers: l.answers, history: l.history, menus: l.menus, orders: l.orders, payloads: l.payloads, gates: l.gates,
 		releases: l.releases, leases: l.leases, schedules: l.schedules,
 	}
-	l.boardChecks = &boardChecks{txn: l.txn, fills: l.fills, history: l.history, enabled: config.ChecksBoards}
+	l.boardChecks = &boardChecks{txn: l.txn, fills: l.fills, answers: l.answers, history: l.history, enabled: config.ChecksBoards}
 	l.runControl = &runControl{
 		boardChecks: l.boardChecks, txn: l.txn, fills: l.fills, members: l.members, answers: l.answers, history: l.history, menus: l.menus,
 		orders: l.orders, schedules: l.schedules, gates: l.gates,

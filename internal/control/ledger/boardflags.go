@@ -17,10 +17,11 @@ import (
 // mostBlocksToCheck bounds the blocks that one look at a fill covers.
 const mostBlocksToCheck = 4096
 
-// boardChecks records what control finds out about the boards.
+// boardChecks records what control finds out about the boards, and what operators say of them (operatorflags.go).
 type boardChecks struct {
 	*txn
 	fills   *fills
+	answers *answers
 	history *history
 
 	enabled bool

@@ -308,6 +308,7 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 		}},
 		"hold":        {give: func(r *rig) { r.HoldStageTwo("op", true, r.clock) }},
 		"block close": {give: func(r *rig) { r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock)) }},
+		"block flag":  {give: func(r *rig) { _, _ = r.FlagBlocks("op", badIn(0, 1, 0), 4, r.clock) }},
 		"stop":        {give: func(r *rig) { _, _ = r.StopRun("op", 1, r.clock) }, ordered: true},
 		"absent":      {give: func(r *rig) { r.stand("readout-1", model.Absent) }, ordered: true},
 		"revoke":      {give: func(r *rig) { _, _ = r.Revoke("op", userapi.Revocation{User: "ann", Revoked: true}, r.clock) }, ordered: true},

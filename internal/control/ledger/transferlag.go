@@ -123,7 +123,8 @@ func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeap
 		}
 		if info.Drained && !record.Done(info) {
 			if d.WaitingRuns++; closed > 0 {
-				d.BehindS = max(d.BehindS, mv.now.Sub(info.LastClosed).Seconds())
+				// An old run that an operator has just flagged has waited only since then.
+				d.BehindS = max(d.BehindS, min(mv.now.Sub(info.LastClosed), mv.now.Sub(info.Flags.Amended)).Seconds())
 			}
 		}
 		if copied < closed {

@@ -171,5 +171,5 @@ func (t *transfer) listFiles(ctx context.Context) error {
 			t.entries[block], t.run.Blocks, t.run.IDs.End = e, max(t.run.Blocks, block+1), max(t.run.IDs.End, e.End)
 		}
 	}
-	return t.writeManifest(ctx, t.manifest())
+	return writeManifest(ctx, t.folder, t.writer, t.manifest())
 }

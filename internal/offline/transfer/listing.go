@@ -74,21 +74,21 @@ func (t *transfer) manifest() manifest.Manifest {
 }
 
 // writeManifest stores a manifest, and reads it back.
-func (t *transfer) writeManifest(ctx context.Context, m manifest.Manifest) error {
+func writeManifest(ctx context.Context, folder *verify.Folder, writer destination.Writer, m manifest.Manifest) error {
 	text, err := m.Encode()
 	if err != nil {
 		return err
 	}
 	sum := sha256.Sum256(text)
 	written := manifest.Entry{File: destination.ManifestName, Bytes: int64(len(text)), SHA256: hex.EncodeToString(sum[:])}
-	if t.writer.KeepsVersions() && t.folder.ReadBack(ctx, written) == nil {
+	if writer.KeepsVersions() && folder.ReadBack(ctx, written) == nil {
 		return nil
 	}
 	return verify.Retry(ctx, func() error {
-		if err := t.writer.Put(ctx, destination.ManifestName, destination.Bytes(text)); err != nil {
+		if err := writer.Put(ctx, destination.ManifestName, destination.Bytes(text)); err != nil {
 			return err
 		}
-		return t.folder.ReadBack(ctx, written)
+		return folder.ReadBack(ctx, written)
 	})
 }
 
@@ -111,7 +111,7 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 				t.placeReleases(ctx, &m)
 			}
 			if err = t.confirmTurn(ctx); err == nil {
-				err = t.writeManifest(ctx, m)
+				err = writeManifest(ctx, t.folder, t.writer, m)
 			}
 		}
 		if err == nil {

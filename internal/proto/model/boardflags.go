@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -13,8 +14,15 @@ import (
 // FlagCause is why boards are flagged as bad.
 type FlagCause string
 
-// StuckBoard means that control found the boards' payloads standing still.
-const StuckBoard FlagCause = "stuck"
+const (
+	// StuckBoard means that control found the boards' payloads standing still.
+	StuckBoard FlagCause = "stuck"
+	// OperatorsWord means that an operator has flagged the boards. The history says who, and why.
+	OperatorsWord FlagCause = "operator"
+)
+
+// BeyondAnyBlock ends a flag that is to last as long as its run does.
+const BeyondAnyBlock = 1 << 32
 
 // BoardFlag says that some boards gave bad data in some blocks of a run. It changes no decision and no block's state.
 type BoardFlag struct {
@@ -32,6 +40,8 @@ type BoardFlags struct {
 	Unwatched ids.Set `json:"unwatched,omitempty"`
 	// Changes counts the changes of Bad and Unwatched.
 	Changes uint64 `json:"changes,omitempty"`
+	// Amended is when an operator last changed Bad.
+	Amended time.Time `json:"amended,omitzero"`
 	// Checking means that control has yet to finish with the blocks from Checked on.
 	Checking bool   `json:"checking,omitempty"`
 	Checked  uint64 `json:"checked,omitempty"`
@@ -60,31 +70,70 @@ func (f BoardFlags) Edition() uint64 {
 	return 2 * f.Changes
 }
 
-// With returns the flags with one more. Boards that are then bad in the same blocks, for the same cause, share an entry.
-func (f BoardFlags) With(more BoardFlag) BoardFlags {
-	var parts []BoardFlag
-	fresh := more.Boards
+// Among returns the part of the flags that concerns some boards in some blocks.
+func (f BoardFlags) Among(boards parcel.Set, blocks ids.Set) (found []BoardFlag) {
 	for _, flag := range f.Bad {
-		if both := flag.Boards.Intersect(more.Boards); flag.Cause == more.Cause && !both.Empty() {
-			blocks := flag.Blocks.Clone()
-			blocks.AddSet(more.Blocks)
-			parts = append(parts, BoardFlag{both, blocks, flag.Cause})
+		found = append(found, BoardFlag{flag.Boards.Intersect(boards), flag.Blocks.Intersect(blocks), flag.Cause})
+	}
+	return merged(found)
+}
+
+// With returns the flags with one more.
+func (f BoardFlags) With(more BoardFlag) BoardFlags {
+	return f.changing(more, func(blocks ids.Set) ids.Set {
+		blocks = blocks.Clone()
+		blocks.AddSet(more.Blocks)
+		return blocks
+	})
+}
+
+// Without returns the flags that are left once one is taken back. Flags of other causes stay.
+func (f BoardFlags) Without(less BoardFlag) BoardFlags {
+	return f.changing(less, func(blocks ids.Set) ids.Set { return blocks.Minus(less.Blocks) })
+}
+
+// changing changes the blocks in which each of a flag's boards is bad for that flag's cause.
+func (f BoardFlags) changing(by BoardFlag, change func(ids.Set) ids.Set) BoardFlags {
+	var parts []BoardFlag
+	fresh := by.Boards
+	for _, flag := range f.Bad {
+		if both := flag.Boards.Intersect(by.Boards); flag.Cause == by.Cause && !both.Empty() {
+			parts = append(parts, BoardFlag{both, change(flag.Blocks), flag.Cause})
 			flag.Boards, fresh = flag.Boards.Minus(both), fresh.Minus(both)
 		}
 		parts = append(parts, flag)
 	}
+	f.Bad = merged(append(parts, BoardFlag{fresh, change(nil), by.Cause}))
+	f.Changes++
+	return f
+}
+
+// merged sorts some flags, and leaves out the empty ones. Boards that are bad in the same blocks, for the same cause,
+// come to share an entry.
+func merged(flags []BoardFlag) []BoardFlag {
 	entries := map[string]BoardFlag{}
-	for _, flag := range append(parts, BoardFlag{fresh, more.Blocks, more.Cause}) {
+	for _, flag := range flags {
 		if key := string(flag.Blocks.Append([]byte(flag.Cause))); !flag.Boards.Empty() && len(flag.Blocks) > 0 {
 			flag.Boards = flag.Boards.Union(entries[key].Boards)
 			entries[key] = flag
 		}
 	}
-	f.Bad = slices.SortedFunc(maps.Values(entries), func(a, b BoardFlag) int {
+	return slices.SortedFunc(maps.Values(entries), func(a, b BoardFlag) int {
 		return cmp.Or(cmp.Compare(a.Blocks[0].First, b.Blocks[0].First), cmp.Compare(a.Boards, b.Boards), cmp.Compare(a.Cause, b.Cause))
 	})
-	f.Changes++
-	return f
+}
+
+// FlaggedBlocks names a flag's blocks, as in "blocks 3 to 9".
+func FlaggedBlocks(blocks ids.Range) string {
+	switch {
+	case blocks.End < BeyondAnyBlock && blocks.Len() == 1:
+		return fmt.Sprint("block ", blocks.First)
+	case blocks.End < BeyondAnyBlock:
+		return fmt.Sprintf("blocks %d to %d", blocks.First, blocks.End-1)
+	case blocks.First == 0:
+		return "all blocks"
+	}
+	return fmt.Sprintf("block %d and all later blocks", blocks.First)
 }
 
 // BoardCheck is how far control has got with a fill's boards. The ledger keeps it for the next leader, in the same

@@ -29,6 +29,7 @@ var (
 	CallMoveReadout  = rpc.Call[MoveReadout, rpc.None]{Path: "/v1/nodes/move", Access: rpc.ForOperators}
 	CallRecover      = rpc.Call[Recover, Recovery]{Path: "/v1/recover", Access: rpc.ForOperators}
 	CallCloseBlock   = rpc.Call[CloseBlock, rpc.None]{Path: "/v1/blocks/close", Access: rpc.ForOperators}
+	CallFlagBlocks   = rpc.Call[FlagBlocks, BlocksFlagged]{Path: "/v1/blocks/flag", Access: rpc.ForOperators}
 	CallScrub        = rpc.Call[rpc.None, uint64]{Path: "/v1/scrub", Access: rpc.ForOperators}
 	CallPutNote      = rpc.Call[Note, rpc.None]{Path: "/v1/notes/put", Access: rpc.ForOperators}
 	CallRevoke       = rpc.Call[Revocation, []string]{Path: "/v1/users/revoke", Access: rpc.ForOperators}

@@ -36,6 +36,8 @@ func (Revocation) required() []string { return []string{"revoked"} }
 
 func (CloseBlock) required() []string { return []string{"run", "block"} }
 
+func (FlagBlocks) required() []string { return []string{"run", "boards", "bad", "why"} }
+
 // checked is a request whose keys can be at odds.
 type checked interface{ check() error }
 
