@@ -49,6 +49,8 @@ func (t *transfer) forgetMisnumbered(ctx context.Context) error {
 // mend places every block, and writes no manifest meanwhile.
 func (t *transfer) mend(ctx context.Context, damage error) (err error) {
 	t.Notice("%v; writing it afresh", damage)
+	t.mending = true
+	defer func() { t.mending = false }()
 	clear(t.menus)
 	err = t.forgetMisnumbered(ctx)
 	for done := false; !done && err == nil; {

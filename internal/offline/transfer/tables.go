@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -30,6 +31,11 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 	o.block, o.Entry = b, manifest.EntryOf(b)
 	if b.State == model.Open {
 		return o, nil
+	}
+	if t.mending {
+		if err := t.mendEntry(ctx, b); err != nil {
+			return o, err
+		}
 	}
 	earlier := t.lastListed(b.Block)
 	current := t.listed(b.Block).File != "" && earlier.Revision == o.Revision && earlier.State == o.State && earlier.Saved == o.Saved && earlier.Summaries == o.Summaries
@@ -75,6 +81,16 @@ func (t *transfer) withdrawUnrecordedTables(s Supervisor) {
 
 // writeTable makes a block's table, puts it at the destination, and describes the file in the block's entry.
 func (t *transfer) writeTable(ctx context.Context, b model.Block, e *manifest.Entry) error {
+	return t.makeTable(ctx, b, e, func(table io.ReaderAt) error {
+		return t.writer.Put(ctx, e.File, func(w io.Writer) error {
+			_, err := io.Copy(w, io.NewSectionReader(table, 0, e.Bytes))
+			return err
+		})
+	})
+}
+
+// makeTable makes a block's table in a local file, describes it in the block's entry, and lends it to use.
+func (t *transfer) makeTable(ctx context.Context, b model.Block, e *manifest.Entry, use func(io.ReaderAt) error) error {
 	table, err := t.Maker.Write(ctx, b)
 	if err != nil {
 		return err
@@ -90,27 +106,58 @@ func (t *transfer) writeTable(ctx context.Context, b model.Block, e *manifest.En
 		return err
 	}
 	e.File, e.SHA256, e.Rows = filepath.Base(table.Path), hex.EncodeToString(hash.Sum(nil)), &table.Events
-	return t.writer.Put(ctx, e.File, func(w io.Writer) error {
-		_, err := io.Copy(w, io.NewSectionReader(file, 0, e.Bytes))
+	return use(file)
+}
+
+// mendEntry replaces a block's entry from a damaged manifest, if the table that the site would make is the listed one. Nothing
+// else in the entry can be trusted. So if the tables differ, and the entry has other decisions, it fails without a verdict.
+func (t *transfer) mendEntry(ctx context.Context, b model.Block) error {
+	listed, fresh := t.listed(b.Block), manifest.EntryOf(b)
+	if listed.File == "" || b.Lacks() != model.LacksNothing {
+		return nil
+	}
+	if err := t.digest(ctx, b, &fresh); err != nil {
+		return err
+	} else if err := t.makeTable(ctx, b, &fresh, func(io.ReaderAt) error { return nil }); err != nil {
+		return err
+	}
+	if fresh.SHA256 == listed.SHA256 {
+		t.tell(func() { t.entries[b.Block] = fresh })
+		return nil
+	} else if !decidedApart(listed, fresh, b) {
+		return nil
+	}
+	if err := t.folder.ReadBack(ctx, listed); verify.Spoiled(err) || verify.Unreadable(err) {
+		return nil
+	} else if err != nil && !verify.Cold(err) {
+		return err
+	}
+	return fmt.Errorf("%s is not the table that the site would now make of block %d, and a damaged manifest cannot show whether their decisions are the same, so %w",
+		listed.File, b.Block, verify.ErrDecidedAgain)
+}
+
+// digest gives the entry of a complete block's table its Decisions.
+func (t *transfer) digest(ctx context.Context, b model.Block, e *manifest.Entry) error {
+	if b.State != model.Complete || b.Archive == nil {
+		return nil
+	}
+	return t.Reader.ReadSegment(ctx, archive.EventSource(b, *b.Archive), func(r *segment.Reader) error {
+		c, err := t.folder.Verdicts(r)
+		e.Decisions = c.Digest()
 		return err
 	})
+}
+
+// decidedApart reports whether an earlier entry of a complete block has other decisions than e.
+func decidedApart(earlier, e manifest.Entry, b model.Block) bool {
+	return verify.BothComplete(earlier, b) && (earlier.Saved != e.Saved || earlier.Summaries != e.Summaries || earlier.Decisions != "" && earlier.Decisions != e.Decisions)
 }
 
 // checkSameDecisions gives the entry of a table that is about to be made its Decisions. It fails if the table would
 // replace an intact one of other decisions, which it then lists again.
 func (t *transfer) checkSameDecisions(ctx context.Context, b model.Block, e *manifest.Entry, earlier manifest.Entry) error {
-	if b.State == model.Complete && b.Archive != nil {
-		err := t.Reader.ReadSegment(ctx, archive.EventSource(b, *b.Archive), func(r *segment.Reader) error {
-			c, err := t.folder.Verdicts(r)
-			e.Decisions = c.Digest()
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if !verify.BothComplete(earlier, b) || earlier.Saved == e.Saved && earlier.Summaries == e.Summaries && (earlier.Decisions == "" || earlier.Decisions == e.Decisions) {
-		return nil
+	if err := t.digest(ctx, b, e); err != nil || !decidedApart(earlier, *e, b) {
+		return err
 	}
 	if err := t.folder.ReadBack(ctx, earlier); verify.Spoiled(err) || verify.Unreadable(err) {
 		return nil

@@ -86,6 +86,8 @@ type transfer struct {
 	freer  *freeing.Freer // nil unless Free is set
 	writer destination.Writer
 	began  time.Time
+	// mending is set while the entries are those of a damaged manifest.
+	mending bool
 
 	// These belong to the goroutine that polls the ledger.
 	visited     map[uint64]revision
