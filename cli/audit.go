@@ -132,7 +132,7 @@ func auditText(r audit.Result, fromSeed bool) string {
 		lines = append(lines, fmt.Sprintf("INCOMPLETE: %d of the rejected events lacked fragments.", r.Totals.Incomplete))
 	}
 	if r.Totals.DeadTime > 0 {
-		lines = append(lines, fmt.Sprintf("DEAD TIME: %d events were lost; `kestrel decisions --all` lists them.", r.Totals.DeadTime))
+		lines = append(lines, fmt.Sprintf("DEAD TIME: %d events have no result; `kestrel decisions --all` lists them.", r.Totals.DeadTime))
 	}
 	for _, violation := range r.Violations {
 		lines = append(lines, "VIOLATION: "+violation)

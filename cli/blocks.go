@@ -93,6 +93,7 @@ func blockDetail(s archive.Summary) string {
 	}
 	var d details
 	d.add(s.LacksResults, "LACKS results")
+	d.add(s.LostInRecovery > 0, fmt.Sprint("outcome of ", s.LostInRecovery, " events NOT KNOWN"))
 	d.add(len(set) > 0, "IDs "+archive.RangesText(set))
 	if len(s.Shares) == 0 {
 		d.add(!s.Masked.Empty(), "masked boards "+archive.BoardSetText(s.Masked))

@@ -64,6 +64,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 			switch {
 			case all || s.Outcome.Final():
 				return list.add(s)
+			case s.Outcome.Reason == archive.ReasonLostInRecovery: // withSelection tells of those
 			case s.Outcome.Decision == parcel.DecisionDeadTime:
 				dead.Add(s.Range)
 			default:
@@ -92,6 +93,7 @@ func listDecisions(cmd *cobra.Command, o *options, r *archive.Reader, q archive.
 
 func decisionDetail(d archive.Decision) string {
 	var text details
+	text.add(d.Known != "", "outcome NOT KNOWN")
 	text.add(len(d.Boards) > 0, "boards "+archive.BoardsText(d.Boards))
 	switch {
 	case len(d.DroppedFrom) > 0:
@@ -151,6 +153,9 @@ func explainDecision(cmd *cobra.Command, o *options, r *archive.Reader, run ids.
 		return err
 	}
 	sentence := fmt.Sprintf("event %d of run %d is %s: %s", id, d.Run, strings.ReplaceAll(string(d.Decision), "_", " "), explanation(d))
+	if d.Reason == archive.ReasonLostInRecovery {
+		sentence = fmt.Sprintf("the outcome of event %d of run %d is not known here: %s", id, d.Run, d.Known)
+	}
 	if !d.Final() && !all {
 		return errors.New(sentence)
 	}

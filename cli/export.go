@@ -50,6 +50,11 @@ If a block has lost results, the command writes all that is left, and then fails
 			c.Notice = func(text string) { notice(cmd, "warning: %s", text) }
 			return o.withSource(cmd, &chosen, func(r *archive.Reader) error {
 				c.Reader, c.Run, c.Stream = r, chosen.run, chosen.stream
+				run, err := r.Run(cmd.Context(), c.Run)
+				if err != nil {
+					return err
+				}
+				noticeLostInRecovery(cmd, run, c.Blocks)
 				if len(payloads) > 0 {
 					boards, err := r.Boards(cmd.Context(), c.Run, payloads...)
 					if err != nil {
@@ -130,10 +135,10 @@ func runExport(cmd *cobra.Command, o *options, c export.Config) error {
 	}
 	notice(cmd, "Wrote %d events in %d files to %s; %d blocks were there already.", result.Events, result.Written, c.Dir, result.Resumed)
 	if len(result.Damaged) > 0 {
-		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that were lost.", archive.RangesText(result.Damaged))
+		notice(cmd, "DEAD TIME in blocks %s: their files lack the events that have no result.", archive.RangesText(result.Damaged))
 	}
 	if len(result.Destroyed) > 0 {
-		notice(cmd, "DESTROYED: blocks %s. No store has a copy, so they get no new file.", archive.RangesText(result.Destroyed))
+		notice(cmd, "DESTROYED, or lost in a recovery: blocks %s. The site can read no copy, so they get no new file.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Open) > 0 {
 		notice(cmd, "Still open, and so not exported: blocks %s.", archive.RangesText(result.Open))

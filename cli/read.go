@@ -88,6 +88,7 @@ func (o *options) withSelection(cmd *cobra.Command, s *selection, fn func(*archi
 		if err := errors.Join(archive.CheckBlocks(run, blocks), r.CheckStream(cmd.Context(), run, s.stream)); err != nil {
 			return err
 		}
+		noticeLostInRecovery(cmd, run, blocks)
 		return fn(r, run, archive.Query{Run: run.Number, Blocks: blocks, Sources: true})
 	})
 }
@@ -150,6 +151,14 @@ func notice(cmd *cobra.Command, format string, args ...any) {
 func noticeLacking(cmd *cobra.Command, blocks ids.Set) {
 	if len(blocks) > 0 {
 		notice(cmd, "LACKING: blocks %s lack results, with any saved events among them. Every copy is destroyed, or a recovery may have lost their record.", archive.RangesText(blocks))
+	}
+}
+
+// noticeLostInRecovery says what the site knows of those of some blocks that have events with an unknown outcome.
+func noticeLostInRecovery(cmd *cobra.Command, run model.RunInfo, blocks ids.Range) {
+	if lost := run.LostInRecovery.Blocks.Within(blocks); len(lost) > 0 {
+		notice(cmd, "NOT KNOWN: blocks %s of run %d have events whose outcome is not known here. They are not live time, but may have been saved: %s.",
+			archive.RangesText(lost), run.Number, run.LostInRecovery.Known)
 	}
 }
 

@@ -235,6 +235,8 @@ func runState(r model.RunInfo) string {
 	switch {
 	case r.Lost:
 		return "lost"
+	case r.Drained && len(r.LostInRecovery.Blocks) > 0:
+		return "partly lost"
 	case r.Drained:
 		return "done"
 	case r.Ended:

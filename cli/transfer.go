@@ -43,6 +43,11 @@ A site whose file has the key "transfer" does all this by itself, for every run.
 				if c.NodeDirs, c.Policy, err = sitesPlaces(cmd.Context(), conn.Control); err != nil {
 					return err
 				}
+				run, err := r.Run(cmd.Context(), c.Run)
+				if err != nil {
+					return err
+				}
+				noticeLostInRecovery(cmd, run, archive.AllBlocks)
 				c.Reader, c.Control = r, conn.Control
 				return runTransfer(cmd, o, c)
 			})
@@ -93,13 +98,13 @@ func runTransfer(cmd *cobra.Command, o *options, c transfer.Config) error {
 		return err
 	}
 	if len(result.Destroyed) > 0 {
-		notice(cmd, "DESTROYED, and so not copied: blocks %s. No store has a copy.", archive.RangesText(result.Destroyed))
+		notice(cmd, "DESTROYED or lost in a recovery, and so not copied: blocks %s. The site can read no copy.", archive.RangesText(result.Destroyed))
 	}
 	if len(result.Survived) > 0 {
-		notice(cmd, "Blocks %s are DESTROYED on the stores. This destination has an earlier copy, which is all that is left of them.", archive.RangesText(result.Survived))
+		notice(cmd, "Blocks %s are DESTROYED on the stores, or lost in a recovery. This destination has an earlier copy, which stays.", archive.RangesText(result.Survived))
 	}
 	if len(result.PartlyDestroyed) > 0 {
-		notice(cmd, "Some results of blocks %s are DESTROYED on the stores. Those blocks cannot be freed unless the results return.", archive.RangesText(result.PartlyDestroyed))
+		notice(cmd, "Some results of blocks %s are DESTROYED on the stores, or lost in a recovery. Those blocks cannot be freed unless the results return.", archive.RangesText(result.PartlyDestroyed))
 	}
 	if waiting := result.Kept.Minus(result.Destroyed).Minus(result.Survived).Minus(result.PartlyDestroyed); len(waiting) > 0 {
 		notice(cmd, "Copied but not freed: blocks %s lack results, which may yet turn up. To give those up, run `kestrel block close --run %d BLOCK` for each, and transfer again.",

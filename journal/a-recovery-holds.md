@@ -22,7 +22,7 @@ These were weighed by reading, and only the last was built.
 
 **A trap.** A block's wait for its payload counted from its beam time. After a hold of more than `fallback_after`, every block would have fallen back at the very moment at which payloads were accepted again. The wait now begins anew when the hold ends.
 
-**In the simulation**, the operator ends the hold, and a hold after a loss in only one rack is a failure. Drawn schedules never lose control together with two racks, so a script does. Its seed 29 first failed: the stand-in for the algorithms set an event aside in a task for suspects, which the real pipeline never does. It had recognised the rest of a split task by its terms, and after this hold there are none. A first form of the script destroyed the two racks for good. It was dropped, because the checker calls a result garbage that the ledger keeps on purpose after `--lose-data`. It [came back later](#the-simulation-covers---lose-data).
+**In the simulation**, the operator ends the hold, and a hold after a loss in only one rack is a failure. Drawn schedules lose control together with two racks only rarely, as seed 2316 does, so a script does it every time. Its seed 29 first failed: the stand-in for the algorithms set an event aside in a task for suspects, which the real pipeline never does. It had recognised the rest of a split task by its terms, and after this hold there are none. A first form of the script destroyed the two racks for good. It was dropped, because the checker calls a result garbage that the ledger keeps on purpose after `--lose-data`. It [came back later](#the-simulation-covers---lose-data).
 
 **Cost.** Two destroyed stores in different racks, together with control's disks, now need a second command. Those two may have had the only mirrors of a confirmed commit. The hold's end under beam is worked out from control's clock, and never lies before the last block that the ledger knows. `e605018` ignores the hold.
 
@@ -67,7 +67,7 @@ Asking only if the menus differ would spare some operators a flag. It was not bu
 
 This is a limit by consent, and not by impossibility. The command's meaning is to go on without some commits. The record of a `run next`, of a freed block and of a committed result are such commits. Nothing else leads to this state: without the flag `recover` waits for silent stores, and disks that return after a recovery from empty ones make the ledger stale, which again takes the flag. The help of `recover`, and the wait that suggests the flag, now say that the numbers and the blocks may not come back. The two tests that expected a failure now assert what is promised: the number is never used again, and the block is shown as damaged.
 
-A second reader accepted this for the number, since no event is lost or miscounted by it, but not for the block. Its events are counted as dead time while their decisions lie on a running store, and nothing shows that no design can mend that. So the block is a known issue again.
+A second reader accepted this for the number, since no event is lost or miscounted by it, but not for the block. Its events are counted as dead time while their decisions lie on a running store, and nothing shows that no design can mend that. So the block became a known issue again, until readers learned to [say that its outcome is not known](bugs/a-lost-run-stayed-lost.md#outcomes-that-are-not-known).
 
 ### A backup that looks current
 
@@ -85,6 +85,6 @@ Seeds 2743 and 29677 held a site that had lost one rack. A store in another rack
 
 ### The simulation covers `--lose-data`
 
-The dropped script is back as `a-recovery-never-gives-up-two-racks`, with the tester's excuse, which its author did not review. The excuse applies only to that script, and only to results and archives that the stores had when `--lose-data` was given. The ledger keeps those on purpose, since a lost commit may have counted them. The review narrowed it to the calls that find the ledger stale, since a repeat of the command would have excused later files too.
+The dropped script is back as `a-recovery-never-gives-up-two-racks`, with the tester's excuse, which its author did not review. The excuse applies only to results and archives that the stores had when `--lose-data` was given. The ledger keeps those on purpose, since a lost commit may have counted them. The review narrowed it to the calls that find the ledger stale, since a repeat of the command would have excused later files too.
 
-Seed 2316 of the drawn schedules later reached `--lose-data` too, and failed because the ledger kept five such results. The same excuse now covers drawn schedules, on the same terms.
+Seed 2316 of the drawn schedules later reached `--lose-data` too, and failed because the ledger kept five such results. The same excuse now covers drawn schedules. A [second reader](checks/changed-tests.md) narrowed it for both: the ledger must also have a break on record, and must have reported that it keeps that very file.

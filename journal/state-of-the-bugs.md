@@ -50,11 +50,11 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | L8 | [A folder had two writers where `flock` holds on one machine only](bugs/a-local-flock-let-a-second-writer-in.md) | Fixed | `TestAFolderHasOneWriterWhereFlockHoldsOnOneMachineOnly` |
 | L8 | [A mover that had lost its turn cut a finished manifest down](bugs/an-ousted-mover-rewrote-a-manifest.md) | Fixed | `TestAnOustedMoverLeavesAFinishedManifestAlone` |
 | L8 | [A mover with an outdated policy went on freeing](bugs/an-outdated-mover-went-on-freeing.md) | Fixed | `TestAMoverWithAnOutdatedPolicyFreesNothing` |
-| L9 | [A lost run stayed lost when its disks were back](bugs/a-lost-run-stayed-lost.md) | Fixed in part | `TestALostRunIsTakenBackWhenAMirrorThatHasItReturns` |
+| L9 | [A lost run stayed lost when its disks were back](bugs/a-lost-run-stayed-lost.md) | Fixed | `TestALostRunIsTakenBackWhenAMirrorThatHasItReturns` |
 | L9 | [`recover` ignored a disk that was brought back](bugs/recover-ignored-a-returned-disk.md) | Fixed | `TestARecoveryThatWasRefusedReadsADiskThatIsBroughtBack` |
 | L9 | [A payload was confirmed, with no word from an operator, for a block whose earlier decisions then returned](a-recovery-holds.md) | Fixed | `TestLostPayloadsCanBeGivenAgainBeforeAnythingFallsBack` |
 | L9 | [After two racks and control had lost their disks, `events` left out announced events](bugs/events-omitted-an-open-blocks-destroyed-results.md) | Fixed | `TestEveryReaderTellsOfAnOpenBlocksDestroyedResults` |
-| L9 | A block that a lost history has freed stays damaged | Open | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
+| L9 | [A block that a lost history had freed passed for dead time](bugs/a-lost-run-stayed-lost.md#outcomes-that-are-not-known) | Fixed | [`TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`](../internal/control/ledger/foundblocks_test.go) |
 | L9 | [Parked events were decided again without an operator's word](a-recovery-holds.md) | Fixed | `TestARecoveryOnTwoEmptyRacksDecidesNothingAgain` |
 | L9 | A lost run of a fill that the recovery knew does not get its number back | A limit | [`TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused`](../internal/control/ledger/foundruns_test.go) |
 | L10 | [A replaced control machine joined beside its successor](bugs/a-replaced-control-machine-boots-again.md) | Fixed | `TestAReplacedMachineThatBootsAgainTakesNoPart` |

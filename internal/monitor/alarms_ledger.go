@@ -97,6 +97,6 @@ func lostRunAlarm(o *observation) {
 	o.raise(model.Alarm{
 		Name: "run_lost", Severity: model.Warning, Parties: model.Parties(model.PartyRole, "control"),
 		Message: message,
-		Action:  "Tell the physicists which runs `kestrel run list` shows as lost.",
+		Action:  "Tell the physicists which runs `kestrel run list` shows as lost or partly lost.",
 	})
 }

@@ -81,7 +81,7 @@ var Steps = []Step{
 			"proto/model": "A run and the status name the parts of the detector. The status estimates the events that no feeder sent or that a mask covers, and says if a load is unexplained. A run has flags of bad boards, and its record at a destination names their edition. A block says whether a kept result is destroyed. A run lists the menus under which it may yet park events. " +
 				"A late fill says whether it was cut short, and which IDs its feeders are asked for again. " +
 				"A destination's status has the age of its last full check. " +
-				"A block and the status say whether a recovery holds stage two. " +
+				"A block and the status say whether a recovery holds stage two. A block and a run say which outcomes a recovery may have lost. " +
 				"The reply to a farm node's heartbeat may have a receipt for its samples. A line's rate says whether it fell silent. " +
 				"A run's totals count summaries. " +
 				"A node keeps the time of a fill that it saw ordered, and saves it in its folder.",

@@ -56,9 +56,26 @@ A backlog must come from the last mirror of its history, since judging it again 
 
 ## What is left
 
-The first is [a limit](../a-recovery-holds.md#what---lose-data-gives-up), and the others are open.
+These are not taken back. They are [what `--lose-data` gives up](../a-recovery-holds.md#what---lose-data-gives-up), and readers now [say so](#outcomes-that-are-not-known).
 
 - A run that `run next` began in the lost time does not get its number back (`TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused`). Within seconds of the recovery, the readouts either report that run's blocks, which are then shown in the earlier run, or end the fill. After that the number could return only by moving shown blocks to another run, which would change their exports and transfers. One of the two histories must lose its labels. The history now says which IDs the number stood for.
-- A block that the lost history freed stays damaged, and its events can be read only at the destination. Its archive has verdicts without events, so it cannot be merged with what the present history has of that block. The whole record of the block would have to be exchanged, together with the run's record at the destination. That has not been tried.
-- A result that still has undecided events, or events of two fills, is kept and not used. A late run does not get the ranges of the payloads that decided it.
-- A segment with events of both a wholly lost fill and a known one is kept, but its lost events count as dead time.
+- A block that the lost history freed can be read only at the destination. Its archive has verdicts without events, so it cannot be merged with what the present history has of that block.
+- A result that still has undecided events, or events of two fills, is kept and not used. So is a segment with events of both a wholly lost fill and a known one.
+- A late run does not get the ranges of the payloads that decided it. `conditions list` has no rows for it, and each block still names its payloads.
+
+## Outcomes that are not known
+
+**The problem.** Readers gave one of two false causes for the events above. If no segment had claimed an ID, `decisions` said that nothing of it had survived at the readout, `events` reported success, and `lumi --allow dead_time` took the block. If one had, they said that every copy was destroyed. Nothing named the destination. A test also found a case that the list lacked: a block that was complete before the loss, and whose archive and manifest the lost history had replaced when it freed the block.
+
+**The rule** (`ledger/lostoutcomes.go`). The history has facts about the blocks that lost commits may concern. Those are the blocks that were open or yet to come at the recovery, those that a returned mirror has reached or freed, and those whose segments stay behind when their fill is taken back. An ID that has no result in such a block is `lost_in_recovery`. `Block.Lacks` counts it, so every reader and every guard on freeing follows. The fact's sentence goes to the user, and names the destination.
+
+**Ways that were not taken.**
+
+- Exchanging the freed block's record would bring its decisions back. It would be a fifth kind of merge, and would not help if the disks never return.
+- Marking only what a returned mirror shows would leave the answer false until the disks are back.
+- Marking the whole fill would cast doubt on true dead time from before the loss, and on blocks that may have been sealed with it.
+- A count of its own beside the dead time would break the sum of four counts that users' scripts rely on. These events are not live time either way. So they are a named part of the dead time, as destroyed events are.
+
+**Tests.** `TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`, `TestABlockThatWasFreedInTheLostTimeIsNotCalledDestroyed`, `TestOnlyTheBlocksThatWereOpenAtALossHaveUnknownOutcomes`, `TestASegmentOfALostFillAndAKnownOneLeavesUnknownOutcomes`, `TestEveryReaderSaysThatAnOutcomeIsLostInARecovery` and `TestNothingIsReplacedOrFreedForABlockThatIsLostInARecovery`.
+
+**Cost.** True dead time in those blocks cannot be told apart, so it too is reported as not known, and its blocks are never freed. A recovery that `e605018` made has no such facts until a mirror returns.

@@ -131,7 +131,7 @@ func assemble(config Config, segmentsHint int, now time.Time) *Ledger {
 	}
 	l.recovery = &recovery{
 		txn: l.txn, commits: l.commits, fills: l.fills, members: l.members, staleCheck: l.staleCheck, answers: l.answers, history: l.history, orders: l.orders,
-		mirrors: l.mirrors, segments: l.segments, gates: l.gates, config: config, known: knownRuns{}, readable: map[int]mirrorwire.Position{}, lacking: map[*store][]string{},
+		mirrors: l.mirrors, segments: l.segments, gates: l.gates, transfers: l.transfers, config: config, known: knownRuns{}, readable: map[int]mirrorwire.Position{}, lacking: map[*store][]string{},
 	}
 	l.storeSync = &storeSync{
 		txn: l.txn, commits: l.commits, members: l.members, repairQueue: l.repairQueue, segments: l.segments, volumes: l.volumes, leases: l.leases,

@@ -6,7 +6,7 @@ package ledger
 // then counts as a reopened block's old archive does.
 //
 // The IDs go to the run that has them in this history, or to a late run if they lie past the fill's end. A block that the
-// lost history has freed is not admitted, since its archive has no events.
+// lost history has freed is not admitted, since its archive has no events (lostoutcomes.go).
 
 import (
 	"fmt"
@@ -38,13 +38,10 @@ func (r *recovery) toAdmit(found *Ledger, other *fill) ids.Set {
 		return nil
 	}
 	for _, run := range other.runs {
-		transfer := found.transfers.of(run.Number)
-		if transfer.Uncounted {
+		if found.transfers.of(run.Number).Uncounted {
 			blocks.Remove(run.blocks())
 		}
-		for _, freed := range transfer.Freed.Set {
-			blocks.Remove(ids.Range{First: run.First + freed.First, End: run.First + freed.End})
-		}
+		blocks = blocks.Minus(found.transfers.freedBlocks(run))
 	}
 	return blocks.Minus(r.history.admitted(own.Number))
 }

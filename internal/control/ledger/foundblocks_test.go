@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
@@ -145,10 +147,111 @@ func TestOnlyTheFreedBlocksOfALostHistoryStayDamaged(t *testing.T) {
 	if blocks[0].State != model.Complete || blocks[2].State != model.Complete {
 		t.Errorf("the blocks are %+v", blocks)
 	}
-	if freed := blocks[1]; freed.State != model.Complete && (freed.State != model.Damaged || freed.Counts.DeadTime != blockIDs) {
-		t.Errorf("the block that --lose-data gave up is not shown as lost: %+v", freed)
+	r.wantLostInRecovery(1, 1, ids.Of(blocks[1].Range()), freed.URL)
+}
+
+// wantLostInRecovery checks, also under a new leader, that just these IDs of a block have an unknown outcome, and what is said of them.
+func (r *rig) wantLostInRecovery(run ids.Run, block uint64, want ids.Set, known string) {
+	r.Helper()
+	for range 2 {
+		b, info := r.blocks(run)[block], r.info(r.fills.run(run))
+		if b.State != model.Damaged || b.Lacks() == model.LacksNothing || b.Freeable() || !slices.Equal(b.LostInRecovery.IDs, want) || !strings.Contains(b.LostInRecovery.Known, known) {
+			r.Errorf("the block is %+v", b)
+		}
+		if lost := info.LostInRecovery; !lost.Blocks.Has(block) || !strings.Contains(lost.Known, known) {
+			r.Errorf("its run has %+v", lost)
+		}
+		if news := r.LostRunNews(r.clock); !strings.Contains(strings.Join(news, ""), known) {
+			r.Errorf("the control room is told %q", news)
+		}
+		r.elect()
+		r.pass(2 * time.Second)
 	}
-	openbug.Expect(t, blocks[1].State != model.Complete, "L9: a block that a lost history has freed stays damaged")
+}
+
+// The recovery knew the block as complete. The lost history deleted its archive, and its
+// manifest if it was filed.
+func TestABlockThatWasFreedInTheLostTimeIsNotCalledDestroyed(t *testing.T) {
+	for _, filed := range []bool{false, true} {
+		r := newRig(t, 2)
+		if !filed {
+			r.config.VolumeBlocks = 0
+			r.elect()
+		}
+		r.park(span(0, blockIDs), 0, 1)
+		r.cut(1, filed)
+		r.pass(time.Second)
+		r.drain(0, 1)
+		r.pass(5 * time.Second)
+		rollBack := r.mirrorsNow()
+		freed := model.Freed{URL: "file:///tape/run-1", Segment: r.blocks(1)[0].Archive.Segment, SHA256: strings.Repeat("ab", 32)}
+		if !r.tryFree(userapi.Free{Run: 1, Blocks: map[uint64]model.Freed{0: freed}}, 20*time.Second) {
+			t.Fatal("the block is not freed")
+		}
+		if !filed {
+			r.end(1)
+		}
+		r.start("two")
+		putBack := r.mirrorsNow()
+		r.goOnFrom(rollBack)
+		putBack()
+		if r.passTakingBack(15 * time.Second); !filed {
+			r.wantLostInRecovery(1, 0, ids.Of(ids.Range{End: blockIDs}), freed.URL)
+		} else if _, err := r.Blocks(userapi.BlockQuery{Run: 1}); err == nil || !strings.Contains(err.Error(), freed.URL) || !r.Runs()[0].LostInRecovery.Blocks.Has(0) {
+			t.Errorf("the listing gives %v, and the run has %+v", err, r.Runs()[0].LostInRecovery)
+		}
+	}
+}
+
+// No disk need return for this: the recovery itself shows that the outcome cannot be known.
+func TestOnlyTheBlocksThatWereOpenAtALossHaveUnknownOutcomes(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(2, false)
+	r.park(span(0, blockIDs-5), 0, 1)
+	r.park([]model.Part{{Fill: 1, IDs: ids.Of(ids.Range{First: blockIDs - 5, End: blockIDs}), Grade: parcel.ProvisionalDead}}, 0, 1)
+	for range 10 {
+		r.pass(time.Second)
+		r.drain(0, 1)
+	}
+	r.wantStates(model.Damaged, model.Open)
+	rollBack := r.mirrorsNow()
+	r.park(span(blockIDs, 2*blockIDs), 0, 1)
+	r.drain(0, 1)
+	r.end(2)
+	r.start("two")
+	r.goOnFrom(rollBack)
+	r.end(2)
+	for range 20 {
+		r.pass(time.Second)
+		r.drain(2, 3)
+	}
+	r.wantLostInRecovery(1, 1, ids.Of(ids.Range{First: blockIDs, End: 2 * blockIDs}), "a recovery has gone on without")
+	if b := r.blocks(1)[0]; b.Counts.DeadTime != 5 || b.Lacks() != model.LacksNothing || r.Runs()[0].LostInRecovery.Blocks.Has(0) {
+		t.Errorf("the dead time from before the loss is in doubt: %+v", b)
+	}
+}
+
+func TestASegmentOfALostFillAndAKnownOneLeavesUnknownOutcomes(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(span(0, blockIDs-5), 0, 1)
+	r.cut(1, false)
+	r.end(1)
+	r.pass(10 * time.Second)
+	rollBack := r.mirrorsNow()
+	r.start("two")
+	lost := ids.Of(ids.Range{End: blockIDs})
+	r.park(append(span(blockIDs-5, blockIDs), model.Part{Fill: 2, IDs: lost}), 0, 1)
+	r.cutRunTwo(1)
+	r.pass(time.Second)
+	putBack := r.mirrorsNow()
+	r.goOnFrom(rollBack)
+	putBack()
+	r.passTakingBack(15 * time.Second)
+	for range 40 {
+		r.pass(time.Second)
+		r.drain(0, 1)
+	}
+	r.wantLostInRecovery(2, 0, lost, "a recovery has gone on without")
 }
 
 // Each history may have judged the same events under its own payloads, and so have saved others.

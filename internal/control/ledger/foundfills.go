@@ -32,6 +32,7 @@ func (r *recovery) withFills(mirrored map[string][]byte, found *Ledger, taken []
 		return nil, errors.New(merged.contradiction)
 	}
 	merged.releases.takeBack(found.releases.records)
+	merged.history.noteOutcomesIn(found, merged.transfers, taken)
 	for _, f := range shared {
 		merged.admit(found, f, r.toAdmit(found, f), r.resultsToAdmit(f))
 	}

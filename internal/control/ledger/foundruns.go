@@ -264,6 +264,7 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 		r.records, err = r.withFills(m.reader.Records, found, taken, store, r.isLast(m, found.members, true))
 	}
 	if r.records == nil {
+		r.history.noteOutcomesIn(found, r.transfers, nil)
 		r.gates.holdDecided(found)
 	}
 	return err

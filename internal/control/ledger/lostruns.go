@@ -47,7 +47,7 @@ func (fs *fills) areBack(numbers ids.Range) bool {
 	return uint64(next) >= numbers.End
 }
 
-// LostRunNews returns what the history has lately said of runs that are still lost, oldest first.
+// LostRunNews returns what the history has lately said of runs and outcomes that are still lost, oldest first.
 func (hi *history) LostRunNews(now time.Time) (news []string) {
 	found := map[ids.Run]bool{}
 	for _, fact := range slices.Backward(hi.facts) {
@@ -57,6 +57,10 @@ func (hi *history) LostRunNews(now time.Time) (news []string) {
 		switch fact.action {
 		case runFoundAction, admitAction:
 			found[fact.Run] = true
+		case lostFreeingAction, lostOutcomesAction:
+			if f := hi.fills.get(ids.Fill(fact.Run)); fact.action == lostFreeingAction || f != nil && f.closedLacking().Overlaps(fact.Blocks) {
+				news = append(news, hi.entries[fact.seq-1].Detail)
+			}
 		case runLostAction, lostFilesAction, runAwaitedAction:
 			if !found[fact.Run] && (fact.Numbers.Empty() || !hi.fills.areBack(fact.Numbers)) {
 				news = append(news, hi.entries[fact.seq-1].Detail)

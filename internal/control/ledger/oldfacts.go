@@ -19,6 +19,7 @@ import (
 var (
 	runPattern     = regexp.MustCompile(`run (\d+)`)
 	blocksPattern  = regexp.MustCompile(`from its block (\d+) up to block (\d+)$`)
+	onwardPattern  = regexp.MustCompile(`from its block (\d+) on$`)
 	numbersPattern = regexp.MustCompile(`^if any run had a number from (\d+) to (\d+),`)
 )
 
@@ -34,7 +35,8 @@ func oldSubject(c model.Change) (about subject) {
 		return found[0], found[1]
 	}
 	switch c.Action {
-	case admitAction, runFoundAction, runLostAction, lostFilesAction, runAwaitedAction, freeAction, holdAction, holdEndAction, lostDecisionsAction:
+	case admitAction, runFoundAction, runLostAction, lostFilesAction, runAwaitedAction, freeAction, holdAction, holdEndAction, lostDecisionsAction,
+		lostOutcomesAction, lostFreeingAction:
 	default:
 		return subject{}
 	}
@@ -42,6 +44,9 @@ func oldSubject(c model.Change) (about subject) {
 	about.Run = ids.Run(run)
 	if about.Blocks.First, about.Blocks.End = numbers(blocksPattern); c.Action == holdAction && about.Blocks.Empty() {
 		about.Blocks.End = math.MaxUint64
+	} else if c.Action == lostOutcomesAction && about.Blocks.Empty() {
+		first, _ := numbers(onwardPattern)
+		about.Blocks = ids.Range{First: first, End: math.MaxUint64}
 	}
 	if first, last := numbers(numbersPattern); last > 0 {
 		about.Numbers = ids.Range{First: first, End: last + 1}

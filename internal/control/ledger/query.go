@@ -78,7 +78,7 @@ func (qu *queries) info(r *run) model.RunInfo {
 	if !info.Drained && len(r.moves()) > 0 {
 		info.Moves = r.listMoves()
 	}
-	info.ComingMenus = r.comingMenus()
+	info.ComingMenus, info.LostInRecovery = r.comingMenus(), qu.lostInRun(r)
 	info.Totals.Merge(r.Totals) // Merge makes a deep copy
 	info.EstimateMasked()
 	for s := range qu.segments.gone {
@@ -153,6 +153,7 @@ func (qu *queries) describe(r *run, number uint64, withSources bool) (model.Bloc
 	out.Block, out.Revision = number-r.First, b.Revision
 	if b.closed() {
 		out.Reopenable, out.AwaitsResults = len(b.Gone.Set) > 0 && b.Freed == nil, qu.segments.awaitsResults(f, b)
+		out.LostInRecovery = qu.blocks.history.lostInBlock(f, b, archive)
 	}
 	kept, keptIDs := qu.segments.keptIn(keyOf(f.Number, number), b.Range())
 	out.KeptEvents = keptIDs.Len()

@@ -37,6 +37,7 @@ type recovery struct {
 	mirrors    *mirrors
 	segments   *segments
 	gates      *gates
+	transfers  *transfers
 
 	config   Config
 	known    knownRuns
@@ -366,6 +367,9 @@ func (r *recovery) counterparts(found *Ledger, reports map[int]storeReport) map[
 	}
 	return byNumber
 }
+
+// HasBreak reports whether a recovery has ever gone on without some commits.
+func (r *recovery) HasBreak() bool { return len(r.commits.Breaks) > 0 }
 
 // goOnAfter moves a recovered ledger past every term and commit that any store has heard of. forgotten is
 // the first run that it and the stale ledger disagree on, or 0.

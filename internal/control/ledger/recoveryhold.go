@@ -31,6 +31,8 @@ type recoveryHold struct {
 	// decidedOnce has the blocks that were open when a lost history turned out to have decided events of them, and
 	// unconsented those of them that are still held (decidedtwice.go).
 	decidedOnce, unconsented ids.Set
+
+	lostOutcomes []fact // see lostoutcomes.go
 }
 
 // heldByRecovery reports whether the hold covers a block, should that be open.
@@ -61,6 +63,7 @@ func (gs *gates) holdAfterLoss(fills []*fill) {
 			detail += fmt.Sprintf(", from its block 0 up to block %d", about.Blocks.End)
 		}
 		gs.history.recordFact("ledger", holdAction, about, detail)
+		gs.history.recordLostOutcomes(f, ids.Of(ids.Range{First: f.firstOpen, End: about.Blocks.End}))
 	}
 	gs.followHolds()
 }
@@ -68,6 +71,9 @@ func (gs *gates) holdAfterLoss(fills []*fill) {
 // followHolds brings the fills' holds up to date with the history.
 func (gs *gates) followHolds() {
 	gs.recoveryHolds = false
+	for _, f := range gs.fills.list {
+		f.lostOutcomes = nil
+	}
 	for _, fact := range gs.history.facts {
 		switch f := gs.fills.get(ids.Fill(fact.Run)); {
 		case f == nil:
@@ -76,6 +82,8 @@ func (gs *gates) followHolds() {
 		case fact.action == lostDecisionsAction:
 			f.decidedOnce.Add(fact.Blocks)
 			f.unconsented.Add(fact.Blocks)
+		case fact.action == lostOutcomesAction || fact.action == lostFreeingAction:
+			f.lostOutcomes = append(f.lostOutcomes, fact)
 		case fact.action == holdEndAction:
 			f.holdEnded = fact.at
 			f.unconsented = nil

@@ -200,6 +200,10 @@ func (vs *volumes) filedBlocks(v *volume) ([]filedBlock, error) {
 		return nil, rpc.ErrConflict.With("%v", v.failure)
 	case v.manifest == nil && vs.segments.byID[v.Manifest].Gone && !vs.canFetch(v):
 		run, first := v.fill.place(v.Blocks.First)
+		if v.fill.blocksWith(lostFreeingAction).Overlaps(v.Blocks) { // the lost history has replaced the manifest
+			return nil, rpc.ErrNotReady.ForDestroyed().With("what became of blocks %d to %d of run %d is not known here: %s",
+				first, first+v.Blocks.Len()-1, run, vs.history.knownOf(v.fill, v.Blocks))
+		}
 		return nil, rpc.ErrNotReady.ForDestroyed().With("blocks %d to %d of run %d are listed in %v, of which every copy has been destroyed",
 			first, first+v.Blocks.Len()-1, run, v.Manifest)
 	case v.manifest == nil && !vs.canFetch(v):

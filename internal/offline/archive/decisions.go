@@ -42,6 +42,8 @@ type Decision struct {
 	DroppedFrom []string `json:"dropped_from,omitempty"`
 	Boards      []uint16 `json:"missing_boards,omitempty"`
 	Quarantined bool     `json:"quarantined,omitempty"`
+	// Known is what the site does know, if the reason is ReasonLostInRecovery.
+	Known string `json:"known,omitempty"`
 }
 
 // Reasons for IDs that have no verdict.
@@ -50,6 +52,8 @@ const (
 	ReasonDestroyed = "destroyed" // its verdict was destroyed with all its copies
 	// ReasonUnknown takes the place of ReasonInFlight in an open block that has lost results, which may have had the ID.
 	ReasonUnknown = "unknown"
+	// ReasonLostInRecovery means that the outcome is not known. See model.LostOutcomes.
+	ReasonLostInRecovery = "lost_in_recovery"
 )
 
 // DebugStream takes the events that some line could not judge. No menu declares it.
@@ -87,6 +91,9 @@ func (s Span) Decision() Decision {
 // Decisions calls each, in order, with spans that cover every ID that was fetched.
 // Its memory does not grow with the block.
 func (e *Encoded) Decisions(ctx context.Context, each func(Span) error) error {
+	if lost := e.Block.LostInRecovery; len(lost.IDs) > 0 {
+		each = markingLost(lost, each)
+	}
 	w := walk{block: &e.Block, each: each, next: e.want.First, outcomes: map[outcomeKey]*Decision{}}
 	err := e.stretches(func(bySource [][]parcel.Sheet) error {
 		shares, err := e.reader.join(ctx, e.Block, slices.Concat(bySource...))
@@ -102,6 +109,18 @@ func (e *Encoded) Decisions(ctx context.Context, each func(Span) error) error {
 		return err
 	}
 	return w.gap(e.want.End)
+}
+
+// markingLost passes spans on, and gives the IDs whose outcome is lost their reason.
+func markingLost(lost model.LostOutcomes, each func(Span) error) func(Span) error {
+	return func(s Span) error {
+		if s.Outcome.Decision == parcel.DecisionDeadTime && lost.IDs.Overlaps(s.Range) {
+			marked := *s.Outcome
+			marked.Reason, marked.Known = ReasonLostInRecovery, lost.Known
+			s.Outcome = &marked
+		}
+		return each(s)
+	}
 }
 
 // walk turns a block's verdicts into spans.
@@ -281,6 +300,8 @@ func (r *Reader) noEvent(ctx context.Context, info model.RunInfo, id uint64) err
 		return rpc.ErrNotFound.With("run %d has no event %d: it is in run %d, of the same fill", run, id, runs[other].Number)
 	case !info.Ended && id >= info.IDs.First:
 		return rpc.ErrNotFound.With("run %d has no block with event %d yet: it is still taking data, and its blocks so far hold %d events", run, id, info.IDs.Len())
+	case id >= info.IDs.End && info.LostInRecovery.Known != "":
+		return rpc.ErrNotFound.With("whether run %d had an event %d is not known here: %s", run, id, info.LostInRecovery.Known)
 	case info.IDs.Empty():
 		return rpc.ErrNotFound.With("run %d has no events", run)
 	}

@@ -43,6 +43,8 @@ type Summary struct {
 	// LacksResults means that every copy of some of the block's results is destroyed, or that a recovery may have lost
 	// their record. In an open block, their events count as undecided.
 	LacksResults bool `json:"lacks_results,omitempty"`
+	// Known is what the site does know of the events that are lost in recovery.
+	Known string `json:"known,omitempty"`
 	// IDsUnknown says why the shares of a freed block lack their IDs.
 	IDsUnknown string `json:"ids_unknown,omitempty"`
 	// FreedTo is where its events are, once they have left the stores.
@@ -50,16 +52,18 @@ type Summary struct {
 	// IDs is set in a share: the events that were judged under its setting.
 	IDs []IDRange `json:"ids,omitempty"`
 
-	Events       uint64 `json:"events"` // the sum of the next four
-	Rejected     uint64 `json:"rejected"`
-	Saved        uint64 `json:"saved"`
-	Undecided    uint64 `json:"undecided"`
-	DeadTime     uint64 `json:"dead_time_events"`
-	Destroyed    uint64 `json:"destroyed_events,omitempty"` // of the dead time, those whose results had every copy destroyed
-	Stage1Passed uint64 `json:"stage1_passed"`
-	Incomplete   uint64 `json:"incomplete"`
-	Debug        uint64 `json:"debug"`
-	PartlyBuilt  uint64 `json:"partly_built"`
+	Events    uint64 `json:"events"` // the sum of the next four
+	Rejected  uint64 `json:"rejected"`
+	Saved     uint64 `json:"saved"`
+	Undecided uint64 `json:"undecided"`
+	DeadTime  uint64 `json:"dead_time_events"`
+	Destroyed uint64 `json:"destroyed_events,omitempty"` // of the dead time, those whose results had every copy destroyed
+	// LostInRecovery counts those of the dead time whose outcome is not known. See model.LostOutcomes.
+	LostInRecovery uint64 `json:"lost_in_recovery_events,omitempty"`
+	Stage1Passed   uint64 `json:"stage1_passed"`
+	Incomplete     uint64 `json:"incomplete"`
+	Debug          uint64 `json:"debug"`
+	PartlyBuilt    uint64 `json:"partly_built"`
 
 	Streams     map[string]uint64 `json:"streams"`     // events saved to each stream
 	Lines       map[string]uint64 `json:"lines"`       // saved events on which each line fired
@@ -152,7 +156,8 @@ func (r *Reader) Summary(ctx context.Context, b model.Block, countOpen bool) (Su
 		return Summary{}, err
 	}
 	s := sum(summaries)
-	s.Destroyed, s.KeptEvents, s.LacksResults = b.Gone.Len(), b.KeptEvents, b.Lacks() != model.LacksNothing
+	s.Destroyed, s.KeptEvents, s.LacksResults = b.Gone.Minus(b.LostInRecovery.IDs).Len(), b.KeptEvents, b.Lacks() != model.LacksNothing
+	s.LostInRecovery, s.Known = b.LostInRecovery.IDs.Len(), b.LostInRecovery.Known
 	if unread != nil {
 		s.IDsUnknown = unread.Error()
 	}

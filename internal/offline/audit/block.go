@@ -73,12 +73,16 @@ func (b *blockAudit) violate(format string, args ...any) {
 }
 
 func (b *blockAudit) check(ctx context.Context) error {
-	switch gone := b.block.Gone; b.block.Lacks() {
+	switch gone := b.block.Lacking(); b.block.Lacks() {
 	case model.LacksNothing:
 	case model.LacksUnknown:
 		b.violate("every copy of some of its results was destroyed, or a recovery may have lost their record")
 	case model.LacksSome, model.LacksAll:
-		b.violate("the verdicts on %d events from %d on were destroyed", gone.Len(), gone[0].First)
+		if known := b.block.LostInRecovery.Known; known != "" {
+			b.violate("the outcome of %d events from %d on is not known here: %s", gone.Len(), gone[0].First, known)
+		} else {
+			b.violate("the verdicts on %d events from %d on were destroyed", gone.Len(), gone[0].First)
+		}
 	}
 	if b.block.State == model.Open {
 		b.result.Open++

@@ -46,7 +46,7 @@ func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *a
 	}
 	front.Header.Run, front.Header.Block = c.Block.Fill.FirstRun(), c.Block.FillBlock // as in its sheet and fragments
 	if share == &c.Shares[0] {
-		front.Header.Destroyed = c.Block.Gone.Len()
+		front.Header.Destroyed = c.Block.Lacking().Len()
 	}
 	if c.Block.Run != c.Block.Fill.FirstRun() {
 		front.Header.InRun = &raw.InRun{Run: c.Block.Run, Block: c.Block.Block, OffsetNs: e.offsetNs}

@@ -18,7 +18,7 @@ import (
 // Flaw is a reason to leave a block out of an analysis.
 type Flaw string
 
-// These are the flaws. A user cannot allow Open or Destroyed, since such a block has no counts yet, or no files. Nor
+// These are the flaws. A user cannot allow Open, Destroyed or LostInRecovery, since such a block has no counts yet, or no files. Nor
 // can a user allow LineOff, since no weight can make up for events that a line never saw.
 const (
 	Open       Flaw = "open"
@@ -28,6 +28,8 @@ const (
 	Masked     Flaw = "masked"
 	Late       Flaw = "late"     // it is in a late run, which has only what some readout kept of its beam time
 	LineOff    Flaw = "line_off" // a line that was asked for was off, or not in the menu, for some of it
+	// LostInRecovery means that the outcome of some events is not known, so the block's live time is not either.
+	LostInRecovery Flaw = "lost_in_recovery"
 	// LineFailed means that a line that was asked for could not judge some events, since an algorithm failed on them.
 	LineFailed Flaw = "line_failed"
 	// Empty means that the block has no collision, so nothing shows that the detector was live. A gap in the beam gives
@@ -121,7 +123,8 @@ func Of(s archive.Summary) Block {
 		b.LiveTime = float64(b.Live) / float64(b.Events)
 	}
 	for flaw, has := range map[Flaw]bool{
-		Open: s.State == model.Open, Destroyed: s.LacksResults, DeadTime: s.DeadTime > 0, Incomplete: s.Incomplete > 0, Masked: !b.masked.Empty(), Empty: s.Events == 0,
+		Open: s.State == model.Open, Destroyed: s.LacksResults && (s.LostInRecovery == 0 || s.Destroyed > 0), LostInRecovery: s.LostInRecovery > 0,
+		DeadTime: s.DeadTime > s.LostInRecovery, Incomplete: s.Incomplete > 0, Masked: !b.masked.Empty(), Empty: s.Events == 0,
 		Fallback: len(s.FellBack) > 0, Outage: s.Outage,
 	} {
 		if has {

@@ -46,6 +46,8 @@ type Block struct {
 	HeldByRecovery bool `json:"held_by_recovery,omitempty"`
 	// Gone is the IDs whose verdicts were destroyed with all their copies.
 	Gone ids.Set `json:"gone,omitempty"`
+	// LostInRecovery has the IDs of a closed block whose outcome is not known. They may be in Gone too.
+	LostInRecovery LostOutcomes `json:"lost_in_recovery,omitzero"`
 	// Revision counts the times that the block has opened again after it had closed, nearly always because a late result
 	// filled some of its dead time. Events and live time belong together only if they are of the same revision.
 	Revision uint32 `json:"revision,omitempty"`
@@ -80,6 +82,8 @@ type RunInfo struct {
 	// Lost marks a run whose records `recover --lose-data` went on without. Its counts are zero because they are not
 	// known. The run may well have had events.
 	Lost bool `json:"lost,omitempty"`
+	// LostInRecovery is set if a recovery may have lost some of the run's records. It lists the blocks that this has cost results.
+	LostInRecovery LostOutcomes `json:"lost_in_recovery,omitzero"`
 	// Rehearsal marks the runs of a fill that `kestrel fill` began.
 	Rehearsal bool `json:"rehearsal,omitempty"`
 	// CutShortNs is the beam time before the run's stop for which no feeder has been heard. Nobody knows how many

@@ -40,3 +40,15 @@ func (c *Cluster) CloseWithDeadTime(t testing.TB, block int) (revise func()) {
 		})
 	}
 }
+
+// LoseInRecovery closes a block with the later half of its IDs as lost in a recovery, and returns those.
+func (c *Cluster) LoseInRecovery(t testing.TB, block int, known string) ids.Set {
+	c.WriteOff(t, block)
+	lost := c.Block(block).Gone
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		blocks[block].Gone, blocks[block].LostInRecovery = nil, model.LostOutcomes{IDs: lost, Known: known}
+		run.LostInRecovery = model.LostOutcomes{Blocks: ids.Of(ids.One(uint64(block))), Known: known}
+		return blocks
+	})
+	return lost
+}
