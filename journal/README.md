@@ -129,7 +129,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [one-checker.md](one-checker.md): The rules that moved from the Python checkers into the Go checker.
 - [retiring-the-fault-scripts.md](retiring-the-fault-scripts.md): Which Go test guards each bug whose script was deleted.
 - [review-of-tests-after-the-redesign.md](review-of-tests-after-the-redesign.md): A second model's verdicts on the changed tests, and the scripts that no longer apply.
-- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), and the [first](checks/the-record.md) and [second](checks/the-second-record.md) records against the promises.
+- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), and the [first](checks/the-record.md) and [second](checks/the-second-record.md) records against the promises.
 - [keeping-summaries.md](keeping-summaries.md): Streams that keep tables or boards, in the record that the event already had.
 - [checking-summaries.md](checking-summaries.md): How the checker, the audit and the simulation know the right summary, and how its cost is measured.
 

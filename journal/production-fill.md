@@ -11,7 +11,7 @@ The aim is three passes of three, each of three minutes at 95,000 events/s, whic
 - **Stage two saves a window in azimuth.** That gives 30% of stage one's events on any seed, without a second track finder in C++. It reads every tracker and calorimeter hit, and takes 68 µs, where the reference menu's takes 72 to 80.
 - **The reader uses only the destination,** after the site has stopped.
 
-The reader first took a mask's time from its command. In a small run, 63 events of the next 42 ms were incomplete too. It now counts the 2 s back from the first event that was judged under the mask. That was changed before any run at full size.
+The reader first took a mask's time from its command. In a small run, 63 events of the next 42 ms were incomplete too. It now counts the 2 s back from the first event that was judged under the mask. That was changed before any run at full size. A [second reader](checks/changed-tests.md) then added a bound on the time after the command.
 
 ## First results
 

@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow.parquet as pq
 
 BEFORE_MASK_S = 2  # the only time in which events may be incomplete
+AFTER_COMMAND_S = 0.3  # by then every builder has heard of a mask, and excuses its boards
 Record = dict[str, Any]
 
 
@@ -64,6 +65,9 @@ def problems(kestrel: str, tape: Path, report: Record, beam_spots: list[float]) 
         yield f"{undecided} events have no decision at the destination"
     if stray := sum(n for began, ended, n in incomplete if not any(mask - BEFORE_MASK_S <= began and ended < mask for mask in masks)):
         yield f"{stray} events are incomplete outside the {BEFORE_MASK_S} s before a mask"
+    commands = [change["time_s"] for change in report["auto_masks"] if change["masked"]]
+    if late := sum(n for _, ended, n in incomplete if not any(at - BEFORE_MASK_S <= ended <= at + AFTER_COMMAND_S for at in commands)):
+        yield f"{late} events are incomplete over {AFTER_COMMAND_S} s after a mask's command"
     if (len(saved), len(summarised)) != (report["saved"], report["summaries"]) or len(summarised) != report["stage1_passed"]:
         yield f"the decisions have {len(saved)} saved events and {len(summarised)} summaries, and the site counted otherwise"
 

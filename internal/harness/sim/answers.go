@@ -223,7 +223,7 @@ func (c *checker) untidy(s survey) string {
 		}
 		for id := range m.storeDisk.sealed {
 			// Nor may a segment be deleted that is in no record and cannot be read.
-			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && id.Kind != segment.Release && !c.w.mayKeepPage(id) && !c.w.mayBeCommitted[id] && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.touchesALoss(id, s) {
+			if !archives[id] && !m.destroyed && !kept && id.Kind != segment.Manifest && id.Kind != segment.Release && !c.w.mayKeepPage(id) && !c.w.keptOnPurpose(id, s) && m.storeDisk.reads(segfiles.Path(id), c.segments[id].file) && !c.touchesALoss(id, s) {
 				return fmt.Sprintf("%s keeps garbage: %v", m.node.Name(), id)
 			}
 		}

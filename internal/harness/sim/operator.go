@@ -50,6 +50,8 @@ type survey struct {
 	storage  model.Storage
 	whole    bool // no block was held back
 	fetching bool // the next is in a manifest that is on its way
+	// history is the ledger's history, if a recovery has gone on without some commits.
+	history []model.Change
 }
 
 func startOperator(p *process) {
@@ -280,6 +282,14 @@ func (w *world) noteResults() {
 	}
 }
 
+// keptOnPurpose reports whether a file may have been counted by a lost commit. The ledger must also know that it has lost
+// commits, and must have told the operator that it keeps this very file.
+func (w *world) keptOnPurpose(id segment.ID, s survey) bool {
+	return w.mayBeCommitted[id] && slices.ContainsFunc(s.history, func(c model.Change) bool {
+		return c.Action == "segment kept" && strings.HasPrefix(c.Detail, id.String()+" ")
+	})
+}
+
 // endRecoveryHold answers the alarm about blocks that a recovery holds, after a while.
 func (o *operator) endRecoveryHold() {
 	lost := o.harmed
@@ -301,6 +311,9 @@ func (o *operator) endRecoveryHold() {
 // takeSurvey goes on from the blocks that were listed before a manifest had to be fetched.
 func takeSurvey(l *ledger.Ledger, now time.Time, listed []model.Block) (survey, error) {
 	s := survey{runs: l.Runs(), blocks: slices.Clip(listed), whole: true, storage: l.Status(now).Storage}
+	for l.HasBreak() && uint64(len(s.history)) < l.HistoryLen() {
+		s.history = append(s.history, l.History(uint64(len(s.history)))...)
+	}
 	for _, run := range s.runs {
 		query := userapi.BlockQuery{Run: run.Number, Sources: true}
 		if len(listed) > 0 && listed[len(listed)-1].Run > run.Number {
