@@ -91,9 +91,10 @@ var Steps = []Step{
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
 				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +
+				"A call may end with the changes that are held back, and a status with the places of late changes. " +
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
-			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders.",
+			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders, and what it knows of where late changes of menu or mask began.",
 			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables.",
 			"site/parts":       "The parts of a detector have names.",
 			"site/scenario":    "A detector may name its parts. The menu may keep summaries.",

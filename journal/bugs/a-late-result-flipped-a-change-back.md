@@ -26,10 +26,46 @@ A second reader replayed that seed. The readouts had known of the late menu for 
 ## An unmask that the dispatcher held back
 
 Seed 508 of the simulation flipped a change that every readout had in time. One readout had restarted, so the dispatcher postponed the unmask past what it might have dropped, and only that dispatcher knew. Its successor began the unmask where it was due, below slices that were already released with the mask.
-A call now lists the changes that are held back, and the readouts count what they tell meanwhile as told without them. The seed passes with that, and fails if the readouts ignore the list. Listing every late change flipped seed 83 of the script `a-late-mask-is-forgotten-in-a-power-cut`, so only those that wait for assumed drops are listed. Sending the list only from site version 3 on left seed 508 failing. The list is a new value in an old field, which an old readout takes for a bound that rules nothing out, though it then stops extending its own bound after a restart. The slices between a postponement and the next call are not covered.
+A call now lists the changes that are held back, and the readouts count what they tell meanwhile as told without them. The seed passes with that, and fails if the readouts ignore the list. Listing every late change flipped seed 83 of the script `a-late-mask-is-forgotten-in-a-power-cut`, so only those that wait for assumed drops are listed. The list was a new value in an old field, since sending it only from site version 3 on left seed 508 failing. That was unsound: a readout of `e605018` took it for a mask that had begun, and stopped extending its own bound after a restart.
 
-## What is left
+## One rule for what was left
 
-- **A known issue: restarts.** A readout could save what it would tell a new dispatcher, in the same write as the orders, with no answer waiting for it. That is drafted in the commit `b1c14c32`, with the scripts in their failing form, but has not been through the simulation. The test is `TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan`.
-- **A known issue: a cut.** A readout that was cut off from the dispatcher knows only a bound, and the successor takes the highest report. The other readouts know the place, so a mark on their reports would cure this. The test is `TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack`.
-- **A limit.** Even with both cures, all readouts can restart before that one write has ended, or lose it with their disks. Only waiting for those disks could close that.
+Three cases remained: all readouts restart; one readout is cut off, and its bound is the highest report; and slices go out between a postponement and the next call.
+In each, a successor could not tell what a dispatcher had decided from what a readout guessed.
+
+**The rule.** A dispatcher gives out nothing from a late change's ordered place on, until the readouts have heard its word on that change and one has saved it. The word is "it has begun here", or "I have gone this far without it".
+Readouts repeat the word. A successor first hears all readouts that its events need, and takes the furthest word. If that says "begun", it beats every bound, and the drops that the successor would only assume.
+
+| Option | Outcome |
+|---|---|
+| Save only the readouts' reports, with no wait (`b1c14c32`) | Kept as a part. By itself it cures neither the cut, nor a restart during the write |
+| Mark a report as exact, and let any such report win | Not built. A dispatcher can tell one readout and die before it gives anything out. If the next goes past that place without the change, a third would obey the stale mark. Hence the second kind of word |
+| Wait for the disks without end | Not built. Hung disks would hold up a mask that is to stop a loss |
+| **Wait for the fastest disk, for as long as a readout may be silent** | Built. That is at most 0.25 s |
+
+Reading found two more holes, which are closed too:
+
+- A dispatcher judged by the answers that it had got whether a change looked late to a readout. A lost answer left a bound that nobody corrected. A change now counts as late if any readout has not answered since it came.
+- A readout lowered all its bounds to the place of any change that had begun, and so an old change cut short the bound of a newer one. Each report is now capped by its own change's place.
+
+**Mixed sites.** "Begun" goes in the old field. All that is new follows the last field that `e605018` reads, and that program ignores both such bytes and the new keys in the state file. So nothing needs a gate.
+An old readout gives its bound as before, and an old dispatcher takes the highest bound as before. If all readouts are old, none says that it has saved the word, and a late change waits the full 0.25 s.
+
+**Tests.** The two tests of the open bug are now ordinary ones. The scripts `a-restarted-readout-forgets-a-late-…` are the failing form of `a-late-…-ignores-kept-slices`, without the cut that had been added to make them pass.
+The readouts' disks now give the place in those, so they no longer catch a dispatcher that ignores kept slices. The scripts of that name therefore make the state files fail.
+They keep the cut, since without it they would play [the limit](#the-limit). The script `a-bound-beats-the-place-of-a-late-mask` has the readout that is cut off.
+
+| Script, with a late mask or menu | Seeds that flipped before | Now |
+|---|---|---|
+| The dispatcher dies, and all readouts restart | 2 of 600 | 0 of 800 |
+| The whole farm restarts with them, so nothing is handed over | 15 of 120 | 0 of 120 |
+| Both lose power | 1 of 120 | 0 of 120 |
+| One readout is cut off, and the farm restarts | 6 of 120 | 0 of 120 |
+
+**Cost.** A late change waits for one call and one write. So does a takeover in a fill that has had such a change, but for the write. While a mask is held back, each readout writes its state file over and over. A change that comes in time costs nothing.
+
+## The limit
+
+The dispatcher dies while slices near a late change still wait, no builder hands over a slice that shows the place, and no readout that has the place answers the successor. Each is cut off, has lost its disk, or has restarted before a write that took over 0.25 s.
+
+The successor then sees the same, wherever the change began. It could only wait for nodes that may never return, or its predecessor for disks that may never answer. Either would turn a few events under the neighbouring menu or mask, which their decisions record, into dead time for all events.

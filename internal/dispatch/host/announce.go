@@ -1,8 +1,8 @@
 package host
 
-// A readout knows only how far it had told of its marks before a change of menu or mask was known, and a successor begins
-// the change there. If this dispatcher begins it sooner, the readouts must hear of that before any slice has the change.
-// A result that the successor does not know of in time would otherwise lie among events that lack the change.
+// By itself, a readout knows only a bound on where a late change of menu or mask began. So a dispatcher gives out nothing from
+// such a change's ordered place on until the readouts have heard where it begins, or that it is held back. They save that
+// word, and a successor obeys it (journal/bugs/a-late-result-flipped-a-change-back.md).
 
 import (
 	"time"
@@ -10,11 +10,12 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// announcement is the changes whose places this dispatcher has fixed, and not every readout has yet heard of.
+// announcement is what this dispatcher has said of late changes, and not every readout has yet heard.
 type announcement struct {
 	number uint64 // counts the announcements
 	// No slice is given out from this block or this ID on. Each is never if it holds nothing back.
 	block, id uint64
+	since     time.Time
 }
 
 // knownChanges is what a call has brought a readout.
@@ -42,44 +43,86 @@ func (t *tracker) noteCall(readout int, about *wire.FillCall, brief bool) {
 	if f.sent = (knownChanges{about.KnownMenus, about.KnownMasks, f.announced}); !brief {
 		f.sent.announcement = t.stamps.announcing.number
 	}
+	if !f.unanswered {
+		f.least, f.unanswered = f.sent, true
+	}
 }
 
-// noteAnswer is called once a readout's answer to its last call has been observed.
+// noteAnswer is called once a readout's answer to its last call has been observed. It may also have answered earlier
+// calls, whose answers were lost.
 func (t *tracker) noteAnswer(readout int) {
 	f, st := &t.readouts[readout], &t.stamps
-	f.announced = f.sent.announcement
+	f.announced, f.unanswered = f.sent.announcement, false
 	blocks := uint64((time.Duration(f.BeamNs) + t.vote.Block - 1) / t.vote.Block)
-	st.toldBlocks[f.sent.menus] = max(st.toldBlocks[f.sent.menus], blocks)
-	st.toldIDs[f.sent.masks] = max(st.toldIDs[f.sent.masks], f.NextID)
+	st.toldBlocks[f.least.menus] = max(st.toldBlocks[f.least.menus], blocks)
+	st.toldIDs[f.least.masks] = max(st.toldIDs[f.least.masks], f.NextID)
+}
+
+// toldWithout is how far the readouts may have told while the dispatcher lacked a change. There is no saying that of a
+// readout which has not answered since.
+func (t *tracker) toldWithout(menu bool, change int) uint64 {
+	for i := range t.readouts {
+		if f := &t.readouts[i]; f.unanswered && (menu && f.least.menus < change || !menu && f.least.masks < change) {
+			return never
+		}
+	}
+	if menu {
+		return t.stamps.toldBlocks.without(change)
+	}
+	return t.stamps.toldIDs.without(change)
 }
 
 // fix fixes the stamps up to the beam's head, and announces the changes in there that came late.
 func (s *session) fix(st *stamps) {
 	blocks, nextID := uint64(len(s.fill.vote.Boundaries)), s.fill.vote.NextID
-	block := st.missedMenus.fix(st.fixedBlock, blocks, st.toldBlocks)
-	id := st.missedMasks.fix(st.fixedID, nextID, st.toldIDs)
+	block := st.missedMenus.fix(st.fixedBlock, blocks, func(change int) uint64 { return s.fill.toldWithout(true, change) })
+	id := st.missedMasks.fix(st.fixedID, nextID, func(change int) uint64 { return s.fill.toldWithout(false, change) })
 	st.fixedBlock, st.fixedID = blocks, nextID
 	if a := st.announcing; min(block, id) != never && s.fill.late == nil {
-		st.announcing = announcement{a.number + 1, min(a.block, block), min(a.id, id)}
+		st.announcing = announcement{a.number + 1, min(a.block, block), min(a.id, id), s.now}
 		s.lead.node.out.CallAll = true
 	}
 }
 
-// announcedUntil returns the end of the IDs that may be given out from first on, which is in the given block. It waits for
-// the readouts that the events need anyway, so it costs them one call at most.
+// announcedUntil returns the end of the IDs that may be given out from first on, which is in the given block.
 func (s *session) announcedUntil(block, first uint64) uint64 {
-	l, a := s.lead, &s.fill.stamps.announcing
-	if min(a.block, a.id) == never {
-		return never
+	a := &s.fill.stamps.announcing
+	if min(a.block, a.id) == never || s.announced(a) {
+		a.block, a.id = never, never
+	} else if block >= a.block {
+		return first
 	}
+	return a.id
+}
+
+// announced reports whether the readouts that the events need have heard an announcement, and any readout has saved it.
+// The disks get no longer than a readout has to answer, so they cannot hold up a mask that is to stop a loss.
+func (s *session) announced(a *announcement) bool {
+	heard, saved := false, s.now.Sub(a.since) >= s.lead.node.calls.Silence
 	for i := range s.fill.readouts {
-		if f := &s.fill.readouts[i]; f.announced == a.number || f.Mute || l.skipped(i) || l.silent(s.now, i) {
-			continue
-		} else if block >= a.block {
-			return first
+		if f := &s.fill.readouts[i]; f.announced == a.number {
+			heard, saved = true, saved || f.placesSaved
+		} else if s.lead.waitsFor(s.now, s.fill, i) {
+			return false
 		}
-		return a.id
 	}
-	a.block, a.id = never, never
-	return never
+	return heard && saved
+}
+
+// awaitsPlaces reports whether a dispatcher that has stamped nothing has yet to hear a readout that may know where a change began.
+func (l *lead) awaitsPlaces(now time.Time, t *tracker) bool {
+	if t.stamps.fixedBlock > 0 || len(t.ordered.Masks)+t.ordered.MenuChanges() == 0 {
+		return false
+	}
+	for i := range t.readouts {
+		if !t.readouts[i].heard && l.waitsFor(now, t, i) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitsFor reports whether a readout's answer is worth a wait. The events need that readout anyway, so it costs them one call at most.
+func (l *lead) waitsFor(now time.Time, t *tracker, readout int) bool {
+	return !t.readouts[readout].Mute && !l.skipped(readout) && !l.silent(now, readout)
 }

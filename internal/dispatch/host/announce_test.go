@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // The dispatcher dies as soon as a slice with the change is built. Its builder hands that result over too late, or never.
@@ -56,8 +56,8 @@ func TestAChangeBeginsInOnePlaceThoughTheSuccessorHearsOfNoResult(t *testing.T) 
 	}
 }
 
-// The readout that was cut off knows only a bound. The successor goes by that, although the others know the place.
-func TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack(t *testing.T) {
+// The readout that was cut off knows only a bound. The successor must go by the others, which know the place.
+func TestAReadoutThatMissedTheAnnouncementFlipsNoChangeBack(t *testing.T) {
 	changed := func(b built) bool { return b.Setting.Menu == "b" }
 	r := newSite(t, 3, 2)
 	r.startRun()
@@ -83,6 +83,94 @@ func TestOpenBugAReadoutThatMissedTheAnnouncementFlipsAChangeBack(t *testing.T) 
 	r.run(2 * time.Second)
 	r.finish(1)
 	old, fresh := r.ids(1, func(b built) bool { return !changed(b) }), r.ids(1, changed)
-	t.Logf("%v lack the change, and %v have it", old, fresh)
-	openbug.Expect(t, old.Span().End > fresh.Span().First, "G9: a late change flips back if a readout has not heard where it began")
+	if old.Span().End != fresh.Span().First {
+		t.Errorf("%v lack the change, and %v have it", old, fresh)
+	}
+}
+
+// lateMask has a mask reach the dispatcher late, while its builders are stalled. They can go on when it returns.
+func lateMask(t *testing.T) (r *rig, host int) {
+	r = newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	host = r.dispatchers()[0]
+	for _, m := range r.machines {
+		m.deaf = true
+	}
+	r.mask(true, 3)
+	r.builder.cannot = "a"
+	r.run(2600 * ms)
+	r.machines[0].deaf = false
+	r.run(50 * ms)
+	r.builder.cannot = ""
+	return r, host
+}
+
+func isMasked(b built) bool { return !b.Setting.Masked.Empty() }
+
+func TestALateMaskStaysThoughAllReadoutsRestartAsSoonAsItHasBegun(t *testing.T) {
+	for _, slowFor := range []time.Duration{0, 100 * ms} {
+		r, host := lateMask(t)
+		for began := r.now; len(r.ids(1, isMasked)) == 0 && r.now.Sub(began) < time.Second; r.run(dispatch.TickEvery) {
+			for _, m := range r.machines[:3] {
+				m.diskHangs = r.now.Sub(began) < slowFor
+			}
+		}
+		before := r.ids(1, isMasked)
+		r.kill(host)
+		for i, m := range r.machines[:3] {
+			r.kill(i)
+			m.diskHangs = false
+			r.start(i)
+		}
+		for _, m := range r.machines {
+			m.deaf = false
+		}
+		r.run(2 * time.Second)
+		r.finish(1)
+		old, fresh := r.ids(1, func(b built) bool { return !isMasked(b) }), r.ids(1, isMasked)
+		if len(before) == 0 || old.Span().End != fresh.Span().First {
+			t.Errorf("disks slow for %v: %v lack the mask and %v have it, of which the first dispatcher gave out %v", slowFor, old, fresh, before)
+		}
+	}
+}
+
+func TestHungDisksHoldUpALateMaskOnlyForAMoment(t *testing.T) {
+	r, _ := lateMask(t)
+	for _, m := range r.machines[:3] {
+		m.diskHangs = true
+	}
+	if r.run(350 * ms); len(r.ids(1, isMasked)) == 0 {
+		t.Error("no slice has the mask")
+	}
+}
+
+func TestNoSliceGoesOutPastAPostponedChangeUntilItIsAnnounced(t *testing.T) {
+	all, told := missedChanges{1: {bound: 150}}, func(int) uint64 { return 0 }
+	all.place(1, changeOrder{from: 100}, 100, 0, 0)
+	var fixed uint64
+	for _, c := range []struct {
+		to, wait uint64
+		says     placing
+	}{{100, never, placing{}}, {110, 100, placing{110, false}}, {150, never, placing{150, false}}, {160, 100, placing{150, true}}, {170, never, placing{150, true}}} {
+		if wait := all.fix(fixed, c.to, told); wait != c.wait || all[1].said != c.says {
+			t.Errorf("with the stamps fixed up to %d, slices wait from %d and the readouts hear %+v", c.to, wait, all[1].said)
+		}
+		fixed = c.to
+	}
+}
+
+// The readout's answer was lost, so the dispatcher cannot know what bound it would give a successor.
+func TestAChangeIsAnnouncedIfAReadoutHasNotAnsweredSinceItCame(t *testing.T) {
+	fill := &tracker{readouts: make([]follower, 1), stamps: newStamps()}
+	fill.vote.Block = time.Second
+	fill.noteCall(0, &wire.FillCall{}, true)
+	fill.noteCall(0, &wire.FillCall{KnownMasks: 1}, true)
+	if told := fill.toldWithout(false, 1); told != never {
+		t.Errorf("before its answer, it is taken to have told up to %d", told)
+	}
+	fill.readouts[0].NextID = 70
+	if fill.noteAnswer(0); fill.toldWithout(false, 1) != 70 {
+		t.Errorf("after its answer, it is taken to have told up to %d", fill.toldWithout(false, 1))
+	}
 }

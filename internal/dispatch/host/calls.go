@@ -108,10 +108,10 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 		}
 		if !call.Brief {
 			about.Released, about.GivenUp = t.released, l.session.givenUp(t)
-			about.Begun = t.stamps.begun()
+			about.Begun = t.stamps.said(true)
 			about.WrongHead = l.wrongHead(now, t, readout)
 		}
-		about.Begun = append(about.Begun, t.stamps.missedMasks.postponed(t.stamps.assumed, t.stamps.fixedID)...)
+		about.Held = t.stamps.said(false)
 		t.noteCall(readout, &about, call.Brief)
 		call.Fills = append(call.Fills, about)
 	}

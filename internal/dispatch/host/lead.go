@@ -78,6 +78,8 @@ type follower struct {
 	heard           bool
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
+	places          wire.Places   // likewise
+	placesSaved     bool          // likewise
 	dropped         wire.Missed   // likewise
 	unfed           bool          // likewise
 	lacked          ids.Set       // likewise
@@ -86,6 +88,8 @@ type follower struct {
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
 	sent            knownChanges  // by its last call
+	least           knownChanges  // by the first call since its last answer
+	unanswered      bool          // there is such a call
 	announced       uint64        // the last announcement that it is known to have
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
@@ -205,7 +209,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
-	f.outages, f.dropsAssumed = s.Outages, s.DropsAssumed
+	f.outages, f.dropsAssumed, f.places, f.placesSaved = s.Outages, s.DropsAssumed, s.Places, s.PlacesSaved
 	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.fedPast(f))
 	return s.StopBlock
 }
@@ -213,8 +217,8 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 // inherit adopts the readouts' reports of changes that reached other dispatchers late. It ignores a report that goes
 // beyond the vote and the clock, and that no other readout bears out, so that a wrong mark cannot postpone a change.
 func (t *tracker) inherit(now time.Time) {
-	t.inherited = t.answered
 	for i := range t.readouts {
+		t.stamps.inheritPlaces(t.readouts[i].places)
 		for _, missed := range t.readouts[i].missed {
 			reached := max(t.vote.NextID, t.released.Span().End)
 			if missed.Menu {
@@ -234,7 +238,7 @@ func (t *tracker) inherit(now time.Time) {
 func (t *tracker) seconded(readout int, missed wire.Missed) uint64 {
 	for step := 1; step < len(t.readouts); step++ {
 		f := &t.readouts[(readout+step)%len(t.readouts)]
-		if at := slices.IndexFunc(f.missed, func(m wire.Missed) bool { return m.Menu == missed.Menu && m.Change == missed.Change }); at >= 0 && !f.Outvoted {
+		if at := slices.IndexFunc(f.missed, missed.SameChange); at >= 0 && !f.Outvoted {
 			return min(missed.Until, f.missed[at].Until)
 		}
 	}
@@ -289,7 +293,9 @@ func (l *lead) advance(now time.Time) {
 				l.restartSession()
 			}
 		}
-		t.inherit(now)
+		if t.inherit(now); !l.awaitsPlaces(now, t) {
+			t.inherited = t.answered
+		}
 		t.rate.observe(now, t.vote.NextID, t.vote.BeamNs)
 	}
 	due := l.due()

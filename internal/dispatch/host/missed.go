@@ -1,75 +1,103 @@
 package host
 
-import "valmont.example/kestrel/internal/proto/wire"
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
 
 // missedChanges says, by a change's number, how far other dispatchers went without it. Positions are blocks for menus, and IDs for masks.
 type missedChanges map[int]missedChange
 
 type missedChange struct {
-	// until is the end of what other dispatchers may have given out without the change.
+	// until is the end of what is known to lack the change: slices that builders have kept, or packets that a feed has dropped.
 	until uint64
-	// begins is the position from which this dispatcher stamps the change, if placed is set.
-	begins uint64
-	placed bool
-	late   bool        // begins is later than the orders have said, or sooner than the readouts would say
-	order  changeOrder // that was placed
-	kept   bool        // a slice that a builder has kept shows that it has begun by then
+	// bound is the end of what may lack it, by the readouts' guesses and this dispatcher's own.
+	bound uint64
+	// heard is the furthest that the readouts have repeated of any dispatcher, and said is what this one tells them.
+	heard, said placing
+	// begins is the position from which this dispatcher stamps the change, if placed is set. The orders say due.
+	begins, due uint64
+	placed      bool
+	late        bool        // a successor that this dispatcher told nothing might begin it elsewhere
+	order       changeOrder // that was placed
+	kept        bool        // a slice that a builder has kept shows that it has begun by then
 }
 
-// changeOrder is what stays the same in a change when control records it as late. It tells a change from another that has
-// taken its number.
-type changeOrder struct {
-	menu   string
-	fromID uint64
+// placing is what a dispatcher says of a late change: all before a position lacks it, and it has begun there or is still held back.
+// The zero value says nothing.
+type placing struct {
+	at    uint64
+	begun bool
 }
 
-// place returns where a change is to begin: at earliest, or past all that others may have given out without it.
-// The stamps before the position fixed no longer change.
-func (all missedChanges) place(change int, order changeOrder, earliest, fixed uint64) uint64 {
-	c := all[change]
-	if c.placed && c.order == order && (c.begins < fixed || c.kept) { // to move it now would lift it from the events in between
-		return min(max(earliest, c.until), c.begins)
+// notBefore is the end of what others have given out without the change, or may have. A dispatcher's word that the change
+// has begun beats every guess. One from before the ordered place was about another change that had this number.
+func (c missedChange) notBefore() uint64 {
+	if c.heard.begun && c.heard.at >= c.order.from {
+		return max(c.until, c.heard.at)
 	}
-	late := c.late || max(c.until, fixed) > earliest
-	earliest = max(earliest, c.until)
-	all[change] = missedChange{until: c.until, begins: max(earliest, fixed), placed: true, late: late, order: order}
+	return max(c.until, c.heard.at, c.bound)
+}
+
+// changeOrder is a change as it was first ordered. A change of mask has no menu.
+type changeOrder struct {
+	menu string
+	from uint64
+}
+
+// is tells a change from another that has taken its number.
+func (o changeOrder) is(other changeOrder) bool {
+	return o.menu == other.menu && (o.menu != "" || o.from == other.from)
+}
+
+// place returns where a change is to begin: where it is due, at earliest, or past all that others may have given out without it.
+// The stamps before the position fixed no longer change.
+func (all missedChanges) place(change int, order changeOrder, due, earliest, fixed uint64) uint64 {
+	c := all[change]
+	if !c.placed || !c.order.is(order) {
+		c = missedChange{until: c.until, bound: c.bound, heard: c.heard, order: order}
+	}
+	earliest = max(earliest, due, c.notBefore())
+	if c.placed && (c.begins < fixed || c.kept) { // to move it now would lift it from the events in between
+		earliest = min(earliest, c.begins)
+	}
+	if !c.placed || c.begins >= fixed {
+		c.begins = max(earliest, fixed)
+	}
+	c.due, c.placed, c.late = due, true, c.late || max(c.begins, c.bound) > due || c.heard != placing{}
+	all[change] = c
 	return earliest
 }
 
-// fix is called when the stamps of some more positions are fixed. It returns where the first change among them begins that
-// came late, or never. A change also counts as late if the readouts would tell a successor so.
-func (all missedChanges) fix(from, to uint64, told toldByKnown) (firstLate uint64) {
-	firstLate = never
-	if from >= to {
-		return firstLate
-	}
+// fix is called when the stamps are fixed up to a position. It returns the first position from which slices must wait until
+// the readouts have heard what this dispatcher now says, or never. told is how far they may have told without a change.
+func (all missedChanges) fix(from, to uint64, told func(change int) uint64) (wait uint64) {
+	wait = never
 	for change, c := range all {
-		if c.placed && from <= c.begins && c.begins < to && (c.late || told.without(change) > c.begins) {
-			c.late, firstLate = true, min(firstLate, c.begins)
+		if !c.placed || min(c.due, c.begins) >= to || c.begins < from && (c.said.begun || !c.late) {
+			continue
+		}
+		if c.late = c.late || told(change) > c.begins; c.late {
+			says := placing{min(c.begins, to), c.begins < to}
+			if c.said == (placing{}) || c.said.begun != says.begun {
+				wait = min(wait, c.due, c.begins)
+			}
+			c.said = says
 			all[change] = c
 		}
 	}
-	return firstLate
+	return wait
 }
 
-// begun lists where the changes began that came late, and that this dispatcher has stamped before a position.
-func (all missedChanges) begun(menus bool, fixed uint64) (list []wire.Missed) {
+// said lists the late changes that this dispatcher has begun, or else those that it holds back.
+func (all missedChanges) said(menus, begun bool) (list []wire.Missed) {
 	for change, c := range all {
-		if c.placed && c.late && c.begins < fixed {
-			list = append(list, wire.Missed{Menu: menus, Change: change, Until: c.begins})
+		if c.said != (placing{}) && c.said.begun == begun {
+			list = append(list, wire.Missed{Menu: menus, Change: change, Until: c.said.at})
 		}
 	}
-	return list
-}
-
-// postponed lists the changes that this dispatcher holds back for the drops that it assumes, and has not stamped before a
-// position. The readouts know of any other reason to hold one back, and tell a successor themselves.
-func (all missedChanges) postponed(assumed map[int]uint64, fixed uint64) (list []wire.Missed) {
-	for change, c := range all {
-		if c.placed && c.late && c.begins >= fixed && assumed[change] == c.begins {
-			list = append(list, wire.Missed{Change: change, Until: wire.NotBegun})
-		}
-	}
+	slices.SortFunc(list, func(a, b wire.Missed) int { return a.Change - b.Change })
 	return list
 }
 
@@ -77,7 +105,7 @@ func (all missedChanges) postponed(assumed map[int]uint64, fixed uint64) (list [
 func (all missedChanges) forgetAfter(last int) {
 	for change, c := range all {
 		if change > last {
-			all[change] = missedChange{until: c.until}
+			all[change] = missedChange{until: c.until, bound: c.bound, heard: c.heard}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,37 @@ func TestALateMenuStaysWhereItBeganThoughItsDispatcherNeverTellsControl(t *testi
 		old, fresh := r.ids(1, func(b built) bool { return b.Setting.Menu == "a" }), r.ids(1, func(b built) bool { return b.Setting.Menu == "b" })
 		if began != 5 || old.Span().End != boundary || fresh.Span() != (ids.Range{First: boundary, End: span.End}) {
 			t.Errorf("host hears: %v: %v have the old menu and %v the new, which is recorded from block %d", hostHears, old, fresh, began)
+		}
+	}
+}
+
+// A mask is due at ID 100, and one readout's bound is 180.
+func TestASuccessorObeysTheFurthestWordOfADispatcher(t *testing.T) {
+	at := func(id uint64) []wire.Missed { return []wire.Missed{{Change: 1, Until: id}} }
+	for name, c := range map[string]struct {
+		words  []wire.Places
+		begins uint64
+	}{
+		"none":                        {nil, 180},
+		"it began when it was due":    {[]wire.Places{{Begun: at(100)}}, 100},
+		"it was held, and then began": {[]wire.Places{{Held: at(120)}, {Begun: at(120)}}, 120},
+		"another began it later":      {[]wire.Places{{Begun: at(120)}, {Begun: at(140)}}, 140},
+		"another went on without it":  {[]wire.Places{{Begun: at(120)}, {Held: at(140)}}, 180},
+		"it was held past the bound":  {[]wire.Places{{Held: at(190)}}, 190},
+		"it was another change":       {[]wire.Places{{Begun: at(60)}}, 180},
+	} {
+		for range 2 {
+			st := newStamps()
+			st.marks.add(mark{1, 0})
+			st.inherit(at(180)[0])
+			for _, places := range c.words {
+				st.inheritPlaces(places)
+			}
+			st.followMasks([]model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}})
+			if _, begins := st.masks.at(0); begins != c.begins {
+				t.Errorf("%s: after %+v the mask begins at %d", name, c.words, begins)
+			}
+			slices.Reverse(c.words)
 		}
 	}
 }

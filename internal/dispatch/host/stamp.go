@@ -32,31 +32,54 @@ type stamps struct {
 	missedMenus, missedMasks missedChanges
 	toldBlocks, toldIDs      toldByKnown // by changes of menu, and of mask
 	announcing               announcement
-	assumed                  map[int]uint64 // by change of mask, the end of the drops that no readout can report
 }
 
 func newStamps() stamps {
 	return stamps{
-		missedMenus: missedChanges{}, missedMasks: missedChanges{}, assumed: map[int]uint64{},
+		missedMenus: missedChanges{}, missedMasks: missedChanges{},
 		toldBlocks: toldByKnown{}, toldIDs: toldByKnown{}, announcing: announcement{block: never, id: never},
 	}
 }
 
-// inherit records a readout's report that a change reached another dispatcher late. The orders are then applied again.
+// inherit records a guess at how far other dispatchers went without a change.
 func (st *stamps) inherit(m wire.Missed) {
+	st.learn(m, func(c *missedChange) { c.bound = max(c.bound, m.Until) })
+}
+
+// inheritPlaces records what a readout repeats of dispatchers' words. The furthest counts, since its dispatcher has gone past
+// the others without the change.
+func (st *stamps) inheritPlaces(p wire.Places) {
+	for _, m := range p.Begun {
+		st.learn(m, func(c *missedChange) {
+			if m.Until >= c.heard.at {
+				c.heard = placing{m.Until, true}
+			}
+		})
+	}
+	for _, m := range p.Held {
+		st.learn(m, func(c *missedChange) {
+			if m.Until > c.heard.at {
+				c.heard = placing{m.Until, false}
+			}
+		})
+	}
+}
+
+// learn edits what is known of the change that m is about. If that is news, the orders are then applied again.
+func (st *stamps) learn(m wire.Missed, edit func(*missedChange)) {
 	all := st.missedMasks
 	if m.Menu {
 		all = st.missedMenus
 	}
-	if c := all[m.Change]; m.Until > c.until {
-		c.until = m.Until
+	c := all[m.Change]
+	if edit(&c); c != all[m.Change] {
 		all[m.Change], st.orders = c, model.Epoch{}
 	}
 }
 
-// begun is as in wire.FillCall.
-func (st *stamps) begun() []wire.Missed {
-	return append(st.missedMenus.begun(true, st.fixedBlock), st.missedMasks.begun(false, st.fixedID)...)
+// said lists the late changes that this dispatcher has begun, or else those that it holds back.
+func (st *stamps) said(begun bool) []wire.Missed {
+	return append(st.missedMenus.said(true, begun), st.missedMasks.said(false, begun)...)
 }
 
 // followed takes in any new orders, and returns the schedule that a fill follows.
@@ -89,7 +112,7 @@ func (st *stamps) followMenus(ordered *model.Schedule) {
 	var earliest uint64
 	st.missedMenus.forgetAfter(ordered.MenuChanges())
 	for _, change := range ordered.Menus {
-		earliest = max(earliest, st.missedMenus.place(change.Number, changeOrder{menu: change.Menu}, max(earliest, change.FromBlock), st.fixedBlock))
+		earliest = max(earliest, st.missedMenus.place(change.Number, changeOrder{change.Menu, change.Due()}, change.FromBlock, earliest, st.fixedBlock))
 		due, menus = append(due, step[string]{change.FromBlock, change.Menu}), append(menus, step[string]{earliest, change.Menu})
 	}
 	menus[0].from = 0 // control drops the changes whose blocks are all closed
@@ -111,7 +134,7 @@ func (st *stamps) followMasks(changes []model.MaskChange) {
 		} else if st.lagging = st.lagging || !reached; !st.lagging {
 			st.floors = append(st.floors, floor)
 		}
-		earliest = max(earliest, st.missedMasks.place(i+1, changeOrder{fromID: change.FromID}, max(earliest, floor, change.Begins()), st.fixedID))
+		earliest = max(earliest, st.missedMasks.place(i+1, changeOrder{from: change.FromID}, change.Begins(), max(earliest, floor), st.fixedID))
 		due, masks = append(due, step[parcel.Set]{change.Begins(), change.Boards}), append(masks, step[parcel.Set]{earliest, change.Boards})
 	}
 	st.masks = st.masks.splice(st.fixedID, masks)

@@ -41,7 +41,7 @@ func (l *lead) assumeDrops(readout int) {
 // are forgotten it counts every change, since an old mask must not come back.
 func (t *tracker) masksBegun() int {
 	for i, change := range t.ordered.Masks {
-		if len(t.released) > 0 && t.released.Span().End <= max(change.Begins(), t.stamps.missedMasks[i+1].until) {
+		if len(t.released) > 0 && t.released.Span().End <= max(change.Begins(), t.stamps.missedMasks[i+1].notBefore()) {
 			return i
 		}
 	}
@@ -81,8 +81,11 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 			} else {
 				f.unreported.restartNs = 0
 			}
-			dropped.Until = min(dropped.Until, t.vote.NextID)
-			t.stamps.inherit(dropped)
+			if dropped.Until = min(dropped.Until, t.vote.NextID); f.dropsAssumed {
+				t.stamps.inherit(dropped)
+			} else {
+				t.stamps.learn(dropped, func(c *missedChange) { c.until = max(c.until, dropped.Until) })
+			}
 		}
 		if l.silent(now, i) {
 			l.assumeDrops(i)
@@ -92,7 +95,6 @@ func (l *lead) postponeUnmasks(now time.Time, t *tracker) {
 			u.below = max(u.below, id)
 			if k := model.NextUnmask(changes, cmp.Or(u.knownMasks, t.masksBegun()), &l.node.Readouts[i]); k < len(changes) {
 				t.stamps.inherit(wire.Missed{Change: k + 1, Until: u.below})
-				t.stamps.assumed[k+1] = max(t.stamps.assumed[k+1], u.below)
 			}
 		}
 	}
@@ -105,7 +107,7 @@ func (l *lead) awaitsUnmask(now time.Time, t *tracker) bool {
 	for i := range t.readouts {
 		f := &t.readouts[i]
 		k := model.NextUnmask(changes, f.knownMasks, &l.node.Readouts[i])
-		if k < len(changes) && changes[k].Begins() < t.vote.NextID && !f.Mute && !l.skipped(i) && !l.silent(now, i) {
+		if k < len(changes) && changes[k].Begins() < t.vote.NextID && l.waitsFor(now, t, i) {
 			return true
 		}
 	}

@@ -30,6 +30,7 @@ type machine struct {
 	downUntil, darkUntil         time.Duration // no process runs; nor does the kernel answer
 	slowDiskUntil, slowLinkUntil time.Duration
 	badDiskUntil                 time.Duration   // the disk takes no writes
+	badStateUntil                time.Duration   // a readout cannot write its state file
 	writeWorksOneIn              int             // even so
 	cutUntil                     []time.Duration // what it sends, by the receiver's number
 	damaged                      bool            // its segments have been spoilt

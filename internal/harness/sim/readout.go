@@ -150,7 +150,7 @@ func (r *readoutNode) save() {
 	r.saving = true
 	state, edit := *r.state.Load(), r.edit
 	r.after(r.syncTime(), func() {
-		if r.saving = false; r.now < r.badDiskUntil {
+		if r.saving = false; r.now < max(r.badDiskUntil, r.badStateUntil) {
 			r.seen["state file unsaved"]++
 			r.duty.Saved(state, syscall.EIO)
 			r.after(time.Second, r.save)

@@ -54,11 +54,12 @@ var scriptSeeds = flag.Uint64("script-seeds", 40, "how many seeds each script is
 
 // nodeVerbs are done to each node that a step names.
 var nodeVerbs = map[string]func(m *machine, lasts time.Duration){
-	"kill":      func(m *machine, lasts time.Duration) { m.crash(lasts, false) },
-	"power":     func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
-	"pause":     (*machine).pause,
-	"fail-disk": (*machine).failDisk,
-	"slow-disk": func(m *machine, lasts time.Duration) { m.slowDiskUntil = m.now + lasts },
+	"kill":            func(m *machine, lasts time.Duration) { m.crash(lasts, false) },
+	"power":           func(m *machine, lasts time.Duration) { m.crash(lasts, true) },
+	"pause":           (*machine).pause,
+	"fail-disk":       (*machine).failDisk,
+	"slow-disk":       func(m *machine, lasts time.Duration) { m.slowDiskUntil = m.now + lasts },
+	"fail-state-file": func(m *machine, lasts time.Duration) { m.badStateUntil = m.now + lasts },
 	"wipe": func(m *machine, lasts time.Duration) {
 		if m.wipeReadout(lasts); m.node.Role == site.Store {
 			m.storeDisk, m.lostRack, m.lostAt = storeDisk{}, m.node.Rack, m.now+lasts

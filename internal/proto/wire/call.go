@@ -109,14 +109,18 @@ type FillCall struct {
 	KnownMasks, KnownMenus int
 	// Clock is the beam time by the dispatcher's clock.
 	Clock model.ClockReading
-	// Begun says where this dispatcher has begun the changes that came late. A successor must not begin them later.
-	// It also lists the changes of mask that it knows of and holds back, with NotBegun.
-	Begun []Missed
+	// Places is what this dispatcher does with the changes that came late. A brief call has only those that are held back.
+	Places
 }
 
-// NotBegun is the Until of a change that a dispatcher holds back. It gives out all that it is told of without that change.
-// A readout of site version 2 takes it for a bound that rules nothing out.
-const NotBegun = 1<<64 - 1
+// Places is a dispatcher's word on the changes of menu or mask that came late. Readouts save it, and repeat it to its successors.
+type Places struct {
+	// Begun has the exact place of each change that has begun.
+	Begun []Missed `json:"begun,omitempty"`
+	// Held has the changes that are overdue and held back, each with a position before which it does not begin. The dispatcher
+	// may give out all that it is told of without them.
+	Held []Missed `json:"held,omitempty"`
+}
 
 // Status answers a Call.
 type Status struct {
@@ -148,6 +152,9 @@ type FillStatus struct {
 	Clock model.ClockReading
 	// Missed lists the changes that another dispatcher may have begun later than the orders say.
 	Missed []Missed
+	// Places is the last that dispatchers have said of each change, and PlacesSaved means that the readout's disk has it.
+	Places
+	PlacesSaved bool
 	// Dropped, unless it is zero, says how far the feed has dropped masked feeders' packets while it lacked a change of mask.
 	Dropped Missed
 	// DropsAssumed means that Dropped only bounds what an earlier process may have dropped, by a disk that may be an old one.
@@ -164,11 +171,16 @@ type Outages struct {
 
 // Missed says how far a dispatcher was told of a fill while it lacked a change of mask or menu.
 type Missed struct {
-	Menu bool
+	Menu bool `json:"menu,omitempty"`
 	// Change is the change's number among those of its kind, from 1.
-	Change int
+	Change int `json:"change,omitempty"`
 	// Until is an ID for a mask, and a block for a menu.
-	Until uint64
+	Until uint64 `json:"until,omitempty"`
+}
+
+// SameChange reports whether two reports are about one change.
+func (m Missed) SameChange(other Missed) bool {
+	return m.Menu == other.Menu && m.Change == other.Change
 }
 
 // FillProgress is how far one readout has got in a fill.
@@ -223,8 +235,12 @@ func (c *Call) Append(dst []byte) []byte {
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Abandoned), f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
-		if c.Awaited { // this comes last, where a program of site version 1 has stopped reading
-			b = appendNumbers(b, 1)
+		holds := slices.ContainsFunc(c.Fills, func(f FillCall) bool { return len(f.Held) > 0 })
+		if c.Awaited || holds { // this comes last, where a program of site version 1 has stopped reading
+			b = appendNumbers(b, bit(c.Awaited))
+		}
+		for i := 0; holds && i < len(c.Fills); i++ { // and here one of site version 2 has
+			b = appendMissed(b, c.Fills[i].Held)
 		}
 		return b
 	})
@@ -239,10 +255,13 @@ func DecodeCall(body []byte) (c Call, err error) {
 	for n := f.Length(); n > 0 && !f.Bad; n-- {
 		c.Fills = append(c.Fills, FillCall{
 			FillID: f.fillID(), StopBlock: f.Number(), Abandoned: f.flag(), WrongHead: f.Number(),
-			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(), Begun: f.missed(),
+			FromBlock: f.Number(), Count: f.count(), Tenure: f.Number(), KnownMasks: f.count(), KnownMenus: f.count(), Clock: f.clock(), Released: f.set(), GivenUp: f.set(), Places: Places{Begun: f.missed()},
 		})
 	}
 	c.Awaited = len(f.Rest) > 0 && f.flag()
+	for i := 0; i < len(c.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		c.Fills[i].Held = f.missed()
+	}
 	return c, errors.Join(f.err(), err)
 }
 
@@ -259,7 +278,8 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		if slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
+		placed := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
+		if placed || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
 			}
@@ -269,6 +289,10 @@ func (s *Status) Append(dst []byte) []byte {
 			for i := range s.Fills { // and here one of site version 2 has
 				b = s.Fills[i].Lacked.Append(b)
 			}
+		}
+		for i := 0; placed && i < len(s.Fills); i++ {
+			f := &s.Fills[i]
+			b = appendNumbers(appendMissed(appendMissed(b, f.Begun), f.Held), bit(f.PlacesSaved))
 		}
 		return b
 	})
@@ -294,6 +318,9 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		s.Fills[i].Lacked = f.set()
+	}
+	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		s.Fills[i].Places, s.Fills[i].PlacesSaved = Places{f.missed(), f.missed()}, f.flag()
 	}
 	return s, errors.Join(f.err(), err)
 }

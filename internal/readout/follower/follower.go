@@ -235,6 +235,8 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
+	s.Places = f.state.fill(about.Number).Places
+	s.PlacesSaved = synced != nil && covers(synced.Places, s.Places)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
 	if s.Unfed = s.Ended && fill.Unfed; s.Ended {

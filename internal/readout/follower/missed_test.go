@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // A readout has told of its marks up to ID 350, in block 3. It then gets a mask and a menu, and restarts twice.
-func TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan(t *testing.T) {
-	forgets := false
+func TestAReadoutKnowsAfterARestartWhereALateChangeBegan(t *testing.T) {
 	places := func(id, block uint64) []wire.Missed {
 		return []wire.Missed{{Change: 1, Until: id}, {Menu: true, Change: 1, Until: block}}
 	}
@@ -29,7 +27,7 @@ func TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan(t *testing.T) {
 		now, config := fill.Start.Add(4*time.Second), Config{Buffer: 2 * time.Second, Buffers: b}
 		f := New(now, config, State{})
 		ask := func(tenure uint64, begun []wire.Missed) []wire.Missed {
-			about := wire.FillCall{FillID: wire.FillIDOf(&fill), Tenure: tenure, Begun: begun}
+			about := wire.FillCall{FillID: wire.FillIDOf(&fill), Tenure: tenure, Places: wire.Places{Begun: begun}}
 			return f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}}).Fills[0].Missed
 		}
 		f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
@@ -44,13 +42,25 @@ func TestOpenBugAReadoutForgetsInARestartWhereALateChangeBegan(t *testing.T) {
 		}
 		for tenure := uint64(2); tenure <= 3; tenure++ {
 			saved, _ := f.State()
-			f = New(now, config, saved)
-			if got := ask(tenure, nil); c.want == nil && len(got) > 0 {
-				t.Errorf("%s: dispatcher %d hears %+v", name, tenure, got)
-			} else if !slices.Equal(got, c.want) {
-				forgets = true
+			if f = New(now, config, saved); !slices.Equal(ask(tenure, nil), c.want) {
+				t.Errorf("%s: dispatcher %d hears %+v", name, tenure, ask(tenure, nil))
+			}
+			if _, edits := f.State(); edits > 0 {
+				t.Errorf("%s: the state is written again with no news", name)
 			}
 		}
 	}
-	openbug.Expect(t, forgets, "G9: a restarted readout forgets where a late change began")
+}
+
+// The earlier process had saved its marks up to ID 120, and can have told of none from the restart on.
+func TestAMaskThatWasHeldBackStaysOffAllThatAnEarlierProcessMayHaveTold(t *testing.T) {
+	fill, b := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{nextID: 152}
+	now, masks := fill.Start.Add(1500*time.Millisecond), []model.MaskChange{{FromID: 112, Boards: parcel.SetOf(1)}}
+	orders := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill, Schedule: model.Schedule{Masks: masks}}}}
+	held := wire.Places{Held: []wire.Missed{{Change: 1, Until: 115}}}
+	f := New(now, Config{Buffer: 2 * time.Second, Buffers: b}, State{Orders: orders, Fills: []Fill{{Fill: fill, Places: held}}})
+	got := f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{{FillID: wire.FillIDOf(&fill), Tenure: 1}}}).Fills[0]
+	if !slices.Equal(got.Missed, []wire.Missed{{Change: 1, Until: 152}}) || !slices.Equal(got.Held, held.Held) {
+		t.Errorf("the successor hears %+v and %+v", got.Missed, got.Places)
+	}
 }

@@ -35,6 +35,9 @@ type Fill struct {
 	Refed   bool         `json:"refed,omitempty"`
 	Dating  Dating       `json:"dating,omitzero"`
 	Outages wire.Outages `json:"outages,omitzero"`
+	// Missed and Places are what the readout would tell a new dispatcher of the changes that came late.
+	Missed []wire.Missed `json:"missed,omitempty"`
+	Places wire.Places   `json:"places,omitzero"`
 }
 
 func (s *State) fill(number ids.Fill) *Fill {
@@ -87,14 +90,15 @@ func (f *Follower) adopt(orders *model.Orders) {
 		fill.StopBlock = 0 // an earlier release's control could have put a request there
 		if old := f.state.fill(open.Number); old != nil && old.Start.Equal(open.Start) {
 			fill.StopBlock, fill.Abandoned, fill.End, fill.Unfed, fill.Dating = old.StopBlock, old.Abandoned, old.End, old.Unfed, old.Dating
-			fill.Outages, fill.Lacked = old.Outages, old.Lacked
+			fill.Outages, fill.Lacked, fill.Missed, fill.Places = old.Outages, old.Lacked, old.Missed, old.Places
 		}
 		fills = append(fills, fill)
 	}
 	f.state = State{Orders: *orders, Fills: fills}
 	f.edits++
-	for _, open := range orders.Open {
+	for i, open := range orders.Open {
 		f.stopAt(open.Number, open.StopAt)
+		f.keepMissed(&orders.Open[i])
 	}
 	f.settleLeftovers()
 }

@@ -48,16 +48,6 @@ func (all toldByKnown) before(change int, tenure uint64) uint64 {
 	return 0
 }
 
-// begun records where a dispatcher has begun a change. What was told beyond that has not all been given out without it.
-func (all toldByKnown) begun(m wire.Missed, unsure *ids.Range) {
-	for known, t := range all {
-		if known < m.Change {
-			all[known] = told{t.tenure, min(t.until, m.Until), min(t.earlier, m.Until)}
-		}
-	}
-	unsure.End = min(unsure.End, m.Until)
-}
-
 // toldOfFill gives positions as IDs for the changes of mask, and as blocks for those of menu.
 type toldOfFill struct {
 	masks, menus toldByKnown
@@ -65,10 +55,12 @@ type toldOfFill struct {
 	// and includes the block that the mark is in or begins.
 	unsureIDs, unsureBlocks ids.Range
 	// That process may have told of marks that it never saved, but of none from the beam time unsavedUntil on. So
-	// unsureIDs grows with the marks until then, unless a dispatcher has begun lateMask, the change that its releases lacked.
+	// unsureIDs grows with the marks until then. lateMask is the change that its releases lacked.
 	unsavedUntil time.Duration
 	lateMask     int
 	earlierDrops earlierDrops
+	// recalled is the reports that it had saved, and recalledHeld the changes that a dispatcher was then holding back.
+	recalled, recalledHeld []wire.Missed
 }
 
 // followMarks extends unsureIDs over what an earlier process may have told.
@@ -118,13 +110,14 @@ func (f *Follower) recallTold(now time.Time, id wire.FillID) {
 func (f *Follower) toldOf(id wire.FillID) *toldOfFill {
 	if f.told[id] == nil {
 		maps.DeleteFunc(f.told, func(id wire.FillID, _ *toldOfFill) bool { return f.state.fill(id.Number) == nil })
-		f.told[id] = &toldOfFill{masks: toldByKnown{}, menus: toldByKnown{}}
+		saved := f.state.fill(id.Number)
+		f.told[id] = &toldOfFill{masks: toldByKnown{}, menus: toldByKnown{}, recalled: saved.Missed, recalledHeld: saved.Places.Held}
 	}
 	return f.told[id]
 }
 
 // noteTold records that a caller is told of a fill's progress, and returns the changes that other dispatchers have missed.
-func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) (missed []wire.Missed) {
+func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progress *wire.FillProgress) []wire.Missed {
 	at := slices.IndexFunc(f.state.Orders.Open, func(o model.OpenFill) bool { return o.Number == about.Number })
 	if at < 0 {
 		return nil
@@ -138,29 +131,52 @@ func (f *Follower) noteTold(about *wire.FillCall, standing wire.Standing, progre
 	}
 	all.followMarks(progress)
 	f.boundEarlierDrops(about.Number, &all.earlierDrops, progress)
-	for _, m := range about.Begun {
+	for _, m := range about.Held {
 		if m.Menu {
-			all.menus.begun(m, &all.unsureBlocks)
-		} else if m.Until == wire.NotBegun {
-			all.masks.note(m.Change-1, about.Tenure, progress.NextID)
+			all.menus.note(m.Change-1, about.Tenure, blocksBegun(progress.BeamNs, open.Block))
 		} else {
-			all.masks.begun(m, &all.unsureIDs)
-			all.unsavedUntil = 0
+			all.masks.note(m.Change-1, about.Tenure, progress.NextID)
+		}
+	}
+	f.keepPlaces(about)
+	missed := all.missedByOthers(open, about.Tenure, f.state.fill(about.Number).Places.Begun)
+	f.keepMissed(open)
+	return missed
+}
+
+// missedByOthers returns the changes that dispatchers other than the given one may have begun late. No report goes beyond
+// the place where its change is known to have begun.
+func (t *toldOfFill) missedByOthers(open *model.OpenFill, tenure uint64, begun []wire.Missed) (missed []wire.Missed) {
+	report := func(m wire.Missed, ordered, due uint64, unsure ids.Range) {
+		if saved, found := find(t.recalled, m); found {
+			m.Until = max(m.Until, saved.Until)
+		}
+		if _, held := find(t.recalledHeld, m); held {
+			m.Until = max(m.Until, unsure.End)
+		}
+		if place, found := find(begun, m); found && place.Until >= ordered { // or it was another change that had this number
+			m.Until = min(m.Until, place.Until)
+		}
+		if m.Until > due {
+			missed = append(missed, m)
 		}
 	}
 	for i, change := range open.Masks {
-		id := all.masks.before(i+1, about.Tenure)
-		if id > change.Begins() && id == all.unsureIDs.First && all.lateMask == 0 {
-			all.lateMask = i + 1
+		m, id := wire.Missed{Change: i + 1}, t.masks.before(i+1, tenure)
+		if id > change.Begins() && id == t.unsureIDs.First && t.lateMask == 0 {
+			t.lateMask = i + 1
 		}
-		if until := lateUntil(id, all.unsureIDs); id > change.Begins() || all.lateMask == i+1 && until > change.Begins() {
-			missed = append(missed, wire.Missed{Change: i + 1, Until: until})
+		if id > change.Begins() || t.lateMask == i+1 {
+			m.Until = lateUntil(id, t.unsureIDs)
 		}
+		report(m, change.FromID, change.Begins(), t.unsureIDs)
 	}
 	for _, change := range open.Menus {
-		if block := all.menus.before(change.Number, about.Tenure); block > change.FromBlock {
-			missed = append(missed, wire.Missed{Menu: true, Change: change.Number, Until: lateUntil(block, all.unsureBlocks)})
+		m := wire.Missed{Menu: true, Change: change.Number}
+		if block := t.menus.before(change.Number, tenure); block > change.FromBlock {
+			m.Until = lateUntil(block, t.unsureBlocks)
 		}
+		report(m, change.Due(), change.FromBlock, t.unsureBlocks)
 	}
 	return missed
 }

@@ -55,7 +55,7 @@ func TestAMaskThatNoSavedReleaseLacksIsNotPostponed(t *testing.T) {
 func TestASuccessorBeginsALateMaskWhereTheDispatcherDid(t *testing.T) {
 	ask := afterRestart(50)
 	ask(140, wire.FillCall{Tenure: 1})
-	ask(145, wire.FillCall{Tenure: 1, Begun: []wire.Missed{{Change: 1, Until: 135}}})
+	ask(145, wire.FillCall{Tenure: 1, Places: wire.Places{Begun: []wire.Missed{{Change: 1, Until: 135}}}})
 	if got := ask(160, wire.FillCall{Tenure: 2}); !slices.Equal(got, []wire.Missed{{Change: 1, Until: 135}}) {
 		t.Errorf("the successor hears %+v", got)
 	}
@@ -64,7 +64,7 @@ func TestASuccessorBeginsALateMaskWhereTheDispatcherDid(t *testing.T) {
 func TestASuccessorHearsHowFarADispatcherHeldAPunctualMaskBack(t *testing.T) {
 	ask := afterRestart(115)
 	for _, nextID := range []uint64{130, 140} {
-		ask(nextID, wire.FillCall{Tenure: 1, Begun: []wire.Missed{{Change: 1, Until: wire.NotBegun}}})
+		ask(nextID, wire.FillCall{Tenure: 1, Places: wire.Places{Held: []wire.Missed{{Change: 1, Until: 120}}}})
 	}
 	if got := ask(160, wire.FillCall{Tenure: 2}); !slices.Equal(got, []wire.Missed{{Change: 1, Until: 140}}) {
 		t.Errorf("the successor hears %+v", got)
