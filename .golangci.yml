@@ -54,6 +54,7 @@ linters:
           allow: # the leader hosts monitoring, and every member serves the control room
             - valmont.example/kestrel/internal/monitor$
             - valmont.example/kestrel/internal/monitor/failures$
+            - valmont.example/kestrel/internal/monitor/histograms$
             - valmont.example/kestrel/internal/monitor/view$
             - valmont.example/kestrel/internal/monitor/web$
           deny:

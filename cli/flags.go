@@ -42,6 +42,8 @@ var idleFlagRules = []idleFlags{
 	{[]string{"export"}, []string{"line"}, unset("parked"), "it chooses among parked events; add --parked, or choose saved events with --stream"},
 	{[]string{"stage2 hold", "stage2 resume", "stage2 first"}, []string{"run"}, unset("run"), "runs are numbered from 1"},
 	{[]string{"block flag"}, []string{"overrule"}, unset("good"), "it takes back control's own flags; add --good"},
+	{[]string{"histograms"}, []string{"run"}, unset("run"), "runs are numbered from 1"},
+	{[]string{"histograms"}, []string{"last"}, unset("last"), "give a time from 5s to 1m"},
 	{[]string{"node absent"}, []string{"lose-data"}, namesNoStore, "only a store holds data"},
 	{[]string{"fill"}, []string{"new-site"}, unset("partial-after"), "the fill waits for every store; add --partial-after"},
 	{[]string{"fill"}, []string{"partial-after"}, partialComesTooLate, "--start-wait ends the fill first"},
@@ -50,7 +52,7 @@ var idleFlagRules = []idleFlags{
 // onlyCallTheSite is the commands and groups that have no use for the nodes' folder, which --dir replaces when --site is given too.
 var onlyCallTheSite = []string{
 	"node", "plan", "recover", "release", "replay", "room", "run", "scrub", "site", "stage2", "status", "transfer", "upgrade",
-	"acknowledge", "block", "blocks", "board", "conditions", "decisions", "events", "export", "history", "lumi", "menu",
+	"acknowledge", "block", "blocks", "board", "conditions", "decisions", "events", "export", "histograms", "history", "lumi", "menu",
 }
 
 // refuseIdleFlags fails if a flag on the command line would be ignored.

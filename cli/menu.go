@@ -243,6 +243,8 @@ func newMenuShowCommand(o *options) *cobra.Command {
 			}
 			if m != nil { // a stored menu is shown even if this binary lacks its algorithms
 				found = model.Menu{Version: m.Version, Name: m.Name, Text: m.Text}
+			} else if found.Text, err = o.withPresentHistograms(cmd, found); err != nil {
+				return err
 			}
 			return o.say(cmd, map[string]string{"version": found.Version, "name": found.Name, "text": string(found.Text)},
 				"%s", strings.TrimSuffix(string(found.Text), "\n"))
@@ -294,7 +296,7 @@ func newMenuDiffCommand(o *options) *cobra.Command {
 				return err
 			}
 			if !o.json && from.Version == to.Version {
-				return o.say(cmd, nil, "both are version %s", from.Version)
+				return o.say(cmd, nil, "both are version %s%s", from.Version, map[bool]string{true: "; histograms are not compared"}[from.HasHistograms || to.HasHistograms])
 			}
 			for _, change := range menu.Diff(from, to) {
 				if err := o.say(cmd, change, "%s%s%s", change.What, diffLine("-", change.Old), diffLine("+", change.New)); err != nil {

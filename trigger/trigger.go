@@ -87,7 +87,8 @@ func (r Range) String() string { return fmt.Sprintf("%g to %g", r.Min, r.Max) }
 
 // Plot is a histogram of one column, times Scale and rounded down to a whole number. It takes every row of each saved
 // event in which a line ran the algorithm, but for negative values and NaNs. Events that have over 8,192 plotted rows may
-// be left out whole. Bins are 1 wide below 32, and up to 6% wide above. `kestrel status --json` shows the histogram.
+// be left out whole. Bins are 1 wide below 32, and up to 6% wide above. It is one of the live histograms of each menu that uses
+// the algorithm, so `kestrel histograms` shows it. A menu can declare histograms with any bins and events: see docs/histograms.md.
 type Plot struct {
 	Name, Column string
 	Scale        float64

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor"
+	"valmont.example/kestrel/internal/monitor/histograms"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -35,6 +37,7 @@ type leader struct {
 	ended      <-chan struct{}
 	roster     *roster
 	monitor    *monitor.Monitor
+	histograms *histograms.Book
 	notes      notes
 	algorithms algorithms
 	strays     strays
@@ -84,6 +87,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(), readBack: s.readBack,
 	}
 	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
+	l.histograms = histograms.NewBook(histograms.Config{Get: get, Menu: l.parseStored, Log: s.log})
 	lg.HearRevocations(s.revoked, time.Now())
 	defer l.apply(func(lg *ledger.Ledger, _ time.Time) { s.revoked, _ = lg.Revocations() })
 	if _, err := l.commitOnce(ctx, store); err != nil {
@@ -96,6 +100,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	go l.every(watchPeriod, func() { l.tend(l.look()) })
 	go l.every(boardCheckPeriod, func() { l.checkBoards(); l.publishUnread(ctx) })
 	go l.every(time.Second, func() { l.fetchRolls(get) })
+	go l.every(histograms.SavePeriod, l.saveHistograms)
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)
@@ -176,10 +181,13 @@ func (l *leader) commitOnce(ctx context.Context, store quorum.Store) (recovered 
 		l.logged += uint64(len(news))
 	})
 	maps.Copy(batch.Puts, l.monitor.Changes())
-	err = store.Commit(ctx, batch.Puts, batch.Deletes)
+	counts := l.histograms.Changes()
+	maps.Copy(batch.Puts, counts.Puts)
+	err = store.Commit(ctx, batch.Puts, slices.Concat(batch.Deletes, counts.Deletes))
 	if l.act(func(now time.Time) { recovered = l.term.EndCommit(now, err == nil) }); err != nil {
 		return nil, err
 	}
+	counts.Committed()
 	for _, change := range news {
 		l.log.Info(change.Action, "who", change.Who, "detail", change.Detail)
 	}

@@ -24,12 +24,17 @@ import (
 var CheckForReaders = func(*menu.Menu) error { return nil }
 
 func (l *leader) putMenu(c caller, file userapi.MenuFile) (model.Menu, error) {
-	return l.storeMenu(c, file, func(m *menu.Menu) error {
-		if m.NeedsRelease() {
+	var given *menu.Menu
+	stored, err := l.storeMenu(c, file, func(m *menu.Menu) error {
+		if given = m; m.NeedsRelease() {
 			return errNeedsRelease
 		}
-		return CheckForReaders(m)
+		return cmp.Or(checkWatch(m), CheckForReaders(m))
 	})
+	if err != nil {
+		return model.Menu{}, err
+	}
+	return stored, l.declareHistograms(c, given)
 }
 
 // storeMenu stores a text under the present rules, if check allows it.
@@ -64,6 +69,11 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 		}
 		if parsed.KeepsSummaries() {
 			if err := lg.Needs(siteversion.Third, "a stream with `keep`"); err != nil {
+				return model.Menu{}, err
+			}
+		}
+		if parsed.HasHistograms {
+			if err := lg.Needs(siteversion.Third, "a menu with histograms"); err != nil {
 				return model.Menu{}, err
 			}
 		}

@@ -42,13 +42,14 @@ func Run(ctx context.Context, env node.Env) error {
 	var meter strain.Meter
 	busy := func() float64 { share, _ := meter.Read(); return share }
 	var b *builder.Builder
-	engines := engine.NewHost(newReleaseSource(env, stores, func() float64 {
+	releases := newReleaseSource(env, stores, func() float64 {
 		if !b.Ready() { // the node takes no slices yet, so the beam is best served by haste
 			return 1
 		}
 		return releasestore.ShareUnderBeam(busy(), workers)
-	}))
-	b, err = builder.New(env, workers, engines, fetcher, stores)
+	})
+	engines, histograms := engine.NewHost(releases), judge.NewHistograms(engine.NewHost(releases), workers)
+	b, err = builder.New(env, workers, engines, histograms, fetcher, stores)
 	if err != nil {
 		return err
 	}
@@ -56,6 +57,8 @@ func Run(ctx context.Context, env node.Env) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { b.Rechecker.Run(ctx); return nil })
+	group.Go(func() error { histograms.Run(ctx); return nil })
+	group.Go(func() error { reportHistograms(ctx, env, histograms); return nil })
 	dispatcher := host.NewServer(env, nil)
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error {
@@ -74,6 +77,7 @@ func Run(ctx context.Context, env node.Env) error {
 		return stagetwo.Run(ctx, stagetwo.Config{
 			Node: env.Node, Control: afterOrders{env.Control, ordered.Done()}, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
 			Boards: env.Site.Boards(), Engines: engines, StageOne: b, BufferShort: beamFirst.bufferShort, Rechecker: b.Rechecker,
+			Histograms: histograms,
 		})
 	})
 	group.Go(func() error {

@@ -33,9 +33,9 @@ func OfferMenu(ctx context.Context, control *userapi.Client, s *sitefile.File) e
 func MenuText(sc scenario.Scenario, variant int) []byte {
 	switch {
 	case !sc.Menu.None && sc.Menu.Summaries:
-		return reco.WithScouting(reco.ReferenceMenu(variant, sc.Bad.Traps()))
+		return withHistograms(reco.WithScouting(reco.ReferenceMenu(variant, sc.Bad.Traps())), sc.Menu.Histograms)
 	case !sc.Menu.None:
-		return reco.ReferenceMenu(variant, sc.Bad.Traps())
+		return withHistograms(reco.ReferenceMenu(variant, sc.Bad.Traps()), sc.Menu.Histograms)
 	case variant == 0:
 		return menu.None
 	}

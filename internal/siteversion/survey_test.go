@@ -32,7 +32,7 @@ var (
 	// leftOut has the packages that store nothing on a site, and send nothing from one node to another.
 	leftOut = regexp.MustCompile(`^(harness|launch|monitor/(web|view)|offline/(audit|capacity|export$|lumi|replay|trial|vet)|selection/(sandbox|sealing)|site/yamlfile)|test$|openapi`)
 	// encodesArgument has the functions, besides those of encoding/json, that turn an argument into JSON or read it from that.
-	encodesArgument = regexp.MustCompile(`^(control/ledger\.(mustJSON|decodeRecord)|monitor/logbook\.(Keep|encode))$`)
+	encodesArgument = regexp.MustCompile(`^(control/ledger\.(mustJSON|decodeRecord)|monitor/logbook\.(Keep|encode)|monitor/histograms\.encode)$`)
 	// encodesTypeArgument has the generic functions and types that do so with their type arguments.
 	encodesTypeArgument = regexp.MustCompile(`^(control/ledger\.loads|monitor/logbook\.ring|proto/wire\.(Read)?JSON|proto/rpc\.Call)$`)
 	// inYAML has the types that are stored as YAML.

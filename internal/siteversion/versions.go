@@ -71,6 +71,8 @@ var Steps = []Step{
 			"control/pagefile":          "A page's summary says when its roll was stored.",
 			"monitor":                   "A run's figures say whether the crew has acknowledged a line's silence.",
 			"monitor/linerates":         "A line that has no usual rate has a record of when it was hot.",
+			"format/histogram":          "Live histograms have specs and encoded counts.",
+			"monitor/histograms":        "Control keeps the histograms of menus and of runs beside the ledger.",
 			"format/parcel":             "A verdict may name the streams that keep a summary of its events, in a sheet of version 5. Counts include summaries.",
 			"format/segment":            "An event's record may have a summary, and a segment with summaries may have a longer tail.",
 			"node":                      "A file of metrics may include those of earlier processes.",
@@ -83,13 +85,13 @@ var Steps = []Step{
 				"A destination's status has the age of its last full check. " +
 				"A block and the status say whether a recovery holds stage two. A block and a run say which outcomes a recovery may have lost. " +
 				"The reply to a farm node's heartbeat may have a receipt for its samples. A line's rate says whether it fell silent. " +
-				"A run's totals count summaries. " +
+				"A run's totals count summaries. Menus and runs have histograms. " +
 				"A node keeps the time of a fill that it saw ordered, and saves it in its folder.",
 			"proto/nodeapi": "A dispatcher's heartbeat says if it has no builders. A farm node's heartbeat has its samples of the boards. The report of a fill's end names the IDs that were built without its feeders. A mover reports the age of its last full check of each destination. " +
-				"A store's heartbeat says if it serves users. A heartbeat may give the beam time, and have its metrics in binary.",
+				"Farm nodes ask for histograms, and report their counts. A store's heartbeat says if it serves users. A heartbeat may give the beam time, and have its metrics in binary.",
 			"proto/rpc": "A heartbeat that gets no orders has a reply without a body, if its sender speaks this version.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
-				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad.",
+				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad. Users can ask for histograms.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +
 				"A call may end with the changes that are held back, and a status with the places of late changes. " +
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
@@ -97,7 +99,7 @@ var Steps = []Step{
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders, and what it knows of where late changes of menu or mask began.",
 			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables.",
 			"site/parts":       "The parts of a detector have names.",
-			"site/scenario":    "A detector may name its parts. The menu may keep summaries.",
+			"site/scenario":    "A detector may name its parts. The menu may keep summaries, and have histograms.",
 			"site/sitefile":    "A site may name the parts of its detector.",
 		},
 	},

@@ -81,7 +81,7 @@ type Builder struct {
 }
 
 // New makes a builder with so many stage-one workers, which get their releases from engines.
-func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
+func New(env node.Env, workers int, engines *engine.Host, histograms *judge.Histograms, fetcher *fetch.Fetcher, stores *storeclient.Client) (*Builder, error) {
 	b := &Builder{
 		Env: env, readouts: env.Site.Of(site.Readout), farmSize: len(env.Site.Of(site.Farm)), builders: len(env.Site.Of(site.Farm)), fetcher: fetcher, stores: stores,
 		start: time.Now(), summonses: make(chan *summons),
@@ -99,7 +99,7 @@ func New(env node.Env, workers int, engines *engine.Host, fetcher *fetch.Fetcher
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{
-		Arena: b.slots.arena, Host: engines, Workers: workers, Booths: b.slots.booths, Metrics: env.Metrics,
+		Arena: b.slots.arena, Host: engines, Workers: workers, Booths: b.slots.booths, Metrics: env.Metrics, Histograms: histograms,
 	})
 	if err != nil {
 		return nil, errors.Join(err, b.slots.arena.Close())

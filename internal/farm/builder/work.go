@@ -103,7 +103,7 @@ func (w *work) judge(ctx context.Context) error {
 	}
 	defer cancel()
 	batch := judge.Batch{
-		Menu: w.menu, Setting: w.Setting, Fill: w.Job.Fill, Boards: w.Boards(), Partly: w.Partly, Asked: w.Asked,
+		Menu: w.menu, Setting: w.Setting, Fill: w.Job.Fill, Block: w.Block, Boards: w.Boards(), Partly: w.Partly, Asked: w.Asked,
 		OffsetsAt: w.tableAt, Skip: w.Skip, Progress: &w.Judged, Borrow: w.lendSlot,
 	}
 	batch.IDs = make([]uint64, len(w.Outcomes))

@@ -168,6 +168,7 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 			j.boards[fill] = j.sheets[i].Boards(e)
 		}
 		c := judge.Case{Stored: j.sheets[i].AsBuilt(e), Fill: fill, Menu: j.menus[i], Setting: j.sheets[i].Setting, Boards: j.boards[fill], Suspect: j.alone[fill].Has(e.ID)}
+		c.Block = j.sheets[i].Block
 		if j.recheck == nil && !j.task.Suspects && j.Rechecker.Wants(2, c.Menu) {
 			j.recheck = new(c)
 			j.recheck.Data = slices.Clone(c.Data)

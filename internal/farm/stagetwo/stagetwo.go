@@ -81,6 +81,8 @@ type Config struct {
 	BufferShort func() bool
 	// Rechecker, if set, gets a sample of the decided events.
 	Rechecker *judge.Rechecker
+	// Histograms is as in [judge.PoolConfig].
+	Histograms *judge.Histograms
 }
 
 // Menus gives a node the menus that it can run, and lists those that it cannot.
@@ -113,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	chunks := append(slices.Repeat([]int{min(config.Workers, 16) + 2}, tasksAtOnce), 1)
 	pipelines, err := judge.NewPipelines(judge.PoolConfig{
 		Host: config.Engines, Workers: config.Workers, Priority: engine.IdleOnceSetUp, Metrics: config.Metrics, BufferShort: config.BufferShort,
+		Histograms: config.Histograms,
 	}, chunks...)
 	if err != nil {
 		return fmt.Errorf("stage two: %w", err)

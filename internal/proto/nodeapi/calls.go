@@ -17,4 +17,7 @@ var (
 	CallFail         = rpc.Call[Failure, rpc.None]{Path: "/v1/tasks/fail", Access: rpc.ForNodes}
 	CallRevoked      = rpc.Call[rpc.None, *RevokedList]{Path: "/v1/users/revoked", Access: rpc.ForNodes}
 	CallTryMenus     = rpc.Call[MenuAnswers, []string]{Path: "/v1/menus/try", Access: rpc.ForNodes}
+
+	CallAskHistograms    = rpc.Call[HistogramQuestion, HistogramAnswer]{Path: "/v1/histograms/ask", Access: rpc.ForNodes}
+	CallReportHistograms = rpc.Call[HistogramReport, rpc.None]{Path: "/v1/histograms/report", Access: rpc.ForNodes}
 )

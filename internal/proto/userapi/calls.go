@@ -19,6 +19,9 @@ var (
 	CallAlarms  = rpc.Call[rpc.None, []model.AlarmRecord]{Path: "/v1/alarms", Access: rpc.ForReaders}
 	CallLines   = rpc.Call[rpc.None, []model.LineRate]{Path: "/v1/lines", Access: rpc.ForReaders}
 
+	CallHistograms     = rpc.Call[HistogramQuery, model.RunHistograms]{Path: "/v1/histograms", Access: rpc.ForReaders}
+	CallMenuHistograms = rpc.Call[MenuRef, model.DeclaredHistograms]{Path: "/v1/menu/histograms", Access: rpc.ForReaders}
+
 	CallStartRun     = rpc.Call[StartRun, model.Run]{Path: "/v1/runs/start", Access: rpc.ForOperators}
 	CallStopRun      = rpc.Call[StopRun, model.Run]{Path: "/v1/runs/stop", Access: rpc.ForOperators}
 	CallPutMenu      = rpc.Call[MenuFile, model.Menu]{Path: "/v1/menus/put", Access: rpc.ForOperators}

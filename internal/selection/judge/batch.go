@@ -15,6 +15,8 @@ type Batch struct {
 	Menu    *menu.Menu
 	Setting parcel.Setting
 	Fill    ids.Fill
+	// Block is that of the fill to which the events belong. Only histograms use it.
+	Block uint64
 	// Boards is the number in the fill's detector.
 	Boards int
 	// Partly says that some offsets are [event.Unfetched]. An event that stage one does not reject from that part must
@@ -43,6 +45,7 @@ type Batch struct {
 	alone      bool                        // it has a worker to itself, and gets its full time
 	usedWorker bool                        // that worker has judged other events, so its failures count for nothing
 	repeated   bool                        // the events have been counted before
+	blocks     []uint64                    // unless empty, each event's block, in place of Block
 	fatal      parcel.Set                  // instances that fail without running
 	examine    []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
 	onProbe    func(longest time.Duration) // unless nil, gets the time of each judgement alone
@@ -61,6 +64,13 @@ func (b *Batch) showProgress() {
 
 func (b *Batch) skips(i int) bool { return b.Skip != nil && b.Skip[i] }
 
+func (b *Batch) blockOf(i int) uint64 {
+	if len(b.blocks) > 0 {
+		return b.blocks[i]
+	}
+	return b.Block
+}
+
 // offsetsAt is the place in the arena of event i's offsets.
 func (b *Batch) offsetsAt(i int) int { return b.OffsetsAt + 4*b.Boards*i }
 
@@ -69,6 +79,9 @@ func (b Batch) part(from, to int) Batch {
 	b.IDs, b.OffsetsAt = b.IDs[from:to], b.offsetsAt(from)
 	if b.Skip != nil {
 		b.Skip = b.Skip[from:to]
+	}
+	if len(b.blocks) > 0 {
+		b.blocks = b.blocks[from:to]
 	}
 	if len(b.examine) > 0 {
 		b.examine = b.examine[from:to]

@@ -34,6 +34,9 @@ type result struct {
 	failures []failure
 	points   []point
 	summary  []byte // without its beam time; never reused
+
+	aside      menu.Aside // the histograms that want a copy of the event
+	asidePlace place
 }
 
 // failure is an algorithm's panic or exhaustion, for the metrics.
@@ -83,6 +86,9 @@ func (l *lane) decide(at int) bool {
 	if e.endStage(ev, effort{}, first, !j.Full && !j.Partly && !j.Setting.Early); both {
 		e.endStage(ev, first, effortOf(ev), true)
 		l.describeFinal(r)
+	}
+	if l.filling.filler != nil {
+		l.fill(e)
 	}
 	l.costs.note(ev, r.cpu[0]+r.cpu[1])
 	return true
@@ -157,6 +163,9 @@ func (l *lane) publish() {
 				l.notePanic(j.part(i, i+1))
 			}
 			l.measures.recordPoints(j.Menu, r.points)
+		}
+		if len(r.aside) > 0 {
+			l.offerAside(i, r.aside, r.asidePlace)
 		}
 		if j.onResult != nil {
 			j.onResult(i, r)

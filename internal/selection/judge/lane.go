@@ -28,6 +28,7 @@ type lane struct {
 	finished  []int            // the entries that are finished, and not yet published
 	event     event.Event
 	costs     laneCosts
+	filling   filling
 }
 
 // entry is one of a lane's events.
@@ -71,7 +72,9 @@ func (l *lane) work() {
 			l.entries[at].workings.Reset(l.job.Menu)
 			l.entries[at].decided = false
 		}
+		l.beginFilling()
 		death := l.judgeEntries()
+		l.endFilling()
 		l.learn()
 		l.job.plan.keep(l.evaluator)
 		l.evaluator = nil

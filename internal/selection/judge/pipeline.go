@@ -30,6 +30,8 @@ type Case struct {
 	Fill    ids.Fill
 	Menu    *menu.Menu
 	Setting parcel.Setting
+	// Block is as in a [Batch].
+	Block uint64
 	// Boards is the number in the fill's detector.
 	Boards int
 	// Suspect sends the event straight to a worker of its own.
@@ -133,7 +135,7 @@ func (ps *Pipelines) Close() error {
 
 func (c *chunk) empty() {
 	c.IDs, c.Skip, c.out, c.judged = c.IDs[:0], c.Skip[:0], c.out[:0], c.judged[:0]
-	c.examine = c.examine[:0]
+	c.examine, c.blocks = c.examine[:0], c.blocks[:0]
 	c.end, c.done = c.OffsetsAt+tableBytes, nil
 }
 
@@ -197,6 +199,7 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 		c.examine = append(c.examine, next.Examine)
 	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
+	c.blocks = append(c.blocks, next.Block)
 	c.judged = append(c.judged, Judged{
 		Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data),
 		beamNs: (&event.Event{Data: arena.Bytes, Offsets: offsets}).BeamTime(),

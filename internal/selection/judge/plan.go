@@ -208,6 +208,7 @@ func (p *Pool) Prepare(ctx context.Context, m *menu.Menu, boards int) error {
 	if len(m.Lines) == 0 {
 		return nil
 	}
+	p.config.Histograms.fillerOf(m) // so that the node asks for the menu's histograms now
 	pl, err := p.awaitWorkers(ctx, m, boards)
 	if err != nil {
 		return err

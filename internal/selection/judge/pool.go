@@ -52,6 +52,8 @@ type PoolConfig struct {
 	// BufferShort, unless it is nil, reports whether suspects can no longer wait for a fresh worker each.
 	BufferShort func() bool
 	Metrics     *telemetry.Set
+	// Histograms, unless it is nil, is filled from the events that the pool judges.
+	Histograms *Histograms
 
 	copies bool // its workers come from [engine.Engine.StartCopy] where they can
 }

@@ -26,7 +26,7 @@ const (
 type sideCase struct {
 	Case
 	full bool // both stages are to judge it
-	// report gets the outcome, unless the event lacks a board or the worker has died on it.
+	// report, if it is set, gets the outcome, unless the event lacks a board or the worker has died on it.
 	report func(parcel.Outcome)
 }
 
@@ -101,12 +101,15 @@ func (s *sideWorker) judge(ctx context.Context, pool *Pool, c sideCase) (time.Du
 		return sideOverhead, nil
 	}
 	var out [1]parcel.Outcome
-	cpu, err := pool.Judge(ctx, Batch{Menu: c.Menu, Setting: c.Setting, Fill: c.Fill, Boards: c.Boards, IDs: []uint64{c.ID}, Full: c.full}, out[:])
-	switch out[0].Reason {
-	case parcel.Suspect: // the worker has died on it, and its time was not measured
+	b := Batch{Menu: c.Menu, Setting: c.Setting, Fill: c.Fill, Boards: c.Boards, IDs: []uint64{c.ID}, Full: c.full}
+	if c.Examine != nil {
+		b.examine = append(b.examine, c.Examine)
+	}
+	cpu, err := pool.Judge(ctx, b, out[:])
+	switch reason := out[0].Reason; {
+	case reason == parcel.Suspect: // the worker has died on it, and its time was not measured
 		cpu = max(time.Since(began), setAsideLimit)
-	case parcel.Unjudged:
-	default:
+	case reason != parcel.Unjudged && c.report != nil:
 		c.report(out[0])
 	}
 	return cpu + sideOverhead, err

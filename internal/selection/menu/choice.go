@@ -75,7 +75,7 @@ func (c Chooser) Parse(name string, text []byte) (*Menu, error) {
 		}
 		return pinned(m, document)
 	})
-	if err != nil {
+	if m, err = checkedHistograms(m, err); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return m, nil

@@ -22,7 +22,7 @@ func (c Chooser) ReadFile(path string) (*Menu, error) {
 	if document, err := loadDocument(text, false); err != nil || valueOf(document.Content[0], "include") == nil {
 		return c.Parse(path, text)
 	}
-	return c.choose(func(p *parser) (*Menu, error) { return assemble(p, path, text) })
+	return checkedHistograms(c.choose(func(p *parser) (*Menu, error) { return assemble(p, path, text) }))
 }
 
 func assemble(p *parser, path string, text []byte) (*Menu, error) {
@@ -94,8 +94,8 @@ func (a *assembly) include(at *yaml.Node, path string) {
 	}
 	part := document.Content[0]
 	a.note(part, path, fmt.Sprint("-file", len(a.included)))
-	fields := a.fields(part, "an included file", "owner", "streams", "define", "lines")
-	for _, key := range []string{"streams", "define"} {
+	fields := a.fields(part, "an included file", "owner", "streams", "define", "lines", histogramsKey)
+	for _, key := range []string{"streams", "define", histogramsKey} {
 		for _, e := range a.entries(fields[key], key) {
 			a.add(key, yaml.MappingNode, e.key, e.value)
 		}

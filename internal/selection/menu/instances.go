@@ -61,8 +61,11 @@ func (m *Menu) JudgingInstances() []int {
 	return slices.Compact(instances)
 }
 
-// ExportedInstances lists the instances whose tables [Evaluator.Table] returns.
+// ExportedInstances lists the instances whose tables [Evaluator.Table] returns. A [Watch]'s menu has no lines, and exports none.
 func (m *Menu) ExportedInstances() (instances []int) {
+	if len(m.Lines) == 0 {
+		return nil
+	}
 	for i := range m.Algorithms {
 		instances = append(instances, m.instanceIn(2, i))
 	}

@@ -57,6 +57,8 @@ type Menu struct {
 	Doubts []string
 	// Respelled is the first value, such as TRUE, that the programs of site version 2 could not read.
 	Respelled string
+	// HasHistograms means that Text has the key `histograms`. They are no part of the version: see [Menu.WatchText].
+	HasHistograms bool
 	// Streams is sorted by name. An index is that stream's bit.
 	Streams []Stream
 	// Lines is in the order written. An index is that line's bit.
@@ -82,6 +84,8 @@ type Menu struct {
 	rewritten bool
 	// used has the algorithms that each stage's lines need, by name.
 	used [2]map[string]usedAlgorithm
+	// histogramsErr is why a new menu's histograms are refused. It counts only once the menu's release has been chosen.
+	histogramsErr error
 	// catalogs is kept only until a new menu is pinned.
 	catalogs [2]*catalog
 }

@@ -133,7 +133,7 @@ func (p *parser) read(root *yaml.Node, text []byte) (*Menu, error) {
 
 func (p *parser) document(root *yaml.Node) {
 	fields := p.fields(root, "the menu", "name", releaseKeys[0], releaseKeys[1], "algorithms", "calibration", "stage2_calibration", "conditions", "include", "streams", "define", "lines",
-		"fingerprints", descriptionsKey, keptColumnsKey)
+		histogramsKey, "fingerprints", descriptionsKey, keptColumnsKey)
 	if fields["include"] != nil {
 		p.failf(fields["include"], "only a menu that is read from a file can include others")
 	}
@@ -163,6 +163,9 @@ func (p *parser) document(root *yaml.Node) {
 	if !p.outline {
 		p.calibrate(root, fields["calibration"], fields["stage2_calibration"])
 		p.readConditions(fields["conditions"])
+	}
+	if p.menu.HasHistograms = fields[histogramsKey] != nil; p.menu.HasHistograms && !p.stored && p.err == nil {
+		p.menu.histogramsErr = p.checkHistograms(root, fields)
 	}
 }
 

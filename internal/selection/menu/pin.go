@@ -34,17 +34,22 @@ func pinned(m *Menu, document *yaml.Node) (*Menu, error) {
 	} else if err != nil || stored.Version != m.Version {
 		return nil, errors.New("cannot add the algorithms' versions to this text; write `algorithms` and `calibration` as plain maps")
 	}
+	stored.histogramsErr = m.histogramsErr
 	return stored, nil
 }
 
 // reparse makes a menu of a document that has been edited.
 func (p *parser) reparse(document *yaml.Node) (*Menu, error) {
-	text, err := yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1))
+	text, err := dump(document)
 	if err != nil {
 		return nil, err
 	}
 	m, _, err := p.parse(text)
 	return m, err
+}
+
+func dump(document *yaml.Node) ([]byte, error) {
+	return yaml.Dump(document, yaml.WithIndent(2), yaml.WithCompactSeqIndent(false), yaml.WithLineWidth(-1))
 }
 
 // edited is the menu after a change to its text.

@@ -256,5 +256,5 @@ func (m *Menu) WithRelease(name string, find Finder) (*Menu, error) {
 	if err != nil {
 		return nil, fmt.Errorf("menu %s does not fit release %s: %w", m.Version, name, err)
 	}
-	return pinned(changed, document)
+	return checkedHistograms(pinned(changed, document))
 }

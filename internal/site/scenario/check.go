@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
@@ -77,6 +78,7 @@ func (s Scenario) checkEvents(c *yamlfile.Checker) {
 	yamlfile.Within(c, "menu.stage1_pass", s.Menu.Stage1Pass, 0, 1)
 	yamlfile.Within(c, "menu.saved", s.Menu.Saved, 0, 1)
 	yamlfile.Within(c, "menu.low_priority", s.Menu.LowPriority, 0, 1)
+	yamlfile.Within(c, "menu.histograms", s.Menu.Histograms, 0, histogram.MaxHistograms)
 	c.Require(s.Menu.Saved <= s.Menu.Stage1Pass, "menu.saved",
 		"%v is more than the %v that pass stage one", s.Menu.Saved, s.Menu.Stage1Pass)
 	yamlfile.Within(c, "cost.stage1", s.Cost.Stage1, 0, time.Second)

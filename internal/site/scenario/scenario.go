@@ -69,6 +69,8 @@ type Mix struct {
 	LowPriority float64 `yaml:"low_priority"` // of stage-one passes
 	// Summaries adds a stream that keeps stage one's tables for every event that passes it.
 	Summaries bool `yaml:"summaries,omitempty"`
+	// Histograms is how many the menu has, half for each stage.
+	Histograms int `yaml:"histograms,omitempty"`
 }
 
 // Cost is the median CPU time to which each stage is padded; zero adds nothing.

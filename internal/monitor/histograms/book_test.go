@@ -1,0 +1,201 @@
+package histograms
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+)
+
+// rig is a leader's book, with the quorum's records and the ledger's menus.
+type rig struct {
+	*Book
+	t       *testing.T
+	records map[string][]byte
+	menus   map[string]*menu.Menu
+	version string
+	now     time.Time
+	reports uint64
+}
+
+const oneBin = "pt: {of: toy_particles, x: pt, bins: [1, 0, 1]}"
+
+func newRig(t *testing.T, histograms string) *rig {
+	r := &rig{t: t, records: map[string][]byte{}, menus: map[string]*menu.Menu{}, now: time.Unix(1e9, 0)}
+	r.newLeader()
+	r.put(histograms)
+	return r
+}
+
+func (r *rig) newLeader() {
+	r.Book = NewBook(Config{
+		Get:  func(key string) ([]byte, error) { return r.records[key], nil },
+		Menu: func(version string) (*menu.Menu, error) { return r.menus[version], nil }, Log: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// put stores the toy menu with these histograms. The ledger keeps a version's first text.
+func (r *rig) put(histograms string) (changed bool) {
+	m := menutest.Parse(r.t, menutest.Text+"histograms: {"+histograms+"}")
+	if r.version = m.Version; r.menus[m.Version] == nil {
+		r.menus[m.Version] = m
+	}
+	_, changed, err := r.Declare(m, r.now)
+	r.must(err)
+	r.commit()
+	return changed
+}
+
+// commit also lets five seconds pass.
+func (r *rig) commit() {
+	r.Save(r.now)
+	c := r.Changes()
+	maps.Copy(r.records, c.Puts)
+	for _, key := range c.Deletes {
+		delete(r.records, key)
+	}
+	c.Committed()
+	r.now = r.now.Add(RecentStep)
+}
+
+func (r *rig) specs(version string) []histogram.Spec {
+	declared, err := r.Declared(version)
+	r.must(err)
+	return declared.Specs
+}
+
+// report has that many events, each of which is in the first bin of every histogram.
+func (r *rig) report(run ids.Run, events uint64) nodeapi.HistogramReport {
+	part := nodeapi.HistogramCounts{Run: run, Menu: r.version}
+	for _, s := range r.specs(r.version) {
+		part.Counts = histogram.Append(part.Counts, s.ID(), events, []uint64{0, events})
+	}
+	r.reports++
+	return nodeapi.HistogramReport{Node: "farm-0", Boot: 1, Number: r.reports, Parts: []nodeapi.HistogramCounts{part}}
+}
+
+func (r *rig) add(report nodeapi.HistogramReport) Saved {
+	saved, err := r.Add(report, r.now)
+	r.must(err)
+	return saved
+}
+
+func (r *rig) find(q userapi.HistogramQuery) model.RunHistograms {
+	found, err := r.Find(q, r.now)
+	r.must(err)
+	return found
+}
+
+func (r *rig) want(q userapi.HistogramQuery, want string) {
+	r.t.Helper()
+	var got []string
+	for _, h := range r.find(q).Histograms {
+		if got = append(got, fmt.Sprint(h.Spec.Name, " ", h.Events, h.Cells)); h.Reference != nil {
+			got = append(got, fmt.Sprint("run ", h.Reference.Run, h.Reference.Cells))
+		}
+	}
+	if strings.Join(got, ", ") != want {
+		r.t.Errorf("%+v gives %q, want %q", q, got, want)
+	}
+}
+
+func isCommitted(saved Saved) bool {
+	return !slices.ContainsFunc(saved, func(s *save) bool { return !(&run{saving: s}).settled() })
+}
+
+func TestCountsAreConfirmedOnlyOnceTheNextLeaderHasThem(t *testing.T) {
+	r := newRig(t, oneBin)
+	first := r.report(3, 10)
+	if saved, again := r.add(first), r.add(first); isCommitted(saved) || isCommitted(again) {
+		t.Error("counts are confirmed before any commit")
+	} else if r.commit(); !isCommitted(saved) || !isCommitted(again) {
+		t.Error("counts are not confirmed by their commit")
+	}
+	second := r.report(3, 5)
+	r.add(second)
+	r.want(userapi.HistogramQuery{}, "pt 15 [0 15 0]")
+	r.newLeader()
+	r.want(userapi.HistogramQuery{Run: 3}, "pt 10 [0 10 0]")
+	r.add(second)
+	r.want(userapi.HistogramQuery{Run: 3}, "pt 15 [0 15 0]")
+	r.want(userapi.HistogramQuery{Run: 2}, "")
+}
+
+func TestAVersionHasTheHistogramsThatWereStoredLast(t *testing.T) {
+	r := newRig(t, oneBin)
+	off, err := r.menus[r.version].WithOff(menutest.Soft)
+	r.must(err)
+	r.menus[off.Version] = off
+	r.add(r.report(1, 10))
+	underWay := r.report(1, 1)
+	if r.put(oneBin) || !r.put(strings.Replace(oneBin, "[1,", "[2,", 1)) {
+		t.Error("a change of histograms is not told from none")
+	}
+	r.newLeader()
+	if bins := r.specs(off.Version)[0].Axes[0].Bins; bins != 2 {
+		t.Errorf("with a line off, the menu's histogram has %d bins", bins)
+	}
+	r.add(underWay)
+	r.add(r.report(1, 3))
+	r.want(userapi.HistogramQuery{}, "pt 3 [0 3 0 0], pt~1 11 [0 11 0]")
+	if r.put(""); len(r.specs(r.version)) > 0 {
+		t.Error("histograms that were taken out are still declared")
+	}
+	clear(r.records)
+	if r.newLeader(); len(r.specs(r.version)) != 1 {
+		t.Error("with control's disks lost, the stored text's histograms do not count")
+	}
+}
+
+func TestRecentCountsAndReferences(t *testing.T) {
+	r := newRig(t, oneBin+", named: {of: toy_sum, x: sum, bins: [1, 0, 1], reference: 1}")
+	for run := range ids.Run(3) {
+		r.add(r.report(2*run+1, uint64(run+1)))
+	}
+	r.want(userapi.HistogramQuery{Compare: true}, "named 3 [0 3 0], run 1 [0 1 0], pt 3 [0 3 0], run 3 [0 2 0]")
+	r.want(userapi.HistogramQuery{Run: 1, Compare: true, Reference: 5, Limit: 1}, "named 1 [0 1 0], run 5 [0 3 0]")
+	r.want(userapi.HistogramQuery{Run: 1, Compare: true, Names: []string{"p*"}}, "pt 1 [0 1 0]")
+	for range 20 {
+		r.commit()
+		r.add(r.report(5, 100))
+	}
+	r.want(userapi.HistogramQuery{Names: []string{"pt"}}, "pt 2003 [0 2003 0]")
+	r.want(userapi.HistogramQuery{Names: []string{"pt"}, Recent: 12 * time.Second}, "pt 300 [0 300 0]")
+	if span := r.find(userapi.HistogramQuery{Recent: 12 * time.Second}).Span; span != 10*time.Second || len(r.runs[5].recent) > 14 {
+		t.Errorf("the span is %v, of %d steps", span, len(r.runs[5].recent))
+	}
+}
+
+func TestTheOldestRunsAreDeletedButNotAReference(t *testing.T) {
+	r := newRig(t, "pt: {of: toy_particles, x: pt, bins: [1, 0, 1], reference: 2}")
+	for run := ids.Run(1); run <= 60; run++ {
+		r.add(r.report(run, 1))
+		r.commit()
+		r.keptBytes = 40 * r.sizes[run]
+	}
+	if len(r.runs) > mostLoaded {
+		t.Errorf("%d runs are in memory", len(r.runs))
+	}
+	r.newLeader()
+	if kept := r.find(userapi.HistogramQuery{}).Kept; len(kept) != 40 || kept[0] != 2 || kept[1] != 22 || len(r.records) != 42 {
+		t.Errorf("runs %v are kept, in %d records", kept, len(r.records))
+	}
+}

@@ -1,0 +1,113 @@
+package histograms
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+)
+
+// Find returns copies of the histograms that a query asks for. A run that has none gives an empty list.
+func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHistograms, _ error) {
+	if err := check(q); err != nil {
+		return found, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.loadSizes(); err != nil {
+		return found, err
+	}
+	found = model.RunHistograms{Run: q.Run, Histograms: []model.Histogram{}, Kept: append([]ids.Run{}, slices.Sorted(maps.Keys(b.sizes))...)}
+	if q.Run == 0 && len(found.Kept) > 0 {
+		found.Run = found.Kept[len(found.Kept)-1]
+	}
+	at, kept := slices.BinarySearch(found.Kept, found.Run)
+	if !kept {
+		return found, nil
+	}
+	var previous ids.Run
+	if at > 0 {
+		previous = found.Kept[at-1]
+	}
+	r, err := b.load(found.Run)
+	if err != nil {
+		return found, err
+	}
+	from, named := now.Add(-q.Recent), r.named(q.Names)
+	if first := slices.IndexFunc(r.recent, func(s step) bool { return !s.began.Before(from) }); q.Recent > 0 && first >= 0 {
+		found.Span = now.Sub(r.recent[first].began)
+	}
+	found.Matching = len(named)
+	for _, name := range slices.Sorted(maps.Keys(named))[:min(len(named), cmp.Or(q.Limit, len(named)))] {
+		id := named[name]
+		c := r.histograms[id].counts
+		if c.cells = slices.Clone(c.cells); q.Recent > 0 {
+			c = r.since(id, from)
+		}
+		h := model.Histogram{Spec: r.histograms[id].Spec, Events: c.events, Cells: c.cells}
+		if h.Spec.Name = name; q.Compare {
+			if h.Reference, err = b.reference(cmp.Or(q.Reference, h.Spec.Reference, previous), id); err != nil {
+				return found, err
+			}
+		}
+		found.Histograms = append(found.Histograms, h)
+	}
+	return found, nil
+}
+
+func check(q userapi.HistogramQuery) error {
+	for _, pattern := range q.Names {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return rpc.ErrInvalid.With("%q is no pattern for names, such as muon_*", pattern)
+		}
+	}
+	switch {
+	case q.Recent != 0 && (q.Recent < RecentStep || q.Recent > LongestRecent):
+		return rpc.ErrInvalid.With("recent counts go back from %v to %v, and %v was asked for", RecentStep, LongestRecent, q.Recent)
+	case q.Limit < 0:
+		return rpc.ErrInvalid.With("the limit must not be negative")
+	case q.Reference != 0 && !q.Compare:
+		return rpc.ErrInvalid.With(`a "reference" needs "compare"`)
+	}
+	return nil
+}
+
+// named returns the histograms whose names match a pattern. If a histogram was changed in the run, its newest form has its
+// name, and the earlier ones are NAME~1, NAME~2 and so on.
+func (r *run) named(patterns []string) map[string]histogram.ID {
+	named, forms := map[string]histogram.ID{}, map[string]int{}
+	for _, id := range r.newestFirst() {
+		name := r.histograms[id].Spec.Name
+		if forms[name]++; forms[name] > 1 {
+			name = fmt.Sprint(name, "~", forms[name]-1)
+		}
+		matches := func(pattern string) bool {
+			matched, _ := path.Match(pattern, name)
+			return matched
+		}
+		if len(patterns) == 0 || slices.ContainsFunc(patterns, matches) {
+			named[name] = id
+		}
+	}
+	return named
+}
+
+// reference returns nil if a run lacks the histogram, or has it only with other bins, cuts or events.
+func (b *Book) reference(number ids.Run, id histogram.ID) (*model.ReferenceHistogram, error) {
+	if _, kept := b.sizes[number]; !kept {
+		return nil, nil
+	}
+	r, err := b.load(number)
+	if err != nil || r.histograms[id] == nil {
+		return nil, err
+	}
+	return &model.ReferenceHistogram{Run: number, Events: r.histograms[id].events, Cells: slices.Clone(r.histograms[id].cells)}, nil
+}

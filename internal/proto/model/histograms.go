@@ -1,0 +1,71 @@
+package model
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+)
+
+// DeclaredHistograms is the histograms of one menu. They are those of the text that was last stored under its version.
+type DeclaredHistograms struct {
+	// Edition differs whenever the rest does.
+	Edition string `json:"edition"`
+	// Specs includes the plots of the menu's algorithms.
+	Specs []histogram.Spec `json:"specs,omitempty"`
+	// Watch is a YAML text with the menu's `histograms`, and the releases and constants that their tables need.
+	Watch []byte `json:"watch,omitempty"`
+}
+
+// Histogram is a live histogram, merged over the farm.
+type Histogram struct {
+	Spec histogram.Spec `json:"spec"`
+	// Events is how many events it has seen. Divide by this to compare two histograms.
+	Events uint64 `json:"events"`
+	// Cells has the counts. Each axis has a cell for underflow before its bins, and one for overflow after them. With two
+	// axes, the second varies fastest.
+	Cells []uint64 `json:"cells"`
+	// Exact is false for a live histogram. That can miss events, and count some twice.
+	Exact bool `json:"exact"`
+	// Reference is the same histogram in another run, if that was asked for and there is one.
+	Reference *ReferenceHistogram `json:"reference,omitempty"`
+}
+
+// ReferenceHistogram has the counts with which a Histogram is compared.
+type ReferenceHistogram struct {
+	Run    ids.Run  `json:"run"`
+	Events uint64   `json:"events"`
+	Cells  []uint64 `json:"cells"`
+}
+
+// RunHistograms is some of a run's histograms, sorted by name.
+type RunHistograms struct {
+	// Run is 0 if the newest was asked for, and no run has any.
+	Run        ids.Run     `json:"run"`
+	Histograms []Histogram `json:"histograms"`
+	// Matching is how many there would be without the query's limit.
+	Matching int `json:"matching"`
+	// Span is the time that the counts cover, if only recent ones were asked for.
+	Span time.Duration `json:"span_ns,omitempty"`
+	// Kept lists the runs whose histograms control has.
+	Kept []ids.Run `json:"kept"`
+}
+
+// RunStart is the block of its fill with which a run begins.
+type RunStart struct {
+	Run   ids.Run `json:"run"`
+	Block uint64  `json:"block"`
+}
+
+// RunStarts lists the runs of one fill, in order.
+type RunStarts []RunStart
+
+// RunOf returns the run that has one of the fill's blocks, or 0 if the list is empty.
+func (s RunStarts) RunOf(block uint64) (run ids.Run) {
+	for _, start := range s {
+		if start.Block <= block {
+			run = start.Run
+		}
+	}
+	return run
+}

@@ -1,0 +1,84 @@
+package judge
+
+// This file has a lane's part in filling histograms.
+
+import (
+	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
+)
+
+const (
+	// mostEntries is how many entries a lane gathers before it adds them up, and looks at its budget again.
+	mostEntries = 1 << 16
+	// asideQueue is how many events may wait for the histograms that are filled aside. Half the places are kept for lines' events,
+	// which may be rare.
+	asideQueue = 16
+	// largeEvent is the size above which an event is copied only if no other waits.
+	largeEvent = 1 << 20
+)
+
+// filling is the entries that a lane has made, and has not yet added to the node's counts.
+type filling struct {
+	place   // its filler is nil while the lane fills nothing
+	stage   int
+	entries []uint32
+}
+
+// beginFilling comes before a lane judges its next events.
+func (l *lane) beginFilling() {
+	j, h, f := l.job, l.config.Histograms, &l.filling
+	if f.filler = nil; j.repeated {
+		return
+	}
+	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) && h.mayFill(stage) {
+		f.place, f.stage = place{filler, j.Menu.BaseVersion(), j.Fill, j.Block}, stage
+	}
+}
+
+// fill makes the entries of the event that the lane's evaluator has just judged.
+func (l *lane) fill(e *entry) {
+	j, h, f := l.job, l.config.Histograms, &l.filling
+	if e.result.outcome.Reason == parcel.Unjudged || e.result.stages < f.stage { // the first is to be judged again, whole
+		return
+	}
+	if block := j.blockOf(e.index); block != f.block || len(f.entries) > mostEntries {
+		l.endFilling()
+		if f.block = block; !h.mayFill(f.stage) {
+			f.filler = nil
+			return
+		}
+	}
+	f.entries = f.filler.Append(f.entries, f.stage, l.evaluator)
+	// While events are built in two steps, those that are whole are no fair sample.
+	if waiting := len(h.next); waiting < asideQueue && !j.Partly {
+		e.result.aside = f.filler.Aside(f.stage, l.evaluator, waiting < asideQueue/2 && !j.Setting.AllowsPartly())
+		e.result.asidePlace = f.place
+	}
+}
+
+func (l *lane) endFilling() {
+	if f := &l.filling; len(f.entries) > 0 {
+		l.config.Histograms.add(f.place, f.entries)
+		l.config.Histograms.charge(f.stage, len(f.entries))
+		f.entries = f.entries[:0]
+	}
+}
+
+// offerAside copies one of the job's events for the histograms that want it. The job's caller must not have left.
+func (l *lane) offerAside(i int, wanted menu.Aside, to place) {
+	j, h, arena := l.job, l.config.Histograms, l.config.Arena
+	if waiting := len(h.next); waiting >= asideQueue || waiting >= asideQueue/2 && !wanted.OfLine() {
+		return
+	}
+	e := event.Event{Data: arena.Bytes, Offsets: arena.Offsets(j.offsetsAt(i), j.Boards)}
+	size := e.Size()
+	if size > largeEvent && len(h.next) > 0 || size > event.MaxEventBytes {
+		return
+	}
+	h.offer(sideCase{Case: Case{
+		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(make([]byte, 0, size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
+		Menu:    to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
+		Examine: func(ev *menu.Evaluator) { h.add(to, wanted.Entries(ev)) },
+	}})
+}

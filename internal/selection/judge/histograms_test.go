@@ -1,0 +1,184 @@
+package judge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/engine"
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+)
+
+// watchedRig is a rig whose menu has histograms.
+type watchedRig struct {
+	*rig
+	histograms *Histograms
+	specs      []histogram.Spec
+	// counts has each histogram's events and then its cells, by run and name. A run is a block, from 1.
+	counts map[string][]uint64
+}
+
+func newWatchedRig(t *testing.T, text string) *watchedRig {
+	h := NewHistograms(engine.NewHost(nil), 1000)
+	r := &watchedRig{rig: newRig(t, PoolConfig{Workers: 2, Histograms: h, Quiet: true}), histograms: h, counts: map[string][]uint64{}}
+	r.menu = menutest.Parse(t, text)
+	watchText, err := r.menu.WatchText()
+	if r.specs = r.menu.Plots(); watchText != nil {
+		watch, _ := menu.ParseWatch(watchText)
+		r.specs = append(r.specs, watch.Specs...)
+	}
+	if err != nil || r.Prepare(t.Context(), r.menu, menutest.Boards) != nil || h.Declare(r.menu.Version, "first", r.specs, watchText) != nil {
+		t.Fatal("cannot declare the histograms")
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() { h.Run(ctx); close(stopped) }()
+	t.Cleanup(func() { stop(); <-stopped })
+	return r
+}
+
+// bothStages judges events as a farm does.
+func (r *watchedRig) bothStages(events ...toy) []parcel.Outcome {
+	b := r.load(events...)
+	b.Full, b.Setting = false, parcel.Setting{}
+	out := r.judge(context.Background(), b)
+	for _, o := range out {
+		b.Full, b.Skip = true, append(b.Skip, o.Reason != parcel.Parked)
+	}
+	for i, o := range r.judge(context.Background(), b) {
+		if !b.Skip[i] {
+			out[i] = o
+		}
+	}
+	return out
+}
+
+func (r *watchedRig) countsOf(run ids.Run, name string) []uint64 {
+	r.histograms.Take().ByRun(func(_ ids.Fill, block uint64) ids.Run { return ids.Run(block + 1) }, func(run ids.Run, _ string, counts []byte) {
+		entries, _ := histogram.Entries(counts)
+		for _, e := range entries {
+			spec := r.specs[slices.IndexFunc(r.specs, func(s histogram.Spec) bool { return s.ID() == e.ID })]
+			key := fmt.Sprint(run, spec.Name)
+			if r.counts[key] == nil {
+				r.counts[key] = make([]uint64, 1+spec.Cells())
+			}
+			r.counts[key][0] += e.Events
+			_ = e.AddTo(r.counts[key][1:])
+		}
+	})
+	return r.counts[fmt.Sprint(run, name)]
+}
+
+func (r *watchedRig) await(t *testing.T, name string, want ...uint64) {
+	t.Helper()
+	eventually(t, name+" has its events", func() bool { got := r.countsOf(1, name); return got != nil && got[0] >= want[0] })
+	if got := r.countsOf(1, name); !slices.Equal(got, want) {
+		t.Errorf("%s has the events and cells %v, want %v", name, got, want)
+	}
+}
+
+func TestEachHistogramCountsItsOwnEventsOnce(t *testing.T) {
+	const bins = "bins: [2, 0, 40]"
+	r := newWatchedRig(t, menutest.Text+`histograms:
+  all: {of: toy_particles, x: pt, `+bins+`}
+  cut: {of: toy_particles, x: pt, `+bins+`, cuts: ["pt > 12"]}
+  passed: {of: toy_particles, x: pt, `+bins+`, line: hard, stage: 1}
+  fired: {of: toy_particles, x: pt, `+bins+`, line: hard}
+  square: {of: toy_sum, x: sum, bins: [1, 0, 40], y: highest, y_edges: [26, 100], line: hard}
+  sums_aside: {of: toy_sum, x: sum, `+bins+`}
+  passed_aside: {of: toy_sum, x: sum, `+bins+`, line: hard, stage: 1}
+  fired_aside: {of: toy_fragile, x: none, `+bins+`, line: hard}
+`)
+	r.bothStages(toy{}, toy{Pt: []float64{-1}}, toy{Pt: []float64{15}}, toy{Pt: []float64{25, 2}}, toy{Pt: []float64{50}})
+	r.await(t, "all", 5, 1, 2, 1, 1)
+	r.await(t, "cut", 5, 0, 1, 1, 1)
+	r.await(t, "passed", 3, 0, 2, 1, 1)
+	r.await(t, "fired", 2, 0, 1, 1, 1)
+	r.await(t, "square", 2, 0, 0, 0, 1, 0, 0, 0, 1, 0)
+	r.await(t, "sums_aside", 5, 1, 2, 1, 1)
+	r.await(t, "passed_aside", 3, 0, 1, 1, 1)
+	r.await(t, "fired_aside", 2, 0, 0, 0, 0)
+}
+
+func TestAHistogramsAlgorithmCannotChangeADecision(t *testing.T) {
+	t.Parallel()
+	r := newWatchedRig(t, menutest.Text+"histograms: {fragile: {of: toy_fragile, x: none, bins: [1, 0, 1]}}")
+	var events []toy
+	for _, fault := range []menutest.Fault{menutest.Exit, menutest.Panic, menutest.Exhaust, menutest.Spin, 0} {
+		events = append(events, toy{Pt: []float64{30}, Fault: fault, InFragile: true})
+	}
+	for i, o := range r.bothStages(events...) {
+		if o.Reason != parcel.Saved {
+			t.Errorf("event %d is %+v", i, o)
+		}
+	}
+	r.await(t, "fragile", 1, 0, 0, 0)
+	if r.deaths() != 0 {
+		t.Errorf("%d of the beam's workers died", r.deaths())
+	}
+}
+
+func TestASampleStaysFairUnderEarlyPrescales(t *testing.T) {
+	// Only the prescaled line begins with toy_particles. Where it is dropped, the table is there only for the other line's events.
+	r := newWatchedRig(t, `name: m
+streams: {physics: {priority: protected}, extra: {priority: low, prescales: [1, 4]}}
+lines:
+  - {name: blind, stream: physics, sample: 2}
+  - {name: soft, stream: extra, stage1: [{algorithm: toy_particles}]}
+histograms:
+  all: {of: toy_particles, x: pt, bins: [1, 0, 1]}
+  tenth: {of: toy_particles, x: pt, bins: [1, 0, 1], sample: 10}
+`)
+	b := r.load(make([]toy, 4000)...)
+	b.Full, b.Setting = false, parcel.Setting{Level: 1, Early: true}
+	r.judge(t.Context(), b)
+	if all, tenth := r.countsOf(1, "all")[0], r.countsOf(1, "tenth")[0]; all < 900 || all > 1100 || tenth < 70 || tenth > 130 {
+		t.Errorf("the histograms saw %d and %d of 4000 events", all, tenth)
+	}
+}
+
+func TestAnEventBuiltInTwoStepsCountsOnce(t *testing.T) {
+	r := newWatchedRig(t, menutest.Text+"histograms: {all: {of: toy_particles, x: pt, bins: [1, 0, 40]}}")
+	b := r.load(toy{Pt: []float64{0.5}}, toy{Pt: []float64{30}})
+	b.Full, b.Partly = false, true
+	r.judge(t.Context(), b)
+	b.Partly, b.Skip = false, []bool{true, false}
+	r.judge(t.Context(), b)
+	r.await(t, "all", 2, 0, 2, 0)
+}
+
+func TestAPlotIsAHistogramAndCountsGoToTheirBlocks(t *testing.T) {
+	r := newWatchedRig(t, "{name: m, streams: {s: {priority: protected}}, lines: [{name: l, stream: s, stage1: [{algorithm: boards_hit}], stage2: [{algorithm: dimuons}]}]}")
+	b := r.load(make([]toy, 5)...)
+	b.blocks = []uint64{0, 0, 1, 0, 1}
+	r.judge(t.Context(), b)
+	masses, edges := r.countsOf(2, "dimuon_mass_mev"), r.specs[1].Axes[0].Edges()
+	if bin := slices.Index(masses[1:], 2) - 1; masses[0] != 2 || edges[bin] != 90112 || edges[bin+1] != 94208 {
+		t.Errorf("the masses are %v", masses)
+	}
+	if boards := r.countsOf(1, "hit_board"); !slices.Equal(boards[:19], slices.Concat([]uint64{3, 0}, slices.Repeat([]uint64{3}, 16), []uint64{0})) {
+		t.Errorf("the boards are %v", boards)
+	}
+}
+
+func TestFillingKeepsWithinItsBudgets(t *testing.T) {
+	r := newWatchedRig(t, menutest.Text+"histograms: {all: {of: toy_particles, x: pt, bins: [1, 0, 40]}}")
+	b := r.load(toy{})
+	for b.Full = false; b.Block < 3*mostParts; b.Block++ {
+		r.judge(t.Context(), b)
+	}
+	if n, last := len(r.histograms.parts), r.countsOf(mostParts, "all"); n != mostParts || last[0] != 2*mostParts+1 {
+		t.Errorf("%d blocks are kept apart, and the last has %v", n, last)
+	}
+	for range 1000 {
+		r.histograms.charge(1, 1<<40)
+	}
+	if r.judge(t.Context(), b); len(r.histograms.Take()) > 0 {
+		t.Error("a stage that has made too many entries goes on filling")
+	}
+}

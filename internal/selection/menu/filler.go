@@ -1,0 +1,264 @@
+package menu
+
+import (
+	"fmt"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/trigger"
+)
+
+// Filler turns the events of one menu into entries of histograms. It never changes, so goroutines may share it.
+//
+// Judging never computes a table for a histogram, because an algorithm that hung would change the decision. So a histogram
+// is filled *in passing* only if the lines compute its table in every event that it chooses. Any other is filled *aside*,
+// from a copy of the event, by an evaluator of the [Watch]'s own menu.
+//
+// An entry is a place in a list of Size counts. The list has each histogram's cells, and counts of the events that they saw.
+type Filler struct {
+	// Watch is nil if no histogram is filled aside.
+	Watch *Watch
+	Size  int
+
+	placed         []placedHistogram
+	passing, aside [2]chosenGroups // by the stage that chooses the events
+}
+
+type placedHistogram struct {
+	id                   histogram.ID
+	events, first, cells int // places in the list, and the number of cells
+}
+
+// chosenGroups lets an event reach its histograms without a look at those of the lines that it has not passed.
+type chosenGroups struct {
+	byLine map[int][]*histogramGroup
+	others []*histogramGroup
+}
+
+// histogramGroup is the histograms that take the same table from the same events.
+type histogramGroup struct {
+	groupKey
+	events  uint32 // the place that counts them
+	members []groupMember
+}
+
+type groupKey struct {
+	aside, saved     bool
+	filledIn, line   int // line is -1 for none
+	sample           uint64
+	stage, algorithm int // of the table; algorithm is its index in the menu that computes it
+	// carrier is -1, or the line that computes the table in every event that its early prescales keep.
+	carrier int
+}
+
+type groupMember struct {
+	requirement // has only the cuts
+	first       int
+	axes        []histogram.Axis
+	columns     [2]int
+}
+
+// sampleLottery serves all histograms, so those with a thinner sample take some of the same events.
+var sampleLottery = newLottery("histograms", "")
+
+// NewFiller binds histograms to the menu that judges their events, or to one that differs from it only in payloads. The
+// watch may be nil if all the specs are plots. It leaves out a histogram whose line the menu lacks.
+func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
+	f, groups := &Filler{}, map[groupKey]*histogramGroup{}
+	for _, s := range specs {
+		key, computer := m.groupKeyOf(&s), m
+		if s.Line != "" && key.line < 0 {
+			continue
+		}
+		if key.aside {
+			at := -1
+			if watch != nil {
+				at = slices.IndexFunc(watch.Specs, func(w histogram.Spec) bool { return w.Name == s.Name })
+			}
+			if at < 0 {
+				return nil, fmt.Errorf("nothing computes the table of histogram %s", s.Name)
+			}
+			f.Watch, computer, key.stage = watch, watch.Menu, watch.stages[at]
+		}
+		var known bool
+		if key.algorithm, known = computer.algorithmIndex(s.Of); !known {
+			return nil, fmt.Errorf("histogram %s needs algorithm %s, which menu %s lacks", s.Name, s.Of, m.Version)
+		}
+		member, err := bindHistogram(&s, &computer.Algorithms[key.algorithm])
+		if err != nil {
+			return nil, err
+		}
+		if groups[key] == nil {
+			groups[key] = f.addGroup(key)
+		}
+		g := groups[key]
+		member.first, f.Size = f.Size, f.Size+s.Cells()
+		g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), member.first, s.Cells()})
+	}
+	return f, nil
+}
+
+func (m *Menu) groupKeyOf(s *histogram.Spec) groupKey {
+	key := groupKey{saved: s.Saved, filledIn: s.Stage, sample: s.Sample, stage: s.Stage, carrier: -1}
+	key.line = slices.IndexFunc(m.Lines, func(l Line) bool { return l.Name == s.Line })
+	table, known := m.algorithmIndex(s.Of)
+	compute := func(requirements []Requirement) bool {
+		return known && slices.ContainsFunc(requirements, func(r Requirement) bool { return slices.Contains(m.withNeeds(r.Algorithms()...), table) })
+	}
+	switch {
+	case s.Saved:
+	case key.line < 0:
+		for i, l := range m.Lines {
+			if !l.Off && l.Sample == 1 && len(l.Stage1) > 0 && compute(l.Stage1[:1]) {
+				if key.carrier = i; slices.ContainsFunc(l.Streams, func(s int) bool { return m.Streams[s].Protected }) {
+					break
+				}
+			}
+		}
+		key.aside = key.carrier < 0
+	case s.Stage == 2 && compute(m.Lines[key.line].Stage2):
+	default:
+		key.stage, key.aside = 1, !compute(m.Lines[key.line].Stage1)
+	}
+	return key
+}
+
+func bindHistogram(s *histogram.Spec, of *trigger.Spec) (groupMember, error) {
+	member := groupMember{axes: s.Axes}
+	for i, axis := range s.Axes {
+		if member.columns[i] = slices.Index(of.Columns, axis.Column); member.columns[i] < 0 {
+			return member, fmt.Errorf("histogram %s: %s has no column %q", s.Name, of.Name, axis.Column)
+		}
+	}
+	for _, text := range s.Cuts {
+		cuts, err := parseCut(text, of.Columns)
+		if err != nil {
+			return member, fmt.Errorf("histogram %s: %w", s.Name, err)
+		}
+		for _, c := range cuts {
+			member.cuts = append(member.cuts, cut{slices.Index(of.Columns, c.Column), c.Abs, relations[c.Op], c.Value})
+		}
+	}
+	return member, nil
+}
+
+func (f *Filler) addGroup(key groupKey) *histogramGroup {
+	g, chosen := &histogramGroup{groupKey: key, events: uint32(f.Size)}, &f.passing[key.filledIn-1]
+	if f.Size++; key.aside {
+		chosen = &f.aside[key.filledIn-1]
+	}
+	if key.line < 0 {
+		chosen.others = append(chosen.others, g)
+		return g
+	} else if chosen.byLine == nil {
+		chosen.byLine = map[int][]*histogramGroup{}
+	}
+	chosen.byLine[key.line] = append(chosen.byLine[key.line], g)
+	return g
+}
+
+// Fills reports whether any histogram takes the events of a stage, 1 or 2.
+func (f *Filler) Fills(stage int) bool {
+	passing, aside := &f.passing[stage-1], &f.aside[stage-1]
+	return len(passing.others)+len(passing.byLine)+len(aside.others)+len(aside.byLine) > 0
+}
+
+// each visits the groups that choose the event which a stage has just judged.
+func (c *chosenGroups) each(stage int, ev *Evaluator, visit func(*histogramGroup)) {
+	sampled := func(groups []*histogramGroup) {
+		for _, g := range groups {
+			if sampleLottery.keeps(ids.Fill(ev.event.Fill), ev.event.ID, g.sample) {
+				visit(g)
+			}
+		}
+	}
+	if sampled(c.others); c.byLine == nil {
+		return
+	}
+	lines := ev.result.Passed
+	if stage == 2 {
+		lines = ev.result.Fired
+	}
+	for _, line := range lines {
+		sampled(c.byLine[line])
+	}
+}
+
+// Append adds the entries of the event that a stage, 1 or 2, has just judged to the end, for the histograms that are filled
+// in passing. It computes nothing, and changes nothing in the evaluator.
+func (f *Filler) Append(entries []uint32, stage int, ev *Evaluator) []uint32 {
+	f.passing[stage-1].each(stage, ev, func(g *histogramGroup) {
+		switch t := ev.stages[g.stage-1].tables[g.algorithm]; {
+		case g.saved:
+			if filled := ev.Filled(g.algorithm); filled != nil && ev.result.Reason == parcel.Saved {
+				entries = g.append(entries, filled)
+			}
+		case g.carrier >= 0 && ev.lines[g.carrier].dropped: // the table is there only if another line has passed the event
+		case t.serial == ev.serial && t.state == usable:
+			entries = g.append(entries, &t.Table)
+		}
+	})
+	return entries
+}
+
+func (g *histogramGroup) append(entries []uint32, t *trigger.Table) []uint32 {
+	entries = append(entries, g.events)
+	for rows := t.Values; len(rows) >= t.Width; rows = rows[t.Width:] {
+		for i := range g.members {
+			m := &g.members[i]
+			if !m.accepts(rows) {
+				continue
+			}
+			cell := m.axes[0].Cell(rows[m.columns[0]])
+			if len(m.axes) == 2 {
+				cell = cell*(m.axes[1].Bins+2) + m.axes[1].Cell(rows[m.columns[1]])
+			}
+			entries = append(entries, uint32(m.first+cell))
+		}
+	}
+	return entries
+}
+
+// Aside is the histograms that want a copy of one event.
+type Aside []*histogramGroup
+
+// Aside returns those that want the event which a stage has just judged. It leaves out those with no line, unless withSample is set.
+func (f *Filler) Aside(stage int, ev *Evaluator, withSample bool) (wanted Aside) {
+	if f.Watch != nil {
+		f.aside[stage-1].each(stage, ev, func(g *histogramGroup) {
+			if withSample || g.line >= 0 {
+				wanted = append(wanted, g)
+			}
+		})
+	}
+	return wanted
+}
+
+// OfLine reports whether any of the histograms takes a line's events.
+func (a Aside) OfLine() bool {
+	return slices.ContainsFunc(a, func(g *histogramGroup) bool { return g.line >= 0 })
+}
+
+// Entries asks an evaluator of the watch's menu for the tables of its current event, and returns their entries. It returns
+// none while the evaluator is Waiting.
+func (a Aside) Entries(ev *Evaluator) (entries []uint32) {
+	for _, g := range a {
+		ev.fill(ev.stages[g.stage-1].tables[g.algorithm])
+	}
+	for _, g := range a {
+		if t := ev.stages[g.stage-1].tables[g.algorithm]; t.state == usable && !ev.Waiting() {
+			entries = g.append(entries, &t.Table)
+		}
+	}
+	return entries
+}
+
+// Encode appends a list of Size counts, as package histogram encodes them.
+func (f *Filler) Encode(dst []byte, counts []uint64) []byte {
+	for _, h := range f.placed {
+		dst = histogram.Append(dst, h.id, counts[h.events], counts[h.first:][:h.cells])
+	}
+	return dst
+}

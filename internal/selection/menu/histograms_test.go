@@ -1,0 +1,111 @@
+package menu_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/selection/menu/menutest"
+)
+
+func watchOf(t *testing.T, m *menu.Menu) *menu.Watch {
+	t.Helper()
+	text, err := m.WatchText()
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := menu.ParseWatch(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func TestHistogramsAreNoPartOfAMenusVersion(t *testing.T) {
+	plain := menutest.Parse(t, menutest.Text)
+	m := menutest.Parse(t, menutest.Text+`histograms:
+  unused: {of: toy_fragile, x: none, bins: &bins [2, 0, 1]}
+  both: {of: toy_sum, x: sum, bins: *bins, y: highest, y_edges: [1, 2, 4], cuts: ["1 < sum < 9"], line: hard, sample: 3, reference: 41}
+`)
+	if m.Version != plain.Version || len(m.Algorithms) != len(plain.Algorithms) {
+		t.Errorf("the version is %s for %s, with %d algorithms", m.Version, plain.Version, len(m.Algorithms))
+	}
+	w := watchOf(t, m)
+	if got := fmt.Sprint(w.Specs[1], len(w.Menu.Algorithms)); got != "{both toy_sum [{sum 0 2 0 1 []} {highest 0 2 1 4 [1 2 4]}] [sum < 9 sum > 1] hard 2 3 false 41} 3" {
+		t.Errorf("the watch has %s", got)
+	}
+	off, err := m.WithOff(menutest.Soft)
+	if err != nil || off.Version == m.Version || off.Family() != m.Version {
+		t.Errorf("with a line off, the family is %s for %s: %v", off.Family(), m.Version, err)
+	}
+	// A program that has lost a histogram's algorithm must still judge by the stored menu.
+	if _, err := menu.ParseStored(m.Version, bytes.ReplaceAll(m.Text, []byte("of: toy_fragile"), []byte("of: retired"))); err != nil {
+		t.Error(err)
+	}
+
+	watchText, _ := m.WatchText()
+	with, err := menu.TextWithHistograms(plain.Text, watchText)
+	if again, _ := menutest.Parse(t, string(with)).WatchText(); err != nil || !bytes.Equal(again, watchText) {
+		t.Errorf("the text with histograms is %s: %v", with, err)
+	}
+	if without, err := menu.TextWithHistograms(m.Text, nil); err != nil || menutest.Parse(t, string(without)).HasHistograms {
+		t.Errorf("the text without histograms is %s: %v", without, err)
+	}
+}
+
+func TestAFaultyHistogramIsRefused(t *testing.T) {
+	const good = "of: toy_sum, x: sum, bins: [2, 0, 1]"
+	for keys, want := range map[string]string{
+		"x: sum, bins: [2, 0, 1]":                       "`of` is missing",
+		"of: nothing, x: sum, bins: [2, 0, 1]":          `no algorithm "nothing"`,
+		"of: toy_sum, x: pt, bins: [2, 0, 1]":           `no column "pt"`,
+		"of: toy_sum, x: sum":                           "`bins` is missing",
+		"of: toy_sum, x: sum, bins: [2, 1, 1]":          "low below high",
+		"of: toy_sum, x: sum, bins: [2, -1e308, 1e308]": "low below high",
+		"of: toy_sum, x: sum, bins: [2, 0]":             "[count, low, high]",
+		"of: toy_sum, x: sum, bins: [0.5, 0, 1]":        "whole number",
+		"of: toy_sum, x: sum, edges: [1, 2, 2]":         "each above",
+		"of: toy_sum, x: sum, edges: [1]":               "each above",
+		"of: toy_sum, x: sum, bins: [1000000000, 0, 1]": "500000 bins",
+		good + ", y: sum, y_bins: [1000000000, 0, 1]":   "500000 bins",
+		good + ", edges: [1, 2]":                        "not both",
+		good + ", y_bins: [2, 0, 1]":                    "`y` is missing",
+		good + ", y: sum":                               "`y_bins` is missing",
+		good + ", line: nothing":                        `no trigger line "nothing"`,
+		good + ", stage: 1":                             "needs `line`",
+		good + ", line: hard, stage: 3":                 "stage",
+		good + ", sample: 0":                            "whole number",
+		good + `, cuts: ["sum * 2 > 1"]`:                "is not a cut",
+		good + ", weight: sum":                          `unknown key "weight"`,
+	} {
+		_, err := menu.Parse("m.yaml", []byte(menutest.Text+"histograms:\n  h: {"+keys+"}\n"))
+		if err == nil || !strings.Contains(err.Error(), want) || !strings.HasPrefix(err.Error(), "m.yaml: line 19: ") {
+			t.Errorf("%s gives %v, want %s", keys, err, want)
+		}
+	}
+}
+
+func TestAnIncludedFileMayHaveHistograms(t *testing.T) {
+	dir := t.TempDir()
+	read := func(column string) (*menu.Menu, error) {
+		for name, text := range map[string]string{
+			"main.yaml": menutest.Text + "include: [part.yaml]\nhistograms: {a: {of: toy_sum, x: sum, bins: [1, 0, 1]}}\n",
+			"part.yaml": "histograms: {b: {of: toy_sum, x: " + column + ", bins: [1, 0, 1], line: hard}}\n",
+		} {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return menu.Chooser{}.ReadFile(filepath.Join(dir, "main.yaml"))
+	}
+	if m, err := read("sum"); err != nil || len(watchOf(t, m).Specs) != 2 {
+		t.Errorf("a histogram is missing: %v", err)
+	}
+	if _, err := read("pt"); err == nil || !strings.Contains(err.Error(), "part.yaml: line 1") {
+		t.Errorf("a faulty one gives %v", err)
+	}
+}
