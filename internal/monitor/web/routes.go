@@ -49,6 +49,7 @@ func newHandler(ctx context.Context, c Config, identify func(*http.Request) cred
 	read("/view.json", shown(r.status, view.Of))
 	read("/lines.json", shown(lines, view.LinesOf))
 	read("/menus.json", shown(newSource(ctx, 2*time.Second, c.Control.Menus), view.MenusOf))
+	read("/histograms.json", histogramsHandler(ctx, c.Control))
 	for name, span := range spans {
 		ask := func(ctx context.Context) (model.Past, error) { return c.Control.Past(ctx, span) }
 		read("/past/"+name+".json", shown(newSource(ctx, 2*time.Second, ask), view.PastOf))

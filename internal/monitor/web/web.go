@@ -31,6 +31,7 @@ type Control interface {
 	Past(context.Context, time.Duration) (model.Past, error)
 	Lines(context.Context) ([]model.LineRate, error)
 	Menus(context.Context) ([]model.Menu, error)
+	Histograms(context.Context, userapi.HistogramQuery) (model.RunHistograms, error)
 
 	StartRun(context.Context, userapi.StartRun) (model.Run, error)
 	StopRun(context.Context, ids.Run) (model.Run, error)

@@ -1,0 +1,61 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/browser"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/transport/credentials"
+)
+
+// Histograms gives run 7 a peak that has moved since the reference, and a map in which one board has gone dark.
+func (l *leader) Histograms(_ context.Context, q userapi.HistogramQuery) (model.RunHistograms, error) {
+	reference := ids.Run(6)
+	if q.Reference != 0 {
+		reference = q.Reference
+	}
+	found := model.RunHistograms{Run: 7, Kept: []ids.Run{5, 6, 7}, Histograms: []model.Histogram{}}
+	for _, h := range []model.Histogram{{
+		Spec:   histogram.Spec{Name: "jpsi", Of: markup, Line: "jpsi", Stage: 2, Axes: []histogram.Axis{{Column: "mass", Bins: 2, Low: 2.9, High: 3.3}}},
+		Events: 100, Cells: []uint64{3, 80, 20, 0}, Reference: &model.ReferenceHistogram{Run: reference, Events: 1000, Cells: []uint64{0, 200, 800, 0}},
+	}, {
+		Spec:   histogram.Spec{Name: "boards", Of: "cells", Axes: []histogram.Axis{{Column: "board", Bins: 2, High: 2}, {Column: "adc", Bins: 1, High: 9}}},
+		Events: 5, Cells: []uint64{0, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0},
+	}} {
+		if matched, _ := path.Match(q.Names[0], h.Spec.Name); matched {
+			found.Histograms, found.Matching = append(found.Histograms, h), found.Matching+100
+		}
+	}
+	if q.Recent > 0 && len(found.Histograms) > 0 {
+		found.Histograms[0].Events = 9
+	}
+	return found, nil
+}
+
+func TestHistogramsInABrowser(t *testing.T) {
+	t.Parallel()
+	url, _ := startOwn(t, newLeader(production()), credentials.Reader)
+	b := browser.Open(t, url)
+	outline := func(class, path string) string {
+		return fmt.Sprintf("document.querySelector('#histograms .%s')?.getAttribute('d') === %q", class, path)
+	}
+	const opacities = "String(document.querySelector('#histograms canvas')?.getContext('2d').getImageData(0, 0, 2, 1).data.filter((_, i) => i % 4 === 3))"
+
+	b.Await("histograms", says("histogram-summary", "run 7, estimates"), says("histograms", "103 entries in 100 events, 3 outside the bins. The line is run 6"),
+		outline("live", "M46 152V8H215V116H384V152"), outline("reference", "M46 152V116H215V8H384V152"), opacities+" === '255,0'",
+		says("histograms", markup), has("img", 0), says("histograms", "No reference"), says("more-histograms", "198 more"))
+	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-reference"), kb.End), chromedp.SendKeys(chromedp.CSS("#histogram-recent"), kb.End),
+		chromedp.SendKeys(chromedp.CSS("#histogram-find"), "psi"))
+	b.Await("histograms-chosen", has("#histograms figure", 1), says("histograms", "in 9 events"), says("histograms", "The line is run 5"))
+	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-find"), "["))
+	b.Await("histograms-none", has("#histograms figure", 0), says("more-histograms", "No histogram has that"))
+}
