@@ -5,7 +5,7 @@ package histogram
 //	ID      8 bytes, little-endian
 //	events  how many the histogram has seen
 //	length  of the rest of the entry, in bytes
-//	pairs   for each cell that is not empty: how many empty cells come before it since the last pair, and its count
+//	cells   each cell's count, up to the last that is not empty; but a stretch of empty cells is a 0 and its length
 
 import (
 	"encoding/binary"
@@ -21,7 +21,7 @@ var ErrMalformed = errors.New("the counts of a histogram are malformed")
 type Entry struct {
 	ID     ID
 	Events uint64
-	pairs  []byte
+	cells  []byte
 }
 
 // Append encodes one histogram's counts, unless it has seen no event.
@@ -30,36 +30,46 @@ func Append(dst []byte, id ID, events uint64, cells []uint64) []byte {
 		return dst
 	}
 	var room [512]byte
-	pairs, next := room[:0], 0
+	encoded, next := room[:0], 0
 	for cell, count := range cells {
-		if count > 0 {
-			pairs, next = binary.AppendUvarint(binary.AppendUvarint(pairs, uint64(cell-next)), count), cell+1
+		if count == 0 {
+			continue
+		} else if cell > next {
+			encoded = binary.AppendUvarint(append(encoded, 0), uint64(cell-next))
 		}
+		encoded, next = binary.AppendUvarint(encoded, count), cell+1
 	}
-	return uvarint.AppendBytes(binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, uint64(id)), events), pairs)
+	return uvarint.AppendBytes(binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, uint64(id)), events), encoded)
 }
 
 // Entries divides encoded counts by histogram. The entries share the memory of counts.
 func Entries(counts []byte) (entries []Entry, _ error) {
 	for r := (uvarint.Reader{Rest: counts}); len(r.Rest) > 0; {
-		id, events, pairs := r.Take(8), r.Number(), r.Bytes()
+		id, events, cells := r.Take(8), r.Number(), r.Bytes()
 		if r.Bad {
 			return nil, ErrMalformed
 		}
-		entries = append(entries, Entry{ID(binary.LittleEndian.Uint64(id)), events, pairs})
+		entries = append(entries, Entry{ID(binary.LittleEndian.Uint64(id)), events, cells})
 	}
 	return entries, nil
 }
 
 // AddTo adds the entry's counts to a histogram's cells. If it fails, it may have added some.
 func (e Entry) AddTo(cells []uint64) error {
-	for r := (uvarint.Reader{Rest: e.pairs}); len(r.Rest) > 0; {
-		empty, count := r.Number(), r.Number()
-		if r.Bad || empty >= uint64(len(cells)) {
+	skipping := false
+	for at, cell := 0, uint64(0); at < len(e.cells); {
+		number, size := binary.Uvarint(e.cells[at:])
+		switch at += size; {
+		case size <= 0 || cell >= uint64(len(cells)):
 			return ErrMalformed
+		case skipping:
+			cell, skipping = cell+min(number, uint64(len(cells))), false
+		case number == 0:
+			skipping = true
+		default:
+			cells[cell] += number
+			cell++
 		}
-		cells[empty] += count
-		cells = cells[empty+1:]
 	}
 	return nil
 }

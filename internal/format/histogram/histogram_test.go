@@ -32,7 +32,7 @@ func TestTheEncodingAndTheIDStayAsTheyAre(t *testing.T) {
 	thinner.Sample, thinner.Reference = 10, 41
 	cells := []uint64{0, 300, 0, 0, 1}
 	encoded := Append(Append(nil, 1, 0, cells), thinner.ID(), 7, cells)
-	if got := hex.EncodeToString(encoded); got != "24a1248e4ff4e73b070501ac020201" {
+	if got := hex.EncodeToString(encoded); got != "24a1248e4ff4e73b07070001ac02000201" {
 		t.Errorf("the bytes are %s", got)
 	}
 	entries, err := Entries(encoded)

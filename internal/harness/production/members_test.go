@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/control"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
@@ -23,6 +24,7 @@ import (
 const memberVariable = "KESTREL_TEST_MEMBER"
 
 func TestMain(m *testing.M) {
+	judge.ChildMain() // control runs the algorithms of a menu that it stores
 	index, err := strconv.Atoi(os.Getenv(memberVariable))
 	if err != nil {
 		os.Exit(m.Run())
