@@ -11,3 +11,30 @@ One machine cannot answer this. It carries under half of that rate, and it has n
 This rule was written before any machine was started. The site has 250 virtual machines of four cores, because their network delays the first packet to a peer once there are more than 256. `bench/sites/probe.py` is run once, and the machines are ranked by the lesser of what they sent and received. `bench/sites/layout.py` then gives the fastest 120 to the readouts, the next two to the dispatchers, three to control, 20 to the stores, and the slowest 105 to the farm. No machine is replaced or moved for being slow, and every program runs on the same layout.
 
 A quarter of the site comes first, with the same load on each machine. It has 120 boards and events of 30 KB, on 30 machines of readouts, 26 of the farm, six of stores, two dispatchers and three of control. A quarter as many farm nodes are hit by each fault, rounded up.
+
+## The first machines
+
+The program was `abe0cd8c`. Every fault hit a node, and no audit found a violation. In the probe, the quarter's machines moved 86 to 397 MB/s each way, and the whole site's 66 to 367.
+
+| Site | Program | Events/s | Result | Dead time | Partly built | Median and worst residence, ms |
+|---|---|---|---|---|---|---|
+| Quarter | `abe0cd8c` | 200,000 | Passed | 0 | 0 | 217; 759 |
+| Quarter | `abe0cd8c` | 300,000 | Passed | 0 | 0 | 217; 844 |
+| Whole | `abe0cd8c` | 200,000 | Failed | 0 | 29% | 434; 1,735 |
+| Whole | `e605018` | 200,000 | Failed | 0 | 71% | 672; 2,551 |
+| Whole | `412acbaf`: no window, no ladder, 600 events a slice | 200,000 | Failed | 0.2% | 0 | 352; 3,526 |
+
+**The quarter did not foretell the whole.** It has the same bytes on each machine, but a slice there has 2,064 events and 60 MB, and is fetched in 110 ms. A builder receives about 400 MB/s through its tunnel, so on the whole site a slice of 600 events already takes 190 ms, and brings three times as many messages for each byte. The whole site also waits for the slowest of 120 machines, and not of 30.
+
+**The planner held back a site that had room.** The dispatcher's trace showed four ways, and the last row of the table is the control: with no planner, the site held the beam and caught up at 245,000 to 310,000 events/s.
+
+- On the ramp, at a tenth of the full rate, it took what six machines had just delivered for their limits, and prescaled.
+- After one stall of one machine, the window allowed less work in flight than a slice's time needs. Less was then delivered, and the limit followed it down, from 89% of the beam to 39%. Slices were waiting only 30 to 60 ms for that machine.
+- Slices grew from 700 events to 1,200, and from 280 ms to 480, just when the site was behind.
+- Readouts were fetched last from a backlog of 0.4 s, which this site has when it is well.
+
+**The hosts take the readouts' processors away.** A readout machine needs one of its four cores, of which Kestrel's readouts and generators are 40% and the tunnel is the rest. Yet in every second, the worst of the 120 was 70 to 95% busy or waiting for its host. It was seldom the same machine from one fill to the next, and the probe did not foretell it. In the control, one machine let only a quarter of the beam through for 2 s. No design can build whole events within a second then.
+
+## The second rule
+
+This rule was written after those fills, and before any on the next machines. A tunnel carries about as much on three cores as on four, so more and smaller machines give both the farm and each readout more room. The site has 333 machines of three cores, ranked by one probe as before. The fastest 176 get the readouts, so each has one hot board or three others. Then come two dispatchers, three of control, 18 stores and 134 farm nodes.
