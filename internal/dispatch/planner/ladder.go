@@ -192,7 +192,9 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	}
 	pl.judgeProbe(now)
 	pl.dropRecoveredReadouts()
-	pl.assumeSlow()
+	if !free {
+		pl.assumeSlow()
+	}
 	pl.weighParking(now, elapsed, b)
 	whole, most := pl.carries(step{}), pl.mostOf(l.steps)
 	l.short, l.spent = whole < pl.rate, most < pl.rate
@@ -212,6 +214,10 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 		l.overloaded = whole < pl.rate*(1+tolerance) || b.queued > heldBacklog*b.room
 	case l.short && (losing || now-l.shortSince > t.Buffer/8) && !pl.spills.absorbs:
 		l.overloaded = pl.outgrowsMemory(b, pl.rate-whole, now-l.shortSince)
+	}
+	if free {
+		l.overloaded, l.short, l.at = false, false, 0
+		return
 	}
 	if pl.addSlowReadouts(b) {
 		l.overloaded = l.overloaded && pl.carries(step{}) < pl.rate

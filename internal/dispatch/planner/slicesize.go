@@ -6,6 +6,8 @@ package planner
 
 import (
 	"cmp"
+	"os"
+	"strconv"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -54,6 +56,9 @@ func (pl *Planner) inheritSize(k wire.Kept) {
 
 // sliceEvents is the size of a full slice for a builder that takes up to sliceBytes, if each event asks so much of it.
 func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
+	if fixed > 0 {
+		return uint64(min(fixed, int(float64(sliceBytes)/pl.sizer.eventBytes)))
+	}
 	s, prices := &pl.sizer, &pl.capacity.prices
 	bytes := int(float64(min(s.sliceBytes, sliceBytes)) * enlarged(each.fetched))
 	shared, judgingNs := pl.sharedSliceEvents(each), s.eventJudgingNs
@@ -112,3 +117,5 @@ func (pl *Planner) longestAt(r resource) time.Duration {
 	}
 	return 0
 }
+
+var fixed, _ = strconv.Atoi(os.Getenv("KX_EVENTS"))
