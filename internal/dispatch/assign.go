@@ -98,6 +98,9 @@ func (d *Dispatcher) gathering(now time.Duration, b *Builder, r ids.Range) bool 
 	if r.End != d.beam.head() || d.beam.ended || !d.planner.Gathers(now, now-d.beam.timeOf(r.First)) {
 		return false
 	}
+	if d.beam.timeOf(r.First) == d.beam.timeOf(r.End-1) && d.planner.AboutFull(r.Len(), b.sliceBytes) { // the next mark would bring a slice by itself
+		return false
+	}
 	_, _, closed := d.beam.blockOf(r.First)
 	return !closed && r.Len() < d.planner.WholeSlice(b.sliceBytes)
 }

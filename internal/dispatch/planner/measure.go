@@ -16,7 +16,8 @@ type flow struct {
 	// calm is what typical was when the site last kept up.
 	calm time.Duration
 	// pace is a builder's own time for a whole event, in nanoseconds.
-	pace float64
+	pace  float64
+	paced weights
 	// liveUntil is Timing.Park after the last slice of the live beam became durable.
 	liveUntil time.Duration
 	given     time.Duration // when the youngest attempt was given
@@ -78,7 +79,10 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	if a.step.early && a.step.parking != parkAll && r.Ending != wire.Dropped {
 		pl.ladder.learnFetched(a.step, ratio(float64(r.Bytes), events*pl.sizer.eventBytes), r.Ending == wire.TooLarge)
 	}
-	if pl.sizer.learn(a, r, done, pl.capacity.prices.judging.of(done.judged, done.examined)); !a.Trial {
+	if r.Ending != wire.Durable || !pl.catchUp.isSliver(a) {
+		pl.sizer.learn(a, r, done, pl.capacity.prices.judging.of(done.judged, done.examined))
+	}
+	if !a.Trial {
 		pl.capacity.note(now, a, r, done)
 		pl.learnWait(a, r.Waited)
 		pl.noteProbe(a, r)
@@ -88,7 +92,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	}
 	own, cost := f.own(took, r), pl.capacity.prices.farm(asked)
 	if r.Ending == wire.Durable && !a.Silenced && !a.Trial {
-		f.typical, f.pace = smooth(cmp.Or(f.typical, took), took), smooth(cmp.Or(f.pace, float64(own)/cost), float64(own)/cost)
+		f.typical, f.pace = smooth(cmp.Or(f.typical, took), took), f.paced.smooth(cmp.Or(f.pace, float64(own)/cost), float64(own), cost)
 		f.waited, f.writing = smooth(f.waited, min(r.Waited, took)), smooth(f.writing, min(r.Writing, took))
 	}
 	return own, time.Duration(f.pace * cost), true

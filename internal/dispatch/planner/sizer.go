@@ -14,6 +14,8 @@ const (
 	fetchedTarget, mostEnlarged = 0.6, 3.5
 	// leastFetchShare is the least part of a builder's time that fetching is taken to cost, unless it is seen to take less with its waits.
 	leastFetchShare = 0.05
+	// A sliver has under one part in sliverParts of the recent slices' events.
+	sliverParts = 4
 	// splitBytes is the size from which a retry is quicker in two halves.
 	splitBytes = 8 << 20
 )
@@ -35,6 +37,7 @@ type sizer struct {
 	eventBytes float64
 	// eventJudgingNs is the time for which stage one keeps a builder busy with one event, with no prescale.
 	eventJudgingNs float64
+	judged         weights
 	// What those stages take for a slice of whole events, and the part of fetching that is a wait for one readout.
 	fetching, judging, waiting time.Duration
 	// For a whole event, fetching takes a builder at most mostFetchingNs, and stage one at least leastJudgingNs. Every step shows these.
@@ -43,6 +46,16 @@ type sizer struct {
 
 // smooth moves an average a sixteenth of the way to a sample.
 func smooth[T float64 | time.Duration](average, sample T) T { return average + (sample-average)/16 }
+
+// weights is the mean size of the recent slices that an average for each event was taken from.
+type weights float64
+
+// smooth moves such an average towards total/size. A sliver counts for less than other slices, because its fixed cost makes
+// its events seem slow. Slices that were cut for that reason would seem slower still.
+func (w *weights) smooth(average, total, size float64) float64 {
+	*w = weights(smooth(cmp.Or(float64(*w), size), size))
+	return average + (total/size-average)/16*min(sliverParts*size/float64(*w), 1)
+}
 
 // learn takes a result, and the work that it did. judged is its cost in stage one, in events with no prescale.
 func (s *sizer) learn(a *Attempt, r wire.Result, done work, judged float64) {
@@ -54,7 +67,7 @@ func (s *sizer) learn(a *Attempt, r wire.Result, done work, judged float64) {
 		return
 	}
 	if busy := ratio(float64(r.Busy)*float64(r.Judging), float64(r.Fetching+r.Judging)); judged >= 1 {
-		s.eventJudgingNs = smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy/judged)
+		s.eventJudgingNs = s.judged.smooth(cmp.Or(s.eventJudgingNs, busy/judged), busy, judged)
 	}
 	if !a.Silenced {
 		sample := ratio(float64(min(r.Fetching, r.Busy)), done.fetching(0))

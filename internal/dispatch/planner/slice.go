@@ -4,7 +4,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
 )
+
+// A large slice counts as full if it is within one part in leeway of its size. A builder's memory allows for that.
+const leeway = 8
 
 // Slice is how some events are to be built.
 type Slice struct {
@@ -45,8 +50,44 @@ func (pl *Planner) Plan(now time.Duration, r ids.Range, age time.Duration, again
 			size = r.Len() // a sliver would cost as many messages as a slice
 		}
 	}
-	s.Events = min(r.Len(), size)
+	if s.Events = min(r.Len(), size); !again && s.step.rounds() == 1 {
+		s.Events = pl.evenly(r.Len(), size, r.End == pl.run.All().End && pl.Gathers(now, age))
+	}
 	return s
+}
+
+// evenly is the size of the next slice of so many events, if a full one has the given size. A large slice and a sliver cost
+// as many messages as two equal slices, and take longer. But if what is left may wait for more events, slices stay about full.
+func (pl *Planner) evenly(events, size uint64, mayWait bool) uint64 {
+	if !pl.large(size) {
+		return min(events, size)
+	}
+	most := pl.stretched(size)
+	slices := (events + most - 1) / most
+	if each := (events + slices - 1) / slices; !mayWait || each >= size-size/leeway {
+		return each
+	}
+	return min(events, size)
+}
+
+// large reports whether a slice of so many whole events is more than modest.
+func (pl *Planner) large(events uint64) bool {
+	return float64(events)*pl.sizer.eventBytes > timing.ModestSliceBytes
+}
+
+// stretched is the most events that a full slice may have, if that saves another slice. It is more only where messages
+// use the scarcest resource.
+func (pl *Planner) stretched(size uint64) uint64 {
+	if !pl.large(size) || !pl.keepsOneMachineBusy() {
+		return size
+	}
+	return min(size+size/leeway, wire.MaxSliceEvents)
+}
+
+// AboutFull reports whether so many whole events nearly fill a slice, for a builder that takes slices of up to sliceBytes.
+func (pl *Planner) AboutFull(events uint64, sliceBytes int) bool {
+	size := pl.WholeSlice(sliceBytes)
+	return pl.large(size) && events >= size-size/leeway
 }
 
 // WholeSlice is how many whole events fill a slice, for a builder that takes slices of up to sliceBytes.
@@ -54,7 +95,7 @@ func (pl *Planner) WholeSlice(sliceBytes int) uint64 { return pl.sliceEvents(sli
 
 // Fits reports whether such a builder can take a slice that was planned for another.
 func (pl *Planner) Fits(s Slice, sliceBytes int) bool {
-	return s.Events <= pl.sliceEvents(sliceBytes, s.each)
+	return s.Events <= pl.stretched(pl.sliceEvents(sliceBytes, s.each))
 }
 
 // Bytes is what a slice is expected to fetch.

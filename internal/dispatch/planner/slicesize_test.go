@@ -85,3 +85,48 @@ func TestSlicesInTwoStepsKeepTheirSizeThoughTheStepsSaveLessThanTheirPrice(t *te
 		t.Errorf("a slice had %d events, and has %d in two steps that take 400 ms", before, after)
 	}
 }
+
+// The end of a block leaves a sliver, which waits for the readouts as long as a full slice does.
+func TestSliversDoNotShrinkSlices(t *testing.T) {
+	b := newSizingBench()
+	before := b.settle(20*ms, 100*time.Microsecond, true)
+	b.sizer.eventJudgingNs = float64(20 * time.Microsecond)
+	for range 3 {
+		b.now += 200 * ms
+		b.Measure(b.now, whole(10, b.now-200*ms),
+			wire.Result{Ending: wire.Durable, Bytes: 10 * rigEventBytes, Fetching: 180 * ms, Judging: 20 * ms, Busy: 200 * ms})
+	}
+	if after := b.sliceEvents(b.sliceBytes, wholeEvent); after < before {
+		t.Errorf("a slice had %d events, and has %d after three slivers", before, after)
+	}
+}
+
+func TestASuccessorsFirstSliverDoesNotShrinkSlices(t *testing.T) {
+	b := newSizingBench()
+	b.Inherit(0, wire.Kept{Assign: wire.Assign{Range: ids.Range{End: 1000}}, Took: 120 * ms}, true)
+	b.Measure(200*ms, whole(10, 0), wire.Result{Ending: wire.Durable, Bytes: 10 * rigEventBytes, Fetching: 180 * ms, Judging: 20 * ms, Busy: 200 * ms})
+	if events := b.sliceEvents(b.sliceBytes, wholeEvent); events < 1000 {
+		t.Errorf("a slice has %d events", events)
+	}
+}
+
+func TestTheEventsOfAMarkAreCutEvenly(t *testing.T) {
+	const full = 2000
+	for name, c := range map[string]struct {
+		host         string
+		events, want uint64
+		mayWait      bool
+	}{
+		"one slice":                                 {"10.0.0.1", 1500, 1500, false},
+		"a slice and a sliver":                      {"10.0.0.1", 2100, 1050, false},
+		"a sliver that can wait for more":           {"10.0.0.1", 2100, full, true},
+		"two that are about full":                   {"10.0.0.1", 3800, 1900, true},
+		"a sliver on one busy machine":              {"127.0.0.1", 2100, 2100, true},
+		"two and a sliver on one busy machine":      {"127.0.0.1", 4100, 2050, false},
+		"too many for one slice, even if it's busy": {"127.0.0.1", 2400, 1200, false},
+	} {
+		if got := onHosts(c.host).evenly(c.events, full, c.mayWait); got != c.want {
+			t.Errorf("%s: the first slice has %d of %d events", name, got, c.events)
+		}
+	}
+}
