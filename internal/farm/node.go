@@ -39,7 +39,7 @@ func Run(ctx context.Context, env node.Env) error {
 		return err
 	}
 	defer func() { _ = peers.Close() }()
-	var meter strain.Meter
+	meter := strain.Meter{NicedBusy: env.Crowded()}
 	busy := func() float64 { share, _ := meter.Read(); return share }
 	var b *builder.Builder
 	releases := newReleaseSource(env, stores, func() float64 {

@@ -45,11 +45,9 @@ func shareOfCores(role site.Role, cores int, nodes []site.Node) int {
 	return min(cores, max(2, cores*parts[role]/(all*processes[role])+1))
 }
 
-// niceness is how far a role's priority is lowered on a machine with so many readouts and farm nodes. The kernel shares a
-// core equally among threads. So where hundreds of readouts and board programs wake together, a dispatcher or builder
-// would wait for long enough to be taken for hung (journal/tipping-over.md).
-func niceness(role site.Role, cores, readouts, farm int) int {
-	if role == site.Readout && farm > 0 && readouts >= max(4*cores, 64) {
+// niceness is how far a role's priority is lowered among the nodes of one machine.
+func niceness(role site.Role, cores int, nodes []site.Node) int {
+	if role == site.Readout && site.Crowded(nodes, cores) {
 		return 5
 	}
 	return 0

@@ -57,6 +57,7 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	readouts := len(env.Site.Of(site.Readout))
 	d.calls = timing.CallsFor(readouts, env.Site.ReadoutBuffer)
 	d.strain, d.lateAge = strain.NewMeter(time.Duration(readouts)*strainRestEach), env.Site.ReadoutBuffer/5
+	d.strain.NicedBusy = env.Crowded()
 	d.follower = follower.New(time.Now(), follower.Config{
 		Self: env.Node, Calls: d.calls, Buffer: env.Site.ReadoutBuffer, Buffers: buffers,
 		Boot: node.ThisBoot(),

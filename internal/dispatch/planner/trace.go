@@ -17,5 +17,6 @@ func (pl *Planner) Trace() []any {
 		"unfinished", b.unfinished, "queued", b.queued, "reach", b.reach, "room", pl.HasRoom(pl.ticked, false),
 		"typical_ms", f.typical.Milliseconds(), "waited_ms", f.waited.Milliseconds(), "writing_ms", f.writing.Milliseconds(),
 		"short", pl.ladder.short, "step", pl.ladder.at, "boards_last", pl.ladder.last.Len(), "queueing", pl.Queueing(), "limits", limits,
+		"processor", math.Round(100*pl.memory.busy) / 100,
 	}
 }

@@ -27,6 +27,9 @@ const (
 
 // Meter holds the latest reading.
 type Meter struct {
+	// NicedBusy means that niced processes do work that cannot wait. Otherwise their time counts as spare, because they would give way.
+	NicedBusy bool
+
 	rest   time.Duration
 	alert  pace.WakeUp
 	busy   atomic.Uint64 // the bits of a float64
@@ -78,7 +81,7 @@ func (m *Meter) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			r.counted(sumTimes(stat, &allowed))
+			r.counted(sumTimes(stat, &allowed, m.NicedBusy))
 		}
 		m.busy.Store(math.Float64bits(r.busyShare))
 		m.heldUp.Store(r.heldUp())

@@ -13,10 +13,20 @@ func TestOnlyTheAllowedProcessorsCount(t *testing.T) {
 		allowed unix.CPUSet
 	)
 	allowed.Set(1)
-	r.counted(sumTimes([]byte("cpu  0 0 0 20000 0 0 0 0 0 0\ncpu0 0 0 0 10000 0 0 0 0 0 0\ncpu1 0 0 0 10000 0 0 0 0 0 0\nintr 1 2 3\n"), &allowed))
-	r.counted(sumTimes([]byte("cpu  200 50 0 20450 0 0 100 0 70 0\ncpu0 0 0 0 10400 0 0 0 0 0 0\ncpu1 200 50 0 10030 20 0 100 0 70 0\nintr 4 5 6\n"), &allowed))
+	r.counted(sumTimes([]byte("cpu  0 0 0 20000 0 0 0 0 0 0\ncpu0 0 0 0 10000 0 0 0 0 0 0\ncpu1 0 0 0 10000 0 0 0 0 0 0\nintr 1 2 3\n"), &allowed, false))
+	r.counted(sumTimes([]byte("cpu  200 50 0 20450 0 0 100 0 70 0\ncpu0 0 0 0 10400 0 0 0 0 0 0\ncpu1 200 50 0 10030 20 0 100 0 70 0\nintr 4 5 6\n"), &allowed, false))
 	if got := r.busyShare; got != 0.75 {
 		t.Errorf("the share is %v, want 0.75", got)
+	}
+}
+
+func TestNicedTimeIsSpareUnlessItsWorkCannotWait(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(0)
+	for nicedBusy, want := range map[bool]float64{false: 55, true: 10} {
+		if spare, all := sumTimes([]byte("cpu0 30 45 15 10 0 0 0 0 0 0\n"), &allowed, nicedBusy); spare != want || all != 100 {
+			t.Errorf("with nicedBusy %v, %v of %v ticks are spare", nicedBusy, spare, all)
+		}
 	}
 }
 
