@@ -113,6 +113,17 @@ func newRunNextCommand(o *options) *cobra.Command {
 	return cmd
 }
 
+// noticeHeldEvents says if a run's last events wait for its feeders. The stop has succeeded, so a failure to ask is no error.
+func noticeHeldEvents(cmd *cobra.Command, c *connection, info model.RunInfo) {
+	if !info.External {
+		return
+	}
+	status, _ := c.Control.Status(cmd.Context())
+	for _, held := range status.Backlog.HeldForFeeders {
+		notice(cmd, "%d events of run %d lack boards, and are dead time until its feeders return; if those are gone for good, give `kestrel run stop --force`", held.Events, held.Run)
+	}
+}
+
 func newRunStopCommand(o *options) *cobra.Command {
 	var drain, force bool
 	cmd := &cobra.Command{
@@ -169,12 +180,13 @@ func newRunStopCommand(o *options) *cobra.Command {
 			if info.CutShortNs > 0 {
 				notice(cmd, "no feeder has sent the last %v before the stop, so the run lacks those events", time.Duration(info.CutShortNs).Round(100*time.Millisecond))
 			}
+			noticeHeldEvents(cmd, c, info)
 			return o.say(cmd, info, "run %d has ended: %d events in %d blocks, %d of them still open%s",
 				info.Number, info.IDs.Len(), info.Blocks, info.Blocks-info.Complete-info.Damaged, tail)
 		}),
 	}
 	cmd.Flags().BoolVar(&drain, "drain", false, "also wait until no block of the fill is open, and its boards are checked")
-	cmd.Flags().BoolVar(&force, "force", false, "do not wait for feeders that are gone or too slow; the events that they still hold are lost")
+	cmd.Flags().BoolVar(&force, "force", false, "do not wait for feeders that are gone or too slow, even if the run has ended; the events that they still hold are lost")
 	return cmd
 }
 

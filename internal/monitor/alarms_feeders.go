@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
@@ -56,6 +57,27 @@ func feederAlarms(o *observation) {
 		alarm.Action += " The stop waits for a feeder whose boards are not masked. If it is gone for good, `kestrel run stop --force` ends the run without the events that it holds."
 	}
 	o.raise(alarm)
+}
+
+// feedersAwaitedAlarm tells of the events that are dead time for now, since feeders may yet bring them whole.
+func feedersAwaitedAlarm(o *observation) {
+	held := o.Backlog.HeldForFeeders
+	if len(held) == 0 {
+		return
+	}
+	var runs []ids.Run
+	var events uint64
+	for _, h := range held {
+		runs, events = append(runs, h.Run), events+h.Events
+	}
+	action := "Start the feeders, and they send those events again. If they are gone for good, give `kestrel run stop --force` or start the next fill, and the events count as incomplete."
+	if o.Run == nil || !o.Run.Ended || !slices.Contains(runs, o.Run.Number) { // a forced stop would be for another run
+		action = "Whatever the feeders had sent again is built once no fill is open, and the wait then ends by itself. To end it now, give `kestrel block close` for the damaged blocks."
+	}
+	o.raise(model.Alarm{
+		Name: "feeders_awaited", Severity: model.Warning, Action: action,
+		Message: fmt.Sprintf("The end of %s waits for feeders: %s boards, and dead time for now", runsText(runs), view.Counted(int(events), "event is without some", "events are without some")),
+	})
 }
 
 const (

@@ -109,6 +109,7 @@ func backlogAlarms(o *observation) {
 	}
 	holdAlarm(o)
 	recoveryHoldAlarm(o)
+	feedersAwaitedAlarm(o)
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
 		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)

@@ -66,7 +66,7 @@ var Steps = []Step{
 		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
-			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders. " +
+			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders, and those that still wait for them. " +
 				"An entry of the history that the ledger goes by has its subject in fields. A page has a roll, which is not mirrored.",
 			"control/pagefile":          "A page's summary says when its roll was stored.",
 			"monitor":                   "A run's figures say whether the crew has acknowledged a line's silence.",

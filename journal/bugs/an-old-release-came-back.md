@@ -19,7 +19,7 @@ If the readouts restarted again while the feeders were sending, the tail could h
 
 The simulation's tests are in `refed_test.go`.
 
-## Why some events stay incomplete
+## Why some events stayed incomplete
 
 An event that only some readouts had spilled needs a verdict before the run can end. Nobody knows then whether the feeders will return.
 
@@ -27,7 +27,22 @@ An event that only some readouts had spilled needs a verdict before the run can 
 |---|---|
 | The stop waits | Rejected. After a power cut the boards often stay off, and a plain `run stop` has always ended such a run |
 | Record it as dead time, which a result can still fill | Rejected. If the feeders never return, that throws away the fragments that survived, and a protected line's event never reaches quarantine |
-| Build it from the boards that there are, and again if the feeders return | Chosen. A decision never changes, so the whole result is kept and can be exported. No data is lost either way |
-| Hold the incomplete verdict back on two racks, as the ledger does [for blocks in doubt](../../internal/control/ledger/deferred.go), and let it count when the next fill starts | Not built. A second reader found it. It throws nothing away and costs a sound site nothing, so this is a known issue and no limit |
+| Build it from the boards that there are, and again if the feeders return | Chosen at first, and known as G3. A decision never changes, so the whole result could only be kept. A kept result is in no stream and is never transferred, so most users lost these events |
+| Hold the incomplete verdict back on two racks, as the ledger does [for blocks in doubt](../../internal/control/ledger/deferred.go) | Chosen. A second reader found it. It throws nothing away. It delays the events' quarantine and the freeing of their blocks until the wait ends |
 
-A kept result is in no stream and is never transferred, so the chosen design does lose these events for most users. The held verdict would delay their quarantine and the closing of their blocks until the wait for the feeders ends.
+### The held verdict
+
+The code is in [`unfed.go`](../../internal/control/ledger/unfed.go). The difficulty is the order of events. Each readout gives up by its own timer, so the incomplete verdicts can reach the ledger seconds before the report of the fill's end says which IDs the feeders are asked for. We reasoned through these ways to bridge that time, and built the last:
+
+| The verdict waits while | Outcome |
+|---|---|
+| A dispatcher reports that a readout has given up | The report races with the stores' offers, and loses if control was away |
+| The fill is stopping | It misses a fill that its feeders ended by themselves, which has no stop |
+| The marks stand still | A readout that gives up jumps to its furthest mark, which looks like beam |
+| No readout says in its heartbeat that it is fed | Chosen. A readout waits for 30 s before it gives up, so the ledger knows long before. A new leader has heard nothing, and waits for one heartbeat |
+
+Until the end the verdict stays an offer, so its block does not close twice if the feeders return in time. From the end on it is deferred, so the run ends, the block closes as damaged and `transfer` finishes.
+
+The wait ends when no readout holds the fill, and the stores have then offered all that they hold. The start of the next fill would be too early by itself, since events that the feeders had just sent again are built only after that fill. `run stop --force` and `block close` end the wait too.
+
+In the simulation, all 12 seeds left incomplete events before, and none does now. A sound site pays one number in each readout's heartbeat.

@@ -33,4 +33,4 @@ The judge checks that a loss has a cause, but not that it is as small as it coul
 
 ## Two limits that did not stand
 
-[Partly spilled events that stay incomplete](../bugs/an-old-release-came-back.md#why-some-events-stay-incomplete) and [a late change that flips back](../bugs/a-late-result-flipped-a-change-back.md#one-rule-for-what-was-left) both have cures that cost a sound site nothing. They are known issues again, as G3 and G9.
+[Partly spilled events that stay incomplete](../bugs/an-old-release-came-back.md#why-some-events-stayed-incomplete) and [a late change that flips back](../bugs/a-late-result-flipped-a-change-back.md#one-rule-for-what-was-left) both have cures that cost a sound site nothing. They became known issues again, as G3 and G9, and are now fixed.

@@ -1,8 +1,8 @@
 package ledger
 
-// In a block that is in doubt (doubt.go), a verdict that lacks boards must not count, since a whole result may return.
-// But it may be all that is left of its event. So it is *deferred*: its ID is dead time for now, and its
-// segment stays on record and on two racks. Once the doubt ends, it wins whatever no whole result has won.
+// A verdict that lacks boards must not count while a whole result may come, from lost stores (doubt.go) or from feeders
+// that were away (unfed.go). But it may be all that is left of its event. So it is *deferred*: its ID is dead time for now,
+// and its segment stays on record and on two racks. Once the wait ends, it wins whatever no whole result has won.
 
 import (
 	"fmt"
@@ -41,12 +41,27 @@ func (sg *segments) keepDeferred(old *seg, judged byBlock) {
 	sg.replace(old, record)
 }
 
-// deferInDoubt makes an offer's verdicts that lack boards count as dead time, in the blocks that are in doubt.
-func (cl *claims) deferInDoubt(o *offer) {
+func lacksBoards(p model.Part) bool {
+	return p.Grade != parcel.Firm && p.Grade != parcel.ProvisionalDead
+}
+
+// deferLacking makes an offer's verdicts that lack boards count as dead time, wherever whole results may come.
+func (cl *claims) deferLacking(o *offer) {
 	for i, p := range o.parts {
 		f := cl.fills.get(p.Fill)
-		if p.Grade == parcel.Firm || p.Grade == parcel.ProvisionalDead || !f.InDoubt.Has(p.Block) || !cl.members.stillLacking(f) {
+		if !lacksBoards(p) {
 			continue
+		}
+		if !f.InDoubt.Has(p.Block) || !cl.members.stillLacking(f) {
+			if !f.awaitsFeedersFor(p) {
+				continue
+			}
+			rest := p
+			if rest.IDs = p.IDs.Minus(f.FeedersAwaited); len(rest.IDs) > 0 {
+				o.parts = append(o.parts, rest)
+			}
+			p.IDs = p.IDs.Intersect(f.FeedersAwaited)
+			o.parts[i].IDs = p.IDs
 		}
 		p.IDs = cl.winnable(p)
 		o.deferred = append(o.deferred, p)
@@ -68,13 +83,17 @@ func (cl *claims) unclaimed(parts []model.Part) (rest []model.Part) {
 func (cl *claims) noteDeferred(parts []model.Part) {
 	for i, p := range parts {
 		if !cl.segments.defers(blockOf(p)) && !slices.ContainsFunc(parts[:i], func(q model.Part) bool { return blockOf(q) == blockOf(p) }) {
-			cl.deletions.history.record("ledger", "verdicts deferred", fmt.Sprintf("%s: events that lack boards are dead time while their whole results may return; "+
-				"they count once written-off stores are back, and otherwise after `kestrel block close` on the damaged block", cl.fills.get(p.Fill).nameOfBlock(p.Block)))
+			f, until := cl.fills.get(p.Fill), "once written-off stores are back, and otherwise after `kestrel block close` on the damaged block"
+			if !f.InDoubt.Has(p.Block) {
+				until = "once the feeders have returned or the next fill has started, or after `kestrel block close` on the damaged block"
+			}
+			cl.deletions.history.record("ledger", "verdicts deferred",
+				fmt.Sprintf("%s: events that lack boards are dead time while their whole results may return; they count %s", f.nameOfBlock(p.Block), until))
 		}
 	}
 }
 
-// resumeDeferred lets deferred verdicts win in the blocks whose doubt has ended.
+// resumeDeferred lets deferred verdicts win where their wait has ended.
 func (cl *claims) resumeDeferred() {
 	if len(cl.segments.deferring) == 0 {
 		return
@@ -88,7 +107,7 @@ func (cl *claims) resumeDeferred() {
 		}
 		o := &offer{}
 		for _, p := range cl.unclaimed(s.Deferred) {
-			if k := blockOf(p); cl.fills.get(p.Fill).InDoubt.Has(p.Block) || waiting[k] || !cl.volumes.unfiled(k) {
+			if f, k := cl.fills.get(p.Fill), blockOf(p); f.InDoubt.Has(p.Block) || f.awaitsFeedersFor(p) || waiting[k] || !cl.volumes.unfiled(k) {
 				o.deferred = append(o.deferred, p)
 			} else {
 				o.parts = append(o.parts, p)

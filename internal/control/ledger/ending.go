@@ -93,7 +93,7 @@ func (en *endings) endFill(f *fill, last *model.BlockCut, report nodeapi.BlockRe
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	f.EndNs = report.Front.BeamNs
 	if en.SiteVersion() >= siteversion.Third && !f.Forced { // a forced stop waits for no feeder
-		f.Unfed = report.Unfed
+		f.Unfed, f.FeedersAwaited = report.Unfed, report.Unfed
 	}
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
 		f.CutShortNs = int64(short)
@@ -131,8 +131,8 @@ func (en *endings) CloseBlock(who string, request userapi.CloseBlock, now time.T
 	return nil
 }
 
-// stopAwaiting lets a closed block's dead time be freed, and reports whether anything had prevented that. Two things
-// can: the block is in doubt, or it has IDs past the readouts' end that an absent readout may still hold.
+// stopAwaiting lets a closed block's dead time be freed, and reports whether anything had prevented that. Three things
+// can: the block is in doubt, it waits for feeders, or it has IDs past the readouts' end that an absent readout may still hold.
 func (en *endings) stopAwaiting(f *fill, number uint64) (awaited bool, _ error) {
 	if !f.closedWhole(number) {
 		b, _, err := en.blocks.volumes.findBlock(f, number)
@@ -147,6 +147,15 @@ func (en *endings) stopAwaiting(f *fill, number uint64) (awaited bool, _ error) 
 			en.fills.setDead(f, number, union(b.Dead.Clone(), unheard))
 			awaited = true
 		}
+	}
+	if len(f.FeedersAwaited) > 0 && en.claims.segments.defers(keyOf(f.Number, number)) {
+		b, _, err := en.blocks.volumes.findBlock(f, number)
+		if err != nil {
+			return false, err
+		}
+		f.FeedersAwaited = f.FeedersAwaited.Minus(ids.Of(b.Range()))
+		en.fills.save(f)
+		awaited = true
 	}
 	if f.InDoubt.Has(number) {
 		f.InDoubt.Remove(ids.One(number))

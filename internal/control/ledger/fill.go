@@ -19,6 +19,8 @@ type ending struct {
 	Released *uint64 `json:"released,omitempty"`
 	// Unfed is as in nodeapi.BlockReport. It is stored from site version 3 on.
 	Unfed ids.Set `json:"unfed,omitempty"`
+	// FeedersAwaited is those of Unfed on which a verdict that lacks boards is still deferred (unfed.go).
+	FeedersAwaited ids.Set `json:"feeders_awaited,omitempty"`
 	// EndNs is the beam time of the mark at Released. It is stored from site version 2 on.
 	EndNs int64 `json:"end_ns,omitempty"`
 	// EndsAtBoundary means that the last block is known to have its full length.
@@ -88,6 +90,8 @@ type fill struct {
 	askedEarly bool
 	// askedFinally means that no readout held any of it at that time, not even one that has no say.
 	askedFinally bool
+	// askedForRefed is like asked, for the results of the events that feeders have sent again.
+	askedForRefed uint64
 	// lateHeard is the time of the last sign that more IDs are coming for a late run.
 	lateHeard time.Time
 	// heldAt is when a readout last said that it still holds the fill, which has ended.

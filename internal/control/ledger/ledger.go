@@ -145,6 +145,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.commits.Tick(now)
 	l.claims.settleProvisional()
 	l.claims.endDoubts()
+	l.claims.endWaitsForFeeders()
 	l.claims.resumeDeferred()
 	l.claims.endReturns()
 	l.claims.queueComparisons()

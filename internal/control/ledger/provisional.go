@@ -3,7 +3,7 @@ package ledger
 // A verdict is *provisional* if its attempt lacked some or all of an event. An earlier attempt may have had more, and the
 // readouts may have freed the event for that attempt's result. So a provisional verdict counts only after the stores
 // have offered all that they hold (rounds.go). Dead time can yield even then (deadtime.go). A verdict that lacks boards
-// is a decision and cannot, so it does not count in a block that is in doubt (doubt.go).
+// is a decision and cannot, so it does not count while a whole result may come (deferred.go).
 
 import (
 	"slices"
@@ -61,11 +61,12 @@ func (cl *claims) settleProvisional() {
 		}
 		return s.Order < offered[fill]
 	}
+	unfed := slices.DeleteFunc(cl.fills.open(), func(f *fill) bool { return !cl.mayEndUnfed(f) })
 	anyProvisional := false
 	for s := range cl.segments.offers {
 		anyProvisional = anyProvisional || s.offer.provisional
 		switch {
-		case s.id.Kind == segment.Buffer && s.onTwoRacks(replica.sound) && (!s.offer.provisional || heard(s)) && cl.canClaim(s):
+		case s.id.Kind == segment.Buffer && s.onTwoRacks(replica.sound) && (!s.offer.provisional || heard(s) && !s.offer.awaitsEndOfFill(unfed)) && cl.canClaim(s):
 			ready = append(ready, s)
 		case slices.ContainsFunc(s.copies, replica.usable):
 			wait(s)
@@ -86,7 +87,7 @@ func (cl *claims) settleProvisional() {
 		})
 	}
 	for _, s := range ready {
-		cl.deferInDoubt(s.offer)
+		cl.deferLacking(s.offer)
 	}
 	cl.claim(ready)
 }

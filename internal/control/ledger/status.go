@@ -67,6 +67,7 @@ func (ms *members) bufferOf(counts func(*store) bool) (b model.Buffer) {
 func (qu *queries) backlog(now time.Time) model.Backlog {
 	b := model.Backlog{Held: qu.head.Held, Offers: len(qu.segments.offers), Segments: qu.segments.unjudged + qu.pages.count, Leases: len(qu.leases.byNumber), Awaited: qu.allClear.awaited()}
 	b.Pages, b.HeldByRecovery = len(qu.pages.list), qu.fills.runsHeldByRecovery()
+	b.HeldForFeeders = qu.heldForFeeders()
 	qu.leases.describe(&b)
 	for _, r := range qu.fills.runs {
 		b.OpenBlocks += r.openBlocks()

@@ -91,6 +91,7 @@ func (rc *runControl) StopRun(who string, number ids.Run, now time.Time) (model.
 }
 
 // ForceStop is StopRun with the operator's word that the readouts need not wait for their feeders to reach the stop.
+// If the fill has ended without them, its last events no longer wait for them either.
 func (rc *runControl) ForceStop(who string, number ids.Run, now time.Time) (model.Run, error) {
 	run, err := rc.StopRun(who, number, now)
 	if r := rc.stoppable(number); r != nil && !r.fill.Forced && rc.answers.staleError() == nil {
@@ -98,6 +99,8 @@ func (rc *runControl) ForceStop(who string, number ids.Run, now time.Time) (mode
 		rc.fills.save(r.fill)
 		rc.history.record(who, "run stop", fmt.Sprintf("run %d, without waiting for its feeders", r.Number))
 		rc.orders.reviseForStop()
+	} else if err == nil {
+		rc.giveUpOnFeeders(who, rc.fills.run(run.Number))
 	}
 	return run, err
 }

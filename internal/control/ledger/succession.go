@@ -34,6 +34,7 @@ type heartbeats struct {
 	// fillsEnded has, by readout, the last of the fills whose end it knows of.
 	fillsEnded map[int]ids.Fill
 	awaited    map[int]ids.Fill // as in each readout's last heartbeat
+	fed        map[int]ids.Fill // likewise; see Heartbeat.FedFill
 }
 
 // farmBeat is when a heartbeat came, and how many had come from the whole farm by then.
@@ -55,8 +56,9 @@ func (od *orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 			od.beats.fillsEnded = map[int]ids.Fill{}
 		}
 		if od.beats.awaited == nil {
-			od.beats.awaited = map[int]ids.Fill{}
+			od.beats.awaited, od.beats.fed = map[int]ids.Fill{}, map[int]ids.Fill{}
 		}
+		od.beats.fed[beat.Node.Index] = beat.FedFill
 		od.beats.fillsEnded[beat.Node.Index], od.beats.awaited[beat.Node.Index] = beat.FillsEnded, beat.Awaited
 		od.supersede(beat.HeldVersion)
 	}

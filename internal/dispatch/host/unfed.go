@@ -65,8 +65,8 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 }
 
 // builtUnfed returns the IDs of an ended fill that were built without some readout, if every readout with a say gave up on
-// its feeders. No feeder has then been told that it may drop them, so they can yet be built whole. That result fills dead
-// time, and is kept beside an incomplete event.
+// its feeders. No feeder has then been told that it may drop them, so they can yet be built whole. The ledger holds their
+// incomplete verdicts back meanwhile.
 func (t *tracker) builtUnfed() (unfed ids.Set) {
 	for i := range t.readouts {
 		if f := &t.readouts[i]; !f.Mute {

@@ -48,7 +48,7 @@ func (c *checker) verdict(s *parcel.Sheet, id uint64, v parcel.Verdict, e *histo
 	switch e.yieldTo(v); {
 	case e.exposed && v.Reason == parcel.DeadTime: // unrestored checks that it does not stay so
 		c.w.seen["exposed event shown as dead time"]++
-	case lossOf(v) > e.worst && !forgotten && !c.defers(s, v, e) && !c.mayLackBoards(e):
+	case lossOf(v) > e.worst && !forgotten && !c.defers(s, id, v, e) && !c.mayLackBoards(e):
 		c.w.failf("lost after release: event %d of run %d ends as %v, though a better verdict (%d) was released", id, s.Fill, v.Reason, e.worst)
 	case e.lacksMoreThanWhenFreed(s, v) && !c.mayLackBoards(e):
 		c.w.failf("lost after release: event %d of run %d ends without boards %v, though it was freed with at most %d missing", id, s.Fill, v.Boards, e.worstBeforeFreeing)

@@ -105,7 +105,12 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 
 // MayEndUnfed is part of merge.Readout.
 func (r *readoutNode) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
-	return r.duty.MayEndUnfed(fill)
+	if may, holdsUpStop = r.duty.MayEndUnfed(fill); may {
+		unfed := r.checker.unfed[fill]
+		unfed.AddSet(r.buffers.Lacking(fill))
+		r.checker.unfed[fill] = unfed
+	}
+	return may, holdsUpStop
 }
 
 // Resumable is part of merge.Readout.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -57,19 +56,18 @@ func restartUnfed(w *world, readouts []*machine) {
 	}
 }
 
-// wantAllWhole demands a whole result for every event. That is a kept result if the event had been decided as incomplete.
-func wantAllWhole(t *testing.T, w *world) (incomplete uint64) {
-	var dead, kept uint64
+// wantAllWhole demands a whole result for every event. It must be the decision, and no kept result.
+func wantAllWhole(t *testing.T, w *world) {
+	var dead, incomplete, kept uint64
 	for _, run := range w.checker.told {
 		dead, incomplete = dead+run.Totals.DeadTime, incomplete+run.Totals.Incomplete
 	}
 	for _, b := range w.checker.blocks {
 		kept += b.KeptEvents
 	}
-	if dead > 0 || kept != incomplete {
+	if dead+incomplete+kept > 0 {
 		t.Errorf("seed %d: %d events are dead time and %d incomplete, and %d have kept results", w.seed, dead, incomplete, kept)
 	}
-	return incomplete
 }
 
 func TestFeedersFillTheDeadTimeThatBuildersStillRemember(t *testing.T) {
@@ -96,16 +94,34 @@ func TestFeedersAreAskedAgainByReadoutsThatHadReachedTheStop(t *testing.T) {
 }
 
 func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t *testing.T) {
-	shows := true
 	for seed := range uint64(12) {
+		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
+			stallFarm(w, 5*time.Second)
+			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
+			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
+		}))
+	}
+}
+
+// The simulated operator gives `block close` in the end.
+func TestPartlySpilledEventsEndIncompleteIfTheFeedersStayAway(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 5, 6, 7} { // with the others, the feeders are back at once
 		w := playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 5*time.Second)
 			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
 			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
+			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+				w.after(100*time.Millisecond, func() {
+					for _, c := range w.cards {
+						c.unplug(time.Hour)
+					}
+				})
+			})
 		})
-		shows = wantAllWhole(t, w) > 0 && shows
+		if totals := w.checker.told[0].Totals; totals.Incomplete == 0 || w.seen["deferred verdict"] == 0 {
+			t.Errorf("seed %d: the run ends with %+v, and %d verdicts were deferred", seed, totals, w.seen["deferred verdict"])
+		}
 	}
-	openbug.Expect(t, shows, "G3: partly spilled events stay incomplete, although their feeders return")
 }
 
 func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {

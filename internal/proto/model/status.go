@@ -167,6 +167,12 @@ type Buffer struct {
 	Stopped bool `json:"parking_stopped,omitempty"`
 }
 
+// HeldEvents is how many of a run's events have a verdict that lacks boards, and that does not count yet.
+type HeldEvents struct {
+	Run    ids.Run `json:"run"`
+	Events uint64  `json:"events"`
+}
+
 // Backlog is the work that is not finished, over all runs.
 type Backlog struct {
 	Held        bool    `json:"stage2_held"`
@@ -180,6 +186,8 @@ type Backlog struct {
 	// Waiting counts those of Segments that stage two may not take yet, because they lack a payload or their run is on hold.
 	Waiting int `json:"waiting_segments,omitempty"`
 	RunOrder
+	// HeldForFeeders lists the runs that ended without their feeders, and whose last events are dead time while those may return.
+	HeldForFeeders []HeldEvents `json:"held_for_feeders,omitempty"`
 	// HeldByRecovery lists the runs with blocks that wait for an operator, since a recovery may have lost commits.
 	HeldByRecovery []ids.Run `json:"held_by_recovery,omitempty"`
 	// Awaited names silent or stalled stores that may have the only result on events which a readout

@@ -34,6 +34,8 @@ type Heartbeat struct {
 	Leftovers []ids.Fill `json:"leftovers,omitempty"`
 	// Awaited is one of the Leftovers, or 0. The readout has nothing more of that fill, and holds it only in case its feeders come back.
 	Awaited ids.Fill `json:"awaited,omitempty"`
+	// FedFill is a readout's newest fill, unless the readout has restarted during that fill and has had no feeder since.
+	FedFill ids.Fill `json:"fed_fill,omitempty"`
 	// FillsEnded is the number up to which a readout knows that all fills have ended. It has done with those that are no Leftovers.
 	FillsEnded ids.Fill `json:"fills_ended,omitempty"`
 	// HeldVersion is the version of the orders that a readout follows. Unlike Seen, it outlasts a restart.

@@ -130,6 +130,9 @@ func (s *Server) FedOverTCP() bool {
 	return s.remote.Load() > 0 || s.KnockedSince(time.Now().Add(-refusalStands))
 }
 
+// FedFill is as in merge.Feed.
+func (s *Server) FedFill() ids.Fill { return s.feed.FedFill() }
+
 // HangUp ends the connections of the feeders that wait for a run over TCP, so that they try their addresses again.
 func (s *Server) HangUp() {
 	s.mu.Lock()

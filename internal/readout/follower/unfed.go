@@ -4,7 +4,7 @@ package follower
 // readout. But a feeder on another machine may only be cut off, and still hold events from before the stop. The readout
 // therefore opens such a fill again as soon as the ledger has ended it. Whatever a feeder then brings is built like any
 // other leftover, and goes into the fill's tail. The feeders are also asked again for the fill's last events, which had
-// been marked and were then built without them. Those results fill the dead time, and are kept beside incomplete events.
+// been marked and were then built without them. Those results fill the dead time, and beat the incomplete verdicts, which the ledger holds back.
 // The wait ends when the next fill starts.
 
 import (

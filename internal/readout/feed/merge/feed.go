@@ -58,6 +58,7 @@ type Config struct {
 type Feed struct {
 	config   Config
 	frozen   atomic.Bool
+	fed      atomic.Uint64 // see FedFill
 	refusals refusals
 
 	unmarked, unfed *telemetry.Gauge
@@ -111,10 +112,15 @@ func (feed *Feed) Freeze() { feed.frozen.Store(true) }
 func (feed *Feed) Tick(elapsed time.Duration) {
 	var longest time.Duration
 	var boards int
+	var fed ids.Fill
 	for _, f := range feed.Fills() {
 		still, silent := f.tick(elapsed)
-		longest, boards = max(longest, still), max(boards, silent)
+		longest, boards, fed = max(longest, still), max(boards, silent), f.fed()
 	}
 	feed.unmarked.Set(longest.Seconds())
 	feed.unfed.Set(float64(boards))
+	feed.fed.Store(uint64(fed))
 }
+
+// FedFill returns the newest fill as of the last Tick, or 0 if no feeder had come back to it since a restart. It takes no lock.
+func (feed *Feed) FedFill() ids.Fill { return ids.Fill(feed.fed.Load()) }

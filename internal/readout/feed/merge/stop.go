@@ -3,6 +3,7 @@ package merge
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -109,13 +110,25 @@ func (f *Fill) givesUpOnFeeders() bool {
 	return false
 }
 
+func (f *Fill) unfedSinceRestart() bool { return f.merger.restarted && len(f.merger.lanes) == 0 }
+
+// fed returns the fill's number, or 0 if no feeder has come back to it since a restart.
+func (f *Fill) fed() ids.Fill {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unfedSinceRestart() {
+		return 0
+	}
+	return f.Order.Number
+}
+
 // endWithoutFeeders ends the fill at its last mark.
 //
 // If no feeder has come back to a restarted readout, that end is only a guess that they hold nothing. The readout is
 // told, so that it can open the buffer again once the site has finished the fill. No feeder is welcomed until then,
 // since it would hear that the fill has ended, and might throw its events away.
 func (f *Fill) endWithoutFeeders() {
-	if f.Order.External && f.merger.restarted && len(f.merger.lanes) == 0 && !f.stop.forced && !f.stop.abandoned {
+	if f.Order.External && f.unfedSinceRestart() && !f.stop.forced && !f.stop.abandoned {
 		may, holdsUpStop := f.readout().MayEndUnfed(f.Order.Number)
 		if f.stop.awaitsStragglers = !holdsUpStop; !may {
 			return

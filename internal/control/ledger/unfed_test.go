@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
+)
+
+// readoutsSay sends both readouts' heartbeats.
+func (r *rig) readoutsSay(beat nodeapi.Heartbeat) {
+	for i := range 2 {
+		beat.Node = site.Node{Role: site.Readout, Index: i}
+		r.Heard(&beat, r.clock)
+	}
+}
+
+// fedRig has a fill of one block that feeders send. The verdicts on all of it lack boards.
+func fedRig(t *testing.T) (r *rig, incomplete segment.ID) {
+	r = newRig(t, 2)
+	r.fills.get(1).External = true
+	r.fills.save(r.fills.get(1))
+	r.cut(1, false)
+	return r, r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+}
+
+// endedUnfed ends that fill, some time after the offer. The feeders are asked for the IDs from 40 on.
+func endedUnfed(t *testing.T) (r *rig, incomplete segment.ID) {
+	r, incomplete = fedRig(t)
+	r.pass(10 * time.Second)
+	unfed := ids.Of(ids.Range{First: 40, End: 100})
+	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Ended: true, Total: 1, Front: model.Front{NextID: 100}, Unfed: unfed}, r.clock)
+	r.must(err)
+	r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, Awaited: 1, FillsEnded: 1})
+	if judged := r.judgedFrom(); judged[incomplete] != 40 {
+		t.Fatalf("without the feeders, stage two judges %v", judged)
+	}
+	r.wantHeld(60)
+	return r, incomplete
+}
+
+func (r *rig) wantHeld(events uint64) {
+	r.Helper()
+	var want []model.HeldEvents
+	if events > 0 {
+		want = []model.HeldEvents{{Run: 1, Events: events}}
+	}
+	b, held := r.blocks(1)[0], r.Status(r.clock).Backlog.HeldForFeeders
+	if b.State == model.Open || b.Counts.DeadTime != events || b.AwaitsResults != (events > 0) || !slices.Equal(held, want) {
+		r.Fatalf("the block is %s with %+v, awaits results: %v, and status has %v; want %d held", b.State, b.Counts, b.AwaitsResults, held, events)
+	}
+}
+
+func TestAnIncompleteVerdictDoesNotWaitWhileAnyReadoutIsFed(t *testing.T) {
+	r, incomplete := fedRig(t)
+	r.pass(time.Second)
+	r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FedFill: 1}, r.clock)
+	if judged := r.judgedFrom(); judged[incomplete] != 100 {
+		t.Errorf("stage two judges %v", judged)
+	}
+}
+
+func TestAFillThatEndsWithItsFeedersDefersNothing(t *testing.T) {
+	r, _ := fedRig(t)
+	r.pass(10 * time.Second)
+	r.end(1)
+	r.judgedFrom()
+	if r.wantHeld(0); r.blocks(1)[0].Revision != 0 {
+		t.Error("the block has closed twice")
+	}
+}
+
+func TestWhatFeedersSendAgainBeatsTheHeldVerdicts(t *testing.T) {
+	r, incomplete := endedUnfed(t)
+	r.elect()
+	r.readoutsUnheard = true
+	r.judgedFrom()
+	r.wantHeld(60)
+	// The readouts say that they have done before the stores can offer what was released.
+	whole := r.park(span(40, 90), 0, 2)
+	r.disks[0].silent, r.disks[2].silent, r.readoutsUnheard = true, true, false
+	r.pass(2 * time.Second)
+	r.disks[0].silent, r.disks[2].silent = false, false
+	if judged := r.judgedFrom(); judged[whole] != 50 || judged[incomplete] != 10 {
+		t.Errorf("stage two judges %v", judged)
+	}
+	r.wantHeld(0)
+}
+
+func TestHeldVerdictsCountOnceTheWaitForFeedersEnds(t *testing.T) {
+	for name, endWait := range map[string]func(r *rig){
+		"the readouts leave the fill": func(r *rig) { r.readoutsSay(nodeapi.Heartbeat{FillsEnded: 1}) },
+		"block close":                 func(r *rig) { r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock)) },
+		"forced stop": func(r *rig) {
+			_, err := r.ForceStop("op", 0, r.clock)
+			r.must(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, incomplete := endedUnfed(t)
+			_, err := r.StopRun("op", 0, r.clock)
+			r.must(err)
+			r.pass(time.Minute)
+			r.wantHeld(60)
+			endWait(r)
+			if judged := r.judgedFrom(); judged[incomplete] != 60 {
+				t.Errorf("stage two judges %v", judged)
+			}
+			r.wantHeld(0)
+		})
+	}
+}
