@@ -76,7 +76,7 @@ func feedersAwaitedAlarm(o *observation) {
 	}
 	o.raise(model.Alarm{
 		Name: "feeders_awaited", Severity: model.Warning, Action: action,
-		Message: fmt.Sprintf("The end of %s waits for feeders: %s boards, and dead time for now", runsText(runs), view.Counted(int(events), "event is without some", "events are without some")),
+		Message: fmt.Sprintf("At the end of %s, %s dead time until the feeders return", runsText(runs), view.Counted(int(events), "event that lacks boards is", "events that lack boards are")),
 	})
 }
 

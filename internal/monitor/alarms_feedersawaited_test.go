@@ -10,7 +10,7 @@ import (
 func TestTheWaitForFeedersNeverAdvisesToStopAnotherRun(t *testing.T) {
 	for _, ended := range []bool{true, false} {
 		r := newRig(t)
-		r.ledger.Status.Run.Stop, r.ledger.Status.Run.Ended = ended, ended
+		r.run().Stop, r.run().Ended = ended, ended
 		r.ledger.Status.Backlog.HeldForFeeders = []model.HeldEvents{{Run: 1, Events: 60}}
 		r.pass(12, nil)
 		var text string
