@@ -130,7 +130,7 @@ its copies while it is down. The drain lasts until node resume, or for the state
 		if v, err = awaitHandover(cmd, c, request); err != nil {
 			return err
 		}
-		state := fmt.Sprintf("drained until %s", v.DrainedUntil.Local().Format(time.TimeOnly))
+		state := fmt.Sprintf("drained until %s", v.DrainedUntil.Local().Format(time.DateTime))
 		if !v.OK && request.Force {
 			return o.say(cmd, v, "%s by force: %s\nStopping them has a cost:\n  %s", state, view.SomeOf(v.Nodes), strings.Join(v.Obstacles, "\n  "))
 		}

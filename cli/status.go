@@ -95,6 +95,9 @@ func printStatus(o *options, cmd *cobra.Command, c *connection, s model.Status) 
 func printNodes(o *options, cmd *cobra.Command, nodes []model.NodeStatus) error {
 	return printRows(o, cmd, nodes, "NODE\tSTATE\tDETAIL", func(n model.NodeStatus) []any {
 		cell := view.NodeOf(n)
+		if cell.DrainEnds != 0 {
+			cell.Detail += ", drained until " + n.Drain.Until.Local().Format(time.DateTime)
+		}
 		return []any{view.Printable(cell.Name), cell.State, view.Printable(cell.Detail)}
 	})
 }

@@ -37,8 +37,7 @@ func transferAlarms(o *observation) {
 			unknown = append(unknown, d.Stream)
 		}
 	}
-	behind := fmt.Sprintf("The transfer to %s is about %s behind, with %s and the end of %s waiting", worst.URL, view.Span(worst.BehindS),
-		view.Counted(int(worst.WaitingBlocks), "block", "blocks"), view.Counted(worst.WaitingRuns, "run", "runs"))
+	behind := fmt.Sprintf("The transfer to %s is about %s behind. Waiting: %s", worst.URL, view.Span(worst.BehindS), view.Waiting(worst))
 	o.raiseIf(worst.BehindS > status.AlarmAfterS, model.Warning, "transfer_behind", behind,
 		"The events stay on the stores, which fill up meanwhile. `kestrel transfer status` shows each destination. Check that a mover runs, and the speed of its link.", mover...)
 	o.raiseIf(trouble != "", model.Warning, "transfer_failing", "A transfer keeps failing: "+trouble,

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto"
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 )
 
@@ -29,7 +30,9 @@ func Installed() bool {
 }
 
 // Open shows a page on loopback until the test ends. It skips the test if there is no Chromium.
-func Open(t *testing.T, url string) Tab {
+func Open(t *testing.T, url string) Tab { return open(t, url) }
+
+func open(t *testing.T, url string, more ...chromedp.ExecAllocatorOption) Tab {
 	if !Installed() {
 		t.Skip("chromium is not on PATH")
 	}
@@ -39,7 +42,7 @@ func Open(t *testing.T, url string) Tab {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(stopProcess)
 	return Tab{ctx: ctx}.Beside(t, url)
 }
@@ -64,6 +67,13 @@ func (b Tab) must(err error) {
 func (b Tab) Do(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	b.must(chromedp.Do(b.ctx, actions...))
+}
+
+// SetTimeZone puts the tab in a zone such as "Asia/Tokyo".
+func (b Tab) SetTimeZone(zone string) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: zone})
+	b.must(err)
 }
 
 // Text is the value of a JavaScript expression, as a string.

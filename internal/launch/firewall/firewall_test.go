@@ -2,14 +2,11 @@ package firewall
 
 import (
 	"net"
-	"os"
 	"os/exec"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"valmont.example/kestrel/internal/harness/ownnetwork"
 )
 
 func TestOnlyANodesOwnLoopbackAddressCanBeCut(t *testing.T) {
@@ -22,39 +19,8 @@ func TestOnlyANodesOwnLoopbackAddressCanBeCut(t *testing.T) {
 	}
 }
 
-// inOwnNetwork runs the test again in a network namespace of its own, and
-// reports whether this is that second run.
-func inOwnNetwork(t *testing.T) bool {
-	const mark = "KESTREL_TEST_NAMESPACE"
-	if os.Getenv(mark) == "" {
-		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-		cmd.Env = append(os.Environ(), mark+"=1")
-		cmd.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		}
-		switch output, err := cmd.CombinedOutput(); {
-		case cmd.ProcessState == nil || strings.Contains(string(output), "--- SKIP"):
-			t.Skipf("needs nft and a network namespace: %v\n%s", err, output)
-		case err != nil:
-			t.Fatalf("%v\n%s", err, output)
-		}
-		return false
-	}
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	loopback, _ := unix.NewIfreq("lo")
-	loopback.SetUint16(unix.IFF_UP)
-	if err := unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, loopback); err != nil {
-		t.Skip(err)
-	}
-	return true
-}
-
 func TestCutIsSilentBothWaysAndLeavesNothing(t *testing.T) {
-	if !inOwnNetwork(t) {
+	if !ownnetwork.Enter(t) {
 		return
 	}
 	wall := New("kestrel_test")

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
@@ -30,6 +29,8 @@ type Cell struct {
 	Name   string `json:"name"`
 	State  string `json:"state"`
 	Detail string `json:"detail,omitempty"`
+	// DrainEnds is in Unix seconds, since only the reader's side knows the time zone.
+	DrainEnds int64 `json:"drain_ends,omitempty"`
 }
 
 const namesShown = 6
@@ -89,8 +90,8 @@ func NodeOf(n model.NodeStatus) Cell {
 	case cmp.Or(n.Standing, model.Present) != model.Present:
 		cell.State = string(n.Standing)
 	case n.Drain.InForce() && (n.Alive || !n.Drain.WasDown):
-		cell.State = "drained"
-		cell.Detail += fmt.Sprintf(", drained by %s until %s UTC", n.Drain.By, n.Drain.Until.UTC().Format(time.TimeOnly))
+		cell.State, cell.DrainEnds = "drained", n.Drain.Until.Unix()
+		cell.Detail += ", drained by " + n.Drain.By
 		if !n.Alive {
 			cell.Detail += ", unheard for " + Span(n.SilentS)
 		}

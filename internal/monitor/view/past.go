@@ -33,6 +33,8 @@ type Entry struct {
 	Title string  `json:"title"`
 	Text  string  `json:"text"`
 	Tone  Tone    `json:"tone"`
+	// Loss marks a run or an alarm that has cost events, and any critical alarm.
+	Loss bool `json:"loss,omitempty"`
 }
 
 func unix(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
@@ -75,6 +77,7 @@ func logOf(p model.Past) []Entry {
 	log := []Entry{}
 	for _, a := range p.Alarms {
 		e := Entry{Kind: "alarm", From: unix(a.Since), To: unix(cmp.Or(a.Ended, p.Time)), Title: a.Name, Text: AtItsWorst(a), Tone: Tone(a.Severity)}
+		e.Loss = a.Severity == model.Critical || a.Losing || a.Lost+a.Unexamined+a.Masked > 0
 		if a.Ended.IsZero() {
 			e.Text += ". Still raised"
 		} else {
@@ -89,23 +92,57 @@ func logOf(p model.Past) []Entry {
 		log = append(log, e)
 	}
 	for _, r := range p.Runs {
-		e := Entry{Kind: "run", From: unix(r.Start), To: max(unix(p.Time), unix(r.Start)), Title: fmt.Sprintf("Run %d", r.Number), Tone: Good}
-		if r.Ended {
-			e.To = unix(r.Start.Add(time.Duration(r.Blocks) * r.Block))
-		}
-		lost, followed := p.Losses[r.Number]
-		if !followed {
-			lost = r.Totals.Losses()
-		}
-		e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost)) + CutShort(p.Runs, r)
-		log = append(log, e)
+		log = append(log, runEntry(p, r))
 	}
 	for _, c := range p.Changes {
-		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: strings.TrimSpace(c.Detail + " by " + c.Who), Tone: Idle})
+		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: changeText(c), Tone: Idle})
 	}
 	slices.SortStableFunc(log, func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
 	slices.Reverse(log)
 	return log
+}
+
+func runEntry(p model.Past, r model.RunInfo) Entry {
+	e := Entry{Kind: "run", From: unix(r.Start), To: max(unix(p.Time), unix(r.Start)), Title: runTitle(r), Tone: Good}
+	if r.Ended {
+		e.To = unix(r.Start.Add(time.Duration(r.Blocks) * r.Block))
+	}
+	lost, followed := p.Losses[r.Number]
+	if !followed {
+		lost = r.Totals.Losses()
+	}
+	e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost)) + CutShort(p.Runs, r)
+	if r.Damaged > 0 {
+		e.Text += "; " + Counted(r.Damaged, "damaged block", "damaged blocks")
+	}
+	switch {
+	case r.Lost:
+		e.Text = "A recovery has gone on without its records, so its counts are not known"
+	case r.Late:
+		e.Text = fmt.Sprintf("Control opened this run by itself, for events of fill %d that turned up after the stop. It has %s", r.Fill, e.Text)
+	}
+	if e.Loss = lost.Any() || lost.Masked > 0 || len(lost.LinesOff) > 0 || r.CutShortNs > 0 || r.Damaged > 0 || r.Lost; e.Loss {
+		e.Tone = Warning
+	}
+	return e
+}
+
+func runTitle(r model.RunInfo) string {
+	if r.Late {
+		return fmt.Sprintf("Run %d (late)", r.Number)
+	}
+	return fmt.Sprint("Run ", r.Number)
+}
+
+// changeText names who made a change, unless the site made it by itself.
+func changeText(c model.Change) string {
+	if slices.Contains([]string{"ledger", "control", "readout", "node"}, c.Who) {
+		return c.Detail
+	}
+	if user, atNode := strings.CutPrefix(c.Who, "node ("); atNode { // as on the page that a control node serves
+		c.Who = strings.TrimSuffix(user, ")") + ", through a node"
+	}
+	return strings.TrimPrefix(c.Detail+" · by "+c.Who, " · ")
 }
 
 // AtItsWorst describes a past or standing alarm as it was at its worst.

@@ -56,6 +56,14 @@ func (v View) Text() string {
 		}
 		row(s.Name, s.Rate, s.Saved, s.DropRate, s.Dropped, s.Unexamined)
 	}
+	if v.Transfers != nil {
+		row()
+		row("DESTINATION", "WAITING", "BEHIND", "STATE")
+		for _, d := range v.Transfers.Rows {
+			row(d.Name, d.Waiting, d.Behind, d.State)
+		}
+		row(v.Transfers.Summary)
+	}
 	for _, cells := range costRows(v.costs) {
 		row(cells...)
 	}

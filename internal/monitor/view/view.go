@@ -39,6 +39,8 @@ type View struct {
 	Streams []Stream      `json:"streams,omitempty"`
 	Boards  Map           `json:"boards"`
 	Roles   []Map         `json:"roles,omitempty"`
+	// Transfers is nil unless the site transfers its runs by itself.
+	Transfers *Transfers `json:"transfers,omitempty"`
 	// Running is the run that takes beam, or 0.
 	Running ids.Run `json:"running"`
 	// Missing names the nodes that are down, if a run can start without them.
@@ -66,7 +68,7 @@ func Of(s model.Status) View {
 	v := View{
 		Banner: BannerOf(s), Run: "No run yet", Menu: "No menu in force", Leader: s.Leader,
 		Flow: flow(s), Health: health(s), Loads: loads(s), Streams: streams(s), Boards: boards(s), Roles: roles(s.Nodes),
-		Masses: s.DimuonMeV.Bins(), costs: s.Costs, Fill: fillLine(s.Fills),
+		Masses: s.DimuonMeV.Bins(), costs: s.Costs, Fill: fillLine(s.Fills), Transfers: transfers(s),
 	}
 	for _, f := range s.Fills {
 		v.Fills = append(v.Fills, FillOf(f))
@@ -83,8 +85,8 @@ func Of(s model.Status) View {
 		v.Alarms = append(v.Alarms, a)
 	}
 	if r := s.Run; r != nil {
-		v.Run = fmt.Sprintf("Run %d: %s events, %s of %s blocks complete",
-			r.Number, Count(r.IDs.Len()), Count(r.Complete), Count(r.Blocks))
+		v.Run = fmt.Sprintf("%s: %s events, %s of %s blocks complete",
+			runTitle(*r), Count(r.IDs.Len()), Count(r.Complete), Count(r.Blocks))
 		if s.UnheardEvents > 0 {
 			v.Run += ", cut short"
 		}

@@ -44,7 +44,16 @@ func (r *room) routeActions(mux *http.ServeMux) {
 			run, err := r.Control.StartRun(ctx, userapi.StartRun{Token: a.Token, Menu: a.Menu, External: a.Boards, Partial: a.Partial})
 			return fmt.Sprintf("Run %d starts.", run.Number), err
 		},
-		// The page names the run that it shows, so that an old page cannot stop a newer one.
+		// The page names the run that it shows, so that an old page cannot end a newer one.
+		"next": func(ctx context.Context, a action) (string, error) {
+			if s, err := r.Control.Status(ctx); err != nil {
+				return "", err
+			} else if s.Run != nil && s.Run.Number != a.Run {
+				return "", rpc.ErrConflict.With("Nothing was done: the newest run is %d, and not %d.", s.Run.Number, a.Run)
+			}
+			run, err := r.Control.NextRun(ctx)
+			return fmt.Sprintf("Run %d follows on at the next block.", run.Number), err
+		},
 		"stop": func(ctx context.Context, a action) (string, error) {
 			if a.Run == 0 {
 				return "", rpc.ErrInvalid.With("name the run")

@@ -102,7 +102,7 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	b.Do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.Enter))
 	l.Store(new(production()))
 	b.Await("asked", says("confirmation", "Stop run 7?"), has("#alarms button", 1)) // the page goes on behind the question
-	b.Do(chromedp.KeyEvent(kb.Enter + kb.Tab + "1.5" + kb.Tab + confirm))
+	b.Do(chromedp.KeyEvent(kb.Enter + kb.Tab + kb.Tab + "1.5" + kb.Tab + confirm))
 	b.Await("no-board", says("outcome", `"1.5" is not a board`))
 	b.Do(chromedp.Focus(chromedp.CSS("#board")))
 	b.Text("board.value = ''")

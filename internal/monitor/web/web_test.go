@@ -74,6 +74,8 @@ type leader struct {
 	revoked atomic.Bool
 	// noMenu means that none of the stored menus is in force.
 	noMenu bool
+	// past, if set, is the history of every span.
+	past *model.Past
 }
 
 func newLeader(s model.Status) *leader {
@@ -93,6 +95,9 @@ func (l *leader) Status(context.Context) (model.Status, error) {
 }
 
 func (l *leader) Past(_ context.Context, span time.Duration) (model.Past, error) {
+	if l.past != nil {
+		return *l.past, nil
+	}
 	now := time.Now()
 	past := model.Past{
 		Time: now, Span: span, Step: span / 240, Runs: []model.RunInfo{{Run: model.Run{Number: 7, Period: model.Period{Start: now.Add(-11 * time.Hour)}}}},
@@ -112,6 +117,7 @@ func (l *leader) Lines(context.Context) (lines []model.LineRate, _ error) {
 		lines = append(lines, model.LineRate{Name: fmt.Sprint("line_", i), Passed: float64(i), Usual: float64(i)})
 	}
 	lines[5].State, lines[6].State, lines[6].Name = model.LineDead, model.LineHot, markup
+	lines[3].Name, lines[4].Name = "photon_20", "diphoton"
 	return lines, nil
 }
 
@@ -121,6 +127,11 @@ func (l *leader) Menus(context.Context) ([]model.Menu, error) {
 
 func (l *leader) StartRun(_ context.Context, r userapi.StartRun) (model.Run, error) {
 	l.orders <- fmt.Sprint("start ", r.Menu, " ", r.External, " ", r.Partial)
+	return model.Run{Number: 8}, nil
+}
+
+func (l *leader) NextRun(context.Context) (model.Run, error) {
+	l.orders <- "next"
 	return model.Run{Number: 8}, nil
 }
 

@@ -77,6 +77,7 @@ export function offerControls(synthetic) {
       `Start a run from the ${source.value}${missing && `, without ${missing}`}, with menu ${chosen()}?`,
     );
   byId("stop").onclick = () => act("stop", { run: running }, `Stop run ${running}?`);
+  byId("next").onclick = () => act("next", { run: running }, `End run ${running} and begin the next, with no beam lost?`);
   byId("switch").onclick = () => act("switch", { menu: menus.value }, `Switch to menu ${chosen()}?`);
   byId("mask").onclick = () => act("mask", { board: board.value }, board.value && `Take boards out of the detector: ${board.value}?`);
   byId("unmask").onclick = () => act("unmask", { board: board.value }, board.value && `Put boards back: ${board.value}?`);
@@ -109,7 +110,7 @@ export function followRun(view) {
   [running, missing] = [view?.running ?? 0, view?.missing ?? ""];
   byId("actions").toggleAttribute("disabled", view === null);
   byId("start").toggleAttribute("disabled", running !== 0);
-  byId("stop").toggleAttribute("disabled", running === 0);
+  for (const id of ["stop", "next"]) byId(id).toggleAttribute("disabled", running === 0);
 }
 
 /**

@@ -6,7 +6,7 @@ import { byId, field, html, show, withCode } from "./dom.js";
 import { Feed, Refusal, request } from "./feed.js";
 import { dated, drawHistory } from "./history.js";
 import { spectrum, trend } from "./plots.js";
-import { drawFills, drawLines, drawLoads, drawMaps, drawNodeList, drawStreams } from "./tables.js";
+import { drawFills, drawLines, drawLoads, drawMaps, drawNodeList, drawStreams, drawTransfers } from "./tables.js";
 
 /** @typedef {{key: string, label: string, text: string, detail: string, tone: string, limit?: number}} Figure */
 /** @typedef {{name: string, severity: string, message: string, action: string, since?: string, acknowledged_by?: string}} Alarm */
@@ -28,6 +28,7 @@ import { drawFills, drawLines, drawLoads, drawMaps, drawNodeList, drawStreams } 
  * @property {Figure[]} health
  * @property {import("./tables.js").Load[]} [loads]
  * @property {import("./tables.js").Stream[]} [streams]
+ * @property {import("./tables.js").Transfers} [transfers]
  * @property {import("./tables.js").CellMap} boards
  * @property {import("./tables.js").CellMap[]} [roles]
  * @property {import("./plots.js").Bin[]} [masses]
@@ -81,7 +82,7 @@ function drawBanner() {
  * @param {View} view
  * @returns {void}
  */
-function draw({ run, menu, leader, flow, health, boards, fill = "", fills = [], alarms = [], loads = [], streams = [], roles = [], masses = [] }) {
+function draw({ run, menu, leader, flow, health, boards, transfers, fill = "", fills = [], alarms = [], loads = [], streams = [], roles = [], masses = [] }) {
   drawBanner();
   show(byId("fill"), [fill]);
   show(byId("run"), [run]);
@@ -92,6 +93,7 @@ function draw({ run, menu, leader, flow, health, boards, fill = "", fills = [], 
   drawFills(fills);
   drawLoads(loads);
   drawStreams(streams);
+  drawTransfers(transfers);
   drawMaps("boards", [boards]);
   drawMaps("nodes", roles);
   drawNodeList(roles);
@@ -126,6 +128,7 @@ function figure(f) {
 }
 
 byId("span").onchange = () => past.refresh();
+byId("log-kind").onchange = byId("log-filter").oninput = () => past.view && drawHistory(past.view);
 byId("line-filter").oninput = () => lines.view && drawLines(lines.view);
 byId("node-filter").oninput = () => drawNodeList(status.view?.roles ?? []);
 void meetSite();

@@ -1,6 +1,7 @@
 // @ts-check
-// The fills, the loads, the lines, the streams, and the maps of boards and nodes.
-import { byId, field, html, show } from "./dom.js";
+// The fills, the loads, the lines, the streams, the transfers, and the maps of boards and nodes.
+import { byId, field, html, show, withCode } from "./dom.js";
+import { dated } from "./history.js";
 
 /** @typedef {{name: string, state: string, passed: string, usual: string, saved: string}} Line */
 /** @typedef {{summary: string, rows: Line[]}} Lines */
@@ -10,7 +11,8 @@ import { byId, field, html, show } from "./dom.js";
  *   prescaled: string, unexamined: string, basis: string, tone: string}} Fill
  */
 /** @typedef {{label: string, text: string, nodes: string, share: number, tone: string}} Load */
-/** @typedef {{name: string, state: string, detail?: string}} Cell */
+/** @typedef {{summary: string, rows: Array<{name: string, waiting: string, behind: string, state: string, tone: string}>}} Transfers */
+/** @typedef {{name: string, state: string, detail?: string, drain_ends?: number}} Cell */
 /** @typedef {{name: string, summary: string, groups: Array<{name: string, cells?: Cell[]}>}} CellMap */
 
 /** More rows than this are reached by the filter. */
@@ -19,14 +21,17 @@ const crowdedAbove = 200;
 const mostLabels = 100;
 
 /**
+ * One of the states that the field suggests finds just the rows in that state, since "hot" is also a part of "photon".
  * @template {{name: string, state: string}} Row
  * @param {Row[]} rows
  * @param {string} filterId
  * @returns {{shown: Row[], more: string}}
  */
 function filtered(rows, filterId) {
-  const wanted = field(filterId).value.toLowerCase();
-  const found = rows.filter((r) => `${r.name} ${r.state}`.toLowerCase().includes(wanted));
+  const wanted = field(filterId).value.trim().toLowerCase();
+  const isState = [.../** @type {HTMLInputElement} */ (field(filterId)).list?.options ?? []].some((option) => option.value === wanted);
+  const found = rows.filter((r) => (isState ? r.state === wanted || r.name.toLowerCase() === wanted : `${r.name} ${r.state}`.toLowerCase().includes(wanted)));
+  if (found.length === 0 && isState) return { shown: [], more: `None is ${wanted}` };
   if (found.length === 0 && wanted) return { shown: [], more: `Nothing has “${field(filterId).value}” in its name or state` };
   return { shown: found.slice(0, mostRows), more: found.length > mostRows ? `${(found.length - mostRows).toLocaleString("en")} more: find them by name or state` : "" };
 }
@@ -83,6 +88,16 @@ export function drawStreams(streams) {
 }
 
 /**
+ * @param {Transfers | undefined} transfers
+ * @returns {void}
+ */
+export function drawTransfers(transfers) {
+  show(byId("transfer-summary"), [transfers?.summary ?? ""]);
+  show(byId("transfers"), (transfers?.rows ?? []).map((d) =>
+    html("tr", d.tone, html("td", "", d.name), html("td", "", d.waiting), html("td", "", d.behind), html("td", "", ...withCode(d.state)))));
+}
+
+/**
  * @param {CellMap[]} maps
  * @returns {Cell[]}
  */
@@ -108,11 +123,17 @@ export function drawMaps(id, maps) {
  * @param {Cell} c
  * @returns {HTMLElement}
  */
-function cell({ name, state, detail }) {
-  const element = html("i", `cell ${state}`);
-  element.title = `${name} is ${state}${detail ? `: ${detail}` : ""}`;
+function cell(c) {
+  const element = html("i", `cell ${c.state}`);
+  element.title = c.name + standing(c);
   return element;
 }
+
+/**
+ * @param {Cell} c
+ * @returns {string} the words that follow its name
+ */
+const standing = ({ state, detail, drain_ends }) => ` is ${state}${drain_ends ? ` until ${dated(drain_ends)}` : ""}${detail ? `: ${detail}` : ""}`;
 
 /**
  * Gives what the cells' tooltips do, to those who have no pointer.
@@ -121,6 +142,6 @@ function cell({ name, state, detail }) {
  */
 export function drawNodeList(roles) {
   const { shown, more } = filtered(cellsOf(roles), "node-filter");
-  const items = shown.map((n) => html("li", "", html("b", "", n.name), ` is ${n.state}: ${n.detail}`));
+  const items = shown.map((n) => html("li", "", html("b", "", n.name), standing(n)));
   show(byId("node-list"), [...items, html("li", "quiet", more)]);
 }
