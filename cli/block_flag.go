@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
@@ -59,7 +61,12 @@ writes them to the manifest there. For any other copy, repeat "kestrel transfer"
 				if err != nil {
 					return err
 				}
-				return errors.Join(o.sayFlagged(cmd, flagged, good), spreadFlags(cmd, c, r, flagged))
+				state := flagState(cmd, flagged, good)
+				written, err := spreadFlags(cmd, c, r, flagged)
+				if written || err != nil { // there was something to do, even if the site had the flags
+					return errors.Join(o.say(cmd, flagged, "%s", state), err)
+				}
+				return o.sayDone(cmd, flagged, state, "%s", state)
 			})
 		}),
 	}
@@ -74,21 +81,22 @@ writes them to the manifest there. For any other copy, repeat "kestrel transfer"
 	return cmd
 }
 
-func (o *options) sayFlagged(cmd *cobra.Command, flagged userapi.BlocksFlagged, good bool) error {
-	boards, where := archive.BoardSetText(flagged.Boards), fmt.Sprintf("%s of run %d", model.FlaggedBlocks(flagged.Blocks), flagged.Run)
-	state := fmt.Sprintf("boards %s are flagged as bad in %s", boards, where)
+// flagState says how the flags now stand, and warns of those that --good has left.
+func flagState(cmd *cobra.Command, flagged userapi.BlocksFlagged, good bool) string {
+	named := func(boards parcel.Set) string { return view.Boards(slices.Collect(boards.All())) }
+	where := fmt.Sprintf("%s in %s of run %d", named(flagged.Boards), model.FlaggedBlocks(flagged.Blocks), flagged.Run)
 	switch {
-	case good && flagged.BadBoards.Empty():
-		state = fmt.Sprintf("boards %s have no flag in %s", boards, where)
-	case good:
-		state = fmt.Sprintf("boards %s have no operator's flag in %s", boards, where)
-		notice(cmd, "Control found boards %s stuck in some of these blocks, and those flags stand. If it was wrong, add --overrule.", archive.BoardSetText(flagged.BadBoards))
+	case !good:
+		return "flagged as bad: " + where
+	case flagged.BadBoards.Empty():
+		return "not flagged: " + where
 	}
-	return o.sayDone(cmd, flagged, state, "%s", state)
+	notice(cmd, "Control found %s stuck in some of these blocks, and those flags stand. If it was wrong, add --overrule.", named(flagged.BadBoards))
+	return "not flagged by any operator: " + where
 }
 
 // spreadFlags brings a run's flags to the folders into which it was freed by hand, and says how other copies get them.
-func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged userapi.BlocksFlagged) error {
+func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged userapi.BlocksFlagged) (written bool, _ error) {
 	ctx := cmd.Context()
 	failed := func(where string, err error) error {
 		return fmt.Errorf("the site has the flags, but %s may lack them: %w. Repeat the command on a machine that can write there", where, err)
@@ -96,11 +104,11 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 	const anyFolder = "a folder into which the run was freed"
 	run, err := r.Run(ctx, flagged.Run)
 	if err != nil {
-		return failed(anyFolder, err)
+		return false, failed(anyFolder, err)
 	}
 	status, err := c.Control.Status(ctx)
 	if err != nil {
-		return failed(anyFolder, err)
+		return false, failed(anyFolder, err)
 	}
 	if !run.Ended && flagged.Blocks.End > run.Blocks {
 		notice(cmd, "The run goes on. This holds for its blocks that are yet to come, but not for the next run's.")
@@ -119,9 +127,10 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 		case failure != nil:
 			err = errors.Join(err, failed(url, failure))
 		case changed:
+			written = true
 			notice(cmd, "The manifest in %s now has the flags.", url)
 		}
 	}
 	notice(cmd, "Any other copy of the run gets the flags only when you repeat its `kestrel transfer`.")
-	return err
+	return written, err
 }

@@ -2,6 +2,8 @@ package system
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -14,12 +16,28 @@ import (
 	"valmont.example/kestrel/test/system/rig"
 )
 
-// Run 1 is freed by hand, and run 2 by the site's policy.
 func TestAnOperatorsFlagsReachFreedRunsAndSurviveARecovery(t *testing.T) {
 	t.Parallel()
 	m := rig.NewMachines(t)
-	tape, shelf := "file://"+m.NewTape(), "file://"+m.NewTape()
-	m.StartSite(siteWithMovers+fmt.Sprintf("parts: {ecal: 20-23}\ntransfer: {to: [%s], free: true, from_run: 2}", tape), rig.Small)
+	flagFreedRuns(m, "file://"+m.NewTape(), "file://"+m.NewTape())
+}
+
+func TestAnOperatorsFlagsReachBuckets(t *testing.T) {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skip("needs SeaweedFS")
+	}
+	t.Parallel()
+	m := rig.NewMachines(t)
+	port := 20000 + 8*rand.IntN(1500)
+	m.StartS3(port)
+	endpoint := fmt.Sprintf("?endpoint=http://%s20:%d", m.Net, port)
+	flagFreedRuns(m, "s3://tape/by-policy"+endpoint, "s3://tape/by-hand"+endpoint)
+}
+
+// flagFreedRuns frees run 1 to the shelf by hand, while the site's policy frees run 2 to the tape.
+func flagFreedRuns(m *rig.Machines, tape, shelf string) {
+	t := m.T
+	m.StartSite(siteWithMovers+fmt.Sprintf("parts: {ecal: 20-23}\ntransfer: {to: [%q], free: true, from_run: 2}", tape), rig.Small)
 	m.Do("run start --wait 2m")
 	m.AwaitBlocks(1, 6)
 	m.Do("run next")
@@ -61,6 +79,11 @@ func TestAnOperatorsFlagsReachFreedRunsAndSurviveARecovery(t *testing.T) {
 	want(2, "--needs ecal", 3, 5)
 	if again := m.Do("block flag --run 1 --block 2 --bad 7 --why noisy"); !strings.Contains(again, "Nothing to do") {
 		t.Errorf("a repeat says %q", again)
+	}
+
+	m.Do("site user bob")
+	if refusal := m.Run("block flag --run 1 --bad 0 --why curious --dir kestrel-bob", 1); !strings.Contains(refusal, "reader credentials may not") {
+		t.Errorf("a reader is told %q", refusal)
 	}
 
 	m.ReplaceDisk("control-0", "")
