@@ -139,13 +139,46 @@ linters:
             - {pkg: valmont.example/kestrel/internal/offline, desc: these are tools for users}
             - {pkg: valmont.example/kestrel/internal/mover, desc: it runs the users' tools}
             - {pkg: valmont.example/kestrel/internal/launch, desc: it starts nodes from outside}
+        # The ledger's packages form layers. Each rule names a package, and keeps those below it from importing it.
+        ledger-persist:
+          files: ["**/ledger/queues/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/persist}]
+        ledger-tracker:
+          files: ["**/ledger/{queues,persist}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/tracker}]
+        ledger-timeline:
+          files: ["**/ledger/{queues,persist,tracker}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/timeline}]
+        ledger-roster:
+          files: ["**/ledger/{queues,persist,tracker,timeline}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/roster}]
+        ledger-bulletin:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/bulletin}]
+        ledger-gating:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/gating}]
+        ledger-catalog:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin,gating}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/catalog}]
+        ledger-custody:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin,gating,catalog}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/custody}]
+        ledger-filer:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin,gating,catalog,custody}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/filer}]
+        ledger-steering:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin,gating,catalog,custody,filer}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/steering}]
+        ledger-upkeep:
+          files: ["**/ledger/{queues,persist,tracker,timeline,roster,bulletin,gating,catalog,custody,filer,steering}/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/upkeep}]
+        ledger-callers:
+          files: ["$all", "!**/internal/control/ledger/**"]
+          deny: [{pkg: valmont.example/kestrel/internal/control/ledger/, desc: use package ledger}]
         harness:
           files: ["**/internal/**", "**/{event,feeder,detector,trigger}/*.go", "!**/internal/harness/**", "!**/bench/**", "!$test"]
           deny:
             - {pkg: valmont.example/kestrel/internal/harness, desc: nothing that a real site runs needs the harness}
-  exclusions:
-    rules:
-      # Ledger embeds its parts only for their exported methods. Its own code names the part that it calls.
-      - {path: internal/control/ledger/, linters: [staticcheck], text: QF1008}
 formatters:
   enable: [gofmt]

@@ -52,6 +52,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [peers-and-layers.md](peers-and-layers.md): Which packages may import which.
 - [size-and-words.md](size-and-words.md): Why the nodes' code grew, what tidying found, and what made comments hard to read.
 - [splitting-the-ledger.md](splitting-the-ledger.md): The ledger as parts that call each other one way, and why provisional verdicts stay.
+- [the-ledger-in-packages.md](the-ledger-in-packages.md): The ledger as layers of packages, and a segment that changes only through named transitions.
 - [keep-by-default.md](keep-by-default.md): The places that deleted without proof, and what names a replacement now.
 - [dead-time-yields.md](dead-time-yields.md): Why any result fills dead time.
 - [kept-results.md](kept-results.md): Ranking incomplete verdicts, and comparing a loser with its winner.

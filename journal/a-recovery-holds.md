@@ -28,9 +28,9 @@ These were weighed by reading, and only the last was built.
 
 ## Facts in place of sentences
 
-Four functions parsed the history's English to decide which lost archives count, which runs were taken back, which numbers are still lost, and which runs an old version had freed. Rewording a message would have changed their answers. Such entries now have a typed subject (`ledger/facts.go`), and the hold is stored in the same way.
+Four functions parsed the history's English to decide which lost archives count, which runs were taken back, which numbers are still lost, and which runs an old version had freed. Rewording a message would have changed their answers. Such entries now have a typed subject (`ledger/bulletin/facts.go`), and the hold is stored in the same way.
 
-A separate record for this state was the first idea. It would have needed a second source of truth at site version 2, where nothing new may be stored, and a step at `upgrade finish`. With the subject in the entry, an old entry is simply converted as it is loaded (`ledger/oldfacts.go`). The tests of `e605018` were made to write out 104 ledgers that had such facts, with that program's answers. The new code gives the same answers for all of them, and five are kept in `testdata`.
+A separate record for this state was the first idea. It would have needed a second source of truth at site version 2, where nothing new may be stored, and a step at `upgrade finish`. With the subject in the entry, an old entry is simply converted as it is loaded (`ledger/bulletin/oldfacts.go`). The tests of `e605018` were made to write out 104 ledgers that had such facts, with that program's answers. The new code gives the same answers for all of them, and five are kept in `testdata`.
 
 The command `recover` used to compare two readings to guess whether it had done anything, since the leader's term ends before it can reply. The recovered ledger now remembers the command's token.
 

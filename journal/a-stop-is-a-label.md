@@ -15,7 +15,7 @@ In each case the code guessed: that the readout was dead, that the feeder had fi
 
 ## The rule
 
-Control commits the block at which the run ends (`ledger/stop.go`). The orders carry that block to the readouts as a request. A readout that hears of it late ends
+Control commits the block at which the run ends (`ledger/steering/stop.go`). The orders carry that block to the readouts as a request. A readout that hears of it late ends
 at its next boundary, and control puts the extra blocks in the fill's *tail*, a late run. Every readout reaches the run's boundary, so the run is whole whoever hears what.
 
 This deleted the holds, the idle connections, the poll of all readouts, and the test for feeders that crawl.
@@ -42,7 +42,7 @@ That loses events only if a readout restarts, and its feeder on another machine 
 The boundary must follow the clock, since feeders that lag hold events from before the command. Control's leader has the right time if it ran when the fill began, or if any
 dispatcher or readout has handed that time on. So a reboot of all readouts no longer matters by itself.
 
-If the leader has restarted too, the stop waits at a barrier (`ledger/beampace.go`). Once the marks have kept pace with the monotonic clock for 2 s, they say where the beam is.
+If the leader has restarted too, the stop waits at a barrier (`ledger/timeline/beampace.go`). Once the marks have kept pace with the monotonic clock for 2 s, they say where the beam is.
 
 | Option | Outcome |
 |---|---|

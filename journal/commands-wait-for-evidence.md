@@ -10,7 +10,7 @@ The leader also took its clock for checked as soon as a report gave no cause to 
 
 ## The rule
 
-A new leader places a command only when one of these holds (`ledger/beamtime.go`).
+A new leader places a command only when one of these holds (`ledger/timeline/beamtime.go`).
 
 | Evidence | Wait after an election | The command goes by |
 |---|---|---|
@@ -49,14 +49,14 @@ In the other direction, a lag and a step forward look alike, so such a step can 
 ## Three more bugs that these schedules found
 
 - **A stop went by a clock that was about to be corrected.** Reports came too seldom to correct a leader that was 30 s ahead, but often enough to show the marks' pace. The boards then ran 30 s too long. If the dispatcher's clock is sound, it now bounds the stop.
-- **A restored ledger used a version of the orders again.** Versions follow the wall clock. After a step back, the lost ledger and the restored one both counted up by one from the same number. The nodes took "the fill is open" for the orders that they held, which said that it had ended, so the dispatcher never reminded control of the end. The step now depends on the orders' content (`ledger/ordersversion.go`).
+- **A restored ledger used a version of the orders again.** Versions follow the wall clock. After a step back, the lost ledger and the restored one both counted up by one from the same number. The nodes took "the fill is open" for the orders that they held, which said that it had ended, so the dispatcher never reminded control of the end. The step now depends on the orders' content (`ledger/bulletin/ordersversion.go`).
 - **A manifest was found damaged while it was being filed.** The ledger had no record of it yet, so it ordered the copy set aside, and then counted that copy as one of the two. Damage now abandons the draft.
 
 ## A witness that the proof had left out (K15)
 
 The proof above needs every node to see the same in both histories. That is false for a control member whose process has run since before the fill, since it can compare its wall clock with its monotonic one. Yet as a new leader it dated the fill by the wall clock alone.
 
-Each member now remembers the steps that it has seen (`ledger/clocksteps.go`), and a new leader allows for the fill's start as its clock gave it at the time. `TestALeaderThatSawItsClockSetBackPlacesNoCommandInThePast` placed a mask 10 s in the past before this. The simulation's `stepLooksLikeLag` no longer excuses such a leader.
+Each member now remembers the steps that it has seen (`ledger/timeline/clocksteps.go`), and a new leader allows for the fill's start as its clock gave it at the time. `TestALeaderThatSawItsClockSetBackPlacesNoCommandInThePast` placed a mask 10 s in the past before this. The simulation's `stepLooksLikeLag` no longer excuses such a leader.
 
 The memory can only make a command later. We rejected using it as the leader's clock, because a member whose clock was wrong when the fill began, and has since been corrected, sees just the same step. That is also its cost: such a member can delay a command as a step forward does, if no readout has kept the time.
 

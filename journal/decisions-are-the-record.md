@@ -11,7 +11,7 @@ results that a later mask might have covered. It was still wrong in three ways:
 
 ## The rule
 
-The schedule is an order. When a block closes, the ledger stores the IDs whose mask differs from that order (`ledger/decidedmasks.go`). `began_id`, `mask_exceptions` and the
+The schedule is an order. When a block closes, the ledger stores the IDs whose mask differs from that order (`ledger/timeline/decidedmasks.go`). `began_id`, `mask_exceptions` and the
 history are computed from those IDs alone. A block that closes again replaces its part. A block without a difference costs no write. Late menus are found from closed blocks too.
 
 The simulation now compares the record with every decision, whatever the faults were.

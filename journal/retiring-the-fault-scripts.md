@@ -40,7 +40,7 @@ The first two were found by reading the tests. Only the edit showed the third, a
 | [a-backlog-in-another-shape](bugs/a-backlog-in-another-shape.md) | A new lane has no last mark (`readout/feed/merge/merger.go`) | `TestABacklogWithAllMarksBehindLosesNothingOnALaneThatIsNew` |
 | [a-backlog-in-another-shape](bugs/a-backlog-in-another-shape.md) | The shelf keeps its room (`readout/feed/shelf.go`) | `TestAShelfThatNeverEmptiesGivesItsRoomBack` |
 | [a-burst-of-huge-events](bugs/a-burst-of-huge-events.md) | A burst is not a backlog (`readout/buffer/eventindex/catchup.go`) | `TestAFeederThatWaitsIsHeldBackInABurst` |
-| [a-deep-backlog-on-one-copy](bugs/a-deep-backlog-on-one-copy.md) | No copy goes beside the buffer (`control/ledger/repair.go`) | `TestAParkedSegmentsLostCopyIsMadeAgainUnderBeamWithADeepBacklog` |
+| [a-deep-backlog-on-one-copy](bugs/a-deep-backlog-on-one-copy.md) | No copy goes beside the buffer (`control/ledger/custody/repair.go`) | `TestAParkedSegmentsLostCopyIsMadeAgainUnderBeamWithADeepBacklog` |
 | [a-deep-backlog-on-one-copy](bugs/a-deep-backlog-on-one-copy.md) | No room is set aside for repair (`store/segfiles/beside.go`) | `TestEveryDiskHasRoomForItsShareOfALostStoresBacklog` |
 | [a-deep-backlog-on-one-copy](bugs/a-deep-backlog-on-one-copy.md) | Each store counts on the whole disk (`store/repairshare.go`) | `TestStoresOnOneDiskDoNotEachCountOnItsFreeRoom` |
 | [a-drivers-outage-looks-sound](bugs/a-drivers-outage-looks-sound.md) | An outage leaves no lost ID in its blocks (`feeder/run.go`) | `TestEveryBlockOfADriversOutageGetsALostID` |
@@ -55,10 +55,10 @@ The first two were found by reading the tests. Only the edit showed the third, a
 | [a-jump-in-the-last-block](bugs/a-jump-in-the-last-block.md) | The readout ignores that the fill ended at a boundary (`readout/follower/leftovers.go`) | `TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild` |
 | [a-jump-in-the-last-block](bugs/a-jump-in-the-last-block.md) | No mark inside the last block is refuted (`dispatch/marks/jump.go`) | `TestAFillEndsWhereTheSoundCountersDo` |
 | [a-late-write-of-the-manifest](bugs/a-late-write-of-the-manifest.md) | The write has no condition (`offline/destination/bucketlock.go`) | `TestAWriteOfTheManifestThatLandsLateIsRefused` |
-| [a-lost-manifest-hides-whole-runs](bugs/a-lost-manifest-hides-whole-runs.md) | Manifests are not copied to every store (`control/ledger/repair.go`) | `TestTheLossOfStoresCostsOnlyTheBlocksThatHadNoOtherCopy` |
+| [a-lost-manifest-hides-whole-runs](bugs/a-lost-manifest-hides-whole-runs.md) | Manifests are not copied to every store (`control/ledger/custody/repair.go`) | `TestTheLossOfStoresCostsOnlyTheBlocksThatHadNoOtherCopy` |
 | [a-lost-run-comes-back](bugs/a-lost-run-comes-back.md) | A recovery does not note the stores that it missed (`control/ledger/knownruns.go`) | `TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber` |
-| [a-manifest-on-a-bare-mount-point](bugs/a-manifest-on-a-bare-mount-point.md) | Damaged blocks are filed on any disk (`control/ledger/filing.go`) | `TestBlocksThatClosedWithoutTheDisksReopenWithThem` |
-| [a-manifest-on-a-bare-mount-point](bugs/a-manifest-on-a-bare-mount-point.md) | No earlier manifest stands in (`control/ledger/standins.go`) | `TestAnEarlierManifestStandsInForOneThatIsDestroyed` |
+| [a-manifest-on-a-bare-mount-point](bugs/a-manifest-on-a-bare-mount-point.md) | Damaged blocks are filed on any disk (`control/ledger/filer/filing.go`) | `TestBlocksThatClosedWithoutTheDisksReopenWithThem` |
+| [a-manifest-on-a-bare-mount-point](bugs/a-manifest-on-a-bare-mount-point.md) | No earlier manifest stands in (`control/ledger/custody/standins.go`) | `TestAnEarlierManifestStandsInForOneThatIsDestroyed` |
 | [a-mark-with-too-late-a-time](bugs/a-mark-with-too-late-a-time.md) | A mark's time is never doubted (`readout/feed/merge/checker.go`) | `TestAMarkWithTooLateATimeCostsOnlyItself` |
 | [a-mark-with-too-late-a-time](bugs/a-mark-with-too-late-a-time.md) | A doubted mark is not corrected at a break (`readout/feed/merge/checker.go`) | `TestAWrongMarkBeforeABreakCostsOnlyItself` |
 | [a-minority-of-readouts](bugs/a-minority-of-readouts.md) | A refused connection is no evidence (`dispatch/host/peers.go`) | `TestWithControlAndMostReadoutsStoppedTheRestGoOn` |
@@ -80,7 +80,7 @@ The first two were found by reading the tests. Only the edit showed the third, a
 | [a-store-starts-empty-beside-its-machines-data](bugs/a-store-starts-empty-beside-its-machines-data.md) | An empty folder keeps the port (`node/disks.go`) | `TestTheStoreWithDataStaysWhenItsMachineListsFewer` |
 | [a-store-writes-under-its-mount-point](bugs/a-store-writes-under-its-mount-point.md) | The store ignores its note of the mount point (`node/mounts.go`) | `TestAStoreDoesNotStartUnderTheBareMountPointOfItsDisk` |
 | [a-store-writes-under-its-mount-point](bugs/a-store-writes-under-its-mount-point.md) | An empty store takes writes at once (`store/serve.go`) | `TestAnEmptyFolderTakesNoWriteUntilTheLedgerHasAcceptedIt` |
-| [a-store-writes-under-its-mount-point](bugs/a-store-writes-under-its-mount-point.md) | The ledger does not check the mount point (`control/ledger/refusals.go`) | `TestAnEmptyStoreIsRefusedIfItsDiskMayBeMissing` |
+| [a-store-writes-under-its-mount-point](bugs/a-store-writes-under-its-mount-point.md) | The ledger does not check the mount point (`control/ledger/upkeep/refusals.go`) | `TestAnEmptyStoreIsRefusedIfItsDiskMayBeMissing` |
 | [a-store-writes-under-its-mount-point](bugs/a-store-writes-under-its-mount-point.md) | An emptied store is not checked (`control/ledger/mounts.go`) | `TestARetiredStoreDoesNotComeBackUnderItsBareMountPoint` |
 | [a-time-a-little-too-late](bugs/a-time-a-little-too-late.md) | Only a leap in time is left out (`feeder/jump.go`) | `TestATimeThatIsALittleTooLateCostsOnlyItself` |
 | [a-transfer-deleted-another-sites-file](bugs/a-transfer-deleted-another-sites-file.md) | Any outdated file is removed (`offline/transfer/unlisted.go`) | `TestAnEqualFileIsRemovedOnlyIfThisSitesManifestListedIt` |
@@ -89,13 +89,13 @@ The first two were found by reading the tests. Only the edit showed the third, a
 | [a-transfer-lists-less-than-its-folder-has](bugs/a-transfer-lists-less-than-its-folder-has.md) | Only an archive with no stores is destroyed (`offline/transfer/lastcopy.go`) | `TestALastCopyThatNoManifestListsIsListedIfItIsIntact` |
 | [an-address-is-handed-on](bugs/an-address-is-handed-on.md) | A store starts empty beside its old folder (`node/disks.go`) | `TestSeveralStoresWhoseAddressHasGoneToAnotherMachineDoNotStartEmpty` |
 | [an-address-is-handed-on](bugs/an-address-is-handed-on.md) | The folder's lock is ignored (`node/disks.go`) | `TestAStoresFolderHasOneProcessAtATime` |
-| [an-empty-disk-takes-a-moving-stores-number](bugs/an-empty-disk-takes-a-moving-stores-number.md) | An empty disk takes the guessed number (`control/ledger/identity.go`) | `TestAnEmptyDiskNeverTakesTheNumberOfAStoreThatIsMoving` |
-| [an-empty-machine-at-the-old-address](bugs/an-empty-machine-at-the-old-address.md) | An empty disk always replaces the store (`control/ledger/identity.go`) | `TestAnEmptyMachineAtAMovedStoresOldAddressDoesNotKeepItOut` |
+| [an-empty-disk-takes-a-moving-stores-number](bugs/an-empty-disk-takes-a-moving-stores-number.md) | An empty disk takes the guessed number (`control/ledger/upkeep/identity.go`) | `TestAnEmptyDiskNeverTakesTheNumberOfAStoreThatIsMoving` |
+| [an-empty-machine-at-the-old-address](bugs/an-empty-machine-at-the-old-address.md) | An empty disk always replaces the store (`control/ledger/upkeep/identity.go`) | `TestAnEmptyMachineAtAMovedStoresOldAddressDoesNotKeepItOut` |
 | [an-export-deletes-a-fuller-file](bugs/an-export-deletes-a-fuller-file.md) | The files are not compared (`offline/export/resume.go`) | `TestAFileThatHasMoreThanItsReplacementIsKept` |
 | [an-indented-cut-with-a-tab](bugs/an-indented-cut-with-a-tab.md) | A tab is not a space (`site/yamlfile/whole.go`) | `TestAnItemThatIsIndentedTooFarIsRefused` |
-| [an-unheard-farm-writes-to-an-unheard-store](bugs/an-unheard-farm-writes-to-an-unheard-store.md) | A silent farm writes to nobody (`control/ledger/allclear.go`) | `TestNoAllClearWhileAnUnheardFarmMayWriteToAnUnheardStore` |
-| [an-unheard-store-counts-as-swept](bugs/an-unheard-store-counts-as-swept.md) | A silent store takes no parcels (`control/ledger/allclear.go`) | `TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy` |
-| [an-unheard-store-counts-as-swept](bugs/an-unheard-store-counts-as-swept.md) | A silent store is retired under beam (`control/ledger/allclear.go`) | `TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed` |
+| [an-unheard-farm-writes-to-an-unheard-store](bugs/an-unheard-farm-writes-to-an-unheard-store.md) | A silent farm writes to nobody (`control/ledger/upkeep/allclear.go`) | `TestNoAllClearWhileAnUnheardFarmMayWriteToAnUnheardStore` |
+| [an-unheard-store-counts-as-swept](bugs/an-unheard-store-counts-as-swept.md) | A silent store takes no parcels (`control/ledger/upkeep/allclear.go`) | `TestNoAllClearWhileAnUnheardStoreMayHaveALastCopy` |
+| [an-unheard-store-counts-as-swept](bugs/an-unheard-store-counts-as-swept.md) | A silent store is retired under beam (`control/ledger/upkeep/allclear.go`) | `TestAnUnheardStoreIsRetiredOnlyOnceEveryIDIsClaimed` |
 | [another-model-file](bugs/another-model-file.md) | A node compares no fingerprints (`selection/judge/check.go`) | `TestTheSameExecutableWithAnotherModelIsRefused` |
 | [another-model-file](bugs/another-model-file.md) | A judging process does not check itself (`selection/judge/selfcheck.go`) | `TestAModelThatChangesUnderARunningNodeIsNoticed` |
 | [another-model-file](bugs/another-model-file.md) | The true set-up is not repeated (`selection/judge/selfcheck.go`) | `TestTheCheckLeavesAnAlgorithmsPackageVariablesAsTheyWere` |
@@ -106,17 +106,17 @@ The first two were found by reading the tests. Only the edit showed the third, a
 | [feeder-stays-at-a-refused-spare](bugs/feeder-stays-at-a-refused-spare.md) | A spare has no time limit (`feeder/connection.go`) | `TestInARunASpareThatGivesNoWelcomeIsGivenUp` |
 | [flags-that-were-misread](bugs/flags-that-were-misread.md) | Leading zeros are kept (`cli/flagvalues.go`) | `TestANumberWithLeadingZerosIsDecimal` |
 | [flags-that-were-misread](bugs/flags-that-were-misread.md) | A second value replaces the first (`cli/flagvalues.go`) | `TestOnlyAFlagThatChoosesDataRefusesASecondValue` |
-| [freed-blocks-called-destroyed](bugs/freed-blocks-called-destroyed.md) | A freed block's lost archive counts as destroyed (`control/ledger/allclear.go`) | `TestAFreedBlockStaysCompleteWhenTheStoresLoseItsDecisions` |
+| [freed-blocks-called-destroyed](bugs/freed-blocks-called-destroyed.md) | A freed block's lost archive counts as destroyed (`control/ledger/upkeep/allclear.go`) | `TestAFreedBlockStaysCompleteWhenTheStoresLoseItsDecisions` |
 | [good-blocks-hid-a-failed-line](bugs/good-blocks-hid-a-failed-line.md) | Failed lines are not looked up (`offline/lumi/lumi.go`) | `TestABlockIsNotGoodForALineThatFailedInIt` |
 | [late-marks-blind-the-ladder](bugs/late-marks-blind-the-ladder.md) | A mark's beam time stands for its arrival (`dispatch/beam.go`) | `TestTheBeamsRateIsSeenThoughItsMarksAreBehindTheClock` |
 | [library-takes-a-wrong-mark](bugs/library-takes-a-wrong-mark.md) | A mark is never retracted (`feeder/jump.go`) | `TestOneWrongMarkCostsNoEvent` |
-| [mask-after-a-jump-never-begins](bugs/mask-after-a-jump-never-begins.md) | A jump counts as the rate (`control/ledger/beamahead.go`) | `TestAJumpOfTheCounterDoesNotPutOffAMask` |
+| [mask-after-a-jump-never-begins](bugs/mask-after-a-jump-never-begins.md) | A jump counts as the rate (`control/ledger/steering/beamahead.go`) | `TestAJumpOfTheCounterDoesNotPutOffAMask` |
 | [masked-feeder-keeps-its-say](bugs/masked-feeder-keeps-its-say.md) | No lane counts as masked (`readout/feed/merge/masks.go`) | `TestAMaskedLaneHasNoSayInIDsOrDeadTime` |
 | [masked-feeder-keeps-its-say](bugs/masked-feeder-keeps-its-say.md) | A readout that is cut off drops masked packets (`readout/feed/merge/masks.go`) | `TestOnlyTheNoiseOfAMaskedLaneIsDropped` |
 | [new-disks-of-retired-stores-cast-doubt](bugs/new-disks-of-retired-stores-cast-doubt.md) | `node present` forgets that a store was emptied (`control/ledger/membership.go`) | `TestNewDisksOfRetiredStoresCastNoDoubt` |
-| [one-bad-record-destroys-its-block](bugs/one-bad-record-destroys-its-block.md) | Nothing is salvaged (`control/ledger/salvage.go`) | `TestABadRecordInALastCopyCostsOnlyItsEvent` |
+| [one-bad-record-destroys-its-block](bugs/one-bad-record-destroys-its-block.md) | Nothing is salvaged (`control/ledger/custody/salvage.go`) | `TestABadRecordInALastCopyCostsOnlyItsEvent` |
 | [one-bit-in-the-applied-index](bugs/one-bit-in-the-applied-index.md) | Any index passes (`control/quorum/applied.go`) | `TestAWrongAppliedIndexIsFound` |
-| [repair-between-fills-keeps-the-room](bugs/repair-between-fills-keeps-the-room.md) | Surplus copies go in the list's order (`control/ledger/trim.go`) | `TestAStoreThatReturnsGivesTheOthersTheirRoomBack` |
+| [repair-between-fills-keeps-the-room](bugs/repair-between-fills-keeps-the-room.md) | Surplus copies go in the list's order (`control/ledger/custody/trim.go`) | `TestAStoreThatReturnsGivesTheOthersTheirRoomBack` |
 | [spilled-burst-is-never-built](bugs/spilled-burst-is-never-built.md) | A grant reads its whole range (`readout/buffer/read.go`) | `TestAPieceReadsOnlyItsShareOfTheSpill` |
 | [the-api-ignores-parts-of-a-call](bugs/the-api-ignores-parts-of-a-call.md) | `next` ignores other keys (`proto/userapi/request.go`) | `TestARequestIsUnderstoodWholeOrRefused` |
 | [the-api-lacked-the-commands-guards](bugs/the-api-lacked-the-commands-guards.md) | Control tries no move (`control/moves.go`) | `TestTheCalibrationExampleMovesThePeak` |

@@ -224,7 +224,7 @@ Both replay at `04d1582`.
 
 | Seed | What happened | Fix |
 |---|---|---|
-| 106230 | A recovery forgot a result's lease and the late run that it belonged to. The result lay past the run's end, so the ledger kept it. A late run then archived the same IDs, but only a new leader would have looked at that result again | A kept segment carries the reason for keeping it, which is checked every 5 s (`ledger/kept.go`) |
+| 106230 | A recovery forgot a result's lease and the late run that it belonged to. The result lay past the run's end, so the ledger kept it. A late run then archived the same IDs, but only a new leader would have looked at that result again | A kept segment carries the reason for keeping it, which is checked every 5 s (`ledger/custody/kept.go`) |
 | 119943 | Stage two was held, so the buffer filled and a stopped fill could not end. The operator's `run start` was refused until it did, and the resume was queued behind that command | The model was at fault. Its operator now resumes stage two ahead of its turn |
 
 The first flaw had three more forms, found by reading: a result on record, a leftover and a late attempt all stayed after the destroyed archive of their block had come back.

@@ -66,6 +66,9 @@ func differences(was, is shape) (found []difference) {
 func checkStep(step Step, before, after shape) (faults []string) {
 	for _, d := range differences(before, after) {
 		pkg, _, _ := strings.Cut(d.name, ".")
+		if strings.HasPrefix(pkg, "control/ledger/") { // the ledger's packages have one stored form between them
+			pkg = "control/ledger"
+		}
 		if step.Changes[pkg] == "" {
 			faults = append(faults, fmt.Sprintf("%v, so site version %d needs an entry for %q under Changes, in versions.go", d, step.Version, pkg))
 		}
@@ -128,11 +131,11 @@ func TestChangesThatWouldBreakAnUpgradeAreFound(t *testing.T) {
 	before := recordedShape(t, First)
 	listed := Step{Version: 2, Changes: map[string]string{"control/ledger": "Blocks count their summaries."}}
 	for _, c := range []struct{ name, is, fault string }{
-		{"control/ledger.block.summaries(json)", "uint64" + optional, ""},
+		{"control/ledger/timeline.BlockRecord.summaries(json)", "uint64" + optional, ""},
 		{"control/ledger.newRecord.name(json)", "string", ""},
-		{"control/ledger.block.summaries(json)", "uint64", "omitempty"},
-		{"control/ledger.head.term(json)", "", "must still read"},
-		{"control/ledger.head.term(json)", "string", "must still read"},
+		{"control/ledger/timeline.BlockRecord.summaries(json)", "uint64", "omitempty"},
+		{"control/ledger/persist.Head.term(json)", "", "must still read"},
+		{"control/ledger/persist.Head.term(json)", "string", "must still read"},
 		{"format/parcel.version", "const 99", `an entry for "format/parcel"`},
 		{"proto/wire.Assign.Novelty(binary)", "bool", `an entry for "proto/wire"`},
 	} {

@@ -32,19 +32,19 @@ var (
 	// leftOut has the packages that store nothing on a site, and send nothing from one node to another.
 	leftOut = regexp.MustCompile(`^(harness|launch|monitor/(web|view)|offline/(audit|capacity|export$|lumi|replay|trial|vet)|selection/(sandbox|sealing)|site/yamlfile)|test$|openapi`)
 	// encodesArgument has the functions, besides those of encoding/json, that turn an argument into JSON or read it from that.
-	encodesArgument = regexp.MustCompile(`^(control/ledger\.(mustJSON|decodeRecord)|monitor/logbook\.(Keep|encode)|monitor/histograms\.encode)$`)
+	encodesArgument = regexp.MustCompile(`^(control/ledger/persist\.(MustJSON|DecodeRecord)|monitor/logbook\.(Keep|encode)|monitor/histograms\.encode)$`)
 	// encodesTypeArgument has the generic functions and types that do so with their type arguments.
 	encodesTypeArgument = regexp.MustCompile(`^(control/ledger\.loads|monitor/logbook\.ring|proto/wire\.(Read)?JSON|proto/rpc\.Call)$`)
 	// inYAML has the types that are stored as YAML.
 	inYAML = regexp.MustCompile(`^(selection/release\.Manifest|site/scenario\.Scenario|site/sitefile\.document)$`)
 	// inBinary has the types that have encoders of their own.
-	inBinary = regexp.MustCompile(`^(proto/(store)?wire\.[A-Z]\w*|format/parcel\.Parcel|format/segment\.(Kind|recordType)|control/ledger\.segRecord|control/pagefile\.Entry)$`)
+	inBinary = regexp.MustCompile(`^(proto/(store)?wire\.[A-Z]\w*|format/parcel\.Parcel|format/segment\.(Kind|recordType)|control/ledger/tracker\.Record|control/pagefile\.Entry)$`)
 	// numbersAFormat and namesARecord match the names of constants. The second applies only to strings.
 	numbersAFormat = regexp.MustCompile(`(?i)(magic|version|protocol|format)$`)
 	namesARecord   = regexp.MustCompile(`(Prefix|Suffix|Key|Head|[hH]eader|Folder|Dir|File|Path)$`)
 )
 
-// shape has a line for each part of a format. The key is its name, such as "control/ledger.head.term(json)", and the value says
+// shape has a line for each part of a format. The key is its name, such as "control/ledger/persist.Head.term(json)", and the value says
 // what it is, such as "uint64".
 type shape map[string]string
 

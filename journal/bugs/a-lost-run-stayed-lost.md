@@ -48,7 +48,7 @@ A backlog must come from the last mirror of its history, since judging it again 
 
 **Cause.** A result's file does not say whether it was committed, so it could not be used as an archive is. And the admitted blocks were one range.
 
-**Fix.** The fill's record takes the names and IDs of the committed results from the returned mirror (`ledger/foundresults.go`). They then win as the archives do. Only the freed blocks themselves are left out. On real processes, a block with 2,792 dead IDs became complete from 18 such results, and passed the audit.
+**Fix.** The fill's record takes the names and IDs of the committed results from the returned mirror (`ledger/custody/foundresults.go`). They then win as the archives do. Only the freed blocks themselves are left out. On real processes, a block with 2,792 dead IDs became complete from 18 such results, and passed the audit.
 
 **Tests.** `TestTheResultsOfBlocksThatWereOpenAtALossCountAgain`, which also checks that an uncommitted result wins nothing and that no ID counts twice, and `TestOnlyTheFreedBlocksOfALostHistoryStayDamaged`.
 

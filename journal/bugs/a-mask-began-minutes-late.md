@@ -6,7 +6,7 @@ The beam fell from 3,000 to 20 collisions a second. An unmask that came 2 s late
 
 **Cause.** The ID was a guess by the highest recent rate, and the dispatcher could only put a change off.
 
-**Fix.** No guess can be right, since the rate may fall just after the command. So the ledger orders a change again if the marks are 2.5 s past its command and have not reached its ID (`ledger/overduemasks.go`). It is then due at the ID that the beam has reached, and the history says `mask advanced`. The operator's answer waits until the beam has reached the ID, so it names the final one.
+**Fix.** No guess can be right, since the rate may fall just after the command. So the ledger orders a change again if the marks are 2.5 s past its command and have not reached its ID (`ledger/steering/overduemasks.go`). It is then due at the ID that the beam has reached, and the history says `mask advanced`. The operator's answer waits until the beam has reached the ID, so it names the final one.
 
 The old order stays in the schedule as an entry that changes nothing, and the new one is appended. Readouts and dispatchers tell who had an order in time by the number of changes that each knew, so an edit in place would have passed by all their guards for late orders. No format changes, and nodes of `b2c413b` obey the new order like any other.
 

@@ -20,7 +20,7 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 
 **Found by** reading what this fix had left: an intact segment whose record was gone from its page and from both lists stayed dead time.
 
-**Fix.** The ledger guesses such a record from the store's offer, and uses the guess only if it can prove it (`ledger/pageguess.go`). The proof is in the page's summary, which now has *prints* (`pagefile/prints.go`). One sum of 128 bits covers about 48 segments, and Gaussian elimination finds the guesses that add up to it. So losers among the guesses do no harm, and a destroyed segment spoils only its own group. A segment that had lost some IDs has a print of its own, and is proved once its rivals have been judged.
+**Fix.** The ledger guesses such a record from the store's offer, and uses the guess only if it can prove it (`ledger/filer/pageguess.go`). The proof is in the page's summary, which now has *prints* (`pagefile/prints.go`). One sum of 128 bits covers about 48 segments, and Gaussian elimination finds the guesses that add up to it. So losers among the guesses do no harm, and a destroyed segment spoils only its own group. A segment that had lost some IDs has a print of its own, and is proved once its rivals have been judged.
 
 **Tests.** `TestASegmentIsJudgedWithoutItsPageAndItsLists` and `TestPrintsProveTheWinnersAndNeverALoser`. Three older tests of records that cannot be had back now use a page without prints.
 
@@ -52,7 +52,7 @@ Eight bytes of one page of the backlog were spoiled on both stores of a site. Ab
 
 ## A roll for each page
 
-**Fix.** Each page now has a *roll* (`ledger/pagerolls.go`), with a print of 64 bits for each segment, and the whole record of each segment that has lost some IDs. The second part covers a segment whose rival is destroyed, which no guess can. The roll is in control's database, under a key that a leader neither loads nor mirrors, and is fetched only when the page is destroyed.
+**Fix.** Each page now has a *roll* (`ledger/filer/pagerolls.go`), with a print of 64 bits for each segment, and the whole record of each segment that has lost some IDs. The second part covers a segment whose rival is destroyed, which no guess can. The roll is in control's database, under a key that a leader neither loads nor mirrors, and is fetched only when the page is destroyed.
 
 **What was rejected.** The same prints in the summary would be 330 MB of text for three days of backlog, which every new leader loads and every mirror holds. Today's whole leader takes 700 MB. An erasure code over the prints would stay at a byte for each segment, but give up once an eighth of a page is destroyed. Both figures are arithmetic.
 

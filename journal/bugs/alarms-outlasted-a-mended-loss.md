@@ -6,7 +6,7 @@ After every lost run had been taken back and every block was complete, `data_des
 
 **Causes.** The lost history had judged and deleted some parked segments, so the recovered ledger counted them as destroyed. Nothing ever forgot a destroyed buffer segment or page. And the news that "any run" with certain numbers was lost was never matched with the runs that returned.
 
-**Fix.** Such a segment or page is forgotten once all its blocks are complete and safely archived (`ledger/outlived.go`). The news ends once every one of its numbers is accounted for.
+**Fix.** Such a segment or page is forgotten once all its blocks are complete and safely archived (`ledger/filer/outlived.go`). The news ends once every one of its numbers is accounted for.
 
 **Tests.** `TestNothingCountsAsDestroyedOnceLostArchivesHaveReplacedIt` and `TestNumbersThatMayBeLostAreAnnouncedOnlyUntilAllAreBack`. The tester's case then ended with neither alarm.
 

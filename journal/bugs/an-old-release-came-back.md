@@ -28,11 +28,11 @@ An event that only some readouts had spilled needs a verdict before the run can 
 | The stop waits | Rejected. After a power cut the boards often stay off, and a plain `run stop` has always ended such a run |
 | Record it as dead time, which a result can still fill | Rejected. If the feeders never return, that throws away the fragments that survived, and a protected line's event never reaches quarantine |
 | Build it from the boards that there are, and again if the feeders return | Chosen at first, and known as G3. A decision never changes, so the whole result could only be kept. A kept result is in no stream and is never transferred, so most users lost these events |
-| Hold the incomplete verdict back on two racks, as the ledger does [for blocks in doubt](../../internal/control/ledger/deferred.go) | Chosen. A second reader found it. It throws nothing away. It delays the events' quarantine and the freeing of their blocks until the wait ends |
+| Hold the incomplete verdict back on two racks, as the ledger does [for blocks in doubt](../../internal/control/ledger/custody/deferred.go) | Chosen. A second reader found it. It throws nothing away. It delays the events' quarantine and the freeing of their blocks until the wait ends |
 
 ### The held verdict
 
-The code is in [`unfed.go`](../../internal/control/ledger/unfed.go). The difficulty is the order of events. Each readout gives up by its own timer, so the incomplete verdicts can reach the ledger seconds before the report of the fill's end says which IDs the feeders are asked for. We reasoned through these ways to bridge that time, and built the last:
+The code is in [`unfed.go`](../../internal/control/ledger/custody/unfed.go). The difficulty is the order of events. Each readout gives up by its own timer, so the incomplete verdicts can reach the ledger seconds before the report of the fill's end says which IDs the feeders are asked for. We reasoned through these ways to bridge that time, and built the last:
 
 | The verdict waits while | Outcome |
 |---|---|

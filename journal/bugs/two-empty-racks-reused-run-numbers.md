@@ -23,7 +23,7 @@
 
 | How it showed | Fix | Test |
 |---|---|---|
-| On a site whose caller chose numbers, a start with no number repeated one | The skip is *owed* there (`ledger/owedskip.go`). It is made when control next chooses a number, and lapses if the caller chooses one first | `TestAfterARecoveryOnEmptyRacksOnlyACallerMayGoOnCounting` |
+| On a site whose caller chose numbers, a start with no number repeated one | The skip is *owed* there (`ledger/bulletin/skips.go`). It is made when control next chooses a number, and lapses if the caller chooses one first | `TestAfterARecoveryOnEmptyRacksOnlyACallerMayGoOnCounting` |
 | A caller that had counted 1, 2, 3 could not go on | The history records the first number that a caller chooses | The same |
 | Control came from a backup that matched the one rack left, needed no recovery, and repeated a number | A new leader that finds emptied stores in two racks skips too | `TestABackupThatMatchesTheOnlyRackLeftUsesNoNumberAgain` |
 

@@ -40,13 +40,13 @@ func TestNothingCountsAsDestroyedOnceLostArchivesHaveReplacedIt(t *testing.T) {
 			r.pass(time.Second)
 			r.drain(0, 1)
 		}
-		if len(r.segments.gone) == 0 {
+		if len(r.segments.Gone) == 0 {
 			t.Fatal("the backlog that the lost history deleted is not missed")
 		}
 		putBack()
 		r.passTakingBack(15 * time.Second)
-		if r.wantComplete(1, 16); len(r.segments.gone) > 0 {
-			t.Errorf("with pages of %d, all blocks are complete and %d segments count as destroyed", pageSegments, len(r.segments.gone))
+		if r.wantComplete(1, 16); len(r.segments.Gone) > 0 {
+			t.Errorf("with pages of %d, all blocks are complete and %d segments count as destroyed", pageSegments, len(r.segments.Gone))
 		}
 	}
 }

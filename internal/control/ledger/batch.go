@@ -5,6 +5,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+
+	"valmont.example/kestrel/internal/control/ledger/persist"
 )
 
 // Batch is one atomic change of the stored records.
@@ -53,7 +55,7 @@ func batches(changes map[string][]byte) iter.Seq[Batch] {
 func Replace(stored, recovered map[string][]byte) []Batch {
 	changes := map[string][]byte{}
 	for key := range stored {
-		if recovered[key] == nil && key != replacingKey {
+		if recovered[key] == nil && key != persist.ReplacingKey {
 			changes[key] = nil
 		}
 	}
@@ -62,6 +64,6 @@ func Replace(stored, recovered map[string][]byte) []Batch {
 			changes[key] = value
 		}
 	}
-	begin := Batch{Puts: map[string][]byte{replacingKey: seal(replacingKey, nil)}}
-	return append(slices.AppendSeq([]Batch{begin}, batches(changes)), Batch{Deletes: []string{replacingKey}})
+	begin := Batch{Puts: map[string][]byte{persist.ReplacingKey: persist.Seal(persist.ReplacingKey, nil)}}
+	return append(slices.AppendSeq([]Batch{begin}, batches(changes)), Batch{Deletes: []string{persist.ReplacingKey}})
 }

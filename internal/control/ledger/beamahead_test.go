@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -12,7 +13,7 @@ import (
 func TestAMaskDoesNotWaitForTheBeamOfAFillThatIsStopping(t *testing.T) {
 	r := newRig(t, 2)
 	r.pass(5 * time.Second)
-	if err := r.AwaitFront(r.clock); !errors.Is(err, ErrAgain) {
+	if err := r.AwaitFront(r.clock); !errors.Is(err, catalog.ErrAgain) {
 		t.Fatalf("with no report of the beam, it gave %v", err)
 	}
 	_, err := r.StopRun("op", 1, r.clock)
@@ -26,31 +27,31 @@ func TestALeaderWhoseClockWasSteppedTakesTheBeamTimeFromTheDispatcher(t *testing
 	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
 		r := newRig(t, 2)
 		r.pass(5 * time.Second)
-		f := r.fills.get(1)
-		start := f.start
-		f.start = start.Add(-step) // as a load dates it after the step
+		f := r.fills.Get(1)
+		start := f.Started
+		f.Started = start.Add(-step) // as a load dates it after the step
 		for range 5 {
 			r.pass(250 * time.Millisecond)
 			clock := int64(r.clock.Sub(start))
 			_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock}}, r.clock)
 			r.must(err)
 		}
-		if !f.start.Equal(start) {
-			t.Errorf("after a step of %v, its beam time is off by %v", step, start.Sub(f.start))
+		if !f.Started.Equal(start) {
+			t.Errorf("after a step of %v, its beam time is off by %v", step, start.Sub(f.Started))
 		}
 	}
 }
 
 func TestAFillWhoseMarksEndBeforeItsStopIsRecordedAsCutShort(t *testing.T) {
 	r := newRig(t, 2)
-	r.fills.get(1).External = true
+	r.fills.Get(1).External = true
 	r.pass(time.Minute)
 	_, err := r.StopRun("op", 1, r.clock)
 	r.must(err)
 	r.end(0)
 	r.pass(time.Second)
 	r.wantInHistory("run cut short", "before the stop")
-	info := r.info(r.fills.run(1))
+	info := r.queries.info(r.fills.Run(1))
 	info.Drained = true
 	if f := model.RecordsOfFills([]model.RunInfo{info}, nil)[0]; f.Exact || f.Recorded == 1 {
 		t.Errorf("the fill's record is %+v", f)
@@ -67,7 +68,7 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 			if r.pass(time.Minute); elected {
 				r.elect()
 			}
-			start := r.fills.get(1).start
+			start := r.fills.Get(1).Started
 			for _, clock := range []int64{2e9, 2e9, 2.1e9, 2.5e9, 3e9} {
 				_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
 				r.must(err)
@@ -78,7 +79,7 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 				_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock, ClockNs: clock, ClockAgeNs: age(clock)}}, r.clock)
 				r.must(err)
 			}
-			if off := r.fills.get(1).start.Sub(start); off != 0 {
+			if off := r.fills.Get(1).Started.Sub(start); off != 0 {
 				t.Errorf("elected %v: after readings that %s, its beam time is off by %v", elected, name, off)
 			}
 		}
@@ -88,10 +89,10 @@ func TestReportsThatWereHeldUpDoNotSetTheLeadersClock(t *testing.T) {
 func TestAStatusTimesTheRunByTheClockAsItIsNowSet(t *testing.T) {
 	r := newRig(t, 2)
 	r.pass(5 * time.Second)
-	f := r.fills.get(1)
+	f := r.fills.Get(1)
 	f.Start = f.Start.Add(-10 * time.Minute) // as it seems once the clock has been set forward
 	r.cut(1, false)
-	if s := r.Status(r.clock); !s.Run.Began().Equal(f.start) || s.Backlog.OldestOpenS == 0 || s.Backlog.OldestOpenS > 5 {
+	if s := r.Status(r.clock); !s.Run.Began().Equal(f.Started) || s.Backlog.OldestOpenS == 0 || s.Backlog.OldestOpenS > 5 {
 		t.Errorf("the run is %v old, and its oldest open block %.0f s", r.clock.Sub(s.Run.Began()), s.Backlog.OldestOpenS)
 	}
 }
@@ -121,10 +122,10 @@ func bearOutClock(t *testing.T, withKeeper bool, usual, most int) {
 		r := newRig(t, 2)
 		r.must(r.AwaitClock(r.clock))
 		r.pass(time.Minute)
-		start := r.fills.get(1).start
+		start := r.fills.Get(1).Started
 		r.elect()
-		f := r.fills.get(1)
-		f.start = start.Add(-step) // as a load dates it after the step
+		f := r.fills.Get(1)
+		f.Started = start.Add(-step) // as a load dates it after the step
 		reports := 0
 		for ; r.AwaitClock(r.clock) != nil; reports++ {
 			r.pass(250 * time.Millisecond)
@@ -134,8 +135,8 @@ func bearOutClock(t *testing.T, withKeeper bool, usual, most int) {
 			}
 			r.report(nodeapi.BlockReport{Fill: 1, Front: model.Front{BeamNs: clock - 1e7, ClockNs: clock, ClockAgeNs: clock}})
 		}
-		if !f.start.Equal(start) || reports > most || step == 0 && reports != usual {
-			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.start))
+		if !f.Started.Equal(start) || reports > most || step == 0 && reports != usual {
+			t.Errorf("after a step of %v and %d reports, its beam time is off by %v", step, reports, start.Sub(f.Started))
 		}
 	}
 }

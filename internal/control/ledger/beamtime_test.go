@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/steering"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -16,9 +18,9 @@ import (
 func steppedRig(t *testing.T, step time.Duration) (*rig, func() time.Duration) {
 	r := newRig(t, 2)
 	r.pass(time.Minute)
-	start := r.fills.get(1).start
+	start := r.fills.Get(1).Started
 	r.elect()
-	r.fills.get(1).start = start.Add(-step)
+	r.fills.Get(1).Started = start.Add(-step)
 	r.pass(time.Second)
 	return r, func() time.Duration { return r.clock.Sub(start) }
 }
@@ -40,10 +42,10 @@ func (r *rig) wantCommandsWithin(now, mostLate time.Duration) {
 	_, err = r.StartRun("op", userapi.StartRun{Next: true}, nil, r.clock)
 	r.must(err)
 	r.mask(1, true)
-	f := r.fills.get(1)
+	f := r.fills.Get(1)
 	menus, mask := f.Schedule.Menus, f.Schedule.Masks[0]
 	for command, begins := range map[string]time.Duration{
-		"the run":  f.lastRun().offset(),
+		"the run":  f.LastRun().Offset(),
 		"the menu": time.Duration(menus[len(menus)-1].FromBlock) * f.Block,
 		"the mask": max(time.Duration(mask.FromID)*time.Second/100, time.Duration(mask.GivenNs)),
 	} {
@@ -58,7 +60,7 @@ func TestCommandsFollowTheMarksIfEveryClockWasSet(t *testing.T) {
 	for _, step := range []time.Duration{-time.Hour, -time.Minute, -5 * time.Second, 0, time.Hour} {
 		t.Run(step.String(), func(t *testing.T) {
 			r, beamTime := steppedRig(t, step)
-			for rebooted := r.clock; errors.Is(r.AwaitClock(r.clock), ErrAgain); {
+			for rebooted := r.clock; errors.Is(r.AwaitClock(r.clock), catalog.ErrAgain); {
 				r.pass(200 * time.Millisecond)
 				age := r.clock.Sub(rebooted)
 				backlog := max(10*time.Second-20*age, 0)
@@ -124,19 +126,19 @@ func TestAStopIgnoresTheLeadersClockIfTheMarksBearOutTheDispatchers(t *testing.T
 
 func TestANewLeaderRecordsAStopTogetherWithItsBoundary(t *testing.T) {
 	r, beamTime := steppedRig(t, 0)
-	for firstReport := r.clock.Add(3 * time.Second); errors.Is(r.AwaitBoundary(1, r.clock), ErrAgain); {
+	for firstReport := r.clock.Add(3 * time.Second); errors.Is(r.AwaitBoundary(1, r.clock), catalog.ErrAgain); {
 		if r.pass(200 * time.Millisecond); r.clock.After(firstReport) {
 			r.report(frontAt(beamTime(), beamTime(), beamTime()))
 		}
 	}
 	_, err := r.StopRun("op", 1, r.clock)
 	r.must(err)
-	if late := time.Duration(r.fills.get(1).TailFrom)*time.Second - beamTime(); late < 0 || late > 2*time.Second {
+	if late := time.Duration(r.fills.Get(1).TailFrom)*time.Second - beamTime(); late < 0 || late > 2*time.Second {
 		t.Errorf("the run ends %v after its stop was recorded", late)
 	}
 
 	r, _ = steppedRig(t, 0)
-	r.pass(findLeaderWithin)
+	r.pass(steering.FindLeaderWithin)
 	r.must(r.AwaitBoundary(1, r.clock)) // no dispatcher reports, as after a power cut
 }
 
@@ -148,7 +150,7 @@ func TestTwoReportsThatWereHeldUpAlikeDoNotProveAClock(t *testing.T) {
 		made := beamTime() - 3*time.Second
 		r.report(frontAt(made, made, made))
 	}
-	for errors.Is(r.AwaitClock(r.clock), ErrAgain) {
+	for errors.Is(r.AwaitClock(r.clock), catalog.ErrAgain) {
 		r.pass(200 * time.Millisecond)
 		r.report(frontAt(beamTime(), beamTime(), beamTime()))
 	}

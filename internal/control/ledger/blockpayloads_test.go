@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -117,7 +118,7 @@ func TestATailLeavesWhatWasOrderedForTheNextFillToThatFill(t *testing.T) {
 	r.give("a", 1, ids.Range{})
 	r.give("b", 2, ids.Range{})
 	r.must(r.HoldRun("op", 2, true, r.clock))
-	r.fills.get(1).TailFrom = 2
+	r.fills.Get(1).TailFrom = 2
 	r.parkBlocks(4, 1, true)
 	r.work(3 * time.Second)
 	r.wantUsed("a a a a")
@@ -136,7 +137,7 @@ func TestABlockKeepsThePayloadOfItsDecisionsWhenItTurnsOutToBeInATail(t *testing
 	r.park(span(0, 150), 0, 1)
 	r.work(time.Second)
 	r.park(span(150, 200), 0, 1)
-	r.fills.get(1).TailFrom = 1
+	r.fills.Get(1).TailFrom = 1
 	r.cut(2, true)
 	r.work(3 * time.Second)
 	r.wantUsed("a b")
@@ -182,7 +183,7 @@ func TestAPayloadDoesNotReachBackToDecisionsWhoseDisksAreAway(t *testing.T) {
 		r.cut(1, false)
 		r.pass(time.Second)
 		r.disks[4].silent, r.disks[5].silent = true, true
-		r.pass(SilentAfter + time.Second)
+		r.pass(tracker.SilentAfter + time.Second)
 		r.stand("store-4", model.Absent)
 		r.stand("store-5", model.Absent)
 		r.drain(0, 1)

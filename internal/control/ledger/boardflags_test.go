@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 func TestFlagsAreKeptByRunAndOutdateItsCopies(t *testing.T) {
 	r := newRig(t, 1)
-	f := r.fills.get(1)
+	f := r.fills.Get(1)
 	f.BoardCheck = &model.BoardCheck{}
-	r.fills.beginRun(runRecord{Fill: 1, First: 2, Marked: 2, Menu: "v1"})
+	r.fills.BeginRun(timeline.RunRecord{Fill: 1, First: 2, Marked: 2, Menu: "v1"})
 	r.cut(5, false)
 	r.park(span(0, 4*blockIDs), 0, 1)
 	r.pass(2 * time.Second)
@@ -49,14 +49,5 @@ func TestFlagsAreKeptByRunAndOutdateItsCopies(t *testing.T) {
 	}
 	if state := r.FillsToCheck(); len(state) != 1 || state[0].Read != 4 {
 		t.Errorf("the next leader's checker is told %+v", state)
-	}
-}
-
-func TestBoardsAreNotCheckedBeforeTheThirdSiteVersion(t *testing.T) {
-	for version, want := range map[siteversion.Version]bool{siteversion.Second: false, siteversion.Third: true} {
-		checks := boardChecks{txn: &txn{head: head{SiteVersion: version}}, enabled: true}
-		if checked := checks.first() != nil; checked != want {
-			t.Errorf("at site version %d, new fills are checked: %v", version, checked)
-		}
 	}
 }

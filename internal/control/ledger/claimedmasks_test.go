@@ -14,8 +14,8 @@ import (
 func TestTheRecordKeepsTheMasksOfDestroyedVerdicts(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, false)
-	r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}}
-	r.fills.save(r.fills.get(1))
+	r.fills.Get(1).Schedule.Masks = []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}}
+	r.fills.Save(r.fills.Get(1))
 	covered := span(0, 40)
 	covered[0].Masked = []model.MaskException{{Boards: parcel.SetOf(1), IDs: ids.Of(ids.Range{First: 10, End: 40})}}
 	r.park(covered, 2, 3)
@@ -32,7 +32,7 @@ func TestTheRecordKeepsTheMasksOfDestroyedVerdicts(t *testing.T) {
 	r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock))
 	r.drain(0, 1)
 	r.wantGone(0, ids.Range{End: 40})
-	if got := fmt.Sprint(r.Runs()[0].MaskExceptions); got != "[{[1] [[10,40)]}]" || len(r.fills.get(1).Unclosed) > 0 {
-		t.Errorf("the run lists %s, and the ledger keeps %v", got, r.fills.get(1).Unclosed)
+	if got := fmt.Sprint(r.Runs()[0].MaskExceptions); got != "[{[1] [[10,40)]}]" || len(r.fills.Get(1).Unclosed) > 0 {
+		t.Errorf("the run lists %s, and the ledger keeps %v", got, r.fills.Get(1).Unclosed)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -21,7 +22,7 @@ func (r *rig) electAmongRebooted(marksBehind time.Duration) {
 // watchOrder has the next leader get the fill's order a second before the start, on a clock that may be wrong. After a
 // while that clock takes a step.
 func (r *rig) watchOrder(wrongBy, after, step time.Duration) {
-	f, c := r.fills.get(1), new(ClockSteps)
+	f, c := r.fills.Get(1), new(timeline.ClockSteps)
 	look := func(uptime, ahead time.Duration) { c.Note(f.Start.Add(uptime-time.Hour-time.Second+ahead), uptime) }
 	look(0, wrongBy)
 	c.NoteOrders(&model.Orders{})
@@ -38,8 +39,8 @@ func (r *rig) watchOrder(wrongBy, after, step time.Duration) {
 func maskAfterHiddenStep(t *testing.T, witnessed bool) time.Duration {
 	const step = 10 * time.Second
 	r := newRig(t, 2)
-	start := r.fills.get(1).start
-	if r.config.ClockSteps = new(ClockSteps); witnessed {
+	start := r.fills.Get(1).Started
+	if r.config.ClockSteps = new(timeline.ClockSteps); witnessed {
 		r.config.ClockSteps.Note(start.Add(-time.Second), 0)
 		r.config.ClockSteps.Note(start.Add(time.Second), 2*time.Second)
 	}
@@ -47,7 +48,7 @@ func maskAfterHiddenStep(t *testing.T, witnessed bool) time.Duration {
 	r.pass(time.Minute) // the rig's clock is now the one that was set back
 	r.electAmongRebooted(0)
 	r.mask(1, true)
-	return r.beamTime() + step - time.Duration(r.fills.get(1).Schedule.Masks[0].GivenNs)
+	return r.beamTime() + step - time.Duration(r.fills.Get(1).Schedule.Masks[0].GivenNs)
 }
 
 func TestALeaderThatSawItsClockSetBackPlacesNoCommandInThePast(t *testing.T) {
@@ -67,14 +68,14 @@ func TestALeaderThatSawTheFillOrderedPlacesCommandsByItsOwnClock(t *testing.T) {
 		"a step back comes before the start": {after: s / 2, step: -10 * s, want: 10 * s},
 		"a step forward looks like a lag":    {after: 5 * s, step: 20 * s, marksBehind: 20 * s, want: -20 * s},
 		"a long lag looks like a step":       {marksBehind: 40 * s},
-		"its wrong clock was corrected":      {wrongBy: 10 * time.Minute, after: 5 * s, step: -10 * time.Minute, want: longestHiddenLag},
+		"its wrong clock was corrected":      {wrongBy: 10 * time.Minute, after: 5 * s, step: -10 * time.Minute, want: timeline.LongestHiddenLag},
 	} {
 		r := newRig(t, 2)
 		r.watchOrder(c.wrongBy, c.after, c.step)
 		r.pass(time.Minute)
 		r.electAmongRebooted(c.marksBehind)
 		r.mask(1, true)
-		if got := time.Duration(r.fills.get(1).Schedule.Masks[0].GivenNs) - r.beamTime(); got != c.want {
+		if got := time.Duration(r.fills.Get(1).Schedule.Masks[0].GivenNs) - r.beamTime(); got != c.want {
 			t.Errorf("if %s, the mask is placed %v after the wall clock's beam time, and belongs %v after", name, got, c.want)
 		}
 	}
@@ -93,7 +94,7 @@ func boardsOutlastStop(t *testing.T, witnessed bool) bool {
 	if _, err := r.StopRun("op", 0, r.clock); err != nil {
 		t.Fatal(err)
 	}
-	f := r.fills.get(1)
+	f := r.fills.Get(1)
 	return f.BoardsStopAt == 0 || f.BoardsStopAt > f.TailFrom
 }
 

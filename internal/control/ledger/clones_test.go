@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
@@ -58,7 +59,7 @@ func TestNeitherADiskNorItsCloneIsShutOut(t *testing.T) {
 			r := newRig(t, 1)
 			r.placeStores("a b c d e f")
 			r.relist(site.Store, "a b c d e f new")
-			r.pass(2 * SilentAfter)
+			r.pass(2 * tracker.SilentAfter)
 			original := r.disks[0]
 			clone := original.clone(hosts.clone)
 			parked := r.park(span(0, 100), 0, 2)
@@ -66,9 +67,9 @@ func TestNeitherADiskNorItsCloneIsShutOut(t *testing.T) {
 
 			original.silent, original.node.Host = true, hosts.original
 			r.disks[2].wipe()
-			r.pass(2 * SilentAfter)
+			r.pass(2 * tracker.SilentAfter)
 			r.boot(clone)
-			r.pass(2 * SilentAfter)
+			r.pass(2 * tracker.SilentAfter)
 			r.boot(original)
 			r.pass(time.Minute)
 
@@ -97,7 +98,7 @@ func TestADiskThatMovesIntoADeadStoresSlotDoesNotMakeThatStoreAwaited(t *testing
 	r.disks[1].silent = true
 	r.writeOn(time.Minute)
 	r.disks[0].silent = true
-	r.writeOn(2 * SilentAfter)
+	r.writeOn(2 * tracker.SilentAfter)
 	r.carry(r.disks[0], "b")
 	r.writeOn(10 * time.Second)
 	r.wantAllClear(true, "with store-1 repaired long ago")

@@ -10,64 +10,34 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/steering"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
-// commandsKept is far more commands than operators give while one of them is being repeated. A program can give
-// more, so the latest keptOfEachKind of each kind stay beyond those.
-const commandsKept, keptOfEachKind = 256, 16
-
-// obeyed is a command that has had its effect.
-type obeyed struct {
-	Token string          `json:"token"`
-	Reply json.RawMessage `json:"reply"`
-	// Confirmed means that its reply is refused while its commit cannot become safe.
-	Confirmed bool `json:"confirmed,omitempty"`
-	// Idle means that it found nothing to do.
-	Idle bool `json:"idle,omitempty"`
-	// Call is the path at which it was given.
-	Call string `json:"call,omitempty"`
-}
-
-// withoutOldCommands leaves out the commands that need not be remembered any more.
-func withoutOldCommands(commands []obeyed) (kept []obeyed) {
-	type kind struct {
-		call string
-		idle bool
-	}
-	newer := map[kind]int{}
-	for _, c := range slices.Backward(commands) {
-		k := kind{c.Call, c.Idle}
-		if newer[k]++; len(kept) < commandsKept || newer[k] <= keptOfEachKind {
-			kept = append(kept, c)
-		}
-	}
-	slices.Reverse(kept)
-	return kept
-}
-
 // Once calls act, unless it has succeeded for this token before. It then returns what act returned that time, which
 // must be small. An empty token is never a repeat. The token may be followed by a space and the name of its call.
 func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply Reply, err error) {
 	hi, an := l.history, l.answers
 	token, call, _ := strings.Cut(token, " ")
-	if at := slices.IndexFunc(hi.commands, func(c obeyed) bool { return c.Token == token }); at >= 0 {
-		if an.awaitAll(); hi.commands[at].Confirmed {
-			an.confirm()
+	if at := slices.IndexFunc(hi.Commands, func(c bulletin.Obeyed) bool { return c.Token == token }); at >= 0 {
+		if an.AwaitAll(); hi.Commands[at].Confirmed {
+			an.Confirm()
 		}
-		return reply, json.Unmarshal(hi.commands[at].Reply, &reply)
+		return reply, json.Unmarshal(hi.Commands[at].Reply, &reply)
 	}
 	before := hi.HistoryLen()
 	reply, err = act()
 	// These errors differ only by identity. A write-off acts even on a ledger that refuses to answer.
-	acted := an.refusal == nil || an.refusal == errUnconfirmed || an.refusal != errUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
+	acted := an.Refusal == nil || an.Refusal == bulletin.ErrUnconfirmed || an.Refusal != bulletin.ErrUnmirrored && hi.HistoryLen() > before //nolint:errorlint // see above
 	if err == nil && token != "" && acted {
-		command := obeyed{Token: token, Reply: mustJSON(reply), Confirmed: an.confirming, Idle: hi.HistoryLen() == before, Call: call}
-		hi.commands = withoutOldCommands(append(hi.commands, command))
-		hi.dirty[commandsKey] = &hi.commands
+		command := bulletin.Obeyed{Token: token, Reply: persist.MustJSON(reply), Confirmed: an.Confirming, Idle: hi.HistoryLen() == before, Call: call}
+		hi.Commands = bulletin.WithoutOldCommands(append(hi.Commands, command))
+		hi.Dirty[persist.CommandsKey] = &hi.Commands
 	}
 	return reply, err
 }
@@ -75,7 +45,7 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 // FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
 func (l *Ledger) FoundNothingToDo(token string) bool {
 	token, _, _ = strings.Cut(token, " ")
-	return slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token && c.Idle })
+	return slices.ContainsFunc(l.history.Commands, func(c bulletin.Obeyed) bool { return c.Token == token && c.Idle })
 }
 
 // StopOnce is StopRun or ForceStop under Once. Only the run's number is remembered, since its beam profile can be large.
@@ -91,11 +61,11 @@ func (l *Ledger) StopOnce(token, who string, request userapi.StopRun, now time.T
 	if err != nil {
 		return model.Run{}, err
 	}
-	r, err := l.answers.findRun(stopped)
+	r, err := l.answers.FindRun(stopped)
 	if err != nil {
 		return model.Run{}, err
 	}
-	return r.describe(), nil
+	return r.Describe(), nil
 }
 
 // RecoverOnce is Recover for a command that repeats its call under one token. The commit that completes a recovery ends
@@ -103,22 +73,15 @@ func (l *Ledger) StopOnce(token, who string, request userapi.StopRun, now time.T
 func (l *Ledger) RecoverOnce(token, who string, request userapi.Recover, now time.Time) (userapi.Recovery, error) {
 	r, before := l.recovery, l.HistoryLen()
 	if l.Stale() != "" && token != "" && !request.LookOnly && !request.NewSite && !slices.Contains(r.askedBy, token) {
-		r.askedBy = append(r.askedBy[max(len(r.askedBy)+1-keptOfEachKind, 0):], token)
+		r.askedBy = append(r.askedBy[max(len(r.askedBy)+1-bulletin.KeptOfEachKind, 0):], token)
 	}
 	state, err := l.Recover(who, request, now)
 	if token != "" && state.Last.Seq > before {
-		l.history.rememberRecovery(token)
+		l.history.RememberRecovery(token)
 	}
 	token, _, _ = strings.Cut(token, " ")
-	state.Recovered = slices.ContainsFunc(l.history.commands, func(c obeyed) bool { return c.Token == token })
+	state.Recovered = slices.ContainsFunc(l.history.Commands, func(c bulletin.Obeyed) bool { return c.Token == token })
 	return state, err
-}
-
-// rememberRecovery notes that the command with this token has had the ledger rebuilt, or go on without some stores.
-func (hi *history) rememberRecovery(token string) {
-	token, call, _ := strings.Cut(token, " ")
-	hi.commands = withoutOldCommands(append(hi.commands, obeyed{Token: token, Reply: mustJSON(rpc.None{}), Call: call}))
-	hi.dirty[commandsKey] = &hi.commands
 }
 
 var errStillFreeing = errors.New("the blocks still take up room")
@@ -135,4 +98,20 @@ func (l *Ledger) FreeOnce(token, who string, request userapi.Free, now time.Time
 		err = nil
 	}
 	return waiting, err
+}
+
+// MaskOnce is AwaitFront and MaskBoards under Once.
+func (l *Ledger) MaskOnce(token, who string, request userapi.MaskBoards, boards int, now time.Time) (steering.MaskOrder, error) {
+	return Once(l, token, func() (order steering.MaskOrder, err error) {
+		if err := l.AwaitFront(now); err != nil {
+			return order, err
+		}
+		order.Mask, err = l.MaskBoards(who, request, boards, now)
+		for _, f := range l.fills.Open() {
+			if masks := f.Schedule.Masks; len(masks) > 0 {
+				order.GivenNs = masks[len(masks)-1].GivenNs
+			}
+		}
+		return order, err
+	})
 }

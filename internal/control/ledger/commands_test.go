@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -33,8 +34,8 @@ func TestARepeatedStopDoesNotEndTheNextFill(t *testing.T) {
 func TestOfAStopOnlyTheRunsNumberIsRemembered(t *testing.T) {
 	r := newRig(t, 2)
 	run, err := r.StopOnce("token", "op", userapi.StopRun{}, r.clock)
-	if r.must(err); !run.Stop || string(r.history.commands[0].Reply) != "1" {
-		t.Errorf("the reply is %+v, and the ledger keeps %s", run, r.history.commands[0].Reply)
+	if r.must(err); !run.Stop || string(r.history.Commands[0].Reply) != "1" {
+		t.Errorf("the reply is %+v, and the ledger keeps %s", run, r.history.Commands[0].Reply)
 	}
 }
 
@@ -82,7 +83,7 @@ func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
 		d.silent = false
 	}
 	r.pass(2 * time.Second)
-	if r.must(switchTo("v1")); r.head.Menu != "v1" {
+	if r.must(switchTo("v1")); r.txn.Head.Menu != "v1" {
 		t.Error("a command that was refused passed for one that was obeyed")
 	}
 }
@@ -90,7 +91,7 @@ func TestARepeatIsConfirmedOnlyIfTheCommandActedAndIsSafe(t *testing.T) {
 func TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten(t *testing.T) {
 	for _, version := range []siteversion.Version{siteversion.Spoken().Oldest, siteversion.Spoken().Newest} {
 		r := newRig(t, 2)
-		r.head.SiteVersion = version
+		r.txn.Head.SiteVersion = version
 		stop := func() model.Run {
 			run, err := r.StopOnce("token stop", "op", userapi.StopRun{}, r.clock)
 			r.must(err)
@@ -101,13 +102,13 @@ func TestAFloodOfOtherCommandsDoesNotMakeAStopForgotten(t *testing.T) {
 		r.elect()
 		r.pass(2 * time.Second)
 		r.start("two")
-		for i := range 3 * commandsKept { // which have nothing to do
+		for i := range 3 * bulletin.CommandsKept { // which have nothing to do
 			_, err := Once(r.Ledger, fmt.Sprint(i, " ", []string{"hold", "stop"}[i%2]), func() (int, error) { return 0, nil })
 			r.must(err)
 		}
 		r.pass(time.Second)
-		if run := stop(); run.Number != 1 || r.Runs()[1].Stop || len(r.history.commands) != commandsKept+1 {
-			t.Errorf("at version %d, the repeat is answered with run %d, and %d commands are kept", version, run.Number, len(r.history.commands))
+		if run := stop(); run.Number != 1 || r.Runs()[1].Stop || len(r.history.Commands) != bulletin.CommandsKept+1 {
+			t.Errorf("at version %d, the repeat is answered with run %d, and %d commands are kept", version, run.Number, len(r.history.Commands))
 		}
 	}
 }

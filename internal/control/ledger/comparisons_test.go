@@ -4,19 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestALoserIsComparedAcrossMoreManifestsThanFitInMemory(t *testing.T) {
-	const blocks = 2 * keptManifests
+	const blocks = 2 * timeline.KeptManifests
 	r := newRig(t, 2)
 	parts := graded(parcel.ProvisionalIncomplete, span(0, blocks*blockIDs))
 	r.park(parts, 0, 1)
 	r.cut(blocks, true)
 	r.drain(0, 1)
-	if r.pass(time.Minute); len(r.fills.get(1).volumes) != blocks {
-		t.Fatalf("only %d blocks are filed", len(r.fills.get(1).volumes))
+	if r.pass(time.Minute); len(r.fills.Get(1).Volumes) != blocks {
+		t.Fatalf("only %d blocks are filed", len(r.fills.Get(1).Volumes))
 	}
 	loser := r.park(parts, 2, 3)
 	for range blocks {

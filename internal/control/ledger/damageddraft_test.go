@@ -16,10 +16,10 @@ func TestAManifestThatIsFoundDamagedWhileItIsBeingFiledDoesNotCount(t *testing.T
 		commit, _ := r.perform(r.Lease("farm-0", r.clock), 0, 1)
 		r.must(r.Commit(commit, r.clock))
 	}
-	for r.filing.draft == nil || len(r.filing.draft.sent) == 0 {
+	for r.filing.Draft == nil || len(r.filing.Draft.Sent) == 0 {
 		r.pass(TickPeriod)
 	}
-	draft := segment.ID{Kind: segment.Manifest, Name: r.filing.draft.Name, Bytes: 1}
+	draft := segment.ID{Kind: segment.Manifest, Name: r.filing.Draft.Name, Bytes: 1}
 	first := r.disks[r.holders(draft)[0]]
 	r.obey(first, r.call(first))
 	first.files[draft].damaged = true

@@ -16,7 +16,7 @@ func TestAFarmThatTheDispatcherHasLostIsKnownToBeDead(t *testing.T) {
 			r.pass(time.Second)
 			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: told}, r.clock)
 		}
-		if r.UsedUnheard("farm-0") == told || r.members.farmUnheard() == told {
+		if r.UsedUnheard("farm-0") == told || r.members.FarmUnheard() == told {
 			t.Errorf("if the dispatcher says that it has no builders (%v), the farm may still be at work: %v", told, r.UsedUnheard("farm-0"))
 		}
 	}
@@ -29,7 +29,7 @@ func TestADeadFarmDoesNotKeepADeadStoreFromBeingWrittenOff(t *testing.T) {
 			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, NoBuilders: true}, r.clock)
 		}
 	})
-	if len(r.members.indexes(site.Store, false)) == 0 {
+	if len(r.members.Indexes(site.Store, false)) == 0 {
 		t.Errorf("no store is written off, and %v are awaited", r.Status(r.clock).Backlog.Awaited)
 	}
 }

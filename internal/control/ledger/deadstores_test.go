@@ -19,7 +19,7 @@ func (r *rig) writeOffAfter(d time.Duration) {
 
 func (r *rig) wantWrittenOff(when string, want ...int) {
 	r.Helper()
-	if got := r.members.indexes(site.Store, false); !slices.Equal(got, want) {
+	if got := r.members.Indexes(site.Store, false); !slices.Equal(got, want) {
 		r.Fatalf("%s, the stores %v are written off, and storage is %+v", when, got, r.Status(r.clock).Storage)
 	}
 }
@@ -88,7 +88,7 @@ func TestAFaultyDiskStaysWrittenOffWhileItsStoreGoesOnCalling(t *testing.T) {
 		}
 		r.pass(TickPeriod)
 	}
-	if r.wantWrittenOff("a minute later", 1); r.history.has("ledger", "node present", "store-1 works again") {
+	if r.wantWrittenOff("a minute later", 1); r.history.Has("ledger", "node present", "store-1 works again") {
 		t.Error("the faulty disk was taken back")
 	}
 }
@@ -110,7 +110,7 @@ func diesInTurn(t *testing.T, beam func(*rig, time.Duration)) *rig {
 
 func TestAFillEndsByItselfWithAFarmNodeAndStoresInTwoRacksDead(t *testing.T) {
 	r := diesInTurn(t, func(r *rig, d time.Duration) { r.withFarm(d, 0) })
-	if r.drain(3, 4); !r.Runs()[0].Drained || len(r.fills.get(1).Lacks) > 0 {
+	if r.drain(3, 4); !r.Runs()[0].Drained || len(r.fills.Get(1).Lacks) > 0 {
 		t.Fatalf("the run is %+v, and %v are awaited", r.Runs()[0], r.Status(r.clock).Backlog.Awaited)
 	}
 	r.wantStates(model.Complete)
@@ -140,7 +140,7 @@ func TestStoresThatMayShareAnUnclaimedResultAreLeftToAPerson(t *testing.T) {
 func TestAStoreThatDiesJustAsAnotherIsWrittenOffNeedsNoPerson(t *testing.T) {
 	r := newRig(t, 1)
 	r.writeOffAfter(10 * time.Second)
-	for r.disks[0].silent = true; !r.members.stores[0].WrittenOffAsDead; {
+	for r.disks[0].silent = true; !r.members.Stores[0].WrittenOffAsDead; {
 		r.withFarm(TickPeriod, 0)
 	}
 	r.disks[1].silent = true

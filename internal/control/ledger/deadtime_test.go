@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -110,7 +111,7 @@ func TestALateResultFillsDeadTimeInTheBlockThatHasItsIDs(t *testing.T) {
 
 func TestFreeingSealsABlock(t *testing.T) {
 	r := allDead(t, 1)
-	if b := r.blocks(1)[0]; !b.Reopenable || !b.Freeable() || !r.fills.allClaimed() {
+	if b := r.blocks(1)[0]; !b.Reopenable || !b.Freeable() || !r.fills.AllClaimed() {
 		t.Fatalf("before it is freed, the block is %+v", b)
 	}
 	r.freeFirstBlockWholly()
@@ -159,8 +160,8 @@ func TestScatteredDeadTimeKeepsTheFillsRecordsSmall(t *testing.T) {
 	r.park(parts, 0, 1)
 	r.pass(2 * time.Second)
 	r.flush()
-	if f, record := r.fills.get(1), r.stored[numberedKey(fillPrefix, 1)]; len(f.claimed) != 1 || len(record) > 1000 {
-		t.Errorf("the fill has %d claimed ranges, and a record of %d bytes", len(f.claimed), len(record))
+	if f, record := r.fills.Get(1), r.stored[persist.NumberedKey(persist.FillPrefix, 1)]; len(f.Claimed) != 1 || len(record) > 1000 {
+		t.Errorf("the fill has %d claimed ranges, and a record of %d bytes", len(f.Claimed), len(record))
 	}
 }
 
@@ -175,16 +176,16 @@ func TestDeadTimeThatFormat4RecordedStillYields(t *testing.T) {
 	r.elect()
 	for _, d := range r.disks {
 		d.wipe()
-		d.next.Ledger = r.head.ID
+		d.next.Ledger = r.txn.Head.ID
 	}
-	for _, s := range r.segments.byID {
-		first := s.Blocks[0].block() * blockIDs
+	for _, s := range r.segments.ByID {
+		first := s.Blocks[0].Block() * blockIDs
 		parts := span(first, first+blockIDs)
-		if s.id.Kind == segment.Buffer {
+		if s.ID.Kind == segment.Buffer {
 			parts = span(100, 160)
 		}
-		for _, c := range s.copies {
-			r.disks[c.store.Node.Index].files[s.id] = &file{parts: parts}
+		for _, c := range s.Copies {
+			r.disks[c.Store.Node.Index].files[s.ID] = &file{parts: parts}
 		}
 	}
 	r.names = 100
@@ -197,7 +198,7 @@ func TestDeadTimeThatFormat4RecordedStillYields(t *testing.T) {
 	for number, dead := range []uint64{100, 40, 100} {
 		r.wantBlock(number, model.Damaged, dead, 0)
 	}
-	if f := r.fills.get(1); !f.claimed.Covers(f.span()) {
+	if f := r.fills.Get(1); !f.Claimed.Covers(f.Span()) {
 		t.Error("the stores would be swept after every restart")
 	}
 	r.park(span(0, 300), 1, 3)

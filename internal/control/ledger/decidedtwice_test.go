@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -16,8 +17,8 @@ import (
 // loseDecisions has two racks decide a block whose parked events stay on the third, and recovers from that rack alone.
 func loseDecisions(t *testing.T, version siteversion.Version) (_ *rig, bringBack func()) {
 	r := newRig(t, 2)
-	r.head.SiteVersion = version
-	r.saveHead()
+	r.txn.Head.SiteVersion = version
+	r.txn.SaveHead()
 	r.cut(1, true)
 	r.park(span(0, blockIDs), 0, 2)
 	r.pass(5 * time.Second)
@@ -47,7 +48,7 @@ func TestDecisionsThatHaveReturnedAreMadeAgainOnlyWithConsent(t *testing.T) {
 			}
 			bringBack()
 			r.passTakingBack(20 * time.Second)
-			r.wantInHistory(admitAction, "count again")
+			r.wantInHistory(bulletin.AdmitAction, "count again")
 			r.elect()
 			r.pass(3 * time.Second) // it reads the returned mirrors again
 			err := r.EndRecoveryHold("op", r.clock)
@@ -57,7 +58,7 @@ func TestDecisionsThatHaveReturnedAreMadeAgainOnlyWithConsent(t *testing.T) {
 				t.Fatalf("the end of the hold gives %v", err)
 			}
 			r.wantHeldByRecovery(1)
-			r.wantInHistory(lostDecisionsAction, "v1")
+			r.wantInHistory(bulletin.LostDecisionsAction, "v1")
 			r.must(r.DecideAgain("op", r.clock))
 			r.elect()
 			r.wantHeldByRecovery()

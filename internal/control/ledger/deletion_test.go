@@ -13,7 +13,7 @@ import (
 func TestSteadyDeletionsAreAllCountedInOneEntryAnHour(t *testing.T) {
 	r := newRig(t, 1)
 	for name := range uint64(90) {
-		r.deletions.note("left over", segment.ID{Name: name}, r.members.stores[0])
+		r.deletions.Note("left over", segment.ID{Name: name}, r.members.Stores[0])
 		r.flush()
 		r.clock = r.clock.Add(time.Minute)
 		r.Tick(r.clock)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -102,7 +103,7 @@ func TestADestinationsTroubleStandsUntilAMoverMakesProgressThere(t *testing.T) {
 	m := withMovers(r)
 	m.reports["mover-0"].Troubles = map[string]string{tapeURL: "no space"}
 	m.wantHolder("mover-0", time.Second, "mover-0")
-	m.wantHolder("mover-1", 2*SilentAfter, "mover-1")
+	m.wantHolder("mover-1", 2*tracker.SilentAfter, "mover-1")
 	before := m.TransferStatus(m.clock).Destinations[0].Trouble
 	m.copied("mover-1", tapeURL, 1)
 	if after := m.TransferStatus(m.clock).Destinations[0].Trouble; before == "" || after != "" {

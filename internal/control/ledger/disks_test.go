@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -75,7 +76,7 @@ func TestANewPlaceIsFormattedOnlyOnTheWordOfACurrentLedger(t *testing.T) {
 		if orders, _ := r.callVacant(r.disks[1].node, nodeapi.SeemsNew); orders.Format {
 			t.Error("an empty ledger has a used place formatted")
 		}
-		r.pass(2 * SilentAfter)
+		r.pass(2 * tracker.SilentAfter)
 	}
 }
 
@@ -121,7 +122,7 @@ func TestDisksThatWereReplacedReturnElsewhereAsStoresOfTheirOwn(t *testing.T) {
 func TestSwappedDisksKeepTheirNumbers(t *testing.T) {
 	r := finishedOnHosts(t)
 	r.disks[1].silent, r.disks[2].silent = true, true
-	r.pass(SilentAfter + time.Second)
+	r.pass(tracker.SilentAfter + time.Second)
 	r.carry(r.disks[1], "c")
 	r.carry(r.disks[2], "b")
 	one, _ := r.Member("store-1")
@@ -174,7 +175,7 @@ func TestRecoveryDoesNotWaitAtTheNewAddressesOfDisksThatItHasHeard(t *testing.T)
 	r.relist(site.Store, "a moved again d e f")
 	r.disks[1].node.Host, r.disks[2].node.Host = "moved", "again"
 	r.restore(nil)
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	for range 20 {
 		if _, err := r.Recover("op", userapi.Recover{}, r.clock); err != nil || r.Recovered() != nil {
 			r.must(err)

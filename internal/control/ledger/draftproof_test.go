@@ -12,7 +12,7 @@ func TestAManifestDoesNotCountOnADiskThatHasFailedSinceItWasOffered(t *testing.T
 	r := newRig(t, 1)
 	r.park(span(0, blockIDs), 0, 1)
 	r.cut(1, true)
-	for r.filing.draft == nil {
+	for r.filing.Draft == nil {
 		r.pass(TickPeriod)
 		if task := r.Lease("farm-0", r.clock); task != nil {
 			commit, _ := r.perform(task, 0, 1)
@@ -37,7 +37,7 @@ func TestAManifestDoesNotCountOnADiskThatHasFailedSinceItWasOffered(t *testing.T
 	failing.setFaulty(false)
 	for range 30 * time.Second / TickPeriod {
 		r.pass(TickPeriod)
-		for v := range r.fills.volumes() {
+		for v := range r.fills.Volumes() {
 			if holders := r.holders(v.Manifest); len(holders) < 2 {
 				t.Fatalf("the blocks' only records are on the stores %v", holders)
 			}

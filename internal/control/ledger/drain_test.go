@@ -119,7 +119,7 @@ func TestRepairBeginsOnceADrainedStoreIsNoLongerExpected(t *testing.T) {
 
 func TestARacksDrainDoesNotHoldUpTheRepairOfADeadDiskInIt(t *testing.T) {
 	r, _ := newBacklog(t)
-	for r.disks[1].silent = true; r.members.stores[1].live; {
+	for r.disks[1].silent = true; r.members.Stores[1].Live; {
 		r.pass(TickPeriod)
 	}
 	r.drainNodes("store-1 store-4", time.Hour)
@@ -306,8 +306,8 @@ func TestOnlyNodesThatHaveLeftAreForgotten(t *testing.T) {
 	refused("store-1")
 	r.stand("store-1", model.Absent)
 	r.must(r.Forget("op", []string{"farm-7", "store-1"}, r.clock))
-	if got := r.relist(site.Store, "a x c d e f"); got != "0a 2c 3d 4e 5f 6x" || r.members.byName["farm-7"] != nil {
-		t.Errorf("the stores are %s, and farm-7 is %v", got, r.members.byName["farm-7"])
+	if got := r.relist(site.Store, "a x c d e f"); got != "0a 2c 3d 4e 5f 6x" || r.members.ByName["farm-7"] != nil {
+		t.Errorf("the stores are %s, and farm-7 is %v", got, r.members.ByName["farm-7"])
 	}
 	if got := r.startEmpty(1, "new"); got == 1 {
 		t.Error("a new disk has the number of the store that was forgotten")

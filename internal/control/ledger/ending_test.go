@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -95,7 +97,7 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 				r.drain(0, 1)
 			}
 			r.disks[0].silent, r.disks[1].silent = true, true
-			r.pass(SilentAfter + time.Second)
+			r.pass(tracker.SilentAfter + time.Second)
 			r.stand("store-0", model.Absent)
 			r.stand("store-1", model.Absent)
 			r.cut(2, true)
@@ -113,7 +115,7 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 			r.elect()
 			r.drain(2, 3)
 			r.wantStates(model.Complete, model.Complete)
-			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.segments.gone) != 0 {
+			if run := r.Runs()[0]; run.Complete != 2 || run.Damaged != 0 || run.Totals.Rejected != 200 || run.Totals.DeadTime != 0 || len(r.segments.Gone) != 0 {
 				t.Fatalf("the run is %+v", run)
 			}
 			r.stand("store-0", model.Present)
@@ -128,8 +130,8 @@ func TestStoresThatWereWrittenOffBringTheirDecisionsBack(t *testing.T) {
 // wantAllFiledBut demands that only so many segments besides manifests have records.
 func (r *rig) wantAllFiledBut(segments int) {
 	r.Helper()
-	if left := len(r.segments.byID) - len(r.fills.list[0].volumes); left != segments || len(r.fills.list[0].blocks) != 0 {
-		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.fills.list[0].blocks))
+	if left := len(r.segments.ByID) - len(r.fills.List[0].Volumes); left != segments || len(r.fills.List[0].Blocks) != 0 {
+		r.Fatalf("%d segments and %d blocks are not filed", left, len(r.fills.List[0].Blocks))
 	}
 }
 
@@ -227,7 +229,7 @@ func TestNoAllClearComesBeforeUnclaimedDataIsOnTwoRacks(t *testing.T) {
 		"retiring": func(r *rig) func() bool {
 			r.stand("store-0", model.Retired)
 			return func() bool {
-				return slices.ContainsFunc(r.Members(), func(m Member) bool { return m.Node == r.disks[0].node && m.Segments == 0 })
+				return slices.ContainsFunc(r.Members(), func(m roster.Member) bool { return m.Node == r.disks[0].node && m.Segments == 0 })
 			}
 		},
 	} {
@@ -280,7 +282,7 @@ func TestAResultIsDeletedThoughOneOfItsBlocksWasReopenedWhileItWaitedForAnother(
 	r.pass(3 * time.Second)
 	r.drain(0, 1)
 	r.wantStates(model.Complete, model.Complete)
-	for id := range r.segments.byID {
+	for id := range r.segments.ByID {
 		if id.Kind == segment.Result {
 			t.Errorf("%v is left over", id)
 		}
@@ -337,7 +339,7 @@ func TestARunsTotalsLeaveOutTheDecisionsOfADestroyedBlock(t *testing.T) {
 	}
 	want(200, 0)
 	r.disks[0].silent, r.disks[1].silent = true, true
-	r.pass(SilentAfter + time.Second)
+	r.pass(tracker.SilentAfter + time.Second)
 	r.stand("store-0", model.Absent)
 	r.stand("store-1", model.Absent)
 	r.pass(time.Second)

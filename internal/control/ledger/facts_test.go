@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -26,16 +28,16 @@ type factAnswers struct {
 
 func answersOf(l *Ledger, now time.Time) factAnswers {
 	a := factAnswers{News: l.LostRunNews(now)}
-	for _, f := range l.fills.list {
-		if blocks := l.history.admitted(f.Number); len(blocks) > 0 {
+	for _, f := range l.fills.List {
+		if blocks := l.history.Admitted(f.Number); len(blocks) > 0 {
 			a.Admitted = map[ids.Fill]ids.Set{f.Number: blocks}
 		}
-		if l.history.wasTakenBack(f.Number) {
+		if l.history.WasTakenBack(f.Number) {
 			a.TakenBack = append(a.TakenBack, f.Number)
 		}
 	}
-	for _, r := range l.fills.runs {
-		if l.transfers.of(r.Number).Uncounted {
+	for _, r := range l.fills.Runs {
+		if l.transfers.Of(r.Number).Uncounted {
 			a.Uncounted = append(a.Uncounted, r.Number)
 		}
 	}
@@ -69,8 +71,8 @@ func withManyFacts(t *testing.T, version siteversion.Version) *rig {
 		r.must(err)
 		r.pass(5 * time.Second)
 	}
-	r.head.SiteVersion = version
-	r.saveHead()
+	r.txn.Head.SiteVersion = version
+	r.txn.SaveHead()
 	r.cut(1, false)
 	r.pass(time.Second)
 	rollBack := r.mirrorsNow()
@@ -97,31 +99,31 @@ func withManyFacts(t *testing.T, version siteversion.Version) *rig {
 
 func TestRewordingTheHistoryChangesNoFact(t *testing.T) {
 	r := withManyFacts(t, siteversion.Third)
-	before := r.history.facts
+	before := r.history.Facts
 	for key, value := range r.stored {
-		if strings.HasPrefix(key, changePrefix) {
-			r.must(loads(func(_ string, c *storedChange) error {
+		if strings.HasPrefix(key, persist.ChangePrefix) {
+			r.must(loads(func(_ string, c *bulletin.StoredChange) error {
 				c.Detail = "in other words"
-				r.stored[key] = seal(key, mustJSON(c))
+				r.stored[key] = persist.Seal(key, persist.MustJSON(c))
 				return nil
 			})(key, value))
 		}
 	}
-	if r.elect(); !reflect.DeepEqual(r.history.facts, before) {
-		t.Errorf("the facts were %+v, and are %+v", before, r.history.facts)
+	if r.elect(); !reflect.DeepEqual(r.history.Facts, before) {
+		t.Errorf("the facts were %+v, and are %+v", before, r.history.Facts)
 	}
 }
 
 func TestFactsAtSiteVersionTwoAreStoredAsTheReleasedProgramReadsThem(t *testing.T) {
 	r, twin := withManyFacts(t, siteversion.Second), withManyFacts(t, siteversion.Third)
 	for key, value := range r.stored {
-		if text, _ := unseal(key, value); strings.HasPrefix(key, changePrefix) {
+		if text, _ := persist.Unseal(key, value); strings.HasPrefix(key, persist.ChangePrefix) {
 			decoder := json.NewDecoder(bytes.NewReader(text))
 			decoder.DisallowUnknownFields()
 			r.must(decoder.Decode(new(model.Change)))
 		}
 	}
-	if r.elect(); !reflect.DeepEqual(r.history.facts, twin.history.facts) {
-		t.Errorf("its sentences give %+v, and the fields give %+v", r.history.facts, twin.history.facts)
+	if r.elect(); !reflect.DeepEqual(r.history.Facts, twin.history.Facts) {
+		t.Errorf("its sentences give %+v, and the fields give %+v", r.history.Facts, twin.history.Facts)
 	}
 }

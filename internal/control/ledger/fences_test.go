@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
@@ -19,7 +20,7 @@ func (r *rig) silence(stores ...int) {
 	for _, i := range stores {
 		r.disks[i].silent = true
 	}
-	r.pass(SilentAfter + time.Second)
+	r.pass(tracker.SilentAfter + time.Second)
 }
 
 // archiving has block 0 ready for its archive without IDs 0 to 40, and that task leased.
@@ -47,12 +48,12 @@ func TestACommitIsRefusedIfItsGroundsHaveChanged(t *testing.T) {
 			r.park(span(0, 40), 0, 1)
 			r.pass(2 * TickPeriod)
 		}, rpc.ErrLeaseLost},
-		"a store may be switched off": {archiving, func(r *rig, _ *nodeapi.Commit) { r.members.byName["store-3"].Emptied = true }, rpc.ErrLeaseLost},
+		"a store may be switched off": {archiving, func(r *rig, _ *nodeapi.Commit) { r.members.ByName["store-3"].Emptied = true }, rpc.ErrLeaseLost},
 		"the archive has an undecided event": {archiving, func(_ *rig, c *nodeapi.Commit) {
 			c.Counts.Rejected, c.Counts.Undecided = c.Counts.Rejected-1, 1
 		}, rpc.ErrInvalid},
 		"the input is written off": {func(t *testing.T) (*rig, *nodeapi.Task) { return leased(t, 2) }, func(r *rig, c *nodeapi.Commit) {
-			r.segments.writeOff(r.leases.byNumber[c.Lease].seg)
+			r.segments.WriteOff(r.leases.ByNumber[c.Lease].Seg)
 		}, rpc.ErrLeaseLost},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -176,12 +177,12 @@ func TestNoTaskIsNamedBeforeTheLeadersTermIsSafe(t *testing.T) {
 func TestACopyThatIsToBeDeletedNeverCountsAgain(t *testing.T) {
 	r, _ := leased(t, 2)
 	id := r.disks[0].sorted()[0]
-	st := r.members.stores[0]
-	r.segments.deleteCopy(st, id)
-	r.segments.forgetCopy(r.segments.byID[id], st)
+	st := r.members.Stores[0]
+	r.segments.DeleteCopy(st, id)
+	r.segments.ForgetCopy(r.segments.ByID[id], st)
 	r.disks[0].files[id].unsettled = true
 	r.call(r.disks[0]) // the reply is lost
-	if slices.Contains(r.segments.byID[id].source().Stores, "store-0") {
+	if slices.Contains(r.segments.ByID[id].Source().Stores, "store-0") {
 		t.Error("it counts")
 	}
 }
@@ -212,10 +213,10 @@ func TestARetiredStoreThatStillTakesWritesIsNotCalledEmpty(t *testing.T) {
 		r.disks[5].next.Refusing = false
 		r.pass(TickPeriod)
 	}
-	if r.members.stores[5].Emptied {
+	if r.members.Stores[5].Emptied {
 		t.Error("it may be switched off")
 	}
-	if r.pass(time.Second); !r.members.stores[5].Emptied {
+	if r.pass(time.Second); !r.members.Stores[5].Emptied {
 		t.Error("it is never called empty")
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -44,7 +47,7 @@ func oldRun(t *testing.T) *rig {
 func (r *rig) wantAllFiled() {
 	r.Helper()
 	for key := range r.stored {
-		if strings.HasPrefix(key, blockPrefix) || strings.HasPrefix(key, segmentPrefix) && !strings.Contains(key, "manifest") {
+		if strings.HasPrefix(key, persist.BlockPrefix) || strings.HasPrefix(key, persist.SegmentPrefix) && !strings.Contains(key, "manifest") {
 			r.Fatalf("%s is not filed", key)
 		}
 	}
@@ -76,7 +79,7 @@ func TestANewLeaderOfASoundSiteReadsNoManifest(t *testing.T) {
 	r.elect()
 	r.pass(time.Second)
 	storage, run := r.Status(r.clock).Storage, r.Runs()[0]
-	if r.reads != 0 || !storage.Sound(0) || storage.Segments != oldBlocks+len(r.fills.list[0].volumes) {
+	if r.reads != 0 || !storage.Sound(0) || storage.Segments != oldBlocks+len(r.fills.List[0].Volumes) {
 		t.Errorf("it read %d manifests, and storage is %+v", r.reads, storage)
 	}
 	if !run.Drained || run.Complete != oldBlocks || run.Totals.Rejected != oldBlocks*blockIDs || run.IDs.End != oldBlocks*blockIDs {
@@ -140,7 +143,7 @@ func TestFiledArchivesAreKeptOnTwoRacks(t *testing.T) {
 		"a store is silent for long": func(r *rig) {
 			r.disks[2].silent = true
 			r.pass(20 * time.Second)
-			if held := r.members.stores[2].segments(); held != 0 {
+			if held := r.members.Stores[2].Segments(); held != 0 {
 				r.Errorf("%d archives still count on it", held)
 			}
 			r.disks[2].silent = false
@@ -148,7 +151,7 @@ func TestFiledArchivesAreKeptOnTwoRacks(t *testing.T) {
 		"a store is destroyed": func(r *rig) {
 			r.disks[4].wipe()
 			r.disks[4].silent = true
-			r.pass(SilentAfter + time.Second)
+			r.pass(tracker.SilentAfter + time.Second)
 			stand(r, "store-4", model.Absent)
 		},
 		"a store retires": func(r *rig) { stand(r, "store-5", model.Retired) },
@@ -293,8 +296,8 @@ func TestRepairTakesOutOnlyWhatItCanWorkOn(t *testing.T) {
 	lost := len(r.disks[0].files) - r.disks[0].count(segment.Manifest) // the others have those on two racks
 	r.disks[0].silent = true
 	r.pass(time.Minute)
-	if storage := r.Status(r.clock).Storage; len(r.fills.list[0].blocks) > (maxUnfiled+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
-		t.Fatalf("of %d archives on a silent store %d are in memory; storage is %+v", lost, len(r.segments.byID), storage)
+	if storage := r.Status(r.clock).Storage; len(r.fills.List[0].Blocks) > (timeline.MaxUnfiled+1)*volumeBlocks || storage.UnderReplicated != lost || storage.Unchecked == 0 {
+		t.Fatalf("of %d archives on a silent store %d are in memory; storage is %+v", lost, len(r.segments.ByID), storage)
 	}
 }
 
@@ -302,8 +305,8 @@ func TestRepairOfOneStoreNeverUnfilesEverything(t *testing.T) {
 	r := oldRun(t)
 	r.disks[0].wipe()
 	for range 300 {
-		if r.pass(TickPeriod); len(r.fills.list[0].blocks) > (maxUnfiled+1)*volumeBlocks {
-			t.Fatalf("%d blocks are unfiled at once", len(r.fills.list[0].blocks))
+		if r.pass(TickPeriod); len(r.fills.List[0].Blocks) > (timeline.MaxUnfiled+1)*volumeBlocks {
+			t.Fatalf("%d blocks are unfiled at once", len(r.fills.List[0].Blocks))
 		}
 	}
 	r.wantAllFiled()
@@ -319,7 +322,7 @@ func TestASlowStoresLeftoverAmongFiledArchivesIsDeleted(t *testing.T) {
 	slow.silent = true // to the rig, which would have it call at every tick
 	for range 20 {
 		r.obey(slow, r.call(slow))
-		r.pass(2 * filingRest)
+		r.pass(2 * timeline.FilingRest)
 	}
 	r.wantOn(leftover)
 }
@@ -331,8 +334,8 @@ func TestArchivesOnlyOnSilentStoresStayFiled(t *testing.T) {
 			d.silent = silent
 		}
 		r.pass(time.Minute)
-		if storage := r.Status(r.clock).Storage; silent && (storage.UnderReplicated < oldBlocks || storage.Unreachable == 0 || len(r.segments.byID) != len(r.fills.list[0].volumes)) {
-			t.Fatalf("%d archives are in memory; storage is %+v", len(r.segments.byID), storage)
+		if storage := r.Status(r.clock).Storage; silent && (storage.UnderReplicated < oldBlocks || storage.Unreachable == 0 || len(r.segments.ByID) != len(r.fills.List[0].Volumes)) {
+			t.Fatalf("%d archives are in memory; storage is %+v", len(r.segments.ByID), storage)
 		}
 	}
 	r.wantPlacesKnown()
@@ -426,7 +429,7 @@ func TestBlocksWhoseManifestIsDestroyedCountAsDamaged(t *testing.T) {
 	r := oldRun(t)
 	r.elect()
 	for _, d := range r.disks {
-		delete(d.files, r.fills.list[0].volumes[0].Manifest)
+		delete(d.files, r.fills.List[0].Volumes[0].Manifest)
 	}
 	r.disks[0].wipe()
 	r.pass(time.Minute)

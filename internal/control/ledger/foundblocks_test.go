@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -89,8 +90,8 @@ func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
 	putBack()
 	r.passTakingBack(15 * time.Second)
 	r.wantComplete(1, 0) // no readout has told where its first block ends
-	r.wantComplete(r.fills.get(1).runs[1].Number, 1)
-	r.wantComplete(lastNumber(r.fills.runs), 3)
+	r.wantComplete(r.fills.Get(1).Runs[1].Number, 1)
+	r.wantComplete(timeline.LastNumber(r.fills.Runs), 3)
 }
 
 func TestTheResultsOfBlocksThatWereOpenAtALossCountAgain(t *testing.T) {
@@ -103,7 +104,7 @@ func TestTheResultsOfBlocksThatWereOpenAtALossCountAgain(t *testing.T) {
 		r.drain(0, 1)
 		putBack := r.mirrorsNow()
 		r.HoldStageTwo("op", true, r.clock)
-		r.write(segment.ID{Kind: segment.Result, Name: r.next(), Bytes: 1}, span(0, 10), 0, 1) // it was never committed
+		r.write(segment.ID{Kind: segment.Result, Name: r.txn.Next(), Bytes: 1}, span(0, 10), 0, 1) // it was never committed
 		r.end(2)
 		r.start("two")
 		r.goOnFrom(rollBack)
@@ -154,7 +155,7 @@ func TestOnlyTheFreedBlocksOfALostHistoryStayDamaged(t *testing.T) {
 func (r *rig) wantLostInRecovery(run ids.Run, block uint64, want ids.Set, known string) {
 	r.Helper()
 	for range 2 {
-		b, info := r.blocks(run)[block], r.info(r.fills.run(run))
+		b, info := r.blocks(run)[block], r.queries.info(r.fills.Run(run))
 		if b.State != model.Damaged || b.Lacks() == model.LacksNothing || b.Freeable() || !slices.Equal(b.LostInRecovery.IDs, want) || !strings.Contains(b.LostInRecovery.Known, known) {
 			r.Errorf("the block is %+v", b)
 		}

@@ -6,25 +6,21 @@ package ledger
 //
 // A fill that had drained can come from any mirror. One that had not is taken only from the last mirror of its history,
 // since a later one may have decisions that users have seen. Until that is certain, the returned mirrors stay as they are.
-// If the wait is given up, the fill comes back on hold (recoveryhold.go).
+// If the wait is given up, the fill comes back on hold (gating/recoveryhold.go).
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-)
-
-const (
-	runFoundAction = "run taken back"
-	// returnsWithin is how far apart the disks that an operator has brought back together may call.
-	returnsWithin = 10 * time.Second
 )
 
 // returnedMirror is a store's mirror from before the last recovery that lost commits.
@@ -44,14 +40,14 @@ type returnedMirror struct {
 }
 
 // readReturned returns the orders by which a returned mirror is read. While held is true, the store must get no others.
-func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire.Orders, held bool) {
+func (r *recovery) readReturned(st *tracker.Store, sync nodeapi.StoreSync) (_ mirrorwire.Orders, held bool) {
 	at, m := sync.Mirror.Copy, r.returned[st]
 	if (m == nil || m.boot != sync.Boot) && (r.isReturned(at) || r.isReturned(sync.Mirror.Mark)) {
 		if r.returned == nil {
-			r.returned = map[*store]*returnedMirror{}
+			r.returned = map[*tracker.Store]*returnedMirror{}
 		}
 		m = &returnedMirror{boot: sync.Boot, at: at, mark: sync.Mirror.Mark}
-		r.returned[st], r.lastReturn = m, r.now
+		r.returned[st], r.lastReturn = m, r.Now
 		r.recordReturn(st, m.mark)
 	}
 	if !r.isReturned(at) { // only one store in each rack has the mirror
@@ -79,20 +75,20 @@ func (r *recovery) readReturned(st *store, sync nodeapi.StoreSync) (_ mirrorwire
 
 // recordReturn stores the mark with which a store has come back. The store's own is about to be overwritten, and a later
 // leader would then take the store for one that is still away.
-func (r *recovery) recordReturn(st *store, mark mirrorwire.Position) {
-	if r.head.WentOnFrom.Era != 0 && r.isReturned(mark) && mark.Compare(mirrorwire.Later(r.head.WentOnFrom, st.CameBackWith)) > 0 {
+func (r *recovery) recordReturn(st *tracker.Store, mark mirrorwire.Position) {
+	if r.Head.WentOnFrom.Era != 0 && r.isReturned(mark) && mark.Compare(mirrorwire.Later(r.Head.WentOnFrom, st.CameBackWith)) > 0 {
 		st.CameBackWith = mark
-		r.members.save(st.member)
+		r.members.Save(st.NodeEntry)
 	}
 }
 
 // beginRecordOfReturns is called as a recovery goes on without the commits after the ledger's last.
 func (r *recovery) beginRecordOfReturns() {
-	r.head.WentOnFrom = r.commits.At
-	for _, st := range r.members.stores {
+	r.Head.WentOnFrom = r.commits.At
+	for _, st := range r.members.Stores {
 		if st.CameBackWith.Era != 0 {
 			st.CameBackWith = mirrorwire.Position{}
-			r.members.save(st.member)
+			r.members.Save(st.NodeEntry)
 		}
 	}
 }
@@ -101,19 +97,13 @@ func (r *recovery) beginRecordOfReturns() {
 // those, or decisions on blocks that are still open.
 func (r *recovery) isReturned(at mirrorwire.Position) bool {
 	return r.commits.Lossy && at.Era != 0 && at.Era < r.commits.Lineage.Since &&
-		(r.fills.mayLackUpTo(at.Run+1) || r.history.owesSkip() || slices.ContainsFunc(r.fills.list, func(f *fill) bool { return f.firstOpen < f.doubtedBefore && !f.drained() }))
-}
-
-// mayLackUpTo reports whether any number up to the given one is lost or skipped.
-func (fs *fills) mayLackUpTo(number ids.Run) bool {
-	lost, skipped := fs.lostRuns(), fs.head.SkippedRuns.Set
-	return len(lost) > 0 && lost[0] <= number || len(skipped) > 0 && skipped[0].First <= uint64(number)
+		(r.fills.MayLackUpTo(at.Run+1) || r.history.OwesSkip() || slices.ContainsFunc(r.fills.List, func(f *timeline.Fill) bool { return f.FirstOpen < f.DoubtedBefore && !f.Drained() }))
 }
 
 // newestReturned returns the store whose returned mirror is to be dealt with first, or nil.
-func (r *recovery) newestReturned() (newest *store) {
+func (r *recovery) newestReturned() (newest *tracker.Store) {
 	for st, m := range r.returned {
-		if !m.done && (st.live || m.whole) && (newest == nil || cmp.Or(m.at.Compare(r.returned[newest].at), newest.Node.Index-st.Node.Index) > 0) {
+		if !m.done && (st.Live || m.whole) && (newest == nil || cmp.Or(m.at.Compare(r.returned[newest].at), newest.Node.Index-st.Node.Index) > 0) {
 			newest = st
 		}
 	}
@@ -121,7 +111,7 @@ func (r *recovery) newestReturned() (newest *store) {
 }
 
 // keepsMirror reports whether a store's mirror, which is at this position, must not be overwritten yet.
-func (r *recovery) keepsMirror(st *store, at mirrorwire.Position) bool {
+func (r *recovery) keepsMirror(st *tracker.Store, at mirrorwire.Position) bool {
 	m, newest := r.returned[st], r.returned[r.newestReturned()]
 	if m == nil || m.done && !m.failed || !r.isReturned(at) {
 		return false
@@ -129,35 +119,35 @@ func (r *recovery) keepsMirror(st *store, at mirrorwire.Position) bool {
 	return !m.done && (newest == nil || newest.waits == nil) || !r.needsReturnedStores()
 }
 
-func (r *recovery) disksAreReturning() bool { return r.now.Sub(r.lastReturn) < returnsWithin }
+func (r *recovery) disksAreReturning() bool { return r.Now.Sub(r.lastReturn) < bulletin.ReturnsWithin }
 
 // needsReturnedStores reports whether no commit can become safe unless the returned stores mirror it.
 func (r *recovery) needsReturnedStores() bool {
-	others := r.members.racks(func(st *store) bool {
+	others := r.members.Racks(func(st *tracker.Store) bool {
 		m := r.returned[st]
-		return st.takesWrites() && (m == nil || m.done && !m.failed)
+		return st.TakesWrites() && (m == nil || m.done && !m.failed)
 	})
-	return !r.disksAreReturning() && others < r.members.mirrorRacks() && r.members.racks((*store).takesWrites) >= r.members.mirrorRacks()
+	return !r.disksAreReturning() && others < r.members.MirrorRacks() && r.members.Racks((*tracker.Store).TakesWrites) >= r.members.MirrorRacks()
 }
 
 // isLast reports whether the disks show that a history has no later mirror. Each of its safe commits was in two racks, so
 // one rack of its stores may stay away. A store that runs on the disk with which the recovery went on counts as back if
 // the mirror has that disk as silent, which explains why it lacks those commits. Otherwise it may be an old disk, and
 // counts only if strict is not set.
-func (r *recovery) isLast(m *returnedMirror, found *members, strict bool) bool {
-	away := found.racks(func(st *store) bool {
-		own := r.members.byName[st.Node.Name()]
-		runs := own != nil && own.store.live && own.store.begun
-		back := own != nil && r.hasReturned(own.store) || runs && (!strict || st.Silent && st.Disk == own.Disk)
+func (r *recovery) isLast(m *returnedMirror, found *roster.Members, strict bool) bool {
+	away := found.Racks(func(st *tracker.Store) bool {
+		own := r.members.ByName[st.Node.Name()]
+		runs := own != nil && own.Store.Live && own.Store.Begun
+		back := own != nil && r.hasReturned(own.Store) || runs && (!strict || st.Silent && st.Disk == own.Disk)
 		return st.Standing == model.Present && st.Boot != 0 && !back
 	})
-	behind := slices.ContainsFunc(r.members.stores, func(st *store) bool {
+	behind := slices.ContainsFunc(r.members.Stores, func(st *tracker.Store) bool {
 		return st.CameBackWith.Compare(m.at) > 0 || r.returned[st] != nil && r.returned[st].mark.Compare(m.at) > 0
 	})
 	return away < 2 && !behind
 }
 
-func (r *recovery) hasReturned(st *store) bool {
+func (r *recovery) hasReturned(st *tracker.Store) bool {
 	knew := st.CameBackWith
 	if m := r.returned[st]; m != nil {
 		knew = mirrorwire.Later(knew, mirrorwire.Later(m.at, m.mark))
@@ -172,13 +162,13 @@ func (r *recovery) vouchForReturned(who string) {
 		m.vouched = true
 	}
 	if r.dueMirror() != before {
-		r.history.record(who, recoverAction, "takes lost runs back without waiting for further disks")
-		r.history.recordLostCommits()
+		r.history.Record(who, bulletin.RecoverAction, "takes lost runs back without waiting for further disks")
+		r.history.RecordLostCommits()
 	}
 }
 
 // dueMirror returns the store whose mirror has been read and may have something to give now, or nil.
-func (r *recovery) dueMirror() *store {
+func (r *recovery) dueMirror() *tracker.Store {
 	st := r.newestReturned()
 	if m := r.returned[st]; m == nil || !m.whole || m.waits != nil && m.waits() || r.records != nil || !r.commits.Current() {
 		return nil
@@ -213,7 +203,7 @@ func (r *recovery) takeBackRuns() {
 	}
 	if err := r.takeFrom(m, st.Node.Name()); err != nil {
 		m.failed = true
-		r.history.recordOnce("mirror unreadable", fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err))
+		r.history.RecordOnce("mirror unreadable", fmt.Sprintf("%s: no lost run can be taken back from it: %v", st.Node.Name(), err))
 	}
 	if m.waits == nil && r.records == nil {
 		read := m.reader.At.Era != 0
@@ -229,23 +219,23 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	if m.reader.At.Era == 0 {
 		return nil
 	}
-	found, err := Open(r.config, m.reader.Records, r.now)
-	if err != nil || found.head.ID != r.head.ID {
+	found, err := Open(r.config, m.reader.Records, r.Now)
+	if err != nil || found.txn.Head.ID != r.Head.ID {
 		return err
 	}
-	obstacle := func(f *fill) string {
-		switch whole := r.fills.hasPlaceFor(f); {
-		case f.Number > r.fills.newestNumber() && len(r.fills.open()) > 0: // the readouts would end the open fill for a later one
+	obstacle := func(f *timeline.Fill) string {
+		switch whole := r.fills.HasPlaceFor(f); {
+		case f.Number > r.fills.NewestNumber() && len(r.fills.Open()) > 0: // the readouts would end the open fill for a later one
 			return "the present fill has ended"
-		case (!whole || !f.drained()) && !r.isLast(m, found.members, whole) && !m.vouched && !r.needsReturnedStores():
+		case (!whole || !f.Drained()) && !r.isLast(m, found.members, whole) && !m.vouched && !r.needsReturnedStores():
 			return "no other disk can have later records of it; if all disks are back, or no more will return, give `kestrel recover --lose-data` again"
 		}
 		return ""
 	}
-	var taken, waiting []*fill
-	for _, f := range found.fills.list {
+	var taken, waiting []*timeline.Fill
+	for _, f := range found.fills.List {
 		switch {
-		case f.lost() || !r.fills.hasPlaceFor(f) && len(r.toAdmit(found, f))+len(r.resultsToAdmit(f)) == 0:
+		case f.Lost() || !r.fills.HasPlaceFor(f) && len(r.toAdmit(found, f))+len(r.resultsToAdmit(f)) == 0:
 		case obstacle(f) == "":
 			taken = append(taken, f)
 		default:
@@ -254,18 +244,18 @@ func (r *recovery) takeFrom(m *returnedMirror, store string) error {
 	}
 	// The end of the term forgets which disks are back, so the fills that could be taken wait a moment for the others.
 	waits := func() bool {
-		return (len(taken) == 0 || r.disksAreReturning()) && !slices.ContainsFunc(waiting, func(f *fill) bool { return obstacle(f) == "" })
+		return (len(taken) == 0 || r.disksAreReturning()) && !slices.ContainsFunc(waiting, func(f *timeline.Fill) bool { return obstacle(f) == "" })
 	}
 	if len(waiting) > 0 && waits() {
 		m.waits = waits
-		r.history.recordFactOnce(runAwaitedAction, subject{Run: waiting[0].Number.FirstRun()},
+		r.history.RecordFactOnce(bulletin.RunAwaitedAction, timeline.Subject{Run: waiting[0].Number.FirstRun()},
 			fmt.Sprintf("what was lost of run %d is on a disk that has returned, and is taken back once %s", waiting[0].Number, obstacle(waiting[0])))
 	} else if len(taken) > 0 {
 		r.records, err = r.withFills(m.reader.Records, found, taken, store, r.isLast(m, found.members, true))
 	}
 	if r.records == nil {
-		r.history.noteOutcomesIn(found, r.transfers, nil)
-		r.gates.holdDecided(found)
+		noteOutcomesIn(r.history, found, r.transfers, nil)
+		holdDecided(r.gates, found)
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -63,13 +65,13 @@ func TestALostRunIsTakenBackWhenAMirrorThatHasItReturns(t *testing.T) {
 		}
 		bringBack()
 		for range 2 { // the second time, from the new mirrors
-			if lost := r.fills.lostRuns(); len(lost) > 0 || r.LostRunNews(r.clock) != nil {
+			if lost := r.fills.LostRuns(); len(lost) > 0 || r.LostRunNews(r.clock) != nil {
 				t.Fatalf("runs %v are lost, and the history is %+v", lost, r.History(0))
 			}
 			if after := r.blocks(2); !reflect.DeepEqual(after, before) || after[0].Archive.Segment.Kind != segment.Archive {
 				t.Errorf("its blocks were %+v, and are %+v", before, after)
 			}
-			if menu, err := r.Menu("v2"); string(menu.Text) != "second" || goesOn != (len(r.fills.open()) == 1) {
+			if menu, err := r.Menu("v2"); string(menu.Text) != "second" || goesOn != (len(r.fills.Open()) == 1) {
 				t.Errorf("its menu is %+v, %v, and the runs are %+v", menu, err, r.Runs())
 			}
 			r.wantOn(before[0].Archive.Segment, 0, 1)
@@ -112,7 +114,7 @@ func (r *rig) wantComplete(number ids.Run, blocks uint64) {
 		r.pass(time.Second)
 		r.drain(0, 1)
 	}
-	if got := r.fills.run(number); got == nil || got.fill.lost() || !got.drained() || got.complete != blocks || got.damaged > 0 {
+	if got := r.fills.Run(number); got == nil || got.OwnFill.Lost() || !got.Drained() || got.Complete != blocks || got.Damaged > 0 {
 		r.Fatalf("run %d lacks some of its %d blocks: %+v\n%+v", number, blocks, r.Runs(), r.History(0))
 	}
 }
@@ -148,8 +150,8 @@ func TestAFillThatWasLostUnderBeamIsTakenBackWithWhatWasNotYetClaimed(t *testing
 		r.passTakingBack(5 * time.Second)
 		r.wantComplete(2, max(c.reported, c.parked-1))
 		r.elect()
-		if last := r.fills.get(2).lastRun(); last.Late != (c.parked > c.reported) {
-			t.Errorf("with %+v, the fill's last run is %+v", c, last.runRecord)
+		if last := r.fills.Get(2).LastRun(); last.Late != (c.parked > c.reported) {
+			t.Errorf("with %+v, the fill's last run is %+v", c, last.RunRecord)
 		} else if last.Late {
 			r.wantComplete(last.Number, 1)
 		}
@@ -195,7 +197,7 @@ func TestABacklogIsTakenBackOnlyFromTheLastMirrorOfItsHistory(t *testing.T) {
 		if r.passTakingBack(5 * time.Second); !r.Runs()[1].Lost {
 			t.Fatal("the backlog is judged again, although other disks may have its decisions")
 		}
-		r.wantInHistory(runAwaitedAction, "recover --lose-data")
+		r.wantInHistory(bulletin.RunAwaitedAction, "recover --lose-data")
 		if othersReturn {
 			putBack()
 		} else {
@@ -248,7 +250,7 @@ func TestALostBacklogDoesNotWaitForDisksThatRunAndWereOffInItsTime(t *testing.T)
 				d.wipe()
 			}
 		}
-		if r.passTakingBack(20 * time.Second); (r.fills.run(2) == nil) != replaced {
+		if r.passTakingBack(20 * time.Second); (r.fills.Run(2) == nil) != replaced {
 			t.Errorf("with disks replaced: %v, the history is %+v", replaced, r.History(0))
 		}
 	}
@@ -303,7 +305,7 @@ func TestALostRunsPagesAreTakenBackWithoutTheSegmentsOfOtherFills(t *testing.T) 
 		r.pass(TickPeriod)
 	}
 	r.cutRunTwo(12)
-	if r.pass(20 * time.Second); !slices.ContainsFunc(r.pages.list, func(p *page) bool { return len(p.blocks) == 2 }) {
+	if r.pass(20 * time.Second); !slices.ContainsFunc(r.pages.List, func(p *timeline.Page) bool { return len(p.Blocks) == 2 }) {
 		t.Fatal("no page has segments of both fills")
 	}
 	putBack := r.mirrorsNow()
@@ -332,19 +334,19 @@ func TestALostRunReturnsWithItsPayloadsReleasesAndHold(t *testing.T) {
 	r.pass(time.Second)
 	_, err := r.StorePayload("abc", file, r.clock)
 	r.must(err)
-	r.payloads.set(model.PayloadRange{Name: "align", Run: 2, Blocks: ids.One(0), State: model.Given, Hash: "abc"})
-	r.gates.saveOrder(model.RunOrder{HeldRuns: []ids.Run{2}})
+	r.payloads.Set(model.PayloadRange{Name: "align", Run: 2, Blocks: ids.One(0), State: model.Given, Hash: "abc"})
+	r.gates.SaveOrder(model.RunOrder{HeldRuns: []ids.Run{2}})
 	r.pass(time.Second)
 	putBack := r.mirrorsNow()
 	r.goOnFrom(rollBack)
 	put("2222222222")
 	putBack()
 	r.passTakingBack(5 * time.Second)
-	if given, _ := r.payloads.table.At("align", 2, 0); given.Hash != "abc" || !r.gates.held(2) {
-		t.Errorf("run 2 has the payload %+v, and the holds are %+v", given, r.gates.order)
+	if given, _ := r.payloads.Table.At("align", 2, 0); given.Hash != "abc" || !r.gates.Held(2) {
+		t.Errorf("run 2 has the payload %+v, and the holds are %+v", given, r.gates.Order)
 	}
-	if _, err := r.Release("1111111111"); err != nil || r.releases.named("physics").Hash != "2222222222" {
-		t.Errorf("the lost release gives %v, and its name stands for %+v", err, r.releases.named("physics"))
+	if _, err := r.Release("1111111111"); err != nil || r.releases.Named("physics").Hash != "2222222222" {
+		t.Errorf("the lost release gives %v, and its name stands for %+v", err, r.releases.Named("physics"))
 	}
 }
 
@@ -363,7 +365,7 @@ func TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused(t *testing.T)
 		d.restart()
 	}
 	r.passTakingBack(20 * time.Second)
-	if r.fills.run(lost) != nil || !r.fills.isSkipped(ids.Fill(lost)) || r.fills.nextNumber() <= lost {
+	if r.fills.Run(lost) != nil || !r.fills.IsSkipped(ids.Fill(lost)) || r.fills.NextNumber() <= lost {
 		t.Errorf("the lost number %d is not passed over: %+v", lost, r.Runs())
 	}
 }
@@ -393,7 +395,7 @@ func TestALostFillsFurtherRunsKeepTheirNumbersAndReturn(t *testing.T) {
 	for _, chosen := range []ids.Run{0, 1} {
 		r := newRig(t, 2)
 		if r.finish(); chosen != 0 {
-			r.history.noteChosen("op", chosen)
+			r.history.NoteChosen("op", chosen)
 			r.pass(time.Second)
 		}
 		rollBack := r.mirrorsNow()
@@ -401,11 +403,11 @@ func TestALostFillsFurtherRunsKeepTheirNumbersAndReturn(t *testing.T) {
 		r.pass(time.Second)
 		further := r.nextRun(0)
 		putBack := r.mirrorsNow()
-		if r.goOnFrom(rollBack); r.fills.nextNumber() <= further && !r.history.owesSkip() {
+		if r.goOnFrom(rollBack); r.fills.NextNumber() <= further && !r.history.OwesSkip() {
 			t.Errorf("the next run would be another run %d", further)
 		}
 		putBack()
-		if r.passTakingBack(5 * time.Second); r.fills.run(further) == nil {
+		if r.passTakingBack(5 * time.Second); r.fills.Run(further) == nil {
 			t.Errorf("run %d is not taken back", further)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -35,7 +38,7 @@ func (r *rig) tryFree(request userapi.Free, d time.Duration) (done bool) {
 	r.Helper()
 	for range d / TickPeriod {
 		waiting, err := r.Free("op", request, r.clock)
-		if !errors.Is(err, ErrAgain) && !errors.Is(err, rpc.ErrNotReady) {
+		if !errors.Is(err, catalog.ErrAgain) && !errors.Is(err, rpc.ErrNotReady) {
 			r.must(err)
 		}
 		if r.pass(TickPeriod); waiting == 0 && err == nil {
@@ -94,7 +97,7 @@ func TestAnArchiveStaysUntilItsReplacementIsOnTwoRacks(t *testing.T) {
 	if r.tryFree(request, 10*time.Second) {
 		t.Fatal("freed with one replacement")
 	}
-	r.pass(2 * freePatience)
+	r.pass(2 * bulletin.FreePatience)
 	r.wantOnlyArchives()
 	r.wantOn(request.Blocks[0].Segment, 0, 2)
 	r.disks[2].failing = false
@@ -156,7 +159,7 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 		"election":     func(r *rig, _ *disk) { r.elect() },
 		"restart":      func(_ *rig, d *disk) { d.restart() },
 		"wipe":         func(_ *rig, d *disk) { d.wipe() },
-		"silence":      func(r *rig, d *disk) { d.silent = true; r.pass(2 * SilentAfter); d.silent = false },
+		"silence":      func(r *rig, d *disk) { d.silent = true; r.pass(2 * tracker.SilentAfter); d.silent = false },
 		"control lost": func(r *rig, _ *disk) { r.restore(nil); r.recover() },
 	}
 	for name, fault := range faults {
@@ -169,7 +172,7 @@ func TestFreeingSurvivesAFaultAtAnyMoment(t *testing.T) {
 						fault(r, r.disks[2*random.IntN(2)])
 					}
 					done := r.tryFree(request, TickPeriod)
-					for number, b := range r.fills.get(1).blocks {
+					for number, b := range r.fills.Get(1).Blocks {
 						if len(r.holders(*b.Archive)) == 0 {
 							t.Fatalf("tick %d: block %d has no copy of %v", tick, number, b.Archive)
 						}
@@ -205,7 +208,7 @@ func TestNoBlockIsFreedOnceItsCallerHasGone(t *testing.T) {
 	r.disks[0].failing, r.disks[2].failing = true, true
 	r.tryFree(request, 5*time.Second)
 	r.disks[0].failing, r.disks[2].failing = false, false
-	r.pass(2 * freePatience)
+	r.pass(2 * bulletin.FreePatience)
 	for _, b := range r.blocks(1) {
 		if b.Freed != nil || b.Archive.Segment != request.Blocks[b.Block].Segment {
 			t.Errorf("block %d is freed to %+v", b.Block, b.Freed)

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -45,8 +48,8 @@ func waitFor(limit time.Duration) conditions.Rule {
 
 func newGateRig(t *testing.T, rules ...conditions.Rule) *gateRig {
 	r := newRig(t, 2)
-	r.menus.list[0].Conditions = rules
-	r.dirty[numberedKey(menuPrefix, 0)] = r.menus.record(0)
+	r.menus.List[0].Conditions = rules
+	r.txn.Dirty[persist.NumberedKey(persist.MenuPrefix, 0)] = r.menus.Record(0)
 	r.config.PageSegments = testPageSegments
 	r.elect()
 	r.pass(time.Second)
@@ -55,7 +58,7 @@ func newGateRig(t *testing.T, rules ...conditions.Rule) *gateRig {
 
 // beginRun labels the fill's blocks from that one on as the next run.
 func (r *gateRig) beginRun(block uint64) {
-	r.fills.beginRun(runRecord{Fill: 1, First: block, Marked: block, Menu: "v1"})
+	r.fills.BeginRun(timeline.RunRecord{Fill: 1, First: block, Marked: block, Menu: "v1"})
 }
 
 // parkBlocks parks that many segments for each of the fill's first blocks.
@@ -119,7 +122,7 @@ func (r *gateRig) finish(task *nodeapi.Task) error {
 		parked.Add(parcel.Verdict{Range: p.IDs.Span(), Outcome: parcel.Outcome{Reason: parcel.Parked}})
 		menu := model.AfterMoves([]parcel.Sheet{parked}, task.Moves)[0].Menu
 		versions[p.Block] = conditions.WithStageTwo(menu, terms.Payloads[menu])
-		payload, _ := r.menus.sets[terms.Payloads[menu]].Find("alignment")
+		payload, _ := r.menus.Sets[terms.Payloads[menu]].Find("alignment")
 		if decided, letters[p.Block] = append(decided, p), (payload.Hash + "-")[:1]; payload.FellBack {
 			letters[p.Block] += "!"
 		}
@@ -229,7 +232,7 @@ func TestAPayloadNeedsTwoRacksAndAKnownNameAndRun(t *testing.T) {
 		t.Errorf("giving it returns %v", err)
 	}
 	r.store("a", 0, 1)
-	for _, bad := range []userapi.GivePayload{{Name: "alinement", Run: 1}, {Name: "a/b", Run: 1}, {Name: "alignment", Run: maxRuns + 1}, {Name: "alignment", Run: 1, Blocks: ids.Range{First: 3, End: 2}}} {
+	for _, bad := range []userapi.GivePayload{{Name: "alinement", Run: 1}, {Name: "a/b", Run: 1}, {Name: "alignment", Run: timeline.MaxRuns + 1}, {Name: "alignment", Run: 1, Blocks: ids.Range{First: 3, End: 2}}} {
 		bad.Hash = request.Hash
 		if _, err := r.GivePayload("job", bad, r.clock); err == nil {
 			t.Errorf("%+v is accepted", bad)
@@ -259,7 +262,7 @@ func TestBlocksFallBackAtTheMenusTimeAndALatePayloadGetsTheRest(t *testing.T) {
 	r.pass(6 * time.Second)
 	r.parkBlocks(6, 2, true)
 	r.give("a", 1, ids.One(0))
-	blockOneEnded := r.fills.get(1).start.Add(2 * time.Second)
+	blockOneEnded := r.fills.Get(1).Started.Add(2 * time.Second)
 	r.work(blockOneEnded.Add(time.Minute).Sub(r.clock) - TickPeriod)
 	r.wantUsed("a . . . . .")
 	r.work(1900 * time.Millisecond)
@@ -402,14 +405,14 @@ func TestWaitingRunsStayInPagesWhileOthersDrain(t *testing.T) {
 	watch := func(d time.Duration) {
 		t.Helper()
 		for range d / time.Second {
-			if r.work(time.Second); len(r.storedKeys(segmentPrefix+"buffer")) > 8*testPageSegments {
-				t.Fatalf("%d waiting segments are in memory", len(r.storedKeys(segmentPrefix+"buffer")))
+			if r.work(time.Second); len(r.storedKeys(persist.SegmentPrefix+"buffer")) > 8*testPageSegments {
+				t.Fatalf("%d waiting segments are in memory", len(r.storedKeys(persist.SegmentPrefix+"buffer")))
 			}
 		}
 	}
 	r.work(20 * time.Second)
-	pages, reads := r.storedKeys(pagePrefix), r.reads
-	if watch(5 * time.Second); !slices.Equal(pages, r.storedKeys(pagePrefix)) || r.reads != reads || r.Status(r.clock).Backlog.Waiting != 16*blocks {
+	pages, reads := r.storedKeys(catalog.PagePrefix), r.reads
+	if watch(5 * time.Second); !slices.Equal(pages, r.storedKeys(catalog.PagePrefix)) || r.reads != reads || r.Status(r.clock).Backlog.Waiting != 16*blocks {
 		t.Fatalf("pages are read or written while all wait: %+v", r.Status(r.clock).Backlog)
 	}
 
@@ -435,7 +438,7 @@ func TestWaitingRunsStayInPagesWhileOthersDrain(t *testing.T) {
 	r.give("c", 3, ids.Range{})
 	watch(40 * time.Second)
 	r.wantUsed(strings.TrimSpace(strings.Repeat("a ", blocks) + strings.Repeat("b ", blocks) + strings.Repeat("c ", blocks) + strings.Repeat("d ", blocks)))
-	if left := r.storedKeys(pagePrefix); len(left) > 0 {
+	if left := r.storedKeys(catalog.PagePrefix); len(left) > 0 {
 		t.Errorf("the ledger keeps %v", left)
 	}
 }
@@ -450,14 +453,14 @@ func TestAMenuThatTheLedgerDidNotForeseeGetsItsPayloadsToo(t *testing.T) {
 	}
 	r.give("a", 1, ids.Range{})
 	r.pass(TickPeriod)
-	if terms := r.Lease("farm-0", r.clock).Terms[0]; r.menus.sets[terms.Payloads["v2"]][0].Hash != hashOf("a") {
+	if terms := r.Lease("farm-0", r.clock).Terms[0]; r.menus.Sets[terms.Payloads["v2"]][0].Hash != hashOf("a") {
 		t.Errorf("the terms are %+v", terms)
 	}
 }
 
 func TestStageOneTakesAPayloadAtABoundaryAndKeepsItsMove(t *testing.T) {
 	r := newGateRig(t, waitForever)
-	r.fills.get(1).evidence.clockIsSound = true
+	r.fills.Get(1).Evidence.ClockIsSound = true
 	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waitForever}}, r.clock)
 	r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock)
 	if r.give("a", 1, ids.Range{First: 20, End: 30}); r.PayloadsDue(r.clock) != "" {
@@ -476,7 +479,7 @@ func TestStageOneTakesAPayloadAtABoundaryAndKeepsItsMove(t *testing.T) {
 	if change := orders.Open[0].Menus[1]; err != nil || change.Menu != due || change.FromBlock < 20 || sets.HashIn(1, "alignment") != hashOf("a") || string(text) != "name: first" {
 		t.Errorf("the orders have %+v, with the text %q: %v", change, orders.Menus[due].Text, err)
 	}
-	if moved := r.MovedTo(r.clock); r.PayloadsDue(r.clock) != "" || !slices.Equal(moved, []string{"v2"}) || len(r.storedKeys(menuPrefix)) != 2 {
-		t.Errorf("version %q is due, the moves lead to %v, and the stored menus are %v", r.PayloadsDue(r.clock), moved, r.storedKeys(menuPrefix))
+	if moved := r.MovedTo(r.clock); r.PayloadsDue(r.clock) != "" || !slices.Equal(moved, []string{"v2"}) || len(r.storedKeys(persist.MenuPrefix)) != 2 {
+		t.Errorf("version %q is due, the moves lead to %v, and the stored menus are %v", r.PayloadsDue(r.clock), moved, r.storedKeys(persist.MenuPrefix))
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -63,20 +66,20 @@ func TestASegmentThatCannotBeReadIsDeletedOnlyIfNothingCanNeedIt(t *testing.T) {
 		change func(*rig)
 	}{
 		"a run is open":                  {buffer, func(r *rig) { r.start("two") }},
-		"a segment is destroyed":         {buffer, func(r *rig) { r.segments.gone[&seg{}] = struct{}{} }},
+		"a segment is destroyed":         {buffer, func(r *rig) { r.segments.Gone[&tracker.Segment{}] = struct{}{} }},
 		"a recovery lost commits":        {buffer, lossy},
-		"it is already kept":             {buffer, func(r *rig) { r.deletions.keep(buffer, func() bool { return true }) }},
-		"a block is open":                {result, func(r *rig) { r.fills.get(1).firstOpen = 0 }},
-		"the name was never given":       {result, func(r *rig) { r.serial = 0 }},
+		"it is already kept":             {buffer, func(r *rig) { r.deletions.Keep(buffer, func() bool { return true }) }},
+		"a block is open":                {result, func(r *rig) { r.fills.Get(1).FirstOpen = 0 }},
+		"the name was never given":       {result, func(r *rig) { r.txn.Serial = 0 }},
 		"a manifest of lost commits":     {manifest, lossy},
-		"a manifest with a strange name": {manifest, func(r *rig) { r.serial = 0 }},
+		"a manifest with a strange name": {manifest, func(r *rig) { r.txn.Serial = 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, _ := transferred(t)
-			if !r.deletions.cannotMatter(c.id) {
+			if !r.deletions.CannotMatter(c.id) {
 				t.Fatal("it is kept after a run that has drained")
 			}
-			if c.change(r); r.deletions.cannotMatter(c.id) {
+			if c.change(r); r.deletions.CannotMatter(c.id) {
 				t.Error("it would be deleted")
 			}
 		})
@@ -167,7 +170,7 @@ func TestAnOutputOfTheWrongShapeIsRefused(t *testing.T) {
 		"an unknown grade":                      {judging, func(_ *rig, c *nodeapi.Commit) { c.Parts = graded(parcel.Grades, slices.Clone(c.Parts)) }},
 		"an unknown store":                      {judging, func(_ *rig, c *nodeapi.Commit) { c.Stores[0] = "store-9" }},
 		"a farm node for a store":               {judging, func(_ *rig, c *nodeapi.Commit) { c.Stores[0] = "farm-1" }},
-		"a store that is written off":           {judging, func(r *rig, _ *nodeapi.Commit) { r.members.stores[2].Standing = model.Absent }},
+		"a store that is written off":           {judging, func(r *rig, _ *nodeapi.Commit) { r.members.Stores[2].Standing = model.Absent }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, task := c.begin(t)
@@ -181,26 +184,26 @@ func TestAnOutputOfTheWrongShapeIsRefused(t *testing.T) {
 }
 
 func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
-	for name, spoil := range map[string]func(*rig, *store){
-		"it is present":          func(_ *rig, st *store) { st.Standing = model.Present },
-		"it owes a round":        func(_ *rig, st *store) { st.offered = st.refusing },
-		"it owes an inventory":   func(_ *rig, st *store) { st.inventoried = false },
-		"it holds a segment":     func(_ *rig, st *store) { st.filed.Count = 1 },
-		"a sweep is under way":   func(r *rig, _ *store) { r.allClear.beginSweep() },
-		"the leader is not safe": func(r *rig, _ *store) { r.mirrors.beginEra() },
-		"one rack has a mirror":  func(r *rig, _ *store) { r.dropMirrorsBut(0) },
+	for name, spoil := range map[string]func(*rig, *tracker.Store){
+		"it is present":          func(_ *rig, st *tracker.Store) { st.Standing = model.Present },
+		"it owes a round":        func(_ *rig, st *tracker.Store) { st.Offered = st.Refusing },
+		"it owes an inventory":   func(_ *rig, st *tracker.Store) { st.Inventoried = false },
+		"it holds a segment":     func(_ *rig, st *tracker.Store) { st.Filed.Count = 1 },
+		"a sweep is under way":   func(r *rig, _ *tracker.Store) { r.allClear.BeginSweep() },
+		"the leader is not safe": func(r *rig, _ *tracker.Store) { r.mirrors.BeginEra() },
+		"one rack has a mirror":  func(r *rig, _ *tracker.Store) { r.dropMirrorsBut(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			r.stand("store-5", model.Retired)
 			r.pass(10 * time.Second)
-			st := r.members.stores[5]
+			st := r.members.Stores[5]
 			if !st.Emptied {
 				t.Fatal("it is never called empty")
 			}
 			st.Emptied = false
 			spoil(r, st)
-			if r.allClear.noteEmptied(); st.Emptied {
+			if r.allClear.NoteEmptied(); st.Emptied {
 				t.Error("it may be switched off")
 			}
 		})
@@ -208,7 +211,7 @@ func TestARetiredStoreIsCalledEmptyOnlyWhenEveryConditionHolds(t *testing.T) {
 }
 
 func (r *rig) dropMirrorsBut(rack int) {
-	for _, st := range r.members.stores {
+	for _, st := range r.members.Stores {
 		if st.Node.Rack != rack {
 			r.commits.DropMirror(st.Node.Index)
 		}
@@ -267,10 +270,10 @@ func TestWhichStoresANewLeaderWaitsFor(t *testing.T) {
 	}{
 		"two racks are enough":                   {calling: []int{0, 1, 3, 4}, current: true},
 		"unless a store has restarted":           {restarted: true, calling: []int{0, 1, 3, 4}},
-		"until the rest have had time to call":   {restarted: true, calling: []int{0, 1, 3, 4}, waited: 2 * SilentAfter, current: true},
+		"until the rest have had time to call":   {restarted: true, calling: []int{0, 1, 3, 4}, waited: 2 * tracker.SilentAfter, current: true},
 		"an empty ledger gives all time to call": {empty: true, calling: []int{0, 1, 3, 4}},
-		"and waits for the last one":             {empty: true, calling: []int{0, 1, 2, 3, 4}, waited: 2 * SilentAfter},
-		"or for whole racks":                     {empty: true, calling: []int{0, 3}, waited: 2 * SilentAfter},
+		"and waits for the last one":             {empty: true, calling: []int{0, 1, 2, 3, 4}, waited: 2 * tracker.SilentAfter},
+		"or for whole racks":                     {empty: true, calling: []int{0, 3}, waited: 2 * tracker.SilentAfter},
 		"until all have called":                  {empty: true, calling: []int{0, 1, 2, 3, 4, 5}, current: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -340,7 +343,7 @@ func TestWithTheMirrorsStalledNoCommandIsConfirmedAndOnlyThoseThatDecideNothingR
 
 func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 	at := mirrorwire.Position{Era: 1, Seq: 1}
-	for name, report := range map[string]storeReport{"name": {ledger: "old"}, "mark": {Report: mirrorwire.Report{Mark: at}}, "mirror": {Report: mirrorwire.Report{Copy: at}}} {
+	for name, report := range map[string]roster.StoreReport{"name": {Ledger: "old"}, "mark": {Report: mirrorwire.Report{Mark: at}}, "mirror": {Report: mirrorwire.Report{Copy: at}}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			for _, d := range r.disks {
@@ -350,7 +353,7 @@ func TestASiteDoesNotStartAfreshWhileAStoreKnowsOfALedger(t *testing.T) {
 			r.elect()
 			r.commits.MarkStale("a store knew more")
 			r.pass(time.Second)
-			r.staleCheck.note(r.members.stores[0], report)
+			r.staleCheck.Note(r.members.Stores[0], report)
 			r.recovery.readable[0] = mirrorwire.Position{}
 			if _, err := r.Recover("op", userapi.Recover{}, r.clock); !errors.Is(err, rpc.ErrConflict) || r.Recovered() != nil {
 				t.Errorf("the recovery gives %v, and the records %v", err, r.Recovered())
@@ -385,8 +388,8 @@ func TestALateResultLeavesACompleteLastBlockAsItIs(t *testing.T) {
 func TestNothingIsDeletedOnTheWordOfAVolumeThatIsInDoubt(t *testing.T) {
 	r, _ := transferred(t)
 	r.pass(5 * time.Second)
-	r.volumes.queue(r.fills.get(1).volumeOf(0))
-	if got := r.deletions.archived(keyOf(1, 0), ids.Of(ids.One(0)), twoRacks); got != notYet {
+	r.volumes.Queue(r.fills.Get(1).VolumeOf(0))
+	if got := r.deletions.Archived(persist.KeyOf(1, 0), ids.Of(ids.One(0)), tracker.TwoRacks); got != tracker.NotYet {
 		t.Errorf("the proof is %d", got)
 	}
 }
@@ -396,7 +399,7 @@ func TestAStoreThatAProvisionalVerdictWaitsForIsNamed(t *testing.T) {
 	r.silence(2)
 	r.disks[0].restart()
 	r.pass(10 * time.Second)
-	r.head.Unswept = nil // so that no sweep waits for it
+	r.txn.Head.Unswept = nil // so that no sweep waits for it
 	r.wantAwaited()
 	r.park(provisional(span(0, 100)), 0, 1)
 	r.pass(time.Second)
@@ -411,13 +414,13 @@ func TestTheRiskIsOnRecordUntilTheAllClearAndNoLonger(t *testing.T) {
 		d.failing = true
 	}
 	r.disks[0].wipe()
-	if r.pass(time.Minute); !r.head.AtRisk {
+	if r.pass(time.Minute); !r.txn.Head.AtRisk {
 		t.Fatal("the risk is forgotten with a segment on one rack")
 	}
 	for _, d := range r.disks {
 		d.failing = false
 	}
-	if r.pass(10 * time.Second); r.head.AtRisk {
+	if r.pass(10 * time.Second); r.txn.Head.AtRisk {
 		t.Error("the risk stays on record")
 	}
 }
@@ -435,7 +438,7 @@ func TestAnOperatorLetsANewSiteStartWithoutAStore(t *testing.T) {
 			}
 			r.disks[5].silent = true
 			r.restore(nil)
-			if r.pass(2 * SilentAfter); !slices.Equal(r.Status(r.clock).Backlog.Awaited, []string{"store-5"}) {
+			if r.pass(2 * tracker.SilentAfter); !slices.Equal(r.Status(r.clock).Backlog.Awaited, []string{"store-5"}) {
 				t.Fatalf("the status awaits %v", r.Status(r.clock).Backlog.Awaited)
 			}
 			word(r)
@@ -461,7 +464,7 @@ func TestAPartialStartMovesNoLedgerButAnEmptyOneWithTwoRacks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
 			prepare(r)
-			r.pass(2 * SilentAfter)
+			r.pass(2 * tracker.SilentAfter)
 			if state, err := r.tryRecover(userapi.Recover{NewSite: true}); state.Done || err != nil || r.commits.Current() {
 				t.Errorf("it gives %+v, %v", state, err)
 			}
@@ -487,16 +490,16 @@ func TestALedgerFromBeforeTheMirrorsWaitsForNoStoreThatHadLeft(t *testing.T) {
 	for _, standing := range []model.Standing{model.Retired, model.Absent} {
 		r := newRig(t, 2)
 		*r.commits = *commitlog.New(r.clock)
-		r.dirty[mirrorKey], r.dirty[lineageKey] = nil, nil
+		r.txn.Dirty[persist.MirrorKey], r.txn.Dirty[persist.LineageKey] = nil, nil
 		for i, d := range r.disks {
 			if d.wipe(); i == 3 || i == 4 {
-				d.silent, r.members.stores[i].Standing = true, standing
-				r.members.save(r.members.stores[i].member)
+				d.silent, r.members.Stores[i].Standing = true, standing
+				r.members.Save(r.members.Stores[i].NodeEntry)
 			}
 		}
 		r.disks[5].silent = true // one more rack may be down, as ever
 		r.elect()
-		if r.pass(2 * SilentAfter); !r.commits.Established() {
+		if r.pass(2 * tracker.SilentAfter); !r.commits.Established() {
 			t.Errorf("with two stores %s, it waits for %v", standing, r.Status(r.clock).Backlog.Awaited)
 		}
 	}

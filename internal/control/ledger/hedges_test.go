@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -167,7 +168,7 @@ func TestAHedgedTaskCommitsOnceAndOutlivesEitherLease(t *testing.T) {
 			lost, _ := r.perform(tasks[1-winner], 4, 5)
 			if loserFails {
 				r.Ledger.Fail(nodeapi.Failure{Lease: lost.Lease}, r.clock)
-				if r.pass(firstBackoff + TickPeriod); r.HasTasks() {
+				if r.pass(custody.FirstBackoff + TickPeriod); r.HasTasks() {
 					t.Error("the task is queued while it is still out")
 				}
 			}

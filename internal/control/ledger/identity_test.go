@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -123,10 +124,10 @@ func TestAStoresOldMachineNeverOustsIt(t *testing.T) {
 	knock("under a leader with the old site file")
 	r.pass(time.Second)
 	r.silence(0)
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	knock("while the new one is down")
 	r.relist(site.Store, "a b c d e f")
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	if _, err := r.StoreSync(old, r.clock); err != nil {
 		t.Errorf("listed again in place of a silent store, it is told %v", err)
 	}
@@ -185,7 +186,7 @@ func TestAnEmptyDiskNeverTakesTheNumberOfAStoreThatIsMoving(t *testing.T) {
 	r.disks[1].silent = true
 	for range 2 { // the second leader reads what the first has stored
 		r.relist(site.Store, "a new c d e f x moved")
-		r.pass(2 * SilentAfter)
+		r.pass(2 * tracker.SilentAfter)
 	}
 	if got := r.startEmpty(1, "new"); got == 1 {
 		t.Fatal("the empty disk is store-1")
@@ -202,7 +203,7 @@ func TestAnEmptyDiskAtANewAddressIsANewStore(t *testing.T) {
 	r.placeStores("a b c d e f")
 	r.disks[1].silent = true
 	r.relist(site.Store, "a new c d e f")
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	if got := r.startEmpty(1, "new"); got != 6 {
 		t.Errorf("it is store-%d", got)
 	}
@@ -213,9 +214,9 @@ func TestANewEntryNeverTakesTheNumberOfAStoreThatJoinedAnEarlierRelease(t *testi
 	r.placeStores("a b c d e f")
 	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "joined", Port: 1})
 	r.pass(time.Second)
-	joined := r.members.byName["store-6"]
+	joined := r.members.ByName["store-6"]
 	joined.RanAt = ""
-	r.members.save(joined)
+	r.members.Save(joined)
 	if got := r.relist(site.Store, "a b c d e f new"); got != "0a 1b 2c 3d 4e 5f 6joined 7new" {
 		t.Errorf("the stores are %s", got)
 	}
@@ -228,8 +229,8 @@ func TestStoresThatHaveNeverRunDoNotHoldUpALeader(t *testing.T) {
 	if r.pass(time.Second); r.commits.Current() {
 		t.Error("they were given no time to call")
 	}
-	if r.pass(2 * SilentAfter); !r.commits.Established() {
-		t.Errorf("the leader waits for %v", r.staleCheck.unchecked())
+	if r.pass(2 * tracker.SilentAfter); !r.commits.Established() {
+		t.Errorf("the leader waits for %v", r.staleCheck.Unchecked())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
@@ -24,7 +25,7 @@ func TestACopyOfAReturnedResultIsNotTakenForALateAttempt(t *testing.T) {
 	r.wantTwoRacks(released)
 	r.disks[0].silent = true
 	r.elect()
-	r.pass(3*SilentAfter + time.Second)
+	r.pass(3*tracker.SilentAfter + time.Second)
 	r.disks[0].wipe()
 	r.drain(1, 3)
 	r.drain(1, 3)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -12,7 +13,7 @@ import (
 func (r *rig) retiresInSilence() bool {
 	r.disks[2].silent = true
 	r.elect()
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	r.stand("store-2", model.Retired)
 	r.pass(time.Minute)
 	return r.emptied(2)

@@ -6,15 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestAParkedWinnerWhoseRecordIsMissingStays(t *testing.T) {
 	for name, lose := range map[string]func(*rig, segment.ID){
-		"from the database": func(r *rig, id segment.ID) { delete(r.stored, segmentKey(id)); r.elect() },
+		"from the database": func(r *rig, id segment.ID) { delete(r.stored, persist.SegmentKey(id)); r.elect() },
 		"from memory": func(r *rig, id segment.ID) {
-			r.segments.forget(r.segments.byID[id])
+			r.segments.Forget(r.segments.ByID[id])
 			r.disks[0].restart()
 			r.disks[1].restart()
 		},
@@ -25,9 +29,9 @@ func TestAParkedWinnerWhoseRecordIsMissingStays(t *testing.T) {
 			r.park(span(50, 90), 1, 2)
 			r.pass(time.Second)
 			lose(r, winner)
-			r.pass(3 * reviewKeptEvery)
+			r.pass(3 * custody.ReviewKeptEvery)
 			r.drain(1, 2)
-			r.pass(3 * reviewKeptEvery)
+			r.pass(3 * custody.ReviewKeptEvery)
 			r.wantOn(winner, 0, 1)
 		})
 	}
@@ -44,25 +48,25 @@ func TestALoserGoesOnceItsWinnersAreNamed(t *testing.T) {
 
 	r.elect()
 	twin, late := r.park(span(0, 50), 3, 4), r.park(span(40, 60), 3, 4)
-	r.pass(3 * reviewKeptEvery)
+	r.pass(3 * custody.ReviewKeptEvery)
 	r.wantOn(twin)
 	r.wantOn(late, 3, 4)
 	r.drain(1, 2)
-	r.pass(2 * reviewKeptEvery)
+	r.pass(2 * custody.ReviewKeptEvery)
 	r.wantOn(late)
 }
 
 func TestAFileThatTheLedgerDoesNotUnderstandStays(t *testing.T) {
-	otherFill := &manifest{Version: manifestVersion, Fill: model.Fill{Number: 7}, Blocks: make([]filedBlock, 1)}
-	for _, text := range [][]byte{[]byte("a page of the backlog"), otherFill.encode()} {
+	otherFill := &timeline.Manifest{Version: timeline.ManifestVersion, Fill: model.Fill{Number: 7}, Blocks: make([]timeline.FiledBlock, 1)}
+	for _, text := range [][]byte{[]byte("a page of the backlog"), otherFill.Encode()} {
 		for _, kind := range []segment.Kind{segment.Buffer, segment.Result, segment.Archive, segment.Manifest} {
 			r := oldRun(t)
 			id := segment.ID{Kind: kind, Name: 12345, Bytes: 1}
 			r.write(id, nil, 0, 1)
 			r.disks[0].files[id].text, r.disks[1].files[id].text = text, text
-			r.pass(3 * reviewKeptEvery)
+			r.pass(3 * custody.ReviewKeptEvery)
 			r.elect()
-			r.pass(3 * reviewKeptEvery)
+			r.pass(3 * custody.ReviewKeptEvery)
 			r.wantOn(id, 0, 1)
 		}
 	}
@@ -90,7 +94,7 @@ func TestAReturningStoresCopyIsVerifiedBeforeAnotherIsDeleted(t *testing.T) {
 		id := r.park(span(0, 50), 0, 1)
 		r.pass(time.Second)
 		r.disks[0].silent = true
-		r.pass(SilentAfter + 2*time.Second)
+		r.pass(tracker.SilentAfter + 2*time.Second)
 		for _, d := range r.disks[1:] {
 			d.next.Room.UsedBytes = 100 // so the ledger prefers the copy on store-0
 		}
@@ -109,10 +113,10 @@ func TestAReturningStoresCopyIsVerifiedBeforeAnotherIsDeleted(t *testing.T) {
 
 func TestARecordWithAnUnknownFieldIsRefusedAndNotStripped(t *testing.T) {
 	r := newRig(t, 2)
-	key := numberedKey(fillPrefix, 1)
-	text, err := unseal(key, r.stored[key])
+	key := persist.NumberedKey(persist.FillPrefix, 1)
+	text, err := persist.Unseal(key, r.stored[key])
 	r.must(err)
-	r.stored[key] = seal(key, slices.Concat([]byte(`{"keep_all":true,`), text[1:]))
+	r.stored[key] = persist.Seal(key, slices.Concat([]byte(`{"keep_all":true,`), text[1:]))
 	if _, err := Open(r.config, r.stored, r.clock); err == nil || !strings.Contains(err.Error(), "keep_all") {
 		t.Errorf("opening the ledger gives %v", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -24,7 +25,7 @@ func TestALeftoverPastTheEndGoesOnceALateRunHasArchivedItsIDs(t *testing.T) {
 
 	r.park(span(300, 420), 4, 5)
 	r.drainLate()
-	r.pass(2 * reviewKeptEvery)
+	r.pass(2 * custody.ReviewKeptEvery)
 	r.wantOn(leftover)
 	r.wantInHistory("segments deleted", leftover.String())
 }
@@ -77,7 +78,7 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 			r.stand("store-1", model.Present)
 			r.disks[1].restart()
 			r.drain(2, 3)
-			r.pass(2 * reviewKeptEvery)
+			r.pass(2 * custody.ReviewKeptEvery)
 			r.wantStates(model.Complete, model.Complete)
 			r.wantOn(kept)
 		})
@@ -86,10 +87,10 @@ func TestWhatIsKeptForADestroyedArchiveGoesOnceThatIsBackOnTwoRacks(t *testing.T
 
 func TestACopyThatIsToBeDeletedDoesNotCountForAKeptSegment(t *testing.T) {
 	r := newRig(t, 2)
-	id, st := segment.ID{Kind: segment.Buffer, Name: 1, Bytes: 1}, r.members.stores[0]
-	r.segments.deleteCopy(st, id)
-	r.deletions.keepAWhile(id, func() bool { return true }, nil) // as when another store offers it late
-	if r.storeSync.takeOffer(st, nodeapi.Offer{Segment: id}); r.deletions.keepsOn(st) {
+	id, st := segment.ID{Kind: segment.Buffer, Name: 1, Bytes: 1}, r.members.Stores[0]
+	r.segments.DeleteCopy(st, id)
+	r.deletions.KeepAWhile(id, func() bool { return true }, nil) // as when another store offers it late
+	if r.storeSync.takeOffer(st, nodeapi.Offer{Segment: id}); r.deletions.KeepsOn(st) {
 		t.Error("the ledger relies on a copy that it has ordered to be deleted")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -64,7 +65,7 @@ func TestAKeptResultIsRepairedAndOutlivesFreeingAndRecovery(t *testing.T) {
 	} {
 		fault()
 		r.drain(1, 3)
-		r.pass(2 * reviewKeptEvery)
+		r.pass(2 * custody.ReviewKeptEvery)
 		r.wantKept(0, 60)
 	}
 }
@@ -107,7 +108,7 @@ func TestAWrittenOffStoresLoserIsKeptOnlyIfItBeatsAVerdict(t *testing.T) {
 		r.elect()
 		r.stand("store-0", model.Present)
 		r.disks[0].silent = false
-		r.pass(3 * reviewKeptEvery)
+		r.pass(3 * custody.ReviewKeptEvery)
 		r.wantOn(loser, 0) // until a farm node has compared it
 		r.drain(1, 2)
 		r.wantStates(model.Complete)
@@ -183,7 +184,7 @@ func TestASecondJudgementOfAKeptResultIsDeleted(t *testing.T) {
 	if rival.Lease == 0 {
 		t.Fatal("the kept result was never judged")
 	}
-	r.pass(3 * reviewKeptEvery)
+	r.pass(3 * custody.ReviewKeptEvery)
 	r.wantKept(0, 30)
 	r.wantOn(rival.Segment)
 }

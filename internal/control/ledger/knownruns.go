@@ -2,7 +2,7 @@ package ledger
 
 // A recovery does not go back behind a run that a store, a readout or the stale ledger itself knows of. If an operator
 // has it go on without such a run, the run's number is still never used again. Nor is that of a run which only
-// silent stores know of (runnumbers.go).
+// silent stores know of (timeline/runnumbers.go).
 
 import (
 	"cmp"
@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -27,10 +29,10 @@ func (l *Ledger) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 	if beat.Node.Role == site.Readout {
 		l.recovery.known[beat.Node.Name()] = beat.Knows
 	}
-	l.members.hear(*beat, now)
+	l.members.Hear(*beat, now)
 	l.orders.Heard(beat, now)
 	l.HearKeptTime(beat.Node.Name(), beat.KeptTime, now)
-	l.allClear.noteWrites(beat.WroteTo)
+	l.allClear.NoteWrites(beat.WroteTo)
 }
 
 // StartRun starts a run as runControl does, but no fill under a number that a readout knows for another.
@@ -42,14 +44,14 @@ func (l *Ledger) StartRun(who string, request userapi.StartRun, notReady error, 
 }
 
 // beyond returns a readout that knows of a fill which a ledger lacks, or "".
-func (k knownRuns) beyond(fs *fills) (readout string) {
-	newest := model.Epoch{Fill: fs.newestNumber()}
+func (k knownRuns) beyond(fs *timeline.Fills) (readout string) {
+	newest := model.Epoch{Fill: fs.NewestNumber()}
 	if newest.Fill > 0 {
-		newest.StartNs = fs.newest().Start.UnixNano()
+		newest.StartNs = fs.Newest().Start.UnixNano()
 	}
 	for _, name := range slices.Sorted(maps.Keys(k)) {
 		e := k[name]
-		if e.Ended = 0; e.Fill > k[readout].Fill && e.Fill <= maxRuns && newest.Lacks(e) {
+		if e.Ended = 0; e.Fill > k[readout].Fill && e.Fill <= timeline.MaxRuns && newest.Lacks(e) {
 			readout = name
 		}
 	}
@@ -57,7 +59,7 @@ func (k knownRuns) beyond(fs *fills) (readout string) {
 }
 
 // refuseGoingBack fails if a readout knows of a fill that a ledger lacks.
-func (k knownRuns) refuseGoingBack(fs *fills) error {
+func (k knownRuns) refuseGoingBack(fs *timeline.Fills) error {
 	if readout := k.beyond(fs); readout != "" {
 		return rpc.ErrConflict.With("%s has taken a run %d of which control has no record; bring back the stores' disks and run `kestrel recover`, "+
 			"or go on without that run with `kestrel recover --lose-data`", readout, k[readout].Fill)
@@ -72,7 +74,7 @@ func (k knownRuns) firstNamed(from, newest ids.Run) ids.Run {
 	for _, e := range k {
 		named = append(named, e.Fill.FirstRun())
 	}
-	if named = slices.DeleteFunc(named, func(n ids.Run) bool { return n < from || n > maxRuns }); len(named) == 0 {
+	if named = slices.DeleteFunc(named, func(n ids.Run) bool { return n < from || n > timeline.MaxRuns }); len(named) == 0 {
 		return from
 	}
 	return slices.Min(named)
@@ -81,65 +83,36 @@ func (k knownRuns) firstNamed(from, newest ids.Run) ids.Run {
 // passKnownRuns uses up the numbers of the fills that only readouts know of, and then those up to the given one.
 func (r *recovery) passKnownRuns(known knownRuns, upTo ids.Run) {
 	for {
-		readout, number := known.beyond(r.fills), r.fills.nextNumber()
+		readout, number := known.beyond(r.fills), r.fills.NextNumber()
 		if readout == "" && number > upTo {
 			return
 		}
 		if named := known.firstNamed(number, upTo); named > number { // callers may leave gaps between their numbers
-			r.history.recordFact("ledger", runLostAction, subject{Numbers: ids.Range{First: uint64(number), End: uint64(named)}},
+			r.history.RecordFact("ledger", bulletin.RunLostAction, timeline.Subject{Numbers: ids.Range{First: uint64(number), End: uint64(named)}},
 				fmt.Sprintf("if any run had a number from %d to %d, it is lost too", number, named-1))
-			r.history.skipTo(named, "a ledger that is lost had gone so far")
+			r.history.SkipTo(named, "a ledger that is lost had gone so far")
 			continue
 		}
 		lost := model.Fill{Number: ids.Fill(number), Period: model.Period{Ended: true}}
 		if e := known[readout]; e.Fill.FirstRun() == number { // readouts take orders only from a ledger that knows their fill
 			lost.Start = time.Unix(0, e.StartNs).UTC()
 		}
-		r.fills.save(r.fills.add(fillRecord{origin: origin{StartedBy: startedByUnknown}, Fill: lost}))
+		r.fills.Save(r.fills.Add(timeline.FillRecord{Origin: timeline.Origin{StartedBy: timeline.StartedByUnknown}, Fill: lost}))
 		if other := known[readout].Fill; other.FirstRun() < number && number > upTo { // it obeys only a later fill
-			r.history.record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
+			r.history.Record("ledger", "run skipped", fmt.Sprintf("no run has the number %d: %s had taken another run %d, whose segments stay on the stores", number, readout, other))
 		} else {
-			r.history.recordFact("ledger", runLostAction, subject{Run: number}, fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
+			r.history.RecordFact("ledger", bulletin.RunLostAction, timeline.Subject{Run: number}, fmt.Sprintf("run %d is in no mirror; its segments stay on the stores", number))
 		}
 	}
 }
-
-const startedByUnknown = "unknown"
-
-// lost reports whether a fill only uses up a number. It has no menu, detector or length of block, so no ID can be decided in it.
-func (f *fill) lost() bool { return f.StartedBy == startedByUnknown && f.Block == 0 }
 
 // goOnWithout records that a silent store may hold runs under numbers that are about to be used.
 func (r *recovery) goOnWithout(name string) {
-	if m := r.members.byName[name]; !m.Emptied {
-		m.LostFrom = cmp.Or(m.LostFrom, ids.Fill(r.fills.nextNumber()))
-		r.members.save(m)
-		r.orders.revise()
+	if m := r.members.ByName[name]; !m.Emptied {
+		m.LostFrom = cmp.Or(m.LostFrom, ids.Fill(r.fills.NextNumber()))
+		r.members.Save(m)
+		r.orders.Revise()
 	}
-}
-
-// keepIfOfLostFill reports whether a buffer segment is of a fill that a recovery has lost, and keeps it if so. That goes
-// on record, since nothing in the segment tells it from those of another fill of that number.
-func (dl *deletions) keepIfOfLostFill(st *store, o nodeapi.Offer) bool {
-	lost := func(p model.Part) bool {
-		f := dl.fills.get(p.Fill)
-		return st.LostFrom > 0 && p.Fill >= st.LostFrom || f == nil && (dl.commits.Lossy || dl.fills.isSkipped(p.Fill)) || f != nil && f.lost()
-	}
-	if !dl.forGood[o.Segment] && !slices.ContainsFunc(o.Parts, lost) {
-		return false
-	}
-	if len(o.Parts) > 0 && !slices.ContainsFunc(o.Parts, func(p model.Part) bool { return !dl.history.wasTakenBack(p.Fill) }) {
-		if dl.forGood[o.Segment] {
-			delete(dl.forGood, o.Segment)
-			dl.dirty[lostPrefix+o.Segment.String()] = nil
-		}
-		return false
-	}
-	if at := slices.IndexFunc(o.Parts, lost); at >= 0 && !dl.forGood[o.Segment] {
-		dl.noteLostFiles(o.Parts[at].Fill)
-	}
-	dl.keepForGood(o.Segment, st)
-	return true
 }
 
 // catchUp has a ledger that the stores take for current recovered, so that it goes on after the fills that only
@@ -156,8 +129,8 @@ func (r *recovery) catchUp(loseData bool) error {
 // firstForgotten is the first run that the stale ledger has told users of and that the ledger found in a mirror lacks,
 // or 0. There is one if an earlier release, which keeps no mirror, has gone on from a backup.
 func (r *recovery) firstForgotten(found *Ledger) ids.Run {
-	for _, own := range r.fills.announced() {
-		if other := found.fills.run(own.Number); other == nil || !found.commits.Lossy && !other.fill.Start.Equal(own.fill.Start) {
+	for _, own := range r.fills.Announced() {
+		if other := found.fills.Run(own.Number); other == nil || !found.commits.Lossy && !other.OwnFill.Start.Equal(own.OwnFill.Start) {
 			return own.Number
 		}
 	}
@@ -177,9 +150,9 @@ func (r *recovery) goesBack(found *Ledger) error {
 // reopenOwn opens a copy of the stale ledger, as if it had been found in a mirror.
 func (r *recovery) reopenOwn() (*Ledger, map[string][]byte, error) {
 	records := map[string][]byte{}
-	for next := r.mirrors.snapshot(); next(func(key string, value []byte) { records[key] = value }); {
+	for next := r.mirrors.Snapshot(); next(func(key string, value []byte) { records[key] = value }); {
 	}
-	own, err := Open(r.config, records, r.now)
+	own, err := Open(r.config, records, r.Now)
 	if err == nil {
 		own.commits.Stale = ""
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
@@ -71,7 +73,7 @@ func TestNoRunThatAReadoutKnowsIsForgottenOrNumberedAgain(t *testing.T) {
 		if r.Orders().Epoch().Lacks(beat.Knows) {
 			t.Errorf("with a disk that is %s, a readout at %+v refuses orders of %+v", disk, beat.Knows, r.Orders().Epoch())
 		}
-		if fill := r.start("three"); fill.Number < mostChosen { // the lost fill may have had further runs
+		if fill := r.start("three"); fill.Number < timeline.MostChosen { // the lost fill may have had further runs
 			t.Errorf("with a disk that is %s, the next run is number %d", disk, fill.Number)
 		}
 	}
@@ -102,7 +104,7 @@ func TestARecoveryKeepsTheRunsThatOnlyTheStaleLedgerHas(t *testing.T) {
 func TestTheArchiveOfALostRunIsNotReplacedByAnotherRunOfItsNumber(t *testing.T) {
 	r := newRig(t, 2)
 	r.finish()
-	lost := segment.ID{Kind: segment.Archive, Name: (r.head.Term + 3) << termShift, Bytes: 1}
+	lost := segment.ID{Kind: segment.Archive, Name: (r.txn.Head.Term + 3) << persist.TermShift, Bytes: 1}
 	for _, d := range r.disks {
 		d.silent = d.node.Rack != 0
 	}
@@ -162,7 +164,7 @@ func TestTheParcelsOfALostRunWinNothingInAnotherRunOfItsNumber(t *testing.T) {
 		}
 		for range 2 {
 			r.pass(time.Minute)
-			if claimed := r.fills.get(2).claimed; len(claimed) > 0 {
+			if claimed := r.fills.Get(2).Claimed; len(claimed) > 0 {
 				t.Fatalf("away %v: the lost run's parcels have won %v", away, claimed)
 			}
 			r.elect()

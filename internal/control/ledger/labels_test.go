@@ -21,12 +21,12 @@ func TestAFillsFirstRunHasTheMenuOfItsFirstBlock(t *testing.T) {
 
 func TestResultsOfAMoveThatWasTakenBackShowNoLateMenu(t *testing.T) {
 	r := newRig(t, 1)
-	r.fills.get(1).Schedule.Menus = []model.MenuChange{{Menu: "v1"}, {FromBlock: 1, Menu: "v2"}}
+	r.fills.Get(1).Schedule.Menus = []model.MenuChange{{Menu: "v1"}, {FromBlock: 1, Menu: "v2"}}
 	r.MoveBacklog("op", 1, []string{"v1", "v2"}, "v1", r.clock)
 	r.MoveBacklog("op", 1, []string{"v1", "v2"}, "v2", r.clock)
 	r.elect()
-	f := r.fills.get(1)
-	if f.noteMenu(4, "v1") {
+	f := r.fills.Get(1)
+	if f.NoteMenu(4, "v1") {
 		t.Errorf("the late menus are %+v", f.LateMenus)
 	}
 }

@@ -23,7 +23,7 @@ func TestARunKeepsAReadoutsWordThatItLackedEvents(t *testing.T) {
 	if r.NoteLacking(&beat, r.clock); slices.ContainsFunc(r.Runs(), func(run model.RunInfo) bool { return !run.Drained || run.Lacking != nil }) {
 		t.Fatalf("a finished run of whole events has changed: %+v", r.Runs())
 	}
-	for _, run := range r.fills.get(1).runs {
+	for _, run := range r.fills.Get(1).Runs {
 		run.Totals.Incomplete = 1
 	}
 	r.NoteLacking(&beat, r.clock)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -19,7 +20,7 @@ func TestMasksAndAbsencesTogetherLeaveSomeBoard(t *testing.T) {
 			}
 		}
 		r.elect()
-		r.pass(SilentAfter)
+		r.pass(tracker.SilentAfter)
 		mask := func(masked bool, boards ...int) error {
 			_, err := r.MaskBoards("op", userapi.MaskBoards{Boards: boards, Masked: masked}, 4, r.clock)
 			return err

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -16,7 +18,7 @@ import (
 func (r *rig) drainLate() {
 	r.Helper()
 	r.drain(0, 2)
-	r.pass(lateQuiet)
+	r.pass(timeline.LateQuiet)
 	r.drain(0, 2)
 }
 
@@ -58,8 +60,8 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 			}
 			for step := range 12 { // the leader changes at any moment
 				r := finishedAt(t, c.end)
-				r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 300, Boards: parcel.SetOf(1)}} // given just before the stop
-				r.fills.save(r.fills.get(1))
+				r.fills.Get(1).Schedule.Masks = []model.MaskChange{{FromID: 300, Boards: parcel.SetOf(1)}} // given just before the stop
+				r.fills.Save(r.fills.Get(1))
 				run, blocks := r.Runs()[0], r.blocks(1)
 				r.park(c.late, 4, 5)
 				r.pass(time.Duration(step*step) * TickPeriod / 2)
@@ -72,7 +74,7 @@ func TestIDsPastAFinishedRunAreDecidedInALateRun(t *testing.T) {
 				if late := runs[1]; !late.Late || late.Fill != 1 || late.Complete+late.Damaged != c.blocks || late.Damaged != damaged || late.OffsetNs != c.offsetNs {
 					t.Fatalf("the late run is %+v", late)
 				}
-				if r.wantInHistory("run opened", "run 2"); r.LateRun(r.clock).Number != 2 || r.LateRun(r.clock.Add(lateNews)) != nil {
+				if r.wantInHistory("run opened", "run 2"); r.LateRun(r.clock).Number != 2 || r.LateRun(r.clock.Add(custody.LateNews)) != nil {
 					t.Errorf("control announces %+v", r.LateRun(r.clock))
 				}
 				r.wantOnlyArchives()
@@ -110,7 +112,7 @@ func TestALateRunIsNoDefaultAndHoldsUpNoStart(t *testing.T) {
 func TestALateRunStaysOpenWhileADispatcherHasMoreForIt(t *testing.T) {
 	r := finishedAt(t, 200)
 	r.park(span(200, 250), 4, 5)
-	for range 4 * lateQuiet / time.Second {
+	for range 4 * timeline.LateQuiet / time.Second {
 		r.pass(time.Second)
 		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Front: model.Front{NextID: 400}}, r.clock)
 		r.must(err)

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -40,7 +43,7 @@ func TestAMaskNeverBeginsInThePast(t *testing.T) {
 		r := newRig(t, 1)
 		r.pass(20 * time.Second)
 		learn(r)
-		want := uint64(100 * (r.beamTime() + r.members.notice()).Seconds())
+		want := uint64(100 * (r.beamTime() + r.members.Notice()).Seconds())
 		if mask := r.mask(2, true); mask.FromID+1 < want || mask.FromID > want+1 {
 			t.Errorf("%s: the mask begins at ID %d, and the beam will be at %d", name, mask.FromID, want)
 		}
@@ -50,10 +53,10 @@ func TestAMaskNeverBeginsInThePast(t *testing.T) {
 func TestAMaskWaitsBrieflyToHearWhereTheBeamIs(t *testing.T) {
 	r := newRig(t, 1)
 	r.pass(20 * time.Second)
-	if err := r.AwaitFront(r.clock); !errors.Is(err, ErrAgain) {
+	if err := r.AwaitFront(r.clock); !errors.Is(err, catalog.ErrAgain) {
 		t.Errorf("with no report, it gets %v", err)
 	}
-	r.pass(frontPatience)
+	r.pass(timeline.FrontPatience)
 	r.must(r.AwaitFront(r.clock)) // the readouts may be down
 	r.pass(20 * time.Second)
 	r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime() - time.Second), NextID: 8e6}})
@@ -67,7 +70,7 @@ func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
 	for name, change := range map[string]func(*rig){
 		"mask": func(r *rig) { r.mask(2, true) },
 		"menu": func(r *rig) { _, err := r.SwitchMenu("op", "v2", r.clock); r.must(err) },
-		"move": func(r *rig) { r.MoveBacklog("op", 1, []string{r.head.Menu}, "v2", r.clock) },
+		"move": func(r *rig) { r.MoveBacklog("op", 1, []string{r.txn.Head.Menu}, "v2", r.clock) },
 		"next": func(r *rig) {
 			_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 			r.must(err)
@@ -89,7 +92,7 @@ func TestAnUnconfirmedChangeHoldsBackNoOtherCommand(t *testing.T) {
 			_, err := r.StopRun("op", 0, r.clock)
 			r.must(err)
 			for range 2 { // a new leader does the same
-				r.pass(SilentAfter + commitlog.Patience + time.Second)
+				r.pass(tracker.SilentAfter + commitlog.Patience + time.Second)
 				if orders := r.OrdersFor(0); orders == nil || !orders.Open[0].Stop || !sameSchedule(orders.Open[0].Schedule, confirmed) {
 					t.Fatalf("the orders are %+v; want the stop, and the schedule %+v", orders, confirmed)
 				}
@@ -161,12 +164,12 @@ func TestAMaskAllowsForABeamThatComesBackFromADip(t *testing.T) {
 func TestADispatcherMovesNoChangeThatBeganInAClosedBlock(t *testing.T) {
 	r := newRig(t, 1)
 	r.cut(3, false)
-	f := r.fills.get(1)
-	open := f.block(2).First
+	f := r.fills.Get(1)
+	open := f.BlockAt(2).First
 	f.Schedule.Masks = []model.MaskChange{{FromID: open - 10, Boards: parcel.SetOf(1)}, {FromID: open + 10}}
 	f.Schedule.Menus = []model.MenuChange{{Menu: "first"}, {FromBlock: 1, Menu: "second"}, {FromBlock: 2, Menu: "third"}}
-	f.firstOpen = 2
-	r.schedules.noteLate(f, nodeapi.BlockReport{Late: model.Late{
+	f.FirstOpen = 2
+	r.schedules.NoteLate(f, nodeapi.BlockReport{Late: model.Late{
 		Masks: []model.Delay{{Due: open - 10, Began: open - 7}, {Due: open + 10, Began: open + 13, Change: 1}},
 		Menus: []model.Delay{{Due: 1, Began: 2}, {Due: 2, Began: 3}},
 	}})

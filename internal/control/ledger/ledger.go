@@ -14,6 +14,11 @@
 //
 // State that is not stored can safely be forgotten. A new leader starts with no leases and no offers, and asks every
 // store for an inventory.
+//
+// This package has the ledger's API, and the calls that need many of its parts: loading, Tick, a store's or mover's report,
+// users' questions, recovery, and the check of the invariants. The parts are in the packages below it, each of which may
+// import only those before it: queues, persist, tracker, timeline, roster, bulletin, gating, catalog, custody, filer,
+// steering and upkeep. Nothing outside the ledger imports them. Tests that drive a whole ledger among model stores are here.
 package ledger
 
 import (
@@ -22,6 +27,17 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/filer"
+	"valmont.example/kestrel/internal/control/ledger/gating"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/steering"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/control/ledger/upkeep"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
 )
@@ -49,65 +65,64 @@ type Config struct {
 	// ChecksBoards means that the leader calls NoteBoards, so that the blocks of new fills are unchecked until it has.
 	ChecksBoards bool
 	// ClockSteps may be nil.
-	ClockSteps *ClockSteps
+	ClockSteps *timeline.ClockSteps
 }
 
 // Ledger is one leader's state. It is not safe for concurrent use. Values that
 // it returns are never changed afterwards, and values passed to it must not be.
 //
-// Each part below has one job, and calls only the parts that come before it. A part is embedded if it provides some of
-// the Ledger's exported methods.
+// Each part below has one job, and calls only the parts that come before it.
 type Ledger struct {
 	// These parts are the tables, and the rules on when their contents may be shown.
-	*txn                       // the time, serial numbers and unsaved changes
-	commits     *commitlog.Log // which commits are safe on the stores
-	fills       *fills         // fills, their blocks, and the runs that label them
-	*members                   // nodes
-	staleCheck  *staleCheck    // whether the stores know of a later ledger
-	*answers                   // holds back answers until they are safe
-	*history                   // who changed what
-	*menus                     // stored menus
-	payloads    *payloads      // which payload is valid for which blocks
-	gates       *gates         // which blocks stage two may judge
-	*orders                    // what the nodes are to follow
-	*tasks                     // work that waits for stage two
-	repairQueue *repairQueue   // segments that lack copies
-	segments    *segments      // segments and their copies
-	*releases                  // stored physics code
-	volumes     *volumes       // blocks whose records have moved to the stores
-	pages       *pages         // waiting segments whose records have moved to the stores
+	txn         *persist.Txn         // the time, serial numbers and unsaved changes
+	commits     *commitlog.Log       // which commits are safe on the stores
+	fills       *timeline.Fills      // fills, their blocks, and the runs that label them
+	members     *roster.Members      // nodes
+	staleCheck  *roster.StaleCheck   // whether the stores know of a later ledger
+	answers     *bulletin.Answers    // holds back answers until they are safe
+	history     *bulletin.History    // who changed what
+	menus       *bulletin.Menus      // stored menus
+	payloads    *gating.Payloads     // which payload is valid for which blocks
+	gates       *gating.Gates        // which blocks stage two may judge
+	orders      *bulletin.Orders     // what the nodes are to follow
+	tasks       *gating.Tasks        // work that waits for stage two
+	repairQueue *tracker.RepairQueue // segments that lack copies
+	segments    *catalog.Segments    // segments and their copies
+	releases    *catalog.Releases    // stored physics code
+	volumes     *catalog.Volumes     // blocks whose records have moved to the stores
+	pages       *catalog.Pages       // waiting segments whose records have moved to the stores
 
-	thirdCopies  *thirdCopies // how many racks are to hold saved events
-	*versions                 // the site's version, and the nodes' programs
-	transfers    *transfers   // what has been copied out of the site, and freed
-	*boardChecks              // which boards were bad in which blocks
+	thirdCopies *catalog.ThirdCopies  // how many racks are to hold saved events
+	versions    *bulletin.Versions    // the site's version, and the nodes' programs
+	transfers   *catalog.Transfers    // what has been copied out of the site, and freed
+	boardChecks *steering.BoardChecks // which boards were bad in which blocks
 
 	// These parts take an event from its claim to its archive.
-	*leases                 // work that is given out
-	deletions    *deletions // what may be deleted
-	blocks       *blocks    // closing and reopening
-	rounds       *rounds    // has the stores offer all that they hold
-	claims       *claims    // which offer wins an ID
-	mirrors      *mirrors   // sends commits to the stores
-	*allClear               // whether all that was released is on two racks
-	*schedules              // where a menu or mask begins
-	*calibrating            // payloads for blocks and for stage one, and holds on runs
-	*runControl             // starting and stopping runs
-	*endings                // blocks' ranges and fills' ends
-	filing       *filing    // moves closed blocks into volumes, and back
-	paging       *paging    // moves waiting segments into pages, and back
-	repairs      *repairs   // makes lost copies again
-	*freeing                // drops transferred events
-	*results                // accepts the output of tasks
-	*presence               // nodes that join, restart or are written off
-	*upkeep                 // nodes that are drained, dead or gone
-	*recovery               // rebuilds a stale ledger
+	leases      *custody.Leases       // work that is given out
+	deletions   *custody.Deletions    // what may be deleted
+	blocks      *custody.Blocks       // closing and reopening
+	rounds      *custody.Rounds       // has the stores offer all that they hold
+	claims      *custody.Claims       // which offer wins an ID
+	mirrors     *upkeep.Mirrors       // sends commits to the stores
+	allClear    *upkeep.AllClear      // whether all that was released is on two racks
+	schedules   *steering.Schedules   // where a menu or mask begins
+	calibrating *steering.Calibrating // payloads for blocks and for stage one, and holds on runs
+	runControl  *steering.RunControl  // starting and stopping runs
+	endings     *steering.Endings     // blocks' ranges and fills' ends
+	filing      *filer.Filing         // moves closed blocks into volumes, and back
+	paging      *filer.Paging         // moves waiting segments into pages, and back
+	repairs     *custody.Repairs      // makes lost copies again
+	freeing     *custody.Freeing      // drops transferred events
+	results     *custody.Results      // accepts the output of tasks
+	presence    *upkeep.Presence      // nodes that join, restart or are written off
+	upkeep      *upkeep.Upkeep        // nodes that are drained, dead or gone
+	recovery    *recovery             // rebuilds a stale ledger
 
 	// These parts serve the calls that need many of the others.
-	*storeSync // a store's report and orders
-	*queries   // users' questions
-	*pressure  // ends the wait for payloads before the buffer is full
-	*movers    // a mover's report and orders
+	storeSync *storeSync // a store's report and orders
+	queries   *queries   // users' questions
+	pressure  *pressure  // ends the wait for payloads before the buffer is full
+	movers    *movers    // a mover's report and orders
 
 	contradiction string // see Contradiction
 }
@@ -119,63 +134,63 @@ func Open(config Config, stored map[string][]byte, now time.Time) (*Ledger, erro
 	if err := l.load(config.Nodes, stored); err != nil {
 		return nil, err
 	}
-	l.fills.recallSteps(config.ClockSteps)
+	l.fills.RecallSteps(config.ClockSteps)
 	if l.commits.At.Era == 0 && !l.commits.New {
-		l.members.excuseDeparted()
+		l.members.ExcuseDeparted()
 	}
-	l.members.noteFirstStores(l.commits.New)
-	l.head.Term++
-	l.serial = l.head.Term << termShift
-	l.saveHead()
-	l.orders.revise()
-	l.allClear.beginSweep()
+	l.members.NoteFirstStores(l.commits.New)
+	l.txn.Head.Term++
+	l.txn.Serial = l.txn.Head.Term << persist.TermShift
+	l.txn.SaveHead()
+	l.orders.Revise()
+	l.allClear.BeginSweep()
 	l.checkLoaded()
 	return l, nil
 }
 
 // Tick does all the work that is driven by time: timeouts, repairs, filing and the ends of fills.
 func (l *Ledger) Tick(now time.Time) {
-	l.now = now
-	l.upkeep.reviewExcuses()
-	l.presence.noticeSilence()
-	l.orders.reviewWithheld()
-	if l.mirrors.checkCurrent(); !l.commits.Current() {
+	l.txn.Now = now
+	l.upkeep.ReviewExcuses()
+	l.presence.NoticeSilence()
+	l.orders.ReviewWithheld()
+	if l.mirrors.CheckCurrent(); !l.commits.Current() {
 		return
 	}
 	l.commits.Tick(now)
-	l.claims.settleProvisional()
-	l.claims.endDoubts()
-	l.claims.endWaitsForFeeders()
-	l.claims.resumeDeferred()
-	l.claims.endReturns()
-	l.claims.queueComparisons()
-	l.thirdCopies.step()
-	l.blocks.revive()
-	l.blocks.rearchive()
-	l.deletions.reviewKept()
-	l.endings.settle()
-	l.leases.expire()
+	l.claims.SettleProvisional()
+	l.claims.EndDoubts()
+	l.claims.EndWaitsForFeeders()
+	l.claims.ResumeDeferred()
+	l.claims.EndReturns()
+	l.claims.QueueComparisons()
+	l.thirdCopies.Step()
+	l.blocks.Revive()
+	l.blocks.Rearchive()
+	l.deletions.ReviewKept()
+	l.endings.Settle()
+	l.leases.Expire()
 	l.pressure.step()
-	l.gates.followClocks()
-	l.tasks.reviewGates(l.segments.toJudge)
-	l.thirdCopies.step()
-	l.filing.step()
-	l.fills.packOpenBlocks(min(uint64(l.filing.volumeBlocks), packedAtOnce))
-	l.paging.step()
-	l.paging.dropOutlived()
-	l.freeing.step()
-	l.repairs.step()
-	l.allClear.presumeWrites()
-	l.allClear.advanceSweep()
-	l.allClear.note()
-	l.allClear.noteEmptied()
-	l.upkeep.step()
+	l.gates.FollowClocks()
+	l.tasks.ReviewGates(l.segments.ToJudge)
+	l.thirdCopies.Step()
+	l.filing.Step()
+	l.fills.PackOpenBlocks(min(uint64(l.filing.VolumeBlocks), timeline.PackedAtOnce))
+	l.paging.Step()
+	l.paging.DropOutlived()
+	l.freeing.Step()
+	l.repairs.Step()
+	l.allClear.PresumeWrites()
+	l.allClear.AdvanceSweep()
+	l.allClear.Note()
+	l.allClear.NoteEmptied()
+	l.upkeep.Step()
 	l.recovery.askToTakeBack()
 }
 
 // Pending estimates the number of keys that Changes would return.
 func (l *Ledger) Pending() int {
-	pending := len(l.dirty) + len(l.claims.unsaved)
+	pending := len(l.txn.Dirty) + len(l.claims.Unsaved)
 	if l.commits.Due() {
 		pending++
 	}
@@ -185,35 +200,35 @@ func (l *Ledger) Pending() int {
 // Changes returns the records that have changed since the last call. They must be stored atomically before the next
 // call. If that fails, the Ledger must be thrown away.
 func (l *Ledger) Changes() (puts map[string][]byte, deletes []string) {
-	l.orders.catchUp()
-	l.claims.save()
-	l.deletions.record()
-	puts = make(map[string][]byte, len(l.dirty))
+	l.orders.CatchUp()
+	l.claims.Save()
+	l.deletions.Record()
+	puts = make(map[string][]byte, len(l.txn.Dirty))
 	if l.Pending() == 0 {
 		return puts, nil
 	}
-	at := l.mirrors.number()
-	for key, record := range l.dirty {
+	at := l.mirrors.Number()
+	for key, record := range l.txn.Dirty {
 		switch record := record.(type) {
 		case nil:
 			deletes = append(deletes, key)
-		case *seg:
-			puts[key] = seal(key, record.appendRecord(nil))
+		case *tracker.Segment:
+			puts[key] = persist.Seal(key, record.AppendRecord(nil))
 		default:
-			puts[key] = seal(key, mustJSON(record))
+			puts[key] = persist.Seal(key, persist.MustJSON(record))
 		}
 	}
 	slices.Sort(deletes)
-	l.dirty = map[string]any{}
-	deletes = l.mirrors.commit(at, puts, deletes)
-	for _, key := range slices.Sorted(maps.Keys(l.cold)) {
-		if l.cold[key] == nil {
+	l.txn.Dirty = map[string]any{}
+	deletes = l.mirrors.Commit(at, puts, deletes)
+	for _, key := range slices.Sorted(maps.Keys(l.txn.Cold)) {
+		if l.txn.Cold[key] == nil {
 			deletes = append(slices.Clip(deletes), key)
 		} else {
-			puts[key] = l.cold[key]
+			puts[key] = l.txn.Cold[key]
 		}
 	}
-	clear(l.cold)
+	clear(l.txn.Cold)
 	l.recovery.takeBackRuns()
 	return puts, deletes
 }

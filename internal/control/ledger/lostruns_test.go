@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -44,7 +45,7 @@ func TestALostRunDoesNotPassForAnEmptyOne(t *testing.T) {
 	if r.pass(5 * time.Second); len(r.LostRunNews(r.clock)) != 2 {
 		t.Errorf("once two stores have offered its events, control announces %q", r.LostRunNews(r.clock))
 	}
-	if news := r.LostRunNews(r.clock.Add(lostNews)); news != nil {
+	if news := r.LostRunNews(r.clock.Add(bulletin.LostNews)); news != nil {
 		t.Errorf("control goes on announcing %q", news)
 	}
 }

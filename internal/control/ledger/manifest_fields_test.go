@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -47,10 +48,10 @@ func setAll(t *testing.T, v reflect.Value) {
 
 // Fields are set by reflection, so that a new one cannot be left out of manifests unnoticed.
 func TestAManifestKeepsEveryFieldOfABlock(t *testing.T) {
-	var b filedBlock
+	var b timeline.FiledBlock
 	setAll(t, reflect.ValueOf(&b).Elem())
-	want := &manifest{Version: manifestVersion, Blocks: []filedBlock{b}}
-	if got, err := decodeManifest(want.encode()); err != nil || !reflect.DeepEqual(got, want) {
+	want := &timeline.Manifest{Version: timeline.ManifestVersion, Blocks: []timeline.FiledBlock{b}}
+	if got, err := timeline.DecodeManifest(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%+v came back as %+v, %v", want, got, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -47,5 +48,5 @@ func BenchmarkManyStores(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(r.disks)), "µs/call")
 	b.ReportMetric(joining.Seconds(), "s/joining")
-	b.ReportMetric(float64(len(mustJSON(r.Orders()))), "B/orders")
+	b.ReportMetric(float64(len(persist.MustJSON(r.Orders()))), "B/orders")
 }

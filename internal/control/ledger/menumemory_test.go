@@ -110,5 +110,5 @@ func TestOpenBugPayloadsThatAreOutOfUseStayInMemory(t *testing.T) {
 	}
 	r.pass(time.Minute)
 	r.elect()
-	openbug.Expect(t, len(r.releases.payloads) == len(letters), "H8: control keeps the records of every stored payload in memory")
+	openbug.Expect(t, len(r.releases.Payloads) == len(letters), "H8: control keeps the records of every stored payload in memory")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/mirror"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -22,7 +23,7 @@ func TestLargeMenusDoNotMakeALargeFrameOfTheSnapshot(t *testing.T) {
 		r.pass(100 * time.Millisecond)
 	}
 	var total, largest int
-	for next, more := r.mirrors.snapshot(), true; more; {
+	for next, more := r.mirrors.Snapshot(), true; more; {
 		frame := 0
 		more = next(func(_ string, value []byte) { frame += len(value) })
 		total, largest = total+frame, max(largest, frame)
@@ -44,7 +45,7 @@ func (d *disk) mirrored() mirror.Reader {
 func (r *rig) wantMirrored() {
 	r.Helper()
 	want, racks := maps.Clone(r.stored), map[int]bool{}
-	maps.DeleteFunc(want, func(key string, _ []byte) bool { return strings.HasPrefix(key, recentPrefix) })
+	maps.DeleteFunc(want, func(key string, _ []byte) bool { return strings.HasPrefix(key, persist.RecentPrefix) })
 	for _, d := range r.disks {
 		if got := d.mirrored(); got.At == r.commits.At {
 			if racks[d.node.Rack] = true; !reflect.DeepEqual(got.Records, want) {
@@ -100,7 +101,7 @@ func TestTheKeysOfMirroredCommitsAreNotKept(t *testing.T) {
 	r.pass(time.Second)
 	size := 0
 	for key, value := range r.stored {
-		if strings.HasPrefix(key, recentPrefix) {
+		if strings.HasPrefix(key, persist.RecentPrefix) {
 			size += len(value)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -15,7 +16,7 @@ func TestALostOnlyCopyCountsFromAnyTurnAndOnlyAReadBackEndsIt(t *testing.T) {
 	m.tryFree(request, 10*time.Second)
 	request.Blocks[2] = last
 	m.report("mover-0")
-	m.wantHolder("mover-1", 2*SilentAfter, "mover-1")
+	m.wantHolder("mover-1", 2*tracker.SilentAfter, "mover-1")
 	m.copied("mover-1", cloudURL, 3)
 	m.copied("mover-1", tapeURL, 3)
 

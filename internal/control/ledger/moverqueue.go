@@ -1,5 +1,7 @@
 package ledger
 
+import "valmont.example/kestrel/internal/control/ledger/timeline"
+
 // A mover's orders cannot have every run of a long backlog. Each kind of work at each destination has a share of its
 // own, so that work which cannot be done holds back no other.
 
@@ -9,25 +11,25 @@ type need struct {
 	blocks bool
 }
 
-func (mv *movers) runsToCopy() map[*run]bool {
-	var runs []*run
+func (mv *movers) runsToCopy() map[*timeline.Run]bool {
+	var runs []*timeline.Run
 	var needs [][]need
-	for _, r := range mv.fills.runs {
+	for _, r := range mv.fills.Runs {
 		if mv.mayNeedCopying(r) {
 			runs, needs = append(runs, r), append(needs, mv.needsOf(r))
 		}
 	}
-	chosen := map[*run]bool{}
+	chosen := map[*timeline.Run]bool{}
 	for i, is := range chooseRuns(needs) {
 		chosen[runs[i]] = is
 	}
 	return chosen
 }
 
-func (mv *movers) needsOf(r *run) (needs []need) {
+func (mv *movers) needsOf(r *timeline.Run) (needs []need) {
 	info := mv.queries.info(r)
-	for _, d := range mv.transfers.policy.To {
-		if has := mv.transfers.of(r.Number).Copies[d.URL]; !has.Done(info) {
+	for _, d := range mv.transfers.Policy.To {
+		if has := mv.transfers.Of(r.Number).Copies[d.URL]; !has.Done(info) {
 			needs = append(needs, need{d.URL, has.Current(r.Revisions).Len() < info.Blocks || !info.Drained})
 		}
 	}

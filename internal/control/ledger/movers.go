@@ -12,6 +12,12 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -24,12 +30,12 @@ const maxRunsForMover = 128
 
 // movers gives out the turn, and records what its holder reports.
 type movers struct {
-	*txn
-	fills     *fills
-	members   *members
-	answers   *answers
-	history   *history
-	transfers *transfers
+	*persist.Txn
+	fills     *timeline.Fills
+	members   *roster.Members
+	answers   *bulletin.Answers
+	history   *bulletin.History
+	transfers *catalog.Transfers
 	queries   *queries
 
 	// heard has each mover's last report to this leader, by name.
@@ -50,27 +56,27 @@ type moverWord struct {
 
 // MoverSync takes a mover's report, and returns its orders.
 func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nodeapi.MoverOrders, _ error) {
-	mv.now = now
-	if m := mv.members.byName[report.Node]; m == nil || m.Node.Role != site.Mover {
+	mv.Now = now
+	if m := mv.members.ByName[report.Node]; m == nil || m.Node.Role != site.Mover {
 		return none, rpc.ErrNotFound.With("%s is not in control's site file", report.Node)
 	}
-	if err := mv.answers.refuseInDoubt(); err != nil {
+	if err := mv.answers.RefuseInDoubt(); err != nil {
 		return none, err
 	}
 	last := mv.heard[report.Node]
 	if mv.answering(last) && cmp.Or(cmp.Compare(report.Boot, last.Boot), cmp.Compare(report.Seq, last.Seq)) < 0 {
 		return none, rpc.ErrConflict.With("control has had a later report from %s; is it running twice?", report.Node)
 	}
-	if now.Sub(mv.lastHeard) > SilentAfter/2 {
+	if now.Sub(mv.lastHeard) > tracker.SilentAfter/2 {
 		mv.listeningSince = now
 	}
 	mv.heard[report.Node], mv.lastHeard = moverWord{report, now, last.lastTurn}, now
-	if report.Policy != nodeapi.SumOfPolicy(mv.transfers.policy) {
+	if report.Policy != nodeapi.SumOfPolicy(mv.transfers.Policy) {
 		mv.reviewTurn()
 		return none, rpc.ErrConflict.With("the site files of %s and of control's leader differ in `transfer`; restart whichever has the old one", report.Node)
 	}
-	mv.transfers.adoptPolicy()
-	current := &mv.transfers.current
+	mv.transfers.AdoptPolicy()
+	current := &mv.transfers.Current
 	inTurn := report.Turn != 0 && report.Turn == current.Turn
 	if inTurn {
 		mv.record(report)
@@ -82,25 +88,25 @@ func (mv *movers) MoverSync(report nodeapi.MoverReport, now time.Time) (none nod
 	if mv.reviewTurn(); current.Mover != report.Node || current.Boot != report.Boot {
 		return none, nil
 	}
-	mv.transfers.agreedTurn = current.Turn
+	mv.transfers.AgreedTurn = current.Turn
 	return mv.orders(), nil
 }
 
-func (mv *movers) answering(word moverWord) bool { return mv.now.Sub(word.at) < SilentAfter }
+func (mv *movers) answering(word moverWord) bool { return mv.Now.Sub(word.at) < tracker.SilentAfter }
 
 // fit reports whether a mover could be given the turn.
 func (mv *movers) fit(word moverWord) bool {
-	return mv.answering(word) && word.Policy == nodeapi.SumOfPolicy(mv.transfers.policy) && mv.inUse(word.Node)
+	return mv.answering(word) && word.Policy == nodeapi.SumOfPolicy(mv.transfers.Policy) && mv.inUse(word.Node)
 }
 
 func (mv *movers) inUse(name string) bool {
-	m := mv.members.byName[name]
+	m := mv.members.ByName[name]
 	return m != nil && m.Standing == model.Present && !m.Drain.InForce()
 }
 
 // reviewTurn passes the turn on, if its holder cannot use it.
 func (mv *movers) reviewTurn() {
-	current := &mv.transfers.current
+	current := &mv.transfers.Current
 	holder, wasHeard := mv.heard[current.Mover]
 	var next moverWord // the fit mover that has waited longest for a turn
 	for _, name := range slices.Sorted(maps.Keys(mv.heard)) {
@@ -119,7 +125,7 @@ func (mv *movers) reviewTurn() {
 	case mv.answering(holder) && holder.Boot != current.Boot:
 		mv.giveTurn(holder, "it has restarted")
 	case next.Node == "":
-	case !mv.answering(holder) && mv.now.Sub(mv.listeningSince) >= SilentAfter:
+	case !mv.answering(holder) && mv.Now.Sub(mv.listeningSince) >= tracker.SilentAfter:
 		mv.giveTurn(next, current.Mover+" is silent")
 	case holder.Stuck && holder.Turn == current.Turn:
 		mv.giveTurn(next, current.Mover+" makes no progress")
@@ -128,29 +134,29 @@ func (mv *movers) reviewTurn() {
 
 // giveTurn begins a new turn. If to is the zero value, nobody has that turn.
 func (mv *movers) giveTurn(to moverWord, why string) {
-	current := &mv.transfers.current
-	current.Mover, current.Boot, current.Turn = to.Node, to.Boot, mv.next()
-	mv.dirty[moversKey] = current
+	current := &mv.transfers.Current
+	current.Mover, current.Boot, current.Turn = to.Node, to.Boot, mv.Next()
+	mv.Dirty[catalog.MoversKey] = current
 	if to.Node != "" {
 		to.lastTurn = current.Turn
 		mv.heard[to.Node] = to
 	}
-	mv.history.record("ledger", "transfer turn", cmp.Or(to.Node, "no mover")+" has the turn, since "+why)
+	mv.history.Record("ledger", "transfer turn", cmp.Or(to.Node, "no mover")+" has the turn, since "+why)
 }
 
 // record stores what the holder of the turn has done.
 func (mv *movers) record(report nodeapi.MoverReport) {
 	tr := mv.transfers
 	mv.noteTroubles(report)
-	tr.takeMarks(report.Marks)
+	tr.TakeMarks(report.Marks)
 	for _, c := range report.Copies {
-		tr.setCopy(c.Run, c.URL, c.RunCopy)
+		tr.SetCopy(c.Run, c.URL, c.RunCopy)
 	}
 	for _, spent := range report.Spent {
-		if mv.fills.run(spent.Run) == nil {
+		if mv.fills.Run(spent.Run) == nil {
 			continue
 		}
-		record := tr.change(spent.Run)
+		record := tr.Change(spent.Run)
 		if record.Empty.AddSet(spent.Empty); record.Uncounted {
 			record.Freed.AddSet(spent.Freed)
 		}
@@ -161,58 +167,58 @@ func (mv *movers) record(report nodeapi.MoverReport) {
 func (mv *movers) recordLosses(report nodeapi.MoverReport) {
 	tr := mv.transfers
 	for _, lost := range report.Lost {
-		tr.setCopy(lost.Run, lost.URL, tr.of(lost.Run).Copies[lost.URL].Losing(lost.Blocks))
+		tr.SetCopy(lost.Run, lost.URL, tr.Of(lost.Run).Copies[lost.URL].Losing(lost.Blocks))
 	}
 	for _, url := range slices.Sorted(maps.Keys(report.Losses)) {
-		if tr.current.Losses[url] != "" {
+		if tr.Current.Losses[url] != "" {
 			continue
 		}
 		losses := map[string]string{url: report.Losses[url]}
-		maps.Copy(losses, tr.current.Losses)
-		tr.current.Losses, mv.dirty[moversKey] = losses, &tr.current
-		mv.history.record(report.Node, "transfer loss", report.Losses[url])
+		maps.Copy(losses, tr.Current.Losses)
+		tr.Current.Losses, mv.Dirty[catalog.MoversKey] = losses, &tr.Current
+		mv.history.Record(report.Node, "transfer loss", report.Losses[url])
 	}
 }
 
 func (mv *movers) orders() nodeapi.MoverOrders {
 	tr := mv.transfers
-	orders := nodeapi.MoverOrders{Turn: tr.current.Turn, Ledger: mv.head.ID, Now: mv.now.UTC(), MayFree: tr.policy.Frees() && tr.checkMoverFrees(tr.current.Turn) == nil}
-	tr.describeDestinations(&orders)
+	orders := nodeapi.MoverOrders{Turn: tr.Current.Turn, Ledger: mv.Head.ID, Now: mv.Now.UTC(), MayFree: tr.Policy.Frees() && tr.CheckMoverFrees(tr.Current.Turn) == nil}
+	tr.DescribeDestinations(&orders)
 	toCopy, toFree := mv.runsToCopy(), 0
-	unfinished := func(r *run) bool {
-		needsFreeing := len(tr.freeable(r)) > 0
+	unfinished := func(r *timeline.Run) bool {
+		needsFreeing := len(tr.Freeable(r)) > 0
 		if needsFreeing {
 			toFree++
 		}
 		return toCopy[r] || needsFreeing && toFree <= maxRunsForMover
 	}
 	for _, info := range mv.queries.runsWhere(unfinished) {
-		orders.Runs = append(orders.Runs, nodeapi.RunWork{Run: info, Copies: tr.of(info.Number).Copies, Freeable: tr.freeable(mv.fills.run(info.Number))})
+		orders.Runs = append(orders.Runs, nodeapi.RunWork{Run: info, Copies: tr.Of(info.Number).Copies, Freeable: tr.Freeable(mv.fills.Run(info.Number))})
 	}
 	return orders
 }
 
 // mayNeedCopying is a cheap test that passes over the runs which are finished at every destination. Those are most runs.
-func (mv *movers) mayNeedCopying(r *run) bool {
+func (mv *movers) mayNeedCopying(r *timeline.Run) bool {
 	tr := mv.transfers
-	sketch, copies := model.RunInfo{Drained: r.drained(), Revisions: r.Revisions, Complete: r.complete, Flags: r.flags()}, tr.of(r.Number).Copies
+	sketch, copies := model.RunInfo{Drained: r.Drained(), Revisions: r.Revisions, Complete: r.Complete, Flags: r.CheckedFlags()}, tr.Of(r.Number).Copies
 	lacks := func(d site.Destination) bool { return !copies[d.URL].Done(sketch) }
-	return tr.covers(r) && !tr.inDoubt(r) && slices.ContainsFunc(tr.policy.To, lacks) && !mv.queries.info(r).Transferred
+	return tr.Covers(r) && !tr.InDoubt(r) && slices.ContainsFunc(tr.Policy.To, lacks) && !mv.queries.info(r).Transferred
 }
 
 // TrustDestinations records an operator's word that the destinations which have lost files are sound again, and that
 // the storage which the mover now finds at the replaced URLs is the right one. It returns the URLs of both kinds.
 func (mv *movers) TrustDestinations(who string, now time.Time, replaced ...string) ([]string, error) {
-	mv.now = now
-	if err := mv.answers.beginChange(); err != nil {
+	mv.Now = now
+	if err := mv.answers.BeginChange(); err != nil {
 		return nil, err
 	}
 	for _, url := range replaced {
-		if !slices.ContainsFunc(mv.transfers.policy.To, func(d site.Destination) bool { return d.URL == url }) {
+		if !slices.ContainsFunc(mv.transfers.Policy.To, func(d site.Destination) bool { return d.URL == url }) {
 			return nil, rpc.ErrNotFound.With("%s is no destination of the site's; `kestrel transfer status` lists them", url)
 		}
 	}
-	current := &mv.transfers.current
+	current := &mv.transfers.Current
 	urls := slices.AppendSeq([]string{}, maps.Keys(current.Losses))
 	if holder := mv.heard[current.Mover]; mv.fit(holder) && holder.Turn == current.Turn && len(holder.Strange) > 0 {
 		for _, url := range holder.Strange {
@@ -221,13 +227,13 @@ func (mv *movers) TrustDestinations(who string, now time.Time, replaced ...strin
 			}
 		}
 		urls = append(urls, holder.Strange...)
-		mv.transfers.acceptStorage(holder.Strange)
+		mv.transfers.AcceptStorage(holder.Strange)
 	}
 	slices.Sort(urls)
 	urls = slices.Compact(urls)
 	for _, url := range urls {
-		current.Losses, mv.dirty[moversKey] = nil, current
-		mv.history.record(who, "transfer trust", url)
+		current.Losses, mv.Dirty[catalog.MoversKey] = nil, current
+		mv.history.Record(who, "transfer trust", url)
 	}
 	return urls, nil
 }

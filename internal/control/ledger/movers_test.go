@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -80,7 +82,7 @@ func (m moverRig) copied(name, url string, blocks uint64) nodeapi.MoverOrders {
 func (m moverRig) wantNotFreed(request userapi.Free, why string) {
 	m.Helper()
 	_, err := m.Free("mover", request, m.clock)
-	for tries := 0; tries < 100 && (errors.Is(err, ErrAgain) || errors.Is(err, rpc.ErrNotReady)); tries++ {
+	for tries := 0; tries < 100 && (errors.Is(err, catalog.ErrAgain) || errors.Is(err, rpc.ErrNotReady)); tries++ {
 		m.pass(TickPeriod)
 		_, err = m.Free("mover", request, m.clock)
 	}
@@ -98,7 +100,7 @@ func TestTheTurnPassesOnOnlyWhenItsHolderCannotUseIt(t *testing.T) {
 	m.pass(time.Minute) // and then nobody can reach it for a while
 	m.wantHolder("mover-0", time.Second, "mover-1", "mover-0")
 
-	m.wantHolder("mover-1", SilentAfter+time.Second, "mover-1")
+	m.wantHolder("mover-1", tracker.SilentAfter+time.Second, "mover-1")
 	m.wantHolder("mover-1", time.Minute, "mover-0", "mover-1")
 
 	before := m.reports["mover-1"].Turn
@@ -127,7 +129,7 @@ func TestAMoverFreesOnlyWhatEveryDestinationHasAndOnlyInItsTurn(t *testing.T) {
 	m.copied("mover-0", tapeURL, 3)
 	m.wantNotFreed(request, "not yet at every destination")
 
-	m.wantHolder("mover-1", 2*SilentAfter, "mover-1") // mover-0 is paused
+	m.wantHolder("mover-1", 2*tracker.SilentAfter, "mover-1") // mover-0 is paused
 	m.copied("mover-0", cloudURL, 3)
 	if got := *m.Runs()[0].CopiedBlocks; got != 0 {
 		t.Errorf("on the word of a mover whose turn has ended, %d blocks count as copied", got)
@@ -201,7 +203,7 @@ func TestBlocksThatAnEarlierVersionFreedAreNotShownAsKept(t *testing.T) {
 	r, request := transferred(t)
 	r.tryFree(request, 10*time.Second)
 	r.flush()
-	maps.DeleteFunc(r.stored, func(key string, _ []byte) bool { return strings.HasPrefix(key, transferPrefix) })
+	maps.DeleteFunc(r.stored, func(key string, _ []byte) bool { return strings.HasPrefix(key, catalog.TransferPrefix) })
 	if r.elect(); !r.Runs()[0].FreedUncounted {
 		t.Errorf("the run is %+v", r.Runs()[0].RunTransfer)
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -65,7 +67,7 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 	r := newRig(t, 1)
 	_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 	r.must(err)
-	second := r.fills.run(2).First
+	second := r.fills.Run(2).First
 	r.pass(time.Second)
 	r.MoveBacklog("op", 1, []string{"v1"}, "v2", r.clock)
 	r.MoveBacklog("op", 2, []string{"v1"}, "v3", r.clock)
@@ -85,7 +87,7 @@ func TestAMoveCoversOneRunOfAFill(t *testing.T) {
 // decidedUnder is the menu that stage two is told to use for a block that was parked under version.
 func (r *rig) decidedUnder(version string, block uint64) string {
 	sheet := parcel.Sheet{Fill: 1, Block: block, Setting: parcel.Setting{Menu: version}, Verdicts: []parcel.Verdict{{Range: ids.One(0)}}}
-	for _, m := range r.fills.movesFor(&seg{segRecord: segRecord{Blocks: []blockKey{keyOf(1, block)}}}) {
+	for _, m := range r.fills.MovesFor(&tracker.Segment{Record: tracker.Record{Blocks: []persist.BlockKey{persist.KeyOf(1, block)}}}) {
 		if len(m.Covers(&sheet)) > 0 {
 			return m.To
 		}
@@ -109,7 +111,7 @@ func TestMovesSwitchesAndLinesCombineInAnyOrder(t *testing.T) {
 		"move b, move c, switch b, move a, off, on": "a a",
 	} {
 		r := newRig(t, 1)
-		names := strings.NewReplacer("a", r.head.Menu)
+		names := strings.NewReplacer("a", r.txn.Head.Menu)
 		for _, name := range []string{"-a", "b", "c"} {
 			r.PutMenu("op", model.Menu{Version: names.Replace(name)}, r.clock)
 		}
@@ -131,13 +133,13 @@ func TestMovesSwitchesAndLinesCombineInAnyOrder(t *testing.T) {
 				for _, to := range r.MovedTo(r.clock) {
 					successors[to] = switched(to)
 				}
-				_, err := r.SwitchLines("op", r.head.Menu, switched(r.head.Menu), successors, "", "", r.clock)
+				_, err := r.SwitchLines("op", r.txn.Head.Menu, switched(r.txn.Head.Menu), successors, "", "", r.clock)
 				r.must(err)
 			}
 		}
-		coming := r.schedules.dueBlock(r.fills.get(1))
+		coming := r.schedules.DueBlock(r.fills.Get(1))
 		r.elect()
-		if got := r.decidedUnder(r.head.Menu, coming) + " " + r.decidedUnder(names.Replace("a"), 0); got != names.Replace(want) {
+		if got := r.decidedUnder(r.txn.Head.Menu, coming) + " " + r.decidedUnder(names.Replace("a"), 0); got != names.Replace(want) {
 			t.Errorf("after %s, the coming and the first block are decided under %s; want %s", commands, got, names.Replace(want))
 		}
 	}

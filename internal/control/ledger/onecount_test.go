@@ -25,9 +25,9 @@ func TestARunThatWasNeverTheNewestAtALookIsFollowed(t *testing.T) {
 
 func TestAFillsRowCountsATailFromBeforeTheStop(t *testing.T) {
 	r := finishedAt(t, 200)
-	f := r.fills.get(1)
+	f := r.fills.Get(1)
 	f.StopNs, f.CutShortNs = 4e9, 2e9
-	r.fills.save(f)
+	r.fills.Save(f)
 	r.park(provisional(span(200, 400)), 4, 5)
 	r.drainLate()
 	if row := model.RecordsOfFills(r.RunsOfLastFills(1), nil)[0]; row.Events != 400 || row.DeadTime != 200 {
@@ -37,11 +37,11 @@ func TestAFillsRowCountsATailFromBeforeTheStop(t *testing.T) {
 
 func TestMaskedEventsThatAnEarlierVersionDidNotCountAreNotShownAsNone(t *testing.T) {
 	r := finishedAt(t, 200)
-	r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 180}}
-	run := r.fills.run(1)
-	r.info(run) // which makes any recount that is due
+	r.fills.Get(1).Schedule.Masks = []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 180}}
+	run := r.fills.Run(1)
+	r.queries.info(run) // which makes any recount that is due
 	run.Totals = model.Totals{Rejected: 200}
-	if got := r.info(run).Totals.Masked; got != 130 {
+	if got := r.queries.info(run).Totals.Masked; got != 130 {
 		t.Errorf("%d events are masked", got)
 	}
 }

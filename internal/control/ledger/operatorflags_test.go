@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/steering"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -31,7 +32,7 @@ func (r *rig) flag(request userapi.FlagBlocks) userapi.BlocksFlagged {
 func TestFlagsAgreeWithATableOfEveryBoardAndBlock(t *testing.T) {
 	const blocks, boards = 8, 4
 	r := newRig(t, 1)
-	r.fills.get(1).BoardCheck = &model.BoardCheck{}
+	r.fills.Get(1).BoardCheck = &model.BoardCheck{}
 	r.cut(blocks, false)
 	var byOperator, stuck [blocks]parcel.Set
 	draw := rand.New(rand.NewPCG(1, 2))
@@ -129,14 +130,14 @@ func TestFlagsThatAreRefused(t *testing.T) {
 	}
 
 	full := model.BoardFlag{Boards: parcel.SetOf(0), Cause: model.OperatorsWord}
-	for i := range uint64(mostFlaggedRanges) {
+	for i := range uint64(steering.MostFlaggedRanges) {
 		full.Blocks.Add(ids.One(2 * i))
 	}
-	r.fills.run(1).Flags = model.BoardFlags{}.With(full)
+	r.fills.Run(1).Flags = model.BoardFlags{}.With(full)
 	refused("too many ranges", badIn(1, 2, 1), rpc.ErrConflict)
 	r.flag(badIn(0, 3, 0))
 
-	r.head.SiteVersion = siteversion.Second
+	r.txn.Head.SiteVersion = siteversion.Second
 	refused("before the upgrade", badIn(0, 2, 1), rpc.ErrSiteVersion)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/roster"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -55,7 +56,7 @@ func TestAReadoutMovesToASpareAndBack(t *testing.T) {
 	if moved := r.Orders().Moved; !slices.Equal(moved, []site.Node{spare}) {
 		t.Errorf("the orders have %v as moved", moved)
 	}
-	if !slices.ContainsFunc(r.Members(), func(m Member) bool { return m.Node == spare }) {
+	if !slices.ContainsFunc(r.Members(), func(m roster.Member) bool { return m.Node == spare }) {
 		t.Errorf("the members %v lack the spare", r.Members())
 	}
 	if r.must(r.Join(listed, r.clock)); len(r.Orders().Moved) > 0 {
@@ -96,7 +97,7 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 		for _, external := range []bool{false, true} {
 			for _, number := range []uint32{1, 2} {
 				r := newRig(t, 1)
-				r.fills.get(1).External = external
+				r.fills.Get(1).External = external
 				if number == 2 {
 					_, err := r.StartRun("op", userapi.StartRun{Token: "two", Next: true}, nil, r.clock)
 					r.must(err)
@@ -112,7 +113,7 @@ func TestAMenuNeverBeginsInThePast(t *testing.T) {
 				fill := r.Orders().Open[0]
 				change := fill.Menus[len(fill.Menus)-1]
 				wait := fill.Start.Add(time.Duration(change.FromBlock) * fill.Block).Sub(r.clock)
-				if notice := r.members.notice(); change.Menu != "v2" || wait < notice || wait > notice+fill.Block {
+				if notice := r.members.Notice(); change.Menu != "v2" || wait < notice || wait > notice+fill.Block {
 					t.Errorf("%s of run %d, external: %v: %+v begins in %v", name, number, external, change, wait)
 				}
 			}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/steering"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -15,7 +17,7 @@ const reportEvery = 250 * time.Millisecond
 
 // collide reports a stretch of beam with so many events a second, and returns the ID that it reaches.
 func (r *rig) collide(lasts time.Duration, rate uint64) uint64 {
-	front := &r.fills.get(1).front
+	front := &r.fills.Get(1).Front
 	for range lasts / reportEvery {
 		r.pass(reportEvery)
 		r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime()), NextID: front.NextID + rate/4}})
@@ -32,14 +34,14 @@ func TestAMaskBeginsWithinSecondsWheneverTheRateFalls(t *testing.T) {
 		r.pass(5 * time.Second)
 		r.collide(3*time.Second, 3000)
 		present := r.collide(2*time.Second, c.before)
-		give := func() MaskOrder {
+		give := func() steering.MaskOrder {
 			order, err := r.MaskOnce("token", "op", userapi.MaskBoards{Boards: []int{1}, Masked: true}, 4, r.clock)
 			r.must(err)
 			return order
 		}
 		order, given, reached := give(), r.clock, present
 		mask, err := r.AwaitMask(order, r.clock)
-		for ; errors.Is(err, ErrAgain); mask, err = r.AwaitMask(order, r.clock) {
+		for ; errors.Is(err, catalog.ErrAgain); mask, err = r.AwaitMask(order, r.clock) {
 			reached = r.collide(reportEvery, c.after)
 		}
 		if waited := r.clock.Sub(given); waited > 3*time.Second || mask.FromID < present || mask.FromID > reached || (mask.FromID != order.FromID) != c.moves {

@@ -56,7 +56,7 @@ func TestABackupThatMatchesTheOnlyRackLeftUsesNoNumberAgain(t *testing.T) {
 	r.pass(3 * time.Second)
 	backup := r.backup()
 	forgotten := r.forgetARun()
-	if r.restore(backup); r.Stale() != "" || r.fills.nextNumber() <= forgotten {
-		t.Errorf("run %d is forgotten, and the next is %d (%s)", forgotten, r.fills.nextNumber(), r.Stale())
+	if r.restore(backup); r.Stale() != "" || r.fills.NextNumber() <= forgotten {
+		t.Errorf("run %d is forgotten, and the next is %d (%s)", forgotten, r.fills.NextNumber(), r.Stale())
 	}
 }

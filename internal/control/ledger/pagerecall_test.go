@@ -4,13 +4,16 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
 
 // destroyPages restarts every store without some pages, and with the lists that it has saved.
-func (r *rig) destroyPages(lost ...*page) {
+func (r *rig) destroyPages(lost ...*timeline.Page) {
 	for i, d := range r.disks {
 		for _, p := range lost {
 			delete(d.files, p.File)
@@ -33,10 +36,10 @@ func TestTheSegmentsOfDestroyedPagesAreJudgedOnTheIDsThatTheyWon(t *testing.T) {
 	}
 	r.cut(backlogBlocks, true)
 	r.pass(20 * time.Second)
-	if len(r.pages.list) < 10 {
-		t.Fatalf("there are only %d pages", len(r.pages.list))
+	if len(r.pages.List) < 10 {
+		t.Fatalf("there are only %d pages", len(r.pages.List))
 	}
-	r.destroyPages(r.pages.list...)
+	r.destroyPages(r.pages.List...)
 	r.elect()
 	r.pass(10 * time.Second)
 	r.wantBacklogJudged()
@@ -45,7 +48,7 @@ func TestTheSegmentsOfDestroyedPagesAreJudgedOnTheIDsThatTheyWon(t *testing.T) {
 func TestTheListsOfAnEarlierReleaseAreGivenTheirRecords(t *testing.T) {
 	r, _ := newBacklog(t)
 	for _, d := range r.disks {
-		for _, p := range r.pages.list {
+		for _, p := range r.pages.List {
 			if list := d.lists.Recall(p.File.Name); len(list.Segments) > 0 {
 				list.Records = nil
 				d.lists.Apply(nodeapi.PageOrders{Lists: []nodeapi.PageList{list}})
@@ -53,7 +56,7 @@ func TestTheListsOfAnEarlierReleaseAreGivenTheirRecords(t *testing.T) {
 		}
 	}
 	r.pass(10 * time.Second)
-	r.destroyPages(r.pages.list[3])
+	r.destroyPages(r.pages.List[3])
 	r.pass(10 * time.Second)
 	r.wantBacklogJudged()
 }
@@ -62,7 +65,7 @@ func TestAPageThatIsRecalledInPartHasEachSegmentJudgedOnce(t *testing.T) {
 	for _, returns := range []string{"the page", "the lists"} {
 		t.Run(returns, func(t *testing.T) {
 			r, _ := newBacklog(t)
-			lost := r.pages.list[3]
+			lost := r.pages.List[3]
 			lost.Prints = nil // or the other records would be guessed
 			file, lists := r.disks[0].files[lost.File], map[int32]pagelists.Lists{}
 			left := testPageSegments - int(lost.Holders[0].Copies)
@@ -109,16 +112,16 @@ func TestASegmentIsJudgedWithoutItsPageAndItsLists(t *testing.T) {
 	}
 	r.cut(backlogBlocks, true)
 	r.pass(20 * time.Second)
-	lost := r.pages.list[3]
-	first := r.pages.fileOf(lost).Blocks[1].block() * blockIDs
+	lost := r.pages.List[3]
+	first := r.pages.FileOf(lost).Blocks[1].Block() * blockIDs
 	loser := r.park(span(first, first+60), 0, 1)
 	for _, d := range r.disks {
 		d.lists = pagelists.Lists{}
 	}
-	r.destroyPages(lost, r.pages.list[4])
+	r.destroyPages(lost, r.pages.List[4])
 	r.elect()
 	for range 20 {
-		if r.pass(time.Second); r.paging.hasSecondRecord(loser) {
+		if r.pass(time.Second); r.paging.HasSecondRecord(loser) {
 			t.Fatal("a loser is taken for the winner")
 		}
 		r.drain(4, 5)
@@ -128,7 +131,7 @@ func TestASegmentIsJudgedWithoutItsPageAndItsLists(t *testing.T) {
 
 func TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight(t *testing.T) {
 	r, _ := newBacklog(t)
-	lost := r.pages.list[3]
+	lost := r.pages.List[3]
 	holder := r.disks[lost.Holders[0].Store]
 	delete(holder.files, holder.lists.Recall(lost.File.Name).Segments[0])
 	for _, d := range r.disks {
@@ -141,7 +144,7 @@ func TestGuessedRecordsWithFewerCopiesLeaveTheStoresCountsRight(t *testing.T) {
 
 func TestADestroyedSegmentKeepsNoOtherFromBeingProved(t *testing.T) {
 	r, _ := newBacklog(t)
-	lost := r.pages.list[3]
+	lost := r.pages.List[3]
 	destroyed := r.disks[lost.Holders[0].Store].lists.Recall(lost.File.Name).Segments[0]
 	for _, d := range r.disks {
 		delete(d.files, destroyed)
@@ -163,9 +166,9 @@ func TestADestroyedSegmentKeepsNoOtherFromBeingProved(t *testing.T) {
 
 func TestThePagesOfSiteVersionOneAreGivenPrints(t *testing.T) {
 	r, _ := newBacklog(t)
-	for _, p := range r.pages.list {
+	for _, p := range r.pages.List {
 		p.Prints = nil
-		r.dirty[numberedKey(pagePrefix, p.File.Name)] = &p.Summary
+		r.txn.Dirty[persist.NumberedKey(catalog.PagePrefix, p.File.Name)] = &p.Summary
 	}
 	r.flush()
 	r.elect()
@@ -174,7 +177,7 @@ func TestThePagesOfSiteVersionOneAreGivenPrints(t *testing.T) {
 	for _, d := range r.disks {
 		d.lists = pagelists.Lists{}
 	}
-	r.destroyPages(r.pages.list[len(r.pages.list)-2])
+	r.destroyPages(r.pages.List[len(r.pages.List)-2])
 	r.pass(10 * time.Second)
 	r.wantBacklogJudged()
 }

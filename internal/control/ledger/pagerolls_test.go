@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/store/pagelists"
 )
@@ -27,7 +28,7 @@ func TestEveryIntactSegmentIsJudgedHoweverManyOthersOfItsPageAreDestroyed(t *tes
 			r.pass(15 * time.Second)
 		}
 		r.elect()
-		lost := r.pages.list[len(r.pages.list)-2]
+		lost := r.pages.List[len(r.pages.List)-2]
 		listed := slices.Clone(r.disks[0].lists.Recall(lost.File.Name).Segments)
 		var dead uint64
 		for _, id := range listed {
@@ -49,8 +50,8 @@ func TestEveryIntactSegmentIsJudgedHoweverManyOthersOfItsPageAreDestroyed(t *tes
 		if left, totals := r.disks[0].count(segment.Buffer), r.Runs()[0].Totals; dead == 0 || left > 0 || totals.Rejected != segments*each-dead {
 			t.Errorf("%d segments are not judged, and the run has %+v although only %d events are destroyed", left, totals, dead)
 		}
-		if rolls := r.storedKeys(rollPrefix); len(rolls) > len(r.pages.list) {
-			t.Errorf("%d pages are left, with the rolls %v", len(r.pages.list), rolls)
+		if rolls := r.storedKeys(catalog.RollPrefix); len(rolls) > len(r.pages.List) {
+			t.Errorf("%d pages are left, with the rolls %v", len(r.pages.List), rolls)
 		}
 	}
 }

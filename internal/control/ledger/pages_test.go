@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -43,14 +47,14 @@ func (r *rig) storedKeys(prefix string) []string {
 func (r *rig) wantMostlyPaged() {
 	r.Helper()
 	status := r.Status(r.clock)
-	if records := len(r.storedKeys(segmentPrefix + "buffer")); records > 3*testPageSegments || status.Backlog.Segments != backlogSegments || !status.Storage.Sound(0) {
+	if records := len(r.storedKeys(persist.SegmentPrefix + "buffer")); records > 3*testPageSegments || status.Backlog.Segments != backlogSegments || !status.Storage.Sound(0) {
 		r.Fatalf("%d waiting segments have records; the status has %+v and %+v", records, status.Backlog, status.Storage)
 	}
 }
 
 // somePaged returns a segment that is in a page.
 func (r *rig) somePaged(parked []segment.ID) segment.ID {
-	return parked[slices.IndexFunc(parked, func(id segment.ID) bool { return r.segments.byID[id] == nil })]
+	return parked[slices.IndexFunc(parked, func(id segment.ID) bool { return r.segments.ByID[id] == nil })]
 }
 
 // wantBacklogJudged runs stage two, and demands that it decides every event once and leaves no page behind.
@@ -66,7 +70,7 @@ func (r *rig) wantBacklogJudged() {
 			r.Errorf("%s keeps %d pages", d.node.Name(), left)
 		}
 	}
-	if left := slices.Concat(r.storedKeys(pagePrefix), r.storedKeys(rangesPrefix)); len(left) > 0 {
+	if left := slices.Concat(r.storedKeys(catalog.PagePrefix), r.storedKeys(timeline.RangesPrefix)); len(left) > 0 {
 		r.Errorf("the ledger keeps %v", left)
 	}
 }
@@ -82,14 +86,14 @@ func (r *rig) awaitAllClear(scrub uint64) {
 
 func TestANewLeaderAndRestartedStoresReadNoPage(t *testing.T) {
 	r, _ := newBacklog(t)
-	pages, reads := r.storedKeys(pagePrefix), r.reads
+	pages, reads := r.storedKeys(catalog.PagePrefix), r.reads
 	for _, d := range r.disks {
 		d.restart()
 	}
 	r.elect()
 	r.pass(5 * time.Second)
 	r.wantMostlyPaged()
-	if r.reads != reads || !slices.Equal(r.storedKeys(pagePrefix), pages) || len(r.storedKeys(blockPrefix)) > 0 {
+	if r.reads != reads || !slices.Equal(r.storedKeys(catalog.PagePrefix), pages) || len(r.storedKeys(persist.BlockPrefix)) > 0 {
 		t.Errorf("%d pages were read, and the records are %v", r.reads-reads, r.storedKeys(""))
 	}
 	r.wantBacklogJudged()
@@ -97,7 +101,7 @@ func TestANewLeaderAndRestartedStoresReadNoPage(t *testing.T) {
 
 func TestAPagedWinnerThatIsOfferedAgainIsNeitherDeletedNorClaimed(t *testing.T) {
 	r, parked := newBacklog(t)
-	pages := r.storedKeys(pagePrefix)
+	pages := r.storedKeys(catalog.PagePrefix)
 	for _, d := range r.disks {
 		d.lists = pagelists.Lists{}
 		d.restart()
@@ -107,8 +111,8 @@ func TestAPagedWinnerThatIsOfferedAgainIsNeitherDeletedNorClaimed(t *testing.T) 
 	for _, id := range parked {
 		r.wantTwoRacks(id)
 	}
-	if now := r.storedKeys(pagePrefix); !slices.Equal(now, pages) || len(r.deletions.kept) > 0 {
-		t.Errorf("the pages were %v and are %v, and %d segments are kept as losers", pages, now, len(r.deletions.kept))
+	if now := r.storedKeys(catalog.PagePrefix); !slices.Equal(now, pages) || len(r.deletions.Kept) > 0 {
+		t.Errorf("the pages were %v and are %v, and %d segments are kept as losers", pages, now, len(r.deletions.Kept))
 	}
 	r.wantBacklogJudged()
 }
@@ -198,7 +202,7 @@ func TestASurplusCopyOfAPagedSegmentIsTrimmed(t *testing.T) {
 func TestARetiredStoreIsEmptiedOfItsPagedSegments(t *testing.T) {
 	r, parked := newBacklog(t)
 	r.must(r.SetStanding("op", userapi.SetStanding{Node: "store-0", Standing: model.Retired}, r.clock))
-	for began := r.clock; !r.members.storeAt(0).Emptied; r.pass(TickPeriod) {
+	for began := r.clock; !r.members.StoreAt(0).Emptied; r.pass(TickPeriod) {
 		if r.clock.Sub(began) > time.Minute {
 			t.Fatal("the store is never emptied")
 		}
@@ -225,7 +229,7 @@ func TestASlowLeaseIsNotHedgedWhileMuchWorkWaitsInPages(t *testing.T) {
 
 func TestReadersGetTheSourcesOfPagedBlocks(t *testing.T) {
 	r, parked := newBacklog(t)
-	pages := r.storedKeys(pagePrefix)
+	pages := r.storedKeys(catalog.PagePrefix)
 	for i, b := range r.blocks(1) {
 		var got []segment.ID
 		for _, source := range b.Sources {
@@ -237,7 +241,7 @@ func TestReadersGetTheSourcesOfPagedBlocks(t *testing.T) {
 			t.Errorf("block %d has the sources %v", i, got)
 		}
 	}
-	if !slices.Equal(r.storedKeys(pagePrefix), pages) {
+	if !slices.Equal(r.storedKeys(catalog.PagePrefix), pages) {
 		t.Error("reading has loaded pages")
 	}
 }
@@ -247,7 +251,7 @@ func TestRefusedWorkNeitherFillsTheMemoryNorHidesThePagesBehindIt(t *testing.T) 
 	const runnable = 12
 	judged, most := 0, 0
 	for began := r.clock; judged < runnable; r.pass(TickPeriod) {
-		if most = max(most, r.segments.unjudged); r.clock.Sub(began) > time.Minute {
+		if most = max(most, r.segments.Unjudged); r.clock.Sub(began) > time.Minute {
 			t.Fatalf("only %d segments were judged", judged)
 		}
 		task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: []string{"old"}}, r.clock)
@@ -270,8 +274,8 @@ func TestRefusedWorkNeitherFillsTheMemoryNorHidesThePagesBehindIt(t *testing.T) 
 
 func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 	r, _ := newBacklog(t)
-	lost := r.pages.list[3].File
-	r.pages.list[3].Prints = nil // as at site version 1
+	lost := r.pages.List[3].File
+	r.pages.List[3].Prints = nil // as at site version 1
 	saved := r.disks[0].files[lost]
 	for _, d := range r.disks {
 		delete(d.files, lost)
@@ -298,7 +302,7 @@ func TestTheSegmentsOfADestroyedPageAreKeptAndCountWhenItReturns(t *testing.T) {
 
 func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
 	r, _ := newBacklog(t)
-	lost := r.pages.list[3]
+	lost := r.pages.List[3]
 	lost.Prints = nil // as at site version 1
 	for _, d := range r.disks {
 		delete(d.files, lost.File)
@@ -308,16 +312,16 @@ func TestAReaderIsToldOfAnOpenBlocksDestroyedPage(t *testing.T) {
 	r.pass(4 * time.Second)
 	for number := range uint64(backlogBlocks) {
 		query := userapi.BlockQuery{Run: 1, From: number, Limit: 1}
-		if reply, err := r.Blocks(query); err != nil || (reply.Blocks[0].Lacks() == model.LacksUnknown) != lost.blocks[1].Has(number) {
+		if reply, err := r.Blocks(query); err != nil || (reply.Blocks[0].Lacks() == model.LacksUnknown) != lost.Blocks[1].Has(number) {
 			t.Errorf("a reader that asks for no sources of block %d gets %+v, %v", number, reply, err)
 		}
 		query.Sources = true
 		reply, err := r.Blocks(query)
-		for tries := 0; errors.Is(err, ErrAgain) && tries < 100; tries++ {
+		for tries := 0; errors.Is(err, catalog.ErrAgain) && tries < 100; tries++ {
 			r.pass(TickPeriod)
 			reply, err = r.Blocks(query)
 		}
-		if want := lost.blocks[1].Has(number); err != nil || reply.Blocks[0].SourcesDestroyed != want {
+		if want := lost.Blocks[1].Has(number); err != nil || reply.Blocks[0].SourcesDestroyed != want {
 			t.Errorf("block %d is in the destroyed page: %v, and the answer is %+v, %v", number, want, reply, err)
 		}
 	}
@@ -341,10 +345,10 @@ func TestAShortRestartFilesNothingAgain(t *testing.T) {
 	}
 	r.pass(10 * time.Second)
 	indexes := func() (files []segment.ID) {
-		for v := range r.fills.volumes() {
+		for v := range r.fills.Volumes() {
 			files = append(files, v.Manifest)
 		}
-		for _, p := range r.pages.list {
+		for _, p := range r.pages.List {
 			files = append(files, p.File)
 		}
 		return files
@@ -355,7 +359,7 @@ func TestAShortRestartFilesNothingAgain(t *testing.T) {
 	}
 
 	r.disks[0].silent = true
-	if r.pass(SilentAfter + 2*time.Second); r.Status(r.clock).Storage.UnderReplicated < blocks+r.pages.count {
+	if r.pass(tracker.SilentAfter + 2*time.Second); r.Status(r.clock).Storage.UnderReplicated < blocks+r.pages.Count {
 		t.Errorf("while the store is away, the storage is %+v", r.Status(r.clock).Storage)
 	}
 	r.disks[0].restart()
@@ -365,7 +369,7 @@ func TestAShortRestartFilesNothingAgain(t *testing.T) {
 	}
 
 	r.disks[0].silent = true
-	if r.pass(SilentAfter + rewriteWait(blocks) + time.Second); rewritten() == 0 {
+	if r.pass(tracker.SilentAfter + tracker.RewriteWait(blocks) + time.Second); rewritten() == 0 {
 		t.Error("a longer silence starts no repair")
 	}
 	r.must(r.CheckInvariants())

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -116,8 +117,8 @@ func TestBlockCloseGivesUpWhatAnAbsentReadoutMayHoldPastTheEnd(t *testing.T) {
 	r.cutOffReadout()
 	r.endWithAGap()
 	r.pass(time.Minute) // the block is filed
-	err := ErrAgain
-	for try := 0; try < 50 && errors.Is(err, ErrAgain); try++ {
+	err := catalog.ErrAgain
+	for try := 0; try < 50 && errors.Is(err, catalog.ErrAgain); try++ {
 		err = r.CloseBlock("op", userapi.CloseBlock{Run: 1, Block: 2}, r.clock)
 		r.pass(TickPeriod)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -80,7 +81,7 @@ type modelPlay struct {
 }
 
 func (p *modelPlay) drained(run ids.Run) bool {
-	return p.fills.run(run) != nil && p.fills.run(run).drained()
+	return p.fills.Run(run) != nil && p.fills.Run(run).Drained()
 }
 
 func (p *modelPlay) put(name string, run ids.Run, blocks ids.Range) {
@@ -110,7 +111,7 @@ func (p *modelPlay) command() {
 		p.HoldStageTwo("op", on, p.clock)
 	case kind == 8:
 		p.Log("first run", run, p.FirstRun("op", run, p.clock))
-	case kind == 9 && p.fills.run(run) != nil:
+	case kind == 9 && p.fills.Run(run) != nil:
 		to := []string{"v1", "v2", "v3"}[p.random.IntN(3)]
 		p.Log("move of run", run, "to", to)
 		p.MoveBacklog("op", run, []string{"v1"}, to, p.clock)
@@ -162,7 +163,7 @@ func (p *modelPlay) compareList() {
 			right := func(r model.PayloadRange) bool {
 				return r.Name == rule.Name && r.Blocks.Has(uint64(block%modelRunBlocks)) && (r.State == model.Waiting) == waits && (waits || r.Hash == hash)
 			}
-			if (p.want.used[block] != nil || p.fills.get(1).takes(uint64(block))) && !slices.ContainsFunc(ranges, right) {
+			if (p.want.used[block] != nil || p.fills.Get(1).Takes(uint64(block))) && !slices.ContainsFunc(ranges, right) {
 				p.Fatalf("block %d should have the %s %.1q, or wait (%v), and the list is %+v", block, rule.Name, hash, waits, ranges)
 			}
 		}
@@ -193,7 +194,7 @@ func TestEachBlockGetsTheMenuAndPayloadsThatTheCommandsSay(t *testing.T) {
 			}
 			for i, number := range modelRuns[1:] {
 				first := uint64(i+1) * modelRunBlocks
-				p.fills.beginRun(runRecord{Fill: 1, First: first, Marked: first, Menu: "v1", origin: origin{Unused: number - p.fills.nextNumber()}})
+				p.fills.BeginRun(timeline.RunRecord{Fill: 1, First: first, Marked: first, Menu: "v1", Origin: timeline.Origin{Unused: number - p.fills.NextNumber()}})
 			}
 			for id := uint64(0); id < modelBlocks*blockIDs; id += 60 {
 				p.park(span(id, id+60), 0, 1)

@@ -70,7 +70,7 @@ func TestAMenuIsTriedWithThePayloadsThatStageTwoWouldGetUnasked(t *testing.T) {
 
 func TestTheComingBlockIsJudgedWithItsOwnRunsMenuAndPayloads(t *testing.T) {
 	r := newGateRig(t, waitForever)
-	r.fills.get(1).evidence.clockIsSound = true
+	r.fills.Get(1).Evidence.ClockIsSound = true
 	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waitForever}}, r.clock)
 	r.beginRun(1)
 	r.give("a", 1, ids.Range{})

@@ -12,8 +12,8 @@ func TestASpareOfAnEarlierVersionKeepsItsPlace(t *testing.T) {
 	listed, _ := r.ReadoutAt("readout-1")
 	spare := listed
 	spare.Host = "spare"
-	r.head.Moved, r.head.Replaced = []site.Node{spare}, []string{listed.DataAddr()}
-	r.saveHead()
+	r.txn.Head.Moved, r.txn.Head.Replaced = []site.Node{spare}, []string{listed.DataAddr()}
+	r.txn.SaveHead()
 	for range 2 { // the second leader reads what the first has stored
 		r.elect()
 		if m, _ := r.Member("readout-1"); !slices.Equal(r.Orders().Moved, []site.Node{spare}) || !m.Place.WasHeldBy(listed) {

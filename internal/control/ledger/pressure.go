@@ -10,6 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/gating"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -27,11 +32,11 @@ const (
 
 // pressure decides how many bytes of the buffer stage two must free, whatever their blocks wait for.
 type pressure struct {
-	*txn
-	fills   *fills
-	gates   *gates
-	leases  *leases
-	pages   *pages
+	*persist.Txn
+	fills   *timeline.Fills
+	gates   *gating.Gates
+	leases  *custody.Leases
+	pages   *catalog.Pages
 	queries *queries
 
 	opened      time.Time // when this leader opened the ledger
@@ -54,7 +59,7 @@ func (pr *pressure) NoteLoads(loads []model.Load, now time.Time) {
 // mark moves one of a small buffer's marks to its place in this buffer. A new leader at first presumes the latest place,
 // so that a change of leader alone lets no block fall back.
 func (pr *pressure) mark(small float64) float64 {
-	if pr.now.Sub(pr.opened) < markWait {
+	if pr.Now.Sub(pr.opened) < markWait {
 		return model.MovedMark(small, cmp.Or(pr.prescalesAt, model.WritersWaitAt))
 	}
 	return model.MovedMark(small, pr.prescalesAt)
@@ -62,28 +67,28 @@ func (pr *pressure) mark(small float64) float64 {
 
 func (pr *pressure) step() {
 	ls := pr.leases
-	ls.justFreed *= math.Exp(-float64(TickPeriod) / float64(freeingTime))
+	ls.JustFreed *= math.Exp(-float64(TickPeriod) / float64(freeingTime))
 	// A full buffer costs nothing once the beam has stopped, and the readouts have handed over all that they held.
-	if len(pr.gates.menus.rules) == 0 || pr.fills.allClaimed() {
-		pr.gates.press(0)
+	if len(pr.gates.Menus.Rules) == 0 || pr.fills.AllClaimed() {
+		pr.gates.Press(0)
 		return
 	}
 	const copies = 2
-	buffer, freeing := pr.queries.buffer(), ls.justFreed
-	if pr.now.Sub(pr.blockedAt) < freeingTime {
+	buffer, freeing := pr.queries.buffer(), ls.JustFreed
+	if pr.Now.Sub(pr.blockedAt) < freeingTime {
 		buffer.Fill = max(buffer.Fill, model.WritersWaitAt)
 	}
-	for _, held := range ls.byNumber {
-		if held.job() == judgeJob && held == held.holders[0] {
-			freeing += float64(held.seg.id.Bytes)
+	for _, held := range ls.ByNumber {
+		if held.Job() == gating.JudgeJob && held == held.Holders[0] {
+			freeing += float64(held.Seg.ID.Bytes)
 		}
 	}
 	excess := func(mark float64) float64 { return (buffer.Fill-pr.mark(mark))*float64(buffer.Bytes)/copies - freeing }
 	// While stage two has enough other work, it could free room no faster.
-	if pr.gates.pressed() || ls.starved && excess(pressedFrom) > 0 {
-		pr.gates.press(int64(excess(pressedUntil)))
+	if pr.gates.Pressed() || ls.Starved && excess(pressedFrom) > 0 {
+		pr.gates.Press(int64(excess(pressedUntil)))
 	}
-	if pr.gates.pressed() && ls.starved {
+	if pr.gates.Pressed() && ls.Starved {
 		pr.openOldest()
 	}
 }
@@ -92,47 +97,33 @@ func (pr *pressure) step() {
 // take those, it runs out of work again, and the next ones are opened.
 func (pr *pressure) openOldest() {
 	type waiter struct {
-		oldest, newest blockKey
+		oldest, newest persist.BlockKey
 		bytes          int64
 	}
 	var waiters []waiter
 	gs := pr.gates
-	for _, p := range pr.pages.list {
-		if !pr.pages.canRead(p) {
+	for _, p := range pr.pages.List {
+		if !pr.pages.CanRead(p) {
 			continue
 		}
-		if g := gs.look(&p.gate, pr.pages.fileOf(p).Blocks, nil); g.open && !p.SetAside && pr.now.Sub(pr.widenedAt) < pageWait {
+		if g := gs.Look(&p.Gate, pr.pages.FileOf(p).Blocks, nil); g.Open && !p.SetAside && pr.Now.Sub(pr.widenedAt) < pageWait {
 			return
-		} else if g.waiting { // its segments are counted once it is loaded, and one open block sees to that
-			waiters = append(waiters, waiter{g.oldest, g.oldest, gs.toFree})
+		} else if g.Waiting { // its segments are counted once it is loaded, and one open block sees to that
+			waiters = append(waiters, waiter{g.Oldest, g.Oldest, gs.ToFree})
 		}
 	}
-	for _, t := range pr.leases.tasks.shut {
-		if g := gs.ofTask(t); g.waiting && t.seg.awaitsJudging() {
-			waiters = append(waiters, waiter{g.oldest, g.newest, t.seg.id.Bytes})
+	for _, t := range pr.leases.Tasks.Shut {
+		if g := gs.OfTask(t); g.Waiting && t.Seg.AwaitsJudging() {
+			waiters = append(waiters, waiter{g.Oldest, g.Newest, t.Seg.ID.Bytes})
 		}
 	}
 	slices.SortFunc(waiters, func(a, b waiter) int {
-		return cmp.Or(a.oldest.compare(b.oldest), a.newest.compare(b.newest), cmp.Compare(a.bytes, b.bytes))
+		return cmp.Or(a.oldest.Compare(b.oldest), a.newest.Compare(b.newest), cmp.Compare(a.bytes, b.bytes))
 	})
-	for i, bytes := 0, gs.toFree; i < len(waiters) && bytes > 0; i++ {
-		if bytes -= waiters[i].bytes; !gs.presses(waiters[i].newest) {
-			gs.pressedTo, pr.widenedAt, pr.leases.starved = waiters[i].newest, pr.now, false
-			gs.changed()
+	for i, bytes := 0, gs.ToFree; i < len(waiters) && bytes > 0; i++ {
+		if bytes -= waiters[i].bytes; !gs.Presses(waiters[i].newest) {
+			gs.PressedTo, pr.widenedAt, pr.leases.Starved = waiters[i].newest, pr.Now, false
+			gs.Changed()
 		}
-	}
-}
-
-// pressed reports whether waiting blocks may fall back to make room.
-func (gs *gates) pressed() bool { return gs.toFree > 0 }
-
-// presses reports whether a block is among those.
-func (gs *gates) presses(k blockKey) bool { return gs.pressed() && k.compare(gs.pressedTo) <= 0 }
-
-// press sets the bytes that are still to be freed.
-func (gs *gates) press(bytes int64) {
-	if gs.toFree = max(bytes, 0); !gs.pressed() && gs.pressedTo != (blockKey{}) {
-		gs.pressedTo = blockKey{}
-		gs.changed()
 	}
 }

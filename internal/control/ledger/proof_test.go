@@ -87,7 +87,7 @@ func TestAnOldOrderToDeleteIsWithdrawnOnceItsFileIsTheLastCopy(t *testing.T) {
 		}
 	}
 	passReadOnly()
-	if !r.members.storeAt(0).isToDelete(parked) {
+	if !r.members.StoreAt(0).IsToDelete(parked) {
 		t.Fatal("the copy on the faulty disk is not to be deleted")
 	}
 	for _, i := range r.holders(parked)[1:] {

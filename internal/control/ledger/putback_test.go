@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 )
@@ -42,7 +43,7 @@ func TestAResultThatIsPutBackIsKeptIfALesserOneHasWon(t *testing.T) {
 		r, released, _ := onOldDisks(t, c.won)
 		r.putBack(released, c.back)
 		r.elect()
-		if r.pass(2 * reviewKeptEvery); c.kept {
+		if r.pass(2 * custody.ReviewKeptEvery); c.kept {
 			r.wantKept(0, 60)
 		} else {
 			r.wantKept(0, 0)
@@ -56,7 +57,7 @@ func TestAResultThatIsPutBackAfterItsBlockWasFreedIsKeptByTheNextLeaderToo(t *te
 	r.freeFirstBlockWholly()
 	r.putBack(released, parcel.Firm)
 	r.elect()
-	r.pass(2 * reviewKeptEvery)
+	r.pass(2 * custody.ReviewKeptEvery)
 	r.wantKept(0, 60)
 }
 
@@ -77,7 +78,7 @@ func TestAResultThatWinsOnlyItsDeadTimeIsKeptForTheRest(t *testing.T) {
 	for range 2 {
 		r.elect()
 		r.drain(1, 3)
-		r.pass(2 * reviewKeptEvery)
+		r.pass(2 * custody.ReviewKeptEvery)
 		r.wantKept(0, 30)
 	}
 	if counts := r.blocks(1)[0].Counts; counts.DeadTime != 40 {

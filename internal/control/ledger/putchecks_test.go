@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/format/segment"
 )
 
@@ -36,7 +37,7 @@ func TestAPutSendsJustWhatTheStoresCannotRead(t *testing.T) {
 	missing := func() []segment.ID {
 		for {
 			receipt, err := r.CheckPut("a", []segment.ID{codeSegment, modelSegment}, r.clock)
-			if !errors.Is(err, ErrAgain) {
+			if !errors.Is(err, catalog.ErrAgain) {
 				r.must(err)
 				return receipt.Missing
 			}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -96,9 +97,9 @@ func randomFill(t *testing.T, seed uint64) map[string][]byte {
 // been claimed can be read.
 func (r *rig) wantEachIDOnce() {
 	r.Helper()
-	for number := range r.fills.list[0].count() {
-		b, err := r.queries.describe(r.fills.runs[0], number, true) // whether or not it may be told yet
-		if errors.Is(err, ErrAgain) {
+	for number := range r.fills.List[0].Count() {
+		b, err := r.queries.describe(r.fills.Runs[0], number, true) // whether or not it may be told yet
+		if errors.Is(err, catalog.ErrAgain) {
 			continue
 		}
 		if r.must(err); b.Archive != nil {
@@ -114,7 +115,7 @@ func (r *rig) wantEachIDOnce() {
 				seen.AddSet(p.IDs.Within(b.Range()))
 			}
 		}
-		if lost := r.fills.list[0].claimed.Within(b.Range()).Minus(seen); len(lost) > 0 {
+		if lost := r.fills.List[0].Claimed.Within(b.Range()).Minus(seen); len(lost) > 0 {
 			r.Fatalf("IDs %v were claimed, and cannot be read", lost)
 		}
 	}

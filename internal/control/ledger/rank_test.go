@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -31,6 +32,6 @@ func TestAWorseVerdictWaitsUntilABetterOneIsOnTwoRacksAgain(t *testing.T) {
 	r.cut(1, false)
 	r.park(lackingBoards(5, span(0, 100)), 0, 1)
 	better := r.park(lackingBoards(1, span(0, 100)), 2)
-	r.pass(loneGrace + 2*time.Second)
+	r.pass(tracker.LoneGrace + 2*time.Second)
 	r.wantWinners(0, better)
 }

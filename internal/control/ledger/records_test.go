@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -42,9 +45,9 @@ func TestEveryVersionStillOpens(t *testing.T) {
 		r := everyKindOfRecord(t)
 		text, err := json.MarshalIndent(r.stored, "", "\t")
 		r.must(err)
-		r.must(os.WriteFile(goldenFile(formatVersion), append(text, '\n'), 0o644))
+		r.must(os.WriteFile(goldenFile(persist.FormatVersion), append(text, '\n'), 0o644))
 	}
-	for version := 1; version <= formatVersion; version++ {
+	for version := 1; version <= persist.FormatVersion; version++ {
 		t.Run(goldenFile(version), func(t *testing.T) { checkSample(t, withSample(t, version)) })
 	}
 }
@@ -70,26 +73,26 @@ func (r *rig) matchDisks() {
 			byKind[id.Kind] = f
 		}
 		d.wipe()
-		d.next.Ledger = r.head.ID
+		d.next.Ledger = r.txn.Head.ID
 	}
-	for v := range r.fills.volumes() {
+	for v := range r.fills.Volumes() {
 		for index := range v.Holdings {
-			m, err := decodeManifest(byKind[segment.Manifest].text)
+			m, err := timeline.DecodeManifest(byKind[segment.Manifest].text)
 			r.must(err)
 			m.Blocks[0].Archive.Name = v.Names.First
-			byKind[segment.Manifest].text = m.encode()
+			byKind[segment.Manifest].text = m.Encode()
 			r.disks[index].files[*m.Blocks[0].Archive] = byKind[segment.Archive]
 		}
 	}
-	for _, s := range r.segments.byID {
-		for _, c := range s.copies {
-			r.disks[c.store.Node.Index].files[s.id] = &file{parts: byKind[s.id.Kind].parts, text: byKind[s.id.Kind].text}
+	for _, s := range r.segments.ByID {
+		for _, c := range s.Copies {
+			r.disks[c.Store.Node.Index].files[s.ID] = &file{parts: byKind[s.ID.Kind].parts, text: byKind[s.ID.Kind].text}
 		}
 	}
 }
 
 func TestEveryVersionIsFiledAndRecovered(t *testing.T) {
-	for version := 1; version <= formatVersion; version++ {
+	for version := 1; version <= persist.FormatVersion; version++ {
 		t.Run(goldenFile(version), func(t *testing.T) { fileAndRecover(t, withSample(t, version)) })
 	}
 }
@@ -112,7 +115,7 @@ func fileAndRecover(t *testing.T, r *rig) {
 
 func checkSample(t *testing.T, r *rig) {
 	r.wantStates(model.Complete, model.Open)
-	stored := slices.DeleteFunc(slices.Clone(r.History(0)), func(c model.Change) bool { return c.Action == skipAction }) // the stores have no mirror
+	stored := slices.DeleteFunc(slices.Clone(r.History(0)), func(c model.Change) bool { return c.Action == bulletin.SkipAction }) // the stores have no mirror
 	if run := r.Runs()[0]; !run.Ended || run.Totals.Rejected != 100 || run.StartedBy != "op" || len(stored) != 4 {
 		t.Errorf("the run is %+v, with history %+v", run, r.History(0))
 	}
@@ -161,11 +164,11 @@ func TestABadRecordIsRefusedByName(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	r := everyKindOfRecord(f)
 	for key, value := range r.stored {
-		f.Add(key, value[len(magic)+1:len(value)-4])
+		f.Add(key, value[len(persist.Magic)+1:len(value)-4])
 	}
 	f.Fuzz(func(t *testing.T, key string, record []byte) {
 		stored := maps.Clone(r.stored)
-		stored[key] = seal(key, record)
+		stored[key] = persist.Seal(key, record)
 		if l, _ := Open(r.config, stored, r.clock); l != nil {
 			l.Tick(r.clock)
 			l.Status(r.clock)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/model"
@@ -137,7 +138,7 @@ func TestALostOrOldLedgerDeletesNothingAndIsRecoveredWithARackGone(t *testing.T)
 					t.Fatalf("before: %+v\nafter:  %+v", story, got)
 				}
 				r.wantInHistory("recover", "")
-				r.pass(SilentAfter)
+				r.pass(tracker.SilentAfter)
 				r.drain((rack+1)%3, (rack+2)%3)
 				r.wantStates(model.Complete, model.Complete, model.Complete)
 				r.wantOnlyArchives()
@@ -417,7 +418,7 @@ func TestARunThatWasToldIsNeverLeftOutOfTheList(t *testing.T) {
 	}
 	r.Ledger, r.stored = nil, committed
 	r.elect()
-	r.mirrors.beginEra()
+	r.mirrors.BeginEra()
 	r.pass(2 * commitlog.Patience)
 	var runs []model.RunInfo
 	if _, refusal := r.answer(func() { runs = r.Runs() }); !errors.Is(refusal, rpc.ErrNotReady) {
@@ -556,7 +557,7 @@ func TestAnOldMirrorDoesNotExcuseTheStoresThatItHasAsSilent(t *testing.T) {
 		for _, d := range r.disks {
 			d.silent = slices.Contains(racks, d.node.Rack)
 		}
-		r.pass(2 * SilentAfter)
+		r.pass(2 * tracker.SilentAfter)
 	}
 	silence(1)
 	silence(2)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -13,7 +14,7 @@ import (
 func TestARecoveryHearsAClonedDiskAsAStoreOfItsOwn(t *testing.T) {
 	r := newRig(t, 1)
 	r.placeStores("a b c d e f")
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	r.finish()
 	clone := r.disks[0].clone("new")
 	r.relist(site.Store, "a b c d e f new")

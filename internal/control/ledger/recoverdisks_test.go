@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/mirror/mirrortest"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -58,7 +59,7 @@ func TestARecoveryOnTwoEmptyRacksSkipsNumbersAndSaysWhy(t *testing.T) {
 	if state, err := r.tryRecover(userapi.Recover{}); !state.Done || state.NextRun <= forgotten || r.commits.Lossy {
 		t.Errorf("the recovery gives %+v, %v", state, err)
 	}
-	r.wantInHistory(recoverAction, "store-0 store-1 store-3 store-4")
+	r.wantInHistory(bulletin.RecoverAction, "store-0 store-1 store-3 store-4")
 	bringBack()
 	if r.pass(time.Second); r.Stale() == "" {
 		t.Error("the real disks return with later commits, and nobody notices")
@@ -73,7 +74,7 @@ func TestARecoveryOnEmptyDisksLeavesACallerItsRunNumbers(t *testing.T) {
 	r.disks[0].wipe()
 	r.disks[1].wipe()
 	r.restore(nil)
-	if r.recover(); r.fills.nextNumber() != 400001 {
-		t.Errorf("the next run is number %d", r.fills.nextNumber())
+	if r.recover(); r.fills.NextNumber() != 400001 {
+		t.Errorf("the next run is number %d", r.fills.NextNumber())
 	}
 }

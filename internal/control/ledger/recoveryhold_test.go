@@ -40,8 +40,8 @@ func (r *rig) wantHeldByRecovery(runs ...ids.Run) {
 func TestARecoveryOnTwoEmptyRacksDecidesNothingAgain(t *testing.T) {
 	for _, version := range []siteversion.Version{siteversion.Second, siteversion.Third} {
 		r := newRig(t, 2)
-		r.head.SiteVersion = version
-		r.saveHead()
+		r.txn.Head.SiteVersion = version
+		r.txn.SaveHead()
 		r.cut(1, true)
 		r.park(span(0, blockIDs), 0, 1)
 		r.pass(5 * time.Second)
@@ -99,7 +99,7 @@ func TestLostPayloadsCanBeGivenAgainBeforeAnythingFallsBack(t *testing.T) {
 	r.parkBlocks(1, 1, false)
 	r.pass(time.Second)
 	r.loseDisks(1, 2)
-	later := r.fills.get(1).doubtedBefore
+	later := r.fills.Get(1).DoubtedBefore
 	if _, err := r.offer("a", 1, ids.Range{}); !errors.Is(err, rpc.ErrConflict) {
 		t.Fatalf("a payload for a held block gives %v", err)
 	}
@@ -123,7 +123,7 @@ func TestAHoldThatRefusesARunsPayloadLetsNoneOfItsBlocksFallBack(t *testing.T) {
 		r.parkBlocks(1, 1, false)
 		r.pass(time.Second)
 		r.loseDisks(1, 2)
-		later := r.fills.get(1).doubtedBefore
+		later := r.fills.Get(1).DoubtedBefore
 		r.park(span(later*blockIDs, (later+1)*blockIDs), 0, 1)
 		r.cut(later+1, false)
 		if _, err := r.offer("a", 1, ids.Range{}); !errors.Is(err, rpc.ErrConflict) {
@@ -198,8 +198,8 @@ func TestADiskThatNeverKnewTheLedgerIsNoLostDisk(t *testing.T) {
 		if late.wipe(); !replaced { // it falls silent before it has stored the reply to its first call
 			late.id = id
 		}
-		r.members.storeAt(4).Untied, late.silent = true, true
-		r.members.save(r.members.storeAt(4).member)
+		r.members.StoreAt(4).Untied, late.silent = true, true
+		r.members.Save(r.members.StoreAt(4).NodeEntry)
 		r.pass(10 * time.Second)
 		if state := r.loseDisks(0); state.MayHaveLost != replaced || (len(state.Held) > 0) != replaced {
 			t.Errorf("with the disk replaced: %v, the recovery says %+v", replaced, state)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -50,7 +51,7 @@ func TestAStoreOfAnotherLedgerNeverJoinsOrStandsForAMember(t *testing.T) {
 	if !r.writesTo(2) || r.writesTo(9) || !slices.Equal(r.Foreign(), []string{"store-2", "store-9"}) {
 		t.Errorf("writers are told %v, and %v are named", r.Orders().Stores, r.Foreign())
 	}
-	if r.pass(2 * SilentAfter); len(r.Foreign()) > 0 {
+	if r.pass(2 * tracker.SilentAfter); len(r.Foreign()) > 0 {
 		t.Errorf("%v are still named after they were switched off", r.Foreign())
 	}
 }

@@ -15,7 +15,7 @@ func TestMadeUpRunsAndRealOnesShareNoPolicy(t *testing.T) {
 			r, _ := transferred(t)
 			m := withMovers(r)
 			m.changePolicy(func(policy *site.Transfer) { policy.Rehearsal = rehearsal })
-			m.fills.run(1).fill.Token = token
+			m.fills.Run(1).OwnFill.Token = token
 			if copies := len(m.report("mover-0").Runs) > 0; copies != (rehearsal == madeUp) {
 				t.Errorf("a rehearsal's policy: %v; a made-up run: %v; the mover copies it: %v", rehearsal, madeUp, copies)
 			}
@@ -38,11 +38,11 @@ func TestASyntheticRunOfSiteVersionOneWaitsForTheOperatorsWord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, request := transferred(t)
-			r.history.record("op", "upgrade finish", c.upgrade)
+			r.history.Record("op", "upgrade finish", c.upgrade)
 			r.pass(time.Second)
 			m := withMovers(r)
 			m.changePolicy(func(policy *site.Transfer) { policy.FromRun = c.fromRun })
-			m.fills.run(1).fill.External = c.external
+			m.fills.Run(1).OwnFill.External = c.external
 			orders, trouble := m.report("mover-0"), m.TransferStatus(m.clock).FreeingTrouble
 			if len(orders.Runs) > 0 != c.copies || orders.MayFree == c.doubted || strings.Contains(trouble, "from_run") != c.doubted {
 				t.Errorf("the orders are %+v, and the trouble is %q", orders, trouble)

@@ -77,7 +77,7 @@ func TestAReleaseOutlivesWipedDamagedAndRetiredStores(t *testing.T) {
 	r.must(r.SetStanding("op", userapi.SetStanding{Node: "store-1", Standing: model.Retired}, r.clock))
 	r.elect()
 	r.pass(20 * time.Second)
-	if r.members.byName["store-1"].Emptied || r.Status(r.clock).Storage.UnderReplicated != 2 {
+	if r.members.ByName["store-1"].Emptied || r.Status(r.clock).Storage.UnderReplicated != 2 {
 		t.Fatalf("the retired store still has the only second copies, and yet: %+v", r.Status(r.clock).Storage)
 	}
 	for _, d := range r.disks {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -56,7 +57,7 @@ func TestAResultWhoseStoreWasWipedBeforeItsCommitIsMadeAgain(t *testing.T) {
 func TestASilentStoresCopyIsMadeAgainAndTrimmedOnItsReturn(t *testing.T) {
 	r, archive := archived(t)
 	r.disks[0].silent = true
-	r.pass(SilentAfter - time.Second)
+	r.pass(tracker.SilentAfter - time.Second)
 	r.wantOn(archive, 0, 1)
 	r.pass(2 * time.Second)
 	if on := r.holders(archive); len(on) != 3 {
@@ -259,7 +260,7 @@ func TestAFullBufferDoesNotStopTheRepairOfArchivesButAFullDiskIsSpared(t *testin
 	r.wantOn(archive, 1, 5)
 }
 
-func (r *rig) emptied(store int) bool { return r.members.stores[store].Emptied }
+func (r *rig) emptied(store int) bool { return r.members.Stores[store].Emptied }
 
 func TestAStoreThatWasWrittenOffIsRetiredOnlyOnceItHasSaidWhatItHolds(t *testing.T) {
 	r, archive := archived(t)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -73,7 +74,7 @@ func TestSavedEventsAreRepairedBeforeOlderParkedOnes(t *testing.T) {
 	r.park(span(0, 50), 0, 1)
 	r.pass(time.Second)
 	task := r.Lease("farm-0", r.clock)
-	for id := range uint64(8 * copiesPerStore) {
+	for id := range uint64(8 * tracker.CopiesPerStore) {
 		r.park(span(100+id, 101+id), 0, 1)
 	}
 	r.pass(3 * TickPeriod)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -33,10 +35,10 @@ type rig struct {
 	clock    time.Time
 	disks    []*disk
 	names    uint64
-	archived map[blockKey][]model.Part // the verdicts that went into each block's last archive, with their ranks
-	reads    int                       // of manifests
-	parked   ids.Set                   // of run 1
-	endsAt   uint64                    // the blocks after which the readouts end run 1, once all their IDs are parked
+	archived map[persist.BlockKey][]model.Part // the verdicts that went into each block's last archive, with their ranks
+	reads    int                               // of manifests
+	parked   ids.Set                           // of run 1
+	endsAt   uint64                            // the blocks after which the readouts end run 1, once all their IDs are parked
 	// readoutsUnheard means that the readouts do not say by themselves which fills they know to have ended.
 	readoutsUnheard bool
 	readoutCutOff   bool // readout-1 alone does not
@@ -73,7 +75,7 @@ type file struct {
 
 // newRig has six stores, store n in rack n mod 3, and a run under way. It files all it can.
 func newRig(t testing.TB, farms int) *rig {
-	r := &rig{TB: t, stored: map[string][]byte{}, archived: map[blockKey][]model.Part{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+	r := &rig{TB: t, stored: map[string][]byte{}, archived: map[persist.BlockKey][]model.Part{}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
 	r.config = Config{NewID: "test", VolumeBlocks: 1}
 	for role, count := range map[site.Role]int{site.Readout: 2, site.Farm: farms, site.Store: 6} {
 		for i := range count {
@@ -154,9 +156,9 @@ func (r *rig) pass(d time.Duration) {
 			r.end(r.endsAt)
 		}
 		if ended := r.Orders().Epoch().Ended; !r.readoutsUnheard {
-			r.orders.beats.fillsEnded = map[int]ids.Fill{0: ended, 1: ended}
+			r.orders.Beats.FillsEnded = map[int]ids.Fill{0: ended, 1: ended}
 			if r.readoutCutOff {
-				delete(r.orders.beats.fillsEnded, 1)
+				delete(r.orders.Beats.FillsEnded, 1)
 			}
 		}
 		for _, key := range r.WantedRolls() {
@@ -422,7 +424,7 @@ func (r *rig) perform(task *nodeapi.Task, stores ...int) (commit nodeapi.Commit,
 	if task.Kind == nodeapi.Archive {
 		commit.Segment.Kind = segment.Archive
 		commit.Counts = parcel.Counts{DeadTime: task.Gone.Len()}
-		k, dead := keyOf(task.Fill, task.Block), model.Part{Grade: parcel.ProvisionalDead, IDs: task.Gone}
+		k, dead := persist.KeyOf(task.Fill, task.Block), model.Part{Grade: parcel.ProvisionalDead, IDs: task.Gone}
 		earlier := slices.DeleteFunc(r.archived[k], func(p model.Part) bool { return p.Grade == dead.Grade })
 		r.archived[k] = slices.Concat(earlier, commit.Parts, []model.Part{dead})
 		all := task.Gone.Clone()
@@ -443,7 +445,7 @@ func (r *rig) compare(task *nodeapi.Task) (commit nodeapi.Commit, ok bool) {
 	commit.Lease = task.Lease
 	losers, ok := r.counted(task.Inputs[0])
 	for i, p := range task.Contested {
-		winners := r.archived[blockOf(p)]
+		winners := r.archived[persist.BlockOf(p)]
 		if source := task.Inputs[i+1]; source.Segment.Kind == segment.Result {
 			winners, _ = r.counted(source)
 		}
@@ -478,7 +480,7 @@ func (r *rig) drain(a, b int) {
 // page asks for blocks, and lets time pass if their manifest must be fetched.
 func (r *rig) page(query userapi.BlockQuery) (userapi.BlockPage, error) {
 	for range 50 {
-		if page, err := r.Blocks(query); !errors.Is(err, ErrAgain) {
+		if page, err := r.Blocks(query); !errors.Is(err, catalog.ErrAgain) {
 			return page, err
 		}
 		r.pass(TickPeriod)

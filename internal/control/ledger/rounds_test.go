@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -48,7 +49,7 @@ func TestAProvisionalVerdictWaitsForTheLastRackIfAnotherMayHaveLostACopy(t *test
 		},
 		"written off": func(r *rig) {
 			r.disks[0].silent = true
-			r.pass(SilentAfter + time.Second)
+			r.pass(tracker.SilentAfter + time.Second)
 			r.stand("store-0", model.Absent)
 		},
 	} {
@@ -119,7 +120,7 @@ func TestAStoreThatCannotFinishItsRoundIsAwaitedToo(t *testing.T) {
 	only := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 1)
 	stuck := r.disks[2]
 	stuck.silent = true // to the rig, which would finish its rounds
-	for range stalledAfter/time.Second + 2 {
+	for range tracker.StalledAfter/time.Second + 2 {
 		r.call(stuck)
 		r.pass(time.Second)
 	}
@@ -139,11 +140,11 @@ func TestTheOnlyRackThatIsLeftMustFinishItsRound(t *testing.T) {
 		r.stand(name, model.Absent)
 	}
 	r.end(1)
-	if r.pass(5 * time.Second); r.fills.list[0].final() {
+	if r.pass(5 * time.Second); r.fills.List[0].Final() {
 		t.Error("the fill has ended, though store-0 may have results past its end")
 	}
 	r.disks[0].unsealed = false
-	if r.pass(5 * time.Second); !r.fills.list[0].final() {
+	if r.pass(5 * time.Second); !r.fills.List[0].Final() {
 		t.Error("the fill does not end")
 	}
 }

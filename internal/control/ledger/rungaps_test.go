@@ -15,7 +15,7 @@ func TestARecoveryListsAsLostOnlyTheRunsThatANodeNames(t *testing.T) {
 	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Readout}, Knows: model.Epoch{Fill: 500, StartNs: r.clock.UnixNano()}}
 	r.needsLoseData("run 500", func() { r.Heard(&beat, r.clock) })
 	r.elect()
-	if runs := r.Runs(); len(runs) != 2 || runs[1].Number != 500 || !runs[1].Lost || !r.fills.isSkipped(499) {
+	if runs := r.Runs(); len(runs) != 2 || runs[1].Number != 500 || !runs[1].Lost || !r.fills.IsSkipped(499) {
 		t.Errorf("there are %d runs, want run 1 and the lost run 500", len(runs))
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -35,22 +38,22 @@ func TestARecoveryThatLosesDataUsesNoRunsNumberAgain(t *testing.T) {
 	next := r.start("three")
 	r.pass(time.Second)
 	r.elect()
-	if next.Number <= lost.Number || r.fills.run(next.Number.FirstRun()) == nil || r.fills.run(lost.Number.FirstRun()) != nil {
+	if next.Number <= lost.Number || r.fills.Run(next.Number.FirstRun()) == nil || r.fills.Run(lost.Number.FirstRun()) != nil {
 		t.Errorf("run %d was lost, and the next is run %d", lost.Number, next.Number)
 	}
 }
 
 func TestASiteThatIsWronglyDeclaredNewUsesNoRunsNumberAgain(t *testing.T) {
 	r := newRig(t, 2)
-	menu := r.menus.withText("v1")
+	menu := r.menus.WithText("v1")
 	for range 2 { // the second ledger must also get past the number to which the first has skipped
-		lost := r.fills.newestNumber()
+		lost := r.fills.NewestNumber()
 		r.silence(0)
 		for _, d := range r.disks[1:] {
 			d.wipe()
 		}
 		r.restore(nil)
-		r.pass(SilentAfter + 2*commitlog.Patience)
+		r.pass(tracker.SilentAfter + 2*commitlog.Patience)
 		_, err := r.Recover("op", userapi.Recover{NewSite: true}, r.clock)
 		r.must(err)
 		r.pass(2 * time.Second)
@@ -64,8 +67,8 @@ func TestASiteThatIsWronglyDeclaredNewUsesNoRunsNumberAgain(t *testing.T) {
 
 // undoSkip leaves a recovered ledger as versions that skipped no numbers left it.
 func (r *rig) undoSkip() {
-	r.head.SkippedRuns = packedSet{}
-	r.saveHead()
+	r.txn.Head.SkippedRuns = persist.PackedSet{}
+	r.txn.SaveHead()
 }
 
 func TestACallerMayChooseAnyHigherNumber(t *testing.T) {
@@ -77,7 +80,7 @@ func TestACallerMayChooseAnyHigherNumber(t *testing.T) {
 		refusal error
 	}{
 		{userapi.StartRun{Token: "a", Number: 1}, 0, rpc.ErrConflict},
-		{userapi.StartRun{Token: "a", Number: maxRuns + 1}, 0, rpc.ErrInvalid},
+		{userapi.StartRun{Token: "a", Number: timeline.MaxRuns + 1}, 0, rpc.ErrInvalid},
 		{userapi.StartRun{Token: "a", Number: 400_000}, 400_000, nil},
 		{userapi.StartRun{Token: "a", Number: 400_000}, 400_000, nil},
 		{userapi.StartRun{Token: "a", Number: 400_001}, 0, rpc.ErrConflict},
@@ -96,7 +99,7 @@ func TestACallerMayChooseAnyHigherNumber(t *testing.T) {
 	}
 	r.restore(nil)
 	_, err := r.tryRecover(userapi.Recover{})
-	if r.must(err); len(r.fills.runs) != 4 || r.fills.nextNumber() != 400_009 {
-		t.Errorf("a recovered ledger has %d runs, and goes on with number %d", len(r.fills.runs), r.fills.nextNumber())
+	if r.must(err); len(r.fills.Runs) != 4 || r.fills.NextNumber() != 400_009 {
+		t.Errorf("a recovered ledger has %d runs, and goes on with number %d", len(r.fills.Runs), r.fills.NextNumber())
 	}
 }

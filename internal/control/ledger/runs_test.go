@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -122,9 +123,9 @@ func TestRunNextNeedsAFillThatGoesOn(t *testing.T) {
 			t.Errorf("%s: %v", when, err)
 		}
 	}
-	r.fills.get(1).Beam = []profile.Phase{{For: time.Second}}
+	r.fills.Get(1).Beam = []profile.Phase{{For: time.Second}}
 	wantRefused("in the last block of a set length")
-	r.fills.get(1).Beam = nil
+	r.fills.Get(1).Beam = nil
 	_, err := r.StopRun("op", 0, r.clock)
 	r.must(err)
 	wantRefused("while it stops")
@@ -143,7 +144,7 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 		given, refusal := r.answer(calls)
 		return given && refusal == nil
 	}
-	if tells(next) || len(r.fills.runs) != 1 {
+	if tells(next) || len(r.fills.Runs) != 1 {
 		t.Fatal("a run began with the mirrors stalled")
 	}
 	for _, d := range r.disks {
@@ -156,12 +157,12 @@ func TestARunIsToldOnlyOnceItsLabelIsOnTwoRacks(t *testing.T) {
 	for range 50 {
 		r.cut(20, false)
 		told, listed := tells(next), tells(func() { r.Runs() })
-		if shown := r.Status(r.clock).Run; listed || len(r.fills.runs) != 2 || told || shown.Number != 1 || shown.Ended {
+		if shown := r.Status(r.clock).Run; listed || len(r.fills.Runs) != 2 || told || shown.Number != 1 || shown.Ended {
 			t.Fatalf("told: %v, listed: %v, and the status has %+v", told, listed, shown)
 		}
 		r.pass(TickPeriod)
 	}
-	if _, refusal := r.answer(next); refusal != error(errUnconfirmed) {
+	if _, refusal := r.answer(next); refusal != error(bulletin.ErrUnconfirmed) {
 		t.Errorf("the run is on record, and the operator is told: %v", refusal)
 	}
 	_, _ = r.StopRun("op", 0, r.clock)
@@ -193,8 +194,8 @@ func TestAFillThatEndsBeforeItsNextRunLeavesThatRunEmpty(t *testing.T) {
 
 func TestEachRunHasItsOwnMenuMasksAndAbsentReadouts(t *testing.T) {
 	r := newRig(t, 2)
-	r.fills.get(1).Schedule.Masks = []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}
-	r.fills.save(r.fills.get(1))
+	r.fills.Get(1).Schedule.Masks = []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}, {FromID: 150, Boards: parcel.SetOf(2)}, {FromID: 250}}
+	r.fills.Save(r.fills.Get(1))
 	r.nextAt(1)
 	r.nextAt(3)
 	r.park(span(0, 100), 0, 1)
@@ -233,7 +234,7 @@ func TestBlocksAreClosedAndFreedByTheirNumbersInTheRun(t *testing.T) {
 	if !r.tryFree(request, 10*time.Second) || blocks[1].State != model.Damaged || r.blocks(2)[0].Freed == nil || r.blocks(1)[0].Freed != nil {
 		t.Errorf("run 1 has %+v, and run 2 %+v", r.blocks(1), r.blocks(2))
 	}
-	r.wantInHistory(freeAction, "run 2 to")
+	r.wantInHistory(bulletin.FreeAction, "run 2 to")
 }
 
 func TestAFillCanBeStoppedThoughARecoveryHasLostItsNewestLabel(t *testing.T) {
@@ -264,7 +265,7 @@ func TestAFillCanBeStoppedThoughARecoveryHasLostItsNewestLabel(t *testing.T) {
 func TestEveryMaskAtARunsFirstIDIsListed(t *testing.T) {
 	r := newRig(t, 1)
 	masks := []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}, {FromID: 100}}
-	r.fills.get(1).Schedule.Masks = masks
+	r.fills.Get(1).Schedule.Masks = masks
 	r.nextAt(1)
 	if r.cut(2, false); !slices.Equal(r.Runs()[1].Masks, masks) {
 		t.Errorf("the runs are %+v", r.Runs())

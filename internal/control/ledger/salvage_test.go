@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -90,12 +91,12 @@ func TestASalvageFollowsWhatBecomesOfTheLastCopy(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			r, last := spoil(t, kind, two[:1])
 			last.spoiled = two
-			r.pass(salvageRecheck)
+			r.pass(custody.SalvageRecheck)
 			r.wantDecidedWithout(two)
 
 			r, last = spoil(t, kind, two)
 			*last = file{parts: last.parts}
-			r.pass(salvageRecheck)
+			r.pass(custody.SalvageRecheck)
 			r.wantDecidedWithout(nil)
 
 			r, _ = spoil(t, kind, two)

@@ -78,8 +78,8 @@ func withBacklog(b *testing.B) *rig {
 	for n := range uint64(*backlog) {
 		r.offerProduction(n)
 	}
-	if r.flush(); r.segments.unjudged != *backlog {
-		b.Fatalf("the ledger has accepted %d of %d segments", r.segments.unjudged, *backlog)
+	if r.flush(); r.segments.Unjudged != *backlog {
+		b.Fatalf("the ledger has accepted %d of %d segments", r.segments.Unjudged, *backlog)
 	}
 	return r
 }

@@ -13,7 +13,7 @@ func TestADrainOfNodesThatHaveAllRestartedAwaitsAnotherRestart(t *testing.T) {
 		r.Heard(&nodeapi.Heartbeat{Node: r.disks[0].node, Boot: step.first}, r.clock)
 		r.Heard(&nodeapi.Heartbeat{Node: r.disks[3].node, Boot: step.second}, r.clock)
 		r.must(r.Drain("op", names, time.Hour, r.clock))
-		if got := r.members.storeAt(0).Drain.Boot; got != step.awaited {
+		if got := r.members.StoreAt(0).Drain.Boot; got != step.awaited {
 			t.Errorf("at %+v, the drain awaits the end of process %d", step, got)
 		}
 	}

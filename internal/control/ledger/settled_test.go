@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
@@ -20,7 +21,7 @@ func TestALossThatEveryStoreHasMadeGoodHoldsUpNoVerdict(t *testing.T) {
 		}
 		r.silence(1)
 		only := []segment.ID{r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 0, 2)}
-		if r.pass(3 * SilentAfter); silentSince == "the loss" {
+		if r.pass(3 * tracker.SilentAfter); silentSince == "the loss" {
 			only = nil // store-1 may have the last copy of a whole result
 		}
 		t.Run(silentSince, func(t *testing.T) { r.TB = t; r.wantWinners(0, only...) })

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/proto/userapi"
 )
 
@@ -19,14 +20,14 @@ func TestPagesAndVolumesOfWideBlocksEndBySize(t *testing.T) {
 		commit, _ := r.perform(r.Lease("farm-0", r.clock), 0, 1)
 		r.must(r.Commit(commit, r.clock))
 	}
-	for _, b := range r.fills.get(1).blocks {
-		b.Counts.Lines = make([]uint64, pageBytes/8/2)
+	for _, b := range r.fills.Get(1).Blocks {
+		b.Counts.Lines = make([]uint64, timeline.PageBytes/8/2)
 	}
 	if page, err := r.page(userapi.BlockQuery{Run: 1}); err != nil || len(page.Blocks) != 2 || page.Total != blocks {
 		t.Errorf("a page has %d of %d blocks, %v", len(page.Blocks), page.Total, err)
 	}
 	r.pass(15 * time.Second)
-	if r.wantAllFiled(); len(r.fills.get(1).volumes) != blocks/2 {
-		t.Errorf("the run has %d volumes", len(r.fills.get(1).volumes))
+	if r.wantAllFiled(); len(r.fills.Get(1).Volumes) != blocks/2 {
+		t.Errorf("the run has %d volumes", len(r.fills.Get(1).Volumes))
 	}
 }

@@ -6,13 +6,14 @@ import (
 	"hash/crc32"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // CheckRecord finds damage in one stored record, whatever its format version.
 func CheckRecord(key string, value []byte) error {
 	end := len(value) - crc32.Size
-	if key < ColdPrefix && (end < 0 || binary.LittleEndian.Uint32(value[end:]) != checksum(key, value[:end])) {
+	if key < persist.ColdPrefix && (end < 0 || binary.LittleEndian.Uint32(value[end:]) != persist.Checksum(key, value[:end])) {
 		return errors.New("its checksum is wrong")
 	}
 	return nil
@@ -20,7 +21,7 @@ func CheckRecord(key string, value []byte) error {
 
 // Era reads from the record that has it when the last leader that was current began. A recovery makes it later still.
 func Era(key string, value []byte) (era int64, tells bool) {
-	if key != mirrorKey {
+	if key != persist.MirrorKey {
 		return 0, false
 	}
 	return LastCommit(value).Era, true
@@ -28,7 +29,7 @@ func Era(key string, value []byte) (era int64, tells bool) {
 
 // LastCommit reads how far a ledger reaches, from the same record as Era. It is zero if the record cannot be read, which Open reports.
 func LastCommit(value []byte) (at mirrorwire.Position) {
-	_ = loads(func(_ string, m *commitlog.Record) error { at = m.At; return nil })(mirrorKey, value)
+	_ = loads(func(_ string, m *commitlog.Record) error { at = m.At; return nil })(persist.MirrorKey, value)
 	return at
 }
 

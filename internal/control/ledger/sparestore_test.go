@@ -21,7 +21,7 @@ func TestAFillEndsWithASpareStoreInPlaceOfALostRack(t *testing.T) {
 		}
 		r.pass(5 * time.Second)
 		r.end(1)
-		if r.pass(time.Minute); r.fills.get(1).final() == restarted {
+		if r.pass(time.Minute); r.fills.Get(1).Final() == restarted {
 			t.Errorf("with a restart of the spare: %v, the fill waits for %v", restarted, r.Status(r.clock).Backlog.Awaited)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -61,8 +62,8 @@ func TestDamagedBlocksAreFiledIfAStoreHasKeptItsDisk(t *testing.T) {
 	r := oldRun(t)
 	mount := r.unmount(0, 1, 2, 3, 4)
 	r.pass(time.Minute)
-	if f := r.fills.list[0]; len(f.blocks) > 0 || r.Runs()[0].Damaged == 0 {
-		t.Errorf("%d blocks are not filed, and %d are damaged", len(f.blocks), r.Runs()[0].Damaged)
+	if f := r.fills.List[0]; len(f.Blocks) > 0 || r.Runs()[0].Damaged == 0 {
+		t.Errorf("%d blocks are not filed, and %d are damaged", len(f.Blocks), r.Runs()[0].Damaged)
 	}
 	mount()
 	r.elect()
@@ -93,14 +94,14 @@ func TestAnEarlierManifestStandsInForOneThatIsDestroyed(t *testing.T) {
 
 func TestAManifestOfBlocksThatHaveChangedSinceIsKeptButNotUsed(t *testing.T) {
 	r := oldRun(t)
-	v := r.fills.list[0].volumes[0]
-	m, err := decodeManifest(r.disks[0].files[v.Manifest].text)
+	v := r.fills.List[0].Volumes[0]
+	m, err := timeline.DecodeManifest(r.disks[0].files[v.Manifest].text)
 	r.must(err)
 	m.Blocks[0].Archive.Name--
 	earlier := segment.ID{Kind: segment.Manifest, Name: v.Manifest.Name - 1, Bytes: 1}
 	for _, d := range r.disks {
 		delete(d.files, v.Manifest)
-		d.files[earlier] = &file{text: m.encode()}
+		d.files[earlier] = &file{text: m.Encode()}
 		d.restart()
 	}
 	r.elect()

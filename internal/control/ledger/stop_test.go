@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -67,13 +68,13 @@ func TestTheTailKeepsWhatLaggingFeedersHoldIfTheClockIsInDoubt(t *testing.T) {
 	_, err := r.StopRun("op", 1, r.clock)
 	r.must(err)
 	for waited := time.Duration(0); r.Orders().Open[0].StopAt == 0; waited += 200 * time.Millisecond {
-		if waited > 2*caughtUpAfter {
+		if waited > 2*timeline.CaughtUpAfter {
 			t.Fatal("the stop has not been placed")
 		}
 		r.pass(200 * time.Millisecond)
 		r.report(nodeapi.BlockReport{Front: model.Front{BeamNs: int64(r.beamTime() - 10*time.Second)}})
 	}
-	if f := r.fills.get(1); f.BoardsStopAt != f.TailFrom+10 || time.Duration(f.BoardsStopAt)*f.Block < r.beamTime() {
-		t.Errorf("at %v the stop is %+v", r.beamTime(), f.stopRecord)
+	if f := r.fills.Get(1); f.BoardsStopAt != f.TailFrom+10 || time.Duration(f.BoardsStopAt)*f.Block < r.beamTime() {
+		t.Errorf("at %v the stop is %+v", r.beamTime(), f.StopRecord)
 	}
 }

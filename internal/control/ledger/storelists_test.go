@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
@@ -14,7 +15,7 @@ func afterTwoDeaths(t *testing.T, die func(*disk)) *rig {
 	r.finish()
 	for _, d := range r.disks[:2] {
 		die(d)
-		r.pass(4 * SilentAfter)
+		r.pass(4 * tracker.SilentAfter)
 	}
 	r.start("two")
 	r.pass(time.Second)
@@ -25,8 +26,8 @@ func afterTwoDeaths(t *testing.T, die func(*disk)) *rig {
 func (r *rig) secondFillEnds() bool {
 	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 2, Ended: true}, r.clock)
 	r.must(err)
-	r.pass(3 * SilentAfter)
-	return r.fills.get(2).drained()
+	r.pass(3 * tracker.SilentAfter)
+	return r.fills.Get(2).Drained()
 }
 
 func TestAFillDoesNotWaitForStoresThatDiedBeforeIt(t *testing.T) {
@@ -40,7 +41,7 @@ func TestAFillDoesNotWaitForStoresThatDiedBeforeIt(t *testing.T) {
 				t.Errorf("builders are told of %v", stores)
 			}
 			r.elect()
-			r.pass(4 * SilentAfter)
+			r.pass(4 * tracker.SilentAfter)
 			if status := r.Status(r.clock); !status.Storage.Sound(0) || len(status.Backlog.Awaited) > 0 {
 				t.Errorf("a new leader awaits %v, and storage is %+v", status.Backlog.Awaited, status.Storage)
 			}

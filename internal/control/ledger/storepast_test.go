@@ -28,7 +28,7 @@ func TestADiskThatDiesInAPowerCutIsWrittenOffUnlessItMayHaveALastCopy(t *testing
 		r.park(span(lacking, 60*blockIDs), 1, 2)
 		r.cut(60, false)
 		r.withFarm(time.Minute, 0)
-		if standing := r.members.storeAt(0).Standing; (standing == model.Absent) != (lacking == 0) {
+		if standing := r.members.StoreAt(0).Standing; (standing == model.Absent) != (lacking == 0) {
 			t.Errorf("with %d IDs unaccounted for, the disk is %s", lacking, standing)
 		}
 	}
@@ -87,7 +87,7 @@ func TestLimitADiskThatMayHaveALastCopyWaitsForAPerson(t *testing.T) {
 	r.disks[0].silent = true
 	r.elect()
 	r.withFarm(2*time.Minute, 0)
-	openbug.Limit(t, r.members.storeAt(0).Standing != model.Absent, "a disk that does not return after a power cut waits for a person while it may have a last copy")
+	openbug.Limit(t, r.members.StoreAt(0).Standing != model.Absent, "a disk that does not return after a power cut waits for a person while it may have a last copy")
 }
 
 func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T) {
@@ -106,8 +106,8 @@ func TestAnAddedDiskDoesNotTakeTheNameOfOneThatHasOnlyChangedPorts(t *testing.T)
 				sync.Node.Index = *orders.Renumber
 			}
 		}
-		if sync.Node.Index != want || r.members.storeAt(want).Disk != sync.Disk || !inItsPlace && r.members.storeAt(5).Disk != former.id {
-			t.Errorf("the new disk is store-%d and not store-%d, and store-5 is disk %q", sync.Node.Index, want, r.members.storeAt(5).Disk)
+		if sync.Node.Index != want || r.members.StoreAt(want).Disk != sync.Disk || !inItsPlace && r.members.StoreAt(5).Disk != former.id {
+			t.Errorf("the new disk is store-%d and not store-%d, and store-5 is disk %q", sync.Node.Index, want, r.members.StoreAt(5).Disk)
 		}
 	}
 }
@@ -131,8 +131,8 @@ func TestADiskThatDiesInAPowerCutIsWrittenOffThoughNoBeamFollows(t *testing.T) {
 	if r.withFarm(30*time.Second, 0); r.Runs()[0].Ended {
 		t.Error("the fill does not wait for a machine that is slow to start")
 	}
-	if r.withFarm(time.Minute, 0); !r.Runs()[0].Ended || r.members.storeAt(0).Standing != model.Absent {
-		t.Errorf("the disk is %s, and the history is %+v", r.members.storeAt(0).Standing, r.History(0))
+	if r.withFarm(time.Minute, 0); !r.Runs()[0].Ended || r.members.StoreAt(0).Standing != model.Absent {
+		t.Errorf("the disk is %s, and the history is %+v", r.members.StoreAt(0).Standing, r.History(0))
 	}
 }
 
@@ -171,7 +171,7 @@ func TestTheNextFillDoesNotWaitForADeadDiskThatMayHaveALastCopy(t *testing.T) {
 	r.must(err)
 	r.withFarm(time.Minute, 0)
 	r.drain(1, 2)
-	if run := r.fills.run(next.FirstRun()); !run.drained() || run.complete != 1 || r.members.storeAt(0).Standing != model.Present {
-		t.Errorf("the disk is %s, and the runs are %+v", r.members.storeAt(0).Standing, r.Runs())
+	if run := r.fills.Run(next.FirstRun()); !run.Drained() || run.Complete != 1 || r.members.StoreAt(0).Standing != model.Present {
+		t.Errorf("the disk is %s, and the runs are %+v", r.members.StoreAt(0).Standing, r.Runs())
 	}
 }

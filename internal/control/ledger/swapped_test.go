@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -55,7 +56,7 @@ func TestRecoveryKnowsEmptyDisksByTheirAddresses(t *testing.T) {
 	r.pass(time.Second)
 	r.startEmpty(1, "new")
 	r.startEmpty(3, "newer")
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 	for range 20 {
 		if _, err := r.Recover("op", userapi.Recover{}, r.clock); err != nil || r.Recovered() != nil {
 			r.must(err)

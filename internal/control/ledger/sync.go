@@ -6,8 +6,13 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/commitlog"
-	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/filer"
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/roster"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/control/ledger/upkeep"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -32,30 +37,13 @@ func checkSync(sync nodeapi.StoreSync) error {
 		return rpc.ErrInvalid.With("%s sent an inventory page that is out of order", name)
 	}
 	for _, o := range sync.Offers {
-		if err := checkParts(o.Parts); err != nil {
+		if err := custody.CheckParts(o.Parts); err != nil {
 			return err
 		}
 	}
 	for _, f := range sync.Failed {
-		if f.Salvage != nil && checkParts(f.Salvage.Spoiled) != nil {
-			return checkParts(f.Salvage.Spoiled)
-		}
-	}
-	return nil
-}
-
-// checkParts makes sure that sets from the wire have the form that ids.Set needs.
-func checkParts(parts []model.Part) error {
-	for _, p := range parts {
-		if p.Grade >= parcel.Grades {
-			return rpc.ErrInvalid.With("a part of run %d, block %d has the unknown grade %d", p.Fill, p.Block, p.Grade)
-		}
-		var last ids.Range
-		for i, r := range p.IDs {
-			if r.Empty() || i > 0 && r.First <= last.End {
-				return rpc.ErrInvalid.With("the IDs of run %d, block %d are not sorted, separate ranges at %v", p.Fill, p.Block, r)
-			}
-			last = r
+		if f.Salvage != nil && custody.CheckParts(f.Salvage.Spoiled) != nil {
+			return custody.CheckParts(f.Salvage.Spoiled)
 		}
 	}
 	return nil
@@ -63,92 +51,92 @@ func checkParts(parts []model.Part) error {
 
 // storeSync passes each store's report to the parts concerned, and gathers their orders.
 type storeSync struct {
-	*txn
+	*persist.Txn
 	commits     *commitlog.Log
-	members     *members
-	repairQueue *repairQueue
-	segments    *segments
-	volumes     *volumes
-	pages       *pages
-	leases      *leases
-	deletions   *deletions
-	rounds      *rounds
-	claims      *claims
-	mirrors     *mirrors
-	allClear    *allClear
-	filing      *filing
-	paging      *paging
-	repairs     *repairs
-	freeing     *freeing
-	presence    *presence
+	members     *roster.Members
+	repairQueue *tracker.RepairQueue
+	segments    *catalog.Segments
+	volumes     *catalog.Volumes
+	pages       *catalog.Pages
+	leases      *custody.Leases
+	deletions   *custody.Deletions
+	rounds      *custody.Rounds
+	claims      *custody.Claims
+	mirrors     *upkeep.Mirrors
+	allClear    *upkeep.AllClear
+	filing      *filer.Filing
+	paging      *filer.Paging
+	repairs     *custody.Repairs
+	freeing     *custody.Freeing
+	presence    *upkeep.Presence
 	recovery    *recovery
 }
 
 // StoreSync takes a store's report and gives its orders. nodeapi.StoreSync describes
 // the protocol.
 func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.StoreOrders, error) {
-	sy.now = now
+	sy.Now = now
 	if err := checkSync(sync); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
-	sy.presence.freeAddress(sync)
-	if number := sy.presence.renumbering(sync); number != nil {
+	sy.presence.FreeAddress(sync)
+	if number := sy.presence.Renumbering(sync); number != nil {
 		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
 	}
-	st, err := sy.presence.identify(sync)
-	if number := sy.presence.numberOfSecondDisk(sync, err); number != nil {
+	st, err := sy.presence.Identify(sync)
+	if number := sy.presence.NumberOfSecondDisk(sync, err); number != nil {
 		return nodeapi.StoreOrders{Held: true, Renumber: number, NewID: true}, nil
 	} else if err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
-	if !sy.mirrors.hear(st, sync) {
+	if !sy.mirrors.Hear(st, sync) {
 		if st.Standing != model.Absent || sy.commits.Stale != "" {
-			st.room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
-			sy.presence.hear(st)
+			st.Room = sync.Room // or a new leader would show the fill of the first few stores as the buffer's
+			sy.presence.Hear(st)
 		}
-		st.heardStale = sy.commits.Stale != ""
+		st.HeardStale = sy.commits.Stale != ""
 		return nodeapi.StoreOrders{Held: true, Mirror: sy.recovery.serve(st, sync.Mirror.Piece)}, nil
 	}
-	if number := sy.presence.renumbering(sync); number != nil { // this very call has made the ledger current
+	if number := sy.presence.Renumbering(sync); number != nil { // this very call has made the ledger current
 		return nodeapi.StoreOrders{Held: true, Renumber: number}, nil
 	}
 	if sync.Vacancy != "" {
 		return nodeapi.StoreOrders{Held: true, Format: true}, nil
 	}
-	if err := sy.presence.takeBackIfMended(st, sync); err != nil {
+	if err := sy.presence.TakeBackIfMended(st, sync); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
-	if err := sy.presence.greet(st, sync.Boot, sync.Ledger != ""); err != nil {
+	if err := sy.presence.Greet(st, sync.Boot, sync.Ledger != ""); err != nil {
 		return nodeapi.StoreOrders{}, err
 	}
-	sy.presence.noteDisk(st, sync)
-	reply := nodeapi.StoreOrders{Ledger: sy.head.ID}
-	if sync.Seq < st.seq {
+	sy.presence.NoteDisk(st, sync)
+	reply := nodeapi.StoreOrders{Ledger: sy.Head.ID}
+	if sync.Seq < st.Seq {
 		return reply, nil
 	}
-	st.seq, st.room = sync.Seq, sync.Room
-	sy.presence.hear(st)
+	st.Seq, st.Room = sync.Seq, sync.Room
+	sy.presence.Hear(st)
 	if orders, held := sy.recovery.readReturned(st, sync); held {
 		return nodeapi.StoreOrders{Held: true, Mirror: orders}, nil
 	}
 	if !sy.recovery.keepsMirror(st, sync.Mirror.Copy) {
-		reply.Mirror = sy.mirrors.serve(st, sync.Mirror)
+		reply.Mirror = sy.mirrors.Serve(st, sync.Mirror)
 	}
 	if sy.commits.New {
 		return nodeapi.StoreOrders{Held: true, Mirror: reply.Mirror}, nil
 	}
-	sy.presence.noteDiskState(st)
-	sy.presence.rejoinLists(st)
+	sy.presence.NoteDiskState(st)
+	sy.presence.RejoinLists(st)
 	if sync.Losses > 0 {
-		sy.allClear.noteLoss(st)
-		sy.members.unsettle(st)
+		sy.allClear.NoteLoss(st)
+		sy.members.Unsettle(st)
 	}
 	page := sync.Inventory
-	if page != nil && page.Number != st.inventory {
+	if page != nil && page.Number != st.Inventory {
 		page = nil
 	}
-	st.fresh = st.fresh || page != nil
-	if st.fresh {
+	st.Fresh = st.Fresh || page != nil
+	if st.Fresh {
 		reply.Accepted = sy.takeReport(st, sync, page)
 	}
 	sy.giveOrders(st, &reply)
@@ -156,227 +144,227 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 }
 
 // takeReport applies a store's report, and returns the segments that the store may stop offering.
-func (sy *storeSync) takeReport(st *store, sync nodeapi.StoreSync, page *nodeapi.InventoryPage) (accepted []segment.ID) {
+func (sy *storeSync) takeReport(st *tracker.Store, sync nodeapi.StoreSync, page *nodeapi.InventoryPage) (accepted []segment.ID) {
 	for _, id := range sync.Deleted {
-		st.confirmDelete(id)
-		delete(st.unknown, id)
-		delete(st.damaged, id)
-		if k := sy.deletions.kept[id]; k != nil {
-			delete(k.offeredIn, st)
+		st.ConfirmDelete(id)
+		delete(st.Unknown, id)
+		delete(st.Damaged, id)
+		if k := sy.deletions.Kept[id]; k != nil {
+			delete(k.OfferedIn, st)
 		}
 	}
 	for _, o := range sync.Offers {
 		if sy.takeOffer(st, o) {
 			accepted = append(accepted, o.Segment)
-			delete(st.unknown, o.Segment)
+			delete(st.Unknown, o.Segment)
 		}
 	}
 	if page != nil {
 		accepted = append(accepted, sy.takeInventory(st, page)...)
 	}
 	deferred := false // a scrub is not finished until all the damage that it found is on record
-	paged := sy.pages.takeReport(st, sync.Pages)
+	paged := sy.pages.TakeReport(st, sync.Pages)
 	for _, id := range sync.Damaged {
 		deferred = slices.Contains(paged, id) || sy.takeDamage(st, id) || deferred
 	}
 	for _, failure := range sync.Failed {
-		sy.repairs.takeCopyFailure(st, failure)
+		sy.repairs.TakeCopyFailure(st, failure)
 	}
 	for _, m := range sync.Manifests {
-		sy.volumes.takeManifest(m)
+		sy.volumes.TakeManifest(m)
 	}
-	if sync.Refusing && st.refusing == 0 && st.Standing == model.Retired {
-		st.refusing = sy.rounds.ask()
+	if sync.Refusing && st.Refusing == 0 && st.Standing == model.Retired {
+		st.Refusing = sy.rounds.Ask()
 	}
-	if sync.Offered == st.round {
-		st.offered, st.unsealable = st.round, false
+	if sync.Offered == st.Round {
+		st.Offered, st.Unsealable = st.Round, false
 	}
-	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.head.Scrub && !deferred {
+	if sync.Scrubbed > st.Scrubbed && sync.Scrubbed <= sy.Head.Scrub && !deferred {
 		st.Scrubbed = sync.Scrubbed
-		sy.members.save(st.member)
+		sy.members.Save(st.NodeEntry)
 	}
 	return accepted
 }
 
-func (sy *storeSync) takeOffer(st *store, o nodeapi.Offer) (accepted bool) {
-	st.endKeptCopy(o.Segment)
-	s := sy.segments.known(st, o.Segment)
+func (sy *storeSync) takeOffer(st *tracker.Store, o nodeapi.Offer) (accepted bool) {
+	st.EndKeptCopy(o.Segment)
+	s := sy.segments.Known(st, o.Segment)
 	switch {
 	case s != nil:
-	case sy.deletions.kept[o.Segment] != nil && !st.isToDelete(o.Segment):
-		sy.deletions.kept[o.Segment].takeOffer(st)
+	case sy.deletions.Kept[o.Segment] != nil && !st.IsToDelete(o.Segment):
+		sy.deletions.Kept[o.Segment].TakeOffer(st)
 		return true
-	case st.isToDelete(o.Segment) || sy.filing.takeDraftCopy(st, o.Segment) || sy.freeing.takeReplacement(st, o.Segment) || sy.volumes.mayBeFiled(o.Segment):
+	case st.IsToDelete(o.Segment) || sy.filing.TakeDraftCopy(st, o.Segment) || sy.freeing.TakeReplacement(st, o.Segment) || sy.volumes.MayBeFiled(o.Segment):
 		return false // the store will offer it again
 	case o.Segment.Kind == segment.Release && !o.Verified: // it may be what is left of a segment that was lost
-		st.askToVerify(o.Segment)
+		st.AskToVerify(o.Segment)
 		return false
 	case o.Segment.Kind == segment.Release:
-		s = sy.repairs.adoptReleaseSegment(st, o.Segment)
-	case sy.paging.takeDraftCopy(st, o.Segment) || sy.claims.mustOfferAgain(o):
+		s = sy.repairs.AdoptReleaseSegment(st, o.Segment)
+	case sy.paging.TakeDraftCopy(st, o.Segment) || sy.claims.MustOfferAgain(o):
 		return false
-	case sy.leases.byNumber[o.Segment.Name] == nil && sy.claims.lostVerdicts(o) != nil:
-		s = sy.claims.openOffer(nodeapi.Offer{Segment: o.Segment, Parts: sy.claims.lostVerdicts(o)})
+	case sy.leases.ByNumber[o.Segment.Name] == nil && sy.claims.LostVerdicts(o) != nil:
+		s = sy.claims.OpenOffer(nodeapi.Offer{Segment: o.Segment, Parts: sy.claims.LostVerdicts(o)})
 	case o.Segment.Kind != segment.Buffer:
-		kept := sy.deletions.takeOrphan(st, o)
+		kept := sy.deletions.TakeOrphan(st, o)
 		if kept {
-			sy.deletions.kept[o.Segment].takeOffer(st)
+			sy.deletions.Kept[o.Segment].TakeOffer(st)
 		}
 		return kept
-	case sy.deletions.keepIfOfLostFill(st, o) || sy.claims.searchPagesFor(st, o):
+	case sy.deletions.KeepIfOfLostFill(st, o) || sy.claims.SearchPagesFor(st, o):
 		return true
 	default:
-		if s = sy.claims.openOffer(o); s == nil {
+		if s = sy.claims.OpenOffer(o); s == nil {
 			return false
 		}
 	}
-	beside := s.copier == st && s.copyBeside
-	if s.copier == st {
-		s.cancelCopy()
-		sy.repairQueue.review(s)
-		sy.deletions.reviewKeptSoon()
+	beside := s.Copier == st && s.CopyBeside
+	if s.Copier == st {
+		s.CancelCopy()
+		sy.repairQueue.Review(s)
+		sy.deletions.ReviewKeptSoon()
 	}
-	if sy.segments.setCopy(s, st, false); beside {
-		s.noteBeside(st)
+	if sy.segments.SetCopy(s, st, false); beside {
+		s.NoteBeside(st)
 	}
 	if o.Verified {
-		s.noteVerified(st)
-		sy.segments.noteVerified(st, s.id)
+		s.NoteVerified(st)
+		sy.segments.NoteVerified(st, s.ID)
 	}
-	if s.offer != nil {
-		sy.claims.settle(s)
+	if s.Offer != nil {
+		sy.claims.Settle(s)
 	}
-	return s.offer == nil
+	return s.Offer == nil
 }
 
-func (sy *storeSync) takeInventory(st *store, page *nodeapi.InventoryPage) (accepted []segment.ID) {
-	if page.Page > st.nextPage {
-		sy.members.askInventory(st)
+func (sy *storeSync) takeInventory(st *tracker.Store, page *nodeapi.InventoryPage) (accepted []segment.ID) {
+	if page.Page > st.NextPage {
+		sy.members.AskInventory(st)
 		return nil
 	}
 	var unrecorded []segment.ID
 	unrecordedBuffers := 0
 	for _, id := range page.Segments {
-		switch s := sy.segments.known(st, id); {
+		switch s := sy.segments.Known(st, id); {
 		case s != nil:
-			if sy.takeListed(s, st); s.offer == nil {
+			if sy.takeListed(s, st); s.Offer == nil {
 				accepted = append(accepted, id)
 			}
-		case id.Kind == segment.Archive && !st.isToDelete(id) && sy.leases.byNumber[id.Name] == nil:
+		case id.Kind == segment.Archive && !st.IsToDelete(id) && sy.leases.ByNumber[id.Name] == nil:
 			unrecorded = append(unrecorded, id)
 		case id.Kind == segment.Buffer:
 			unrecordedBuffers++
 		}
 	}
-	if page.Page == st.nextPage && !st.inventoried {
-		st.nextPage, st.unrecorded = st.nextPage+1, append(st.unrecorded, unrecorded...)
-		if st.unrecordedBuffers += unrecordedBuffers; page.Last {
+	if page.Page == st.NextPage && !st.Inventoried {
+		st.NextPage, st.Unrecorded = st.NextPage+1, append(st.Unrecorded, unrecorded...)
+		if st.UnrecordedBuffers += unrecordedBuffers; page.Last {
 			sy.finishInventory(st, page.Unconfirmed)
 		}
 	}
 	return append(accepted, unrecorded...) // the store is asked later about the archives that turn out not to be filed
 }
 
-func (sy *storeSync) takeListed(s *seg, st *store) {
-	if s.replicaOn(st) != nil {
-		s.confirmCopy(st)
-	} else if s.offer == nil {
-		sy.segments.setCopy(s, st, false)
+func (sy *storeSync) takeListed(s *tracker.Segment, st *tracker.Store) {
+	if s.CopyOn(st) != nil {
+		s.ConfirmCopy(st)
+	} else if s.Offer == nil {
+		sy.segments.SetCopy(s, st, false)
 	}
 }
 
 // finishInventory forgets the copies that a store with an empty or old disk lacks.
-func (sy *storeSync) finishInventory(st *store, unconfirmedPages []uint64) {
-	unrecorded := slices.DeleteFunc(st.unrecorded, func(id segment.ID) bool {
-		s := sy.segments.known(st, id) // it may have been unfiled since it was listed
+func (sy *storeSync) finishInventory(st *tracker.Store, unconfirmedPages []uint64) {
+	unrecorded := slices.DeleteFunc(st.Unrecorded, func(id segment.ID) bool {
+		s := sy.segments.Known(st, id) // it may have been unfiled since it was listed
 		if s != nil {
 			sy.takeListed(s, st)
 		}
 		return s != nil
 	})
-	sy.volumes.checkFiled(st, unrecorded)
-	st.inventoried, st.unrecorded = true, nil
-	sy.volumes.dropNeedless()
-	var missing []*seg
-	for s := range st.held {
-		if s.replicaOn(st).seen != st.inventory {
+	sy.volumes.CheckFiled(st, unrecorded)
+	st.Inventoried, st.Unrecorded = true, nil
+	sy.volumes.DropNeedless()
+	var missing []*tracker.Segment
+	for s := range st.Held {
+		if s.CopyOn(st).Seen != st.Inventory {
 			missing = append(missing, s)
 		}
 	}
 	if len(missing) > 0 {
-		sy.members.withdrawDeletions()
+		sy.members.WithdrawDeletions()
 	}
 	for _, s := range missing {
-		sy.segments.forgetCopy(s, st)
+		sy.segments.ForgetCopy(s, st)
 	}
-	lacksPaged := sy.pages.takeUnconfirmed(st, unconfirmedPages) > st.unrecordedBuffers
-	if (len(missing) > 0 || lacksPaged) && st.unproven {
-		sy.members.noteChangedDisk(st)
-		sy.allClear.noteLoss(st)
+	lacksPaged := sy.pages.TakeUnconfirmed(st, unconfirmedPages) > st.UnrecordedBuffers
+	if (len(missing) > 0 || lacksPaged) && st.Unproven {
+		sy.members.NoteChangedDisk(st)
+		sy.allClear.NoteLoss(st)
 	}
-	st.unproven = false
-	sy.deletions.reviewKeptSoon()
-	sy.repairs.cancelNeedless(st)
+	st.Unproven = false
+	sy.deletions.ReviewKeptSoon()
+	sy.repairs.CancelNeedless(st)
 }
 
-func (sy *storeSync) takeDamage(st *store, id segment.ID) (deferred bool) {
-	sy.filing.abandonDraft(id)
-	s := sy.segments.known(st, id)
-	delete(st.unknown, id)
-	if k := sy.deletions.kept[id]; k != nil {
-		delete(k.offeredIn, st)
+func (sy *storeSync) takeDamage(st *tracker.Store, id segment.ID) (deferred bool) {
+	sy.filing.AbandonDraft(id)
+	s := sy.segments.Known(st, id)
+	delete(st.Unknown, id)
+	if k := sy.deletions.Kept[id]; k != nil {
+		delete(k.OfferedIn, st)
 	}
 	switch {
-	case s != nil && s.offer == nil:
-		sy.segments.setCopy(s, st, true)
+	case s != nil && s.Offer == nil:
+		sy.segments.SetCopy(s, st, true)
 		return false
-	case st.isToDelete(id) || sy.leases.byNumber[id.Name] != nil:
+	case st.IsToDelete(id) || sy.leases.ByNumber[id.Name] != nil:
 		return false
-	case !st.damaged[id] && sy.volumes.mayBeFiled(id): // the store reports the damage again after the volume is unfiled
+	case !st.Damaged[id] && sy.volumes.MayBeFiled(id): // the store reports the damage again after the volume is unfiled
 		return true
-	case id.Kind == segment.Buffer && !st.damaged[id]:
-		sy.allClear.noteLoss(st)
+	case id.Kind == segment.Buffer && !st.Damaged[id]:
+		sy.allClear.NoteLoss(st)
 	}
-	if st.damaged[id] = true; id.Kind == segment.Buffer {
-		sy.members.unsettle(st)
+	if st.Damaged[id] = true; id.Kind == segment.Buffer {
+		sy.members.Unsettle(st)
 	}
 	if s != nil {
-		sy.segments.forgetCopy(s, st)
-	} else if sy.deletions.cannotMatter(id) {
-		sy.deletions.setAside(st, id)
+		sy.segments.ForgetCopy(s, st)
+	} else if sy.deletions.CannotMatter(id) {
+		sy.deletions.SetAside(st, id)
 	}
-	return id.Kind == segment.Buffer && sy.pages.mayLackLists(st)
+	return id.Kind == segment.Buffer && sy.pages.MayLackLists(st)
 }
 
-func (sy *storeSync) giveOrders(st *store, reply *nodeapi.StoreOrders) {
-	st.endWithdrawn()
-	reply.Delete, reply.Retired = st.nextDeletes(sy.commits.Safe().Seq), st.Standing == model.Retired || st.mayBringLostRuns()
+func (sy *storeSync) giveOrders(st *tracker.Store, reply *nodeapi.StoreOrders) {
+	st.EndWithdrawn()
+	reply.Delete, reply.Retired = st.NextDeletes(sy.commits.Safe().Seq), st.Standing == model.Retired || st.MayBringLostRuns()
 	reply.Emptied = st.Emptied
-	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.toSetAside[id] })
-	reply.Describe = slices.SortedFunc(maps.Keys(st.unknown), segment.ID.Compare)
+	reply.SetAside = slices.DeleteFunc(slices.Clone(reply.Delete), func(id segment.ID) bool { return !st.ToSetAside[id] })
+	reply.Describe = slices.SortedFunc(maps.Keys(st.Unknown), segment.ID.Compare)
 	reply.Describe = reply.Describe[:min(len(reply.Describe), nodeapi.MaxOffers)]
-	sy.filing.orderDraft(st, reply)
-	sy.paging.orderDraft(st, &reply.Pages)
-	sy.pages.giveOrders(st, &reply.Pages)
-	sy.volumes.orderFetches(st, reply)
-	for _, s := range st.copying {
-		reply.Copy = append(reply.Copy, model.CopyOrder{Segment: s.id, From: s.otherHolders(st), Beside: s.copyBeside, Unblocks: s.offer != nil})
+	sy.filing.OrderDraft(st, reply)
+	sy.paging.OrderDraft(st, &reply.Pages)
+	sy.pages.GiveOrders(st, &reply.Pages)
+	sy.volumes.OrderFetches(st, reply)
+	for _, s := range st.Copying {
+		reply.Copy = append(reply.Copy, model.CopyOrder{Segment: s.ID, From: s.OtherHolders(st), Beside: s.CopyBeside, Unblocks: s.Offer != nil})
 	}
-	reply.Copy = append(reply.Copy, st.keptCopies...)
-	sy.freeing.orderReplacements(st, reply)
-	if !st.inventoried {
-		reply.Inventory = st.inventory
+	reply.Copy = append(reply.Copy, st.KeptCopies...)
+	sy.freeing.OrderReplacements(st, reply)
+	if !st.Inventoried {
+		reply.Inventory = st.Inventory
 	}
 	// A round is finished before the next is asked for, so that a steady flow of
 	// provisional offers cannot keep it from ever finishing. It follows the inventory,
 	// which may show that the store has lost segments, or holds some that the ledger has forgotten.
-	if st.inventoried && st.offered == st.round && st.round < sy.rounds.asked {
-		st.round, st.asked = sy.next(), sy.now
+	if st.Inventoried && st.Offered == st.Round && st.Round < sy.rounds.Asked {
+		st.Round, st.Asked = sy.Next(), sy.Now
 	}
-	if st.offered != st.round {
-		reply.Round, reply.Fence = st.round, sy.allClear.sweep.fences(st.round)
+	if st.Offered != st.Round {
+		reply.Round, reply.Fence = st.Round, sy.allClear.Sweep.Fences(st.Round)
 	}
-	if st.Scrubbed < sy.head.Scrub {
-		reply.Scrub = sy.head.Scrub
+	if st.Scrubbed < sy.Head.Scrub {
+		reply.Scrub = sy.Head.Scrub
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/gating"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -116,7 +118,7 @@ func TestALoneFarmNodeConvictsOnItsSecondTry(t *testing.T) {
 
 func TestACrashWaitsForASecondNodeOnlyWhileOneCouldCome(t *testing.T) {
 	killer := nodeapi.EventRef{Fill: 1, ID: 7}
-	for other, waits := range map[string]time.Duration{"is dead": witnessWait, "cannot run the menu": 0} {
+	for other, waits := range map[string]time.Duration{"is dead": custody.WitnessWait, "cannot run the menu": 0} {
 		r, task := leased(t, 2)
 		r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Crashes: []nodeapi.EventRef{killer}}, r.clock)
 		if waits == 0 {
@@ -186,7 +188,7 @@ func TestALeaseThatStopsAdvancingIsTakenOver(t *testing.T) {
 	}
 	r.drain(0, 1)
 	r.wantStates(model.Complete)
-	if r.pass(troubleMemory); len(r.Status(r.clock).Backlog.Stalled) > 0 {
+	if r.pass(gating.TroubleMemory); len(r.Status(r.clock).Backlog.Stalled) > 0 {
 		t.Error("the stall is never forgotten")
 	}
 }
@@ -239,7 +241,7 @@ func TestADestroyedResultWithOnlySuspectsIsJudgedWhenItReturns(t *testing.T) {
 	r.stand("store-2", model.Absent)
 	r.stand("store-3", model.Absent)
 	r.drain(0, 1)
-	r.pass(2 * reviewKeptEvery)
+	r.pass(2 * custody.ReviewKeptEvery)
 	r.wantStates(model.Damaged)
 
 	r.stand("store-2", model.Present)

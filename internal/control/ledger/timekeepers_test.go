@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 func (r *rig) keeperSays(node string, beamTime time.Duration) {
-	r.HearKeptTime(node, model.KeptTime{StartNs: r.fills.get(1).Start.UnixNano(), Beam: beamTime}, r.clock)
+	r.HearKeptTime(node, model.KeptTime{StartNs: r.fills.Get(1).Start.UnixNano(), Beam: beamTime}, r.clock)
 }
 
 // Every clock has been set back, and control and the readouts have restarted. The feeders lag by as much as the step, so the
@@ -18,7 +20,7 @@ func TestAStoreThatKeptTheTimeKeepsCommandsOutOfThePast(t *testing.T) {
 	for _, step := range []time.Duration{-10 * time.Second, -45 * time.Second, -time.Minute} {
 		t.Run(step.String(), func(t *testing.T) {
 			r, beamTime := steppedRig(t, step)
-			for rebooted := r.clock; errors.Is(r.AwaitClock(r.clock), ErrAgain); {
+			for rebooted := r.clock; errors.Is(r.AwaitClock(r.clock), catalog.ErrAgain); {
 				r.pass(200 * time.Millisecond)
 				age := r.clock.Sub(rebooted)
 				r.report(frontAt(beamTime()+step, beamTime()+step, age))
@@ -28,8 +30,8 @@ func TestAStoreThatKeptTheTimeKeepsCommandsOutOfThePast(t *testing.T) {
 			}
 			r.wantCommandsWithin(beamTime(), 2*time.Second-step/20) // a mask's ID is reckoned across the lag, at a rate that is rounded up
 			_, err := r.StopRun("op", 0, r.clock)
-			if r.must(err); time.Duration(r.fills.get(1).TailFrom)*time.Second < beamTime() {
-				t.Errorf("a stop at %v ends the run before block %d", beamTime(), r.fills.get(1).TailFrom)
+			if r.must(err); time.Duration(r.fills.Get(1).TailFrom)*time.Second < beamTime() {
+				t.Errorf("a stop at %v ends the run before block %d", beamTime(), r.fills.Get(1).TailFrom)
 			}
 		})
 	}
@@ -38,14 +40,14 @@ func TestAStoreThatKeptTheTimeKeepsCommandsOutOfThePast(t *testing.T) {
 func TestAStoreThatKeptTheTimeStopsTheBoardsWithTheRun(t *testing.T) {
 	const step = 20 * time.Second
 	r, beamTime := steppedRig(t, step)
-	for rebooted := r.clock; errors.Is(r.AwaitBoundary(1, r.clock), ErrAgain); {
+	for rebooted := r.clock; errors.Is(r.AwaitBoundary(1, r.clock), catalog.ErrAgain); {
 		r.pass(200 * time.Millisecond)
 		r.report(frontAt(beamTime(), beamTime()+step, r.clock.Sub(rebooted)))
 		r.keeperSays("store-0", beamTime())
 	}
 	_, err := r.StopRun("op", 0, r.clock)
 	r.must(err)
-	if late := time.Duration(r.fills.get(1).BoardsStopAt)*time.Second - beamTime(); late < 0 || late > 2*time.Second {
+	if late := time.Duration(r.fills.Get(1).BoardsStopAt)*time.Second - beamTime(); late < 0 || late > 2*time.Second {
 		t.Errorf("the boards stop %v after the command", late)
 	}
 }
@@ -60,7 +62,7 @@ func TestATimekeeperThatIsWrongOrHeldUpDoesNotMoveCommands(t *testing.T) {
 		r.keeperSays("store-0", beamTime())
 		r.keeperSays("store-1", beamTime())
 	}
-	if off := r.fills.latest(r.fills.get(1)) - beamTime(); off != 0 {
+	if off := r.fills.Latest(r.fills.Get(1)) - beamTime(); off != 0 {
 		t.Errorf("the beam time is off by %v", off)
 	}
 }
@@ -68,7 +70,7 @@ func TestATimekeeperThatIsWrongOrHeldUpDoesNotMoveCommands(t *testing.T) {
 // As after a rolling upgrade, no process is older than the fill.
 func TestWithNoTimekeeperCommandsWaitOnlyForAMoment(t *testing.T) {
 	r, beamTime := steppedRig(t, 0)
-	for range keepersWithin / (200 * time.Millisecond) {
+	for range timeline.KeepersWithin / (200 * time.Millisecond) {
 		r.pass(200 * time.Millisecond)
 		r.report(frontAt(beamTime(), beamTime(), beamTime()))
 	}

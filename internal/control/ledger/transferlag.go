@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -46,7 +47,7 @@ func (mv *movers) noteTroubles(report nodeapi.MoverReport) {
 	troubles := map[string]turnTrouble{}
 	for url, trouble := range mv.troubles {
 		progress := func(c nodeapi.CopyReport) bool {
-			return c.URL == url && (c.Unlisted > 0 || !c.Equal(mv.transfers.of(c.Run).Copies[url]))
+			return c.URL == url && (c.Unlisted > 0 || !c.Equal(mv.transfers.Of(c.Run).Copies[url]))
 		}
 		if trouble.turn != report.Turn && !slices.ContainsFunc(report.Copies, progress) {
 			troubles[url] = trouble
@@ -62,39 +63,39 @@ func (mv *movers) noteTroubles(report nodeapi.MoverReport) {
 // every second or so, since it also notes when blocks close.
 func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 	tr := mv.transfers
-	if len(tr.policy.To) == 0 {
+	if len(tr.Policy.To) == 0 {
 		return nil
 	}
-	mv.now = now
-	status := &model.TransferStatus{AlarmAfterS: tr.policy.AlarmAfter.Seconds()}
+	mv.Now = now
+	status := &model.TransferStatus{AlarmAfterS: tr.Policy.AlarmAfter.Seconds()}
 	for name, word := range mv.heard {
-		if mv.answering(word) && word.Policy != nodeapi.SumOfPolicy(tr.policy) {
+		if mv.answering(word) && word.Policy != nodeapi.SumOfPolicy(tr.Policy) {
 			status.Outdated = append(status.Outdated, name)
 		}
 	}
 	slices.Sort(status.Outdated)
 	var holder moverWord
-	if word := mv.heard[tr.current.Mover]; mv.fit(word) {
+	if word := mv.heard[tr.Current.Mover]; mv.fit(word) {
 		holder = word
 	}
-	status.Mover, status.FreeingTrouble = holder.Node, cmp.Or(tr.doubt(), holder.FreeingTrouble)
-	if lost := tr.lostAfterFreeing(); lost != "" {
+	status.Mover, status.FreeingTrouble = holder.Node, cmp.Or(tr.Doubt(), holder.FreeingTrouble)
+	if lost := tr.LostAfterFreeing(); lost != "" {
 		status.FreeingTrouble = lost + ". Nothing more is freed until that file has been read back"
 	}
-	for _, d := range tr.policy.To {
-		loss := tr.current.Losses[d.URL]
+	for _, d := range tr.Policy.To {
+		loss := tr.Current.Losses[d.URL]
 		if slices.Contains(holder.Strange, d.URL) {
 			loss = strangeStorage(holder.Node, d.URL)
 		}
-		known := model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss, Mark: tr.markOf(d.URL)}
+		known := model.DestinationStatus{URL: d.URL, Stream: d.Stream, Trouble: holder.Troubles[d.URL], Loss: loss, Mark: tr.MarkOf(d.URL)}
 		if age, checked := holder.FullCheckAgeS[d.URL]; checked {
 			known.FullCheckAgeS = &age
 		}
 		status.Destinations = append(status.Destinations, known)
 	}
 	closings := map[ids.Run][]closing{}
-	for _, r := range mv.fills.runs {
-		status.FreeableBlocks += tr.freeable(r).Len()
+	for _, r := range mv.fills.Runs {
+		status.FreeableBlocks += tr.Freeable(r).Len()
 		if mv.mayNeedCopying(r) {
 			closings[r.Number] = mv.addLag(status, r, holder.Copies)
 		}
@@ -109,14 +110,14 @@ func (mv *movers) TransferStatus(now time.Time) *model.TransferStatus {
 }
 
 // addLag adds what each destination lacks of a run to the status. It returns the run's closings that are still needed.
-func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeapi.CopyReport) []closing {
+func (mv *movers) addLag(status *model.TransferStatus, r *timeline.Run, reported []nodeapi.CopyReport) []closing {
 	info := mv.queries.info(r)
 	closed := info.Complete + info.Damaged
 	list := noteClosings(mv.closings[r.Number], closed, info.LastClosed)
 	firstNeeded := len(list) - 1
 	for i := range status.Destinations {
 		d := &status.Destinations[i]
-		record := mv.transfers.of(r.Number).Copies[d.URL]
+		record := mv.transfers.Of(r.Number).Copies[d.URL]
 		copied := record.Current(r.Revisions).Len()
 		if at := slices.IndexFunc(reported, func(c nodeapi.CopyReport) bool { return c.Run == r.Number && c.URL == d.URL }); at >= 0 {
 			copied += reported[at].Unlisted
@@ -124,13 +125,13 @@ func (mv *movers) addLag(status *model.TransferStatus, r *run, reported []nodeap
 		if info.Drained && !record.Done(info) {
 			if d.WaitingRuns++; closed > 0 {
 				// An old run that an operator has just flagged has waited only since then.
-				d.BehindS = max(d.BehindS, min(mv.now.Sub(info.LastClosed), mv.now.Sub(info.Flags.Amended)).Seconds())
+				d.BehindS = max(d.BehindS, min(mv.Now.Sub(info.LastClosed), mv.Now.Sub(info.Flags.Amended)).Seconds())
 			}
 		}
 		if copied < closed {
 			oldest := slices.IndexFunc(list, func(c closing) bool { return c.count > copied })
 			d.WaitingBlocks += closed - copied
-			d.BehindS, firstNeeded = max(d.BehindS, mv.now.Sub(list[oldest].at).Seconds()), min(firstNeeded, oldest)
+			d.BehindS, firstNeeded = max(d.BehindS, mv.Now.Sub(list[oldest].at).Seconds()), min(firstNeeded, oldest)
 		}
 	}
 	return list[firstNeeded:]

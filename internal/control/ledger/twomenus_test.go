@@ -53,12 +53,12 @@ func TestAMenuThatCanNoLongerWaitIsMarkedAsFallenBack(t *testing.T) {
 	r.pass(time.Second)
 	task := r.Lease("farm-0", r.clock)
 	for menu, marked := range map[string]bool{"v1": false, "v2": true} {
-		if got := r.menus.sets[task.Terms[0].Payloads[menu]][0]; got.Hash != hashOf("a") || got.FellBack != marked {
+		if got := r.menus.Sets[task.Terms[0].Payloads[menu]][0]; got.Hash != hashOf("a") || got.FellBack != marked {
 			t.Errorf("menu %s gets %+v", menu, got)
 		}
 	}
-	if r.must(r.finish(task)); r.payloads.lastFallback.Blocks != ids.One(1) {
-		t.Errorf("the last fallback is %+v", r.payloads.lastFallback)
+	if r.must(r.finish(task)); r.payloads.LastFallback.Blocks != ids.One(1) {
+		t.Errorf("the last fallback is %+v", r.payloads.LastFallback)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestATailThatHasBegunWithAGivenPayloadHasNotFallenBack(t *testing.T) {
 	r.give("a", 1, ids.Range{First: 1, End: model.ToRunsEnd})
 	r.park(span(blockIDs, blockIDs+1), 0, 1)
 	r.work(3 * time.Second)
-	r.fills.get(1).TailFrom = 1
+	r.fills.Get(1).TailFrom = 1
 	r.park(span(0, blockIDs), 2, 3)
 	r.park(span(blockIDs+1, 2*blockIDs), 1, 2)
 	r.cut(2, true)

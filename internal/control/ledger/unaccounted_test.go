@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -16,8 +18,8 @@ func (r *rig) upgradeFrom(version byte, vanished string) {
 	delete(r.stored, vanished)
 	for key, value := range r.stored {
 		value = slices.Clone(value[:len(value)-crc32.Size])
-		value[len(magic)] = version
-		r.stored[key] = binary.LittleEndian.AppendUint32(value, checksum(key, value))
+		value[len(persist.Magic)] = version
+		r.stored[key] = binary.LittleEndian.AppendUint32(value, persist.Checksum(key, value))
 	}
 	r.elect()
 }
@@ -33,8 +35,8 @@ func TestAParcelWhoseRecordHasVanishedIsNotDeleted(t *testing.T) {
 				r.park(span(end, 100), 1, 2)
 			}
 			r.pass(time.Second)
-			r.upgradeFrom(3, segmentKey(parked))
-			r.pass(2 * reviewKeptEvery)
+			r.upgradeFrom(3, persist.SegmentKey(parked))
+			r.pass(2 * custody.ReviewKeptEvery)
 			r.wantOn(parked, 0, 1)
 			for range 4 {
 				r.drain(1, 3)
@@ -59,6 +61,6 @@ func TestALoserToAnInheritedClaimIsDeletedOnceTheWinnerIsJudged(t *testing.T) {
 	if judged := r.judgedFrom(); len(judged) != 1 || judged[winner] != 100 {
 		t.Errorf("stage two judges %v", judged)
 	}
-	r.pass(reviewKeptEvery)
+	r.pass(custody.ReviewKeptEvery)
 	r.wantOnlyArchives()
 }

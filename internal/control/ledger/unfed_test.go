@@ -25,8 +25,8 @@ func (r *rig) readoutsSay(beat nodeapi.Heartbeat) {
 // fedRig has a fill of one block that feeders send. The verdicts on all of it lack boards.
 func fedRig(t *testing.T) (r *rig, incomplete segment.ID) {
 	r = newRig(t, 2)
-	r.fills.get(1).External = true
-	r.fills.save(r.fills.get(1))
+	r.fills.Get(1).External = true
+	r.fills.Save(r.fills.Get(1))
 	r.cut(1, false)
 	return r, r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -23,7 +25,7 @@ func TestAPreviousPayloadThatTheFarmRefusesGivesWayToTheDefault(t *testing.T) {
 				r.NoteLoads([]model.Load{{Resource: model.BufferResource, Load: load}}, r.clock)
 				r.pass(TickPeriod)
 				task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: refused}, r.clock)
-				if task != nil && len(task.Terms) > 0 && task.Terms[0].Block == 1 && r.menus.sets[task.Terms[0].Payloads["v1"]][0].Hash != "" {
+				if task != nil && len(task.Terms) > 0 && task.Terms[0].Block == 1 && r.menus.Sets[task.Terms[0].Payloads["v1"]][0].Hash != "" {
 					refused = append(refused, conditions.WithStageTwo("v1", task.Terms[0].Payloads["v1"]))
 					r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: refused[len(refused)-1]}, r.clock)
 				} else if task != nil {
@@ -46,10 +48,10 @@ func TestAnOlderRunsLatePayloadDoesNotHoldUpARunThatDeclinesIt(t *testing.T) {
 		r.pass(time.Second)
 		r.give("a", 1, ids.Range{})
 		var refused []string
-		for range 2 * witnessWait / TickPeriod {
+		for range 2 * custody.WitnessWait / TickPeriod {
 			r.pass(TickPeriod)
 			task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: refused}, r.clock)
-			if task != nil && len(task.Terms) > 0 && task.Terms[0].Block == 1 && r.menus.sets[task.Terms[0].Payloads["v1"]][0].Hash != "" {
+			if task != nil && len(task.Terms) > 0 && task.Terms[0].Block == 1 && r.menus.Sets[task.Terms[0].Payloads["v1"]][0].Hash != "" {
 				refused = append(refused, conditions.WithStageTwo("v1", task.Terms[0].Payloads["v1"]))
 				r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: refused[len(refused)-1], Declined: declined}, r.clock)
 			} else if task != nil {
@@ -63,7 +65,7 @@ func TestAnOlderRunsLatePayloadDoesNotHoldUpARunThatDeclinesIt(t *testing.T) {
 // workRefusing runs stage two with a full buffer, on a farm that refuses payload b. It returns the set that decided block 1.
 func (r *gateRig) workRefusing(declined ...string) (used conditions.Set) {
 	var refused []string
-	for range 2 * witnessWait / TickPeriod {
+	for range 2 * custody.WitnessWait / TickPeriod {
 		r.NoteLoads([]model.Load{{Resource: model.BufferResource, Load: 1}}, r.clock)
 		r.pass(TickPeriod)
 		task := r.Ledger.Lease(nodeapi.LeaseRequest{Node: "farm-0", Refused: refused}, r.clock)
@@ -71,7 +73,7 @@ func (r *gateRig) workRefusing(declined ...string) (used conditions.Set) {
 			continue
 		}
 		if len(task.Terms) > 0 && task.Terms[0].Block == 1 {
-			set := r.menus.sets[task.Terms[0].Payloads["v1"]]
+			set := r.menus.Sets[task.Terms[0].Payloads["v1"]]
 			if slices.ContainsFunc(set, func(p conditions.Payload) bool { return p.Hash == hashOf("b") }) {
 				refused = append(refused, conditions.WithStageTwo("v1", set.ID()))
 				r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Menu: refused[len(refused)-1], Declined: declined}, r.clock)
@@ -117,12 +119,12 @@ func TestARunPassesOverSeveralLatePayloadsThatItRefuses(t *testing.T) {
 	r.beginRun(2)
 	r.parkBlocks(3, 1, false)
 	r.pass(3 * time.Second)
-	at := r.fills.get(1).spot(2)
+	at := r.fills.Get(1).Spot(2)
 	for block, letter := range []string{"a", "b"} {
 		r.give(letter, 1, ids.One(uint64(block)))
-		r.gates.noteDeclined("v1", []string{hashOf(letter)})
-		r.gates.giveUp(at, "v1", func(set conditions.Set) bool { return set[0].Hash != "" })
-		if got, waits := r.gates.rangeFor(at, noWait); got.Hash != "" || waits {
+		r.gates.NoteDeclined("v1", []string{hashOf(letter)})
+		r.gates.GiveUp(at, "v1", func(set conditions.Set) bool { return set[0].Hash != "" })
+		if got, waits := r.gates.RangeFor(at, noWait); got.Hash != "" || waits {
 			t.Errorf("after payload %s, the block gets %+v", letter, got)
 		}
 	}
@@ -134,7 +136,7 @@ func TestAMenuThatWaitsKeepsItsFallbackInAnotherMenusBlock(t *testing.T) {
 	r.PutMenu("op", model.Menu{Version: "v2", Conditions: []conditions.Rule{waits}}, r.clock)
 	r.parkBlocks(2, 1, false)
 	r.give("a", 1, ids.One(0))
-	if got := r.gates.rangesFor(r.fills.get(1).spot(1), []string{"v1", "v2"}); len(got) != 1 || got[0].State != model.FellBack || got[0].Hash != "" {
+	if got := r.gates.RangesFor(r.fills.Get(1).Spot(1), []string{"v1", "v2"}); len(got) != 1 || got[0].State != model.FellBack || got[0].Hash != "" {
 		t.Errorf("the block gets %+v", got)
 	}
 }
@@ -149,7 +151,7 @@ func TestAGivenPayloadThatTheBlocksReleaseDeclinesCausesNoDeadTime(t *testing.T)
 
 func TestAPayloadIsTriedWithEveryReleaseThatItWouldReach(t *testing.T) {
 	r := newGateRig(t, waitForever)
-	r.fills.get(1).evidence.clockIsSound = true
+	r.fills.Get(1).Evidence.ClockIsSound = true
 	r.parkBlocks(1, 1, false)
 	r.PutMenu("op", model.Menu{Version: "v2", Releases: []string{"new"}, Conditions: []conditions.Rule{waitForever}}, r.clock)
 	_, err := r.SwitchMenu("op", "v2", r.clock)
@@ -167,7 +169,7 @@ func TestATailHandsNothingOnToANumberThatIsSpokenFor(t *testing.T) {
 	r.parkBlocks(1, 1, false)
 	r.give("a", 2, ids.Range{})
 	r.give("b", 4, ids.Range{})
-	tail := r.gates.beginUnasked(runRecord{Fill: 1, First: 1, Marked: 1, Menu: "v1", Tail: true})
+	tail := r.gates.BeginUnasked(timeline.RunRecord{Fill: 1, First: 1, Marked: 1, Menu: "v1", Tail: true})
 	r.wantRanges(tail.Number+1, "0-end given a")
 	r.wantRanges(tail.Number+3, "0-end given b")
 }

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/persist"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/format/uvarint"
@@ -20,7 +23,7 @@ import (
 const (
 	oldFiledPrefix   = "filed/"
 	oldCatalogPrefix = "catalog/"
-	oldVolumePrefix  = ColdPrefix + "blocks/"
+	oldVolumePrefix  = persist.ColdPrefix + "blocks/"
 )
 
 var errBadRows = errors.New("its rows are malformed")
@@ -32,7 +35,7 @@ func Upgrade(stored map[string][]byte, read func(key string) ([]byte, error)) ([
 	for key, value := range stored {
 		var err error
 		switch {
-		case stored[replacingKey] != nil:
+		case stored[persist.ReplacingKey] != nil:
 		case strings.HasPrefix(key, oldFiledPrefix):
 			err = u.volumes(key, value)
 		case strings.HasPrefix(key, oldCatalogPrefix):
@@ -58,7 +61,7 @@ type upgrade struct {
 func (u *upgrade) cold(key string) (*uvarint.Reader, error) {
 	value, err := u.read(key)
 	if err == nil {
-		value, err = unseal(key, value)
+		value, err = persist.Unseal(key, value)
 	}
 	if u.old = append(u.old, key); err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
@@ -88,15 +91,15 @@ func archiveID(name, bytes uint64) segment.ID {
 // catalog reads a row for each archive: name, bytes, run, block, and its two stores.
 func (u *upgrade) catalog(key string) error {
 	u.old = append(u.old, key)
-	in, err := u.cold(ColdPrefix + key)
+	in, err := u.cold(persist.ColdPrefix + key)
 	for rows := (series{}); err == nil && len(in.Rest) > 0; {
 		row := rows.read(in)
 		if in.Bad || len(row) != 6 {
 			return errBadRows
 		}
-		record := segRecord{Order: row[0], Blocks: []blockKey{{row[2], row[3]}}}
-		key := segmentKey(archiveID(row[0], row[1]))
-		u.puts[key] = seal(key, record.append(nil, []storedCopy{storedCopy(row[4] << 1), storedCopy(row[5] << 1)}))
+		record := tracker.Record{Order: row[0], Blocks: []persist.BlockKey{{row[2], row[3]}}}
+		key := persist.SegmentKey(archiveID(row[0], row[1]))
+		u.puts[key] = persist.Seal(key, record.Append(nil, []tracker.StoredCopy{tracker.StoredCopy(row[4] << 1), tracker.StoredCopy(row[5] << 1)}))
 	}
 	return err
 }
@@ -107,7 +110,7 @@ func (u *upgrade) volumes(key string, value []byte) error {
 		FirstID uint64            `json:"first_id"`
 		Volumes []json.RawMessage `json:"volumes"`
 	}
-	text, err := unseal(key, value)
+	text, err := persist.Unseal(key, value)
 	if _, bad := fmt.Sscanf(key[len(oldFiledPrefix):], "%x", &fill); err == nil {
 		err = errors.Join(bad, json.Unmarshal(text, &filed))
 	}
@@ -115,12 +118,12 @@ func (u *upgrade) volumes(key string, value []byte) error {
 	last := model.BlockCut{Block: 1<<64 - 1, End: filed.FirstID}
 	for i := 0; i < len(filed.Volumes) && err == nil; i++ {
 		var in *uvarint.Reader
-		in, err = u.cold(runRecordKey(oldVolumePrefix, fill, uint64(i)))
+		in, err = u.cold(persist.RunRecordKey(oldVolumePrefix, fill, uint64(i)))
 		for rows := new([7]series); err == nil && len(in.Rest) > 0; {
-			var b block
+			var b timeline.BlockRecord
 			b, err = readOldBlock(in, rows, last)
-			key := blockRecordKey(fill, b.Block)
-			u.puts[key], last = seal(key, mustJSON(b)), b.BlockCut
+			key := persist.BlockRecordKey(fill, b.Block)
+			u.puts[key], last = persist.Seal(key, persist.MustJSON(b)), b.BlockCut
 		}
 	}
 	return err
@@ -128,7 +131,7 @@ func (u *upgrade) volumes(key string, value []byte) error {
 
 // readOldBlock reads seven rows: numbers, menu if it has changed, three lists of counts,
 // the ranges that are gone, and shares as JSON. A row of text begins with a 0.
-func readOldBlock(in *uvarint.Reader, rows *[7]series, before model.BlockCut) (b block, err error) {
+func readOldBlock(in *uvarint.Reader, rows *[7]series, before model.BlockCut) (b timeline.BlockRecord, err error) {
 	text := func(row []uint64) (text []byte) {
 		for _, letter := range row[min(len(row), 1):] {
 			text = append(text, byte(letter))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -25,7 +26,7 @@ func halfUpgraded(t *testing.T) *rig {
 	r := newRig(t, 2)
 	r.config.Speaks = nextProgram
 	r.elect()
-	r.pass(SilentAfter)
+	r.pass(tracker.SilentAfter)
 	return r
 }
 
@@ -84,7 +85,7 @@ func TestTheFinishWaitsForEveryNode(t *testing.T) {
 	r.wantUnfinished(r.finishUpgrade(), "store-4")
 	r.wantUnfinished(r.finishUpgrade("store-4"), "store-4") // only a silent node can be left out
 
-	r.pass(SilentAfter)
+	r.pass(tracker.SilentAfter)
 	r.allRun(nextProgram, "store-4", "farm-1")
 	r.wantUnfinished(r.finishUpgrade(), "--without farm-1,store-4")
 	r.wantUnfinished(r.finishUpgrade("store-44"), "store-44")
@@ -98,7 +99,7 @@ func TestTheFinishWaitsForEveryNode(t *testing.T) {
 	r.pass(time.Second)
 	r.allRun(nextProgram, "store-4")
 	r.wantUnfinished(r.finishUpgrade("store-4"), "yet to hear from store-4")
-	r.pass(SilentAfter)
+	r.pass(tracker.SilentAfter)
 	r.allRun(nextProgram, "store-4")
 	r.must(r.finishUpgrade("store-4"))
 }
@@ -109,7 +110,7 @@ func TestNoUpgradeIsFinishedWhileTheMirrorsAreStalled(t *testing.T) {
 		d.silent = true
 	}
 	r.ProbeMirrors()
-	r.pass(SilentAfter)
+	r.pass(tracker.SilentAfter)
 	r.allRun(nextProgram)
 	r.wantUnfinished(r.finishUpgrade(), "two racks")
 }
@@ -144,7 +145,7 @@ func TestAnOldProgramDoesNotRecoverPastANewerMirror(t *testing.T) {
 	r.disks[0].silent, r.disks[3].silent = true, true // this rack keeps a mirror that the old program can read
 	r.allRun(nextProgram)
 	r.must(r.finishUpgrade())
-	r.pass(2 * SilentAfter)
+	r.pass(2 * tracker.SilentAfter)
 
 	r.config.Speaks, r.disks[0].silent, r.disks[3].silent = thisProgram, false, false
 	r.restore(backup)
@@ -164,7 +165,7 @@ func TestALedgerTakesBackAVersionThatItsNodesKnowOf(t *testing.T) {
 	if r.must(r.HearProgram(beat, r.clock)); r.SiteVersion() != thisProgram.Newest {
 		t.Fatal("a node from another site has finished the upgrade")
 	}
-	beat.SiteVersion.Ledger = r.head.ID
+	beat.SiteVersion.Ledger = r.txn.Head.ID
 	if r.must(r.HearProgram(beat, r.clock)); r.SiteVersion() != nextProgram.Newest {
 		t.Errorf("the site stays at version %d", r.SiteVersion())
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -12,22 +13,22 @@ import (
 
 func TestAManifestIsPutTogetherFromPiecesThatMayRepeat(t *testing.T) {
 	r := oldRun(t)
-	if _, err := r.Blocks(userapi.BlockQuery{Run: 1}); !errors.Is(err, ErrAgain) {
+	if _, err := r.Blocks(userapi.BlockQuery{Run: 1}); !errors.Is(err, catalog.ErrAgain) {
 		t.Fatalf("with no manifest in memory it gave %v", err)
 	}
-	v := r.fills.get(1).volumes[0]
-	holder := r.segments.byID[v.Manifest].copies[0].store
+	v := r.fills.Get(1).Volumes[0]
+	holder := r.segments.ByID[v.Manifest].Copies[0].Store
 	text := r.disks[holder.Node.Index].files[v.Manifest].text
-	for pieces := 0; v.manifest == nil; pieces++ {
+	for pieces := 0; v.Content == nil; pieces++ {
 		var orders nodeapi.StoreOrders
-		r.volumes.orderFetches(holder, &orders)
+		r.volumes.OrderFetches(holder, &orders)
 		from, asked := orders.ReadFrom[v.Manifest.Name]
 		if !asked || from != 100*pieces {
-			t.Fatalf("after %d pieces it asks for %v (%v)", pieces, orders.ReadFrom, v.failure)
+			t.Fatalf("after %d pieces it asks for %v (%v)", pieces, orders.ReadFrom, v.Failure)
 		}
 		end := min(from+100, len(text))
 		for range 2 {
-			r.volumes.takeManifest(nodeapi.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
+			r.volumes.TakeManifest(nodeapi.Manifest{Name: v.Manifest.Name, Text: text[from:end], Offset: from, More: end < len(text)})
 		}
 	}
 }
@@ -36,7 +37,7 @@ func TestReadersAreToldThatAManifestIsDestroyed(t *testing.T) {
 	r := newRig(t, 2)
 	r.finish()
 	r.pass(time.Minute)
-	for _, store := range r.holders(r.fills.get(1).volumes[0].Manifest) {
+	for _, store := range r.holders(r.fills.Get(1).Volumes[0].Manifest) {
 		r.disks[store].wipe()
 	}
 	r.elect()

@@ -11,8 +11,8 @@ func TestALeaderWhoseClockIsAheadLetsNoBlockFallBackEarly(t *testing.T) {
 		r.pass(3 * time.Second)
 		r.parkBlocks(2, 1, false)
 		r.elect()
-		f := r.fills.get(1)
-		f.start = f.start.Add(-time.Hour) // as a leader dates it whose clock is an hour ahead
+		f := r.fills.Get(1)
+		f.Started = f.Started.Add(-time.Hour) // as a leader dates it whose clock is an hour ahead
 		if r.work(time.Second); ends {
 			r.end(2)
 		}
@@ -27,7 +27,7 @@ func TestALeaderWhoseClockIsAheadLetsNoBlockFallBackEarly(t *testing.T) {
 
 func TestAWaitGoesOnAcrossAnElectionOnceTheMarksAreHeard(t *testing.T) {
 	r := newGateRig(t, waitFor(time.Minute))
-	start := r.fills.get(1).start
+	start := r.fills.Get(1).Started
 	r.parkBlocks(2, 1, false)
 	r.work(50 * time.Second)
 	r.elect()

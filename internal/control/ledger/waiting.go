@@ -7,6 +7,9 @@ import (
 	"maps"
 	"slices"
 
+	"valmont.example/kestrel/internal/control/ledger/gating"
+	"valmont.example/kestrel/internal/control/ledger/steering"
+	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/control/validity"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
@@ -14,16 +17,16 @@ import (
 )
 
 // readInStageTwo lists the conditions that any of a run's menus reads in stage two, or only those that one waits for.
-func (qu *queries) readInStageTwo(r *run, onlyAwaited bool) []string {
+func (qu *queries) readInStageTwo(r *timeline.Run, onlyAwaited bool) []string {
 	menus, names := map[string]bool{}, map[string]bool{}
-	for _, change := range r.fill.schedule().Menus {
+	for _, change := range r.OwnFill.FullSchedule().Menus {
 		menus[conditions.Base(change.Menu)] = true
 	}
-	for _, menu := range r.moves() {
+	for _, menu := range r.MovedMenus() {
 		menus[menu] = true
 	}
 	for menu := range menus {
-		for _, rule := range qu.menus.rules[menu] {
+		for _, rule := range qu.menus.Rules[menu] {
 			if rule.Wait || rule.ReadIn[1] && !onlyAwaited {
 				names[rule.Name] = true
 			}
@@ -34,24 +37,24 @@ func (qu *queries) readInStageTwo(r *run, onlyAwaited bool) []string {
 
 // ungiven yields a range for each of a run's open blocks that needs a payload of a condition, and was given none. A block
 // whose time has run out counts as waiting until stage two has decided some of it.
-func (qu *queries) ungiven(r *run, name string) iter.Seq[model.PayloadRange] {
+func (qu *queries) ungiven(r *timeline.Run, name string) iter.Seq[model.PayloadRange] {
 	var given ids.Set
-	for _, recorded := range qu.gates.payloads.table.InRun(name, r.Number) {
+	for _, recorded := range qu.gates.Payloads.Table.InRun(name, r.Number) {
 		if recorded.State == model.Given {
 			given.Add(recorded.Blocks)
 		}
 	}
-	f := r.fill
+	f := r.OwnFill
 	return func(yield func(model.PayloadRange) bool) {
-		for _, gap := range given.Missing(ids.Range{First: max(f.firstOpen, r.First) - r.First, End: r.blocks().Len()}) {
+		for _, gap := range given.Missing(ids.Range{First: max(f.FirstOpen, r.First) - r.First, End: r.Blocks().Len()}) {
 			for number := r.First + gap.First; number < r.First+gap.End; number++ {
-				if !f.takes(number) {
+				if !f.Takes(number) {
 					continue
 				}
-				rule, _ := conditions.RuleFor(qu.gates.rulesFor(f.spot(number), []string{f.decidingMenu(number)}), name)
-				own, _ := qu.gates.rangeFor(f.spot(number), rule)
-				if own.State == model.FellBack && !fixed(own) {
-					own = qu.gates.waitingRange(f, number, rule)
+				rule, _ := conditions.RuleFor(qu.gates.RulesFor(f.Spot(number), []string{f.DecidingMenu(number)}), name)
+				own, _ := qu.gates.RangeFor(f.Spot(number), rule)
+				if own.State == model.FellBack && !gating.Fixed(own) {
+					own = qu.gates.WaitingRange(f, number, rule)
 				}
 				if own.Blocks = ids.One(number - r.First); rule.ReadIn[1] && !yield(own) {
 					return
@@ -63,16 +66,16 @@ func (qu *queries) ungiven(r *run, name string) iter.Seq[model.PayloadRange] {
 
 // PayloadRanges lists a run's payloads, and its blocks that wait for one. The run need not have begun.
 func (qu *queries) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
-	number, r, err := qu.answers.findRunOrNext(number)
+	number, r, err := qu.answers.FindRunOrNext(number)
 	if err != nil {
 		return nil, err
 	}
-	qu.answers.awaitChanges()
+	qu.answers.AwaitChanges()
 	shown := validity.Table{}
-	for name := range qu.gates.payloads.table {
-		shown[name] = slices.Clone(qu.gates.payloads.table.InRun(name, number))
+	for name := range qu.gates.Payloads.Table {
+		shown[name] = slices.Clone(qu.gates.Payloads.Table.InRun(name, number))
 	}
-	if r != nil && !r.drained() {
+	if r != nil && !r.Drained() {
 		for _, name := range qu.readInStageTwo(r, false) {
 			// Joined ranges keep the times of the one that is set last, and those of the first block are wanted.
 			for _, own := range slices.Backward(slices.Collect(qu.ungiven(r, name))) {
@@ -85,23 +88,20 @@ func (qu *queries) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 		list = append(list, shown[name]...)
 	}
 	for i := range list {
-		list[i].Blocks.End = signed(list[i].Blocks.End)
+		list[i].Blocks.End = steering.Signed(list[i].Blocks.End)
 	}
 	return list, nil
 }
 
-// signed makes the end of a range of blocks, or its length, fit the API's integers.
-func signed(blocks uint64) uint64 { return min(blocks, model.ToRunsEndInAPI) }
-
 // LastPayloads returns, for each condition, the payload that was given for a run's latest block or the nearest one before it.
 func (qu *queries) LastPayloads(number ids.Run) (set conditions.Set, _ error) {
-	number, r, err := qu.answers.findRunOrNext(number)
-	at := spot{number: number, run: r}
+	number, r, err := qu.answers.FindRunOrNext(number)
+	at := timeline.Spot{Number: number, Run: r}
 	if r != nil {
-		at.block = max(r.length(), 1) - 1
+		at.Block = max(r.Length(), 1) - 1
 	}
-	for _, name := range qu.gates.payloads.table.Names() {
-		if hash := qu.gates.lastGiven(at, name); hash != "" {
+	for _, name := range qu.gates.Payloads.Table.Names() {
+		if hash := qu.gates.LastGiven(at, name); hash != "" {
 			set = append(set, conditions.Payload{Name: name, Hash: hash})
 		}
 	}
@@ -109,9 +109,9 @@ func (qu *queries) LastPayloads(number ids.Run) (set conditions.Set, _ error) {
 }
 
 func (qu *queries) conditionsStatus() model.ConditionsStatus {
-	status := model.ConditionsStatus{LastFallback: qu.gates.payloads.lastFallback, Lost: qu.releases.lostPayloads()}
-	for _, r := range qu.fills.announced() {
-		if len(qu.menus.rules) == 0 || r.drained() {
+	status := model.ConditionsStatus{LastFallback: qu.gates.Payloads.LastFallback, Lost: qu.releases.LostPayloads()}
+	for _, r := range qu.fills.Announced() {
+		if len(qu.menus.Rules) == 0 || r.Drained() {
 			continue
 		}
 		for _, name := range qu.readInStageTwo(r, true) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/custody"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
@@ -12,26 +13,13 @@ func TestACrashDoesNotWaitForANodeWhoseTasksAllFail(t *testing.T) {
 	r, task := leased(t, 2)
 	r.Ledger.Fail(nodeapi.Failure{Lease: task.Lease, Crashes: []nodeapi.EventRef{killer}}, r.clock)
 	began := r.clock
-	for task = nil; task == nil && r.clock.Sub(began) < 3*witnessWait; task = r.Lease("farm-0", r.clock) {
+	for task = nil; task == nil && r.clock.Sub(began) < 3*custody.WitnessWait; task = r.Lease("farm-0", r.clock) {
 		r.pass(time.Second)
 		if doomed := r.Lease("farm-1", r.clock); doomed != nil {
 			r.Ledger.Fail(nodeapi.Failure{Lease: doomed.Lease, Reason: "no store answers"}, r.clock)
 		}
 	}
-	if task == nil || !task.Confirms(killer, "farm-0") || r.clock.Sub(began) < witnessWait {
+	if task == nil || !task.Confirms(killer, "farm-0") || r.clock.Sub(began) < custody.WitnessWait {
 		t.Errorf("the working node gets %+v after %v", task, r.clock.Sub(began))
-	}
-}
-
-func TestAFaultThatHitsAllNodesMakesNoWitnessUseless(t *testing.T) {
-	var w witnesses
-	now := time.Now()
-	for range 60 {
-		now = now.Add(time.Second)
-		w.noteTask("farm-0", true, now)
-		w.noteTask("farm-1", true, now)
-	}
-	if w.noteTask("farm-0", false, now); w.useless("farm-1", now) {
-		t.Error("the node that was first to work again is the only witness")
 	}
 }

@@ -1,0 +1,50 @@
+package custody
+
+// If all readouts restart and a stop gives up on their feeders, the fill's last events are built from the fragments that
+// some readouts had spilled. The feeders may still return, and are then asked for those events again. A verdict that
+// lacks boards could not yield to the whole result, so it is held back in two steps:
+//
+//  1. While no readout has a feeder, such a verdict stays an offer, since only the fill's end shows which IDs are asked for.
+//  2. From then on, those on the IDs that are asked for are deferred (deferred.go), so the run ends and its blocks close.
+//
+// They count once the readouts have done with the fill, or an operator says that the feeders will not return.
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
+)
+
+// mayEndUnfed reports whether a fill may be about to end with IDs that its feeders will be asked for again.
+func (cl *Claims) mayEndUnfed(f *timeline.Fill) bool {
+	if !f.External || f.Ended || f.Forced || cl.SiteVersion() < siteversion.Third {
+		return false
+	}
+	return !slices.ContainsFunc(cl.members.Suppliers(cl.Head.Masked), func(i int) bool { return cl.orders.Beats.Fed[i] == f.Number })
+}
+
+// awaitsEndOfFill reports whether an offer has a verdict that must wait in step 1. unfed is the fills that may end unfed.
+func awaitsEndOfFill(o *tracker.Offer, unfed []*timeline.Fill) bool {
+	return slices.ContainsFunc(unfed, func(f *timeline.Fill) bool {
+		return slices.ContainsFunc(o.Parts, func(p model.Part) bool { return p.Fill == f.Number && lacksBoards(p) && !f.GivenUp.Has(p.Block) })
+	})
+}
+
+// EndWaitsForFeeders ends a fill's wait once no readout holds the fill, and all that they have released is decided.
+func (cl *Claims) EndWaitsForFeeders() {
+	for _, f := range cl.fills.List {
+		switch {
+		case len(f.FeedersAwaited) == 0:
+		case cl.orders.MayBeRefed(f):
+			f.AskedForRefed = 0
+		case f.AskedForRefed == 0:
+			f.AskedForRefed = cl.rounds.Ask()
+		case cl.rounds.OfferedUpTo(f.Number) > f.AskedForRefed && !cl.PendingIn(f):
+			f.FeedersAwaited = nil
+			cl.fills.Save(f)
+		}
+	}
+}

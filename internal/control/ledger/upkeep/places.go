@@ -1,0 +1,63 @@
+package upkeep
+
+// Each readout's place has a holder (membership.Place). A change of holder reaches the nodes in the orders, so it takes
+// effect only once it is committed.
+
+import (
+	"fmt"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
+)
+
+// MoveReadout gives a readout's place to a machine on an operator's word.
+func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
+	pr.Now = now
+	m := pr.members.ByName[to.Name()]
+	if m == nil || to.Role != site.Readout {
+		return rpc.ErrNotFound.With("there is no readout %q", to.Name())
+	}
+	if err := pr.answers.BeginChange(); err != nil {
+		return err
+	}
+	pr.givePlace(who, m, to)
+	if !m.Place.BorrowedAt.IsZero() {
+		pr.ConfirmPlace(to.Name(), now)
+		pr.history.Record(who, "readout confirmed", fmt.Sprintf("%s stays at %s", to.Name(), to.DataAddr()))
+	}
+	return nil
+}
+
+// LendPlace gives a readout's place to a spare that has stood by, until its last holder may take it back.
+func (pr *Presence) LendPlace(spare site.Node, now time.Time) {
+	pr.Now = now
+	m := pr.members.ByName[spare.Name()]
+	pr.givePlace("readout", m, spare)
+	m.Place.BorrowedAt = now.UTC()
+	pr.members.Save(m)
+}
+
+// ConfirmPlace records that the spare which has borrowed a readout's place has the boards, and so keeps the place.
+func (pr *Presence) ConfirmPlace(readout string, now time.Time) {
+	pr.Now = now
+	m := pr.members.ByName[readout]
+	m.Place.BorrowedAt = time.Time{}
+	pr.members.Save(m)
+}
+
+// givePlace records which machine holds a readout's place.
+func (pr *Presence) givePlace(who string, m *tracker.NodeEntry, to site.Node) {
+	before := m.Place
+	if !m.Place.Give(to, m.Node) {
+		return
+	}
+	pr.members.Save(m)
+	if !before.At(m.Node).SameAddress(to) {
+		pr.history.Record(who, "readout moved", fmt.Sprintf("%s to %s, generation %d", to.Name(), to.DataAddr(), m.Place.Generation))
+	}
+	if before.OnSpare || m.Place.OnSpare {
+		pr.orders.Revise()
+	}
+}
