@@ -3,6 +3,7 @@ package model
 import (
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -20,4 +21,23 @@ func TestOrdersKeepTheFieldsThatThisProgramDoesNotKnow(t *testing.T) {
 			t.Errorf("%s is passed on as %s, %v", newer, got.Text(), err)
 		}
 	}
+}
+
+func TestLargeOrdersAreNotReadAgainUnderANewVersion(t *testing.T) {
+	given := Orders{Version: 7, Protocol: firstRollingProtocol, ReadoutAddrs: slices.Repeat([]string{"192.0.2.1:7000"}, 1000)}
+	read := func() (allocations float64) {
+		var got Orders
+		text := given.Text()
+		allocations = testing.AllocsPerRun(1, func() { _ = got.UnmarshalJSON(text) })
+		if !reflect.DeepEqual(got, given) {
+			t.Errorf("version %d was read as version %d, with the menu %q", given.Version, got.Version, got.Menu)
+		}
+		return allocations
+	}
+	read()
+	if given.Version = 10; read() > 2 {
+		t.Error("the same orders were read in full")
+	}
+	given.Menu = "a1"
+	read()
 }
