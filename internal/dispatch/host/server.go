@@ -114,7 +114,7 @@ func (s *Server) Run(ctx context.Context) {
 				s.dismissStanding()
 			}
 			for readout, end := n.Callees(now); readout < end; readout++ {
-				if s.callDue[readout] == nil {
+				if s.callDue[readout] == nil && n.MayBeginCalling(now, readout) {
 					due := time.NewTimer(0)
 					s.callDue[readout] = due
 					running.Go(func() { s.keepCalling(ctx, readout, due) })

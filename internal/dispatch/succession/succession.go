@@ -250,7 +250,11 @@ func (t *Turn) patience(now time.Time) time.Duration {
 	if t.rivalLives(now) { // the watchers learn at different times that it has become unfit, up to a call's period apart
 		return t.calls.Silence + time.Duration(ahead)*(t.calls.Stagger+t.calls.Every)
 	}
-	return t.calls.Silence + time.Duration(ahead)*t.calls.Stagger
+	wait := t.calls.Silence + time.Duration(ahead)*t.calls.Stagger
+	if !t.Watches() {
+		wait += t.calls.Headstart
+	}
+	return wait
 }
 
 func (t *Turn) onTrial(now time.Time) bool { return now.Sub(t.challengedAt) < trial }

@@ -209,3 +209,25 @@ func TestTheSentinelsShowAHangSoonerOnlyIfBothAgreeAndTheWatcherWasOnTime(t *tes
 		}
 	}
 }
+
+// The dispatcher hangs just before its next call to a readout is due. A host that is short of a core is then heard late.
+func TestOnALargeSiteAReadoutLeavesAHostTimeToTakeOver(t *testing.T) {
+	const many = 480
+	calls := timing.CallsFor(many, 2*time.Second)
+	n := newNode(firstHost)
+	n.Turn = New(n.now, wire.Candidate{Index: 1}, many, calls, 284*ms)
+	n.SetPlace(n.now, Watchers)
+	n.run(time.Second, wire.Status{Following: firstHost})
+	silentFor := func(quiet, until time.Duration) {
+		for ; quiet < until; quiet += 10 * ms {
+			n.run(10*ms, wire.Status{Following: firstHost, Quiet: quiet + 10*ms})
+		}
+	}
+	hostHeard := calls.Every + calls.Silence + 100*ms
+	if silentFor(0, hostHeard); n.tenure > 0 {
+		t.Error("it took over before the host could be heard")
+	}
+	if silentFor(hostHeard, 700*ms); n.tenure != 1 {
+		t.Error("it did not take over")
+	}
+}

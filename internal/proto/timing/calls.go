@@ -20,15 +20,20 @@ type Calls struct {
 	// Stagger is how much longer each further node in the order of succession waits, so that one takes over and the
 	// rest hear of it in time.
 	Stagger time.Duration
+	// Headstart is how much longer still a node waits if it watches only its own readout. On a large site calls are rare, so
+	// that readout's silence may have begun well before the dispatcher's.
+	Headstart time.Duration
 }
 
 // CallsFor gives the timing for a number of readouts whose memory lasts for buffer. Each of the first eight nodes in
 // the order of succession takes over within half of that time, provided that buffer is a second or more.
 func CallsFor(readouts int, buffer time.Duration) Calls {
 	n := time.Duration(readouts)
-	every := min(max(100*time.Millisecond, n*time.Second/2400), 200*time.Millisecond, buffer/10)
+	const usualEvery = 100 * time.Millisecond
+	every := min(max(usualEvery, n*time.Second/2400), 200*time.Millisecond, buffer/10)
 	return Calls{
 		Every: every, FullEvery: max(every, n*time.Millisecond),
 		Silence: max(min(250*time.Millisecond, buffer/4), every*3/2), Stagger: min(60*time.Millisecond, buffer/32),
+		Headstart: 2 * max(every-usualEvery, 0),
 	}
 }
