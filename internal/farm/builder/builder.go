@@ -95,7 +95,7 @@ func New(env node.Env, workers int, engines *engine.Host, histograms *judge.Hist
 	b.limits.SliceBytes, b.limits.MostBytes = min(timing.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
 	b.session = &Session{timing: b.limits.Timing}
 	var err error
-	if b.slots, err = newSlots(b.limits.SliceBytes, UsualSliceBytes(env.Site, workers), BusySlots(env.Site, workers), workers); err != nil {
+	if b.slots, err = newSlots(b.limits.SliceBytes, UsualSliceBytes(env.Site, workers), BusySlots(env.Site, workers), workers, env.Crowded()); err != nil {
 		return nil, err
 	}
 	b.pool, err = judge.NewPool(judge.PoolConfig{

@@ -46,7 +46,9 @@ type slots struct {
 
 // newSlots makes room for slices of up to sliceBytes, with as much again for
 // uneven events and refetching. Only what usual slices need of the first busy slots is touched, and so paid for.
-func newSlots(sliceBytes, usualBytes, busy, workers int) (*slots, error) {
+//
+// On a crowded machine that is done in spare time. The other builders carry the beam, and a rack that starts under it would take their cores.
+func newSlots(sliceBytes, usualBytes, busy, workers int, crowded bool) (*slots, error) {
 	const count = usualSlots
 	size := hugepage.RoundUp(2*sliceBytes + 2*event.MaxEventBytes)
 	spare, booths := math.MaxUint32-1-count*size, judge.Booths{}
@@ -60,9 +62,13 @@ func newSlots(sliceBytes, usualBytes, busy, workers int) (*slots, error) {
 		return nil, err
 	}
 	s := &slots{arena: arena, count: semaphore.NewWeighted(count), busy: busy, reserve: reserve, booths: booths}
+	populate := arena.Populate
+	if crowded {
+		populate = arena.PopulateInSpareTime
+	}
 	for i := count + reserve - 1; i >= 0; i-- {
 		if s.free = append(s.free, &slot{from: i * size, to: (i + 1) * size}); i < busy {
-			arena.Populate(i*size, usualBytes+usualBytes/8)
+			populate(i*size, usualBytes+usualBytes/8)
 		}
 	}
 	return s, nil

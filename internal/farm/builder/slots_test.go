@@ -11,7 +11,7 @@ import (
 )
 
 func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
-	s, err := newSlots(1<<20, 1<<10, usualSlots, 1)
+	s, err := newSlots(1<<20, 1<<10, usualSlots, 1, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestALentSlotStaysAsItIsAndCostsNoSliceItsPlace(t *testing.T) {
 
 func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
 	const workers = 32
-	s, err := newSlots(1<<20, 1<<10, usualSlots, workers)
+	s, err := newSlots(1<<20, 1<<10, usualSlots, workers, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +63,7 @@ func TestEveryWorkerCanBorrowASlotAndNoLoanKeepsASliceWaiting(t *testing.T) {
 
 func TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend(t *testing.T) {
 	const workers = 64
-	s, err := newSlots(240<<20, 1<<10, usualSlots, workers)
+	s, err := newSlots(240<<20, 1<<10, usualSlots, workers, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +74,7 @@ func TestEveryWorkerHasABoothIfTheSlicesAreTooLargeToLend(t *testing.T) {
 }
 
 func TestSlotsThatWereNotClearedAtTheStartAreUsedLast(t *testing.T) {
-	s, err := newSlots(1<<20, 1<<10, 1, 1)
+	s, err := newSlots(1<<20, 1<<10, 1, 1, false)
 	if err != nil {
 		t.Fatal(err)
 	}

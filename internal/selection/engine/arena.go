@@ -47,6 +47,9 @@ func NewArena(bytes int) (*Arena, error) {
 // must start at a huge page's boundary.
 func (a *Arena) Populate(from, bytes int) { a.mapping.Populate(from, bytes) }
 
+// PopulateInSpareTime is Populate, but gives way to all other work.
+func (a *Arena) PopulateInSpareTime(from, bytes int) { a.mapping.PopulateInSpareTime(from, bytes) }
+
 // Offsets returns a view of n offsets in the arena, starting at byte at, which must be a multiple of 4.
 func (a *Arena) Offsets(at, n int) []uint32 {
 	return unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(a.Bytes[at:at+4*n]))), n)

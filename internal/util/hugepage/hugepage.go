@@ -64,22 +64,29 @@ func (m *Mapping) Close() error { return unix.Munmap(m.reserved) }
 // shared memory must be new.
 func (m *Mapping) Populate(from, bytes int) {
 	var parts sync.WaitGroup
-	memory := m.Bytes[from:min(from+RoundUp(bytes), len(m.Bytes))]
+	memory := m.span(from, bytes)
 	for part := range slices.Chunk(memory, RoundUp(len(memory)/runtime.GOMAXPROCS(0)+1)) {
-		parts.Go(func() {
-			for page := range slices.Chunk(part, Bytes) {
-				// Most kernels give shared memory huge pages only when told to collapse a range, of which one page must exist.
-				if m.shared {
-					page[0] = 0
-					_ = unix.Madvise(page, unix.MADV_COLLAPSE) // only speed depends on it
-				}
-				// Atomically adding 0 writes to the page without changing what other goroutines store in it.
-				// MADV_POPULATE_WRITE would need Linux 5.14.
-				for at := 0; at < len(page); at += os.Getpagesize() {
-					atomic.AddUint32((*uint32)(unsafe.Pointer(&page[at])), 0)
-				}
-			}
-		})
+		parts.Go(func() { m.populate(part) })
 	}
 	parts.Wait()
+}
+
+// span is the huge pages that hold a range.
+func (m *Mapping) span(from, bytes int) []byte {
+	return m.Bytes[from:min(from+RoundUp(bytes), len(m.Bytes))]
+}
+
+func (m *Mapping) populate(memory []byte) {
+	for page := range slices.Chunk(memory, Bytes) {
+		// Most kernels give shared memory huge pages only when told to collapse a range, of which one page must exist.
+		if m.shared {
+			page[0] = 0
+			_ = unix.Madvise(page, unix.MADV_COLLAPSE) // only speed depends on it
+		}
+		// Atomically adding 0 writes to the page without changing what other goroutines store in it.
+		// MADV_POPULATE_WRITE would need Linux 5.14.
+		for at := 0; at < len(page); at += os.Getpagesize() {
+			atomic.AddUint32((*uint32)(unsafe.Pointer(&page[at])), 0)
+		}
+	}
 }
