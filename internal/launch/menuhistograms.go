@@ -28,7 +28,7 @@ var (
 		{"sample: 1", []subject{{"muon_stubs", "pt", 0, 50}, {"muon_stubs", "eta", -2.5, 2.5}, {"muon_stubs", "phi", -3.2, 3.2}}},
 		{"sample: 1", trackSubjects("cluster_tracks")},
 		{"line: jpsi, stage: 1", trackSubjects("muons")},
-		{"sample: 100", trackSubjects("muons")},
+		{"sample: 1000", trackSubjects("muons")},
 	}, {
 		{"line: jpsi", dimuonSubjects},
 		{"line: jet", jetSubjects},

@@ -97,7 +97,7 @@ var Steps = []Step{
 				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders, and what it knows of where late changes of menu or mask began.",
-			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables.",
+			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables. A menu may have `histograms`.",
 			"site/parts":       "The parts of a detector have names.",
 			"site/scenario":    "A detector may name its parts. The menu may keep summaries, and have histograms.",
 			"site/sitefile":    "A site may name the parts of its detector.",

@@ -63,16 +63,33 @@ func (a *Axis) Cell(value float64) int {
 	if a.Scale != 0 {
 		value *= a.Scale
 	}
-	switch {
-	case value < a.Low:
-		return 0
-	case !(value < a.High):
-		return a.Bins + 1
-	case a.Uneven != nil:
+	if a.Uneven != nil && value >= a.Low && value < a.High {
 		return sort.Search(a.Bins, func(i int) bool { return a.Uneven[i] > value })
 	}
-	// Multiplying first puts a whole number, such as a board's, in the right bin when it lies on an edge.
-	return min(1+int((value-a.Low)*float64(a.Bins)/(a.High-a.Low)), a.Bins)
+	return evenCell(value, a.Low, a.High, a.Bins)
+}
+
+func evenCell(value, low, high float64, bins int) int {
+	switch {
+	case value < low:
+		return 0
+	case value < high: // multiplying first puts a whole number, such as a board's, in the right bin when it lies on an edge
+		return min(1+int((value-low)*float64(bins)/(high-low)), bins)
+	}
+	return bins + 1
+}
+
+// AddCells adds to each of sums the Cell of one value, times factor. The values lie stride apart.
+func (a *Axis) AddCells(sums []uint32, values []float64, stride, factor int) {
+	if a.Scale != 0 || a.Uneven != nil {
+		for i := range sums {
+			sums[i] += uint32(factor * a.Cell(values[i*stride]))
+		}
+		return
+	}
+	for i, low, high, bins := 0, a.Low, a.High, a.Bins; i < len(sums); i++ {
+		sums[i] += uint32(factor * evenCell(values[i*stride], low, high, bins))
+	}
 }
 
 // Edges returns the edges of all the bins.

@@ -3,14 +3,16 @@ package judge
 // This file has a lane's part in filling histograms.
 
 import (
+	"slices"
+
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
 const (
-	// mostEntries is how many entries a lane gathers before it adds them up, and looks at its budget again.
-	mostEntries = 1 << 16
+	// gatheredEntries is how many entries a lane gathers before it adds them up, and looks at its budget again.
+	gatheredEntries = 1 << 16
 	// asideQueue is how many events may wait for the histograms that are filled aside. Half the places are kept for lines' events,
 	// which may be rare.
 	asideQueue = 16
@@ -42,7 +44,7 @@ func (l *lane) fill(e *entry) {
 	if e.result.outcome.Reason == parcel.Unjudged || e.result.stages < f.stage { // the first is to be judged again, whole
 		return
 	}
-	if block := j.blockOf(e.index); block != f.block || len(f.entries) > mostEntries {
+	if block := j.blockOf(e.index); block != f.block || len(f.entries) > gatheredEntries {
 		l.endFilling()
 		if f.block = block; !h.mayFill(f.stage) {
 			f.filler = nil
@@ -76,8 +78,17 @@ func (l *lane) offerAside(i int, wanted menu.Aside, to place) {
 	if size > largeEvent && len(h.next) > 0 || size > event.MaxEventBytes {
 		return
 	}
-	h.offer(sideCase{Case: Case{
-		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(make([]byte, 0, size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
+	var room []byte
+	var reuse chan []byte
+	if size <= largeEvent {
+		select {
+		case room = <-h.copies:
+		default:
+		}
+		reuse = h.copies
+	}
+	h.offer(sideCase{reuse: reuse, Case: Case{
+		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(slices.Grow(room[:0], size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
 		Menu:    to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
 		Examine: func(ev *menu.Evaluator) { h.add(to, wanted.Entries(ev)) },
 	}})

@@ -31,6 +31,7 @@ type Histograms struct {
 	// NewMenu is asked when events are coming under a menu that is not yet among the Menus.
 	NewMenu pace.WakeUp
 	budgets [2]*rate.Limiter // of entries, by stage
+	copies  chan []byte      // memory for events, since a new allocation costs more than the copy
 
 	mu      sync.Mutex
 	watched []*watched // the most recently used is last
@@ -60,7 +61,10 @@ type part struct {
 // NewHistograms is for a node with that many workers. The host must serve nothing else, so that no algorithm which only a
 // histogram needs is ever set up in a process that decides events.
 func NewHistograms(host *engine.Host, workers int) *Histograms {
-	h := &Histograms{sideWorker: sideWorker{host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, asideQueue)}, NewMenu: pace.NewWakeUp()}
+	h := &Histograms{
+		sideWorker: sideWorker{host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, asideQueue)},
+		NewMenu:    pace.NewWakeUp(), copies: make(chan []byte, asideQueue),
+	}
 	for stage := range h.budgets {
 		h.budgets[stage] = rate.NewLimiter(rate.Limit(workers*entriesPerWorker), workers*entriesPerWorker)
 	}

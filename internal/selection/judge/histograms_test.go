@@ -166,6 +166,16 @@ func TestAPlotIsAHistogramAndCountsGoToTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestAHugeTableIsLeftOutOfItsHistograms(t *testing.T) {
+	text := menutest.Text + "histograms:\n"
+	for i := range 1000 {
+		text += fmt.Sprintf("  h%d: {of: toy_particles, x: pt, bins: [1, 0, 1]}\n", i)
+	}
+	r := newWatchedRig(t, text)
+	r.bothStages(toy{Pt: make([]float64, 2000)}, toy{Pt: make([]float64, 3)})
+	r.await(t, "h999", 1, 0, 3, 0)
+}
+
 func TestFillingKeepsWithinItsBudgets(t *testing.T) {
 	r := newWatchedRig(t, menutest.Text+"histograms: {all: {of: toy_particles, x: pt, bins: [1, 0, 40]}}")
 	b := r.load(toy{})

@@ -28,6 +28,8 @@ type sideCase struct {
 	full bool // both stages are to judge it
 	// report, if it is set, gets the outcome, unless the event lacks a board or the worker has died on it.
 	report func(parcel.Outcome)
+	// reuse, if it is set, takes the event's bytes back once they have been copied, if it has room.
+	reuse chan<- []byte
 }
 
 // sideWorker judges a small sample of events, and decides nothing. It has a process of its own, while it needs one, so no
@@ -97,6 +99,10 @@ func (s *sideWorker) judge(ctx context.Context, pool *Pool, c sideCase) (time.Du
 	arena, began := pool.config.Arena, time.Now()
 	offsets := arena.Offsets(0, c.Boards)
 	event.Index(arena.Bytes, tableBytes, tableBytes+copy(arena.Bytes[tableBytes:], c.Data), uint32(c.Fill), c.ID, 0, offsets)
+	select {
+	case c.reuse <- c.Data:
+	default:
+	}
 	if missing := c.Setting.Mask(offsets); len(missing) > 0 { // a line is not to blame for missing such an event
 		return sideOverhead, nil
 	}
@@ -111,6 +117,9 @@ func (s *sideWorker) judge(ctx context.Context, pool *Pool, c sideCase) (time.Du
 		cpu = max(time.Since(began), setAsideLimit)
 	case reason != parcel.Unjudged && c.report != nil:
 		c.report(out[0])
+	}
+	if c.Examine != nil { // its algorithms are often so cheap that the rest is most of the cost
+		cpu += sideOverhead
 	}
 	return cpu + sideOverhead, err
 }

@@ -60,6 +60,10 @@ type groupMember struct {
 	columns     [2]int
 }
 
+// mostEntries keeps one event with a huge table from holding up its batch for more than some milliseconds. The
+// histograms that would pass it leave the event out.
+const mostEntries = 1 << 20
+
 // sampleLottery serves all histograms, so those with a thinner sample take some of the same events.
 var sampleLottery = newLottery("histograms", "")
 
@@ -204,18 +208,31 @@ func (f *Filler) Append(entries []uint32, stage int, ev *Evaluator) []uint32 {
 }
 
 func (g *histogramGroup) append(entries []uint32, t *trigger.Table) []uint32 {
+	rows := t.Len()
+	if len(entries)+rows*len(g.members) > mostEntries {
+		return entries
+	}
 	entries = append(entries, g.events)
-	for rows := t.Values; len(rows) >= t.Width; rows = rows[t.Width:] {
-		for i := range g.members {
-			m := &g.members[i]
-			if !m.accepts(rows) {
-				continue
+	for i := 0; i < len(g.members) && rows > 0; i++ {
+		m, from := &g.members[i], len(entries)
+		entries = slices.Grow(entries, rows)[:from+rows]
+		own := entries[from:]
+		for row := range own {
+			own[row] = uint32(m.first)
+		}
+		factor := 1
+		if len(m.axes) == 2 {
+			m.axes[1].AddCells(own, t.Values[m.columns[1]:], t.Width, 1)
+			factor = m.axes[1].Bins + 2
+		}
+		if m.axes[0].AddCells(own, t.Values[m.columns[0]:], t.Width, factor); m.cuts == nil {
+			continue
+		}
+		entries = entries[:from]
+		for row, entry := range own {
+			if m.accepts(t.Row(row)) {
+				entries = append(entries, entry)
 			}
-			cell := m.axes[0].Cell(rows[m.columns[0]])
-			if len(m.axes) == 2 {
-				cell = cell*(m.axes[1].Bins+2) + m.axes[1].Cell(rows[m.columns[1]])
-			}
-			entries = append(entries, uint32(m.first+cell))
 		}
 	}
 	return entries

@@ -21,8 +21,15 @@ const greatest = (values) => values.reduce((a, b) => Math.max(a, b), 0);
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 /** @type {(axis: Axis) => string} */
 const labelOf = (axis) => (axis.scale && axis.scale !== 1 ? `${axis.column} × ${axis.scale}` : axis.column);
-/** @type {(axis: Axis, i: number) => string} */
-const edgeOf = (axis, i) => brief(Number((axis.uneven?.[i] ?? axis.low + ((axis.high - axis.low) * i) / axis.bins).toFixed(9)));
+/**
+ * @param {Axis} axis
+ * @param {number} i
+ * @returns {string}
+ */
+function edgeOf(axis, i) {
+  const edge = axis.uneven?.[i] ?? (axis.low * (axis.bins - i) + axis.high * i) / axis.bins;
+  return Math.abs(edge) < 1e5 ? String(Number(edge.toPrecision(5))) : brief(edge);
+}
 /** @type {(count: number, most: number) => number} From 0 to 1. On the log scale, a single entry still shows. */
 const heightOf = (count, most) => (field("histogram-scale").value === "log" ? Math.max(0, Math.log(2 * count)) / Math.log(2 * most) : count / most);
 
