@@ -16,21 +16,21 @@ type dropped struct {
 	below      uint64
 }
 
-// masksHeard says when the dispatcher was first seen to have all of a fill's changes of mask. It may have given out any
-// earlier event without the newest one.
+// masksHeard says when the dispatcher was first seen to have all of a fill's changes of mask. It or a predecessor may have
+// given out any earlier event without the newest one.
 type masksHeard struct {
 	fill    ids.Fill
 	changes int
-	at      time.Duration // a beam time that its slices had not reached
+	at      time.Duration // a beam time that their slices had not reached
 	passed  bool          // this readout's marks are past that time
 }
 
 // noteMasksHeard is called for each call of the dispatcher, with the readout's newest mark.
 func (f *Follower) noteMasksHeard(about *wire.FillCall, block, head time.Duration) {
 	if h := f.masksHeard; h.fill != about.Number || h.changes != about.KnownMasks {
-		at := time.Duration(about.FromBlock+1) * block
-		if about.Clock.Beam >= head {
-			at = min(at, about.Clock.Beam+model.ClockTolerance)
+		at := about.Clock.Beam + model.ClockTolerance
+		if about.Clock.Beam < head { // that clock is wrong
+			at = (max(time.Duration(about.FromBlock), head/block) + 1) * block
 		}
 		f.masksHeard = masksHeard{fill: about.Number, changes: about.KnownMasks, at: at}
 	}

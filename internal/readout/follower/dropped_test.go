@@ -46,3 +46,20 @@ func TestARestartUnderAJumpedCounterPostponesNoUnmask(t *testing.T) {
 		t.Errorf("with its counter at 200, the readout reports %+v", dropped)
 	}
 }
+
+// A dispatcher that has just begun asks from block 0. Its predecessor lacked the mask, and had got to 2.5 s. This readout lags.
+func TestANewDispatcherDoesNotHastenTheDrops(t *testing.T) {
+	for clock, firstDropped := range map[time.Duration]uint64{2500 * time.Millisecond: 260, 0: 300} {
+		fill, b := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}, &restarted{}
+		f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, State{})
+		schedule := model.Schedule{Masks: []model.MaskChange{{FromID: 50, Boards: parcel.SetOf(1)}}}
+		f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill, Schedule: schedule}}})
+		for b.nextID = 210; b.nextID <= 300; b.nextID += 10 {
+			about := wire.FillCall{FillID: wire.FillIDOf(&fill), KnownMasks: 1, Clock: model.ClockReading{Beam: clock}}
+			f.Answer(fill.Start, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}})
+			if may := f.MayDrop(1, 1, b.nextID+5); may != (b.nextID >= firstDropped) {
+				t.Errorf("with the dispatcher's clock at %v, the feed may drop at ID %d: %v", clock, b.nextID, may)
+			}
+		}
+	}
+}
