@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
@@ -29,6 +30,17 @@ func TestARunThatWasCutShortShowsItsLossEverywhere(t *testing.T) {
 	r.elect()
 	r.pass(5, nil)
 	r.shows(headline, view.Idle, eventsLost)
+}
+
+func TestOutcomesThatAreLostInARecoveryAreNotPlainlyCalledDead(t *testing.T) {
+	r := newRig(t)
+	run := r.run()
+	run.Stop, run.Ended, run.Drained, run.Totals.DeadTime = true, true, true, 100
+	run.LostInRecovery.Blocks = ids.Of(ids.Range{End: 2})
+	r.pass(5, nil)
+	const clause = "in 2 blocks, those that count as dead may have been saved"
+	r.says(view.Of(r.last).Text(), clause)
+	r.says(view.PastOf(model.Past{Time: r.now, Runs: r.runs}).Log[0].Text, clause)
 }
 
 func TestThereIsNoLiveTimeBeforeAnyEvent(t *testing.T) {

@@ -221,7 +221,7 @@ func lostNotice(o *observation) {
 		}
 		text := fmt.Sprintf("Run %d has lost events: %s", r.Number, view.Losses(lost))
 		if at := slices.IndexFunc(o.ledger.Runs, func(run model.RunInfo) bool { return run.Number == r.Number }); at >= 0 {
-			text += view.CutShort(o.ledger.FillRuns, o.ledger.Runs[at])
+			text += view.CutShort(o.ledger.FillRuns, o.ledger.Runs[at]) + view.NotKnown(o.ledger.Runs[at])
 		}
 		if board := mostLacked(o.lacked); newest && board != "" && lost.Incomplete > 0 {
 			text += ". Most of the incomplete ones lack board " + board

@@ -111,7 +111,7 @@ func runEntry(p model.Past, r model.RunInfo) Entry {
 	if !followed {
 		lost = r.Totals.Losses()
 	}
-	e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost)) + CutShort(p.Runs, r)
+	e.Text = fmt.Sprintf("%s events, %s saved in closed blocks; %s", Count(r.IDs.Len()), Count(r.Totals.Saved), Losses(lost)) + CutShort(p.Runs, r) + NotKnown(r)
 	if r.Damaged > 0 {
 		e.Text += "; " + Counted(r.Damaged, "damaged block", "damaged blocks")
 	}

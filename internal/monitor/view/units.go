@@ -139,6 +139,14 @@ func CutShort(runs []model.RunInfo, r model.RunInfo) string {
 	return fmt.Sprintf("; no feeder sent the last %s before its stop, which is about %s", Span(time.Duration(r.CutShortNs).Seconds()), Counted(model.UnheardEvents(runs, r), "event", "events"))
 }
 
+// NotKnown is a clause that says which of a run's dead time may be none, because a recovery has lost its outcome, or nothing.
+func NotKnown(r model.RunInfo) string {
+	if len(r.LostInRecovery.Blocks) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; in %s, those that count as dead may have been saved, since a recovery has lost their outcome", Counted(r.LostInRecovery.Blocks.Len(), "block", "blocks"))
+}
+
 // Boards names sorted boards, with neighbours as ranges.
 func Boards(boards []int) string {
 	if len(boards) == 1 {
