@@ -61,7 +61,8 @@ These are not taken back. They are [what `--lose-data` gives up](../a-recovery-h
 - A run that `run next` began in the lost time does not get its number back (`TestALostRunOfAFillThatBothHistoriesHaveLeavesItsNumberUnused`). Within seconds of the recovery, the readouts either report that run's blocks, which are then shown in the earlier run, or end the fill. After that the number could return only by moving shown blocks to another run, which would change their exports and transfers. One of the two histories must lose its labels. The history now says which IDs the number stood for.
 - A block that the lost history freed can be read only at the destination. Its archive has verdicts without events, so it cannot be merged with what the present history has of that block.
 - A result that still has undecided events, or events of two fills, is kept and not used. So is a segment with events of both a wholly lost fill and a known one.
-- A late run does not get the ranges of the payloads that decided it. `conditions list` has no rows for it, and each block still names its payloads.
+
+A late run used to lack the ranges of the payloads that decided it, and that was called a limit. But `conditions list` had no rows for it, and `audit` checks each block against those ranges. Its blocks now record them as they close, from their decisions (`TestALateRunOfLostArchivesListsThePayloadsThatDecidedThem`).
 
 ## Outcomes that are not known
 

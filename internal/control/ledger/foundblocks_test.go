@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger/timeline"
+	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -92,6 +93,50 @@ func TestLostArchivesPastTheEndOfAFinishedRunGetALateRun(t *testing.T) {
 	r.wantComplete(1, 0) // no readout has told where its first block ends
 	r.wantComplete(r.fills.Get(1).Runs[1].Number, 1)
 	r.wantComplete(timeline.LastNumber(r.fills.Runs), 3)
+}
+
+func TestALateRunOfLostArchivesListsThePayloadsThatDecidedThem(t *testing.T) {
+	r := newRig(t, 2)
+	r.park(span(0, 30), 0, 1)
+	r.pass(time.Second)
+	rollBack := r.mirrorsNow()
+	r.park(span(30, 3*blockIDs), 0, 1)
+	r.cut(3, true)
+	payload, parts := conditions.Payload{Name: "align", Hash: "abc"}, []segment.ID{{Kind: segment.Release, Name: 7, Bytes: 1}}
+	r.write(parts[0], nil, 0, 1)
+	r.pass(time.Second)
+	_, err := r.StorePayload(payload.Hash, parts, r.clock)
+	r.must(err)
+	version := r.menus.PutSets("v1", conditions.Sets{1: {payload}})
+	r.pass(time.Second)
+	r.drain(0, 1)
+	r.start("two")
+	putBack, files := r.mirrorsNow(), []map[segment.ID]*file{r.disks[0].files, r.disks[1].files}
+	r.disks[0].files, r.disks[1].files = map[segment.ID]*file{}, map[segment.ID]*file{}
+	r.goOnFrom(rollBack)
+	r.end(0)
+	for range 20 {
+		r.pass(time.Second)
+		r.drain(2, 3)
+	}
+	r.disks[0].files, r.disks[1].files = files[0], files[1]
+	putBack()
+	r.passTakingBack(15 * time.Second)
+	for range 3 * time.Minute / TickPeriod {
+		r.pass(TickPeriod)
+		for task := r.Lease("farm-0", r.clock); task != nil; task = r.Lease("farm-0", r.clock) {
+			commit, _ := r.perform(task, 0, 1)
+			commit.Shares = []model.Share{{Setting: parcel.Setting{Menu: version}, Counts: commit.Counts}}
+			r.must(r.Commit(commit, r.clock))
+		}
+	}
+	late := timeline.LastNumber(r.fills.Runs)
+	r.wantComplete(late, 3)
+	r.elect()
+	ranges, err := r.PayloadRanges(late)
+	if err != nil || len(ranges) != 1 || ranges[0].Payload() != payload || ranges[0].Blocks != (ids.Range{End: 3}) {
+		t.Errorf("run %d has the ranges %+v (%v)", late, ranges, err)
+	}
 }
 
 func TestTheResultsOfBlocksThatWereOpenAtALossCountAgain(t *testing.T) {

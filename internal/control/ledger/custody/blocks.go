@@ -68,6 +68,7 @@ func (bl *Blocks) Add(f *timeline.Fill, cut model.BlockCut) {
 // close ends the work on a block, and adds its counts to its run's totals.
 func (bl *Blocks) close(f *timeline.Fill, b *timeline.BlockRecord) {
 	f.NoteLostResults(b)
+	bl.tasks.Gates.RecordReturned(f, b)
 	b.Closed = bl.Now.UTC()
 	bl.fills.SaveBlock(f, b)
 	if f.GivenUp.Has(b.Block) {

@@ -93,6 +93,28 @@ func (gs *Gates) usedFrom(f *timeline.Fill, first uint64) (used []model.PayloadR
 	return used
 }
 
+// RecordReturned gives a late run's block the ranges of the payloads that a lost history decided it with. They could not
+// be copied with that history's other records, since the run was opened only later.
+func (gs *Gates) RecordReturned(f *timeline.Fill, b *timeline.BlockRecord) {
+	at := f.Spot(b.Block)
+	if !at.Run.Late {
+		return
+	}
+	for _, share := range (model.Block{BlockCut: b.BlockCut, Counts: b.Counts, Shares: b.Shares}).EveryShare() {
+		sets, _ := gs.Menus.SetsOf(share.Menu)
+		for _, used := range sets[1] {
+			if _, recorded := gs.Payloads.Table.At(used.Name, at.Number, at.Block); recorded {
+				continue
+			}
+			r := model.PayloadRange{Name: used.Name, Run: at.Number, Blocks: ids.One(at.Block), Hash: used.Hash, State: model.CarriedOver, Cause: causeReturned}
+			if used.FellBack {
+				r.State = model.FellBack
+			}
+			gs.Payloads.Set(r)
+		}
+	}
+}
+
 // HandOnAll moves what was ordered for coming runs along with a skip of their numbers, unless the skip passes none of them.
 func (gs *Gates) HandOnAll(skipped ids.Run) {
 	named := gs.spokenFor()

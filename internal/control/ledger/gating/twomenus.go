@@ -17,6 +17,8 @@ const (
 	causeOtherMenu = "stage two had begun the block under a menu that does not wait"
 	// causeGivenEarlier marks a range that is carried over only because its blocks have changed runs.
 	causeGivenEarlier = "it was given before these blocks became a run of their own"
+	// causeReturned marks a range that is known only from its blocks' decisions.
+	causeReturned = "these blocks were decided with it before a recovery"
 )
 
 // NoteUnforeseen makes a menu that a node has found in a task's segment count for the other segments of the same blocks.
@@ -33,7 +35,7 @@ func (gs *Gates) NoteUnforeseen(t *Task, menu string) {
 
 // missedWait reports whether a block has carried a payload over, although a rule would have had it wait.
 func (gs *Gates) missedWait(r model.PayloadRange, rule conditions.Rule) bool {
-	if !rule.Wait || r.State != model.CarriedOver || r.Cause == causeGivenEarlier {
+	if !rule.Wait || r.State != model.CarriedOver || r.Cause == causeGivenEarlier || r.Cause == causeReturned {
 		return false
 	}
 	_, inherits := gs.inherited(gs.Fills.Run(r.Run), r.Name)
