@@ -22,6 +22,7 @@ type attempt struct {
 	seen     wire.Progress // under the builder's number for it
 	advanced time.Duration // when it was last seen to move
 	excused  time.Duration // the part of its age that does not make it late
+	stretch  stretch
 
 	silenced  bool // its builder stopped meanwhile, so it tells nothing of that builder's pace
 	takenBack bool // its IDs no longer depend on it; its result still counts
@@ -32,6 +33,7 @@ type attempt struct {
 
 // Report takes a builder's report.
 func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
+	d.observe(now, b, r.Progress)
 	var moving [wire.Stages]bool // an attempt moves too while one that it queues behind does
 	for _, p := range r.Progress {
 		if a := d.attemptOf(b, p.Attempt); a != nil {

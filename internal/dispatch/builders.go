@@ -39,6 +39,7 @@ type Builder struct {
 	silent      bool          // until its next word
 	pings       bool          // it has been idle for long enough to ping
 	quiet       bool          // it is idle, and has stopped pinging
+	crawls      bool          // it is fetching far more slowly than the others
 	suspensions int
 	gone        bool
 	spared      bool
@@ -113,6 +114,7 @@ type farm struct {
 	suspended []suspension  // oldest first
 	aside     []*Builder    // those that can build nothing that is queued, during Assign
 	lightest  int           // the least weight of those that are present
+	heard     time.Duration // the last report from any of them
 	pingAfter time.Duration // as timing.PingAfter
 	// took and expected are the means of the sound builders' own times, and of the usual times for that work.
 	took, expected time.Duration
@@ -159,6 +161,7 @@ func (d *Dispatcher) Leave(b *Builder) {
 // machines slow down abruptly. A trial replaces the average, because they recover abruptly too.
 func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Duration, finished bool) {
 	b := a.builder
+	counted := b.slow
 	d.countSlow(b, own, usual, finished)
 	usual = max(usual, d.timing.Patience/4)
 	pace := max(float64(own)/float64(usual), math.SmallestNonzeroFloat32)
@@ -169,7 +172,7 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 		b.pace = pace
 	}
 	rest := min(time.Duration(restPerExcess*(b.pace-1)*float64(usual)), mostRest)
-	if b.slow > 0 && b.slow < slowAttempts {
+	if b.slow != counted && b.slow > 0 && b.slow < slowAttempts {
 		rest = min(rest, unsureRest/2)
 	} else if d.planner.Short() {
 		rest = min(rest, unsureRest)

@@ -93,6 +93,7 @@ type Dispatcher struct {
 	beam     beam
 	builders farm
 	copies   copies
+	habits   habits
 	losses   losses.Book
 	menus    map[string]wire.MenuCosts // by version, as the builders describe them
 
@@ -136,7 +137,7 @@ func New(c Config) *Dispatcher {
 		c.Stamp = func(_, _ uint64) Stamp { return Stamp{Until: math.MaxUint64} }
 	}
 	d := &Dispatcher{
-		config: c, timing: c.Timing, copies: copies{budget: copiesInHand},
+		config: c, timing: c.Timing, copies: copies{budget: copiesInHand}, habits: habits{gap: timing.PulseEvery},
 		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}
 	d.planner = planner.New(planner.Config{

@@ -35,9 +35,10 @@ func (d *Dispatcher) spareCopy() bool {
 	return d.copies.budget > copiesInHand/2 && d.planner.SharedBusy() < 1
 }
 
-// watch applies the two rules for a slice that is held up. If its builder is silent, it is
-// given out again. If it is late, it gets a hedge, provided that another builder is likely to be quicker.
+// watch applies the rules for a slice that is held up. If its builder is silent, it is given out again. If its builder
+// falters, it gets a hedge. So it does if it is late, provided that another builder is likely to be quicker.
 func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
+	few := d.fewFalter(now)
 	for _, a := range d.order {
 		b := a.builder
 		switch a.silenced = a.silenced || now-b.heard > d.timing.Patience; {
@@ -50,12 +51,21 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 			}
 			b.silent = true
 			d.takeBack(a)
-		case !a.takenBack && d.late(now, a) && d.payForHedge(now, a):
-			d.builders.suspend(b, now+d.timing.Patience) // so that the hedge goes elsewhere
-			d.takeBack(a)
+		case a.takenBack:
+		case few && d.copies.budget > copiesInHand/4 && d.falters(now, a): // the rest is for slices that are late
+			d.copies.budget--
+			d.hedge(now, a)
+		case d.late(now, a) && d.payForHedge(now, a):
+			d.hedge(now, a)
 		}
 	}
 	return orders
+}
+
+// hedge has an attempt's slice given to another builder as well.
+func (d *Dispatcher) hedge(now time.Duration, a *attempt) {
+	d.builders.suspend(a.builder, now+d.timing.Patience)
+	d.takeBack(a)
 }
 
 // usual is how long an attempt can be expected to take.
@@ -73,7 +83,8 @@ func (d *Dispatcher) usual(a *attempt) time.Duration {
 // late reports whether a new attempt is likely to finish before this one. That is so if this one has stopped moving, or has taken
 // twice the usual time, unless it is fetching at a pace that will soon bring the rest.
 func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
-	usual, took, still := d.usual(a), now-a.given-a.excused, now-a.advanced
+	usual, took := d.usual(a), now-a.given-a.excused
+	still := now - a.advanced - d.timing.NoteEvery()/2 // a readout's pause should be over before its slices get hedges
 	if a.seen.Stage != wire.Writing && still > max(leastLate, d.timing.Patience, d.planner.Typical()) {
 		return true
 	}

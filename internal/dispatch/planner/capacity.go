@@ -94,6 +94,8 @@ type capacity struct {
 	measured bool
 	// builders is the number of builders that are present.
 	builders float64
+	// delay is the part of an attempt's wait for a readout that is proven to be no queue.
+	delay time.Duration
 
 	// blocked is how long there has been work and no result.
 	blocked time.Duration
@@ -302,7 +304,18 @@ func (c *capacity) eventsPerS() float64 { return ratio(c.recent.done.events, c.r
 // waiting is the share of the attempts' time in their builders that goes to waiting for a readout.
 func (c *capacity) waiting() float64 {
 	waited, _ := c.machines.blame(c.recent.waited)
-	return ratio(waited, c.recent.building)
+	return ratio(waited-c.machines.chance(c.each(waited)).Seconds()*c.recent.slices, c.recent.building)
+}
+
+// each is the mean of a sum of seconds over the recent attempts.
+func (c *capacity) each(sum float64) time.Duration {
+	return time.Duration(ratio(sum, c.recent.slices) * float64(time.Second))
+}
+
+// readoutsKeepUp reports whether the recent attempts have met no queue at any readout.
+func (c *capacity) readoutsKeepUp() bool {
+	waited := c.each(c.recent.waited)
+	return c.recent.slices > 0 && waited-c.machines.chance(waited) < timing.LagAfter
 }
 
 // farmBusy is the share of their time in which the builders work, and do not just wait for a readout.
@@ -336,6 +349,7 @@ func (c *capacity) bottleneck() resource {
 		return resource{model.ReadoutResource, i} // the attempts that wait for it have not ended yet
 	}
 	farm, stores, readout := max(c.farmBusy(), ratio(c.recent.unseen, c.recent.took)), c.storesBusy(), c.waiting()
+	readout = max(readout-ratio(c.delay.Seconds()*c.recent.slices, c.recent.building), 0)
 	if m := &c.machines.all[c.machines.slowest]; m.dedicated && m.queues() {
 		readout = max(2*readout, m.processor)
 	}

@@ -66,14 +66,15 @@ func (pl *Planner) learnWait(a *Attempt, waited time.Duration) {
 
 // delay is the part of the next attempt's wait for a readout that holding work back would not shorten.
 func (pl *Planner) delay() time.Duration {
-	if m := &pl.capacity.machines; m.all[m.slowest].queues() {
-		return 0
-	}
+	m, each := &pl.capacity.machines, max(pl.waits.fixed, pl.waits.pause)
+	switch slowest := &m.all[m.slowest]; {
+	case slowest.queues():
+		each = 0
 	// No level relieves a machine whose boards every event needs, so under overload its queue stays, and would pass for a delay.
-	if m := &pl.capacity.machines; pl.ladder.overloaded && (m.onLinks() || m.all[m.slowest].firstStep() > 0) {
-		return pl.waits.provenDelay() * time.Duration(pl.step().rounds())
+	case pl.ladder.overloaded && (m.onLinks() || slowest.firstStep() > 0):
+		each = pl.waits.provenDelay()
 	}
-	return max(pl.waits.fixed, pl.waits.pause) * time.Duration(pl.step().rounds())
+	return max(each*time.Duration(pl.step().rounds()), m.chance(pl.flow.waited))
 }
 
 // provenDelay is the wait for one round of grants that was there before the site fell behind.

@@ -26,6 +26,8 @@ const (
 const (
 	// tolerance is the error that is allowed for in a measured capacity, so that noise does not move the ladder.
 	tolerance = 0.05
+	// No step is taken until the backlog is calmBacklogs times what the site has in flight when calm.
+	calmBacklogs = 2.5
 	// sameCapacity is the share by which two steps may differ and still count as carrying the same.
 	sameCapacity = 0.005
 )
@@ -253,7 +255,13 @@ func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Dura
 		ahead, allowed = (lasted + pl.timing.Park).Seconds(), pl.safe(b, allowedBacklog)
 	}
 	expected := max(pl.coming(b), b.unfinished) + shortfall*ahead
-	return b.reach > least*b.room && expected > allowed
+	return pl.behind(b, least) && expected > allowed
+}
+
+// behind reports whether the backlog reaches back over a share of the memory, and is well beyond what the site has in flight when calm.
+func (pl *Planner) behind(b backlog, share float64) bool {
+	usual := max(calmBacklogs*pl.flow.calm.Seconds(), 1.5*pl.delay().Seconds())
+	return b.reach > share*b.room && b.unfinished > min(pl.rate*usual, sureBacklog*b.room)
 }
 
 // needsCertainty reports whether a shortage that has lasted for so long must show in a long backlog before it counts.

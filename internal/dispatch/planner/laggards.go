@@ -130,6 +130,10 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 		if !l.standsOut(t, now) || l.singledOut < 2*pl.sweeping {
 			continue
 		}
+		// As a queue drains, fewer and fewer links lag, and the readout would seem to slow down.
+		if l.lasted(t, now) > t.Park && pl.step().rounds() == 1 && pl.capacity.readoutsKeepUp() {
+			continue
+		}
 		if machines.of[i] == machines.slowest && !l.beganWithPause && l.sent-l.steadySince >= lagMemory(t) { // whatever pauses there were, they are not the cause of this wait
 			pl.waits.pause = 0
 		}

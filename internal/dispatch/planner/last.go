@@ -40,7 +40,7 @@ func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
 	if !c.flowing() { // the readout may only be catching up after a pause
 		least = pausedBacklog
 	}
-	behind := b.reach > least*b.room && !pl.spills.absorbs
+	behind := pl.behind(b, least) && !pl.spills.absorbs
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
 		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate {

@@ -12,6 +12,9 @@ import (
 // These are shares of the time for which a machine's processors are in use.
 const workingAbove, crowdedAbove, saturatedAbove = 0.4, 0.75, 0.9
 
+// The attempts' waits are taken for chance if they are spread over more than fewMachines, and only up to longestChance.
+const fewMachines, longestChance = 8, 150 * time.Millisecond
+
 // machine is the readouts that share one port and one processor.
 type machine struct {
 	names  []string
@@ -62,6 +65,8 @@ type machines struct {
 	of      []int // by readout
 	slowest int
 	boards  int
+	// waited adds up the machines' waited and fresh. repeats is how often two attempts wait longest for the same machine.
+	waited, repeats float64
 	// loopback means that the whole site is on one machine, with no network between its nodes.
 	loopback  bool
 	farmNodes int
@@ -103,19 +108,31 @@ func (m *machines) startFrom(start parcel.Set) {
 
 func (m *machines) note(r wire.Result) {
 	if r.Slowest < len(m.of) {
-		m.all[m.of[r.Slowest]].fresh += r.Waited.Seconds()
+		on := &m.all[m.of[r.Slowest]]
+		m.repeats = smooth(m.repeats, ratio(on.waited+on.fresh, m.waited))
+		on.fresh, m.waited = on.fresh+r.Waited.Seconds(), m.waited+r.Waited.Seconds()
 	}
+}
+
+// chance is the part of an attempt's wait that is no queue. Among hundreds of links some packet is always late, but each
+// time it is another readout's. A queue holds every attempt up at the same few machines, or for longer.
+func (m *machines) chance(waited time.Duration) time.Duration {
+	if len(m.all) <= fewMachines || m.waited == 0 {
+		return 0
+	}
+	return time.Duration(float64(min(waited, longestChance)) * max(1-fewMachines*m.repeats, 0))
 }
 
 // fold fades the earlier waits, and adds the fresh ones.
 func (m *machines) fold(kept float64) {
-	m.slowest = 0
+	m.slowest, m.waited = 0, 0
 	for i := range m.all {
 		each := &m.all[i]
 		each.spared, each.freshSpared = kept*each.spared+each.freshSpared, 0
 		if each.waited, each.fresh = kept*each.waited+each.fresh, 0; each.waited > m.all[m.slowest].waited {
 			m.slowest = i
 		}
+		m.waited += each.waited
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 type flow struct {
 	// The mean attempt takes typical from assignment to durable. Of that, it waits for one readout, and writes, for so long.
 	typical, waited, writing time.Duration
-	// calm is what typical was when the site last kept up.
+	// calm is what typical is while the site keeps up.
 	calm time.Duration
 	// pace is a builder's own time for a whole event, in nanoseconds.
 	pace  float64
@@ -25,6 +25,15 @@ type flow struct {
 
 // Typical is how long the mean attempt takes, or 0 until one has ended.
 func (pl *Planner) Typical() time.Duration { return pl.flow.typical }
+
+// followCalm moves flow.calm towards the typical attempt. It rises only while the site is at ease, and then slowly, since
+// attempts grow longer before a queue is noticed.
+func (pl *Planner) followCalm(elapsed time.Duration, atEase bool) {
+	f := &pl.flow
+	if f.calm = cmp.Or(f.calm, pl.Inherited(), f.typical); f.typical < f.calm || atEase {
+		f.calm += time.Duration(float64(f.typical-f.calm) * min(float64(elapsed)/float64(pl.timing.Buffer/2), 1))
+	}
+}
 
 // Attempt is a slice that a builder has had since Given.
 type Attempt struct {
@@ -84,8 +93,10 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	}
 	if !a.Trial {
 		pl.capacity.note(now, a, r, done)
-		pl.learnWait(a, r.Waited)
 		pl.noteProbe(a, r)
+	}
+	if !a.Trial && r.Ending == wire.Durable { // a wait that was cut short would seem to disprove a delay
+		pl.learnWait(a, r.Waited)
 	}
 	if a.Silenced && !a.Trial || pl.catchUp.isSliver(a) {
 		return 0, 0, false

@@ -116,13 +116,12 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	c.prices.fetchShare, c.prices.eventBytes = pl.sizer.fetchShare(), pl.sizer.eventBytes
 	pl.sweeping *= faded(t, elapsed)
 	pl.surveyLaggards(now)
+	c.delay = pl.waits.provenDelay()
 	c.tick(elapsed, pl.flow.typical, builders, b.unfinished > 0 || open > 0, pressed, pl.ladder.overloaded)
 	pl.farmSpeed.follow(c, elapsed)
 	pl.sharedBusy = c.sharedBusy()
 	pl.sliceSize.follow(pl.flow.pace, elapsed, !pressed && !pl.ladder.short)
-	if !pressed && !pl.ladder.short && !pl.ladder.overloaded && c.flowing() {
-		pl.flow.calm = pl.flow.typical
-	}
+	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
 	pl.steerBuffer(now, open)
 	if c.builders > 0 { // no step would help a site that has no builder
 		pl.climb(now, elapsed, b)

@@ -83,7 +83,9 @@ func (pl *Planner) judgeProbe(now time.Duration) {
 	if pl.inLull(now) || !pl.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
 		*p = probe{ends: now + round/2}
 	}
-	queued := func(m machine) bool { return m.last > 0 && m.lagging > p.usualWait+standsOutAfter }
+	queued := func(m machine) bool {
+		return m.last > 0 && m.lagging > max(p.usualWait+standsOutAfter, pl.leastLag(&m))
+	}
 	if p.stretch > 0 && slices.ContainsFunc(c.machines.all, queued) {
 		*p = probe{ends: now + 2*round} // it has failed already, and the rest of it would only lengthen the queue
 	}
@@ -95,16 +97,16 @@ func (pl *Planner) judgeProbe(now time.Duration) {
 	if p.stretch > 0 {
 		usual = min(usual, p.usualWait)
 	}
-	excess, tolerated := p.wholeWaits.mean()-usual, round/16
+	excess, tolerated := p.wholeWaits.mean()-usual, round/16+c.machines.chance(pl.flow.waited)
 	stretch, rest := p.stretch, round
 	switch {
 	case p.wholeWaits.attempts == 0:
 	case excess > tolerated && stretch <= round/32:
 		// Even the shortest stretch has failed, perhaps because every slice now waits longer. So the usual wait is measured again.
-		*p = probe{ends: now + min(max(round, 8*excess), pl.timing.Buffer)}
+		*p = probe{ends: now + min(max(round, 8*excess), pl.timing.Buffer/2)}
 		return
 	case excess > tolerated:
-		stretch, rest = stretch/2, min(max(round, 8*excess), pl.timing.Buffer)
+		stretch, rest = stretch/2, min(max(round, 8*excess), pl.timing.Buffer/2)
 	case stretch >= round, stretch >= round/2 && excess < tolerated/4:
 		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
 			return l.kind == model.ReadoutResource && c.machines.all[l.machine].last > 0

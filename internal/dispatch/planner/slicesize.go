@@ -13,8 +13,8 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// paceRecovery is how long it takes for slices to follow builders that have become slower for good.
-const paceRecovery = 10 * time.Second
+// Slices follow builders that have become slower for good within paceRecovery, and quicker ones within paceLearning.
+const paceRecovery, paceLearning = 10 * time.Second, time.Second
 
 // leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
 const leastInherited = 64
@@ -31,13 +31,19 @@ type sliceSize struct {
 	easyPace float64 // as flow.pace
 }
 
-// follow takes the builders' present pace. It believes a quicker pace at once, and a slower one only while the site is at ease.
+// follow takes the builders' present pace. It believes a slower one only while the site is at ease. At other times a quicker
+// one is doubtful too: a builder goes on receiving while it waits for a slow readout, and that time is not counted as its own.
 func (s *sliceSize) follow(pace float64, elapsed time.Duration, atEase bool) {
 	if pace == 0 {
 		return
 	}
-	if s.easyPace = min(cmp.Or(s.easyPace, pace), pace); atEase {
-		s.easyPace += (pace - s.easyPace) * min(float64(elapsed)/float64(paceRecovery), 1)
+	s.easyPace = cmp.Or(s.easyPace, pace)
+	over := paceRecovery
+	if pace < s.easyPace && atEase {
+		over = paceLearning
+	}
+	if atEase || pace < s.easyPace {
+		s.easyPace += (pace - s.easyPace) * min(float64(elapsed)/float64(over), 1)
 	}
 }
 

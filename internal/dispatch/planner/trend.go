@@ -33,6 +33,6 @@ func (pl *Planner) pressed(elapsed time.Duration, b backlog) bool {
 	t, usual := pl.timing, &pl.trend.usualBacklog
 	queued, unfinished := b.queued/pl.rate, b.unfinished/pl.rate
 	*usual = min(unfinished, *usual+(unfinished-*usual)*min(elapsed.Seconds()/t.Buffer.Seconds(), 1))
-	growing := unfinished > *usual+(t.Buffer/16).Seconds() && pl.capacity.measured && pl.capacity.eventsPerS() < pl.rate*(1-2*tolerance)
+	growing := unfinished > max(*usual, pl.flow.calm.Seconds())+(t.Buffer/16).Seconds() && pl.capacity.measured && pl.capacity.eventsPerS() < pl.rate*(1-2*tolerance)
 	return growing || queued > 2*t.Gather.Seconds() || unfinished > (t.Park+pl.delay()).Seconds()
 }

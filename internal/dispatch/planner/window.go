@@ -26,7 +26,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 		return true
 	}
 	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
-	if pl.sharesBusyProcessors() && (pl.inFlight.events > pl.sharedWindow() || now < pl.catchUp.next) {
+	if pl.SharesBusyProcessors() && (pl.inFlight.events > pl.sharedWindow() || now < pl.catchUp.next) {
 		return false
 	}
 	// The site may have come back slower than it was, so it is not given its whole backlog at once.
@@ -41,6 +41,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	if f.waited < longest/8 { // with no sign of a queue, less would leave the readout idle, and its limit would follow the results down
 		elsewhere = min(f.typical-f.waited, max(longest/2, pl.timing.SliceTime()+f.writing))
 	}
+	elsewhere = max(elsewhere, min(f.calm-pl.delay(), f.typical-f.waited)) // what a calm attempt takes is no queue
 	for _, l := range c.limits {
 		var allowed time.Duration
 		switch l.resource {
@@ -80,17 +81,17 @@ func (pl *Planner) sharesFullProcessors() bool {
 	return !m.dedicated && m.saturated()
 }
 
-// sharesBusyProcessors reports whether readouts share a machine with other nodes, and a burst of work would fill its
+// SharesBusyProcessors reports whether readouts share a machine with other nodes, and a burst of work would fill its
 // processors. The readings are up to two seconds old, and a kernel leaves a tenth of a swamped machine idle, so it
 // is no use waiting for them to show that the processors are full (journal/tipping-over.md).
-func (pl *Planner) sharesBusyProcessors() bool {
+func (pl *Planner) SharesBusyProcessors() bool {
 	m := &pl.capacity.machines.all[pl.capacity.machines.of[pl.memory.busiest]]
 	return !m.dedicated && m.processor > sharedBusyAbove
 }
 
 // keepsOneMachineBusy reports whether that machine has the whole site.
 func (pl *Planner) keepsOneMachineBusy() bool {
-	return pl.capacity.machines.loopback && pl.sharesBusyProcessors()
+	return pl.capacity.machines.loopback && pl.SharesBusyProcessors()
 }
 
 // sharedWindow is the most events that should be in flight on such a machine.
@@ -108,7 +109,7 @@ func (pl *Planner) Gathers(now, waited time.Duration) bool {
 
 // Queueing reports whether slices are late because they wait for something that all builders share. A hedge would only wait as well.
 func (pl *Planner) Queueing() bool {
-	if pl.sharesBusyProcessors() && pl.flying >= leastInFlight && pl.inFlight.events > 0.75*pl.sharedWindow() {
+	if pl.SharesBusyProcessors() && pl.flying >= leastInFlight && pl.inFlight.events > 0.75*pl.sharedWindow() {
 		return true
 	}
 	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.

@@ -182,7 +182,7 @@ func (c *connection) begin(ctx context.Context, now time.Duration, assign wire.A
 }
 
 func (c *connection) keepTime(ctx context.Context) {
-	ticker := time.NewTicker(c.limits.Timing.NoteEvery() / 3)
+	ticker := time.NewTicker(TickEvery)
 	defer ticker.Stop()
 	for named := (*model.Orders)(nil); ; {
 		select {

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// TickEvery is how often a session's Tick must be called.
+	TickEvery = timing.PulseEvery / 2
 	// A dispatcher is left if it does not answer a ping within pongWithin.
 	pongWithin = 500 * time.Millisecond
 	// maxWriting bounds the parcels that wait for their stores.
@@ -36,6 +38,7 @@ type exchange struct {
 	told                  *wire.Obstacles // the last sent
 	toldAt                time.Duration
 	spoke, heard, pinged  time.Duration
+	pulsed                time.Duration // its last report, be it only of progress
 	busy                  time.Duration // since the last report
 }
 
@@ -72,7 +75,7 @@ type openAttempt struct {
 	orphaned time.Duration
 }
 
-// NewSession starts a session on its first connection. Tick must be called three times in each Timing.NoteEvery.
+// NewSession starts a session on its first connection. Tick must be called each TickEvery.
 func NewSession(now time.Duration, timing timing.Timing, link Link) *Session {
 	s := &Session{timing: timing}
 	s.Connect(now, link)
@@ -91,7 +94,7 @@ func (s *Session) Heard(now time.Duration) { s.heard = now }
 // Open adds an attempt.
 func (s *Session) Open(now time.Duration, a *Attempt) {
 	if len(s.open) == 0 {
-		s.spoke = now
+		s.spoke, s.pulsed = now, now
 	}
 	s.charge(now)
 	s.link.Last.note(now, a)
@@ -186,20 +189,25 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 	if !s.connected {
 		return
 	}
+	if s.spoke = now; s.link.Laggards != nil {
+		r.Laggards = s.link.Laggards()
+	}
+	s.pulse(now, r)
+}
+
+// pulse sends a report with the credit and the attempts' progress.
+func (s *Session) pulse(now time.Duration, r wire.Report) {
 	s.charge(now)
 	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
 	if s.link.BufferBytes != nil && len(r.Results) > 0 {
 		r.BufferBytes = s.link.BufferBytes()
-	}
-	if s.link.Laggards != nil {
-		r.Laggards = s.link.Laggards()
 	}
 	for _, o := range s.open {
 		if !o.orphan {
 			r.Progress = append(r.Progress, wire.Progress{Attempt: o.given.Attempt, Stage: o.stage, Bytes: o.Job.Progress.Load(), Judged: o.Judged.Load()})
 		}
 	}
-	s.offered, s.spoke = r.Credit, now
+	s.offered, s.pulsed = r.Credit, now
 	s.link.Send(r)
 }
 
@@ -216,6 +224,8 @@ func (s *Session) Tick(now time.Duration) {
 	}
 	if len(s.open) > 0 && now-s.spoke > s.timing.NoteEvery() || (s.credit(now) == 0) != (s.offered == 0) {
 		s.Report(now)
+	} else if len(s.open) > 0 && now-s.pulsed > timing.PulseEvery-TickEvery/4 { // ticks are not exact
+		s.pulse(now, wire.Report{})
 	}
 	switch unanswered := s.pinged > s.heard; {
 	case unanswered && now-s.pinged > pongWithin:

@@ -27,14 +27,15 @@ type farmNode struct {
 }
 
 func (w *world) startFarmNode(index int) {
-	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), wire: w.newResource(w.BuilderPort, 1), turn: w.random.IntN(w.Ports), slowness: 1}
+	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), turn: w.random.IntN(w.Ports), slowness: 1 + w.Spread*float64(index)/float64(w.Builders)}
+	f.wire = w.newResource(w.BuilderPort/f.slowness, 1)
 	for _, p := range w.ports {
 		f.links = append(f.links, source{farmNode: f, port: p, grants: stream{to: p.process}, pieces: stream{to: f.process}})
 	}
 	w.farm[index] = f
 	f.startHost(nil)
 	f.seekWork(w.upTo(50*time.Millisecond), w.readoutNodes[index%w.Readouts])
-	f.every(w.config.Timing.NoteEvery()/3, func() {
+	f.every(builder.TickEvery, func() {
 		if f.session != nil {
 			f.session.Tick(f.now)
 		}

@@ -101,6 +101,15 @@ func ScalePorts(count int, by float64, lasts time.Duration) Action {
 	}
 }
 
+// SlowAReadout multiplies the speed of the processor of a readout's machine, which it draws from the first so many.
+func SlowAReadout(among int, by float64, lasts time.Duration) Action {
+	return func(w *world) {
+		p := w.ports[w.random.IntN(among)]
+		w.note("%s has %v of its speed for %v", p.node.Name(), by, lasts)
+		p.cores.scale(by, lasts)
+	}
+}
+
 // TakeCores takes away some of the shared cores.
 func TakeCores(count float64, lasts time.Duration) Action {
 	return func(w *world) {

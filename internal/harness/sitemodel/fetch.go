@@ -150,7 +150,7 @@ func (a *attempt) slowest() (readout int, waited time.Duration) {
 		sum, asked = sum+wait, asked+min(wait, 1)
 	}
 	longest := slices.Max(a.waits)
-	if p := a.ports[slices.Index(a.waits, longest)]; p.readouts == 1 { // one of a group does not stand out
+	if p := a.ports[slices.Index(a.waits, longest)]; p.readouts == 1 || a.Grouped { // one of many machines does not stand out
 		return p.node.Index, min(longest-(sum-longest)/max(asked-1, 1), a.Result.Fetching)
 	}
 	return 0, 0

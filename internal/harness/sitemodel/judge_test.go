@@ -4,8 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +18,9 @@ var (
 	timeline = flag.Uint64("timeline", 0, "play only this seed, and print its timeline")
 	seeds    = flag.Uint64("seeds", 0, "play each case with so many seeds, in place of its own number")
 )
+
+// players bounds the fills that are in memory at once.
+var players = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -109,8 +114,18 @@ func (c *trial) run(t *testing.T) {
 	}
 	var results strings.Builder
 	shows := false
+	outcomes := make([]*Outcome, last+1)
+	var playing sync.WaitGroup
 	for seed := first; seed <= last; seed++ {
-		o := c.Play(seed)
+		playing.Go(func() {
+			players <- struct{}{}
+			outcomes[seed] = c.Play(seed)
+			<-players
+		})
+	}
+	playing.Wait()
+	for seed := first; seed <= last; seed++ {
+		o := outcomes[seed]
 		if fmt.Fprintf(&results, "\nseed %d: %v", seed, o); *timeline > 0 {
 			results.WriteString("\n" + o.Timeline())
 		}

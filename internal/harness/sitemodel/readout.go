@@ -36,8 +36,12 @@ type port struct {
 
 func (w *world) startReadouts() {
 	const hotFactor = 4
+	cores := 2
+	if w.Grouped {
+		cores = 1
+	}
 	for i, node := range w.readoutNodes {
-		r := &readout{process: w.newProcess(node, 2)}
+		r := &readout{process: w.newProcess(node, cores)}
 		if number := i * w.Ports / w.Readouts; number == len(w.ports) {
 			p := &port{process: r.process, wire: w.newResource(w.ReadoutPort, 1)}
 			if p.share = float64(w.Ports) / float64(w.Readouts*(w.Ports+(hotFactor-1)*w.Hot)); number >= w.Ports/2 && number < w.Ports/2+w.Hot {

@@ -24,6 +24,8 @@ type Site struct {
 	// Ports is how many readouts are modelled in full, if not all are. Each then stands for a group that does the same work at
 	// the same time, which makes a large site quick to play. Every readout still answers the dispatcher's calls.
 	Ports int
+	// Grouped means that the readouts of each such group share a machine, of which they have one core each.
+	Grouped bool
 	// Hot is how many of those have four times the bytes of the others.
 	Hot int
 
@@ -36,12 +38,16 @@ type Site struct {
 	ReadoutPort, BuilderPort, StorePorts float64
 	// LeastTimeout is TCP's least retransmission timeout.
 	LeastTimeout time.Duration
+	// Stalls is the share of the messages that the network holds up, for meanStall on average.
+	Stalls float64
 
 	// SharedCores is the cores of the one machine on which all nodes run. With 0, each node has a machine of its own.
 	SharedCores float64
 	// Workers is the cores that a builder can use at once.
 	Workers int
-	Costs   Costs
+	// Spread is how much longer the slowest builder's machine takes than the quickest, as a share.
+	Spread float64
+	Costs  Costs
 }
 
 // Costs is the processor time that work takes.
@@ -66,6 +72,10 @@ func (s *Site) nodes() (readouts, farm []site.Node) {
 	}
 	for i := range s.Readouts {
 		n := node(site.Readout, i, i)
+		if s.Grouped {
+			n.Host = node(site.Readout, i, i*s.Ports/s.Readouts).Host
+			n.Port += i
+		}
 		n.FirstBoard, n.Boards = i, 1
 		readouts = append(readouts, n)
 	}

@@ -43,6 +43,16 @@ func fanIn(rate float64) Site {
 	}
 }
 
+// manyMachines is the brief's test on 250 virtual machines (journal/the-briefs-test.md). A slice takes a quarter of a second
+// there, the network holds up some piece of most slices, and the site can carry about one and a half times its beam.
+func manyMachines() Site {
+	return Site{
+		Readouts: 480, Ports: 120, Grouped: true, Builders: 105, Rate: 200_000, EventBytes: 120_000, SliceBytes: 240 << 20, Window: 16,
+		ReadoutPort: 2 * gigabit, BuilderPort: 4.2 * gigabit, StorePorts: 100 * gigabit, LeastTimeout: link.LeastRetransmit, Stalls: 0.01,
+		Workers: 4, Spread: 0.6, Costs: Costs{Message: 60 * us, Send: 1100 * us, Receive: 100 * us, Judge: 70 * us},
+	}
+}
+
 // production has a machine for each node, and needs 45,000 slices a second.
 func production() Site {
 	return Site{

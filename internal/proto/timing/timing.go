@@ -9,6 +9,9 @@ import (
 // wait for their stores come on top.
 const Depth = 3
 
+// PulseEvery is how often a builder with work tells of its progress, so that a hang shows within a few times that.
+const PulseEvery = 40 * time.Millisecond
+
 // LagAfter is how long a grant may go unanswered before its builder tells the dispatcher that the readout lags.
 const LagAfter = 40 * time.Millisecond
 
@@ -54,7 +57,7 @@ func (t Timing) SliceTime() time.Duration { return t.Park / 3 }
 // KeptFor is how long a builder goes on with an attempt that no dispatcher knows of. A successor comes within that time.
 func (t Timing) KeptFor() time.Duration { return t.Buffer / 2 }
 
-// NoteEvery is how often a builder with work speaks, even with nothing to say.
+// NoteEvery is how often a builder with work reports in full, even with no result.
 func (t Timing) NoteEvery() time.Duration { return t.Patience * 2 / 5 }
 
 const (

@@ -1,0 +1,101 @@
+package dispatch
+
+// A builder that hangs or limps shows it long before its slice is late: its reports stop coming, or they show that it fetches
+// far more slowly than the others. Its slices then get hedges at once, if there are copies to spare (journal/a-faltering-builder.md).
+
+import (
+	"cmp"
+	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+const (
+	// The usual gap is the time between a builder's reports that one in gapOdds exceeds. It moves in steps of up to gapStep.
+	gapOdds, gapStep = 100, 5 * time.Millisecond
+	// leastStretch is the least time over which an attempt's speed is measured.
+	leastStretch = 75 * time.Millisecond
+	// A slice with less than leastLeft to fetch is more likely to wait for one readout than for its builder.
+	leastLeft = 0.25
+)
+
+// habits is how builders that have work usually behave.
+type habits struct {
+	// gap is measured, because a crowded machine, a slow network and a builder of an older version all lengthen it.
+	gap time.Duration
+	// bytesPerS is the speed at which they fetch.
+	bytesPerS float64
+}
+
+// noteGap takes the time between two reports of a builder.
+func (h *habits) noteGap(gap time.Duration) {
+	if gap > h.gap {
+		h.gap += gapStep
+	} else {
+		h.gap -= gapStep / gapOdds
+	}
+}
+
+// stretch is the start of the time over which an attempt's speed is being measured, and its bytes by then.
+type stretch struct {
+	since time.Duration
+	bytes uint64
+}
+
+// observe takes the signs of a builder's health from its report, before the report is applied.
+func (d *Dispatcher) observe(now time.Duration, b *Builder, progress []wire.Progress) {
+	if d.builders.heard = now; b.open > 0 && !b.silent {
+		d.habits.noteGap(now - b.heard)
+	}
+	fetching := false
+	for _, p := range progress {
+		switch a := d.attemptOf(b, p.Attempt); {
+		case a == nil || p.Stage != wire.Fetching:
+		case fetching || a.seen.Stage != wire.Fetching || a.kept != nil && a.stretch.since == 0: // it waits behind an older one, or has only now begun
+			a.stretch = stretch{now, p.Bytes}
+		default:
+			d.measureSpeed(now, a, p.Bytes)
+			fetching = true
+		}
+	}
+	b.crawls = b.crawls && fetching
+}
+
+// measureSpeed takes the bytes that an attempt has fetched. Its builder crawls if it has under half of the usual speed, and a
+// hedge would finish well before it.
+func (d *Dispatcher) measureSpeed(now time.Duration, a *attempt, bytes uint64) {
+	took, all := now-cmp.Or(a.stretch.since, a.given), d.planner.Bytes(&a.plan)
+	left := all - float64(bytes)
+	if took < leastStretch || left < leastLeft*all {
+		return
+	}
+	perS, usual := float64(bytes-a.stretch.bytes)/took.Seconds(), &d.habits.bytesPerS
+	*usual += (perS - *usual) / 16
+	a.builder.crawls = perS < *usual/2 && left > perS*max(a.given+3*d.usual(a)/2-now, d.usual(a)/2).Seconds()
+	a.stretch = stretch{now, bytes}
+}
+
+// falters reports whether an attempt's builder seems to hang or limp.
+func (d *Dispatcher) falters(now time.Duration, a *attempt) bool {
+	b, gap := a.builder, max(d.habits.gap, timing.PulseEvery)
+	if now-b.heard > 2*gap && d.builders.heard-b.heard > gap {
+		return true
+	}
+	// On a site that is short, one builder may fetch slowly because others have taken its share.
+	return b.crawls && a.seen.Stage == wire.Fetching && !d.planner.Short() && d.planner.SharedBusy() < 1
+}
+
+// fewFalter reports whether faltering is a builder's own fault. If many falter at once, or they share busy processors, they
+// are waiting for something that a hedge would need too.
+func (d *Dispatcher) fewFalter(now time.Duration) bool {
+	all, faltering := 0, 0
+	for _, a := range d.order {
+		if a.from == fromFresh && !a.cancelled && !a.builder.silent {
+			if all++; a.takenBack || d.falters(now, a) {
+				faltering++
+			}
+		}
+	}
+	return len(d.builders.ranking) > 1 && faltering <= max(all/3, 2) && !d.planner.SharesBusyProcessors()
+}
