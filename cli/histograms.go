@@ -20,15 +20,17 @@ func init() { commands = append(commands, newHistogramsCommand) }
 
 // histogramRow is one histogram as `histograms --json` prints it.
 type histogramRow struct {
-	Name   string    `json:"name"`
-	Run    ids.Run   `json:"run"`
-	Title  string    `json:"title"`
-	Exact  bool      `json:"exact"`
-	Events uint64    `json:"events"`
-	X      string    `json:"x"`
-	Edges  []float64 `json:"edges"`
-	Y      string    `json:"y,omitempty"`
-	YEdges []float64 `json:"y_edges,omitempty"`
+	Name   string  `json:"name"`
+	Run    ids.Run `json:"run"`
+	Title  string  `json:"title"`
+	Exact  bool    `json:"exact"`
+	Events uint64  `json:"events"`
+	// Eligible includes the events that were left out by a sample, or skipped.
+	Eligible uint64    `json:"eligible,omitempty"`
+	X        string    `json:"x"`
+	Edges    []float64 `json:"edges"`
+	Y        string    `json:"y,omitempty"`
+	YEdges   []float64 `json:"y_edges,omitempty"`
 	// Counts has a number for each bin of x, or else a list of the counts along y.
 	Counts any `json:"counts"`
 	// Entries includes Outside, which is those that lie in no bin.
@@ -71,8 +73,12 @@ func newHistogramsCommand(o *options) *cobra.Command {
 			for _, h := range found.Histograms {
 				rows = append(rows, rowOfHistogram(found.Run, h))
 			}
-			return printRows(o, cmd, rows, "NAME\tRUN\tBINS\tEVENTS\tENTRIES\tOUTSIDE\tKIND\tOF", func(r histogramRow) []any {
-				return []any{r.Name, r.Run, r.bins, r.Events, r.Entries, r.Outside, map[bool]string{true: "exact", false: "estimate"}[r.Exact], r.Title}
+			return printRows(o, cmd, rows, "NAME\tRUN\tBINS\tEVENTS\tELIGIBLE\tENTRIES\tOUTSIDE\tKIND\tOF", func(r histogramRow) []any {
+				eligible := "-"
+				if r.Eligible > 0 {
+					eligible = fmt.Sprint(r.Eligible)
+				}
+				return []any{r.Name, r.Run, r.bins, r.Events, eligible, r.Entries, r.Outside, map[bool]string{true: "exact", false: "estimate"}[r.Exact], r.Title}
 			})
 		}),
 	}
@@ -89,12 +95,12 @@ func noHistograms(found model.RunHistograms, names []string) error {
 	case !slices.Contains(found.Kept, found.Run):
 		return fmt.Errorf("control has no histograms of run %d; the oldest that it has are of run %d, and the newest of run %d", found.Run, found.Kept[0], found.Kept[len(found.Kept)-1])
 	}
-	return fmt.Errorf("run %d has no histogram named %s; one is listed once it has seen an event", found.Run, strings.Join(names, " or "))
+	return fmt.Errorf("run %d has no histogram named %s; one is listed once an event was eligible for it", found.Run, strings.Join(names, " or "))
 }
 
 func rowOfHistogram(run ids.Run, h model.Histogram) histogramRow {
 	x := &h.Spec.Axes[0]
-	row := histogramRow{Name: h.Spec.Name, Run: run, Title: h.Spec.Title(), Exact: h.Exact, Events: h.Events, X: x.Label(), Edges: x.Edges()}
+	row := histogramRow{Name: h.Spec.Name, Run: run, Title: h.Spec.Title(), Exact: h.Exact, Events: h.Events, Eligible: h.Eligible, X: x.Label(), Edges: x.Edges()}
 	row.bins = fmt.Sprintf("%d in %s", x.Bins, row.X)
 	inside := [][]uint64{h.Cells[1 : 1+x.Bins]}
 	if row.Counts = inside[0]; len(h.Spec.Axes) == 2 {

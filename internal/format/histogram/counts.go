@@ -1,11 +1,12 @@
 package histogram
 
-// Encoded counts are a list of entries, one for each histogram that has seen an event. Numbers are unsigned varints.
+// Encoded counts are a list of entries, one for each histogram that has counted anything. Numbers are unsigned varints.
 //
-//	ID      8 bytes, little-endian
-//	events  how many the histogram has seen
-//	length  of the rest of the entry, in bytes
-//	cells   each cell's count, up to the last that is not empty; but a stretch of empty cells is a 0 and its length
+//	ID        8 bytes, little-endian
+//	events    how many the histogram has seen
+//	eligible  how many it would have seen with no sample, and with none skipped
+//	length    of the rest of the entry, in bytes
+//	cells     each cell's count, up to the last that is not empty; but a stretch of empty cells is a 0 and its length
 
 import (
 	"encoding/binary"
@@ -19,14 +20,14 @@ var ErrMalformed = errors.New("the counts of a histogram are malformed")
 
 // Entry is one histogram's encoded counts.
 type Entry struct {
-	ID     ID
-	Events uint64
-	cells  []byte
+	ID               ID
+	Events, Eligible uint64
+	cells            []byte
 }
 
-// Append encodes one histogram's counts, unless it has seen no event.
-func Append(dst []byte, id ID, events uint64, cells []uint64) []byte {
-	if events == 0 {
+// Append encodes one histogram's counts, unless it has none.
+func Append(dst []byte, id ID, events, eligible uint64, cells []uint64) []byte {
+	if events == 0 && eligible == 0 {
 		return dst
 	}
 	var room [512]byte
@@ -39,17 +40,18 @@ func Append(dst []byte, id ID, events uint64, cells []uint64) []byte {
 		}
 		encoded, next = binary.AppendUvarint(encoded, count), cell+1
 	}
-	return uvarint.AppendBytes(binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, uint64(id)), events), encoded)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(id))
+	return uvarint.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, events), eligible), encoded)
 }
 
 // Entries divides encoded counts by histogram. The entries share the memory of counts.
 func Entries(counts []byte) (entries []Entry, _ error) {
 	for r := (uvarint.Reader{Rest: counts}); len(r.Rest) > 0; {
-		id, events, cells := r.Take(8), r.Number(), r.Bytes()
+		id, events, eligible, cells := r.Take(8), r.Number(), r.Number(), r.Bytes()
 		if r.Bad {
 			return nil, ErrMalformed
 		}
-		entries = append(entries, Entry{ID(binary.LittleEndian.Uint64(id)), events, cells})
+		entries = append(entries, Entry{ID(binary.LittleEndian.Uint64(id)), events, eligible, cells})
 	}
 	return entries, nil
 }

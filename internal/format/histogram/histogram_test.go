@@ -31,13 +31,13 @@ func TestTheEncodingAndTheIDStayAsTheyAre(t *testing.T) {
 	thinner := spec
 	thinner.Sample, thinner.Reference = 10, 41
 	cells := []uint64{0, 300, 0, 0, 1}
-	encoded := Append(Append(nil, 1, 0, cells), thinner.ID(), 7, cells)
-	if got := hex.EncodeToString(encoded); got != "24a1248e4ff4e73b07070001ac02000201" {
+	encoded := Append(Append(nil, 1, 0, 0, cells), thinner.ID(), 7, 70, cells)
+	if got := hex.EncodeToString(encoded); got != "24a1248e4ff4e73b0746070001ac02000201" {
 		t.Errorf("the bytes are %s", got)
 	}
 	entries, err := Entries(encoded)
 	sum := []uint64{1, 1, 1, 1, 1}
-	if err != nil || len(entries) != 1 || entries[0].ID != spec.ID() || entries[0].Events != 7 || entries[0].AddTo(sum) != nil || !slices.Equal(sum, []uint64{1, 301, 1, 1, 2}) {
+	if err != nil || len(entries) != 1 || entries[0].ID != spec.ID() || entries[0].Events != 7 || entries[0].Eligible != 70 || entries[0].AddTo(sum) != nil || !slices.Equal(sum, []uint64{1, 301, 1, 1, 2}) {
 		t.Errorf("got %+v, %v and the sum %v", entries, err, sum)
 	}
 	if entries[0].AddTo(sum[:4]) == nil {
@@ -46,7 +46,7 @@ func TestTheEncodingAndTheIDStayAsTheyAre(t *testing.T) {
 }
 
 func FuzzEntries(f *testing.F) {
-	f.Add(Append(nil, 1, 2, []uint64{0, 3, 0, 1 << 40}))
+	f.Add(Append(nil, 1, 2, 3, []uint64{0, 3, 0, 1 << 40}))
 	f.Fuzz(func(_ *testing.T, counts []byte) {
 		entries, _ := Entries(counts)
 		for _, e := range entries {

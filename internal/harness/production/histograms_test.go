@@ -37,7 +37,7 @@ func BenchmarkHistograms(b *testing.B) {
 	declared, leader := must(client.MenuHistograms(ctx, must(stored, err).Version)), members[must(client.Status(ctx)).Leader]
 	part, cells := nodeapi.HistogramCounts{Run: 1, Menu: stored.Version}, 0
 	for _, s := range declared.Specs {
-		part.Counts, cells = histogram.Append(part.Counts, s.ID(), 150_000, slices.Repeat([]uint64{1000}, s.Cells())), cells+s.Cells()
+		part.Counts, cells = histogram.Append(part.Counts, s.ID(), 150_000, 150_000, slices.Repeat([]uint64{1000}, s.Cells())), cells+s.Cells()
 	}
 	cores := func(span time.Duration) float64 {
 		before := cpuSeconds(leader)

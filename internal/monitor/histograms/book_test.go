@@ -86,7 +86,7 @@ func (r *rig) specs(version string) []histogram.Spec {
 func (r *rig) report(run ids.Run, events uint64) nodeapi.HistogramReport {
 	part := nodeapi.HistogramCounts{Run: run, Menu: r.version}
 	for _, s := range r.specs(r.version) {
-		part.Counts = histogram.Append(part.Counts, s.ID(), events, []uint64{0, events})
+		part.Counts = histogram.Append(part.Counts, s.ID(), events, 4*events, []uint64{0, events})
 	}
 	r.reports++
 	return nodeapi.HistogramReport{Node: "farm-0", Boot: 1, Number: r.reports, Parts: []nodeapi.HistogramCounts{part}}
@@ -197,5 +197,22 @@ func TestTheOldestRunsAreDeletedButNotAReference(t *testing.T) {
 	r.newLeader()
 	if kept := r.find(userapi.HistogramQuery{}).Kept; len(kept) != 40 || kept[0] != 2 || kept[1] != 22 || len(r.records) != 42 {
 		t.Errorf("runs %v are kept, in %d records", kept, len(r.records))
+	}
+}
+
+func TestEligibleEventsAreKeptEvenIfAllWereSkipped(t *testing.T) {
+	r := newRig(t, oneBin)
+	skipped := r.report(1, 0)
+	skipped.Parts[0].Counts = histogram.Append(nil, r.specs(r.version)[0].ID(), 0, 9, nil)
+	r.add(skipped)
+	r.add(r.report(2, 10))
+	if h := r.find(userapi.HistogramQuery{Recent: RecentStep}).Histograms[0]; h.Eligible != 40 {
+		t.Errorf("the recent counts are %+v", h)
+	}
+	r.commit()
+	r.newLeader()
+	first, second := r.find(userapi.HistogramQuery{Run: 1}).Histograms[0], r.find(userapi.HistogramQuery{Compare: true}).Histograms[0]
+	if first.Events != 0 || first.Eligible != 9 || second.Eligible != 40 || second.Reference != nil {
+		t.Errorf("the runs have %+v and %+v", first, second)
 	}
 }

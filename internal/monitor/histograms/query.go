@@ -52,7 +52,7 @@ func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHis
 		if c.cells = slices.Clone(c.cells); q.Recent > 0 {
 			c = r.since(id, from)
 		}
-		h := model.Histogram{Spec: r.histograms[id].Spec, Events: c.events, Cells: c.cells}
+		h := model.Histogram{Spec: r.histograms[id].Spec, Events: c.events, Eligible: c.eligible, Cells: c.cells}
 		if h.Spec.Name = name; q.Compare {
 			if h.Reference, err = b.reference(cmp.Or(q.Reference, h.Spec.Reference, previous), id); err != nil {
 				return found, err
@@ -100,13 +100,13 @@ func (r *run) named(patterns []string) map[string]histogram.ID {
 	return named
 }
 
-// reference returns nil if a run lacks the histogram, or has it only with other bins, cuts or events.
+// reference returns nil if a run has no events in the histogram, or has it only with other bins, cuts or events.
 func (b *Book) reference(number ids.Run, id histogram.ID) (*model.ReferenceHistogram, error) {
 	if _, kept := b.sizes[number]; !kept {
 		return nil, nil
 	}
 	r, err := b.load(number)
-	if err != nil || r.histograms[id] == nil {
+	if err != nil || r.histograms[id] == nil || r.histograms[id].events == 0 {
 		return nil, err
 	}
 	return &model.ReferenceHistogram{Run: number, Events: r.histograms[id].events, Cells: slices.Clone(r.histograms[id].cells)}, nil

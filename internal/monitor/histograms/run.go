@@ -35,8 +35,8 @@ type described struct {
 }
 
 type counts struct {
-	events uint64
-	cells  []uint64
+	events, eligible uint64
+	cells            []uint64
 }
 
 type merged struct {
@@ -74,7 +74,7 @@ func runOf(record runRecord) *run {
 func (r *run) record() (record runRecord) {
 	for _, id := range slices.Sorted(maps.Keys(r.histograms)) {
 		h := r.histograms[id]
-		record.Histograms, record.Counts = append(record.Histograms, h.described), histogram.Append(record.Counts, id, h.events, h.cells)
+		record.Histograms, record.Counts = append(record.Histograms, h.described), histogram.Append(record.Counts, id, h.events, h.eligible, h.cells)
 	}
 	return record
 }
@@ -93,7 +93,7 @@ func (r *run) settled() bool {
 }
 
 func (c *counts) add(e histogram.Entry) error {
-	c.events += e.Events
+	c.events, c.eligible = c.events+e.Events, c.eligible+e.Eligible
 	return e.AddTo(c.cells)
 }
 
@@ -152,7 +152,7 @@ func (r *run) since(id histogram.ID, from time.Time) counts {
 	sum := counts{cells: make([]uint64, len(r.histograms[id].cells))}
 	for _, s := range r.recent {
 		if c := s.counts[id]; c != nil && !s.began.Before(from) {
-			sum.events += c.events
+			sum.events, sum.eligible = sum.events+c.events, sum.eligible+c.eligible
 			for i, count := range c.cells {
 				sum.cells[i] += count
 			}

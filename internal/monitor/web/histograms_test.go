@@ -29,7 +29,7 @@ func (l *leader) Histograms(_ context.Context, q userapi.HistogramQuery) (model.
 		Events: 100, Cells: []uint64{3, 80, 20, 0}, Reference: &model.ReferenceHistogram{Run: reference, Events: 1000, Cells: []uint64{0, 200, 800, 0}},
 	}, {
 		Spec:   histogram.Spec{Name: "boards", Of: "cells", Axes: []histogram.Axis{{Column: "board", Bins: 2, High: 2}, {Column: "adc", Bins: 1, High: 9}}},
-		Events: 5, Cells: []uint64{0, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0},
+		Events: 5, Eligible: 2000, Cells: []uint64{0, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0},
 	}} {
 		if matched, _ := path.Match(q.Names[0], h.Spec.Name); matched {
 			found.Histograms, found.Matching = append(found.Histograms, h), found.Matching+100
@@ -52,7 +52,7 @@ func TestHistogramsInABrowser(t *testing.T) {
 
 	b.Await("histograms", says("histogram-summary", "run 7, estimates"), says("histograms", "103 entries in 100 events, 3 outside the bins. The line is run 6"),
 		outline("live", "M46 152V8H215V116H384V152"), outline("reference", "M46 152V116H215V8H384V152"), opacities+" === '255,0'",
-		says("histograms", markup), has("img", 0), says("histograms", "No reference"), says("more-histograms", "198 more"))
+		says("histograms", markup), has("img", 0), says("histograms", "5 entries in 5 of 2,000 events. No reference"), says("more-histograms", "198 more"))
 	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-reference"), kb.End), chromedp.SendKeys(chromedp.CSS("#histogram-recent"), kb.End),
 		chromedp.SendKeys(chromedp.CSS("#histogram-find"), "psi"))
 	b.Await("histograms-chosen", has("#histograms figure", 1), says("histograms", "in 9 events"), says("histograms", "The line is run 5"))

@@ -34,5 +34,9 @@ func title(run ids.Run, h *model.Histogram) string {
 	if h.Exact {
 		kind = "exact"
 	}
-	return fmt.Sprintf("%s (run %d, %s from %d events)", h.Spec.Title(), run, kind, h.Events)
+	events := fmt.Sprint(h.Events)
+	if h.Eligible > h.Events {
+		events = fmt.Sprint(h.Events, " of ", h.Eligible)
+	}
+	return fmt.Sprintf("%s (run %d, %s from %s events)", h.Spec.Title(), run, kind, events)
 }

@@ -34,10 +34,11 @@ func writeJSON(file *renameio.PendingFile, run ids.Run, histograms []model.Histo
 		if len(axes) == 2 {
 			values = slices.Collect(slices.Chunk(h.Cells, h.Spec.Axes[1].Bins+2))
 		}
-		all[h.Spec.Name] = object{
-			"uhi_schema": 1, "axes": axes, "storage": object{"type": "int", "values": values},
-			"metadata": object{"name": h.Spec.Name, "label": title(run, &h), "run": run, "events": h.Events, "exact": h.Exact},
+		metadata := object{"name": h.Spec.Name, "label": title(run, &h), "run": run, "events": h.Events, "exact": h.Exact}
+		if h.Eligible > 0 {
+			metadata["eligible"] = h.Eligible
 		}
+		all[h.Spec.Name] = object{"uhi_schema": 1, "axes": axes, "storage": object{"type": "int", "values": values}, "metadata": metadata}
 	}
 	return json.NewEncoder(file).Encode(all)
 }

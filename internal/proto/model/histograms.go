@@ -22,6 +22,9 @@ type Histogram struct {
 	Spec histogram.Spec `json:"spec"`
 	// Events is how many events it has seen. Divide by this to compare two histograms.
 	Events uint64 `json:"events"`
+	// Eligible is how many it would have seen with no sample, and with none skipped. For a rate, multiply the counts by
+	// Eligible / Events.
+	Eligible uint64 `json:"eligible,omitempty"`
 	// Cells has the counts. Each axis has a cell for underflow before its bins, and one for overflow after them. With two
 	// axes, the second varies fastest.
 	Cells []uint64 `json:"cells"`

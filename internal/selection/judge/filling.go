@@ -25,6 +25,7 @@ type filling struct {
 	place   // its filler is nil while the lane fills nothing
 	stage   int
 	entries []uint32
+	spent   bool // the stage is beyond its budget, so its events are only counted as eligible
 }
 
 // beginFilling comes before a lane judges its next events.
@@ -33,8 +34,8 @@ func (l *lane) beginFilling() {
 	if f.filler = nil; j.repeated {
 		return
 	}
-	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) && h.mayFill(stage) {
-		f.place, f.stage = place{filler, j.Menu.BaseVersion(), j.Fill, j.Block}, stage
+	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) {
+		f.place, f.stage, f.spent = place{filler, j.Menu.BaseVersion(), j.Fill, j.Block}, stage, !h.mayFill(stage)
 	}
 }
 
@@ -46,10 +47,10 @@ func (l *lane) fill(e *entry) {
 	}
 	if block := j.blockOf(e.index); block != f.block || len(f.entries) > gatheredEntries {
 		l.endFilling()
-		if f.block = block; !h.mayFill(f.stage) {
-			f.filler = nil
-			return
-		}
+		f.block, f.spent = block, !h.mayFill(f.stage)
+	}
+	if f.entries = f.filler.AppendEligible(f.entries, f.stage, l.evaluator); f.spent {
+		return
 	}
 	f.entries = f.filler.Append(f.entries, f.stage, l.evaluator)
 	// While events are built in two steps, those that are whole are no fair sample.
@@ -61,8 +62,9 @@ func (l *lane) fill(e *entry) {
 
 func (l *lane) endFilling() {
 	if f := &l.filling; len(f.entries) > 0 {
-		l.config.Histograms.add(f.place, f.entries)
-		l.config.Histograms.charge(f.stage, len(f.entries))
+		if l.config.Histograms.add(f.place, f.entries); !f.spent {
+			l.config.Histograms.charge(f.stage, len(f.entries))
+		}
 		f.entries = f.entries[:0]
 	}
 }

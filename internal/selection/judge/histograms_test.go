@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -20,12 +21,13 @@ type watchedRig struct {
 	histograms *Histograms
 	specs      []histogram.Spec
 	// counts has each histogram's events and then its cells, by run and name. A run is a block, from 1.
-	counts map[string][]uint64
+	counts   map[string][]uint64
+	eligible map[string]uint64 // by name
 }
 
 func newWatchedRig(t *testing.T, text string) *watchedRig {
 	h := NewHistograms(engine.NewHost(nil), 1000)
-	r := &watchedRig{rig: newRig(t, PoolConfig{Workers: 2, Histograms: h, Quiet: true}), histograms: h, counts: map[string][]uint64{}}
+	r := &watchedRig{rig: newRig(t, PoolConfig{Workers: 2, Histograms: h, Quiet: true}), histograms: h, counts: map[string][]uint64{}, eligible: map[string]uint64{}}
 	r.menu = menutest.Parse(t, text)
 	watchText, err := r.menu.WatchText()
 	if r.specs = r.menu.Plots(); watchText != nil {
@@ -68,6 +70,7 @@ func (r *watchedRig) countsOf(run ids.Run, name string) []uint64 {
 				r.counts[key] = make([]uint64, 1+spec.Cells())
 			}
 			r.counts[key][0] += e.Events
+			r.eligible[spec.Name] += e.Eligible
 			_ = e.AddTo(r.counts[key][1:])
 		}
 	})
@@ -103,6 +106,22 @@ func TestEachHistogramCountsItsOwnEventsOnce(t *testing.T) {
 	r.await(t, "sums_aside", 5, 1, 2, 1, 1)
 	r.await(t, "passed_aside", 3, 0, 1, 1, 1)
 	r.await(t, "fired_aside", 2, 0, 0, 0, 0)
+}
+
+func TestSkippedEventsAreCountedAsEligible(t *testing.T) {
+	const bins = "bins: [1, 0, 40]"
+	r := newWatchedRig(t, menutest.Text+`histograms:
+  all: {of: toy_particles, x: pt, `+bins+`}
+  thin: {of: toy_particles, x: pt, `+bins+`, sample: 1000000}
+  aside: {of: toy_sum, x: sum, `+bins+`}
+  passed: {of: toy_sum, x: sum, `+bins+`, line: hard, stage: 1}
+  fired: {of: toy_fragile, x: none, `+bins+`, line: hard}
+`)
+	r.bothStages(slices.Repeat([]toy{{}, {Pt: []float64{15}}, {Pt: []float64{50}}}, 300)...)
+	seen, want := r.countsOf(1, "aside")[0], map[string]uint64{"all": 900, "thin": 900, "aside": 900, "passed": 600, "fired": 300}
+	if !maps.Equal(r.eligible, want) || seen > 900 {
+		t.Errorf("the eligible events are %v, and %d were seen aside", r.eligible, seen)
+	}
 }
 
 func TestAHistogramsAlgorithmCannotChangeADecision(t *testing.T) {
@@ -188,7 +207,8 @@ func TestFillingKeepsWithinItsBudgets(t *testing.T) {
 	for range 1000 {
 		r.histograms.charge(1, 1<<40)
 	}
-	if r.judge(t.Context(), b); len(r.histograms.Take()) > 0 {
-		t.Error("a stage that has made too many entries goes on filling")
+	r.judge(t.Context(), b)
+	if got := r.countsOf(ids.Run(b.Block+1), "all"); !slices.Equal(got, []uint64{0, 0, 0, 0}) || r.eligible["all"] != 3*mostParts+1 {
+		t.Errorf("a stage that has made too many entries has the counts %v, and %d eligible events", got, r.eligible["all"])
 	}
 }

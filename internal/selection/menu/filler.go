@@ -24,11 +24,13 @@ type Filler struct {
 
 	placed         []placedHistogram
 	passing, aside [2]chosenGroups // by the stage that chooses the events
+	// eligible has, for each stage, the places that count all its events and then those of each line. A 0 stands for none.
+	eligible [2][]uint32
 }
 
 type placedHistogram struct {
-	id                   histogram.ID
-	events, first, cells int // places in the list, and the number of cells
+	id                             histogram.ID
+	events, eligible, first, cells int // places in the list, and the number of cells
 }
 
 // chosenGroups lets an event reach its histograms without a look at those of the lines that it has not passed.
@@ -40,8 +42,8 @@ type chosenGroups struct {
 // histogramGroup is the histograms that take the same table from the same events.
 type histogramGroup struct {
 	groupKey
-	events  uint32 // the place that counts them
-	members []groupMember
+	events, eligible uint32 // the places that count those that it has seen, and those that it could have
+	members          []groupMember
 }
 
 type groupKey struct {
@@ -99,7 +101,7 @@ func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 		}
 		g := groups[key]
 		member.first, f.Size = f.Size, f.Size+s.Cells()
-		g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), member.first, s.Cells()})
+		g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), int(g.eligible), member.first, s.Cells()})
 	}
 	return f, nil
 }
@@ -149,8 +151,8 @@ func bindHistogram(s *histogram.Spec, of *trigger.Spec) (groupMember, error) {
 }
 
 func (f *Filler) addGroup(key groupKey) *histogramGroup {
-	g, chosen := &histogramGroup{groupKey: key, events: uint32(f.Size)}, &f.passing[key.filledIn-1]
-	if f.Size++; key.aside {
+	g, chosen := &histogramGroup{groupKey: key, events: f.newCounter(), eligible: f.eligibleCounter(key)}, &f.passing[key.filledIn-1]
+	if key.aside {
 		chosen = &f.aside[key.filledIn-1]
 	}
 	if key.line < 0 {
@@ -161,6 +163,53 @@ func (f *Filler) addGroup(key groupKey) *histogramGroup {
 	}
 	chosen.byLine[key.line] = append(chosen.byLine[key.line], g)
 	return g
+}
+
+func (f *Filler) newCounter() uint32 {
+	f.Size++
+	return uint32(f.Size - 1)
+}
+
+// eligibleCounter is shared by the groups of a line. It is never the list's first place, since a group counts its events first.
+func (f *Filler) eligibleCounter(key groupKey) uint32 {
+	if key.saved {
+		return f.newCounter()
+	}
+	places, at := &f.eligible[key.filledIn-1], 1+key.line
+	if *places = append(*places, make([]uint32, max(at+1-len(*places), 0))...); (*places)[at] == 0 {
+		(*places)[at] = f.newCounter()
+	}
+	return (*places)[at]
+}
+
+// AppendEligible adds the entries that count the event which a stage, 1 or 2, has just judged, whether or not any histogram
+// gets to see it.
+func (f *Filler) AppendEligible(entries []uint32, stage int, ev *Evaluator) []uint32 {
+	places := f.eligible[stage-1]
+	if len(places) > 0 && places[0] != 0 {
+		entries = append(entries, places[0])
+	}
+	for _, line := range ev.linesAfter(stage) {
+		if 1+line < len(places) && places[1+line] != 0 {
+			entries = append(entries, places[1+line])
+		}
+	}
+	if stage == 2 && ev.result.Reason == parcel.Saved {
+		for _, g := range f.passing[1].others {
+			if ev.Filled(g.algorithm) != nil {
+				entries = append(entries, g.eligible)
+			}
+		}
+	}
+	return entries
+}
+
+// linesAfter lists the lines that the current event has passed as far as a stage, 1 or 2.
+func (ev *Evaluator) linesAfter(stage int) []int {
+	if stage == 2 {
+		return ev.result.Fired
+	}
+	return ev.result.Passed
 }
 
 // Fills reports whether any histogram takes the events of a stage, 1 or 2.
@@ -181,11 +230,7 @@ func (c *chosenGroups) each(stage int, ev *Evaluator, visit func(*histogramGroup
 	if sampled(c.others); c.byLine == nil {
 		return
 	}
-	lines := ev.result.Passed
-	if stage == 2 {
-		lines = ev.result.Fired
-	}
-	for _, line := range lines {
+	for _, line := range ev.linesAfter(stage) {
 		sampled(c.byLine[line])
 	}
 }
@@ -275,7 +320,7 @@ func (a Aside) Entries(ev *Evaluator) (entries []uint32) {
 // Encode appends a list of Size counts, as package histogram encodes them.
 func (f *Filler) Encode(dst []byte, counts []uint64) []byte {
 	for _, h := range f.placed {
-		dst = histogram.Append(dst, h.id, counts[h.events], counts[h.first:][:h.cells])
+		dst = histogram.Append(dst, h.id, counts[h.events], counts[h.eligible], counts[h.first:][:h.cells])
 	}
 	return dst
 }

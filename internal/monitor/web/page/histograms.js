@@ -5,7 +5,7 @@ import { Feed } from "./feed.js";
 
 /** @typedef {{column: string, scale?: number, bins: number, low: number, high: number, uneven?: number[]}} Axis */
 /** @typedef {{events: number, cells: number[]}} Counts Each axis has a cell for underflow before its bins, and one for overflow after them. */
-/** @typedef {Counts & {spec: {name: string, axes: Axis[]}, reference?: Counts & {run: number}}} Histogram */
+/** @typedef {Counts & {spec: {name: string, axes: Axis[]}, eligible?: number, reference?: Counts & {run: number}}} Histogram */
 /** @typedef {{run: number, histograms: Histogram[], titles: string[], matching: number, kept: number[]}} Found */
 
 const frame = { width: 400, height: 190, left: 46, right: 384, top: 8, bottom: 152 };
@@ -88,7 +88,8 @@ function figureOf(h, title) {
   const series = seriesOf(h);
   const entries = sum(h.cells);
   const outside = entries - sum(series[0]);
-  const counted = `${whole(entries)} entries in ${whole(h.events)} events${outside ? `, ${whole(outside)} outside the bins` : ""}.`;
+  const among = h.eligible && h.eligible > h.events ? ` of ${whole(h.eligible)}` : "";
+  const counted = `${whole(entries)} entries in ${whole(h.events)}${among} events${outside ? `, ${whole(outside)} outside the bins` : ""}.`;
   const flat = h.spec.axes.length === 1;
   const compared = h.reference ? `${flat ? "The line" : "The right one"} is run ${h.reference.run}, scaled to as many events.` : "No reference.";
   const picture = flat ? outlines(h.spec.axes[0], series, title) : maps(h.spec.axes, series, title);
