@@ -3,6 +3,7 @@ package judge
 // This file has a lane's part in filling histograms.
 
 import (
+	"log/slog"
 	"slices"
 
 	"valmont.example/kestrel/event"
@@ -91,7 +92,13 @@ func (l *lane) offerAside(i int, wanted menu.Aside, to place) {
 	}
 	h.offer(sideCase{reuse: reuse, Case: Case{
 		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(slices.Grow(room[:0], size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
-		Menu:    to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
-		Examine: func(ev *menu.Evaluator) { h.add(to, wanted.Entries(ev)) },
+		Menu: to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
+		Examine: func(ev *menu.Evaluator) {
+			if h.add(to, wanted.Entries(ev)); !ev.Waiting() && ev.Failure() != nil {
+				h.failures.Do(func() {
+					slog.Warn("a histogram's algorithm fails on the side, so its events are skipped", "cause", ev.Failure())
+				})
+			}
+		},
 	}})
 }

@@ -29,9 +29,10 @@ const (
 type Histograms struct {
 	sideWorker
 	// NewMenu is asked when events are coming under a menu that is not yet among the Menus.
-	NewMenu pace.WakeUp
-	budgets [2]*rate.Limiter // of entries, by stage
-	copies  chan []byte      // memory for events, since a new allocation costs more than the copy
+	NewMenu  pace.WakeUp
+	budgets  [2]*rate.Limiter // of entries, by stage
+	copies   chan []byte      // memory for events, since a new allocation costs more than the copy
+	failures rate.Sometimes   // paces the log
 
 	mu      sync.Mutex
 	watched []*watched // the most recently used is last
@@ -62,8 +63,10 @@ type part struct {
 // histogram needs is ever set up in a process that decides events.
 func NewHistograms(host *engine.Host, workers int) *Histograms {
 	h := &Histograms{
-		sideWorker: sideWorker{host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, asideQueue)},
-		NewMenu:    pace.NewWakeUp(), copies: make(chan []byte, asideQueue),
+		sideWorker: sideWorker{
+			host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, asideQueue), benched: map[benchedInstance]time.Time{},
+		},
+		NewMenu: pace.NewWakeUp(), copies: make(chan []byte, asideQueue), failures: rate.Sometimes{Interval: time.Minute},
 	}
 	for stage := range h.budgets {
 		h.budgets[stage] = rate.NewLimiter(rate.Limit(workers*entriesPerWorker), workers*entriesPerWorker)

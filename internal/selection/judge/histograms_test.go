@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
@@ -13,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/trigger"
 )
 
 // watchedRig is a rig whose menu has histograms.
@@ -25,8 +27,12 @@ type watchedRig struct {
 	eligible map[string]uint64 // by name
 }
 
-func newWatchedRig(t *testing.T, text string) *watchedRig {
+func newWatchedRig(t *testing.T, text string) *watchedRig { return newWatchedRigOf(t, 1<<30, text) }
+
+// newWatchedRigOf paces the work aside as on a node with that many workers.
+func newWatchedRigOf(t *testing.T, workers int, text string) *watchedRig {
 	h := NewHistograms(engine.NewHost(nil), 1000)
+	h.workers = workers
 	r := &watchedRig{rig: newRig(t, PoolConfig{Workers: 2, Histograms: h, Quiet: true}), histograms: h, counts: map[string][]uint64{}, eligible: map[string]uint64{}}
 	r.menu = menutest.Parse(t, text)
 	watchText, err := r.menu.WatchText()
@@ -140,6 +146,33 @@ func TestAHistogramsAlgorithmCannotChangeADecision(t *testing.T) {
 	if r.deaths() != 0 {
 		t.Errorf("%d of the beam's workers died", r.deaths())
 	}
+}
+
+func TestAFailingAlgorithmCostsOtherHistogramsNoEvent(t *testing.T) {
+	t.Parallel()
+	r := newWatchedRigOf(t, 1, menutest.Text+`histograms:
+  fragile: {of: toy_fragile, x: none, bins: [1, 0, 1]}
+  sound: {of: toy_sum, x: sum, bins: [1, 0, 40]}
+`)
+	r.bothStages(toy{Pt: []float64{50}, Fault: menutest.Spin, InFragile: true}, toy{Pt: []float64{50}, Fault: menutest.Exit, InFragile: true}, toy{Pt: []float64{30}})
+	r.await(t, "sound", 3, 0, 1, 2)
+	r.await(t, "fragile", 0, 0, 0, 0) // it pays for its hang with a long rest
+}
+
+func TestASlowAlgorithmGetsItsTimeAside(t *testing.T) {
+	t.Parallel()
+	r := newWatchedRig(t, menutest.Text+"histograms: {slow: {of: slow_aside, x: one, bins: [1, 0, 2]}}")
+	r.bothStages(toy{})
+	r.await(t, "slow", 1, 0, 1, 0)
+}
+
+func init() {
+	trigger.Register(trigger.Spec{Name: "slow_aside", Version: 1, Stage: 2, Columns: []string{"one"}, New: func(trigger.Setup) trigger.Algorithm {
+		return trigger.Func(func(_ *trigger.Input, out *trigger.Table) {
+			time.Sleep(4 * setAsideLimit)
+			out.Add(1)
+		})
+	}})
 }
 
 func TestASampleStaysFairUnderEarlyPrescales(t *testing.T) {

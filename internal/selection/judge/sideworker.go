@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"time"
 
 	"valmont.example/kestrel/event"
@@ -39,6 +40,13 @@ type sideWorker struct {
 	workers  int // of the node
 	priority engine.Priority
 	next     chan sideCase
+	// benched says until when each algorithm is left out that has killed or hung the process. Only Run uses it.
+	benched map[benchedInstance]time.Time
+}
+
+type benchedInstance struct {
+	menu     string
+	instance int
 }
 
 // offer drops the event if the worker has no room.
@@ -83,7 +91,7 @@ func (s *sideWorker) judgeFrom(ctx context.Context, c sideCase) (err error) {
 		if err != nil {
 			return err
 		}
-		pace.Sleep(ctx, cost*sideRest/time.Duration(s.workers))
+		pace.Sleep(ctx, s.restAfter(cost))
 		select {
 		case c = <-s.next:
 		case <-time.After(sideLinger):
@@ -92,6 +100,10 @@ func (s *sideWorker) judgeFrom(ctx context.Context, c sideCase) (err error) {
 			return nil
 		}
 	}
+}
+
+func (s *sideWorker) restAfter(cost time.Duration) time.Duration {
+	return cost * sideRest / time.Duration(s.workers)
 }
 
 // judge returns the processor time that an event has cost.
@@ -110,6 +122,8 @@ func (s *sideWorker) judge(ctx context.Context, pool *Pool, c sideCase) (time.Du
 	b := Batch{Menu: c.Menu, Setting: c.Setting, Fill: c.Fill, Boards: c.Boards, IDs: []uint64{c.ID}, Full: c.full}
 	if c.Examine != nil {
 		b.examine = append(b.examine, c.Examine)
+		cpu, err := s.examine(ctx, pool, b)
+		return cpu + 2*sideOverhead, err // its algorithms are often so cheap that the rest is most of the cost
 	}
 	cpu, err := pool.Judge(ctx, b, out[:])
 	switch reason := out[0].Reason; {
@@ -118,8 +132,33 @@ func (s *sideWorker) judge(ctx context.Context, pool *Pool, c sideCase) (time.Du
 	case reason != parcel.Unjudged && c.report != nil:
 		c.report(out[0])
 	}
-	if c.Examine != nil { // its algorithms are often so cheap that the rest is most of the cost
-		cpu += sideOverhead
-	}
 	return cpu + sideOverhead, err
+}
+
+// examine gives each algorithm its full time for one event, and tries again without any that kills or hangs the process.
+// Otherwise a histogram would lack just the busy events, or those on which another histogram's algorithm fails. Such an
+// algorithm takes the rest for the time that it has wasted, and the others go on. Only their time is returned.
+func (s *sideWorker) examine(ctx context.Context, pool *Pool, b Batch) (time.Duration, error) {
+	now, version := time.Now(), b.Menu.BaseVersion()
+	maps.DeleteFunc(s.benched, func(_ benchedInstance, until time.Time) bool { return until.Before(now) })
+	for benched := range s.benched {
+		if benched.menu == version {
+			b.fatal = b.fatal.Union(parcel.SetOf(benched.instance))
+		}
+	}
+	var culprit int
+	b.alone, b.onResult = true, func(_ int, r *result) { culprit = r.culprit }
+	for began := now; ; began = time.Now() {
+		var out [1]parcel.Outcome
+		cpu, err := pool.Judge(ctx, b, out[:])
+		if err != nil || out[0].Reason != parcel.Suspect {
+			return cpu, err
+		}
+		wasted := max(time.Since(began), setAsideLimit)
+		if culprit < 0 || b.fatal.Has(culprit) {
+			return wasted, nil
+		}
+		b.fatal = b.fatal.Union(parcel.SetOf(culprit))
+		s.benched[benchedInstance{version, culprit}] = time.Now().Add(s.restAfter(wasted) * time.Duration(1+len(s.benched)))
+	}
 }
