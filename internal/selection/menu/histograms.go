@@ -226,6 +226,8 @@ func (p *parser) axis(parent *yaml.Node, fields map[string]*yaml.Node, of *trigg
 		}
 		if a.Low >= a.High || math.IsInf((a.High-a.Low)*float64(a.Bins), 0) {
 			p.failf(cmp.Or(fields[binsKey], parent), "%s is [count, low, high], with low below high, such as [80, 2.9, 3.3]", binsKey)
+		} else if a.Bins <= histogram.MaxCells && !rising(a.Edges()) {
+			p.failf(fields[binsKey], "%s are too narrow for their edges to be told apart", binsKey)
 		}
 	case fields[binsKey] != nil:
 		p.failf(fields[edgesKey], "give `%s` or `%s`, and not both", binsKey, edgesKey)
@@ -234,12 +236,16 @@ func (p *parser) axis(parent *yaml.Node, fields map[string]*yaml.Node, of *trigg
 		for _, n := range p.list(fields[edgesKey], edgesKey, histogram.MaxCells) {
 			edges = append(edges, p.number(n, edgesKey))
 		}
-		if len(edges) >= 2 && slices.IsSorted(edges) && len(slices.Compact(slices.Clone(edges))) == len(edges) {
+		if len(edges) >= 2 && rising(edges) {
 			return histogram.UnevenAxis(a.Column, edges)
 		}
 		p.failf(fields[edgesKey], "%s is two or more numbers, each above the one before", edgesKey)
 	}
 	return a
+}
+
+func rising(edges []float64) bool {
+	return slices.IsSorted(edges) && len(slices.Compact(slices.Clone(edges))) == len(edges)
 }
 
 // histogramCuts returns the cuts in one spelling and order, so that rewriting them does not make another histogram.

@@ -66,6 +66,7 @@ func TestAFaultyHistogramIsRefused(t *testing.T) {
 		"of: toy_sum, x: sum":                           "`bins` is missing",
 		"of: toy_sum, x: sum, bins: [2, 1, 1]":          "low below high",
 		"of: toy_sum, x: sum, bins: [2, -1e308, 1e308]": "low below high",
+		"of: toy_sum, x: sum, bins: [10, 0, 5e-324]":    "too narrow",
 		"of: toy_sum, x: sum, bins: [2, 0]":             "[count, low, high]",
 		"of: toy_sum, x: sum, bins: [0.5, 0, 1]":        "whole number",
 		"of: toy_sum, x: sum, edges: [1, 2, 2]":         "each above",
