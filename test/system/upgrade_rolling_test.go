@@ -56,6 +56,10 @@ func TestARunningSiteIsUpgraded(t *testing.T) {
 			if step.Version < siteversion.Third {
 				s.Write("keep.yaml", "name: k\nstreams: {s: {priority: low, keep: {boards: 0}}}\nlines: [{name: a, stream: s, sample: 2}]\n")
 				s.give(next, "menu switch keep.yaml", 1, "a stream with `keep` needs site version")
+				// The old program could not parse a stored text with this key, if a node went back.
+				s.Write("drawn.yaml", "name: d\nstreams: {s: {priority: protected}}\nlines: [{name: a, stream: s, sample: 2}]\n"+
+					"histograms: {et: {of: clusters, x: et, bins: [10, 0, 100]}}\n")
+				s.give(next, "menu switch drawn.yaml", 1, "a menu with histograms needs site version")
 			}
 			if step.Version < siteversion.Spoken().Newest {
 				s.finishWithNodesAway(old, next, func() {})
