@@ -42,7 +42,7 @@ The machine's load was 35 to 200 on 32 cores throughout. The fills had 6,000 eve
 | Reused copies, and a loop for each histogram in place of one for each row | 0.32 s | 0.23 s | as before | 4.6% |
 | The scenario takes one event in 1,000 aside | 0.34 s | 0.01 s | 0.21 s | 3.1% |
 
-About 0.19 s of the workers' time is their start, so the lasting cost is 3.7% in the second row and 2.1% in the third. The third row is no gain in the code: an event aside costs 0.2 ms, which is twice what the farm spends on an ordinary one. That cost is capped at 1% of the workers' time, but these workers were four fifths idle.
+About 0.19 s of the workers' time is their start, so the lasting cost is 3.7% in the second row and 2.1% in the third. The target was 3%. The second row misses it, and the third meets it only without the start, and only because the scenario was changed to take a tenth as many events aside. That is no gain in the code: an event aside costs 0.2 ms, which is twice what the farm spends on an ordinary one. That cost is capped at 1% of the workers' time, but these workers were four fifths idle.
 I had guessed that the division in finding a bin was the cost in passing. The new loop gained little, and the totals of the profiles differ by less than their noise.
 The fills' own totals agree, but say less: 18.8 to 19.5 s in five fills with histograms, and 18.3 to 19.2 s in three without. With only the reference menu's plot, the profile has 0.02 s in this code.
 
