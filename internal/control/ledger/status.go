@@ -72,7 +72,7 @@ func (qu *queries) heldForFeeders() (list []model.HeldEvents) {
 		held := map[ids.Run]ids.Set{}
 		for s := range qu.segments.Deferring {
 			for _, p := range s.Deferred {
-				if p.Fill == f.Number && !s.Gone && f.AwaitsFeedersFor(p) {
+				if p.Fill == f.Number && !s.Gone && f.AwaitsFeedersFor(p.IDs) {
 					run, _ := f.Place(p.Block)
 					held[run] = persist.Union(held[run], p.IDs.Intersect(f.DeadIn(p.Block)))
 				}

@@ -31,14 +31,19 @@ func fedRig(t *testing.T) (r *rig, incomplete segment.ID) {
 	return r, r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
 }
 
-// endedUnfed ends that fill, some time after the offer. The feeders are asked for the IDs from 40 on.
-func endedUnfed(t *testing.T) (r *rig, incomplete segment.ID) {
-	r, incomplete = fedRig(t)
+// endUnfed ends the fill after some time. The feeders are asked for the IDs from 40 on.
+func (r *rig) endUnfed() {
 	r.pass(10 * time.Second)
 	unfed := ids.Of(ids.Range{First: 40, End: 100})
 	_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Ended: true, Total: 1, Front: model.Front{NextID: 100}, Unfed: unfed}, r.clock)
 	r.must(err)
 	r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, Awaited: 1, FillsEnded: 1})
+}
+
+// endedUnfed is a fedRig whose fill has ended so.
+func endedUnfed(t *testing.T) (r *rig, incomplete segment.ID) {
+	r, incomplete = fedRig(t)
+	r.endUnfed()
 	if judged := r.judgedFrom(); judged[incomplete] != 40 {
 		t.Fatalf("without the feeders, stage two judges %v", judged)
 	}
@@ -56,6 +61,15 @@ func (r *rig) wantHeld(events uint64) {
 	if b.State == model.Open || b.Counts.DeadTime != events || b.AwaitsResults != (events > 0) || !slices.Equal(held, want) {
 		r.Fatalf("the block is %s with %+v, awaits results: %v, and status has %v; want %d held", b.State, b.Counts, b.AwaitsResults, held, events)
 	}
+}
+
+var waysToEndTheWait = map[string]func(r *rig){
+	"the readouts leave the fill": func(r *rig) { r.readoutsSay(nodeapi.Heartbeat{FillsEnded: 1}) },
+	"block close":                 func(r *rig) { r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock)) },
+	"forced stop": func(r *rig) {
+		_, err := r.ForceStop("op", 0, r.clock)
+		r.must(err)
+	},
 }
 
 func TestAnIncompleteVerdictDoesNotWaitWhileAnyReadoutIsFed(t *testing.T) {
@@ -77,6 +91,38 @@ func TestAFillThatEndsWithItsFeedersDefersNothing(t *testing.T) {
 	}
 }
 
+// No readout had spilled these events, so no verdict is held. But freeing would seal their dead time.
+func TestDeadTimeThatFeedersMayFillIsNotFreed(t *testing.T) {
+	for name, endWait := range waysToEndTheWait {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.fills.Get(1).External = true
+			r.fills.Save(r.fills.Get(1))
+			r.cut(1, false)
+			r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
+			r.endUnfed()
+			r.judgedFrom()
+			if b := r.blocks(1)[0]; b.State != model.Damaged || !b.AwaitsResults {
+				t.Fatalf("without the feeders, the block is %s, and awaits results: %v", b.State, b.AwaitsResults)
+			}
+			endWait(r)
+			r.judgedFrom()
+			if b := r.blocks(1)[0]; b.State != model.Damaged || b.AwaitsResults {
+				t.Errorf("after the wait, the block is %s, and awaits results: %v", b.State, b.AwaitsResults)
+			}
+		})
+	}
+}
+
+func TestNoVerdictIsHeldBackAfterAForcedStop(t *testing.T) {
+	r, incomplete := fedRig(t)
+	_, err := r.ForceStop("op", 0, r.clock)
+	r.must(err)
+	if judged := r.judgedFrom(); judged[incomplete] != 100 {
+		t.Errorf("stage two judges %v", judged)
+	}
+}
+
 func TestWhatFeedersSendAgainBeatsTheHeldVerdicts(t *testing.T) {
 	r, incomplete := endedUnfed(t)
 	r.elect()
@@ -95,14 +141,7 @@ func TestWhatFeedersSendAgainBeatsTheHeldVerdicts(t *testing.T) {
 }
 
 func TestHeldVerdictsCountOnceTheWaitForFeedersEnds(t *testing.T) {
-	for name, endWait := range map[string]func(r *rig){
-		"the readouts leave the fill": func(r *rig) { r.readoutsSay(nodeapi.Heartbeat{FillsEnded: 1}) },
-		"block close":                 func(r *rig) { r.must(r.CloseBlock("op", userapi.CloseBlock{Run: 1}, r.clock)) },
-		"forced stop": func(r *rig) {
-			_, err := r.ForceStop("op", 0, r.clock)
-			r.must(err)
-		},
-	} {
+	for name, endWait := range waysToEndTheWait {
 		t.Run(name, func(t *testing.T) {
 			r, incomplete := endedUnfed(t)
 			_, err := r.StopRun("op", 0, r.clock)

@@ -272,7 +272,8 @@ func (sg *Segments) KeepDeferred(old *tracker.Segment, judged persist.ByBlock) {
 
 // AwaitsResults reports whether a closed block lacks results that are known or likely to exist, so that it must not be freed.
 func (sg *Segments) AwaitsResults(f *timeline.Fill, b *timeline.BlockRecord) bool {
-	return len(b.Holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil && (f.InDoubt.Has(b.Block) || sg.Defers(persist.KeyOf(f.Number, b.Block)))
+	return len(b.Holes()) > 0 || len(b.Dead.Set) > 0 && b.Freed == nil &&
+		(f.InDoubt.Has(b.Block) || f.AwaitsFeedersFor(b.Dead.Set) || sg.Defers(persist.KeyOf(f.Number, b.Block)))
 }
 
 // RacksForGood is the number of racks on which repair now keeps the files that are kept for good.

@@ -27,7 +27,7 @@ func (cl *Claims) deferLacking(o *tracker.Offer) {
 			continue
 		}
 		if !f.InDoubt.Has(p.Block) || !cl.members.StillLacking(f) {
-			if !f.AwaitsFeedersFor(p) {
+			if !f.AwaitsFeedersFor(p.IDs) {
 				continue
 			}
 			rest := p
@@ -81,7 +81,7 @@ func (cl *Claims) ResumeDeferred() {
 		}
 		o := &tracker.Offer{}
 		for _, p := range cl.unclaimed(s.Deferred) {
-			if f, k := cl.fills.Get(p.Fill), persist.BlockOf(p); f.InDoubt.Has(p.Block) || f.AwaitsFeedersFor(p) || waiting[k] || !cl.volumes.Unfiled(k) {
+			if f, k := cl.fills.Get(p.Fill), persist.BlockOf(p); f.InDoubt.Has(p.Block) || f.AwaitsFeedersFor(p.IDs) || waiting[k] || !cl.volumes.Unfiled(k) {
 				o.Deferred = append(o.Deferred, p)
 			} else {
 				o.Parts = append(o.Parts, p)

@@ -160,14 +160,16 @@ func (en *Endings) stopAwaiting(f *timeline.Fill, number uint64) (awaited bool, 
 			awaited = true
 		}
 	}
-	if len(f.FeedersAwaited) > 0 && en.claims.Segments.Defers(persist.KeyOf(f.Number, number)) {
+	if len(f.FeedersAwaited) > 0 && !f.ClosedWhole(number) {
 		b, _, err := en.blocks.Volumes.FindBlock(f, number)
 		if err != nil {
 			return false, err
 		}
-		f.FeedersAwaited = f.FeedersAwaited.Minus(ids.Of(b.Range()))
-		en.fills.Save(f)
-		awaited = true
+		if f.AwaitsFeedersFor(b.Dead.Set) {
+			f.FeedersAwaited = f.FeedersAwaited.Minus(ids.Of(b.Range()))
+			en.fills.Save(f)
+			awaited = true
+		}
 	}
 	if f.InDoubt.Has(number) {
 		f.InDoubt.Remove(ids.One(number))

@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/model"
 )
 
 // ClaimLog is how a fill's claimed set is stored: as the union of several records.
@@ -79,7 +78,7 @@ func (w *Work) Judging() bool {
 	return w != nil && slices.ContainsFunc(w.Segments, (*tracker.Segment).AwaitsJudging)
 }
 
-// AwaitsFeedersFor reports whether feeders may still bring some of a part's events.
-func (f *Fill) AwaitsFeedersFor(p model.Part) bool {
-	return slices.ContainsFunc(p.IDs, f.FeedersAwaited.Overlaps)
+// AwaitsFeedersFor reports whether feeders may still bring some of these events.
+func (f *Fill) AwaitsFeedersFor(events ids.Set) bool {
+	return slices.ContainsFunc(events, f.FeedersAwaited.Overlaps)
 }

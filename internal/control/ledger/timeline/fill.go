@@ -26,7 +26,7 @@ type ending struct {
 	Released *uint64 `json:"released,omitempty"`
 	// Unfed is as in nodeapi.BlockReport. It is stored from site version 3 on.
 	Unfed ids.Set `json:"unfed,omitempty"`
-	// FeedersAwaited is those of Unfed on which a verdict that lacks boards is still deferred (custody/unfed.go).
+	// FeedersAwaited is those of Unfed whose dead time must not be freed yet, and on which a verdict that lacks boards is deferred (custody/unfed.go).
 	FeedersAwaited ids.Set `json:"feeders_awaited,omitempty"`
 	// EndNs is the beam time of the mark at Released. It is stored from site version 2 on.
 	EndNs int64 `json:"end_ns,omitempty"`
