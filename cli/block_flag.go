@@ -62,7 +62,7 @@ writes them to the manifest there. For any other copy, repeat "kestrel transfer"
 					return err
 				}
 				state := flagState(cmd, flagged, good)
-				written, err := spreadFlags(cmd, c, r, flagged)
+				written, err := spreadFlags(cmd, c, r, flagged, good)
 				if written || err != nil { // there was something to do, even if the site had the flags
 					return errors.Join(o.say(cmd, flagged, "%s", state), err)
 				}
@@ -96,7 +96,7 @@ func flagState(cmd *cobra.Command, flagged userapi.BlocksFlagged, good bool) str
 }
 
 // spreadFlags brings a run's flags to the folders into which it was freed by hand, and says how other copies get them.
-func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged userapi.BlocksFlagged) (written bool, _ error) {
+func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged userapi.BlocksFlagged, good bool) (written bool, _ error) {
 	ctx := cmd.Context()
 	failed := func(where string, err error) error {
 		return fmt.Errorf("the site has the flags, but %s may lack them: %w. Repeat the command on a machine that can write there", where, err)
@@ -110,7 +110,11 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 	if err != nil {
 		return false, failed(anyFolder, err)
 	}
-	if !run.Ended && flagged.Blocks.End > run.Blocks {
+	switch {
+	case run.Ended || flagged.Blocks.End <= run.Blocks:
+	case good:
+		notice(cmd, "The run goes on, and control still flags its further blocks while a board is stuck.")
+	default:
 		notice(cmd, "The run goes on. This holds for its blocks that are yet to come, but not for the next run's.")
 	}
 	if run.CopiedBlocks != nil {

@@ -89,7 +89,7 @@ func recoveringClient(c *connection, request userapi.Recover) (*userapi.Client, 
 func noticeLostCommits(cmd *cobra.Command, state userapi.Recovery) {
 	if state.Recovered && state.MayHaveLost {
 		notice(cmd, "WARNING: confirmed commands and decisions may be lost, since the stores' disks do not rule out later commits. "+
-			"Check the menu, masks, holds, moves and payloads against `kestrel history`.")
+			"Check the menu, masks, holds, moves, payloads and flags against `kestrel history`.")
 	}
 	if len(state.Held) > 0 {
 		notice(cmd, "In runs %v, the open blocks from before the recovery are not decided, and take no payload, until `kestrel stage2 resume --recovered`.", state.Held)

@@ -51,7 +51,8 @@ func (r *room) routeActions(mux *http.ServeMux) {
 			} else if s.Run != nil && s.Run.Number != a.Run {
 				return "", rpc.ErrConflict.With("Nothing was done: the newest run is %d, and not %d.", s.Run.Number, a.Run)
 			}
-			run, err := r.Control.NextRun(ctx)
+			// Operators who press at once all pass that check. They send the same token, so control begins only one run.
+			run, err := r.Control.StartRun(ctx, userapi.StartRun{Token: fmt.Sprint("control-room-after-run-", a.Run), Next: true})
 			return fmt.Sprintf("Run %d follows on at the next block.", run.Number), err
 		},
 		"stop": func(ctx context.Context, a action) (string, error) {

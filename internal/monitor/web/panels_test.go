@@ -34,6 +34,21 @@ func TestNextRunEndsOnlyTheRunThatThePageShows(t *testing.T) {
 	}
 }
 
+func TestOperatorsWhoPressNextRunAtOnceAskForTheSameRun(t *testing.T) {
+	press := func() string {
+		l := newLeader(production())
+		url, _ := startOwn(t, l, credentials.Operator)
+		root, secret, _ := strings.Cut(url, "#")
+		if code := call(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, root+"do/next", "Authorization", "Bearer "+secret); code != http.StatusOK {
+			t.Fatalf("the request gets %d", code)
+		}
+		return <-l.orders
+	}
+	if first, second := press(), press(); first != second || !strings.HasSuffix(first, "7") {
+		t.Errorf("control is asked for %q and %q", first, second)
+	}
+}
+
 func TestThePageShowsTransfersAndFindsByState(t *testing.T) {
 	t.Parallel()
 	s := production()

@@ -34,7 +34,6 @@ type Control interface {
 	Histograms(context.Context, userapi.HistogramQuery) (model.RunHistograms, error)
 
 	StartRun(context.Context, userapi.StartRun) (model.Run, error)
-	NextRun(context.Context) (model.Run, error)
 	StopRun(context.Context, ids.Run) (model.Run, error)
 	SwitchMenu(context.Context, string) (model.Menu, error)
 	MaskBoards(context.Context, userapi.MaskBoards) (model.Mask, error)

@@ -126,12 +126,11 @@ func (l *leader) Menus(context.Context) ([]model.Menu, error) {
 }
 
 func (l *leader) StartRun(_ context.Context, r userapi.StartRun) (model.Run, error) {
+	if r.Next {
+		l.orders <- "next " + r.Token
+		return model.Run{Number: 8}, nil
+	}
 	l.orders <- fmt.Sprint("start ", r.Menu, " ", r.External, " ", r.Partial)
-	return model.Run{Number: 8}, nil
-}
-
-func (l *leader) NextRun(context.Context) (model.Run, error) {
-	l.orders <- "next"
 	return model.Run{Number: 8}, nil
 }
 
