@@ -87,6 +87,7 @@ type follower struct {
 	outages         wire.Outages  // likewise
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
+	hadMasks        []hadMask     // for each of those
 	sent            knownChanges  // by its last call
 	least           knownChanges  // by the first call since its last answer
 	unanswered      bool          // there is such a call
@@ -175,7 +176,8 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
 			t.noteAnswer(readout)
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
-				t.answered, t.readouts[readout].knownMasks = epoch, len(t.ordered.Masks)
+				t.answered = epoch
+				t.noteKnownMasks(now, &t.readouts[readout])
 			}
 		}
 	}
@@ -220,6 +222,7 @@ func (t *tracker) inherit(now time.Time) {
 	for i := range t.readouts {
 		t.stamps.inheritPlaces(t.readouts[i].places)
 		for _, missed := range t.readouts[i].missed {
+			missed.Until = min(missed.Until, t.mostMissed(&t.readouts[i], missed))
 			reached := max(t.vote.NextID, t.released.Span().End)
 			if missed.Menu {
 				reached = uint64(max(len(t.vote.Boundaries), int(now.Sub(t.start)/t.vote.Block)+1))
