@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/monitor/view"
@@ -47,8 +48,12 @@ func silenceAlarms(o *observation) {
 
 func storageAlarms(o *observation) {
 	silentStores := model.Parties(model.PartyNode, o.nodes(site.Store, o.late)...)
+	loss := o.Storage.Loss()
+	if slices.ContainsFunc(o.ledger.FillRuns, func(r model.RunInfo) bool { return len(r.LostInRecovery.Blocks) > 0 }) {
+		loss += "; a recovery has lost records, so some may instead have been freed to a destination"
+	}
 	o.raiseIf(o.Storage.Gone > 0, model.Critical, "data_destroyed",
-		o.Storage.Loss(),
+		loss,
 		"Keep the stores' disks as they are. `kestrel history` names the segments and their blocks.")
 	o.raiseIf(o.Storage.GoneFreed > 0, model.Warning, "decisions_off_site",
 		o.Storage.FreedLoss(),

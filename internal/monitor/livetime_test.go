@@ -41,6 +41,10 @@ func TestOutcomesThatAreLostInARecoveryAreNotPlainlyCalledDead(t *testing.T) {
 	const clause = "in 2 blocks, those that count as dead may have been saved"
 	r.says(view.Of(r.last).Text(), clause)
 	r.says(view.PastOf(model.Past{Time: r.now, Runs: r.runs}).Log[0].Text, clause)
+
+	r.ledger.Status.Storage.Gone, r.ledger.Status.Storage.GoneBlocks = 2, 2
+	r.pass(1, nil)
+	r.says(view.Of(r.last).Text(), "some may instead have been freed")
 }
 
 func TestThereIsNoLiveTimeBeforeAnyEvent(t *testing.T) {
