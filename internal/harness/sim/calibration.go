@@ -139,6 +139,12 @@ func holdRun(w *world, lasts time.Duration) {
 	watch = func() {
 		ask(w.operator.process, func(l *ledger.Ledger, now time.Time) (_ rpc.None, err error) {
 			held := l.Status(now).Backlog.HeldRuns
+			for _, heir := range held { // a tail that passes over the run's number hands the hold on, and the history says so
+				handedOn := fmt.Sprintf("what was ordered for run %d now holds for run %d, since control has opened", run, heir)
+				if slices.ContainsFunc(l.History(0), func(c model.Change) bool { return strings.HasPrefix(c.Detail, handedOn) }) {
+					run = heir
+				}
+			}
 			drained := slices.ContainsFunc(l.Runs(), func(r model.RunInfo) bool { return r.Number == run && r.Drained })
 			if slices.Contains(held, run) || drained && len(held) > 0 { // the alarm then names only the run's tail
 				err = order(false)(l, now)
