@@ -69,3 +69,6 @@ They keep the cut, since without it they would play [the limit](#the-limit). The
 The dispatcher dies while slices near a late change still wait, no builder hands over a slice that shows the place, and no readout that has the place answers the successor. Each is cut off, has lost its disk, or has restarted before a write that took over 0.25 s.
 
 The successor then sees the same, wherever the change began. It could only wait for nodes that may never return, or its predecessor for disks that may never answer. Either would turn a few events under the neighbouring menu or mask, which their decisions record, into dead time for all events.
+
+**A second reading** found that argument sound for readouts that are away, and for disks that take over 0.25 s. But the dispatcher waits only for the fastest disk. If that readout is then away, and the others restart before writes that would have been in time, the change can still flip. That case is curable, and open (`TestOpenBugALateMaskWaitsOnlyForTheFastestDisk`).
+Waiting for every readout's write was tried. It held a late mask up for over 100 ms with sound disks, and so failed an existing test. The likely cause is that most readouts report their write only at their next call.

@@ -190,7 +190,7 @@ func TestOnlyTheFreedBlocksOfALostHistoryStayDamaged(t *testing.T) {
 		r.drain(0, 2)
 	}
 	blocks := r.blocks(1)
-	if blocks[0].State != model.Complete || blocks[2].State != model.Complete {
+	if blocks[0].State != model.Complete || blocks[2].State != model.Complete || blocks[1].Counts.DeadTime != blockIDs {
 		t.Errorf("the blocks are %+v", blocks)
 	}
 	r.wantLostInRecovery(1, 1, ids.Of(blocks[1].Range()), freed.URL)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -133,6 +134,14 @@ func TestALateMaskStaysThoughAllReadoutsRestartAsSoonAsItHasBegun(t *testing.T) 
 			t.Errorf("disks slow for %v: %v lack the mask and %v have it, of which the first dispatcher gave out %v", slowFor, old, fresh, before)
 		}
 	}
+}
+
+// The readout with the fastest disk may be the one that a successor cannot reach.
+func TestOpenBugALateMaskWaitsOnlyForTheFastestDisk(t *testing.T) {
+	r, _ := lateMask(t)
+	r.machines[2].diskHangs = true
+	r.run(150 * ms)
+	openbug.Expect(t, len(r.ids(1, isMasked)) > 0, "G9: a slice has a late mask while a readout that is in time has yet to save its place")
 }
 
 func TestHungDisksHoldUpALateMaskOnlyForAMoment(t *testing.T) {
