@@ -31,6 +31,8 @@ type orderedChange struct {
 	late bool
 	// placedBy is the tenure of the first dispatcher that has said where it begins, or that it is held back.
 	placedBy uint64
+	// place is the furthest that any dispatcher has said. A readout that repeats less has not saved that.
+	place uint64
 	// others has the dispatchers that have called since, by tenure.
 	others map[uint64]*successor
 }
@@ -42,9 +44,13 @@ type successor struct {
 	ownWord bool          // it has given a place itself, so the readouts may be repeating that
 }
 
-// in reports whether some places include the change's.
-func (o *orderedChange) in(p wire.Places) bool {
-	return slices.ContainsFunc(slices.Concat(p.Begun, p.Held), wire.Missed{Menu: o.kind == menuChange, Change: o.number}.SameChange)
+// in returns the change's position among some places, or 0.
+func (o *orderedChange) in(p wire.Places) uint64 {
+	all := slices.Concat(p.Begun, p.Held)
+	if at := slices.IndexFunc(all, wire.Missed{Menu: o.kind == menuChange, Change: o.number}.SameChange); at >= 0 {
+		return all[at].Until
+	}
+	return 0
 }
 
 // mayFlip reports whether the change came late, and some dispatcher was not told where another had placed it.
@@ -75,7 +81,8 @@ func (c *checker) called(call *wire.Call) {
 		about := &call.Fills[i]
 		for _, change := range c.changes[about.Number] {
 			change.late = change.late || !change.among(about.KnownMenus, about.KnownMasks) && epoch.Add(c.w.now).After(change.due)
-			says := change.in(about.Places)
+			says := change.in(about.Places) > 0
+			change.place = max(change.place, change.in(about.Places))
 			if says && change.placedBy == 0 {
 				change.placedBy = about.Tenure
 			} else if change.placedBy != 0 && change.placedBy != about.Tenure {
@@ -92,7 +99,7 @@ func (c *checker) answered(call *wire.Call, status *wire.Status) {
 		own := &status.Fills[i]
 		at := slices.IndexFunc(call.Fills, func(about wire.FillCall) bool { return about.FillID == own.FillID })
 		for _, change := range c.changes[own.Number] {
-			if s := change.others[call.Fills[at].Tenure]; s != nil && !s.ownWord && c.w.now-s.since < toldWithin && change.in(own.Places) {
+			if s := change.others[call.Fills[at].Tenure]; s != nil && !s.ownWord && c.w.now-s.since < toldWithin && change.in(own.Places) >= change.place {
 				s.told = true
 			}
 		}
