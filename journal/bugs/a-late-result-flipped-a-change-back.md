@@ -72,3 +72,7 @@ The successor then sees the same, wherever the change began. It could only wait 
 
 **A second reading** found that argument sound for readouts that are away, and for disks that take over 0.25 s. But the dispatcher waits only for the fastest disk. If that readout is then away, and the others restart before writes that would have been in time, the change can still flip. That case is curable, and open (`TestOpenBugALateMaskWaitsOnlyForTheFastestDisk`).
 Waiting for every readout's write was tried. It held a late mask up for over 100 ms with sound disks, and so failed an existing test. The likely cause is that most readouts report their write only at their next call.
+
+**A switch that is taken back late** is open too. The simulation's excuse was narrowed to successors that no readout had told the place, and seed 220 then failed. Menus b and c were ordered for block 5, one just after the other. The dispatcher had only the first, and used b up to block 8.
+Its successor was told that c began at block 8. But its orders no longer had b, so it gave c to the waiting events of blocks 6 and 7. The readouts' word would have to name the menu that was in force meanwhile.
+The narrow excuse is in the commit "Count a successor as told only if it hears the furthest place". The next commit takes it out, and it should return with the fix.

@@ -17,11 +17,11 @@ The planted bug "a change of menu gives up on a stuck readout" now has a script,
 A site of three readouts, three farm nodes and three stores took ten runs, with 112 changes of menu or mask. Each change was held up by a cut from control, while a cut from the stores made a backlog. The dispatcher was then killed, stopped or made to limp, some times with the whole farm, all readouts, or one readout cut off.
 Three runs had only this program, two had readouts whose syncs took 150 to 450 ms, four mixed it with `e605018` at site version 2, and one had only `e605018`. No change flipped back, no event was lost, and each audit passed. Since `e605018` passed too, this shows no regression, and is no proof of the fix.
 
-[The limit's argument](../bugs/a-late-result-flipped-a-change-back.md#the-limit) left one curable case out, which is open again.
+[The limit's argument](../bugs/a-late-result-flipped-a-change-back.md#the-limit) left out two curable cases, which are open.
 
 ## Lost outcomes, on real processes
 
-A mover freed a run. Control's disks were wiped, the stores went back to the middle of that run, and their real disks returned after `recover --lose-data`. That ran once at each site version, for two minutes, and at version 2 the blocks were filed. The destination kept every file, and `events`, `lumi` and `audit` named it. The two fault scripts of this bug passed three times each.
+A mover freed a run. Control's disks were wiped, the stores went back to the middle of that run, and their real disks returned after `recover --lose-data`. That ran once at each site version, for two minutes, and at version 2 the blocks were filed. The destination kept every file, and `events`, `lumi` and `audit` named it. Under `e605018` they said that the events were destroyed. The two fault scripts of this bug passed three times each.
 
 - `events_lost` called such events dead, and `data_destroyed` said that all their decisions were lost. Both now say that they may have been saved or freed.
 - A late run of returned blocks had no payloads on record. It [has them now](../bugs/a-lost-run-stayed-lost.md#what-is-left).
@@ -37,4 +37,4 @@ A mover freed a run. Control's disks were wiped, the stores went back to the mid
 | The kill in `a-bound-beats-the-place-of-a-late-mask` was moved by 60 ms | The script is new, and is sound as long as it catches its planted bug. The first timing was not played again |
 | `TestOnlyTheFreedBlocksOfALostHistoryStayDamaged` no longer expects an open bug | It demands more of the answer, and no longer that the block becomes complete, which is now a limit. It also dropped the check of the block's dead time, which is back |
 | `mayBeCommitted` also needs an entry `segment kept` | Stricter |
-| `latenessExplains` excused every late change | It now also needs a dispatcher to which no readout repeated the place within 0.5 s. The old excuse was used in 2 of 20,000 schedules |
+| `latenessExplains` excuses every late change | Too wide. It was used in 2 of 20,000 schedules, and one of those is [an open bug](../bugs/a-late-result-flipped-a-change-back.md#the-limit). It stays until that is fixed |
