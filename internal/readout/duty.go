@@ -126,8 +126,11 @@ func (d *duty) step() (regard wire.Regard, recent bool) {
 // save keeps the state file up to date until ctx ends. If the disk fails, the readout goes on under an alarm, and after
 // a restart it behaves like one with an old disk.
 func (d *duty) save(ctx context.Context) {
+	var state follower.State
 	for failing := false; d.saveDue.Await(ctx); {
-		var state follower.State
+		if !failing {
+			pace.System.Wait(ctx, savePause(&state, d.state.Load(), len(d.Site.Of(site.Readout))), d.saveDue)
+		}
 		d.act(func(f *follower.Follower, now time.Time) { state = f.Saving(now) })
 		err := saveState(d.Dir, state)
 		d.act(func(f *follower.Follower, _ time.Time) { f.Saved(state, err) })
