@@ -66,7 +66,9 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 	if p.Stage == wire.Judging && p.Judged > a.seen.Judged && (a.excused < a.plan.ParkAfter || a.from == fromAgain) {
 		a.excused += min(now-a.advanced, d.timing.Patience)
 	}
-	a.seen, a.advanced = p, now
+	if a.seen, a.advanced = p, now; p.Stage == wire.Writing && !a.takenBack {
+		d.planner.NoteWriting(&a.plan)
+	}
 }
 
 func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {

@@ -55,3 +55,29 @@ func TestOnOneBusyMachineAWaitForACoreIsNotTakenForCostlyJudging(t *testing.T) {
 		}
 	}
 }
+
+func TestOnOneBusyMachineSlicesThatWaitForTheirStoresLeaveRoomForMore(t *testing.T) {
+	pl := onHosts("127.0.0.1")
+	var given []*Slice
+	fill := func() (slices int) {
+		for ; pl.HasRoom(0, false) && slices < 100; slices++ {
+			given = append(given, new(Kept(2000)))
+			pl.Give(0, given[len(given)-1], false)
+		}
+		return slices
+	}
+	for _, want := range []int{8, 8, 7, 0} { // a quarter of a second of beam at once, up to three times that
+		if got := fill(); got != want {
+			t.Fatalf("%d slices were given beside %d that wait for their stores", got, len(given)-got)
+		}
+		for _, slice := range given {
+			pl.NoteWriting(slice)
+		}
+	}
+	for _, slice := range given {
+		pl.Count(slice, -1)
+	}
+	if got := fill(); got != 8 {
+		t.Errorf("%d slices were given once all had ended", got)
+	}
+}

@@ -90,6 +90,8 @@ type Planner struct {
 	// inFlight is the work of the attempts on which IDs depend. flying counts those attempts, and backlogs those of them that have spilled events.
 	inFlight         work
 	flying, backlogs int
+	// writingEvents is the part of inFlight that is known to be waiting for the stores.
+	writingEvents float64
 }
 
 // New makes a planner.

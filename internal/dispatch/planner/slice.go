@@ -24,6 +24,7 @@ type Slice struct {
 	step    step
 	each    work // what one of its events is expected to ask of the site
 	ahead   work // all that was in flight once it was given
+	writing bool // its builder has said that it only waits for the stores
 	probing bool // it is built whole to see whether the slow readouts have recovered
 }
 
@@ -116,6 +117,9 @@ func (pl *Planner) Give(now time.Duration, s *Slice, trial bool) {
 // Count adds a slice to those in flight, or with sign -1 takes it away.
 func (pl *Planner) Count(a *Slice, sign int) {
 	pl.inFlight, pl.flying = pl.inFlight.plus(float64(sign)*float64(a.Events), a.each), pl.flying+sign
+	if a.writing {
+		pl.writingEvents += float64(sign) * float64(a.Events)
+	}
 	if a.Spilled {
 		pl.backlogs += sign
 	}
@@ -124,5 +128,12 @@ func (pl *Planner) Count(a *Slice, sign int) {
 	}
 	if pl.flying == 0 { // so that rounding errors do not add up
 		pl.inFlight = work{}
+	}
+}
+
+// NoteWriting says that a slice in flight only waits for the stores now.
+func (pl *Planner) NoteWriting(s *Slice) {
+	if !s.writing {
+		s.writing, pl.writingEvents = true, pl.writingEvents+float64(s.Events)
 	}
 }

@@ -97,10 +97,10 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 // sharedSliceEvents is the size of a slice if hundreds of readouts and the farm keep one machine busy, and otherwise 0. A
 // slice's time then shows only how many are in flight. So slices are as large as the throughput allows, and the window keeps them few.
 func (pl *Planner) sharedSliceEvents(each work) float64 {
-	worthwhile := pl.config.Readouts * timing.MessageBytes
-	if !pl.keepsOneMachineBusy() || worthwhile <= timing.ModestSliceBytes {
+	if !pl.fillsOneMachine() {
 		return 0
 	}
+	worthwhile := pl.config.Readouts * timing.MessageBytes
 	perS := max(pl.capacity.eventsPerS(), pl.catchUpRate()/2)
 	inTime := float64(pl.timing.Buffer/2) / max(pl.flow.pace*pl.capacity.prices.farm(each), 1)
 	return min(perS*pl.timing.Park.Seconds()/sharedSlices, float64(worthwhile)/max(pl.sizer.eventBytes, 1), inTime)

@@ -19,6 +19,9 @@ const sharedBusyAbove = 0.6
 // queues means that the slice would go to a builder which has work already.
 func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	c, f, longest := &pl.capacity, &pl.flow, pl.timing.Park
+	if pl.onlyLacksProcessors() {
+		return pl.flying < leastInFlight || pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
+	}
 	if pl.catchUpWaits(now) || pl.inFlight.events >= pl.cautiousEvents() {
 		return false
 	}
@@ -109,7 +112,8 @@ func (pl *Planner) Gathers(now, waited time.Duration) bool {
 
 // Queueing reports whether slices are late because they wait for something that all builders share. A hedge would only wait as well.
 func (pl *Planner) Queueing() bool {
-	if pl.SharesBusyProcessors() && pl.flying >= leastInFlight && pl.inFlight.events > 0.75*pl.sharedWindow() {
+	full := pl.inFlight.events > 0.75*pl.sharedWindow() || pl.onlyLacksProcessors() && pl.building() > 0.75*pl.buildingWindow()
+	if pl.SharesBusyProcessors() && pl.flying >= leastInFlight && full {
 		return true
 	}
 	// A readout that has just slowed finishes its slices out of order, before the site counts as pressed.
