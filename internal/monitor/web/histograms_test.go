@@ -35,10 +35,28 @@ func (l *leader) Histograms(_ context.Context, q userapi.HistogramQuery) (model.
 			found.Histograms, found.Matching = append(found.Histograms, h), found.Matching+100
 		}
 	}
+	if q.Names[0] == "*occupancy*" {
+		large := histogram.Spec{Name: "occupancy", Axes: []histogram.Axis{{Bins: 480, High: 480}, {Bins: 200, High: 200}}}
+		cells := make([]uint64, large.Cells())
+		found.Histograms = []model.Histogram{{Spec: large, Events: 1, Cells: cells, Reference: &model.ReferenceHistogram{Run: reference, Events: 1, Cells: cells}}}
+	}
 	if q.Recent > 0 && len(found.Histograms) > 0 {
 		found.Histograms[0].Events = 9
 	}
 	return found, nil
+}
+
+// A browser that shrinks a canvas leaves out some of its pixels, and one dead board is one column of them.
+func TestAMapShowsEveryBin(t *testing.T) {
+	t.Parallel()
+	url, _ := startOwn(t, newLeader(production()), credentials.Reader)
+	b := browser.Open(t, url)
+	b.Await("histograms-small", has("#histograms figure", 2))
+	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-find"), "occupancy"))
+	b.Await("histograms-large", has("#histograms figure", 1), has("#histograms canvas", 2))
+	if sizes := b.Text("[...document.querySelectorAll('#histograms canvas')].map(c => c.clientWidth >= c.width && c.clientHeight >= c.height)"); sizes != "true,true" {
+		t.Errorf("whether the maps have a pixel for each bin: %s", sizes)
+	}
 }
 
 func TestHistogramsInABrowser(t *testing.T) {

@@ -9,6 +9,8 @@ import { Feed } from "./feed.js";
 /** @typedef {{run: number, histograms: Histogram[], titles: string[], matching: number, kept: number[]}} Found */
 
 const frame = { width: 400, height: 190, left: 46, right: 384, top: 8, bottom: 152 };
+// narrowMap is the most bins across with which a map and its reference fit in one column of the panel.
+const narrowMap = 150;
 const choosers = ["run", "reference", "recent", "find"];
 
 /** @type {(n: number) => string} */
@@ -93,7 +95,7 @@ function figureOf(h, title) {
   const flat = h.spec.axes.length === 1;
   const compared = h.reference ? `${flat ? "The line" : "The right one"} is run ${h.reference.run}, scaled to as many events.` : "No reference.";
   const picture = flat ? outlines(h.spec.axes[0], series, title) : maps(h.spec.axes, series, title);
-  const figure = html("figure", "", html("h3", "", html("b", "", h.spec.name), ` ${title}`), picture, html("figcaption", "quiet", `${counted} ${compared}`));
+  const figure = html("figure", !flat && h.spec.axes[0].bins > narrowMap ? "many-bins" : "", html("h3", "", html("b", "", h.spec.name), ` ${title}`), picture, html("figcaption", "quiet", `${counted} ${compared}`));
   figure.dataset.key = h.spec.name;
   return figure;
 }
@@ -160,6 +162,8 @@ function paintMaps(h, canvases) {
       if (count > 0) image.data.set([25 + 230 * level ** 2, 55 + 190 * level, 120 + 60 * level, 255], 4 * pixel);
     });
     canvases[i]?.getContext("2d")?.putImageData(image, 0, 0);
+    // A canvas that is shrunk loses whole rows and columns, such as that of a dead board.
+    Object.assign(canvases[i]?.style ?? {}, { minWidth: `${x.bins}px`, minHeight: `${y.bins}px` });
   });
 }
 
