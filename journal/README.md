@@ -133,6 +133,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), and the [first](checks/the-record.md) and [second](checks/the-second-record.md) records against the promises.
 - [keeping-summaries.md](keeping-summaries.md): Streams that keep tables or boards, in the record that the event already had.
 - [checking-summaries.md](checking-summaries.md): How the checker, the audit and the simulation know the right summary, and how its cost is measured.
+- [contents-alarm.md](contents-alarm.md): Telling a board whose data has changed from the luminosity, busy bursts and chance.
 - [live-histograms.md](live-histograms.md): Histograms that travel apart from the menu, tables that no line computes, and what they cost.
 
 ## Speed and scale

@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/control/term"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/histograms"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -87,7 +88,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(), readBack: s.readBack,
 	}
 	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
-	l.histograms = histograms.NewBook(histograms.Config{Get: get, Menu: l.parseStored, Log: s.log})
+	l.histograms = histograms.NewBook(histograms.Config{Get: get, Menu: l.parseStored, Boards: s.site.Boards(), Log: s.log})
 	lg.HearRevocations(s.revoked, time.Now())
 	defer l.apply(func(lg *ledger.Ledger, _ time.Time) { s.revoked, _ = lg.Revocations() })
 	if _, err := l.commitOnce(ctx, store); err != nil {
@@ -101,6 +102,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	go l.every(boardCheckPeriod, func() { l.checkBoards(); l.publishUnread(ctx) })
 	go l.every(time.Second, func() { l.fetchRolls(get) })
 	go l.every(histograms.SavePeriod, l.saveHistograms)
+	go l.every(changes.Period, func() { l.monitor.CheckContents(l.histograms.WithAlarms, time.Now()) })
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)

@@ -7,6 +7,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/monitor/account"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/linerates"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/proto/model"
@@ -16,7 +17,7 @@ import (
 // The monitor keeps these records in the logbook.
 const accountRecord, lookedRecord, runRecord, linesRecord, boardsRecord = "account", "looked", "run", "lines", "boards"
 
-const overflowsRecord = "overflows"
+const overflowsRecord, changesRecord = "overflows", "changes"
 
 // acknowledgedRecord has the tokens of the latest commandsKept acknowledgements. One that had nothing to do is listed
 // again with idleSuffix.
@@ -33,6 +34,7 @@ type memory struct {
 	lines     linerates.Meter
 	contents  contents
 	overflows overflows
+	changes   changes.Watcher
 
 	acknowledged []string // the tokens of the commands
 
@@ -75,7 +77,7 @@ func (f *runFigures) hear(before, now telemetry.Snapshot) {
 func (m *memory) recall(get func(key string) ([]byte, error)) (err error) {
 	for name, into := range map[string]any{
 		accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual,
-		boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged, overflowsRecord: &m.overflows,
+		boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged, overflowsRecord: &m.overflows, changesRecord: &m.changes.Record,
 	} {
 		err = errors.Join(err, logbook.Recall(get, name, into))
 	}

@@ -125,6 +125,7 @@ func (m *Monitor) look(s Snapshot) {
 	}
 	lacking := o.incompleteShare() >= incompleteCritical || o.Time.Sub(m.unmasked) < unmaskLag
 	o.stuckBoards = m.contents.stuck(o.Masked)
+	o.changes = m.changesIn(o)
 	m.lines.Tick(o.Time, linerates.Conditions{Lacking: lacking, Impaired: len(o.stuckBoards) > 0 || !o.Masked.Empty()})
 	m.rates = m.lines.Rates(o.Rates.Built, o.Rates.Saved)
 	o.lines = m.rates

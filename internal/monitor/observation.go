@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/account"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/logbook"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
@@ -23,7 +24,7 @@ var rules = []func(*observation){
 	releaseAlarms,
 	transferAlarms,
 	clockAlarm,
-	stuckBoardAlarm,
+	stuckBoardAlarm, changeAlarms,
 	feederAlarms,
 	feedingAlarms,
 	staleLedger, inconsistentLedger, foreignStores, mismatchAlarm, outdatedFileAlarm,
@@ -55,6 +56,7 @@ type observation struct {
 	lines                []model.LineRate
 	barrenOne, barrenTwo int64 // as linerates.Meter.Barren gives them
 	stuckBoards          []int
+	changes              []changes.Finding
 	lacked               map[string]int64 // by board: the events of this run that have lacked it
 	spoilers             spoilers
 	overflows            []overflow

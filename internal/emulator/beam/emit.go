@@ -53,10 +53,12 @@ func (b *Batch) Draw(s *Source, schedule Schedule, events ids.Range) (sizes []ui
 	for i, c := range b.collisions {
 		sizes[i] = uint32(starts[c+1] - starts[c])
 	}
-	if s.spoiler.below[Fatal] > 0 || len(s.faults) > 0 {
+	if s.spoiler.below[Fatal] > 0 || len(s.faults)+len(s.gains) > 0 {
 		for i, beamNs := range b.times {
 			if _, mine := s.spoils(b.first + uint64(i)); mine || s.faultsAt(beamNs) != nil {
 				b.altered, sizes[i] = append(b.altered, i), uint32(len(b.appendAltered(nil, i, 0)))
+			} else if s.scaledAt(beamNs) {
+				b.altered = append(b.altered, i)
 			}
 		}
 	}

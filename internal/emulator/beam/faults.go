@@ -2,10 +2,12 @@ package beam
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/profile"
@@ -17,7 +19,16 @@ import (
 func (s *Source) WithFaults(faults []profile.BoardFault, schedule Schedule) *Source {
 	sick := *s
 	sick.schedule = schedule
-	sick.faults = slices.DeleteFunc(slices.Clone(faults), func(f profile.BoardFault) bool { return !s.serves(f.Board) })
+	sick.faults, sick.gains = nil, nil
+	for _, f := range faults {
+		switch {
+		case !s.serves(f.Board):
+		case scenario.Action(f.Do) == scenario.ScaleBoard:
+			sick.gains = append(sick.gains, f)
+		default:
+			sick.faults = append(sick.faults, f)
+		}
+	}
 	slices.SortStableFunc(sick.faults, func(a, b profile.BoardFault) int { return cmp.Compare(a.Board, b.Board) })
 	return &sick
 }
@@ -59,4 +70,26 @@ func (s *Source) sicken(data []byte, at, end int, f profile.BoardFault, fill ids
 		return slices.Replace(data, at, end, event.AppendFragment(nil, uint16(f.Board), uint32(fill), id, s.schedule.TimeOf(id+1), payload)...)
 	}
 	return slices.Delete(data, at, end)
+}
+
+// scaledAt reports whether any board has the wrong gain at a beam time.
+func (s *Source) scaledAt(beamNs int64) bool {
+	return slices.ContainsFunc(s.gains, func(f profile.BoardFault) bool { return f.InForce(time.Duration(beamNs)) })
+}
+
+// scale multiplies the amplitudes in a record that has all its fragments, for each wrong gain that is in force.
+func (s *Source) scale(record []byte, fill ids.Fill, id uint64, beamNs int64) {
+	for _, f := range s.gains {
+		if !f.InForce(time.Duration(beamNs)) {
+			continue
+		}
+		at, end := s.place(record, f.Board)
+		payload := slices.Clone(record[at+event.HeadBytes : end-event.TailBytes])
+		for i := range len(payload) / detector.HitBytes {
+			hit := detector.HitAt(payload, i)
+			amplitude := int(math.RoundToEven(float64(hit.Amplitude()) * f.Factor))
+			le.PutUint64(payload[i*detector.HitBytes:], uint64(detector.NewHit(hit.Phi(), hit.Z(), int8(hit.Time()), amplitude)))
+		}
+		copy(record[at:end], event.AppendFragment(nil, uint16(f.Board), uint32(fill), id, beamNs, payload))
+	}
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/detector"
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/scenario"
 )
@@ -43,5 +45,39 @@ func TestABoardsFaultHitsJustThatBoardAndItsStretchOfBeam(t *testing.T) {
 		if !bytes.Equal(halves[1].Append(halves[0].Append(nil, 1, id, beamNs), 1, id, beamNs), record) {
 			t.Fatalf("event %d depends on the cabling", id)
 		}
+	}
+}
+
+func TestAScaledBoardKeepsItsHitsAndItsPlaceInTheEvent(t *testing.T) {
+	const board = 11
+	schedule, healthy := beam.NewSchedule(100, nil), newSource(t, smallScenario(), 0, testBoards)
+	scaled := healthy.WithFaults([]profile.BoardFault{{Do: string(scenario.ScaleBoard), Board: board, Factor: 3, At: time.Second, For: time.Second}}, schedule)
+	var batch beam.Batch
+	var room, all []byte
+	for _, size := range batch.Draw(scaled, schedule, ids.Range{End: 300}) {
+		room = append(room, make([]byte, size)...)
+	}
+	batch.Emit([]beam.Room{{Range: ids.Range{End: 300}, Bytes: room}}, 1)
+	for id := range uint64(300) {
+		record := scaled.Append(nil, 1, id, schedule.TimeOf(id))
+		all = append(all, record...)
+		got, _ := event.Parse(record, 1, id, testBoards)
+		sound, _ := event.Parse(healthy.Append(nil, 1, id, schedule.TimeOf(id)), 1, id, testBoards)
+		for b := range testBoards {
+			want := sound.Payload(b)
+			if b == board && id/100 == 1 {
+				want = nil
+				for i := range len(sound.Payload(b)) / detector.HitBytes {
+					h := detector.HitAt(sound.Payload(b), i)
+					want = detector.AppendHits(want, detector.NewHit(h.Phi(), h.Z(), int8(h.Time()), 3*h.Amplitude()))
+				}
+			}
+			if !slices.Equal(got.Missing(), sound.Missing()) || !bytes.Equal(got.Payload(b), want) || scaled.Sick(id) != nil {
+				t.Fatalf("board %d of event %d has %x, and not %x; boards %v count as sick", b, id, got.Payload(b), want, scaled.Sick(id))
+			}
+		}
+	}
+	if !bytes.Equal(room, all) {
+		t.Error("a batch makes other records")
 	}
 }

@@ -23,7 +23,8 @@ type Source struct {
 	blanks             *blanks
 	spoiler            spoiler
 	meanBytes          float64
-	faults             []profile.BoardFault // of its own boards, in their order
+	faults             []profile.BoardFault // those that keep its own boards out of events, in the boards' order
+	gains              []profile.BoardFault // those that scale its own boards' amplitudes
 	schedule           Schedule             // set with faults
 }
 
@@ -106,6 +107,7 @@ func (s *Source) Append(dst []byte, fill ids.Fill, id uint64, beamNs int64) []by
 	start := len(dst)
 	dst = slices.Grow(dst, len(blank))[:start+len(blank)]
 	fillIn(dst[start:], blank, fill, id, beamNs)
+	s.scale(dst[start:], fill, id, beamNs)
 
 	// Fragments are changed from the last to the first, so each is still where the blank has it.
 	bad, spoiled := s.spoils(id)

@@ -45,6 +45,7 @@ type Builder struct {
 	pool     *judge.Pool
 	stores   *storeclient.Client
 	contents tally.Contents
+	sampler  *boardSampler
 	writer   *storeclient.Writer
 	last     LastSlice
 
@@ -93,7 +94,7 @@ func New(env node.Env, workers int, engines *engine.Host, histograms *judge.Hist
 	}
 	b.limits.Timing = timing.For(len(b.readouts), env.Site.ReadoutBuffer)
 	b.limits.SliceBytes, b.limits.MostBytes = min(timing.BuilderSliceBytes(workers), int(env.Site.BufferBytes/4)), env.Site.BufferBytes/2
-	b.session = &Session{timing: b.limits.Timing}
+	b.session, b.sampler = &Session{timing: b.limits.Timing}, newBoardSampler(histograms, b.farmSize)
 	var err error
 	if b.slots, err = newSlots(b.limits.SliceBytes, UsualSliceBytes(env.Site, workers), BusySlots(env.Site, workers), workers, env.Crowded()); err != nil {
 		return nil, err

@@ -39,6 +39,11 @@ type Spec struct {
 	Saved bool `json:"saved,omitempty"`
 	// Reference, unless it is 0, is the run with which the histogram is to be compared.
 	Reference ids.Run `json:"reference,omitempty"`
+	// Alarm, unless it is 0, is the significance, in standard deviations, at which a change of the histogram raises an alarm.
+	Alarm float64 `json:"alarm,omitempty"`
+	// BuiltIn marks a histogram of the boards that no menu declares. No algorithm computes its table, and each farm node
+	// samples a few events a second for it.
+	BuiltIn bool `json:"built_in,omitempty"`
 }
 
 // Axis divides a column's values into bins. A bin includes its lower edge.
@@ -142,9 +147,9 @@ func (s *Spec) Title() string {
 // ID is the same for specs whose counts may be added or compared.
 type ID uint64
 
-// ID covers all but the Sample and the Reference, which change no histogram's shape.
+// ID covers all but the Sample, the Reference and the Alarm, which change no histogram's shape.
 func (s Spec) ID() ID {
-	s.Sample, s.Reference = 0, 0
+	s.Sample, s.Reference, s.Alarm = 0, 0, 0
 	text, _ := json.Marshal(s) // its numbers are finite
 	sum := sha256.Sum256(text)
 	return ID(binary.LittleEndian.Uint64(sum[:]))

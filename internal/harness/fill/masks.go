@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/profile"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 // maskTolerance is the share of the policy's times that a board must really have been sick or sound. The dispatcher measures
@@ -71,7 +72,7 @@ func (e evidence) checkMasks(f *findings, r *Report) {
 // sickBetween returns for how long, between two beam times, the scenario's steps made a board sick.
 func (e evidence) sickBetween(board int, from, until time.Duration) (sick time.Duration) {
 	const step = 10 * time.Millisecond
-	faults := slices.DeleteFunc(e.site.Scenario.BoardFaults(), func(f profile.BoardFault) bool { return f.Board != board })
+	faults := slices.DeleteFunc(e.site.Scenario.BoardFaults(), func(f profile.BoardFault) bool { return f.Board != board || !scenario.Action(f.Do).SpoilsBoard() })
 	for at := from; at < until && len(faults) > 0; at += step {
 		if slices.ContainsFunc(faults, func(f profile.BoardFault) bool { return f.InForce(at) }) {
 			sick += step

@@ -44,7 +44,9 @@ type Config struct {
 	Get func(key string) ([]byte, error)
 	// Menu parses a stored menu.
 	Menu func(version string) (*menu.Menu, error)
-	Log  *slog.Logger
+	// Boards is how many the detector has.
+	Boards int
+	Log    *slog.Logger
 }
 
 // Book holds the histograms for one term of control's leader. It is safe for concurrent use. It reads a record only when

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/boardwatch"
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
@@ -61,7 +62,7 @@ func (b *Book) declaration(version string) (*declaration, error) {
 			d.Watch, d.Specs = record.Watch, watch.Specs
 		}
 	}
-	for _, plot := range m.Plots() { // a menu's own histogram takes the place of a plot with the same name
+	for _, plot := range slices.Concat(m.Plots(), boardwatch.Specs(b.config.Boards, m.Algorithms)) { // the menu's own of that name takes its place
 		if !slices.ContainsFunc(d.Specs, func(s histogram.Spec) bool { return s.Name == plot.Name }) {
 			d.Specs = append(d.Specs, plot)
 		}

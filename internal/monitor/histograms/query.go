@@ -63,6 +63,36 @@ func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHis
 	return found, nil
 }
 
+// WithAlarms returns copies of a run's counts, for each histogram of a menu that has an alarm. The version is as for
+// [Book.Declared]. A histogram has a Reference only if it names that run.
+func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogram, _ error) {
+	d, err := b.declaration(version)
+	if err != nil {
+		return nil, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r, err := b.load(number)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range d.Specs {
+		if s.Alarm == 0 {
+			continue
+		}
+		h, id := model.Histogram{Spec: s, Cells: make([]uint64, s.Cells())}, s.ID()
+		if counted := r.histograms[id]; counted != nil {
+			h.Events = counted.events
+			copy(h.Cells, counted.cells)
+		}
+		if h.Reference, err = b.reference(s.Reference, id); err != nil {
+			return nil, err
+		}
+		found = append(found, h)
+	}
+	return found, nil
+}
+
 func check(q userapi.HistogramQuery) error {
 	for _, pattern := range q.Names {
 		if _, err := path.Match(pattern, ""); err != nil {

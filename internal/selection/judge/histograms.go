@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/util/pace"
@@ -150,6 +152,17 @@ func (h *Histograms) add(to place, entries []uint32) {
 			p.counts[entry]++
 		}
 	}
+}
+
+// FillBoards enters one event in the built-in histograms of the boards, as [menu.Filler.Boards] does.
+func (h *Histograms) FillBoards(m *menu.Menu, fill ids.Fill, block uint64, e *event.Event, fair parcel.Set) (read int) {
+	filler := h.fillerOf(m)
+	if filler == nil {
+		return 0
+	}
+	entries, read := filler.Boards(e, fair)
+	h.add(place{filler, m.BaseVersion(), fill, block}, entries)
+	return read
 }
 
 // partFor returns nil if there is no room for a place's counts.

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/boardwatch"
 	"valmont.example/kestrel/trigger"
 )
 
@@ -24,6 +26,7 @@ type Filler struct {
 
 	placed         []placedHistogram
 	passing, aside [2]chosenGroups // by the stage that chooses the events
+	boards         *histogramGroup // those that are built in, or nil
 	// eligible has, for each stage, the places that count all its events and then those of each line. A 0 stands for none.
 	eligible [2][]uint32
 }
@@ -74,6 +77,16 @@ var sampleLottery = newLottery("histograms", "")
 func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 	f, groups := &Filler{}, map[groupKey]*histogramGroup{}
 	for _, s := range specs {
+		if s.BuiltIn {
+			if f.boards == nil {
+				sampled := f.newCounter() // it is not meant to see more, so it skips none
+				f.boards = &histogramGroup{events: sampled, eligible: sampled}
+			}
+			if err := f.place(&s, &trigger.Spec{Name: s.Of, Columns: boardwatch.Columns}, f.boards); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		key, computer := m.groupKeyOf(&s), m
 		if s.Line != "" && key.line < 0 {
 			continue
@@ -92,18 +105,22 @@ func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 		if key.algorithm, known = computer.algorithmIndex(s.Of); !known {
 			return nil, fmt.Errorf("histogram %s needs algorithm %s, which menu %s lacks", s.Name, s.Of, m.Version)
 		}
-		member, err := bindHistogram(&s, &computer.Algorithms[key.algorithm])
-		if err != nil {
-			return nil, err
-		}
 		if groups[key] == nil {
 			groups[key] = f.addGroup(key)
 		}
-		g := groups[key]
-		member.first, f.Size = f.Size, f.Size+s.Cells()
-		g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), int(g.eligible), member.first, s.Cells()})
+		if err := f.place(&s, &computer.Algorithms[key.algorithm], groups[key]); err != nil {
+			return nil, err
+		}
 	}
 	return f, nil
+}
+
+// place adds a histogram to its group, and its cells to the list of counts.
+func (f *Filler) place(s *histogram.Spec, of *trigger.Spec, g *histogramGroup) error {
+	member, err := bindHistogram(s, of)
+	member.first, f.Size = f.Size, f.Size+s.Cells()
+	g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), int(g.eligible), member.first, s.Cells()})
+	return err
 }
 
 func (m *Menu) groupKeyOf(s *histogram.Spec) groupKey {
@@ -281,6 +298,17 @@ func (g *histogramGroup) append(entries []uint32, t *trigger.Table) []uint32 {
 		}
 	}
 	return entries
+}
+
+// Boards returns the entries of one event for the built-in histograms. Only the boards in fair are looked at. read is how
+// many bytes of payload that took.
+func (f *Filler) Boards(e *event.Event, fair parcel.Set) (entries []uint32, read int) {
+	if f.boards == nil {
+		return nil, 0
+	}
+	withHits := slices.ContainsFunc(f.boards.members, func(m groupMember) bool { return boardwatch.NeedsHits(m.axes[1].Column) })
+	table, read := boardwatch.Table(e, fair, withHits)
+	return f.boards.append(nil, table), read
 }
 
 // Aside is the histograms that want a copy of one event.

@@ -162,10 +162,15 @@ func (p *parser) readHistograms(section *yaml.Node, lines map[string]*yaml.Node)
 	w, cells := &Watch{Menu: p.menu}, 0
 	for i, e := range p.entries(section, histogramsKey) {
 		name := p.name(e.key, "histogram")
-		fields := p.fields(e.value, "histogram "+name, "of", "x", "bins", "edges", "y", "y_bins", "y_edges", "cuts", "line", "stage", "sample", "reference")
+		fields := p.fields(e.value, "histogram "+name, "of", "x", "bins", "edges", "y", "y_bins", "y_edges", "cuts", "line", "stage", "sample", "reference", "alarm")
 		s := histogram.Spec{Name: name, Of: p.text(p.required(e.key, fields, "of"), "of"), Sample: uint64(p.count(fields["sample"], "sample"))}
 		if fields["reference"] != nil {
 			s.Reference = ids.Run(p.count(fields["reference"], "reference"))
+		}
+		if alarm := fields["alarm"]; alarm != nil {
+			if s.Alarm = p.number(alarm, "alarm"); !(s.Alarm >= 3 && s.Alarm <= 100) {
+				p.failf(alarm, "alarm is a number of standard deviations from 3 to 100, such as 5")
+			}
 		}
 		if s.Line, s.Stage = p.histogramLine(fields, lines); p.err != nil {
 			break

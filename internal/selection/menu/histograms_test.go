@@ -29,13 +29,13 @@ func TestHistogramsAreNoPartOfAMenusVersion(t *testing.T) {
 	plain := menutest.Parse(t, menutest.Text)
 	m := menutest.Parse(t, menutest.Text+`histograms:
   unused: {of: toy_fragile, x: none, bins: &bins [2, 0, 1]}
-  both: {of: toy_sum, x: sum, bins: *bins, y: highest, y_edges: [1, 2, 4], cuts: ["1 < sum < 9"], line: hard, sample: 3, reference: 41}
+  both: {of: toy_sum, x: sum, bins: *bins, y: highest, y_edges: [1, 2, 4], cuts: ["1 < sum < 9"], line: hard, sample: 3, reference: 41, alarm: 4.5}
 `)
 	if m.Version != plain.Version || len(m.Algorithms) != len(plain.Algorithms) {
 		t.Errorf("the version is %s for %s, with %d algorithms", m.Version, plain.Version, len(m.Algorithms))
 	}
 	w := watchOf(t, m)
-	if got := fmt.Sprint(w.Specs[1], len(w.Menu.Algorithms)); got != "{both toy_sum [{sum 0 2 0 1 []} {highest 0 2 1 4 [1 2 4]}] [sum < 9 sum > 1] hard 2 3 false 41} 3" {
+	if got := fmt.Sprint(w.Specs[1], len(w.Menu.Algorithms)); got != "{both toy_sum [{sum 0 2 0 1 []} {highest 0 2 1 4 [1 2 4]}] [sum < 9 sum > 1] hard 2 3 false 41 4.5 false} 3" {
 		t.Errorf("the watch has %s", got)
 	}
 	off, err := m.WithOff(menutest.Soft)
@@ -80,6 +80,7 @@ func TestAFaultyHistogramIsRefused(t *testing.T) {
 		good + ", stage: 1":                             "needs `line`",
 		good + ", line: hard, stage: 3":                 "stage",
 		good + ", sample: 0":                            "whole number",
+		good + ", alarm: 1":                             "standard deviations",
 		good + `, cuts: ["sum * 2 > 1"]`:                "is not a cut",
 		good + ", weight: sum":                          `unknown key "weight"`,
 	} {

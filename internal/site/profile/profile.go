@@ -67,11 +67,12 @@ func Check(c *yamlfile.Checker, rate float64, block time.Duration, phases []Phas
 
 // BoardFault is a scenario's step that hits a board.
 type BoardFault struct {
-	Do    string        `json:"do"`
-	Board int           `json:"board"`
-	At    time.Duration `json:"at_ns"`
-	For   time.Duration `json:"for_ns,omitempty"`
-	Every time.Duration `json:"every_ns,omitempty"`
+	Do     string        `json:"do"`
+	Board  int           `json:"board"`
+	Factor float64       `json:"factor,omitempty"` // of scale_board
+	At     time.Duration `json:"at_ns"`
+	For    time.Duration `json:"for_ns,omitempty"`
+	Every  time.Duration `json:"every_ns,omitempty"`
 }
 
 // InForce reports whether the fault hits a collision at that beam time.

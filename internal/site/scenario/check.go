@@ -121,8 +121,9 @@ func (s Scenario) checkStep(c *yamlfile.Checker, key string, step Step) {
 	yamlfile.Within(c, key+".for", step.For, 0, maxLength)
 	c.Require(step.For != 0 || c.Lines[key+".for"] == 0, key+".for", "must be above 0; leave it out for a step that is never undone")
 	c.Require(step.Every == 0 || step.Every >= minEvery, key+".every", "must be at least %v", minEvery)
-	c.Require(step.Do == Slow || step.Factor == 0, key+".factor", "only goes with `do: slow`")
-	c.Require(step.Do.HitsBoard() || step.Board == nil, key+".board", "only goes with silence_board, garble_board and slip_board")
+	c.Require(step.Do == Slow || step.Do == ScaleBoard || step.Factor == 0, key+".factor", "only goes with `do: slow` and `do: scale_board`")
+	c.Require(step.Do != ScaleBoard || step.Factor > 0 && step.Factor != 1 && step.Factor <= 1000, key+".factor", "scale_board needs a factor above 0 and up to 1000, other than 1")
+	c.Require(step.Do.HitsBoard() || step.Board == nil, key+".board", "only goes with silence_board, garble_board, slip_board and scale_board")
 	c.Require(!step.Do.HitsBoard() || step.Board != nil, key, "%s needs a board, such as `board: 0`", step.Do)
 	if step.Board != nil {
 		yamlfile.Within(c, key+".board", *step.Board, 0, s.Detector.Boards-1)

@@ -93,6 +93,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"steps:\n- {do: explode}":                        "line 2: steps[0].do:",
 		"steps:\n- {do: kill}":                           "line 2: steps[0].role:",
 		"steps:\n- {do: slow, role: farm}":               "line 2: steps[0].factor:",
+		"steps:\n- {do: scale_board, board: 1}":          "scale_board needs a factor",
+		"steps:\n- {do: scale_board, factor: 2}":         "needs a board",
 		"steps:\n- {do: switch_menu, role: farm}":        "takes no role",
 		"steps:\n- {do: reboot, rack: 0}":                "reboot needs `for`",
 		"steps:\n- {do: reboot, for: 9s}":                "line 2: steps[0].role:",
@@ -164,6 +166,7 @@ func TestRandomDestroysOneRackAtMost(t *testing.T) {
 		}
 	}
 	used[KillDisk] = true                            // a drawn cluster has one disk in each process, and Wipe destroys that
+	used[ScaleBoard] = true                          // that tests an alarm and no promise, and it changes the shares that pass
 	if used[Reboot] || len(used) != len(actions)-1 { // a sound site may refuse a reboot, so that is never drawn
 		t.Errorf("only %v are drawn", used)
 	}

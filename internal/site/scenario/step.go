@@ -24,17 +24,21 @@ const (
 	SilenceBoard Action = "silence_board"
 	GarbleBoard  Action = "garble_board"
 	SlipBoard    Action = "slip_board"
+	ScaleBoard   Action = "scale_board"
 	HoldStage2   Action = "hold_stage2"
 	SwitchMenu   Action = "switch_menu"
 )
 
-var actions = []Action{Kill, Pause, Cut, Slow, Reboot, Wipe, Rollback, FillDisk, CorruptDisk, KillDisk, SilenceBoard, GarbleBoard, SlipBoard, HoldStage2, SwitchMenu}
+var actions = []Action{Kill, Pause, Cut, Slow, Reboot, Wipe, Rollback, FillDisk, CorruptDisk, KillDisk, SilenceBoard, GarbleBoard, SlipBoard, ScaleBoard, HoldStage2, SwitchMenu}
 
 // HitsNodes reports whether the action is done to nodes.
 func (a Action) HitsNodes() bool { return a != HoldStage2 && a != SwitchMenu && !a.HitsBoard() }
 
 // HitsBoard reports whether the action needs a board.
-func (a Action) HitsBoard() bool { return a == SilenceBoard || a == GarbleBoard || a == SlipBoard }
+func (a Action) HitsBoard() bool { return a.SpoilsBoard() || a == ScaleBoard }
+
+// SpoilsBoard reports whether the action keeps a board out of its events.
+func (a Action) SpoilsBoard() bool { return a == SilenceBoard || a == GarbleBoard || a == SlipBoard }
 
 // Kills reports whether the action ends the node's process.
 func (a Action) Kills() bool { return a == Kill || a == Reboot || a == Wipe || a == Rollback }
@@ -52,7 +56,7 @@ type Step struct {
 	Rack   *int          `yaml:"rack,omitempty"`
 	Leader bool          `yaml:"leader,omitempty"`
 	Board  *int          `yaml:"board,omitempty"`
-	Factor float64       `yaml:"factor,omitempty"` // Slow only
+	Factor float64       `yaml:"factor,omitempty"` // of Slow and ScaleBoard
 	For    time.Duration `yaml:"for,omitempty"`    // zero: never undone
 	Every  time.Duration `yaml:"every,omitempty"`  // zero: once
 }
@@ -61,7 +65,7 @@ type Step struct {
 func (s Scenario) BoardFaults() (faults []profile.BoardFault) {
 	for _, step := range s.Steps {
 		if step.Do.HitsBoard() {
-			faults = append(faults, profile.BoardFault{Do: string(step.Do), Board: *step.Board, At: step.At, For: step.For, Every: step.Every})
+			faults = append(faults, profile.BoardFault{Do: string(step.Do), Board: *step.Board, Factor: step.Factor, At: step.At, For: step.For, Every: step.Every})
 		}
 	}
 	return faults

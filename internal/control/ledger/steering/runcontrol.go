@@ -89,6 +89,11 @@ func (rc *RunControl) beginFill(by timeline.Origin, request userapi.StartRun, no
 	if request.External && len(request.Beam)+len(request.Faults) > 0 {
 		return rpc.ErrInvalid.With(`"beam" and "board_faults" steer the generator, and this run would take outside feeders; end it with a stop`)
 	}
+	if slices.ContainsFunc(request.Faults, func(f profile.BoardFault) bool { return f.Factor != 0 }) {
+		if err := rc.Needs(siteversion.Third, "a scenario with scale_board"); err != nil {
+			return err
+		}
+	}
 	if open := rc.fills.Open(); len(open) > 0 {
 		return cmp.Or(checkNotStopping(open),
 			error(rpc.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].LastRun().Number)))

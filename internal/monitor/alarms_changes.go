@@ -1,0 +1,112 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/changes"
+	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+const boardChanged, histogramChanged = "board_changed", "histogram_changed"
+
+// CheckContents holds the histograms that have alarms against their references. It must be called every [changes.Period],
+// and calls must not overlap. counts is as histograms.Book.WithAlarms, and no look waits for it.
+func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.Histogram, error), now time.Time) {
+	at, taking := m.moment(now)
+	if !taking {
+		return
+	}
+	histograms, err := counts(at.Run, at.Menu)
+	if err != nil {
+		m.config.Log.Debug("cannot check the histograms", "error", err)
+		return
+	}
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	if record := m.changes.Check(histograms, at); record != nil {
+		m.logbook.Keep(changesRecord, record)
+	}
+}
+
+// moment is as of the last look. It reports whether a run was taking beam then.
+func (m *Monitor) moment(now time.Time) (at changes.Moment, taking bool) {
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	run := m.last.Run
+	if run == nil || run.Ended || m.lines.Version() == "" {
+		return at, false
+	}
+	at = changes.Moment{
+		Time: now, Place: changes.Place{Run: run.Number, Block: run.Blocks}, Fill: run.Fill, Source: m.run.Source, Menu: m.lines.Version(),
+		Excused: m.last.Masked.Union(parcel.SetOf(m.contents.stuck(m.last.Masked)...)),
+	}
+	_, at.BoardsAcknowledged = m.logbook.Raised(boardChanged)
+	_, at.OthersAcknowledged = m.logbook.Raised(histogramChanged)
+	return at, true
+}
+
+// changesIn returns the findings that are of the newest fill. It leaves out the boards that other alarms tell of.
+func (m *Monitor) changesIn(o *observation) []changes.Finding {
+	if !o.running() || o.Run.Fill != m.changes.Fill {
+		return nil
+	}
+	return slices.DeleteFunc(m.changes.Findings(), func(f changes.Finding) bool {
+		return f.Board >= 0 && (o.Masked.Has(f.Board) || slices.Contains(o.stuckBoards, f.Board))
+	})
+}
+
+func changeAlarms(o *observation) {
+	var ofBoards, others []changes.Finding
+	var boards []int
+	var names []string
+	for _, f := range o.changes {
+		if f.Board >= 0 {
+			ofBoards, boards = append(ofBoards, f), append(boards, f.Board)
+		} else {
+			others, names = append(others, f), append(names, f.Histogram)
+		}
+	}
+	if boards = slices.Compact(boards); len(boards) > 0 {
+		f, since := ofBoards[0], earliest(ofBoards)
+		var which string
+		if len(boards) > 1 {
+			which = fmt.Sprint(" for board ", f.Board)
+		}
+		o.raise(model.Alarm{
+			Name: boardChanged, Severity: model.Warning, Size: float64(len(boards)), Parties: boardParties(boards),
+			Message: fmt.Sprintf("The data of %s has changed since about block %d of run %d: %s shows %s%s, %s",
+				view.Boards(boards), since.Block, since.Run, f.Histogram, f.What, which, against(f)),
+			Action: "Those events are judged as usual, and their blocks count as good. Check the high voltage, gain and thresholds there. " +
+				"If the data is bad, keep its blocks out of results with `kestrel block flag`.",
+		})
+	}
+	if len(others) > 0 {
+		f, since := others[0], earliest(others)
+		o.raise(model.Alarm{
+			Name: histogramChanged, Severity: model.Warning, Size: float64(len(others)),
+			Message: fmt.Sprintf("The contents of %s have changed since about block %d of run %d: %s shows %s, %s",
+				someOf(names), since.Block, since.Run, f.Histogram, f.What, against(f)),
+			Action: "Look at the histogram in the control room, and call the expert of that detector or line. " +
+				"If the data is bad, keep its blocks out of results with `kestrel block flag`.",
+		})
+	}
+}
+
+func earliest(findings []changes.Finding) changes.Place {
+	return slices.MinFunc(findings, func(a, b changes.Finding) int {
+		return cmp.Or(cmp.Compare(a.Since.Run, b.Since.Run), cmp.Compare(a.Since.Block, b.Since.Block))
+	}).Since
+}
+
+func against(f changes.Finding) string {
+	if f.Reference != 0 {
+		return fmt.Sprint("compared with run ", f.Reference)
+	}
+	return "compared with the usual"
+}

@@ -1,0 +1,156 @@
+// Package changes finds the live histograms, and the boards in them, whose contents have changed.
+//
+// It cuts a run's counts into windows, and holds each window against a reference: the run that the histogram names, or else
+// the *usual* counts, which it learns from the first windows. It does no I/O and reads no clock. journal/contents-alarm.md
+// has the reasons for its tests and constants.
+package changes
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+const (
+	// Period is how often [Watcher.Check] must be called while a run takes beam.
+	Period = time.Second
+	// storeGap is how often the usual counts are stored while they grow.
+	storeGap = 30 * time.Second
+)
+
+// Place is a block of a run.
+type Place struct {
+	Run   ids.Run `json:"run"`
+	Block uint64  `json:"block"`
+}
+
+// Moment is the state of the site when a run's counts were taken.
+type Moment struct {
+	Time time.Time
+	Place
+	Fill ids.Fill
+	// Source changes with the beam's source: real boards, or one synthetic scenario.
+	Source uint32
+	Menu   string
+	// Excused has the boards that are not to be judged or learnt from, because their trouble is known.
+	Excused parcel.Set
+	// BoardsAcknowledged and OthersAcknowledged say whether the crew has seen the findings that name boards, and the rest.
+	BoardsAcknowledged, OthersAcknowledged bool
+}
+
+// Finding is a change that has lasted.
+type Finding struct {
+	Histogram string `json:"histogram"`
+	// Board is -1 if the histogram is not by board.
+	Board int `json:"board"`
+	// What is a phrase such as "amplitude at 50%".
+	What string `json:"what"`
+	// Reference is the run from which the histogram differs, or 0 for its usual counts.
+	Reference ids.Run `json:"reference,omitempty"`
+	// Since is a little before the change, unless that took long to show or events were built late.
+	Since Place `json:"since"`
+	// Length is that of the shortest windows that show the change.
+	Length       int  `json:"length"`
+	Acknowledged bool `json:"acknowledged,omitempty"`
+}
+
+// Record is what a watcher leaves for the next leader's.
+type Record struct {
+	Source uint32                       `json:"source"`
+	Fill   ids.Fill                     `json:"fill"`
+	Run    ids.Run                      `json:"run"`
+	Tracks map[histogram.ID]trackRecord `json:"tracks,omitempty"`
+}
+
+// Watcher follows the histograms that have alarms. Its zero value is ready, and it is not safe for concurrent use.
+type Watcher struct {
+	// Record may be set before the first Check. Its Tracks are taken up by that.
+	Record
+	tracks map[histogram.ID]*track
+
+	stored  time.Time
+	unsaved bool
+}
+
+// Check takes the counts so far of the run that is taking beam, and keeps them. It returns a record if one is due to be stored.
+func (w *Watcher) Check(histograms []model.Histogram, at Moment) *Record {
+	before := w.Findings()
+	if at.Source != w.Source {
+		w.Tracks, w.tracks = nil, nil
+	}
+	tracks, newRun := map[histogram.ID]*track{}, at.Run != w.Run
+	for _, h := range histograms {
+		id := h.Spec.ID()
+		t := w.tracks[id]
+		if t == nil {
+			t = newTrack(h.Spec, w.Tracks[id])
+		}
+		tracks[id], t.Spec = t, h.Spec
+		t.follow(h, at, newRun, at.Fill != w.Fill)
+		w.unsaved = t.advance(h, at) || w.unsaved
+	}
+	w.Record, w.tracks = Record{Source: at.Source, Fill: at.Fill, Run: at.Run}, tracks
+
+	same := func(a, b Finding) bool {
+		return a.Histogram == b.Histogram && a.Board == b.Board && a.Acknowledged == b.Acknowledged
+	}
+	w.unsaved = w.unsaved || newRun && len(before) > 0 // or the next leader would take this run for a new one
+	if slices.EqualFunc(before, w.Findings(), same) && (!w.unsaved || at.Time.Sub(w.stored).Abs() < storeGap) {
+		return nil
+	}
+	w.stored, w.unsaved = at.Time, false
+	record := w.Record
+	record.Tracks = map[histogram.ID]trackRecord{}
+	for id, t := range tracks {
+		record.Tracks[id] = t.record()
+	}
+	return &record
+}
+
+// follow takes note of a new run, fill or menu, and of acknowledgements.
+func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
+	for row, found := range t.Found {
+		switch {
+		case newRun && found.Acknowledged: // the crew has taken the change for normal
+			t.forget(row)
+			t.clear(row)
+		case newFill: // it may have been repaired meanwhile
+			t.clear(row)
+		case found.Board >= 0:
+			found.Acknowledged = at.BoardsAcknowledged
+		default:
+			found.Acknowledged = at.OthersAcknowledged
+		}
+	}
+	// Other cuts or constants may rightly change an algorithm's table, but not the boards' data.
+	newMenu := at.Menu != t.Menu && !t.BuiltIn && len(t.Found) == 0
+	if t.Menu = at.Menu; newMenu {
+		t.usual, t.Windows = t.emptySample(), 0
+	}
+	if first := &t.windows[0]; newRun || newMenu || first.streaks == nil || h.Events < first.events {
+		t.restart(h.Cells, h.Events, at)
+	}
+}
+
+// Findings returns the changes that stand, by board and histogram.
+func (w *Watcher) Findings() (findings []Finding) {
+	add := func(r trackRecord) {
+		for found := range maps.Values(r.Found) {
+			findings = append(findings, *found)
+		}
+	}
+	for _, r := range w.Tracks {
+		add(r)
+	}
+	for _, t := range w.tracks {
+		add(t.trackRecord)
+	}
+	slices.SortFunc(findings, func(a, b Finding) int { return cmp.Or(a.Board-b.Board, cmp.Compare(a.Histogram, b.Histogram)) })
+	return findings
+}

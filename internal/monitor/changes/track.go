@@ -1,0 +1,168 @@
+package changes
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+const (
+	// The shortest window lasts at least shortestWindow, and has at least leastEvents.
+	shortestWindow, leastEvents = 4 * time.Second, 100
+	// persistence is how many windows in a row must differ, so that a train of busy events or a step in the luminosity passes.
+	persistence = 3
+	// cleared is the strength below which a finding ends.
+	cleared = 0.25
+)
+
+// windowLengths are multiples of the shortest. The longer windows find changes that take more events to show.
+var windowLengths = [...]int{1, 8, 64}
+
+// track follows one histogram.
+type track struct {
+	trackRecord
+	layout
+	usual   sample
+	windows [len(windowLengths)]window
+}
+
+// trackRecord is what the next leader needs of a track.
+type trackRecord struct {
+	// Menu is the version under which the usual counts were learnt.
+	Menu string `json:"menu"`
+	// Counts and Events are the usual ones, the first encoded as package histogram says. Windows is how many they are made of.
+	Counts  []byte   `json:"counts"`
+	Events  []uint64 `json:"events"`
+	Windows int      `json:"windows"`
+	// Found is by row.
+	Found map[int]*Finding `json:"found,omitempty"`
+}
+
+// window is the period whose counts are being gathered.
+type window struct {
+	began time.Time
+	// cells and events are the run's counts when it began.
+	cells  []uint64
+	events uint64
+	// start is where the beam was then, and before where it was when the last window began.
+	start, before Place
+	excused       parcel.Set
+	streaks       map[int]streak // by row
+}
+
+// streak counts the latest windows in which a row has differed.
+type streak struct {
+	windows int
+	since   Place
+}
+
+func newTrack(s histogram.Spec, r trackRecord) *track {
+	t := &track{trackRecord: r, layout: layoutOf(s)}
+	t.usual = t.emptySample()
+	if entries, _ := histogram.Entries(r.Counts); len(entries) == 1 && len(r.Events) == t.rows && entries[0].AddTo(t.usual.cells) == nil {
+		t.usual.events = r.Events
+	} else {
+		t.usual, t.Windows, t.Found = t.emptySample(), 0, nil
+	}
+	if t.Found == nil {
+		t.Found = map[int]*Finding{}
+	}
+	return t
+}
+
+func (t *track) record() trackRecord {
+	r := t.trackRecord
+	r.Counts, r.Events = histogram.Append(nil, 0, 1, 1, t.usual.cells), t.usual.events
+	return r
+}
+
+// restart begins all windows at these counts of the run.
+func (t *track) restart(cells []uint64, events uint64, at Moment) {
+	for i := range t.windows {
+		t.windows[i] = window{began: at.Time, cells: cells, events: events, start: at.Place, before: at.Place, streaks: map[int]streak{}}
+	}
+}
+
+// advance judges the windows that are full, and reports whether the usual counts have changed.
+func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
+	for row := range t.Found {
+		if board := t.board(row); board >= 0 && at.Excused.Has(board) {
+			t.clear(row)
+		}
+	}
+	for i, length := range windowLengths {
+		w := &t.windows[i]
+		w.excused = w.excused.Union(at.Excused)
+		if at.Time.Sub(w.began) < time.Duration(length)*shortestWindow-Period/2 || h.Events-w.events < uint64(length*leastEvents) {
+			continue
+		}
+		counts, usual, against := t.between(w, h), t.usual, Finding{Histogram: t.Name, Length: length}
+		if r := h.Reference; r != nil {
+			usual, against.Reference = t.between(&window{}, model.Histogram{Events: r.Events, Cells: r.Cells}), r.Run
+		}
+		verdicts, common := t.compare(counts, usual)
+		if calm := t.note(w, verdicts, against); i == 0 && h.Reference == nil {
+			learnt = t.learn(counts, calm, common)
+		}
+		*w = window{began: at.Time, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
+	}
+	return learnt
+}
+
+// between returns the counts that have come since a window began.
+func (t *track) between(w *window, h model.Histogram) sample {
+	s := t.emptySample()
+	copy(s.cells, h.Cells)
+	for i, n := range w.cells {
+		s.cells[i] -= min(n, s.cells[i])
+	}
+	for row := range s.events {
+		switch board := t.board(row); {
+		case t.byBoard && (board < 0 || w.excused.Has(board)):
+			clear(t.row(s, row))
+		case t.BuiltIn: // an event may lack the board, and has one entry if it does not
+			s.events[row] = sum(t.row(s, row))
+		default:
+			s.events[row] = h.Events - w.events
+		}
+	}
+	return s
+}
+
+// note turns a window's verdicts into findings, and reports whether all rows were as usual.
+func (t *track) note(w *window, verdicts []verdict, template Finding) (calm bool) {
+	for row, v := range verdicts {
+		found := t.Found[row]
+		switch {
+		case v.strength >= 1:
+			s, going := w.streaks[row]
+			if !going {
+				s.since = w.before // the change may have begun too late in the last window to show in it
+			}
+			s.windows++
+			if w.streaks[row] = s; found == nil && s.windows >= persistence {
+				found = &Finding{Since: s.since, Length: template.Length}
+				t.Found[row] = found
+			}
+			if found != nil && template.Length <= found.Length && s.windows >= persistence { // the shortest that sees it will end it
+				template.Board, template.What, template.Since, template.Acknowledged = t.board(row), v.what, found.Since, found.Acknowledged
+				*found = template
+			}
+		case v.known && v.strength < cleared && found != nil && found.Length == template.Length:
+			t.clear(row)
+		default:
+			delete(w.streaks, row)
+		}
+	}
+	return len(w.streaks)+len(t.Found) == 0
+}
+
+// clear ends a row's finding. The longer windows, which still have the change in them, start counting again.
+func (t *track) clear(row int) {
+	delete(t.Found, row)
+	for i := range t.windows {
+		delete(t.windows[i].streaks, row)
+	}
+}
