@@ -174,6 +174,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [paging-the-backlog.md](paging-the-backlog.md): Keeping a long backlog out of control.
 - [measuring-a-readout-on-its-links.md](measuring-a-readout-on-its-links.md): Measuring a slow readout on the builders' links.
 - [tipping-over.md](tipping-over.md): Why a site of 480 readouts tipped over.
+- [riding-through-faults.md](riding-through-faults.md): What made a full machine fail under faults.
 - [trying-the-lowest-step-again.md](trying-the-lowest-step-again.md): Trying the lowest step again.
 - [the-briefs-test.md](the-briefs-test.md): The brief's test on many machines.
 - [twice-the-rate.md](twice-the-rate.md): Twice the rate, from 480 sources.

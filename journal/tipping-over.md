@@ -89,6 +89,8 @@ All three failures at 65,000 and 75,000 began at the end of the ramp, about when
 
 The costs are for each GB that was not dead time. A byte now costs the same whether or not the site is behind, and the generator costs half. But 55,000 is no top rate yet, since only one fill of three passed.
 
+With eight readouts nothing changed. `reference.yaml` at 135,000 events/s passed three fills of three for both `e605018` and the program near `ed613656`, at the same cost. The worst residences were 313, 412 and 678 ms for the old, and 330, 446 and 451 for the new.
+
 ## The shape of the traffic
 
 These fills had no faults, and took 55,000 events/s on 32 cores while the host was quiet. Each row is one fill. The machine's very first fill cost a fifth more, and is left out. None of the variants was kept.
@@ -116,6 +118,8 @@ Slices of twice the size were not run. By the second row they would save about a
 - **`SCHED_BATCH`.** It passed its first fill, where three others had failed, and then failed the next two.
 
 ## What is left
+
+[A later page](riding-through-faults.md) explains these.
 
 **Slices still shrink in some overloads.** In the second failure at 75,000 they fell to 228 events, and we do not know which rule cut them. Readouts far down the line also still take the duty for a moment, several times in an overloaded fill, and each then dials all 480.
 
