@@ -46,6 +46,8 @@ type Config struct {
 	SpillBytes   int64
 	// New means that the disk is known to have nothing of the fill, so that Open need not wait for it.
 	New bool
+	// Readout is the readout's index, by which readouts take turns to write their journals afresh.
+	Readout int
 	// Spare, if set, measures how many more bytes the disk has for this spill.
 	Spare func() int64
 	// OnLack, if set, is told of the events that a Read is about to give as Lost or Overflow.

@@ -17,7 +17,7 @@ const (
 	// journalPeriod is the longest that a mark or release waits to be saved. A block
 	// boundary, or the run's end, is saved at once.
 	journalPeriod = 500 * time.Millisecond
-	// journalSlackBytes is how much is appended before the journal is written afresh.
+	// journalSlackBytes is the least that is appended before the journal is written afresh.
 	journalSlackBytes = 256 << 10
 )
 
@@ -26,6 +26,7 @@ type journal struct {
 	disk            disk.FS
 	dir             string
 	fill            ids.Fill
+	readout         int
 	out             disk.File // nil: the next save writes a new file
 	saved           checkpoint
 	size, rewritten int64 // the file's size now, and just after it was last written afresh
@@ -34,7 +35,7 @@ type journal struct {
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
 // kept out of the spiller's goroutine because deleting a large file can be slow.
 func (buf *Buffer) journalLoop(ctx context.Context) {
-	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill}
+	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill, readout: buf.config.Readout}
 	defer j.close()
 	clock := buf.config.Clock
 	for began, open := clock.Now(), true; open; {
@@ -83,7 +84,7 @@ func (j *journal) save(c checkpoint) (err error) {
 		return nil
 	}
 	// After an end, the last boundary that was saved may have been taken back, so no entry can continue from it.
-	if j.out == nil || j.saved.marks.Head.Ended && c.marks.Head != j.saved.marks.Head || j.size-j.rewritten > journalSlackBytes {
+	if j.out == nil || j.saved.marks.Head.Ended && c.marks.Head != j.saved.marks.Head || j.size-j.rewritten > j.slackBytes() {
 		err = j.rewrite(c)
 	} else {
 		err = j.writeSynced(appendEntry(nil, j.fill, c, min(len(j.saved.marks.Boundaries), len(c.marks.Boundaries))))
@@ -94,6 +95,12 @@ func (j *journal) save(c checkpoint) (err error) {
 	}
 	j.saved = c
 	return nil
+}
+
+// slackBytes is how much is appended before this journal is written afresh. All readouts append alike, and every slice would
+// wait if hundreds of them replaced a file at once.
+func (j *journal) slackBytes() int64 {
+	return journalSlackBytes + int64(j.readout)*disk.BlockBytes%journalSlackBytes
 }
 
 // rewrite replaces the journal with one of a single entry, atomically.
